@@ -1,0 +1,45 @@
+// Command fieldcam runs nodes, camera agents, the simulator and the administration commands. It
+// holds flags and wiring only; each file registers one group of commands.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is set by the linker in release builds.
+var version = "0.1.0-dev"
+
+var rootCommand = &cobra.Command{
+	Use:           "fieldcam",
+	Short:         "Live video from moving cameras over bonded cellular links, saved on two nodes",
+	Version:       version,
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+// exitError is an error that ends the process with an exit code other than 1.
+type exitError struct {
+	error
+	code int
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand.ExecuteContext(ctx)
+	stop()
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "fieldcam:", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		os.Exit(exit.code)
+	}
+	os.Exit(1)
+}

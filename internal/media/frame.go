@@ -1,0 +1,121 @@
+package media
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+)
+
+// Track says what a frame's payload is. All tracks of a camera share one sequence space.
+type Track uint8
+
+const (
+	// TrackVideo is one H.264 access unit, in decoding order, as NAL units with 4-byte big-endian
+	// lengths. Every keyframe carries its SPS and PPS.
+	TrackVideo Track = iota
+	// TrackPosition is one encoded Position. It is never a keyframe.
+	TrackPosition
+)
+
+// Flags are a frame's boolean properties.
+type Flags uint8
+
+const (
+	// FlagKeyframe marks a video frame at which decoding can start.
+	FlagKeyframe Flags = 1 << iota
+	// FlagEstimatedTime marks a CaptureTime that was not measured against cluster time.
+	FlagEstimatedTime
+	// FlagProvisional marks a frame from a spool that no operator had approved when it arrived.
+	FlagProvisional
+	// FlagEncrypted marks a payload that is still encrypted under an earlier agent run's key. The
+	// owner decrypts it, so the flag is set only between the agent and the owner.
+	FlagEncrypted
+)
+
+const (
+	// MaxPayloadSize is the largest frame payload in bytes.
+	MaxPayloadSize = 4 << 20
+	// FrameHeaderSize is the number of bytes that an encoded frame has before its payload.
+	FrameHeaderSize = 42
+)
+
+// Frame is the unit of capture, acknowledgement, storage and delivery.
+type Frame struct {
+	Camera   CameraID
+	Track    Track
+	Flags    Flags
+	Sequence Sequence
+	Run      RunID
+	// CaptureTime is the decoding timestamp in cluster time.
+	CaptureTime Timestamp
+	// TimeUncertainty bounds the error of CaptureTime. It is encoded in milliseconds, rounded up.
+	TimeUncertainty time.Duration
+	// PresentationOffset is the presentation timestamp minus the decoding timestamp, which is not
+	// zero in streams with B-frames. It is encoded in microseconds.
+	PresentationOffset time.Duration
+	Payload            []byte
+}
+
+// Delivery is a complete frame as the owner received it.
+type Delivery struct {
+	Frame
+	// Live frames arrive in rising sequence order, and the first video frame after a sequence jump
+	// is a keyframe. All other frames are backfill: they are stored and never sent to live viewers.
+	Live bool
+	// EarliestCapture is a lower bound, on this process's clock, on when a live frame was captured.
+	EarliestCapture Instant
+}
+
+// IsKeyframe reports whether decoding can start at f.
+func (f *Frame) IsKeyframe() bool { return f.Flags&FlagKeyframe != 0 }
+
+// EncodedSize returns the number of bytes that Append adds.
+func (f *Frame) EncodedSize() int { return FrameHeaderSize + len(f.Payload) }
+
+// AppendHeader appends the encoding of f without its payload. Integers are big-endian. Each format
+// that embeds frames carries the version.
+//
+//	0        4       5       6          14    22             30            34       38             42
+//	| camera | track | flags | sequence | run | capture time | uncertainty | offset | payload size |
+func (f *Frame) AppendHeader(buffer []byte) []byte {
+	uncertaintyMs := (min(f.TimeUncertainty, math.MaxUint32*time.Millisecond) + time.Millisecond - 1).Milliseconds()
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.Camera))
+	buffer = append(buffer, byte(f.Track), byte(f.Flags))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.Sequence))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.Run))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.CaptureTime))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(uncertaintyMs))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(f.PresentationOffset.Microseconds()))
+	return binary.BigEndian.AppendUint32(buffer, uint32(len(f.Payload)))
+}
+
+// Append appends the encoding of f: its header, then its payload.
+func (f *Frame) Append(buffer []byte) []byte { return append(f.AppendHeader(buffer), f.Payload...) }
+
+// ParseFrame decodes the frame at the start of data and returns the bytes after it. The frame's
+// payload aliases data.
+func ParseFrame(data []byte) (frame Frame, rest []byte, err error) {
+	if len(data) < FrameHeaderSize {
+		return Frame{}, nil, fmt.Errorf("parse frame: %d bytes is shorter than the %d-byte header", len(data), FrameHeaderSize)
+	}
+	payloadSize := binary.BigEndian.Uint32(data[38:])
+	if payloadSize > MaxPayloadSize {
+		return Frame{}, nil, fmt.Errorf("parse frame: payload size %d exceeds the limit of %d", payloadSize, MaxPayloadSize)
+	}
+	end := FrameHeaderSize + int(payloadSize)
+	if end > len(data) {
+		return Frame{}, nil, fmt.Errorf("parse frame: payload size %d exceeds the remaining %d bytes", payloadSize, len(data)-FrameHeaderSize)
+	}
+	return Frame{
+		Camera:             CameraID(binary.BigEndian.Uint32(data)),
+		Track:              Track(data[4]),
+		Flags:              Flags(data[5]),
+		Sequence:           Sequence(binary.BigEndian.Uint64(data[6:])),
+		Run:                RunID(binary.BigEndian.Uint64(data[14:])),
+		CaptureTime:        Timestamp(binary.BigEndian.Uint64(data[22:])),
+		TimeUncertainty:    time.Duration(binary.BigEndian.Uint32(data[30:])) * time.Millisecond,
+		PresentationOffset: time.Duration(int32(binary.BigEndian.Uint32(data[34:]))) * time.Microsecond,
+		Payload:            data[FrameHeaderSize:end:end],
+	}, data[end:], nil
+}
