@@ -1,0 +1,82 @@
+package core
+
+import (
+	"io"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Config configures one agent run.
+type Config struct {
+	// Key is the camera's stream key in its text form.
+	Key string
+	// FS and Directory locate the spool, which is created if it does not exist.
+	FS        vfs.FS
+	Directory string
+	// SpoolLimit is the most bytes that the spool keeps on disk. Zero means no limit.
+	SpoolLimit int64
+	// PathCount is the number of modems. Paths are indexed from 0.
+	PathCount int
+	// MaxBitrate is the encoder's nominal rate in bit/s. MinBitrate is the lowest rate that it can
+	// follow, or zero for an encoder that ignores BitrateTarget and keyframe requests.
+	MinBitrate, MaxBitrate int
+	// WallClock is the camera's own, possibly wrong, UTC time at the instant passed to New. It dates
+	// only the frames of a run that never reaches the cluster.
+	WallClock media.Timestamp
+	// Random supplies identifiers and keys. Nil means crypto/rand.
+	Random   io.Reader
+	Observer Observer
+}
+
+// Sample is one encoded picture or position.
+type Sample struct {
+	Track    media.Track
+	Keyframe bool
+	// Captured is the decoding timestamp on the driver's clock. It is not later than the call that
+	// passes the sample.
+	Captured           media.Instant
+	PresentationOffset time.Duration
+	// Payload must not be modified after it has been passed to Capture.
+	Payload []byte
+}
+
+// FrameID names a frame on the camera, also before it has a sequence.
+type FrameID struct {
+	Run media.RunID
+	// Index is the number of frames that the run captured before this one.
+	Index uint32
+}
+
+// Datagram is one UDP payload to send.
+type Datagram struct {
+	Path int
+	// Address is the ingest address as "host:port". It changes only when the path rebinds.
+	Address string
+	Payload []byte
+}
+
+// Observer receives a Core's events. Each field may be nil. Callbacks must not call the Core.
+type Observer struct {
+	// OnFirstSent reports the first time that this run sends any byte of a frame.
+	OnFirstSent func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)
+	// OnDurable reports a frame's durable acknowledgement, once per frame and run. A run that follows
+	// a crash may send a frame, and report it, again.
+	OnDurable func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)
+	// OnSession reports each accepted handshake, whether or not the epoch has changed.
+	OnSession func(now media.Instant, session SessionInfo)
+	// OnRefusal reports that the cluster refused a handshake. The Core keeps its spool and retries.
+	OnRefusal func(now media.Instant, reason error)
+}
+
+// SessionInfo is what the owner announced in a handshake.
+type SessionInfo struct {
+	Epoch       media.Epoch
+	Incarnation media.Incarnation
+	// OwnerProcess is the random ID of the owner's process.
+	OwnerProcess uint64
+	// Provisional is true until an operator approves this spool.
+	Provisional bool
+}
