@@ -1,0 +1,86 @@
+package control
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"sync/atomic"
+)
+
+// NodeID identifies a node. IDs start at 1 and are never reused. A node keeps its ID when it joins
+// again under the same name with an empty disk.
+type NodeID uint16
+
+// String returns the ID in decimal, which is also the node's row name in NodeSchema.
+func (id NodeID) String() string { return strconv.Itoa(int(id)) }
+
+// NodeInfo is one row of the node table.
+type NodeInfo struct {
+	ID            NodeID `json:"id"`
+	Name          string `json:"name"`
+	FailureDomain string `json:"failure_domain,omitempty"`
+	// ControlAddress (TCP: etcd and joining) and MeshAddress (TCP) are the host:port pairs that
+	// other nodes dial.
+	ControlAddress string `json:"control_address"`
+	MeshAddress    string `json:"mesh_address"`
+	// IngestAddress is the UDP host:port that cameras send to.
+	IngestAddress string `json:"ingest_address"`
+	// APIURL is the base URL that browsers and clients use, such as "https://node1:8443".
+	APIURL string `json:"api_url"`
+	// Voter reports whether the node is a voting member of etcd.
+	Voter bool `json:"voter,omitempty"`
+	// VoterOnly marks a node that takes no cameras, recordings or viewers.
+	VoterOnly bool `json:"voter_only,omitempty"`
+	// Draining marks a node whose cameras and recordings must move to other nodes.
+	Draining bool `json:"draining,omitempty"`
+}
+
+// NodeSchema is the schema of the node table. Only package cluster writes it.
+var NodeSchema = Schema[NodeInfo]{Prefix: "cluster/nodes/", Version: 1}
+
+// NodeTable caches the node table. Reads take no lock.
+type NodeTable struct {
+	table *Table[NodeInfo]
+	nodes atomic.Pointer[[]NodeInfo]
+}
+
+// NewNodeTable returns a NodeTable that holds the last known nodes. If onChange is not nil, it
+// receives the whole list, sorted by ID, under the rules of TableConfig.OnChange.
+func NewNodeTable(store Store, logger *slog.Logger, onChange func([]NodeInfo)) *NodeTable {
+	t := &NodeTable{}
+	t.nodes.Store(new([]NodeInfo))
+	byName := map[string]NodeInfo{}
+	t.table = NewTable(TableConfig[NodeInfo]{Store: store, Schema: NodeSchema, Logger: logger, OnChange: func(changes []Change[NodeInfo]) {
+		for _, change := range changes {
+			if change.New.Exists() {
+				byName[change.New.Name] = change.New.Value
+			} else {
+				delete(byName, change.New.Name)
+			}
+		}
+		nodes := slices.SortedFunc(maps.Values(byName), func(a, b NodeInfo) int { return cmp.Compare(a.ID, b.ID) })
+		t.nodes.Store(&nodes)
+		if onChange != nil {
+			onChange(nodes)
+		}
+	}})
+	return t
+}
+
+// Close stops the updates.
+func (t *NodeTable) Close() { t.table.Close() }
+
+// List returns all nodes, sorted by ID. The slice is shared and must not be modified.
+func (t *NodeTable) List() []NodeInfo { return *t.nodes.Load() }
+
+// Get returns the node with the given ID.
+func (t *NodeTable) Get(id NodeID) (NodeInfo, bool) {
+	nodes := t.List()
+	index, found := slices.BinarySearchFunc(nodes, id, func(node NodeInfo, id NodeID) int { return cmp.Compare(node.ID, id) })
+	if !found {
+		return NodeInfo{}, false
+	}
+	return nodes[index], true
+}
