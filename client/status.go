@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+)
+
+// AlarmKind names a condition that every console shows in its banner.
+type AlarmKind string
+
+// The kinds of alarm.
+const (
+	AlarmNodeDown   AlarmKind = "node_down"
+	AlarmQuorumLost AlarmKind = "quorum_lost"
+	AlarmNotSaving  AlarmKind = "not_saving"
+	AlarmDiskLow    AlarmKind = "disk_low"
+)
+
+// Alarm is one active condition that needs an operator.
+type Alarm struct {
+	Kind    AlarmKind `json:"kind"`
+	Message string    `json:"message"`
+}
+
+// AlarmList is what a console polls: the alarms, the nodes' base URLs and the cluster time.
+type AlarmList struct {
+	Alarms    []Alarm   `json:"alarms"`
+	Addresses []string  `json:"addresses"`
+	Time      Timestamp `json:"time"`
+}
+
+// NodeStatus describes one node. The figures are zero when it is not Reachable.
+type NodeStatus struct {
+	ID            int    `json:"id"`
+	Name          string `json:"name"`
+	Address       string `json:"address"`
+	FailureDomain string `json:"failure_domain,omitempty"`
+	Reachable     bool   `json:"reachable"`
+	Voter         bool   `json:"voter"`
+	VoterOnly     bool   `json:"voter_only,omitempty"`
+	Draining      bool   `json:"draining,omitempty"`
+	DiskFull      bool   `json:"disk_full,omitempty"`
+	DiskStalled   bool   `json:"disk_stalled,omitempty"`
+	// OwnedCameraCount is the number of cameras whose owner is this node.
+	OwnedCameraCount int   `json:"owned_camera_count"`
+	UsedBytes        int64 `json:"used_bytes"`
+	FreeBytes        int64 `json:"free_bytes"`
+}
+
+// StorageStatus describes the recordings of the whole cluster.
+type StorageStatus struct {
+	UsedBytes int64 `json:"used_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+	// DaysLeft is the time until the disks are full. It is nil when usage is not growing.
+	DaysLeft *float64 `json:"days_left,omitempty"`
+	// UnderReplicatedBytes is the footage that has fewer than two copies.
+	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
+	// RepairedBytes is the footage that the running nodes have copied to restore two copies.
+	RepairedBytes int64 `json:"repaired_bytes"`
+	// RepairIdle means that every reachable node has checked its copies and has nothing to repair.
+	RepairIdle bool `json:"repair_idle"`
+}
+
+// Status describes the cluster as one node sees it.
+type Status struct {
+	Version   string       `json:"version"`
+	Time      Timestamp    `json:"time"`
+	HasQuorum bool         `json:"has_quorum"`
+	Alarms    []Alarm      `json:"alarms"`
+	Nodes     []NodeStatus `json:"nodes"`
+	// CameraCounts, BacklogBytes and LargestBacklogs cover the caller's camera groups.
+	CameraCounts    map[CameraState]int `json:"camera_counts"`
+	BacklogBytes    int64               `json:"backlog_bytes"`
+	LargestBacklogs []Camera            `json:"largest_backlogs"`
+	Storage         StorageStatus       `json:"storage"`
+}
+
+// GetStatus returns the state of the nodes, the cameras and the storage.
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return fetchJSON[Status](ctx, c, newQuery("/status", nil))
+}
+
+// GetAlarms returns the active alarms.
+func (c *Client) GetAlarms(ctx context.Context) (AlarmList, error) {
+	return fetchJSON[AlarmList](ctx, c, newQuery("/alarms", nil))
+}
+
+// GetMetrics returns the metrics of the node at baseURL in the Prometheus text format.
+func (c *Client) GetMetrics(ctx context.Context, baseURL string) ([]byte, error) {
+	return c.fetchFromNode(ctx, baseURL, "/metrics")
+}
+
+// CheckReady returns nil if the node at baseURL is ready for cameras and viewers.
+func (c *Client) CheckReady(ctx context.Context, baseURL string) error {
+	_, err := c.fetchFromNode(ctx, baseURL, "/readyz")
+	return err
+}
+
+func (c *Client) fetchFromNode(ctx context.Context, address, path string) ([]byte, error) {
+	baseURL, err := parseBaseURL(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path})
+	if result.err != nil {
+		return nil, result.err
+	}
+	defer result.response.Body.Close()
+	return io.ReadAll(result.response.Body)
+}
