@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/flynn/noise"
+)
+
+// Responder is the cluster's side of handshakes. It is safe for concurrent use if its reader is.
+type Responder struct {
+	keyPair noise.DHKey
+	random  io.Reader
+}
+
+// NewResponder returns a Responder for the cluster's key. random is crypto/rand.Reader outside
+// simulations.
+func NewResponder(clusterKey PrivateKey, random io.Reader) *Responder {
+	return &Responder{newKeyPair(clusterKey), random}
+}
+
+// Handshake is an authenticated Hello and, after Answer, its Welcome.
+type Handshake struct {
+	Hello Hello
+	// PublicKey is the key with which the agent authenticated.
+	PublicKey PublicKey
+
+	header         Header
+	state          *noise.HandshakeState
+	helloBody      []byte
+	welcomeMessage []byte
+}
+
+// ParseHelloToken returns the token of a Hello datagram without any public-key operation.
+func ParseHelloToken(datagram []byte) (Token, error) {
+	if _, err := parseHeaderOfType(datagram, TypeHello); err != nil {
+		return 0, err
+	}
+	return Token(binary.BigEndian.Uint64(datagram[HeaderSize:])), nil
+}
+
+// ReadHello decrypts a Hello datagram. The caller checks the token and the public key.
+func (r *Responder) ReadHello(datagram []byte) (*Handshake, error) {
+	header, err := parseHeaderOfType(datagram, TypeHello)
+	if err != nil {
+		return nil, err
+	}
+	body := bytes.Clone(datagram[HeaderSize:])
+	state, err := noise.NewHandshakeState(noise.Config{
+		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Random: r.random,
+		Prologue: buildPrologue(header, Token(binary.BigEndian.Uint64(body))), StaticKeypair: r.keyPair,
+	})
+	if err != nil {
+		return nil, err
+	}
+	payload, _, _, err := state.ReadMessage(nil, body[tokenSize:])
+	if err != nil {
+		return nil, ErrAuthentication
+	}
+	hello, err := decodeCBOR[Hello](payload)
+	if err != nil {
+		return nil, err
+	}
+	return &Handshake{Hello: hello, PublicKey: PublicKey(state.PeerStatic()), header: header, state: state, helloBody: body}, nil
+}
+
+// Matches reports whether datagram is a copy, from any path, of the Hello that h was read from.
+func (h *Handshake) Matches(datagram []byte) bool {
+	return len(datagram) == HelloSize && bytes.Equal(datagram[HeaderSize:], h.helloBody)
+}
+
+// Answer completes the handshake, once. The session is nil if welcome is a refusal.
+func (h *Handshake) Answer(welcome Welcome) (*Session, error) {
+	message, toOwner, toAgent, err := h.state.WriteMessage(nil, encodeCBOR(welcome))
+	if err != nil {
+		return nil, fmt.Errorf("write Welcome for camera %d: %w", h.header.Camera, err)
+	}
+	if size := HeaderSize + len(message); size > HelloSize {
+		return nil, fmt.Errorf("write Welcome for camera %d: size %d exceeds the Hello's %d", h.header.Camera, size, HelloSize)
+	}
+	h.welcomeMessage = message
+	if welcome.Refusal != 0 {
+		return nil, nil
+	}
+	return newSession(h.header, toAgent, toOwner), nil
+}
+
+// AppendWelcome appends the Welcome datagram for path. Answer must have succeeded.
+func (h *Handshake) AppendWelcome(buffer []byte, path PathID) []byte {
+	header := Header{Type: TypeWelcome, Path: path, Session: h.header.Session, Camera: h.header.Camera}
+	return append(header.append(buffer), h.welcomeMessage...)
+}

@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// streamKeyPrefix carries the format version.
+const streamKeyPrefix = "fieldcam1_"
+
+// StreamKey is all that an agent needs to stream as one camera.
+type StreamKey struct {
+	Camera  media.CameraID `cbor:"1,keyasint"`
+	Private PrivateKey     `cbor:"2,keyasint"`
+	Cluster PublicKey      `cbor:"3,keyasint"`
+	// Addresses are the cluster's ingest addresses, as host:port, when the key was issued.
+	Addresses []string `cbor:"4,keyasint"`
+}
+
+// NewStreamKey draws a key for camera. The cluster keeps only Private.Public().
+func NewStreamKey(camera media.CameraID, cluster PublicKey, addresses []string) StreamKey {
+	return StreamKey{camera, NewPrivateKey(), cluster, addresses}
+}
+
+// Encode returns the pasteable form of k: a prefix, then base64url of CBOR and its CRC-32.
+func (k StreamKey) Encode() string {
+	body := encodeCBOR(k)
+	body = binary.BigEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
+	return streamKeyPrefix + base64.RawURLEncoding.EncodeToString(body)
+}
+
+// LogValue keeps the private key out of structured logs.
+func (k StreamKey) LogValue() slog.Value {
+	return slog.StringValue(fmt.Sprintf("[stream key of camera %d]", k.Camera))
+}
+
+// ParseStreamKey decodes the result of Encode. It ignores the white space, line breaks, quotation
+// marks and byte order mark that editors and mail programs add. Its errors never quote text.
+func ParseStreamKey(text string) (StreamKey, error) {
+	text = strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'")
+	encoded, hasPrefix := strings.CutPrefix(text, streamKeyPrefix)
+	if !hasPrefix {
+		return StreamKey{}, fmt.Errorf("parse stream key: text does not start with %q", streamKeyPrefix)
+	}
+	body, err := base64.RawURLEncoding.DecodeString(encoded)
+	size := len(body) - crc32.Size
+	if err != nil || size < 0 || crc32.ChecksumIEEE(body[:size]) != binary.BigEndian.Uint32(body[size:]) {
+		return StreamKey{}, errors.New("parse stream key: checksum mismatch; the key is truncated or mistyped")
+	}
+	var key StreamKey
+	if err := cbor.Unmarshal(body[:size], &key); err != nil {
+		return StreamKey{}, fmt.Errorf("parse stream key: %w", err)
+	}
+	return key, nil
+}
