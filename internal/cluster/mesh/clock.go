@@ -1,0 +1,94 @@
+package mesh
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// maxDriftDivisor bounds the rate difference of two monotonic clocks at 1,000 ppm: NTP slews each by
+// at most 500 ppm.
+const maxDriftDivisor = 1000
+
+// wallOffset is Unix time minus one process's monotonic time.
+type wallOffset = time.Duration
+
+func readWallOffset() wallOffset { return wallOffset(time.Now().UnixNano() - int64(media.Now())) }
+
+// peerClock relates a peer process's clocks to this process's monotonic clock. It is immutable.
+type peerClock struct {
+	// leastOffset is a lower bound on the local monotonic time minus the peer's.
+	leastOffset time.Duration
+	wallOffset  wallOffset
+	sampledAt   media.Instant
+}
+
+// addSample returns c, which may be nil, updated with a completed round trip. The echoed heartbeat
+// was sent before the peer received it, which bounds the offset from below.
+func (c *peerClock) addSample(now media.Instant, received heartbeat) *peerClock {
+	offset := received.EchoSentAt.Sub(received.EchoReceivedAt)
+	if c != nil {
+		offset = max(offset, c.leastOffset-now.Sub(c.sampledAt)/maxDriftDivisor)
+	}
+	return &peerClock{leastOffset: offset, wallOffset: received.WallOffset - offset, sampledAt: now}
+}
+
+// EarliestLocal returns a lower bound, on this process's clock, for an instant on the clock of
+// node's current process. It returns false before the first round trip with that process.
+func (m *Mesh) EarliestLocal(node NodeID, instant media.Instant) (media.Instant, bool) {
+	if node == m.config.Self.Node {
+		return instant, true
+	}
+	if p := m.getPeer(node); p != nil {
+		if clock := p.clock.Load(); clock != nil {
+			return instant.Add(clock.leastOffset), true
+		}
+	}
+	return 0, false
+}
+
+// ClusterTime returns the median of the nodes' wall clocks, so that a minority of wrong or stepping
+// clocks has no effect. A majority of the clocks that were heard lie within uncertainty of it.
+func (m *Mesh) ClusterTime() (now media.Timestamp, uncertainty time.Duration) {
+	estimate := m.clock.estimate.Load()
+	return media.Timestamp(0).Add(time.Duration(media.Now()) + estimate.offset), estimate.uncertainty
+}
+
+func (m *Mesh) updateClock() {
+	peers := *m.peers.Load()
+	offsets := []wallOffset{readWallOffset()}
+	for _, p := range peers {
+		if clock := p.clock.Load(); clock != nil && p.getState().Reachable {
+			offsets = append(offsets, clock.wallOffset)
+		}
+	}
+	m.clock.update(offsets, len(peers)+1)
+}
+
+type clockEstimate struct {
+	offset      wallOffset
+	uncertainty time.Duration
+}
+
+type clusterClock struct{ estimate atomic.Pointer[clockEstimate] }
+
+// update takes the median of offsets. Without a majority of nodeCount, cluster time continues on the
+// monotonic clock. The previous estimate breaks a tie between two middle values.
+func (c *clusterClock) update(offsets []wallOffset, nodeCount int) {
+	if 2*len(offsets) <= nodeCount {
+		return
+	}
+	slices.Sort(offsets)
+	median, upperMedian := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	if previous := c.estimate.Load(); previous != nil && (upperMedian-previous.offset).Abs() < (median-previous.offset).Abs() {
+		median = upperMedian
+	}
+	deviations := make([]time.Duration, len(offsets))
+	for index, offset := range offsets {
+		deviations[index] = (offset - median).Abs()
+	}
+	slices.Sort(deviations)
+	c.estimate.Store(&clockEstimate{median, deviations[len(deviations)/2]})
+}

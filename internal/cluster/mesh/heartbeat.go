@@ -1,0 +1,113 @@
+package mesh
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const heartbeatInterval = 50 * time.Millisecond
+
+// heartbeat goes to every peer on every tick, in CBOR. Its echo of the latest heartbeat from that
+// peer completes a round trip.
+type heartbeat struct {
+	SentAt         media.Instant `cbor:"1,keyasint"`
+	WallOffset     wallOffset    `cbor:"2,keyasint"`
+	EchoProcess    ProcessID     `cbor:"3,keyasint"`
+	EchoSentAt     media.Instant `cbor:"4,keyasint"`
+	EchoReceivedAt media.Instant `cbor:"5,keyasint"`
+	Health         Health        `cbor:"6,keyasint,omitzero"`
+	Reaches        []NodeID      `cbor:"7,keyasint"`
+}
+
+func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
+	ticker := time.NewTicker(heartbeatInterval)
+	defer ticker.Stop()
+	for {
+		m.publishStates()
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.changed:
+			m.reconcilePeers(ctx, writers)
+		case <-ticker.C:
+			m.sendHeartbeats()
+		}
+		m.updateClock()
+	}
+}
+
+func (m *Mesh) sendHeartbeats() {
+	next := heartbeat{WallOffset: readWallOffset()}
+	if m.config.GetHealth != nil {
+		next.Health = m.config.GetHealth()
+	}
+	for _, state := range m.Peers() {
+		if state.Reachable {
+			next.Reaches = append(next.Reaches, state.Member.Node)
+		}
+	}
+	m.metrics.reachablePeers.Set(float64(len(next.Reaches)))
+	for _, p := range *m.peers.Load() {
+		p.advanceTick(&next)
+		next.SentAt = media.Now()
+		message, _ := cbor.Marshal(next) // Every field is encodable.
+		p.queues[laneControl].push(kindHeartbeat, [][]byte{message})
+	}
+}
+
+func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
+	var received heartbeat
+	if err := cbor.Unmarshal(message, &received); err != nil {
+		m.config.Logger.Warn("dropped a malformed heartbeat", "peer", p.node, "error", err)
+	} else if p.receiveHeartbeat(media.Now(), m.config.Self.Process, process, received) {
+		signal(m.changed)
+	}
+}
+
+// publishStates replaces the snapshot that Peers returns and reports its changes to the observers.
+func (m *Mesh) publishStates() {
+	peers := *m.peers.Load()
+	states := make([]PeerState, 0, len(peers))
+	for _, node := range slices.Sorted(maps.Keys(peers)) {
+		state := peers[node].getState()
+		states = append(states, state)
+		if peers[node].reachable.Swap(state.Reachable) != state.Reachable {
+			m.config.Logger.Info("peer reachability changed", "peer", node, "reachable", state.Reachable)
+			if !state.Reachable {
+				m.metrics.suspicions.Inc()
+			}
+		}
+	}
+	previous := *m.states.Swap(&states)
+	for _, state := range previous {
+		if peers[state.Member.Node] == nil {
+			m.notifyObservers(PeerState{Member: state.Member, Disconnects: state.Disconnects + 1})
+		}
+	}
+	for _, state := range states {
+		if !slices.ContainsFunc(previous, state.equals) {
+			m.notifyObservers(state)
+		}
+	}
+}
+
+func (m *Mesh) notifyObservers(state PeerState) {
+	m.mutex.Lock()
+	observers := m.observers
+	m.mutex.Unlock()
+	for _, observer := range observers {
+		observer(state)
+	}
+}
+
+func (s PeerState) equals(other PeerState) bool {
+	return s.Member == other.Member && s.Reachable == other.Reachable && s.Health == other.Health &&
+		s.Disconnects == other.Disconnects && slices.Equal(s.Reaches, other.Reaches)
+}

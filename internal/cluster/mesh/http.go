@@ -1,0 +1,76 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const httpIdleTimeout = 30 * time.Second
+
+// Mux returns the routes that this node serves to its peers.
+func (m *Mesh) Mux() *http.ServeMux { return m.mux }
+
+// HTTPClient returns the client for URLs from URL. Callers set timeouts through the context.
+func (m *Mesh) HTTPClient() *http.Client { return m.httpClient }
+
+// URL returns the URL of path on node, which may be this node. path starts with a slash.
+func (m *Mesh) URL(node NodeID, path string) string {
+	return "https://" + m.getAddresses()[node] + path
+}
+
+// newHTTPClient uses HTTP/1.1, so that each bulk stream has its own connection and flow control.
+func newHTTPClient(config *tls.Config) *http.Client {
+	config = config.Clone()
+	config.NextProtos = []string{"http/1.1"}
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     config,
+		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     httpIdleTimeout,
+		DisableCompression:  true,
+	}}
+}
+
+// serve accepts HTTP and message connections until ctx ends, and waits for all of them to close.
+func (m *Mesh) serve(ctx context.Context) error {
+	config := m.config.ServerTLS.Clone()
+	config.NextProtos = []string{protocolName, "http/1.1"}
+	var connections sync.WaitGroup
+	server := &http.Server{
+		Handler:           m.mux,
+		ReadHeaderTimeout: httpIdleTimeout,
+		IdleTimeout:       2 * httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
+			protocolName: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				err := m.readConnection(conn)
+				m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
+			},
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				connections.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				connections.Done()
+			}
+		},
+	}
+	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
+	defer stop()
+	err := server.Serve(tls.NewListener(bufferedListener{m.config.Listener}, config))
+	server.Close()
+	connections.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve peer port %s: %w", m.config.Listener.Addr(), err)
+}

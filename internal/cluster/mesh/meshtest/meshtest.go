@@ -1,0 +1,123 @@
+// Package meshtest starts real meshes on the loopback interface for tests.
+package meshtest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+// Cluster is a set of running meshes. The mesh at index i has NodeID i+1.
+type Cluster struct {
+	Meshes []*mesh.Mesh
+	// Addresses are the meshes' listen addresses.
+	Addresses map[mesh.NodeID]string
+
+	t      testing.TB
+	tls    *tls.Config
+	stops  []func()
+	health []atomic.Pointer[mesh.Health]
+}
+
+// New starts nodeCount meshes and waits until all reach each other. They stop when the test ends.
+func New(t testing.TB, nodeCount int) *Cluster {
+	t.Helper()
+	c := &Cluster{
+		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
+		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
+	}
+	for index := range nodeCount {
+		c.start(index)
+	}
+	c.waitUntilConnected()
+	return c
+}
+
+// Stop ends the mesh at index, as if its process had exited.
+func (c *Cluster) Stop(index int) {
+	if stop := c.stops[index]; stop != nil {
+		stop()
+		c.stops[index] = nil
+	}
+}
+
+// Restart replaces the mesh at index with one that has a new ProcessID and no handlers, and waits
+// until all running meshes reach each other.
+func (c *Cluster) Restart(index int) {
+	c.Stop(index)
+	c.start(index)
+	c.waitUntilConnected()
+}
+
+// SetHealth sets what the mesh at index reports in its heartbeats.
+func (c *Cluster) SetHealth(index int, health mesh.Health) { c.health[index].Store(&health) }
+
+func (c *Cluster) start(index int) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(c.t, err)
+	self := mesh.Member{Node: mesh.NodeID(index + 1), Process: mesh.NewProcessID()}
+	c.SetHealth(index, mesh.Health{})
+	m := mesh.New(mesh.Config{
+		Self: self, Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
+		GetHealth: func() mesh.Health { return *c.health[index].Load() }, Logger: slog.New(slog.DiscardHandler),
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { assert.NoError(c.t, m.Run(ctx)) })
+	c.Meshes[index], c.Addresses[self.Node] = m, listener.Addr().String()
+	c.stops[index] = func() {
+		cancel()
+		group.Wait()
+	}
+	c.t.Cleanup(c.stops[index])
+}
+
+func (c *Cluster) waitUntilConnected() {
+	running := map[mesh.Member]*mesh.Mesh{}
+	for index, m := range c.Meshes {
+		if c.stops[index] != nil {
+			m.SetAddresses(c.Addresses)
+			running[m.Self()] = m
+		}
+	}
+	require.Eventually(c.t, func() bool {
+		linkCount := 0
+		for _, m := range running {
+			for _, peer := range m.Peers() {
+				if peer.Reachable && running[peer.Member] != nil {
+					linkCount++
+				}
+			}
+		}
+		return linkCount == len(running)*(len(running)-1)
+	}, 30*time.Second, 5*time.Millisecond, "meshes did not connect")
+}
+
+func newTLSConfig(t testing.TB) *tls.Config {
+	public, private, err := ed25519.GenerateKey(rand.Reader)
+	require.NoError(t, err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(der)
+	require.NoError(t, err)
+	pool := x509.NewCertPool()
+	pool.AddCert(certificate)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}},
+		RootCAs:      pool, ClientCAs: pool, ClientAuth: tls.RequireAndVerifyClientCert, MinVersion: tls.VersionTLS13,
+	}
+}

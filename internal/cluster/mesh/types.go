@@ -1,0 +1,91 @@
+package mesh
+
+import "math/rand/v2"
+
+// NodeID names a node for as long as it belongs to the cluster. IDs start at 1.
+type NodeID uint16
+
+// ProcessID is drawn at random each time a node starts. It is never zero.
+type ProcessID uint64
+
+// NewProcessID draws the ID of this process.
+func NewProcessID() ProcessID { return ProcessID(rand.Uint64() | 1) }
+
+// Member is one process of one node. The zero value means none.
+type Member struct {
+	Node    NodeID    `json:"node"`
+	Process ProcessID `json:"process,string"`
+}
+
+// Kind selects a message's handler and its lane.
+type Kind uint8
+
+// Message kinds. Kinds that share a lane are delivered in the order in which they were sent.
+const (
+	// The control lane is written at once. It is not for per-frame messages.
+	kindHeartbeat Kind = iota
+	KindOwnership
+	KindFanoutControl
+	// The live lane is coalesced for a few milliseconds.
+	KindReplication
+	KindFanout
+	KindUplink
+	KindDownlink
+	// The bulk lane is coalesced for longer.
+	KindBackfill
+	kindCount
+)
+
+// lane is one TCP connection to a peer. Separate lanes keep a backlog of lower priority from
+// delaying messages of higher priority.
+type lane uint8
+
+const (
+	laneControl lane = iota
+	laneLive
+	laneBulk
+	laneCount
+)
+
+func (l lane) String() string { return [...]string{"control", "live", "bulk"}[l] }
+
+func (k Kind) getLane() lane {
+	switch {
+	case k < KindReplication:
+		return laneControl
+	case k < KindBackfill:
+		return laneLive
+	default:
+		return laneBulk
+	}
+}
+
+// Health is what a node says of itself in every heartbeat.
+type Health struct {
+	// DiskStalled is set while the node cannot complete an fdatasync.
+	DiskStalled bool
+	// DiskFull is set while the node has no room for recordings.
+	DiskFull bool
+	// Overloaded is set while the node sheds ingest load.
+	Overloaded bool
+	// Stopping is set while the node hands over its cameras before it exits.
+	Stopping bool
+}
+
+// PeerState is this node's view of another node.
+type PeerState struct {
+	// Member.Process is that of the newest process heard from, or zero.
+	Member Member
+	// Reachable is set while every lane is connected and heartbeat round trips complete.
+	Reachable bool
+	// Health and Reaches are from the peer's latest heartbeat.
+	Health Health
+	// Reaches lists the nodes that the peer finds reachable, in rising order.
+	Reaches []NodeID
+	// Disconnects rises whenever messages to or from the peer may have been lost.
+	Disconnects uint64
+}
+
+// Handler receives a message on its connection's reader goroutine. It must not block, and message
+// is valid only during the call.
+type Handler = func(from Member, message []byte)

@@ -1,0 +1,119 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	redialInterval = 100 * time.Millisecond
+	// maxRetainedBuffer is the largest queue buffer that is kept after a burst.
+	maxRetainedBuffer = 2 << 20
+)
+
+// getWriteInterval returns the least time between two writes on a lane. A write costs about the same
+// whatever its size, so the live interval grows with the peer count to bound writes per second.
+func getWriteInterval(l lane, peerCount int) time.Duration {
+	switch l {
+	case laneControl:
+		return 0
+	case laneLive:
+		return min(max(time.Duration(peerCount)*time.Millisecond, 3*time.Millisecond), 12*time.Millisecond)
+	default:
+		return 20 * time.Millisecond
+	}
+}
+
+// runWriter keeps one lane to p connected until p is removed.
+func (m *Mesh) runWriter(p *peer, l lane) {
+	for p.ctx.Err() == nil {
+		err := m.writeConnection(p, l)
+		m.config.Logger.Debug("peer connection ended", "peer", p.node, "lane", l.String(), "error", err)
+		select {
+		case <-p.ctx.Done():
+		case <-time.After(redialInterval):
+		}
+	}
+}
+
+// writeConnection dials p and writes the lane's queue until the connection fails.
+func (m *Mesh) writeConnection(p *peer, l lane) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+
+	address := m.getAddresses()[p.node]
+	tcpConn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { tcpConn.Close() })
+	socket := &bufferedConn{Conn: tcpConn}
+	conn, err := m.openLane(socket, address, preface{m.config.Self, p.node, l})
+	if err != nil {
+		return err
+	}
+	socket.writer = bufio.NewWriterSize(tcpConn, l.getSocketBufferSize())
+	group.Go(func() {
+		// The acceptor sends nothing more, so Read returns when the connection ends.
+		_, _ = conn.Read(make([]byte, 1))
+		cancel()
+	})
+
+	p.setOutbound(l, cancel)
+	signal(m.changed)
+	defer signal(m.changed)
+	defer p.setOutbound(l, nil)
+
+	var buffer []byte
+	for {
+		select {
+		case <-ctx.Done():
+			return net.ErrClosed
+		case <-p.queues[l].ready:
+		}
+		started := time.Now()
+		buffer = p.queues[l].swap(buffer)
+		// The failure detector closes the connection of a peer that stops reading.
+		if _, err := conn.Write(buffer); err != nil {
+			return err
+		}
+		if err := socket.flush(); err != nil {
+			return err
+		}
+		m.metrics.sentBytes[l].Add(float64(len(buffer)))
+		if cap(buffer) > maxRetainedBuffer && len(buffer) < cap(buffer)/4 {
+			buffer = nil
+		}
+		time.Sleep(getWriteInterval(l, len(*m.peers.Load())) - time.Since(started))
+	}
+}
+
+// openLane runs the TLS handshake and exchanges the preface.
+func (m *Mesh) openLane(socket net.Conn, address string, opening preface) (*tls.Conn, error) {
+	config := m.config.ClientTLS.Clone()
+	config.NextProtos = []string{protocolName}
+	config.DynamicRecordSizingDisabled = true
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	conn := tls.Client(socket, config)
+	if err := conn.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
+		return nil, err
+	}
+	if err := binary.Write(conn, binary.BigEndian, opening); err != nil {
+		return nil, fmt.Errorf("write preface to %s: %w", address, err)
+	}
+	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+		return nil, fmt.Errorf("read answer to preface from %s: %w", address, err)
+	}
+	return conn, conn.SetDeadline(time.Time{})
+}
