@@ -1,0 +1,121 @@
+package scenario
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// EventType names what an Event does.
+type EventType string
+
+// The event types.
+const (
+	LinkOutage    EventType = "link_outage"
+	LinkChange    EventType = "link_change"
+	CameraRestart EventType = "camera_restart"
+	CameraClone   EventType = "camera_clone"
+	KeyRevoke     EventType = "key_revoke"
+	ViewerJoin    EventType = "viewer_join"
+	Replay        EventType = "replay"
+	NodeKill      EventType = "node_kill"
+	NodePause     EventType = "node_pause"
+	NodePartition EventType = "node_partition"
+)
+
+// Values of Event.Disk.
+const (
+	DiskKeep  = "keep"
+	DiskEmpty = "empty"
+	DiskOld   = "old"
+)
+
+// eventFields lists the fields of each event type beside at_s and type.
+var eventFields = map[EventType]struct{ required, optional []string }{
+	LinkOutage:    {[]string{"duration_s"}, []string{"count", "group", "paths", "recover_within_s"}},
+	LinkChange:    {[]string{"duration_s"}, []string{"count", "group", "paths", "extra_delay_ms", "capacity_factor", "loss"}},
+	CameraRestart: {[]string{"duration_s"}, []string{"count", "group", "recover_within_s"}},
+	CameraClone:   {[]string{"duration_s"}, []string{"count", "group"}},
+	KeyRevoke:     {nil, []string{"count", "group"}},
+	ViewerJoin:    {[]string{"count"}, []string{"within_s", "group", "duration_s"}},
+	Replay:        {[]string{"count", "length_s"}, []string{"group"}},
+	NodeKill:      {[]string{"node"}, []string{"duration_s", "disk"}},
+	NodePause:     {[]string{"node", "duration_s"}, nil},
+	NodePartition: {[]string{"node", "duration_s"}, nil},
+}
+
+// Event is one scheduled fault or burst of load. Its Type decides which fields apply.
+type Event struct {
+	// At counts from the end of warm-up.
+	At   Seconds   `json:"at_s"`
+	Type EventType `json:"type"`
+	// Count is 0 for every camera of Group, and Group is empty for every group.
+	Count int    `json:"count"`
+	Group string `json:"group"`
+	// Paths is nil for every path.
+	Paths []int `json:"paths"`
+	// Duration is nil for an effect that lasts to the end of the run.
+	Duration       *Seconds `json:"duration_s"`
+	RecoverWithin  Seconds  `json:"recover_within_s"`
+	ExtraDelayMs   float64  `json:"extra_delay_ms"`
+	CapacityFactor float64  `json:"capacity_factor"`
+	// Loss is nil for an unchanged loss rate.
+	Loss   *Range       `json:"loss"`
+	Within Seconds      `json:"within_s"`
+	Length Seconds      `json:"length_s"`
+	Node   NodeSelector `json:"node"`
+	Disk   string       `json:"disk"`
+}
+
+// UnmarshalJSON implements json.Unmarshaler. A field of another event type is an unknown field.
+func (e *Event) UnmarshalJSON(data []byte) error {
+	type fields Event
+	*e = Event{CapacityFactor: 1, Disk: DiskKeep}
+	if err := decodeStrictly("event", data, (*fields)(e)); err != nil {
+		return err
+	}
+	allowed, isKnown := eventFields[e.Type]
+	if !isKnown {
+		return fmt.Errorf("event: type %q is not one of %v", e.Type, slices.Sorted(maps.Keys(eventFields)))
+	}
+	var present map[string]any
+	if err := json.Unmarshal(data, &present); err != nil {
+		return err
+	}
+	required := append([]string{"at_s", "type"}, allowed.required...)
+	for _, name := range required {
+		if present[name] == nil {
+			return fmt.Errorf("%s event: field %q is required", e.Type, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(present)) {
+		if !slices.Contains(required, name) && !slices.Contains(allowed.optional, name) {
+			return fmt.Errorf("%s event: unknown field %q", e.Type, name)
+		}
+	}
+	if present["count"] != nil && e.Count < 1 {
+		return fmt.Errorf("%s event: count is %d, expected at least 1", e.Type, e.Count)
+	}
+	return nil
+}
+
+// NodeSelector is a node index, or BusiestNode.
+type NodeSelector int
+
+// BusiestNode selects the owner of the most watched camera at the time of the event.
+const BusiestNode NodeSelector = -1
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (n *NodeSelector) UnmarshalJSON(data []byte) error {
+	if string(data) == `"busiest"` {
+		*n = BusiestNode
+		return nil
+	}
+	var index uint16
+	if json.Unmarshal(data, &index) != nil {
+		return fmt.Errorf(`node %.60s is neither an index nor "busiest"`, data)
+	}
+	*n = NodeSelector(index)
+	return nil
+}

@@ -1,0 +1,129 @@
+// Package scenario reads and validates the JSON files that describe a simulation. The format is
+// documented in docs/simulator.md.
+//
+// It imports no other fieldcam package and starts no goroutine. A loaded Scenario is read-only.
+package scenario
+
+import (
+	"math"
+	"time"
+)
+
+// Values of Scenario.Landing.
+const (
+	LandingRandom = "random"
+	LandingDirect = "direct"
+)
+
+// Scenario is one simulation: a cluster, its cameras and viewers, and a list of events.
+type Scenario struct {
+	Name          string `json:"name"`
+	Description   string `json:"description"`
+	Seed          Seed   `json:"seed"`
+	Nodes         int    `json:"nodes"`
+	NodeMemoryMiB int    `json:"node_memory_mib"`
+	// ReorderBudgetMiB is 0 for the node's default.
+	ReorderBudgetMiB int           `json:"reorder_budget_mib"`
+	Landing          string        `json:"landing"`
+	Warmup           Seconds       `json:"warmup_s"`
+	Duration         Seconds       `json:"duration_s"`
+	Drain            Seconds       `json:"drain_s"`
+	Cameras          []CameraGroup `json:"cameras"`
+	Viewers          []ViewerGroup `json:"viewers"`
+	Events           []Event       `json:"events"`
+}
+
+// CameraGroup describes cameras that draw their parameters from the same ranges.
+type CameraGroup struct {
+	Group       string  `json:"group"`
+	Count       int     `json:"count"`
+	BitrateKbps Range   `json:"bitrate_kbps"`
+	FPS         float64 `json:"fps"`
+	GOP         Seconds `json:"gop_s"`
+	// MinBitrateKbps is nil for a fixed-rate encoder.
+	MinBitrateKbps *float64 `json:"min_bitrate_kbps"`
+	KeyframeRatio  Range    `json:"keyframe_ratio"`
+	SizeJitter     float64  `json:"size_jitter"`
+	ClockOffsetMs  Range    `json:"clock_offset_ms"`
+	Paths          []Path   `json:"paths"`
+}
+
+// Path describes one modem. Exactly one of Kbps, Walk and Trace is set.
+type Path struct {
+	Kbps      *Range  `json:"kbps"`
+	Walk      *Walk   `json:"walk"`
+	Trace     *Trace  `json:"trace"`
+	DelayMs   Range   `json:"delay_ms"`
+	JitterMs  float64 `json:"jitter_ms"`
+	Loss      Range   `json:"loss"`
+	LossBurst float64 `json:"loss_burst"`
+	Reorder   float64 `json:"reorder"`
+	Duplicate float64 `json:"duplicate"`
+	QueueKB   float64 `json:"queue_kb"`
+	MTU       int     `json:"mtu"`
+	Outage    *Outage `json:"outage"`
+}
+
+// Walk is an uplink capacity that follows a reflected random walk.
+type Walk struct {
+	MinKbps  float64 `json:"min_kbps"`
+	MaxKbps  float64 `json:"max_kbps"`
+	StepMs   float64 `json:"step_ms"`
+	StepKbps float64 `json:"step_kbps"`
+}
+
+// Outage describes a path's random outages, whose starts form a Poisson process.
+type Outage struct {
+	MeanInterval Seconds `json:"mean_interval_s"`
+	DurationS    Range   `json:"duration_s"`
+	NewAddress   bool    `json:"new_address"`
+}
+
+// ViewerGroup describes dispatchers that behave alike.
+type ViewerGroup struct {
+	Group string  `json:"group"`
+	Count int     `json:"count"`
+	Feeds int     `json:"feeds"`
+	ZipfS float64 `json:"zipf_s"`
+	// SwitchInterval is 0 for viewers that never replace a feed.
+	SwitchInterval Seconds `json:"switch_interval_s"`
+	// DownlinkKbps is nil for an unlimited read rate.
+	DownlinkKbps *Range `json:"downlink_kbps"`
+}
+
+// DefaultCameraGroup returns a camera group in which every optional field has its default.
+func DefaultCameraGroup() CameraGroup {
+	return CameraGroup{BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3}
+}
+
+// DefaultPath returns a path without a capacity, in which every other field has its default.
+func DefaultPath() Path {
+	return Path{DelayMs: Fixed(40), JitterMs: 5, Loss: Fixed(0.01), LossBurst: 3, QueueKB: 150, MTU: 1400}
+}
+
+// CaptureEnd returns the time from the start of warm-up to the end of capture.
+func (s *Scenario) CaptureEnd() time.Duration { return s.Warmup.Duration() + s.Duration.Duration() }
+
+// Scale multiplies every count by factor, with a minimum of 1, and validates the result.
+func (s *Scenario) Scale(factor float64) error {
+	var checks validator
+	checks.checkPositive("scale", factor, maxCameras)
+	if err := checks.join(); err != nil {
+		return err
+	}
+	scale := func(count *int) {
+		if *count > 0 {
+			*count = max(1, int(math.Round(float64(*count)*factor)))
+		}
+	}
+	for i := range s.Cameras {
+		scale(&s.Cameras[i].Count)
+	}
+	for i := range s.Viewers {
+		scale(&s.Viewers[i].Count)
+	}
+	for i := range s.Events {
+		scale(&s.Events[i].Count)
+	}
+	return s.validate()
+}
