@@ -1,0 +1,104 @@
+package recording
+
+import (
+	"errors"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+var (
+	// ErrInvalidArgument is wrapped by every error that the caller's input causes.
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrNotFound is wrapped when the named legal hold does not exist.
+	ErrNotFound = errors.New("not found")
+	// ErrBusy is wrapped when this node already runs its maximum number of exports.
+	ErrBusy = errors.New("too many concurrent requests")
+)
+
+// State says whether a time range is recorded, or why it is not.
+type State string
+
+const (
+	// StateSaved marks video that can be replayed.
+	StateSaved State = "saved"
+	// StateNotUploaded marks a range whose frames, if there are any, are still on the camera.
+	StateNotUploaded State = "not_uploaded"
+	// StateNeverCaptured marks a range in which the camera produced no video.
+	StateNeverCaptured State = "never_captured"
+	// StateExpired marks a range that is past its retention period.
+	StateExpired State = "expired"
+	// StateUnavailable marks a range whose content is unknown, because nodes that may hold it are
+	// unreachable or have lost data.
+	StateUnavailable State = "unavailable"
+)
+
+// Interval is a time range of one camera with a single State.
+type Interval struct {
+	media.TimeRange
+	State State `json:"state" cbor:"3,keyasint"`
+}
+
+// Item is one element of a replay: a gap if Gap is not nil, otherwise a frame.
+type Item struct {
+	Frame media.Frame
+	Gap   *Interval
+}
+
+// Area is a latitude and longitude box.
+type Area = store.Area
+
+// Fix is a recorded position.
+type Fix = store.Fix
+
+// Sighting summarizes one camera's fixes inside an Area.
+type Sighting = store.Sighting
+
+// Hold is a legal hold: its footage outlasts retention. One case may have several holds.
+type Hold struct {
+	// ID and CreatedAt are assigned by AddHold.
+	ID         string           `json:"id"`
+	CaseNumber string           `json:"case_number"`
+	Cameras    []media.CameraID `json:"cameras"`
+	media.TimeRange
+	Note      string          `json:"note"`
+	CreatedBy string          `json:"created_by"`
+	CreatedAt media.Timestamp `json:"created_at"`
+}
+
+// RetentionRule deletes the footage of a camera group once it is older than Period.
+type RetentionRule struct {
+	Group  string        `json:"group"`
+	Period time.Duration `json:"period_ns"`
+}
+
+// Status is the state of the cluster's recordings as one node last computed it.
+type Status struct {
+	// CheckedAt is the time up to which stored frames were compared. It is zero until then.
+	CheckedAt media.Timestamp `json:"checked_at"`
+	// RepairComplete is set when every frame that a running node stored before CheckedAt has two
+	// copies on running nodes that are not draining, and no node has since stopped, restarted or
+	// begun to drain.
+	RepairComplete bool `json:"repair_complete"`
+	// UnderReplicatedBytes estimates the footage with fewer than two such copies.
+	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
+	// UnavailableBytes estimates the footage that was seen earlier and is on no running node.
+	UnavailableBytes int64 `json:"unavailable_bytes"`
+	// RepairProgress is the repaired share, 0 to 1, of the peak of UnderReplicatedBytes.
+	RepairProgress float64 `json:"repair_progress"`
+	// DaysLeft is the time until the disks are full at the recent net growth rate. It is nil when
+	// the recordings do not grow.
+	DaysLeft *float64     `json:"days_left"`
+	Nodes    []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus is the storage state of one node. For an unreachable node it is the last known one.
+type NodeStatus struct {
+	Node      uint16             `json:"node"`
+	Reachable bool               `json:"reachable"`
+	Disks     []store.DiskStatus `json:"disks"`
+	// Evacuated is set when the node is draining or unreachable and all of its known footage has two
+	// copies on other nodes, so that removing it loses no copy.
+	Evacuated bool `json:"evacuated"`
+}
