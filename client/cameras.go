@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"strconv"
 	"time"
+
+	"example.com/fieldcam/client/apierror"
 )
 
 // revokeRetryInterval is the pause between two rounds of RevokeCameras.
@@ -129,7 +131,7 @@ func (c *Client) ImportCameras(ctx context.Context, csv []byte, dryRun bool) (Im
 func (c *Client) fetchImportResult(ctx context.Context, r request) (ImportResult, error) {
 	result, err := fetchJSON[ImportResult](ctx, c, r)
 	if result.Interrupted != "" {
-		err = &Error{Code: CodeUnavailable, Message: result.Interrupted}
+		err = &apierror.Error{Code: apierror.Unavailable, Message: result.Interrupted}
 	}
 	return result, err
 }
@@ -169,9 +171,9 @@ func (c *Client) RevokeCameras(ctx context.Context, cameras ...CameraID) error {
 		r := newRequest(http.MethodPost, "/cameras/revoke", RevokeRequest{cameras})
 		r.idempotent = true
 		result, err := fetchJSON[RevokeResult](ctx, c, r)
-		apiError, isAPIError := errors.AsType[*Error](err)
+		apiError, isAPIError := errors.AsType[*apierror.Error](err)
 		switch {
-		case isAPIError && apiError.Code != CodeUnavailable:
+		case isAPIError && apiError.Code != apierror.Unavailable:
 			return err
 		case err == nil && len(result.Pending) == 0:
 			return nil

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/url"
 
+	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/api/replaystream"
 	"example.com/fieldcam/internal/media"
 )
@@ -77,7 +78,7 @@ func parseReplayItem(recordType replaystream.Type, body []byte) (item ReplayItem
 		item.Gap = &ReplayGap{}
 		err = json.Unmarshal(body, item.Gap)
 	case replaystream.TypeError:
-		apiError := &Error{}
+		apiError := &apierror.Error{}
 		if err = json.Unmarshal(body, apiError); err == nil {
 			err = apiError
 		}

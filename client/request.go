@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"example.com/fieldcam/client/apierror"
 )
 
 const (
@@ -21,6 +23,7 @@ const (
 	hedgeDelay = 300 * time.Millisecond
 	// responseHeaderTimeout bounds one attempt until its response starts.
 	responseHeaderTimeout = time.Minute
+	maxErrorBodySize      = 1 << 20
 )
 
 // request is one API call.
@@ -166,7 +169,7 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelFunc, bas
 	}
 	if response.StatusCode >= http.StatusBadRequest {
 		apiError := readError(response)
-		return attempt{err: apiError, retryable: r.idempotent && apiError.Code == CodeUnavailable}
+		return attempt{err: apiError, retryable: r.idempotent && apiError.Code == apierror.Unavailable}
 	}
 	response.Body = cancelingBody{response.Body, cancel}
 	return attempt{response: response}
@@ -181,4 +184,14 @@ type cancelingBody struct {
 func (b cancelingBody) Close() error {
 	defer b.cancel()
 	return b.ReadCloser.Close()
+}
+
+// readError consumes an unsuccessful response. A body that is not an API error comes from a proxy.
+func readError(response *http.Response) *apierror.Error {
+	defer response.Body.Close()
+	var apiError apierror.Error
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBodySize)).Decode(&apiError); err != nil || apiError.Code == "" {
+		return apierror.Errorf(apierror.Unavailable, "%s answered with HTTP status %s", response.Request.URL.Host, response.Status)
+	}
+	return &apiError
 }

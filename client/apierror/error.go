@@ -1,0 +1,59 @@
+// Package apierror defines the errors of the HTTP API, which the server's components create and
+// the client returns. It imports no other fieldcam package.
+package apierror
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Code classifies an Error.
+type Code string
+
+// The error codes of the API.
+const (
+	Invalid         Code = "invalid"
+	Unauthenticated Code = "unauthenticated"
+	Forbidden       Code = "forbidden"
+	NotFound        Code = "not_found"
+	Conflict        Code = "conflict"
+	TooLarge        Code = "too_large"
+	RateLimited     Code = "rate_limited"
+	// Unavailable means that this node cannot complete the request now; another node may.
+	Unavailable Code = "unavailable"
+)
+
+// Error is the body of an unsuccessful response.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// Rows lists the invalid rows of an import or of a bulk request.
+	Rows []RowError `json:"rows,omitempty"`
+}
+
+// RowError is the reason why one row was refused. Rows count from 1, as in a spreadsheet.
+type RowError struct {
+	Row     int    `json:"row"`
+	Message string `json:"message"`
+}
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string {
+	var text strings.Builder
+	text.WriteString(e.Message)
+	for _, row := range e.Rows {
+		fmt.Fprintf(&text, "\n  row %d: %s", row.Row, row.Message)
+	}
+	return text.String()
+}
+
+// HasCode reports whether err is an Error with the given code.
+func HasCode(err error, code Code) bool {
+	apiError, ok := errors.AsType[*Error](err)
+	return ok && apiError.Code == code
+}

@@ -1,0 +1,157 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/fieldcam/client"
+)
+
+const profileVersion = 1
+
+// profile is the saved connection that administration commands use by default.
+type profile struct {
+	Version   int      `json:"version"`
+	Addresses []string `json:"addresses"`
+	Token     string   `json:"token"`
+	// CertificateAuthority is PEM text, trusted in addition to the system's authorities.
+	CertificateAuthority string `json:"certificate_authority,omitempty"`
+}
+
+// clientFlags holds the flags that addClientFlags declares. One command runs per process.
+var clientFlags struct {
+	server, tokenFile, authorityFile string
+	json                             bool
+}
+
+// addClientFlags declares the connection and output flags on command and its subcommands.
+func addClientFlags(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringVar(&clientFlags.server, "server", "", "comma-separated base `URLs` of nodes (default $FIELDCAM_SERVER, or the saved profile)")
+	flags.StringVar(&clientFlags.tokenFile, "token-file", "", "`file` with an API token (default the token in $FIELDCAM_TOKEN, or the saved profile)")
+	flags.StringVar(&clientFlags.authorityFile, "ca-file", "", "PEM `file` with the nodes' certificate authority (default $FIELDCAM_CA_FILE, or the saved profile)")
+	flags.BoolVar(&clientFlags.json, "json", false, "print JSON instead of text")
+}
+
+// newClient returns a client for the connection given by flags, environment and saved profile.
+func newClient() (*client.Client, error) {
+	connection, err := resolveProfile()
+	if err != nil {
+		return nil, err
+	}
+	if connection.Token == "" {
+		return nil, errors.New("no credential: run `fieldcam login`, pass --token-file, or set FIELDCAM_TOKEN")
+	}
+	return connection.newClient()
+}
+
+func (p profile) newClient() (*client.Client, error) {
+	config := client.Config{Addresses: p.Addresses, Token: p.Token}
+	if p.CertificateAuthority != "" {
+		authorities, err := x509.SystemCertPool()
+		if err != nil {
+			return nil, fmt.Errorf("load the system's certificate authorities: %w", err)
+		}
+		if !authorities.AppendCertsFromPEM([]byte(p.CertificateAuthority)) {
+			return nil, errors.New("the certificate authority file contains no PEM certificate")
+		}
+		config.TLS = &tls.Config{RootCAs: authorities}
+	}
+	return client.New(config)
+}
+
+// resolveProfile applies the flags and the environment to the saved profile.
+func resolveProfile() (profile, error) {
+	connection, err := loadProfile()
+	if err != nil {
+		return profile{}, err
+	}
+	if server := cmp.Or(clientFlags.server, os.Getenv("FIELDCAM_SERVER")); server != "" {
+		addresses := strings.FieldsFunc(server, func(r rune) bool { return r == ',' || r == ' ' })
+		// The saved token must not be sent to a server that it was not issued by.
+		if slices.ContainsFunc(addresses, func(address string) bool {
+			return !slices.Contains(connection.Addresses, strings.TrimSuffix(address, "/"))
+		}) {
+			connection.Token = ""
+		}
+		connection.Addresses = addresses
+	}
+	if len(connection.Addresses) == 0 {
+		return profile{}, errors.New("no server address: run `fieldcam login --server URL`, or set FIELDCAM_SERVER")
+	}
+	connection.Token = cmp.Or(os.Getenv("FIELDCAM_TOKEN"), connection.Token)
+	if clientFlags.tokenFile != "" {
+		token, err := os.ReadFile(clientFlags.tokenFile)
+		if err != nil {
+			return profile{}, fmt.Errorf("read --token-file: %w", err)
+		}
+		connection.Token = strings.TrimSpace(string(token))
+	}
+	if path := cmp.Or(clientFlags.authorityFile, os.Getenv("FIELDCAM_CA_FILE")); path != "" {
+		authority, err := os.ReadFile(path)
+		if err != nil {
+			return profile{}, fmt.Errorf("read --ca-file: %w", err)
+		}
+		connection.CertificateAuthority = string(authority)
+	}
+	return connection, nil
+}
+
+func getProfilePath() (string, error) {
+	directory, err := os.UserConfigDir()
+	return filepath.Join(directory, "fieldcam", "profile.json"), err
+}
+
+// loadProfile returns an empty profile if none is saved.
+func loadProfile() (profile, error) {
+	var saved profile
+	path, err := getProfilePath()
+	if err != nil {
+		return saved, nil // A service without a home directory uses flags or the environment.
+	}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err != nil {
+		return profile{}, fmt.Errorf("read profile %q: %w", path, err)
+	}
+	if saved.Version != profileVersion {
+		return profile{}, fmt.Errorf("read profile %q: format version %d is not the supported version %d", path, saved.Version, profileVersion)
+	}
+	return saved, nil
+}
+
+// saveProfile writes the current user's profile, readable by that user only, and returns its path.
+func saveProfile(connection profile) (string, error) {
+	path, err := getProfilePath()
+	if err != nil {
+		return "", fmt.Errorf("save profile: %w", err)
+	}
+	connection.Version = profileVersion
+	data, err := json.MarshalIndent(connection, "", "  ")
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
+	}
+	if err == nil {
+		err = os.WriteFile(path, append(data, '\n'), 0o600)
+	}
+	if err != nil {
+		return "", fmt.Errorf("save profile: %w", err)
+	}
+	return path, nil
+}

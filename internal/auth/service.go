@@ -1,0 +1,147 @@
+// Package auth owns users, API tokens, roles and sessions.
+//
+// Accounts live in the control state, which every node caches, and a session is a claim signed
+// with the cluster's key. Any node therefore authenticates a request, and signs a local user in,
+// without a quorum. The package imports control and apierror, and starts no goroutine; a Service is
+// safe for concurrent use.
+package auth
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const (
+	// DefaultSessionLifetime covers a double shift.
+	DefaultSessionLifetime = 16 * time.Hour
+
+	minSigningKeySize = 32
+	// syncTimeout bounds the wait for account changes that another node has just committed.
+	syncTimeout = 500 * time.Millisecond
+)
+
+// Config configures a Service.
+type Config struct {
+	Store control.Store
+	// SigningKey authenticates sessions. It is the same on every node.
+	SigningKey []byte
+	// SessionLifetime defaults to DefaultSessionLifetime.
+	SessionLifetime time.Duration
+	Logger          *slog.Logger
+}
+
+// Service authenticates requests and manages accounts.
+type Service struct {
+	store           control.Store
+	signingKey      []byte
+	sessionLifetime time.Duration
+
+	users    *control.Table[User]
+	tokens   *control.Table[Token]
+	signOuts *control.Table[signOut]
+
+	syncGroup singleflight.Group
+	failures  *failureLimiter
+	hashSlots *semaphore.Weighted
+}
+
+// New returns a Service that follows the control state until Close.
+func New(config Config) (*Service, error) {
+	if len(config.SigningKey) < minSigningKeySize {
+		return nil, fmt.Errorf("configure authentication: the signing key has %d bytes, fewer than %d", len(config.SigningKey), minSigningKeySize)
+	}
+	return &Service{
+		store:           config.Store,
+		signingKey:      config.SigningKey,
+		sessionLifetime: cmp.Or(config.SessionLifetime, DefaultSessionLifetime),
+		users:           control.NewTable(control.TableConfig[User]{Store: config.Store, Schema: userSchema, Logger: config.Logger}),
+		tokens:          control.NewTable(control.TableConfig[Token]{Store: config.Store, Schema: tokenSchema, Logger: config.Logger}),
+		signOuts:        control.NewTable(control.TableConfig[signOut]{Store: config.Store, Schema: signOutSchema, Logger: config.Logger}),
+		failures:        newFailureLimiter(),
+		hashSlots:       semaphore.NewWeighted(maxConcurrentHashes),
+	}, nil
+}
+
+// Close stops following the control state.
+func (s *Service) Close() {
+	s.users.Close()
+	s.tokens.Close()
+	s.signOuts.Close()
+}
+
+// Authenticate returns the holder of an API token or a session token.
+func (s *Service) Authenticate(ctx context.Context, bearer string) (Principal, error) {
+	var (
+		subject credential
+		err     error
+	)
+	if strings.HasPrefix(bearer, tokenPrefix) {
+		subject, err = parseTokenSecret(bearer)
+	} else {
+		subject, err = verifyClaim[credential](s, purposeSession, bearer)
+	}
+	if err != nil {
+		return Principal{}, err
+	}
+	return s.resolveLatest(ctx, subject)
+}
+
+// Refresh returns the current permissions of principal, or an error if its credential is no longer
+// valid. It does not block.
+func (s *Service) Refresh(principal Principal) (Principal, error) {
+	return s.resolveCredential(principal.credential)
+}
+
+// resolveLatest refuses a credential only after catching up, since another node may have just
+// issued it.
+func (s *Service) resolveLatest(ctx context.Context, subject credential) (Principal, error) {
+	if principal, err := s.resolveCredential(subject); err == nil {
+		return principal, nil
+	}
+	s.syncAccounts(ctx)
+	return s.resolveCredential(subject)
+}
+
+func (s *Service) resolveCredential(subject credential) (Principal, error) {
+	now := time.Now()
+	if subject.SessionID != "" {
+		if _, signedOut := s.signOuts.Get(subject.SessionID); signedOut || now.After(subject.ExpiresAt) {
+			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the session has ended; sign in again")
+		}
+	}
+	if subject.IsToken {
+		row, exists := s.tokens.Get(subject.Account)
+		if !exists || !row.Value.matchesDigest(subject.Generation) {
+			return Principal{}, errUnknownToken
+		}
+		if expiry := row.Value.ExpiresAt; !expiry.IsZero() && now.After(expiry) {
+			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "API token %q expired at %s", row.Name, expiry.Format(time.RFC3339))
+		}
+		return Principal{Name: "token:" + row.Name, Grant: row.Value.Grant, credential: subject}, nil
+	}
+	row, exists := s.users.Get(subject.Account)
+	if !exists || row.Value.Disabled || row.Value.Generation != subject.Generation {
+		return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the account was disabled or its password was changed; sign in again")
+	}
+	return Principal{Name: row.Name, Grant: row.Value.Grant, HasPassword: row.Value.Password != nil, credential: subject}, nil
+}
+
+// syncAccounts waits briefly for the latest commits. Concurrent callers share one read, so invalid
+// credentials cannot load the control state.
+func (s *Service) syncAccounts(ctx context.Context) {
+	_, _, _ = s.syncGroup.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), syncTimeout)
+		defer cancel()
+		return nil, s.store.Sync(ctx)
+	})
+}

@@ -1,0 +1,96 @@
+package auth
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// User is a local or single sign-on account.
+type User struct {
+	Account
+	Disabled bool `json:"disabled,omitempty"`
+	// Password is nil, and OIDCSubject is set, for a single sign-on account.
+	Password    *passwordHash `json:"password,omitempty"`
+	OIDCSubject string        `json:"oidc_subject,omitempty"`
+	// Generation is random. Replacing it ends all of the user's sessions.
+	Generation string `json:"generation"`
+}
+
+var userSchema = control.Schema[User]{Prefix: "auth/users/", Version: 1}
+
+// UserUpdate changes the fields that are not empty or nil.
+type UserUpdate struct {
+	Grant
+	Password *string
+	Disabled *bool
+}
+
+// ListUsers returns the users that actor may manage, by name.
+func (s *Service) ListUsers(actor Principal) []User { return listAccounts(s.users, actor) }
+
+// AddUser creates a local account.
+func (s *Service) AddUser(ctx context.Context, actor Principal, name, password string, grant Grant) (User, error) {
+	account, err := newAccount(actor, name, grant)
+	if err != nil {
+		return User{}, err
+	}
+	hash, err := s.hashNewPassword(ctx, password)
+	if err != nil {
+		return User{}, err
+	}
+	user := User{Account: account, Password: hash, Generation: rand.Text()}
+	return user, insertAccount(ctx, s.store, userSchema, user)
+}
+
+// UpdateUser changes an account. Open sessions get a new role or new groups at once, and end if
+// the password changes or the user is disabled.
+func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, update UserUpdate) (User, error) {
+	name, err := parseAccountName(name)
+	if err != nil {
+		return User{}, err
+	}
+	var hash *passwordHash
+	if update.Password != nil {
+		if hash, err = s.hashNewPassword(ctx, *update.Password); err != nil {
+			return User{}, err
+		}
+	}
+	row, err := userSchema.Modify(ctx, s.store, name, func(user *User, exists bool) error {
+		if !exists || !actor.Includes(user.Grant) {
+			return newNotFoundError(name)
+		}
+		if user.OIDCSubject != "" && (hash != nil || update.Role != "" || update.Groups != nil) {
+			return apierror.Errorf(apierror.Invalid, "the single sign-on provider sets the password, role and groups of user %q", name)
+		}
+		user.applyUpdate(update, hash)
+		// No one can reduce their own permissions, so the last administrator cannot be lost.
+		if actor.Name == name && (user.Disabled || !user.Includes(actor.Grant)) {
+			return errOwnAccount
+		}
+		return actor.checkDelegation(user.Grant)
+	})
+	return row.Value, err
+}
+
+func (u *User) applyUpdate(update UserUpdate, password *passwordHash) {
+	u.Role = cmp.Or(update.Role, u.Role)
+	u.Password = cmp.Or(password, u.Password)
+	if update.Groups != nil {
+		u.Groups = update.Groups
+	}
+	if update.Disabled != nil {
+		u.Disabled = *update.Disabled
+	}
+	if password != nil || u.Disabled {
+		u.Generation = rand.Text()
+	}
+}
+
+// DeleteUser deletes an account, which ends its sessions.
+func (s *Service) DeleteUser(ctx context.Context, actor Principal, name string) error {
+	return deleteAccount(ctx, s.store, userSchema, actor, name, !actor.credential.IsToken)
+}
