@@ -2,9 +2,12 @@ package wire
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/flynn/noise"
 )
@@ -13,9 +16,10 @@ const (
 	// HelloSize is the padded size of a Hello datagram. No answer to it is larger.
 	HelloSize = 512
 
-	tokenSize = 8
+	tokenSize    = 8
+	helloMACSize = 16
 	// helloPayloadSize leaves room for Noise IK's ephemeral key, encrypted static key and tag.
-	helloPayloadSize = HelloSize - HeaderSize - tokenSize - 32 - (32 + tagSize) - tagSize
+	helloPayloadSize = HelloSize - HeaderSize - tokenSize - 32 - (32 + tagSize) - tagSize - helloMACSize
 )
 
 var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
@@ -30,6 +34,13 @@ func buildPrologue(header Header, token Token) []byte {
 	return binary.BigEndian.AppendUint64(prologue, uint64(token))
 }
 
+// computeHelloMAC is keyed by the camera's public key, which the handshake never sends in the clear.
+func computeHelloMAC(key PublicKey, body []byte) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write(body)
+	return mac.Sum(nil)[:helloMACSize]
+}
+
 func newKeyPair(private PrivateKey) noise.DHKey {
 	public := private.Public()
 	return noise.DHKey{Private: private[:], Public: public[:]}
@@ -41,7 +52,7 @@ func newSession(header Header, sealer, opener *noise.CipherState) *Session {
 
 // Initiator is the agent's side of one Noise IK handshake.
 //
-//	Hello:   | header | token | Noise message 1, with Hello in CBOR, padded |
+//	Hello:   | header | token | Noise message 1, with Hello in CBOR, padded | MAC |
 //	Welcome: | header | Noise message 2, with Welcome in CBOR |
 type Initiator struct {
 	header    Header
@@ -49,7 +60,7 @@ type Initiator struct {
 	config    noise.Config
 	ephemeral PrivateKey
 	payload   []byte
-	message   []byte
+	body      []byte
 	// state is nil after a Welcome was read into it, since a failed read can leave it modified.
 	state *noise.HandshakeState
 }
@@ -78,8 +89,12 @@ func (i *Initiator) writeMessage() (err error) {
 	if i.state, err = noise.NewHandshakeState(i.config); err != nil {
 		return err
 	}
-	i.message, _, _, err = i.state.WriteMessage(nil, i.payload)
-	return err
+	body, _, _, err := i.state.WriteMessage(binary.BigEndian.AppendUint64(nil, uint64(i.token)), i.payload)
+	if err != nil {
+		return err
+	}
+	i.body = slices.Concat(body, computeHelloMAC(PublicKey(i.config.StaticKeypair.Public), body))
+	return nil
 }
 
 // ID returns the ID of the session that the handshake creates.
@@ -92,7 +107,7 @@ func (i *Initiator) Token() Token { return i.token }
 func (i *Initiator) AppendHello(buffer []byte, path PathID) []byte {
 	header := i.header
 	header.Path = path
-	return append(binary.BigEndian.AppendUint64(header.append(buffer), uint64(i.token)), i.message...)
+	return append(header.append(buffer), i.body...)
 }
 
 // ReadWelcome completes the handshake. The session is nil if the Welcome is a refusal. After an

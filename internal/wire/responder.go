@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/hmac"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -39,6 +40,13 @@ func ParseHelloToken(datagram []byte) (Token, error) {
 		return 0, err
 	}
 	return Token(binary.BigEndian.Uint64(datagram[HeaderSize:])), nil
+}
+
+// VerifyHelloMAC reports, without any public-key operation, whether the sender of a Hello datagram
+// knew key. It lets a node give Hellos from strangers a rate limit of their own.
+func VerifyHelloMAC(datagram []byte, key PublicKey) bool {
+	const macOffset = HelloSize - helloMACSize
+	return len(datagram) == HelloSize && hmac.Equal(datagram[macOffset:], computeHelloMAC(key, datagram[HeaderSize:macOffset]))
 }
 
 // ReadHello decrypts a Hello datagram. The caller checks the token and the public key.

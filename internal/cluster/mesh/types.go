@@ -1,9 +1,13 @@
 package mesh
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
 
 // NodeID names a node for as long as it belongs to the cluster. IDs start at 1.
-type NodeID uint16
+type NodeID = control.NodeID
 
 // ProcessID is drawn at random each time a node starts. It is never zero.
 type ProcessID uint64

@@ -1,0 +1,103 @@
+package mesh_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	timeout      = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func TestMessagesArriveIntactAndInOrder(t *testing.T) {
+	meshes := meshtest.New(t, 2).Meshes
+	for _, kind := range []mesh.Kind{mesh.KindOwnership, mesh.KindReplication, mesh.KindBackfill} {
+		sizes := []int{0, 1, 70_000, 3, media.MaxPayloadSize, 1200}
+		received := make(chan []byte, len(sizes))
+		meshes[1].Handle(kind, func(from mesh.Member, message []byte) {
+			assert.Equal(t, meshes[0].Self(), from)
+			received <- bytes.Clone(message)
+		})
+		for index, size := range sizes {
+			require.True(t, meshes[0].Send(2, kind, []byte{byte(index)}, bytes.Repeat([]byte{byte(index)}, size)))
+		}
+		for index, size := range sizes {
+			require.True(t, bytes.Equal(bytes.Repeat([]byte{byte(index)}, size+1), <-received), "message %d", index)
+		}
+	}
+}
+
+func TestBlockedBulkLaneIsBoundedAndDoesNotDelayLiveMessages(t *testing.T) {
+	meshes := meshtest.New(t, 2).Meshes
+	unblock, received := make(chan struct{}), make(chan struct{})
+	defer close(unblock)
+	meshes[1].Handle(mesh.KindBackfill, func(mesh.Member, []byte) { <-unblock })
+	meshes[1].Handle(mesh.KindFanout, func(mesh.Member, []byte) { close(received) })
+	message := make([]byte, 1<<20)
+	require.Eventually(t, func() bool { return !meshes[0].Send(2, mesh.KindBackfill, message) }, timeout, pollInterval)
+	require.True(t, meshes[0].Send(2, mesh.KindFanout, message))
+	<-received
+}
+
+func TestRestartIsReportedWithANewProcess(t *testing.T) {
+	cluster := meshtest.New(t, 2)
+	changes := make(chan mesh.PeerState, 1000)
+	cluster.Meshes[0].OnPeerChange(func(state mesh.PeerState) { changes <- state })
+	waitForChange := func(matches func(mesh.PeerState) bool) {
+		require.Eventually(t, func() bool { return len(changes) > 0 && matches(<-changes) }, timeout, pollInterval)
+	}
+	cluster.SetHealth(1, mesh.Health{DiskFull: true})
+	waitForChange(func(state mesh.PeerState) bool { return state.Health.DiskFull })
+	cluster.Stop(1)
+	waitForChange(func(state mesh.PeerState) bool { return !state.Reachable && state.Disconnects > 0 })
+	cluster.Restart(1)
+	waitForChange(func(state mesh.PeerState) bool { return state.Reachable && state.Member == cluster.Meshes[1].Self() })
+	cluster.Meshes[0].SetAddresses(nil)
+	waitForChange(func(state mesh.PeerState) bool { return !state.Reachable && len(cluster.Meshes[0].Peers()) == 0 })
+	require.False(t, cluster.Meshes[0].Send(2, mesh.KindOwnership))
+}
+
+func TestPeerHTTPRequiresAClientCertificate(t *testing.T) {
+	meshes := meshtest.New(t, 2).Meshes
+	meshes[1].Mux().HandleFunc("GET /name", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "second") })
+	getName := func(client *http.Client) (string, error) {
+		response, err := client.Get(meshes[0].URL(2, "/name"))
+		if err != nil {
+			return "", err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		return string(body), err
+	}
+	name, err := getName(meshes[0].HTTPClient())
+	require.NoError(t, err)
+	require.Equal(t, "second", name)
+
+	anonymous := meshes[0].HTTPClient().Transport.(*http.Transport).Clone()
+	anonymous.TLSClientConfig.Certificates = nil
+	_, err = getName(&http.Client{Transport: anonymous})
+	require.Error(t, err)
+}
+
+func TestEarliestLocalIsALowerBound(t *testing.T) {
+	// Both meshes share this process's clock, so the true offset is zero.
+	now := media.Now()
+	earliest, ok := meshtest.New(t, 2).Meshes[0].EarliestLocal(2, now)
+	require.True(t, ok)
+	require.LessOrEqual(t, earliest, now)
+	require.Greater(t, earliest, now.Add(-timeout))
+}

@@ -1,0 +1,57 @@
+package mesh
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+)
+
+func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
+	const self, remote = 1, 2
+	p := newPeer(t.Context(), 2)
+	closeCount := 0
+	for l := range laneCount {
+		p.setOutbound(l, func() { closeCount++ })
+	}
+	for tick := range reconnectAfterTicks {
+		p.receiveHeartbeat(0, self, remote, heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
+		require.Equal(t, tick <= suspectAfterTicks, p.getState().Reachable, "tick %d", tick)
+		require.Zero(t, closeCount)
+		p.advanceTick(&heartbeat{})
+	}
+	require.Equal(t, int(laneCount), closeCount)
+	p.receiveHeartbeat(0, self, remote, heartbeat{EchoProcess: self, EchoSentAt: 101})
+	require.True(t, p.getState().Reachable)
+}
+
+func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
+	var clock clusterClock
+	for _, step := range []struct {
+		name     string
+		offsets  []wallOffset
+		expected clockEstimate
+	}{
+		{"one clock is a day ahead", []wallOffset{24 * time.Hour, 10, 12}, clockEstimate{12, 2}},
+		{"it steps back while a node is down", []wallOffset{-time.Hour, 10}, clockEstimate{10, time.Hour + 10}},
+		{"only the wrong clock is heard", []wallOffset{-time.Hour}, clockEstimate{10, time.Hour + 10}},
+	} {
+		clock.update(step.offsets, 3)
+		require.Equal(t, step.expected, *clock.estimate.Load(), step.name)
+	}
+}
+
+func FuzzReadMessages(f *testing.F) {
+	f.Add([]byte{byte(KindFanout), 0, 0, 2, 7, 7, 200, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		consumed := 0
+		require.Error(t, readMessages(bytes.NewReader(data), func(kind Kind, message []byte) {
+			require.Less(t, kind, kindCount)
+			consumed += messageHeaderSize + len(message)
+		}))
+		require.LessOrEqual(t, consumed, len(data))
+	})
+}
