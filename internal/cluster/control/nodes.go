@@ -37,11 +37,15 @@ type NodeInfo struct {
 	Draining bool `json:"draining,omitempty"`
 }
 
-// NodeSchema is the schema of the node table. Only package cluster writes it.
+// IsServing reports whether the node takes cameras and recordings.
+func (n NodeInfo) IsServing() bool { return !n.VoterOnly && !n.Draining }
+
+// NodeSchema is the schema of the node table.
 var NodeSchema = Schema[NodeInfo]{Prefix: "cluster/nodes/", Version: 1}
 
 // NodeTable caches the node table. Reads take no lock.
 type NodeTable struct {
+	store Store
 	table *Table[NodeInfo]
 	nodes atomic.Pointer[[]NodeInfo]
 }
@@ -49,7 +53,7 @@ type NodeTable struct {
 // NewNodeTable returns a NodeTable that holds the last known nodes. If onChange is not nil, it
 // receives the whole list, sorted by ID, under the rules of TableConfig.OnChange.
 func NewNodeTable(store Store, logger *slog.Logger, onChange func([]NodeInfo)) *NodeTable {
-	t := &NodeTable{}
+	t := &NodeTable{store: store}
 	t.nodes.Store(new([]NodeInfo))
 	byName := map[string]NodeInfo{}
 	t.table = NewTable(TableConfig[NodeInfo]{Store: store, Schema: NodeSchema, Logger: logger, OnChange: func(changes []Change[NodeInfo]) {

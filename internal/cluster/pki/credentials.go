@@ -1,0 +1,127 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"net"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const (
+	certificateLifetime = 365 * 24 * time.Hour
+	renewalInterval     = 30 * 24 * time.Hour
+	// browserClockTolerance backdates the HTTPS certificate. It cannot start at beginningOfTime,
+	// because browsers limit a certificate's lifetime.
+	browserClockTolerance = 30 * 24 * time.Hour
+)
+
+// Credentials are one node's current certificates: one for other nodes and one for HTTPS. TLS
+// configurations made from them follow every renewal.
+type Credentials struct {
+	authority  *Authority
+	node       control.NodeID
+	httpsHosts []string
+	current    atomic.Pointer[certificates]
+}
+
+type certificates struct {
+	peer, https *tls.Certificate
+	issuedAt    time.Time
+}
+
+// NewCredentials issues certificates for node. httpsHosts are the IP addresses and DNS names of
+// its HTTPS certificate.
+func NewCredentials(authority *Authority, node control.NodeID, httpsHosts []string, now time.Time) (*Credentials, error) {
+	c := &Credentials{authority: authority, node: node, httpsHosts: httpsHosts}
+	if err := c.issueCertificates(now); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// RenewIfDue issues new keys and certificates if the wall clock has moved by the renewal interval,
+// in either direction, since the current ones were issued.
+func (c *Credentials) RenewIfDue(now time.Time) error {
+	if now.Round(0).Sub(c.current.Load().issuedAt).Abs() < renewalInterval {
+		return nil
+	}
+	return c.issueCertificates(now)
+}
+
+func (c *Credentials) issueCertificates(now time.Time) error {
+	peer, err := createCertificate(&x509.Certificate{
+		Subject:   pkix.Name{CommonName: "fieldcam node " + c.node.String(), SerialNumber: c.node.String()},
+		DNSNames:  []string{PeerServerName},
+		NotBefore: beginningOfTime, NotAfter: now.Add(certificateLifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, &c.authority.certificate)
+	if err != nil {
+		return err
+	}
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "fieldcam console " + c.node.String()},
+		NotBefore: now.Add(-browserClockTolerance), NotAfter: now.Add(certificateLifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range c.httpsHosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	https, err := createCertificate(template, &c.authority.certificate)
+	if err != nil {
+		return err
+	}
+	c.current.Store(&certificates{peer: peer, https: https, issuedAt: now})
+	return nil
+}
+
+// Authority returns the authority that issues the certificates.
+func (c *Credentials) Authority() *Authority { return c.authority }
+
+// EncodePeerKeyPair returns the current peer certificate and its key in PEM.
+func (c *Credentials) EncodePeerKeyPair() ([]byte, error) {
+	return encodeKeyPair(c.current.Load().peer)
+}
+
+// GetHTTPSCertificate is a value for tls.Config.GetCertificate.
+func (c *Credentials) GetHTTPSCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return c.current.Load().https, nil
+}
+
+// NewServerTLS returns a configuration that accepts only nodes of the cluster.
+func (c *Credentials) NewServerTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.authority.pool,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load().peer, nil },
+	}
+}
+
+// NewClientTLS returns a configuration for connecting to any node of the cluster.
+func (c *Credentials) NewClientTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: c.authority.pool, ServerName: PeerServerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current.Load().peer, nil },
+	}
+}
+
+// PeerNodeID returns the node that the other end of a connection proved to be, or 0.
+func PeerNodeID(state tls.ConnectionState) control.NodeID {
+	if len(state.VerifiedChains) == 0 {
+		return 0
+	}
+	id, err := strconv.ParseUint(state.VerifiedChains[0][0].Subject.SerialNumber, 10, 16)
+	if err != nil {
+		return 0
+	}
+	return control.NodeID(id)
+}
