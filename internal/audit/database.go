@@ -1,0 +1,234 @@
+package audit
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// The first byte of each key. Integers are big-endian. An event ID is its time, its origin and its
+// index within the origin, 8 bytes each, so the keys under every prefix are in time order.
+//
+//	'v'                              -> format version
+//	'n' origin                       -> number of events; an origin's indexes have no gaps
+//	'o' origin, index                -> event ID
+//	'e' event ID                     -> Event as JSON
+//	'u' length, actor, event ID      -> empty
+//	'a' length, action, event ID     -> empty
+//	'c' camera, event ID             -> empty
+const (
+	keyVersion = 'v'
+	keyCount   = 'n'
+	keyOrigin  = 'o'
+	keyEvent   = 'e'
+	keyActor   = 'u'
+	keyAction  = 'a'
+	keyCamera  = 'c'
+)
+
+const (
+	formatVersion = 1
+	memTableSize  = 1 << 20
+	cacheSize     = 4 << 20
+)
+
+var errClosed = errors.New("the audit log is closed")
+
+// originID names the process that recorded an event. It is random, so a node that restarts on an
+// old or empty disk never reuses an index.
+type originID uint64
+
+// eventBatch holds consecutive events of one origin.
+type eventBatch struct {
+	Origin     originID `json:"origin"`
+	FirstIndex uint64   `json:"first_index"`
+	Events     []Event  `json:"events"`
+}
+
+// database stores the events of all origins, with their indexes.
+type database struct {
+	// Lock order: closeMutex, which each operation holds for reading, then insertMutex.
+	closeMutex  sync.RWMutex
+	insertMutex sync.Mutex
+	// pebble is nil after close.
+	pebble *pebble.DB
+}
+
+func openDatabase(directory string, fs vfs.FS, logger *slog.Logger) (*database, error) {
+	db, err := pebble.Open(directory, &pebble.Options{FS: fs, MemTableSize: memTableSize, CacheSize: cacheSize, Logger: pebbleLogger{logger}})
+	if err != nil {
+		return nil, err
+	}
+	version, err := readInteger(db, []byte{keyVersion})
+	if err == nil && version == 0 {
+		err = db.Set([]byte{keyVersion}, encodeIntegers(nil, formatVersion), pebble.Sync)
+	} else if err == nil && version != formatVersion {
+		err = fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &database{pebble: db}, nil
+}
+
+func (d *database) close() error {
+	d.closeMutex.Lock()
+	defer d.closeMutex.Unlock()
+	db := d.pebble
+	d.pebble = nil
+	return db.Close()
+}
+
+// runOperation calls operation unless the database is closed, in which state Pebble panics.
+func (d *database) runOperation(operation func(*pebble.DB) error) error {
+	d.closeMutex.RLock()
+	defer d.closeMutex.RUnlock()
+	if d.pebble == nil {
+		return errClosed
+	}
+	return operation(d.pebble)
+}
+
+func (d *database) sync() error {
+	return d.runOperation(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
+}
+
+// insertBatch stores, without syncing, the events of batch that follow those already stored, and
+// returns the origin's event count. It ignores a batch that would leave a gap.
+func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
+	err = d.runOperation(func(db *pebble.DB) error {
+		d.insertMutex.Lock()
+		defer d.insertMutex.Unlock()
+		origin := uint64(batch.Origin)
+		countKey := encodeIntegers([]byte{keyCount}, origin)
+		count, err = readInteger(db, countKey)
+		if err != nil || count < batch.FirstIndex || count-batch.FirstIndex >= uint64(len(batch.Events)) {
+			return err
+		}
+		// Set cannot fail on a batch without an index.
+		writes := db.NewBatch()
+		defer writes.Close()
+		for _, event := range batch.Events[count-batch.FirstIndex:] {
+			value, err := json.Marshal(event)
+			if err != nil {
+				return err
+			}
+			id := encodeIntegers(nil, uint64(event.Time), origin, count)
+			_ = writes.Set(append([]byte{keyEvent}, id...), value, nil)
+			_ = writes.Set(encodeIntegers([]byte{keyOrigin}, origin, count), id, nil)
+			for _, prefix := range listIndexPrefixes(event.Camera, event.Actor, event.Action) {
+				_ = writes.Set(slices.Concat(prefix, id), nil, nil)
+			}
+			count++
+		}
+		_ = writes.Set(countKey, encodeIntegers(nil, count), nil)
+		return writes.Commit(pebble.NoSync)
+	})
+	return count, err
+}
+
+// readBatch returns the events of origin with indexes in [firstIndex, endIndex).
+func (d *database) readBatch(origin originID, firstIndex, endIndex uint64) (eventBatch, error) {
+	batch := eventBatch{Origin: origin, FirstIndex: firstIndex}
+	lower, upper := encodeIntegers([]byte{keyOrigin}, uint64(origin), firstIndex), encodeIntegers([]byte{keyOrigin}, uint64(origin), endIndex)
+	err := d.scanRange(lower, upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			event, err := readEvent(db, iterator.Value())
+			if err != nil {
+				return err
+			}
+			batch.Events = append(batch.Events, event)
+		}
+		return nil
+	})
+	return batch, err
+}
+
+// readCounts returns the number of stored events of each origin.
+func (d *database) readCounts() (map[originID]uint64, error) {
+	counts := map[originID]uint64{}
+	return counts, d.scanRange([]byte{keyCount}, []byte{keyCount + 1}, func(_ *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			counts[originID(binary.BigEndian.Uint64(iterator.Key()[1:]))] = binary.BigEndian.Uint64(iterator.Value())
+		}
+		return nil
+	})
+}
+
+func (d *database) scanRange(lower, upper []byte, scan func(*pebble.DB, *pebble.Iterator) error) error {
+	return d.runOperation(func(db *pebble.DB) error {
+		iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return err
+		}
+		return errors.Join(scan(db, iterator), iterator.Close())
+	})
+}
+
+// listIndexPrefixes returns the key prefix for each value that is set, the most selective first.
+func listIndexPrefixes(camera media.CameraID, actor, action string) [][]byte {
+	var prefixes [][]byte
+	if camera != 0 {
+		prefixes = append(prefixes, binary.BigEndian.AppendUint32([]byte{keyCamera}, uint32(camera)))
+	}
+	if actor != "" {
+		prefixes = append(prefixes, append(binary.AppendUvarint([]byte{keyActor}, uint64(len(actor))), actor...))
+	}
+	if action != "" {
+		prefixes = append(prefixes, append(binary.AppendUvarint([]byte{keyAction}, uint64(len(action))), action...))
+	}
+	return prefixes
+}
+
+func readEvent(db *pebble.DB, id []byte) (Event, error) {
+	var event Event
+	value, closer, err := db.Get(append([]byte{keyEvent}, id...))
+	if err != nil {
+		return event, fmt.Errorf("read audit event %x: %w", id, err)
+	}
+	defer closer.Close()
+	err = json.Unmarshal(value, &event)
+	return event, err
+}
+
+// readInteger returns 0 for an absent key.
+func readInteger(db *pebble.DB, key []byte) (uint64, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer closer.Close()
+	return binary.BigEndian.Uint64(value), nil
+}
+
+func encodeIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.BigEndian.AppendUint64(buffer, value)
+	}
+	return buffer
+}
+
+// pebbleLogger adapts slog to pebble.Logger, whose Fatalf must not return.
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.Debug(fmt.Sprintf(format, arguments...))
+}
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.Error(fmt.Sprintf(format, arguments...))
+}
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

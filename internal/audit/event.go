@@ -1,0 +1,72 @@
+package audit
+
+import (
+	"encoding/csv"
+	"io"
+	"iter"
+	"strconv"
+	"strings"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// maxTextSize bounds each text field of an event in bytes, and so the memory of the queue.
+const maxTextSize = 1024
+
+// Event says who did what, and when.
+type Event struct {
+	Time media.Timestamp `json:"time"`
+	// Node is the name of the node that served the request.
+	Node string `json:"node"`
+	// Actor is a user name, or "token:" and the name of an API token. Source is its IP address.
+	Actor  string `json:"actor"`
+	Source string `json:"source"`
+	// Action is a noun and a verb, such as "footage.export".
+	Action string `json:"action"`
+	// Camera, CameraName and Group are as they were at Time. They are zero if the action has none.
+	Camera     media.CameraID `json:"camera,omitempty"`
+	CameraName string         `json:"camera_name,omitempty"`
+	Group      string         `json:"group,omitempty"`
+	Detail     string         `json:"detail,omitempty"`
+}
+
+func truncateText(text string) string {
+	if len(text) <= maxTextSize {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxTextSize], "") + "…"
+}
+
+// WriteCSV writes events as a spreadsheet, with a byte order mark that identifies it as UTF-8.
+func WriteCSV(output io.Writer, events iter.Seq2[Match, error]) error {
+	writer := csv.NewWriter(output)
+	if err := writer.Write([]string{"\ufefftime", "actor", "action", "camera_id", "camera_name", "group", "detail", "source", "node"}); err != nil {
+		return err
+	}
+	for event, err := range events {
+		if err != nil {
+			return err
+		}
+		cameraID := ""
+		if event.Camera != 0 {
+			cameraID = strconv.FormatUint(uint64(event.Camera), 10)
+		}
+		fields := []string{event.Time.String(), event.Actor, event.Action, cameraID, event.CameraName, event.Group, event.Detail, event.Source, event.Node}
+		for index, field := range fields {
+			fields[index] = escapeFormula(field)
+		}
+		if err := writer.Write(fields); err != nil {
+			return err
+		}
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// escapeFormula keeps a spreadsheet from evaluating field.
+func escapeFormula(field string) string {
+	if strings.IndexAny(strings.TrimSpace(field), "=+-@") == 0 {
+		return "'" + field
+	}
+	return field
+}

@@ -1,0 +1,217 @@
+// Package audit owns the log of who viewed, replayed, exported or changed what.
+//
+// Every node keeps the whole log in a Pebble database of its own. A process numbers its events
+// under a random origin ID and pushes them to all peers; peers also relay each other's events. The
+// log therefore needs no quorum, is searched locally, and survives as long as any node does.
+//
+// It imports media and mesh. Run owns one writer goroutine, one that syncs the disk, and one per
+// peer. The other methods of a Log are safe for concurrent use.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+const (
+	// maxQueuedEvents bounds the queue to about 20 MiB; a typical event takes a tenth of its share.
+	maxQueuedEvents = 16384
+	// durabilityTimeout bounds how long a stalled disk or peer delays a request.
+	durabilityTimeout = 250 * time.Millisecond
+)
+
+// Peers is the part of a mesh.Mesh that replication uses.
+type Peers interface {
+	Peers() []mesh.PeerState
+	Mux() *http.ServeMux
+	HTTPClient() *http.Client
+	URL(node mesh.NodeID, path string) string
+}
+
+// Config configures a Log.
+type Config struct {
+	// Directory belongs on the disk of the control state, which recordings never fill.
+	Directory string
+	// FS defaults to the operating system's file system.
+	FS         vfs.FS
+	Mesh       Peers
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// progress counts this process's events at each stage.
+type progress struct {
+	queued, written, synced uint64
+	// replicated events are on the disk of at least one peer.
+	replicated uint64
+}
+
+// Log is one node's copy of the audit log.
+type Log struct {
+	config   Config
+	origin   originID
+	database *database
+
+	recordedEvents, droppedEvents prometheus.Counter
+
+	mutex    sync.Mutex
+	queue    []Event
+	progress progress
+	// advanced is closed and replaced when progress changes.
+	advanced chan struct{}
+}
+
+// Open opens the log and registers its replication route. Run closes it.
+func Open(config Config) (*Log, error) {
+	database, err := openDatabase(config.Directory, config.FS, config.Logger)
+	if err != nil {
+		return nil, fmt.Errorf("open audit log %q: %w", config.Directory, err)
+	}
+	metrics := promauto.With(config.Registerer)
+	l := &Log{
+		config:         config,
+		origin:         originID(rand.Uint64()),
+		database:       database,
+		advanced:       make(chan struct{}),
+		recordedEvents: metrics.NewCounter(prometheus.CounterOpts{Name: "fieldcam_audit_events_total", Help: "Audit events recorded by this node."}),
+		droppedEvents:  metrics.NewCounter(prometheus.CounterOpts{Name: "fieldcam_audit_dropped_events_total", Help: "Audit events that went to the process log because the audit log could not take them."}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_audit_unreplicated_events", Help: "Audit events of this process that no other node has stored."}, func() float64 {
+		current, _ := l.getProgress()
+		return float64(current.queued - current.replicated)
+	})
+	config.Mesh.Mux().HandleFunc("POST "+pushPath, l.handlePush)
+	return l, nil
+}
+
+// Run writes and replicates events until ctx ends. It then stores the queue and closes the log.
+func (l *Log) Run(ctx context.Context) error {
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	workers.Go(func() { l.syncEvents(workerContext) })
+	workers.Go(func() { l.replicateEvents(workerContext) })
+	var err error
+	for err == nil && l.waitForProgress(ctx, func(p progress) bool { return p.queued > p.written }) {
+		err = l.writeQueue()
+	}
+	if err == nil {
+		err = l.writeQueue()
+		l.WaitUntilDurable(workerContext)
+	}
+	stopWorkers()
+	workers.Wait()
+	return errors.Join(err, l.database.close())
+}
+
+// Record queues an event without blocking. If the queue is full, the event goes to the process log.
+func (l *Log) Record(event Event) {
+	event.Actor, event.Detail = truncateText(event.Actor), truncateText(event.Detail)
+	isQueued := false
+	l.updateProgress(func(p *progress) {
+		if isQueued = p.queued-p.written < maxQueuedEvents; isQueued {
+			l.queue = append(l.queue, event)
+			p.queued++
+		}
+	})
+	if !isQueued {
+		l.droppedEvents.Inc()
+		l.config.Logger.Error("audit queue is full", "event", event)
+		return
+	}
+	l.recordedEvents.Inc()
+}
+
+// RecordDurably records any number of events, leaving half of the queue to Record, and then calls
+// WaitUntilDurable.
+func (l *Log) RecordDurably(ctx context.Context, events ...Event) {
+	for _, event := range events {
+		l.waitForProgress(ctx, func(p progress) bool { return p.queued-p.written < maxQueuedEvents/2 })
+		l.Record(event)
+	}
+	l.WaitUntilDurable(ctx)
+}
+
+// WaitUntilDurable waits, for at most durabilityTimeout, until the events recorded so far survive
+// the loss of this node: they are on a peer's disk or, with no reachable peer, on the local one.
+func (l *Log) WaitUntilDurable(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, durabilityTimeout)
+	defer cancel()
+	start, _ := l.getProgress()
+	isAlone := len(l.listReachablePeers()) == 0
+	l.waitForProgress(ctx, func(p progress) bool { return p.replicated >= start.queued || (isAlone && p.synced >= start.queued) })
+}
+
+// writeQueue makes the queued events visible to searches and to replication without waiting for
+// the disk, so a stalled local disk does not keep them from the peers.
+func (l *Log) writeQueue() error {
+	l.mutex.Lock()
+	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue}
+	l.queue = nil
+	l.mutex.Unlock()
+	count, err := l.database.insertBatch(batch)
+	if err != nil {
+		return fmt.Errorf("write %d audit events: %w", len(batch.Events), err)
+	}
+	l.updateProgress(func(p *progress) { p.written = count })
+	return nil
+}
+
+func (l *Log) syncEvents(ctx context.Context) {
+	for l.waitForProgress(ctx, func(p progress) bool { return p.written > p.synced }) {
+		start, _ := l.getProgress()
+		if err := l.database.sync(); err != nil {
+			l.config.Logger.Error("cannot sync the audit log", "error", err)
+			return
+		}
+		l.updateProgress(func(p *progress) { p.synced = start.written })
+		sleepContext(ctx, coalescingInterval)
+	}
+}
+
+func (l *Log) getProgress() (progress, <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.progress, l.advanced
+}
+
+func (l *Log) updateProgress(update func(*progress)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update(&l.progress)
+	close(l.advanced)
+	l.advanced = make(chan struct{})
+}
+
+// waitForProgress returns true when isReached holds, and false when ctx has ended.
+func (l *Log) waitForProgress(ctx context.Context, isReached func(progress) bool) bool {
+	for ctx.Err() == nil {
+		current, advanced := l.getProgress()
+		if isReached(current) {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func sleepContext(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}

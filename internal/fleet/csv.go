@@ -1,0 +1,180 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/encoding"
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"example.com/fieldcam/client/apierror"
+)
+
+const (
+	// maxHeaderRow is the number of non-empty rows that are searched for the header.
+	maxHeaderRow = 20
+	// maxLineLength bounds the memory for one row's fields.
+	maxLineLength = 64 << 10
+	separators    = ",;\t|"
+)
+
+// Column headings, as normalizeHeading returns them.
+var (
+	nameHeadings  = []string{"name", "cameraname", "camera"}
+	groupHeadings = []string{"group", "cameragroup", "groupname"}
+)
+
+// Sheet is a parsed CSV file.
+type Sheet struct {
+	Entries []Entry
+	// IgnoredColumns are the headings that are neither the name nor the group.
+	IgnoredColumns []string
+}
+
+// header is a row that names the columns.
+type header struct {
+	separator                 rune
+	line                      int
+	headings                  []string
+	nameColumns, groupColumns []int
+}
+
+// ParseCSV reads a spreadsheet with a name column and an optional group column. The header row
+// determines the separator. Rows above it, empty rows and repeated headers are skipped.
+func ParseCSV(data []byte) (Sheet, error) {
+	text, _, err := transform.Bytes(textunicode.BOMOverride(encoding.UTF8Validator), data)
+	if err != nil || bytes.IndexByte(text, 0) >= 0 {
+		return Sheet{}, apierror.Errorf(apierror.Invalid, `the file is not UTF-8 text; save it from the spreadsheet as "CSV UTF-8"`)
+	}
+	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	for line := range bytes.Lines(text) {
+		if len(line) > maxLineLength {
+			return Sheet{}, apierror.Errorf(apierror.TooLarge, "a line has %d bytes, more than the limit of %d", len(line), maxLineLength)
+		}
+	}
+	columns, err := findHeader(text)
+	if err != nil {
+		return Sheet{}, err
+	}
+	entries, err := columns.readEntries(text)
+	return Sheet{Entries: entries, IgnoredColumns: columns.listIgnoredColumns()}, err
+}
+
+// findHeader returns the first row, under any separator, with the most known headings.
+func findHeader(text []byte) (header, error) {
+	var best header
+	for _, separator := range separators {
+		reader := newReader(text, separator)
+		for range maxHeaderRow {
+			fields, err := reader.Read()
+			if err != nil {
+				continue
+			}
+			line, _ := reader.FieldPos(0)
+			candidate := header{separator, line, fields, findColumns(fields, nameHeadings), findColumns(fields, groupHeadings)}
+			if len(candidate.nameColumns) > 0 && candidate.countKnownColumns() > best.countKnownColumns() {
+				best = candidate
+			}
+		}
+	}
+	if best.line == 0 {
+		return header{}, apierror.Errorf(apierror.Invalid, `no header in the first %d rows; add a row with the column headings "name" and, optionally, "group"`, maxHeaderRow)
+	}
+	for _, columns := range [][]int{best.nameColumns, best.groupColumns} {
+		if len(columns) > 1 {
+			return header{}, apierror.Errorf(apierror.Invalid, "row %d: headings %q and %q name the same field; rename one of them",
+				best.line, best.headings[columns[0]], best.headings[columns[1]])
+		}
+	}
+	return best, nil
+}
+
+func (h header) countKnownColumns() int { return len(h.nameColumns) + len(h.groupColumns) }
+
+func (h header) listIgnoredColumns() []string {
+	var ignored []string
+	for column, heading := range h.headings {
+		if hasText(heading) && column != h.nameColumns[0] && !slices.Contains(h.groupColumns, column) {
+			ignored = append(ignored, normalizeText(heading))
+		}
+	}
+	return ignored
+}
+
+func (h header) readEntries(text []byte) ([]Entry, error) {
+	var entries []Entry
+	reader := newReader(text, h.separator)
+	// A line break inside a cell starts a line of the file but no row of the spreadsheet.
+	embeddedLineCount := 0
+	for len(entries) <= MaxCameraCount {
+		fields, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return entries, nil
+		}
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			if parseError.Line >= h.line {
+				entries = append(entries, Entry{Row: parseError.StartLine - embeddedLineCount, Problem: parseError.Err.Error()})
+			}
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		if line > h.line && slices.ContainsFunc(fields, hasText) && !slices.Equal(fields, h.headings) {
+			entries = append(entries, h.parseEntry(line-embeddedLineCount, fields))
+		}
+		for _, field := range fields {
+			embeddedLineCount += strings.Count(field, "\n")
+		}
+	}
+	return nil, apierror.Errorf(apierror.TooLarge, "the file has more than the limit of %d cameras", MaxCameraCount)
+}
+
+func (h header) parseEntry(row int, fields []string) Entry {
+	// A spreadsheet writes every column, so a short row is a note or is damaged, and text in a long
+	// row comes from an unquoted separator.
+	requiredCount := slices.Max(slices.Concat(h.nameColumns, h.groupColumns)) + 1
+	if len(fields) < requiredCount || slices.ContainsFunc(fields[min(len(fields), len(h.headings)):], hasText) {
+		return Entry{Row: row, Problem: fmt.Sprintf("found %d fields separated by %q, but the header has %d", len(fields), h.separator, len(h.headings))}
+	}
+	entry := Entry{Row: row, Name: fields[h.nameColumns[0]]}
+	if len(h.groupColumns) > 0 {
+		entry.Group = fields[h.groupColumns[0]]
+	}
+	return entry
+}
+
+func newReader(text []byte, separator rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.Comma = separator
+	reader.FieldsPerRecord = -1
+	reader.TrimLeadingSpace = !unicode.IsSpace(separator) // It would merge empty tab-separated fields.
+	return reader
+}
+
+func findColumns(fields, headings []string) []int {
+	var columns []int
+	for column, field := range fields {
+		if slices.Contains(headings, normalizeHeading(field)) {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+// normalizeHeading keeps the letters and digits of a heading, in lower case.
+func normalizeHeading(heading string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, heading)
+}
+
+func hasText(field string) bool { return strings.TrimSpace(field) != "" }

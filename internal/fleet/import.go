@@ -1,0 +1,158 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const (
+	// MaxCameraCount is the largest number of registered cameras.
+	MaxCameraCount = 100_000
+
+	// camerasPerCommit makes an import of this size atomic, in a commit of under 4 MiB.
+	camerasPerCommit     = 5000
+	maxReportedRowErrors = 1000
+)
+
+// Scope is the set of groups in which the caller may change cameras.
+type Scope interface{ CoversGroup(group string) bool }
+
+// Entry is one requested camera.
+type Entry struct {
+	// Row is the position in the request or spreadsheet, from 1.
+	Row  int
+	Name string
+	// An empty Group keeps the group of a registered camera, and is DefaultGroup for a new one.
+	Group string
+	// Problem is set if the row could not be read.
+	Problem string
+}
+
+// ImportOptions control Import.
+type ImportOptions struct {
+	Scope Scope
+	// UpdateExisting accepts names that are registered, so that an import can be repeated.
+	UpdateExisting bool
+	DryRun         bool
+}
+
+// Change is one added or regrouped camera.
+type Change struct {
+	Camera
+	// OldGroup is empty for an added camera.
+	OldGroup string
+	// StreamKey is set for an added camera, except in a dry run.
+	StreamKey string
+}
+
+// Import validates all entries and then applies them. It returns the changes in entry order. If a
+// commit fails, it returns the error together with the changes of the earlier commits.
+func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOptions) ([]Change, error) {
+	var applied []Change
+	err := r.runTransaction(ctx, func(t *transaction) error {
+		changes, err := r.planImport(entries, options)
+		if err != nil || options.DryRun {
+			applied = changes
+			return err
+		}
+		for batch := range slices.Chunk(changes, camerasPerCommit) {
+			err := t.commitOps(ctx, r.buildOps(t, batch)...)
+			if errors.Is(err, control.ErrConflict) && len(applied) > 0 {
+				return apierror.Errorf(apierror.Conflict, "another administrator changed the cameras during the import")
+			}
+			if err != nil {
+				return err
+			}
+			applied = changes[:len(applied)+len(batch)]
+		}
+		return nil
+	})
+	return applied, err
+}
+
+// buildOps gives each added camera of batch its ID and stream key.
+func (r *Registry) buildOps(t *transaction, batch []Change) []control.Op {
+	ops := make([]control.Op, 0, 2*len(batch)+1)
+	for index := range batch {
+		change := &batch[index]
+		if change.OldGroup == "" {
+			change.ID = t.allocateID()
+			key := r.NewStreamKey(change.ID)
+			change.StreamKey = key.Encode()
+			ops = append(ops, r.config.NewRecordOp(change.ID, key.Private.Public()))
+		}
+		ops = append(ops, change.newPutOp())
+	}
+	return ops
+}
+
+func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change, error) {
+	var (
+		changes      []Change
+		rowErrors    []apierror.RowError
+		invalidCount int
+	)
+	cameraCount := len(r.ListCameras())
+	rowByName := make(map[string]int, len(entries))
+	for _, entry := range entries {
+		change, err := r.planEntry(entry, rowByName, options)
+		if err != nil {
+			if invalidCount++; invalidCount <= maxReportedRowErrors {
+				rowErrors = append(rowErrors, apierror.RowError{Row: entry.Row, Message: err.Error()})
+			}
+			continue
+		}
+		if change.OldGroup == "" {
+			cameraCount++
+		}
+		if change.Group != change.OldGroup {
+			changes = append(changes, change)
+		}
+	}
+	if invalidCount > 0 {
+		message := fmt.Sprintf("invalid rows: %d of %d; nothing was changed", invalidCount, len(entries))
+		return nil, &apierror.Error{Code: apierror.Invalid, Message: message, Rows: rowErrors}
+	}
+	if cameraCount > MaxCameraCount {
+		return nil, apierror.Errorf(apierror.TooLarge, "the registry would hold %d cameras, more than the limit of %d", cameraCount, MaxCameraCount)
+	}
+	return changes, nil
+}
+
+func (r *Registry) planEntry(entry Entry, rowByName map[string]int, options ImportOptions) (Change, error) {
+	if entry.Problem != "" {
+		return Change{}, errors.New(entry.Problem)
+	}
+	name, err := parseName("name", entry.Name)
+	if err != nil {
+		return Change{}, err
+	}
+	if row, isDuplicate := rowByName[foldName(name)]; isDuplicate {
+		return Change{}, fmt.Errorf("name %q is also in row %d", name, row)
+	}
+	rowByName[foldName(name)] = entry.Row
+
+	change := Change{Camera: Camera{Name: name}}
+	if existing := r.FindCamera(name); existing != nil {
+		if !options.UpdateExisting || !options.Scope.CoversGroup(existing.Group) {
+			return Change{}, fmt.Errorf("name %q is already in use", name)
+		}
+		change = Change{Camera: *existing, OldGroup: existing.Group}
+	}
+	change.Group, err = parseScopedGroup(cmp.Or(normalizeText(entry.Group), change.OldGroup, DefaultGroup), options.Scope)
+	return change, err
+}
+
+func parseScopedGroup(text string, scope Scope) (string, error) {
+	group, err := ParseGroup(text)
+	if err == nil && !scope.CoversGroup(group) {
+		err = apierror.Errorf(apierror.Forbidden, "group %q is outside your camera groups", group)
+	}
+	return group, err
+}

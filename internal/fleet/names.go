@@ -1,0 +1,67 @@
+package fleet
+
+import (
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"example.com/fieldcam/client/apierror"
+)
+
+const (
+	// DefaultGroup is the group of a camera that was added without one.
+	DefaultGroup = "default"
+
+	maxNameLength = 100
+	// reservedFirstCharacters start a spreadsheet formula or stand for all groups.
+	reservedFirstCharacters = "=+-@*"
+)
+
+// ParseGroup returns the canonical, lower-case form of a group name.
+func ParseGroup(text string) (string, error) {
+	group, err := parseName("group", text)
+	return foldName(group), err
+}
+
+// parseName normalizes and validates the value of the given field.
+func parseName(field, text string) (string, error) {
+	name := normalizeText(text)
+	switch length := utf8.RuneCountInString(name); {
+	case length == 0:
+		return "", apierror.Errorf(apierror.Invalid, "%s is empty", field)
+	case length > maxNameLength:
+		return "", apierror.Errorf(apierror.Invalid, "%s has %d characters, more than the limit of %d", field, length, maxNameLength)
+	case strings.ContainsAny(name[:1], reservedFirstCharacters):
+		return "", apierror.Errorf(apierror.Invalid, "%s %q must not start with any of %q", field, name, reservedFirstCharacters)
+	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) || r == utf8.RuneError }):
+		return "", apierror.Errorf(apierror.Invalid, "%s %+q contains a control, invisible or undecodable character", field, name)
+	}
+	return name, nil
+}
+
+// normalizeText composes accents and collapses white space, so that names that look equal are.
+func normalizeText(text string) string {
+	return strings.Join(strings.Fields(norm.NFC.String(text)), " ")
+}
+
+func foldName(name string) string { return strings.ToLower(name) }
+
+// computeSortKey prefixes each number with its length, so that "Unit 9" sorts before "unit 10".
+func computeSortKey(name string) string {
+	var key strings.Builder
+	for rest := foldName(name); rest != ""; {
+		digitCount := len(rest) - len(strings.TrimLeft(rest, "0123456789"))
+		if digitCount == 0 {
+			key.WriteByte(rest[0])
+			rest = rest[1:]
+			continue
+		}
+		number := strings.TrimLeft(rest[:digitCount], "0")
+		key.Write([]byte{'0', byte(len(number))})
+		key.WriteString(number)
+		rest = rest[digitCount:]
+	}
+	return key.String()
+}

@@ -1,0 +1,133 @@
+// Package fleet owns the camera registry: IDs, names, groups, the issue of stream keys, and the
+// import of spreadsheets.
+//
+// It imports control, media, wire and apierror. What fencing needs is in the ownership record,
+// which the registry creates in the same commit as the camera. A Registry is safe for concurrent
+// use, and its reads need no quorum.
+package fleet
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Camera is one row of the registry. Cameras that a Registry returns are immutable.
+type Camera struct {
+	ID    media.CameraID `json:"id"`
+	Name  string         `json:"name"`
+	Group string         `json:"group"`
+
+	sortKey string
+}
+
+var cameraSchema = control.Schema[Camera]{Prefix: "fleet/cameras/", Version: 1}
+
+func (c Camera) newPutOp() control.Op {
+	return cameraSchema.PutOp(strconv.FormatUint(uint64(c.ID), 10), c)
+}
+
+// Config configures a Registry.
+type Config struct {
+	Store control.Store
+	// ClusterKey and IngestAddresses go into each stream key.
+	ClusterKey      wire.PublicKey
+	IngestAddresses func() []string
+	// NewRecordOp returns the write of a new camera's ownership record.
+	NewRecordOp func(media.CameraID, wire.PublicKey) control.Op
+	Logger      *slog.Logger
+}
+
+// Registry is one node's view of the registered cameras.
+type Registry struct {
+	config    Config
+	stopWatch func()
+
+	mutex  sync.RWMutex
+	byID   map[media.CameraID]*Camera
+	byName map[string]*Camera
+	// sorted is nil after a change, until ListCameras rebuilds it.
+	sorted []*Camera
+}
+
+// New returns a Registry that follows the control state until Close.
+func New(config Config) *Registry {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}}
+	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
+	return r
+}
+
+// Close stops following the control state.
+func (r *Registry) Close() { r.stopWatch() }
+
+func (r *Registry) applyUpdate(update control.Update) {
+	for _, entry := range update.Entries {
+		row, err := cameraSchema.DecodeEntry(entry)
+		if err != nil {
+			r.config.Logger.Error("ignoring a camera that cannot be decoded", "error", err)
+		}
+		id, _ := strconv.ParseUint(row.Name, 10, 32)
+		var camera *Camera
+		if row.Exists() {
+			camera = new(row.Value)
+			camera.sortKey = computeSortKey(camera.Name)
+		}
+		r.replaceCamera(media.CameraID(id), camera)
+	}
+}
+
+// replaceCamera updates both indexes. A nil camera deletes the row.
+func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// An update that merges several commits may have given the old name to another camera already.
+	if old := r.byID[id]; old != nil && r.byName[foldName(old.Name)] == old {
+		delete(r.byName, foldName(old.Name))
+	}
+	delete(r.byID, id)
+	if camera != nil {
+		r.byID[id], r.byName[foldName(camera.Name)] = camera, camera
+	}
+	r.sorted = nil
+}
+
+// GetCamera returns the camera with the given ID, or nil.
+func (r *Registry) GetCamera(id media.CameraID) *Camera {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.byID[id]
+}
+
+// FindCamera returns the camera with the given name, in any letter case, or nil.
+func (r *Registry) FindCamera(name string) *Camera {
+	key := foldName(normalizeText(name))
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.byName[key]
+}
+
+// ListCameras returns all cameras by name, with numbers in numeric order. The slice is shared and
+// must not be modified.
+func (r *Registry) ListCameras() []*Camera {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.sorted == nil {
+		r.sorted = slices.SortedFunc(maps.Values(r.byID), func(a, b *Camera) int {
+			return cmp.Or(cmp.Compare(a.sortKey, b.sortKey), cmp.Compare(a.ID, b.ID))
+		})
+	}
+	return r.sorted
+}
+
+// NewStreamKey draws a key for a camera. The caller stores its public half in the ownership record.
+func (r *Registry) NewStreamKey(id media.CameraID) wire.StreamKey {
+	return wire.NewStreamKey(id, r.config.ClusterKey, r.config.IngestAddresses())
+}

@@ -1,0 +1,114 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// skippedIDsPerSecond is how fast the step of AdvanceForRestore grows.
+const skippedIDsPerSecond = 10
+
+// allocator is the row that every change of the registry rewrites conditionally. That serializes
+// the changes, so names checked against the cache are unique without an index in the store.
+type allocator struct {
+	LastID media.CameraID `json:"last_id"`
+}
+
+var allocatorSchema = control.Schema[allocator]{Prefix: "fleet/allocator", Version: 1}
+
+// transaction commits changes that were planned against the registry at one revision.
+type transaction struct {
+	store     control.Store
+	allocator control.Row[allocator]
+}
+
+// runTransaction calls change with an up-to-date cache, again after each conflict.
+func (r *Registry) runTransaction(ctx context.Context, change func(*transaction) error) error {
+	for {
+		row, err := allocatorSchema.Read(ctx, r.config.Store, "")
+		if err != nil {
+			return err
+		}
+		if err := r.config.Store.Sync(ctx); err != nil {
+			return err
+		}
+		if err := change(&transaction{r.config.Store, row}); !errors.Is(err, control.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (t *transaction) allocateID() media.CameraID {
+	t.allocator.Value.LastID++
+	return t.allocator.Value.LastID
+}
+
+// commitOps may be called again after it succeeds.
+func (t *transaction) commitOps(ctx context.Context, ops ...control.Op) (err error) {
+	guard := allocatorSchema.PutOp("", t.allocator.Value).IfRevision(t.allocator.Revision)
+	t.allocator.Revision, err = t.store.Commit(ctx, append(ops, guard)...)
+	return err
+}
+
+// UpdateCamera renames a camera and moves it to another group. An empty value changes nothing.
+func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, group string, scope Scope) (Camera, error) {
+	var updated Camera
+	err := r.runTransaction(ctx, func(t *transaction) (err error) {
+		camera := r.GetCamera(id)
+		if camera == nil || !scope.CoversGroup(camera.Group) {
+			return NewNotFoundError(id)
+		}
+		updated = *camera
+		if name != "" {
+			if updated.Name, err = parseName("name", name); err != nil {
+				return err
+			}
+		}
+		if other := r.FindCamera(updated.Name); other != nil && other.ID != id {
+			return apierror.Errorf(apierror.Conflict, "name %q is already used by camera %d", updated.Name, other.ID)
+		}
+		if group != "" {
+			if updated.Group, err = parseScopedGroup(group, scope); err != nil {
+				return err
+			}
+		}
+		return t.commitOps(ctx, updated.newPutOp())
+	})
+	return updated, err
+}
+
+// NewNotFoundError does not tell a missing camera from one outside the caller's groups.
+func NewNotFoundError(id media.CameraID) error {
+	return apierror.Errorf(apierror.NotFound, "camera %d does not exist or is outside your camera groups", id)
+}
+
+// NewSeedOp returns the write that starts the registry of a new cluster, so that every backup has
+// the row that AdvanceForRestore rewrites.
+func NewSeedOp() control.Op { return allocatorSchema.PutOp("", allocator{}) }
+
+// AdvanceForRestore rewrites an entry of a backup that is elapsed old, so that the IDs of cameras
+// added since, whose footage may still be stored, are not issued again. The step grows with elapsed
+// because one backup may be restored more than once.
+func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
+	if entry.Key != allocatorSchema.Key("") {
+		return entry, nil
+	}
+	codec := control.Codec[allocator]{Version: allocatorSchema.Version}
+	value, err := codec.Decode(entry.Value)
+	if err != nil {
+		return entry, err
+	}
+	lastID := int64(value.LastID) + MaxCameraCount + int64(max(elapsed, 0)/time.Second)*skippedIDsPerSecond
+	if lastID > math.MaxUint32-MaxCameraCount {
+		return entry, fmt.Errorf("advance camera IDs: a backup that is %v old would exhaust them", elapsed)
+	}
+	entry.Value = codec.Encode(allocator{LastID: media.CameraID(lastID)})
+	return entry, nil
+}
