@@ -63,7 +63,7 @@ func (r *Responder) ReadHello(datagram []byte) (*Handshake, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload, _, _, err := state.ReadMessage(nil, body[tokenSize:])
+	payload, _, _, err := state.ReadMessage(nil, body[tokenSize:len(body)-helloMACSize])
 	if err != nil {
 		return nil, ErrAuthentication
 	}

@@ -24,6 +24,16 @@ type preface struct {
 	Lane lane
 }
 
+// newDialer dials from the IP address of listener, if it has one, so that peers and firewalls know a
+// node by one address.
+func newDialer(listener net.Listener) *net.Dialer {
+	dialer := &net.Dialer{Timeout: connectTimeout}
+	if address, ok := listener.Addr().(*net.TCPAddr); ok && !address.IP.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: address.IP}
+	}
+	return dialer
+}
+
 // bufferedConn sits below TLS, which otherwise makes one system call per 16 KiB record.
 type bufferedConn struct {
 	net.Conn

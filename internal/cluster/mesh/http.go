@@ -25,11 +25,11 @@ func (m *Mesh) URL(node NodeID, path string) string {
 }
 
 // newHTTPClient uses HTTP/1.1, so that each bulk stream has its own connection and flow control.
-func newHTTPClient(config *tls.Config) *http.Client {
+func newHTTPClient(dialer *net.Dialer, config *tls.Config) *http.Client {
 	config = config.Clone()
 	config.NextProtos = []string{"http/1.1"}
 	return &http.Client{Transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		DialContext:         dialer.DialContext,
 		TLSClientConfig:     config,
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 64,

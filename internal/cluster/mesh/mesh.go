@@ -54,7 +54,7 @@ type Mesh struct {
 func New(config Config) *Mesh {
 	m := &Mesh{
 		config: config, metrics: newMetrics(config.Registerer), mux: http.NewServeMux(),
-		httpClient: newHTTPClient(config.ClientTLS), changed: make(chan struct{}, 1),
+		httpClient: newHTTPClient(newDialer(config.Listener), config.ClientTLS), changed: make(chan struct{}, 1),
 	}
 	m.peers.Store(&map[NodeID]*peer{})
 	m.states.Store(&[]PeerState{})

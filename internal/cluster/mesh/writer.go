@@ -51,7 +51,7 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	defer cancel()
 
 	address := m.getAddresses()[p.node]
-	tcpConn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	tcpConn, err := newDialer(m.config.Listener).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
