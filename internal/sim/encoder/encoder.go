@@ -1,6 +1,6 @@
 // Package encoder models a video encoder: the times, sizes and bytes of its frames.
 //
-// It does no I/O, reads no clock and starts no goroutine. It imports media and scenario.
+// It does no I/O, reads no clock and starts no goroutine. It imports media, wire and scenario.
 package encoder
 
 import (
@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/scenario"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -118,7 +119,7 @@ func (e *Encoder) NextFrame() Frame {
 		size *= e.config.KeyframeRatio
 	}
 	size *= math.Exp(e.sigma*e.random.NormFloat64() - e.sigma*e.sigma/2)
-	frame.Size = int(min(max(math.Round(size), minFrameSize), media.MaxPayloadSize))
+	frame.Size = int(min(max(math.Round(size), minFrameSize), wire.MaxSpooledPayloadSize))
 	return frame
 }
 

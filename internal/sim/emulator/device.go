@@ -1,0 +1,190 @@
+package emulator
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
+	"example.com/fieldcam/internal/sim/plan"
+)
+
+// DeviceConfig describes one camera or clone.
+type DeviceConfig struct {
+	StreamKey string
+	// Plan gives the paths, the agent's runs, the encoder's bitrate limits and the clock offset.
+	Plan *plan.Camera
+	// Source produces the frames; see NewModelSource.
+	Source   Source
+	Observer Observer
+}
+
+// Observer receives a device's events. Each field may be nil.
+type Observer struct {
+	core.Observer
+	// OnCapture reports a frame that was handed to the agent.
+	OnCapture func(frame core.FrameID, sample core.Sample)
+	// OnUplink reports the size, with IP and UDP headers, of a packet that the agent gave to a modem.
+	OnUplink func(now media.Instant, size int)
+	// OnRemoteKeyframeRequest reports a keyframe request that a received datagram raised, as
+	// opposed to one that the agent raised while it scheduled its own frames.
+	OnRemoteKeyframeRequest func(now media.Instant)
+}
+
+// Device is one camera: a source, an agent with its spool in memory, and modems.
+type Device struct {
+	config   DeviceConfig
+	loop     *loop
+	spool    vfs.FS
+	modems   []modem
+	runs     []plan.Interval // The current or next run, and those after it.
+	agent    *core.Core      // Nil between runs.
+	wakeup   media.Instant
+	linksCut atomic.Bool
+}
+
+func newDevice(config DeviceConfig) *Device {
+	device := &Device{config: config, spool: vfs.NewMem(), runs: config.Plan.Runs, wakeup: media.Never}
+	for i, profile := range config.Plan.Paths {
+		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
+		device.modems = append(device.modems, modem{device: device, index: i, path: link.NewPath(profile), random: random})
+	}
+	return device
+}
+
+// SetLinksCut makes every path lose everything in both directions, or ends that. It is safe for
+// concurrent use.
+func (d *Device) SetLinksCut(isCut bool) { d.linksCut.Store(isCut) }
+
+func (d *Device) estimatePacketRate() float64 {
+	settings := d.config.Plan.Encoder
+	return settings.FPS + settings.Kbps*1000/8/core.MaxDatagramSize
+}
+
+// advance does everything that is due at now.
+func (d *Device) advance(now media.Instant) error {
+	if len(d.runs) == 0 || now < d.runs[0].Start {
+		return nil
+	}
+	if d.agent == nil {
+		if err := d.startAgent(); err != nil {
+			return err
+		}
+	}
+	if err := d.captureFrames(now); err != nil {
+		return err
+	}
+	if now >= d.runs[0].End {
+		d.stopAgent()
+		return nil
+	}
+	d.sendDatagrams(now)
+	for path, ok := d.agent.NextRebind(now); ok; path, ok = d.agent.NextRebind(now) {
+		d.modems[path].rebind()
+	}
+	if d.config.Plan.Encoder.IsAdaptive {
+		d.config.Source.SetTarget(now, float64(d.agent.BitrateTarget())/1000)
+	}
+	d.forwardKeyframeRequest()
+	return nil
+}
+
+func (d *Device) findDeadline() media.Instant {
+	switch {
+	case len(d.runs) == 0:
+		return media.Never
+	case d.agent == nil:
+		return d.runs[0].Start
+	default:
+		return min(d.agent.Deadline(), d.config.Source.NextCaptureTime(), d.runs[0].End)
+	}
+}
+
+func (d *Device) startAgent() (err error) {
+	start, settings := d.runs[0].Start, d.config.Plan.Encoder
+	config := core.Config{
+		Key:        d.config.StreamKey,
+		FS:         d.spool,
+		Directory:  "spool",
+		PathCount:  len(d.modems),
+		MaxBitrate: int(settings.Kbps * 1000),
+		WallClock:  media.NewTimestamp(time.Now()).Add(start.Sub(d.loop.readClock()) + d.config.Plan.ClockOffset),
+		Observer:   d.config.Observer.Observer,
+	}
+	if settings.IsAdaptive {
+		config.MinBitrate = max(1, int(settings.MinKbps*1000))
+	}
+	if d.agent, err = core.New(start, config); err != nil {
+		return fmt.Errorf("start agent: %w", err)
+	}
+	d.config.Source.Restart(start)
+	return nil
+}
+
+// stopAgent abandons the agent, as a crash does. Only the spool remains.
+func (d *Device) stopAgent() {
+	d.agent, d.runs = nil, d.runs[1:]
+	for i := range d.modems {
+		d.modems[i].releaseAddresses()
+	}
+}
+
+func (d *Device) captureFrames(now media.Instant) error {
+	for source := d.config.Source; source.NextCaptureTime() <= min(now, d.runs[0].End-1); {
+		sample := source.NextSample()
+		frame, err := d.agent.Capture(now, sample)
+		if err != nil {
+			return fmt.Errorf("capture a frame of %d bytes: %w", len(sample.Payload), err)
+		}
+		if onCapture := d.config.Observer.OnCapture; onCapture != nil {
+			onCapture(frame, sample)
+		}
+	}
+	return nil
+}
+
+func (d *Device) sendDatagrams(now media.Instant) {
+	p := d.loop.allocatePacket()
+	for {
+		datagram, ok := d.agent.NextDatagram(now, p.data[:])
+		if !ok {
+			d.loop.freePackets = append(d.loop.freePackets, p)
+			return
+		}
+		p.size = len(datagram.Payload)
+		if onUplink := d.config.Observer.OnUplink; onUplink != nil {
+			onUplink(now, p.size+link.HeaderSize)
+		}
+		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, p, datagram.Address) {
+			p = d.loop.allocatePacket()
+		}
+	}
+}
+
+func (d *Device) handlePacket(now media.Instant, path int, p *packet) {
+	if d.linksCut.Load() {
+		return
+	}
+	for range p.copies - 1 {
+		d.agent.HandleDatagram(now, path, slices.Clone(p.data[:p.size]))
+	}
+	d.agent.HandleDatagram(now, path, p.data[:p.size])
+	if onRequest := d.config.Observer.OnRemoteKeyframeRequest; d.forwardKeyframeRequest() && onRequest != nil {
+		onRequest(now)
+	}
+}
+
+// forwardKeyframeRequest passes the agent's keyframe request to the source, and reports whether
+// there was one.
+func (d *Device) forwardKeyframeRequest() bool {
+	isRequested := d.agent.TakeKeyframeRequest()
+	if isRequested {
+		d.config.Source.RequestKeyframe()
+	}
+	return isRequested
+}

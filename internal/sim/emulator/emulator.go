@@ -1,0 +1,95 @@
+// Package emulator runs real agent cores behind modelled cellular links, and exchanges their
+// datagrams with real nodes over loopback UDP.
+//
+// Devices are divided among a few event loops. Each loop is one goroutine that owns its devices and
+// one socket, on which every path has its own 127.x.y.z source address. A device's Source and
+// Observer are called only from its loop. Instant 0 is the origin passed to Run.
+package emulator
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// packetsPerLoop is the packet rate, per second, that occupies about half of a core.
+const packetsPerLoop = 50_000
+
+// Config configures an Emulator.
+type Config struct {
+	// Nodes are the ingest addresses of the nodes, on IPv4 loopback.
+	Nodes []netip.AddrPort
+	// DirectLanding sends packets to the node that the agent names. Otherwise each new source
+	// address reaches a random available node, as behind a load balancer.
+	DirectLanding bool
+	// OnTick, unless nil, reports how late a loop finished the work scheduled for an instant. All
+	// loops call it concurrently.
+	OnTick func(scheduled media.Instant, lag time.Duration)
+}
+
+// Emulator is a fleet of devices.
+type Emulator struct {
+	config        Config
+	devices       []*Device
+	isUnavailable []atomic.Bool // By node index.
+}
+
+// New returns an emulator with no device.
+func New(config Config) *Emulator {
+	return &Emulator{config: config, isUnavailable: make([]atomic.Bool, len(config.Nodes))}
+}
+
+// AddDevice adds a device. It must be called before Run.
+func (e *Emulator) AddDevice(config DeviceConfig) *Device {
+	device := newDevice(config)
+	e.devices = append(e.devices, device)
+	return device
+}
+
+// SetNodeAvailable adds a node to, or removes it from, the draw for new source addresses. Addresses
+// in use keep their node. It is safe for concurrent use.
+func (e *Emulator) SetNodeAvailable(index int, isAvailable bool) {
+	e.isUnavailable[index].Store(!isAvailable)
+}
+
+// Run drives the devices until ctx ends, and then returns nil. origin is the reading of media.Now
+// that is instant 0.
+func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
+	var packetRate float64
+	for _, device := range e.devices {
+		packetRate += device.estimatePacketRate()
+	}
+	loopCount := min(int(math.Ceil(packetRate/packetsPerLoop)), runtime.GOMAXPROCS(0))
+	group, ctx := errgroup.WithContext(ctx)
+	for first := range loopCount {
+		var devices []*Device
+		for i := first; i < len(e.devices); i += loopCount {
+			devices = append(devices, e.devices[i])
+		}
+		group.Go(func() error { return (&loop{emulator: e, origin: origin}).run(ctx, devices) })
+	}
+	return group.Wait()
+}
+
+// chooseNode returns the node that a new source address reaches, or the zero value for none.
+func (e *Emulator) chooseNode(namedAddress string, random *rand.Rand) netip.AddrPort {
+	for _, index := range random.Perm(len(e.config.Nodes)) {
+		node := e.config.Nodes[index]
+		isChosen := !e.isUnavailable[index].Load()
+		if e.config.DirectLanding {
+			isChosen = node.String() == namedAddress
+		}
+		if isChosen {
+			return node
+		}
+	}
+	return netip.AddrPort{}
+}

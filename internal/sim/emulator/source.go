@@ -1,0 +1,41 @@
+package emulator
+
+import (
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/encoder"
+)
+
+// Source is a camera's encoder.
+type Source interface {
+	// Restart is called at the start of each agent run. The next sample is a keyframe captured at start.
+	Restart(start media.Instant)
+	// NextCaptureTime returns the capture time of the next sample, or media.Never after the last.
+	NextCaptureTime() media.Instant
+	NextSample() core.Sample
+	// SetTarget and RequestKeyframe pass on the agent's encoder control. A source may ignore them.
+	SetTarget(now media.Instant, kbps float64)
+	RequestKeyframe()
+}
+
+type modelSource struct {
+	*encoder.Encoder
+	captureEnd media.Instant
+}
+
+// NewModelSource returns the encoder model as a Source that captures until captureEnd.
+func NewModelSource(config encoder.Config, captureEnd media.Instant) Source {
+	return &modelSource{encoder.New(config, 0), captureEnd}
+}
+
+func (s *modelSource) NextCaptureTime() media.Instant {
+	if next := s.Encoder.NextCaptureTime(); next < s.captureEnd {
+		return next
+	}
+	return media.Never
+}
+
+func (s *modelSource) NextSample() core.Sample {
+	frame := s.NextFrame()
+	return core.Sample{Keyframe: frame.IsKeyframe, Captured: frame.CaptureTime, Payload: frame.Payload()}
+}
