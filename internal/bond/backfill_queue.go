@@ -1,0 +1,153 @@
+package bond
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// durableTimeout is the least time that a sent frame waits for its durable ack before a resend.
+	durableTimeout = 10 * time.Second
+	// pinDuration is how long a backfill frame stays on the path that started it.
+	pinDuration = 300 * time.Millisecond
+	// maxBackfillFrames bounds the backfill frames in memory.
+	maxBackfillFrames = 512
+	// maxFailedReads bounds the unreadable frames that one poll skips.
+	maxFailedReads = 256
+)
+
+// backfillQueue tracks every frame without a durable ack, and sends those that are not live.
+//
+// Invariant: a frame leaves unacknowledged only by a durable ack, and requeueOverdue returns any
+// frame that stays there to backlog. No other bookkeeping is needed for delivery.
+type backfillQueue struct {
+	readFrame      func(media.Sequence) (media.Frame, error)
+	unacknowledged media.SequenceSet
+	// backlog are the frames to read from the spool.
+	backlog media.SequenceSet
+	// frames are in memory and lack a transport ack.
+	frames []*outgoingFrame
+	// awaited are the frames that were already waiting for a durable ack at the last timeout check.
+	awaited          media.SequenceSet
+	nextTimeoutCheck media.Instant
+}
+
+func (q *backfillQueue) startSession(now media.Instant, session *Session, liveFrames []*outgoingFrame) {
+	q.frames = nil
+	q.unacknowledged = media.NewSequenceSet(session.Unacknowledged...)
+	q.backlog = slices.Clone(q.unacknowledged)
+	for _, held := range session.Held {
+		q.backlog.Remove(held)
+	}
+	q.excludeFromBacklog(liveFrames)
+	q.startTimeout(now)
+}
+
+func (q *backfillQueue) excludeFromBacklog(frames []*outgoingFrame) {
+	for _, frame := range frames {
+		q.backlog.Remove(media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1})
+	}
+}
+
+func (q *backfillQueue) startTimeout(now media.Instant) {
+	q.nextTimeoutCheck = now.Add(durableTimeout)
+	q.awaited = append(q.awaited[:0], q.unacknowledged...)
+	for _, sequences := range q.backlog {
+		q.awaited.Remove(sequences)
+	}
+}
+
+// requeueOverdue returns the frames whose durable ack is overdue to the backlog.
+func (q *backfillQueue) requeueOverdue(now media.Instant, liveFrames []*outgoingFrame) {
+	if now < q.nextTimeoutCheck {
+		return
+	}
+	for _, sequences := range q.awaited {
+		q.backlog.Add(sequences)
+	}
+	q.excludeFromBacklog(liveFrames)
+	q.excludeFromBacklog(q.frames)
+	q.startTimeout(now)
+}
+
+// adoptFrame takes over a frame that the deadline policy skipped, with its progress.
+func (q *backfillQueue) adoptFrame(frame *outgoingFrame) {
+	switch {
+	case frame.isAcked() || !q.unacknowledged.Contains(frame.Sequence):
+	case frame.wasSent && len(q.frames) < maxBackfillFrames:
+		frame.state = frameBackfill
+		q.frames = append(q.frames, frame)
+	default:
+		q.backlog.AddSequence(frame.Sequence)
+	}
+}
+
+func (q *backfillQueue) removeFrames(shouldRemove func(*outgoingFrame) bool) {
+	q.frames = slices.DeleteFunc(q.frames, func(frame *outgoingFrame) bool {
+		if !shouldRemove(frame) {
+			return false
+		}
+		frame.state = frameRetired
+		q.awaited.Remove(media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1})
+		return true
+	})
+}
+
+func (q *backfillQueue) applyOutcome(entry outcome) {
+	q.removeFrames(func(frame *outgoingFrame) bool { return entry.sequences.Contains(frame.Sequence) })
+	q.awaited.Remove(entry.sequences)
+	if !entry.isDropped {
+		q.unacknowledged.Remove(entry.sequences)
+		q.backlog.Remove(entry.sequences)
+		return
+	}
+	for _, sequences := range q.unacknowledged.Intersect(entry.sequences) {
+		q.backlog.Add(sequences)
+	}
+}
+
+// findPending returns a frame with bytes that p may send, reading one from the spool if necessary.
+func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *outgoingFrame {
+	lacksCredit := credit == 0
+	for _, frame := range q.frames {
+		switch {
+		case frame.pending.isEmpty():
+		case !frame.fitsCredit(credit):
+			lacksCredit = true
+		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
+			return frame
+		}
+	}
+	if lacksCredit || len(q.frames) >= maxBackfillFrames {
+		return nil
+	}
+	frame := q.loadFrame()
+	if frame == nil || !frame.fitsCredit(credit) {
+		return nil
+	}
+	frame.pinnedPath, frame.pinnedUntil = p, now.Add(pinDuration)
+	return frame
+}
+
+// loadFrame moves the lowest readable frame of the backlog into memory.
+func (q *backfillQueue) loadFrame() *outgoingFrame {
+	for attempt := 0; attempt < maxFailedReads && len(q.backlog) > 0; attempt++ {
+		sequence := q.backlog[0].Start
+		source, err := q.readFrame(sequence)
+		if errors.Is(err, ErrFramePending) {
+			return nil
+		}
+		q.backlog.Remove(media.SequenceRange{Start: sequence, End: sequence + 1})
+		if err == nil {
+			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill)
+			q.frames = append(q.frames, frame)
+			return frame
+		}
+	}
+	return nil
+}
+
+func (q *backfillQueue) isEmpty() bool { return len(q.backlog) == 0 && len(q.frames) == 0 }

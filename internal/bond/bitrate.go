@@ -1,0 +1,57 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// capacityRiseTime is the time constant with which the target follows a rising capacity. It
+	// follows a falling capacity at once.
+	capacityRiseTime = 300 * time.Millisecond
+	// minBitrateTarget distinguishes a congested sender from one with no usable path.
+	minBitrateTarget = 16_000
+)
+
+type bitrateController struct {
+	// capacity is in frame bytes per second.
+	capacity  float64
+	updatedAt media.Instant
+	target    int
+}
+
+// BitrateTarget returns the video rate that the paths can carry live, in bits per second, as of the
+// last Submit. The encoder clamps it to its own range. It is zero while no path is usable.
+func (s *Sender) BitrateTarget() int { return s.bitrate.target }
+
+// sumGoodput returns the frame bytes per second of the paths that can deliver a frame on time.
+func (s *Sender) sumGoodput() float64 {
+	fastest := s.findFastestPath()
+	total := 0.0
+	for _, p := range s.paths {
+		if !p.isStalled && (p.delay < LiveDeadline || p == fastest) {
+			total += p.goodput()
+		}
+	}
+	return total
+}
+
+// updateBitrateTarget derives the target from measured capacity, not from the current bitrate, so
+// it recovers in one step and cannot stay at the encoder's minimum.
+func (s *Sender) updateBitrateTarget(now media.Instant) {
+	controller := &s.bitrate
+	goodput := s.sumGoodput()
+	if goodput == 0 || !s.hasSession {
+		controller.target = 0
+		return
+	}
+	if controller.capacity == 0 {
+		controller.capacity = goodput
+	}
+	weight := min(float64(now.Sub(controller.updatedAt).Abs())/float64(capacityRiseTime), 1)
+	controller.capacity = min(goodput, controller.capacity+(goodput-controller.capacity)*weight)
+	controller.updatedAt = now
+	drainRate := float64(s.live.countPendingBytes()) / toSeconds(s.tuning.BitrateDrainTime)
+	controller.target = int(min(max(8*(s.tuning.BitrateFactor*controller.capacity-drainRate), minBitrateTarget), 8*maxRate))
+}

@@ -1,0 +1,166 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// linkOverhead is what a link carries per packet beside the plaintext, with IPv4 and UDP headers.
+	linkOverhead = wire.PacketOverhead + 28
+	// typicalHeaderSize is the plaintext of a data packet that is not frame bytes.
+	typicalHeaderSize     = uplinkHeaderSize + 12
+	maxFragmentsPerPacket = 3
+	maxPacketsInFlight    = 1024
+	initialDelay          = 150 * time.Millisecond
+	// backgroundLoss is the loss ratio up to which the scheduler treats paths alike.
+	backgroundLoss = 0.03
+)
+
+type sentFragment struct {
+	frame *outgoingFrame
+	bytes byteRange
+}
+
+// sentPacket is the record of a packet whose fate is not yet known.
+type sentPacket struct {
+	sentAt media.Instant
+	// overtakenAt is the session time at which a later packet arrived before this one.
+	overtakenAt time.Duration
+	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
+	size, queuedBytes int32
+	fragments         [maxFragmentsPerPacket]sentFragment
+	fragmentCount     uint8
+	isProbe, isLive   bool
+	// isRedundant says that another packet or the send queue is responsible for the fragments.
+	isRedundant     bool
+	isAcked, isLost bool
+}
+
+// path is the sender's state for one modem.
+type path struct {
+	id wire.PathID
+	estimator
+	reorderTracker
+	mtu        mtuDetector
+	queueLimit queueLimiter
+	lossRatio  float64
+	meter      rateMeter
+
+	// sent describes consecutive packet numbers from firstNumber on.
+	sent        queue[sentPacket]
+	firstNumber wire.PacketNumber
+	// ackedEnd is one more than the highest acknowledged packet number.
+	ackedEnd wire.PacketNumber
+	// sampledEnd is one more than the number of the last packet that the estimator took.
+	sampledEnd wire.PacketNumber
+	// hasProgress says that the ack being processed raised ackedEnd.
+	hasProgress bool
+
+	// delay is the time from a packet's departure to its arrival in mapped time (see sessionClock):
+	// the round-trip time out on this path and back on the fastest.
+	delay time.Duration
+	// busyUntil is when the modem queue is predicted to be empty.
+	busyUntil media.Instant
+	// oldestDeparture is the predicted departure of the first packet in flight, or media.Never.
+	oldestDeparture media.Instant
+
+	// A stalled path carries only probes. isDown marks a stall that has lasted until a rebind.
+	isStalled, isDown bool
+	wasAcked          bool
+	stalledAt         media.Instant
+	nextRebind        media.Instant
+	rebindCount       int
+	handshakeAt       media.Instant
+
+	lastPacketAt, lastProbeAt, lastDataAt media.Instant
+	// pendingPaddingCount is the rest of a capacity probe.
+	pendingPaddingCount int
+}
+
+func newPath(now media.Instant, id wire.PathID, tuning *Tuning) *path {
+	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast}
+	p.meter.periodStart = now
+	p.startSession(now)
+	return p
+}
+
+// startSession forgets the packets and the clock of the previous session, and keeps the estimates.
+func (p *path) startSession(now media.Instant) {
+	p.sent.dropFirst(p.sent.len())
+	p.firstNumber, p.ackedEnd, p.hasBase = 0, 0, false
+	p.busyUntil, p.oldestDeparture = now, media.Never
+	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = distantPast, distantPast, now
+	p.markStalled(now, now)
+	p.isStalled, p.isDown = now.Sub(p.handshakeAt) > minRebindInterval, false
+}
+
+func (p *path) nextNumber() wire.PacketNumber { return p.firstNumber + wire.PacketNumber(p.sent.len()) }
+
+// packetsInFlight returns the packets after the highest acknowledged one.
+func (p *path) packetsInFlight() []sentPacket {
+	return p.sent.items()[max(p.ackedEnd, p.firstNumber)-p.firstNumber:]
+}
+
+// goodput returns the frame bytes per second that the path can deliver.
+func (p *path) goodput() float64 {
+	size := p.mtu.packetSize()
+	return p.rate * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+}
+
+// forecastBytes returns the frame bytes beyond those in flight that can arrive by deadline.
+func (p *path) forecastBytes(now, deadline media.Instant) float64 {
+	return p.goodput() * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
+}
+
+// lossPenalty returns the expected cost of repairs as a delay.
+func (p *path) lossPenalty() time.Duration {
+	if p.lossRatio <= backgroundLoss {
+		return 0
+	}
+	return time.Duration(float64(p.tuning.LossPenalty) * (p.lossRatio - backgroundLoss) / max(1-p.lossRatio, 0.1))
+}
+
+// predictArrival returns when a full packet sent now would arrive, with the loss penalty.
+func (p *path) predictArrival(now media.Instant) media.Instant {
+	return max(now, p.busyUntil).Add(p.predictServiceTime(p.mtu.packetSize()+linkOverhead) + p.delay + p.lossPenalty())
+}
+
+// findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
+// queue has room for several packets, so that one wake-up sends them all.
+func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.Instant {
+	if p.isStalled || len(p.packetsInFlight()) >= maxPacketsInFlight {
+		return media.Never
+	}
+	queueTarget = min(queueTarget, p.predictServiceTime(p.queueLimit.limit))
+	if p.busyUntil.Sub(now) <= queueTarget {
+		return now
+	}
+	return p.busyUntil.Add(-queueTarget * 2 / 3)
+}
+
+func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
+	packet.sentAt = now
+	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
+	p.sent.push(*packet)
+	p.busyUntil = max(now, p.busyUntil).Add(p.predictServiceTime(int(packet.size)))
+	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
+	p.lastPacketAt = now
+	p.meter.addBytes(now, int(packet.size))
+}
+
+// predictDepartures replays the packets in flight through the queue model. A packet that had not
+// arrived by reportedUntil cannot have departed earlier than delay before that.
+func (p *path) predictDepartures(reportedUntil media.Instant) {
+	p.busyUntil, p.oldestDeparture = p.lastDeparture(), media.Never
+	packets := p.packetsInFlight()
+	for index := range packets {
+		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
+		if index == 0 {
+			p.oldestDeparture = p.busyUntil
+			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter))
+		}
+	}
+}

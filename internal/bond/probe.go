@@ -1,0 +1,65 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// probeInterval is the period of the probes that track a usable path's base delay and liveness.
+	probeInterval = 300 * time.Millisecond
+	// fastProbeInterval applies early in a stall, and while a step in delay is unconfirmed.
+	fastProbeInterval = 30 * time.Millisecond
+	fastProbeDuration = time.Second
+	// outageProbeInterval applies until a stall has lasted outageProbeDuration.
+	outageProbeInterval = 100 * time.Millisecond
+	outageProbeDuration = time.Minute
+	// probeTimerSlack lets a probe wait for a poll that a frame or an ack causes anyway.
+	probeTimerSlack = 35 * time.Millisecond
+	// capacityProbeLength is the number of back-to-back packets that measure an idle path.
+	capacityProbeLength = 2
+)
+
+func (p *path) selectProbeInterval(now media.Instant) time.Duration {
+	switch stallDuration := now.Sub(p.stalledAt); {
+	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.suspectsDelayStep():
+		return fastProbeInterval
+	case p.isStalled && stallDuration < outageProbeDuration:
+		return outageProbeInterval
+	}
+	return probeInterval
+}
+
+// isProbeDue places probes after a pause in sending, where they are likely to find the queue empty.
+func (s *Sender) isProbeDue(now media.Instant, p *path) bool {
+	dueAt := max(p.lastProbeAt.Add(p.selectProbeInterval(now)), p.lastPacketAt.Add(minIdleGap*3/2))
+	s.lowerDeadline(dueAt.Add(probeTimerSlack))
+	return now >= dueAt
+}
+
+// takePaddingSize returns the size of a padding packet that p should send now, or zero. Padding
+// tests a larger MTU, or measures a path that the scheduler has left idle while video flows.
+func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
+	if p.isStalled || s.live.frames.len() == 0 {
+		return 0
+	}
+	if p.mtu.sizeIndex > 0 && now.Sub(p.mtu.lastProbeAt) >= mtuProbeInterval {
+		p.mtu.lastProbeAt = now
+		return packetSizes[p.mtu.sizeIndex-1]
+	}
+	if now.Sub(p.lastDataAt) >= s.tuning.CapacityProbeInterval && s.needsMoreCapacity(p) {
+		p.lastDataAt, p.pendingPaddingCount = now, capacityProbeLength
+	}
+	if p.pendingPaddingCount == 0 {
+		return 0
+	}
+	p.pendingPaddingCount--
+	return p.mtu.packetSize()
+}
+
+// needsMoreCapacity reports whether the paths other than idle have little headroom over the video.
+func (s *Sender) needsMoreCapacity(idle *path) bool {
+	const headroomFactor = 2.5
+	return s.sumGoodput()-idle.goodput() < headroomFactor*s.live.stream.deltaRate()
+}

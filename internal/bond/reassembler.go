@@ -1,0 +1,167 @@
+package bond
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// expiryInterval is the period of the reassembler's cleanup. A frame with no new fragment and the
+	// record of a delivery both last one to two periods, which is less than durableTimeout.
+	expiryInterval = 4 * time.Second
+	// frameOverhead is the memory charged for a frame beside its bytes.
+	frameOverhead = 192
+	// maxBufferedFrames and maxRangesPerFrame bound the work that one fragment can cause.
+	maxBufferedFrames = 4096
+	maxRangesPerFrame = 2048
+	maxSpareFrames    = 16
+)
+
+// incomingFrame is a frame that is incomplete, or that waits for an earlier live frame.
+type incomingFrame struct {
+	sequence        media.Sequence
+	encoded         []byte
+	received        byteSet
+	isLive          bool
+	earliestCapture media.Instant
+	updatedAt       media.Instant
+}
+
+func (f *incomingFrame) isComplete() bool {
+	return f.received.contains(byteRange{0, int32(len(f.encoded))})
+}
+
+// reassembler turns fragments into deliveries within a memory budget.
+type reassembler struct {
+	config       ReceiverConfig
+	sessionStart media.Instant
+	outcomes     *outcomeLog
+	// frames is sorted by sequence.
+	frames        []*incomingFrame
+	spareFrames   []*incomingFrame
+	reservedBytes int
+	// nextLive is the lowest sequence that can still be delivered live.
+	nextLive      media.Sequence
+	needsKeyframe bool
+	// delivered has the deliveries of the current and the previous expiry period.
+	delivered                   [2]media.SequenceSet
+	nextExpiry                  media.Instant
+	isWatched, isBackfillPaused bool
+}
+
+func newReassembler(now media.Instant, config ReceiverConfig, outcomes *outcomeLog) reassembler {
+	return reassembler{
+		config:        config,
+		sessionStart:  now,
+		outcomes:      outcomes,
+		nextLive:      config.LastLive + 1,
+		needsKeyframe: config.LastLive == 0,
+		nextExpiry:    now.Add(expiryInterval),
+	}
+}
+
+// addFragment stores a fragment and delivers the frames that it completes or releases. isStored is
+// false if the sender has to send the fragment again.
+func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, data []byte) (isStored bool, err error) {
+	if fragment.liveFloor > r.nextLive {
+		if err := r.skipTo(fragment.liveFloor); err != nil {
+			return false, err
+		}
+	}
+	index, isFound := r.findFrame(fragment.sequence)
+	if !isFound {
+		if r.delivered[0].Contains(fragment.sequence) || r.delivered[1].Contains(fragment.sequence) {
+			return true, nil
+		}
+		if !r.reserveMemory(fragment) {
+			r.config.Budget.refusals.Add(1)
+			return false, nil
+		}
+		r.frames = slices.Insert(r.frames, index, r.newFrame(fragment))
+	}
+	frame := r.frames[index]
+	if size, rangeCount := len(frame.encoded), len(frame.received.ranges); size != fragment.frameSize || rangeCount > maxRangesPerFrame {
+		r.dropFrame(index)
+		return false, fmt.Errorf("reassemble frame %d: fragment names size %d, frame has size %d in %d ranges (limit %d)",
+			fragment.sequence, fragment.frameSize, size, rangeCount, maxRangesPerFrame)
+	}
+	copy(frame.encoded[fragment.offset:], data)
+	frame.received.add(byteRange{int32(fragment.offset), int32(fragment.offset + len(data))})
+	frame.isLive = frame.isLive && fragment.isLive
+	frame.updatedAt = now
+	if fragment.hasCaptureTime() {
+		frame.earliestCapture = min(r.sessionStart.Add(fragment.earliestCapture), now)
+	}
+	switch {
+	case !frame.isComplete():
+		return true, nil
+	case frame.isLive && frame.sequence >= r.nextLive:
+		return true, r.releaseLiveFrames(index)
+	}
+	return true, r.deliverFrame(index, false)
+}
+
+func (r *reassembler) findFrame(sequence media.Sequence) (index int, isFound bool) {
+	return slices.BinarySearchFunc(r.frames, sequence, func(frame *incomingFrame, target media.Sequence) int {
+		return cmp.Compare(frame.sequence, target)
+	})
+}
+
+// skipTo gives up the live frames before liveFloor, which the sender has moved to backfill.
+func (r *reassembler) skipTo(liveFloor media.Sequence) error {
+	index, _ := r.findFrame(r.nextLive)
+	r.nextLive, r.needsKeyframe = liveFloor, true
+	for index < len(r.frames) && r.frames[index].sequence < liveFloor {
+		if !r.frames[index].isComplete() {
+			index++
+		} else if err := r.deliverFrame(index, false); err != nil {
+			return err
+		}
+	}
+	return r.releaseLiveFrames(index)
+}
+
+// releaseLiveFrames delivers the complete frames from index on that continue the live order.
+func (r *reassembler) releaseLiveFrames(index int) error {
+	for index < len(r.frames) && r.frames[index].sequence == r.nextLive && r.frames[index].isComplete() {
+		if err := r.deliverFrame(index, true); err != nil {
+			return err
+		}
+		r.nextLive++
+	}
+	return nil
+}
+
+// deliverFrame removes a complete frame and delivers it: live if it is in order and decodable.
+func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
+	incoming := *r.frames[index]
+	r.removeFrame(index)
+	frame, rest, err := media.ParseFrame(incoming.encoded)
+	if err != nil {
+		return fmt.Errorf("reassemble frame %d: %w", incoming.sequence, err)
+	}
+	if frame.Sequence != incoming.sequence || len(rest) > 0 {
+		return fmt.Errorf("reassemble frame %d: header has sequence %d and leaves %d extra bytes", incoming.sequence, frame.Sequence, len(rest))
+	}
+	frame.Camera = r.config.Camera
+	delivery := media.Delivery{Frame: frame}
+	if isInLiveOrder {
+		r.needsKeyframe = r.needsKeyframe && !frame.IsKeyframe()
+		if !r.needsKeyframe || frame.Track != media.TrackVideo {
+			delivery.Live, delivery.EarliestCapture = true, incoming.earliestCapture
+		}
+	}
+	r.delivered[0].AddSequence(frame.Sequence)
+	r.config.Deliver(delivery)
+	return nil
+}
+
+// forgetDelivered lets sequences be delivered again.
+func (r *reassembler) forgetDelivered(sequences media.SequenceRange) {
+	r.delivered[0].Remove(sequences)
+	r.delivered[1].Remove(sequences)
+}

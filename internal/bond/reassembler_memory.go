@@ -1,0 +1,107 @@
+package bond
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
+
+func (r *reassembler) selectLiveShare(isNext bool) budgetShare {
+	switch {
+	case r.isWatched && isNext:
+		return shareWatchedNextLive
+	case r.isWatched:
+		return shareWatchedLive
+	case isNext:
+		return shareNextLive
+	}
+	return shareLive
+}
+
+func (r *reassembler) isAtCameraLimit() bool {
+	return int64(r.reservedBytes) > min(r.config.Budget.limit/cameraDivisor, maxCredit) || len(r.frames) >= maxBufferedFrames
+}
+
+// computeCredits returns the size of the largest new frame of each class that would be admitted.
+func (r *reassembler) computeCredits() (live, backfill int) {
+	if r.isAtCameraLimit() {
+		return 0, 0
+	}
+	budget := r.config.Budget
+	used := budget.Used()
+	if !r.isBackfillPaused {
+		backfill = budget.computeCredit(shareBackfill, used)
+	}
+	return budget.computeCredit(r.selectLiveShare(false), used), backfill
+}
+
+// reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
+func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
+	isNext := fragment.isLive && fragment.sequence == r.nextLive
+	share := shareBackfill
+	if fragment.isLive {
+		share = r.selectLiveShare(isNext)
+	}
+	size := fragment.frameSize + frameOverhead
+	if !isNext && r.isAtCameraLimit() || !r.config.Budget.reserve(share, size) {
+		return false
+	}
+	r.reservedBytes += size
+	return true
+}
+
+func (r *reassembler) newFrame(fragment *fragmentHeader) *incomingFrame {
+	var frame *incomingFrame
+	if last := len(r.spareFrames) - 1; last >= 0 {
+		frame, r.spareFrames = r.spareFrames[last], r.spareFrames[:last]
+	} else {
+		frame = &incomingFrame{}
+	}
+	frame.sequence, frame.isLive, frame.encoded = fragment.sequence, fragment.isLive, make([]byte, fragment.frameSize)
+	return frame
+}
+
+func (r *reassembler) removeFrame(index int) {
+	frame := r.frames[index]
+	r.frames = slices.Delete(r.frames, index, index+1)
+	size := len(frame.encoded) + frameOverhead
+	r.reservedBytes -= size
+	r.config.Budget.release(size)
+	if len(r.spareFrames) < maxSpareFrames {
+		*frame = incomingFrame{received: byteSet{frame.received.ranges[:0]}}
+		r.spareFrames = append(r.spareFrames, frame)
+	}
+}
+
+// dropFrame removes a frame whose fragments were acknowledged, and asks the sender for all of it.
+func (r *reassembler) dropFrame(index int) {
+	r.outcomes.dropped.AddSequence(r.frames[index].sequence)
+	r.removeFrame(index)
+}
+
+func (r *reassembler) expiryDeadline() media.Instant {
+	if len(r.frames)+len(r.delivered[0])+len(r.delivered[1]) == 0 {
+		return media.Never
+	}
+	return r.nextExpiry
+}
+
+// expireFrames frees the memory of frames that make no progress, as when the camera is offline.
+func (r *reassembler) expireFrames(now media.Instant) {
+	if now < r.nextExpiry {
+		return
+	}
+	r.nextExpiry = now.Add(expiryInterval)
+	r.delivered[0], r.delivered[1] = r.delivered[1][:0], r.delivered[0]
+	for index := len(r.frames); index > 0; index-- {
+		if now.Sub(r.frames[index-1].updatedAt) >= expiryInterval {
+			r.dropFrame(index - 1)
+		}
+	}
+}
+
+func (r *reassembler) discardAll() {
+	for len(r.frames) > 0 {
+		r.removeFrame(len(r.frames) - 1)
+	}
+}

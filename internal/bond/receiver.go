@@ -1,0 +1,144 @@
+package bond
+
+import (
+	"bytes"
+	"fmt"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// ReceiverConfig holds a Receiver's dependencies.
+type ReceiverConfig struct {
+	// Camera replaces the camera that each frame names, which the agent could forge.
+	Camera media.CameraID
+	Budget *Budget
+	// LastLive is the newest frame that an earlier session delivered live, or zero.
+	LastLive media.Sequence
+	// Deliver gets each complete frame and owns its payload. A frame that the sender resends for
+	// lack of a durable ack is delivered again, as backfill.
+	Deliver func(media.Delivery)
+}
+
+// Receiver is the owner's end of one session. It reassembles frames, releases each live frame as
+// soon as it is decodable, and produces acks.
+type Receiver struct {
+	messageSlots
+	// start is the origin of session time.
+	start    media.Instant
+	frames   reassembler
+	outcomes outcomeLog
+	paths    [wire.MaxPaths]*arrivalLog
+
+	ackDeadline media.Instant
+	lastAckAt   media.Instant
+	lastAckPath wire.PathID
+	// ackPaths is the sender's latest preference, and activePaths had a packet since the last ack.
+	ackPaths, activePaths pathMask
+	hasPath, isClosed     bool
+}
+
+// NewReceiver starts a session. now must not be later than the sending of the session's Welcome:
+// the first bounds on frame age rest on that order.
+func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
+	r := &Receiver{start: now, ackDeadline: media.Never, lastAckAt: now}
+	r.frames = newReassembler(now, config, &r.outcomes)
+	return r
+}
+
+// HandlePacket processes an authenticated packet that reached the edge at now. It keeps no
+// reference to the payload. A packet that causes an error is not acknowledged.
+func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
+	if r.isClosed {
+		return nil
+	}
+	input := decoder{data: packet.Payload}
+	header := input.readUplinkHeader()
+	if input.failed || packet.Path >= wire.MaxPaths {
+		return newMalformedError("header", packet)
+	}
+	if header.hasMessage {
+		r.incoming = bytes.Clone(input.readBytes(len(input.data)))
+	}
+	status := statusReceived
+	for input.hasFragment() {
+		fragment, data := input.readFragment()
+		if input.failed {
+			return newMalformedError("fragment", packet)
+		}
+		isStored, err := r.frames.addFragment(now, &fragment, data)
+		if err != nil {
+			return err
+		}
+		if !isStored {
+			status = statusRefused
+		}
+	}
+	r.outcomes.confirm(header.outcomeCount)
+	r.recordArrival(now, packet, header, status)
+	return nil
+}
+
+func newMalformedError(part string, packet wire.Packet) error {
+	return fmt.Errorf("parse packet %d of %d bytes on path %d: malformed %s", packet.Number, len(packet.Payload), packet.Path, part)
+}
+
+// NextPacket returns the next packet to send, if one is due. Its payload is built in buffer[:0],
+// whose capacity should be wire.MaxPlaintextSize. now must not be later than the real time.
+func (r *Receiver) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool) {
+	if now < r.Deadline() {
+		return wire.Packet{}, false
+	}
+	r.frames.expireFrames(now)
+	switch {
+	case now >= r.ackDeadline:
+		path := r.selectAckPath(now)
+		return r.numberPacket(path, r.appendAck(now, buffer[:0])), true
+	case len(r.outgoing) > 0:
+		return r.numberPacket(r.selectAckPath(now), r.appendOutgoing(append(buffer[:0], messageFlag))), true
+	}
+	return wire.Packet{}, false
+}
+
+func (r *Receiver) numberPacket(path wire.PathID, payload []byte) wire.Packet {
+	log := r.paths[path]
+	log.nextReplyNumber++
+	return wire.Packet{Path: path, Number: log.nextReplyNumber - 1, Payload: payload}
+}
+
+// Deadline returns when NextPacket next has work, which may be in the past, or media.Never.
+func (r *Receiver) Deadline() media.Instant {
+	switch {
+	case r.isClosed || !r.hasPath:
+		return media.Never
+	case len(r.outgoing) > 0:
+		return r.start
+	}
+	return min(r.ackDeadline, r.frames.expiryDeadline())
+}
+
+// MarkDurable tells the sender, reliably, that sequences are stored on two nodes.
+func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange) {
+	r.outcomes.durable.Add(sequences)
+	r.scheduleAck(now.Add(outcomeDelay))
+}
+
+// MarkDropped tells the sender, reliably, that sequences were delivered but not kept. It resends
+// them as backfill.
+func (r *Receiver) MarkDropped(now media.Instant, sequences media.SequenceRange) {
+	r.frames.forgetDelivered(sequences)
+	r.outcomes.dropped.Add(sequences)
+	r.scheduleAck(now.Add(outcomeDelay))
+}
+
+// SetWatched says whether the camera has a viewer, which gives it memory first and faster acks.
+func (r *Receiver) SetWatched(isWatched bool) { r.frames.isWatched = isWatched }
+
+// SetBackfillPaused withdraws or restores the sender's credit for backfill.
+func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused = isPaused }
+
+// Close returns the receiver's memory to the budget. A closed receiver ignores packets.
+func (r *Receiver) Close() {
+	r.frames.discardAll()
+	r.isClosed = true
+}

@@ -1,0 +1,106 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// minAckInterval limits the ack rate under heavy loss, and whatever a sender requests.
+	minAckInterval = 10 * time.Millisecond
+	// outcomeDelay is long enough for an outcome to join an ack that traffic causes anyway.
+	outcomeDelay = 100 * time.Millisecond
+	// maxUnreportedArrivals is the count at which a fast path is acknowledged without delay.
+	maxUnreportedArrivals = 64
+	// ackPathTimeout is the silence after which a path is presumed down. Probes come more often.
+	ackPathTimeout = probeInterval + 100*time.Millisecond
+)
+
+func (r *Receiver) toSessionTime(instant media.Instant) time.Duration {
+	return max(instant.Sub(r.start), 0)
+}
+
+func (r *Receiver) scheduleAck(deadline media.Instant) {
+	r.ackDeadline = min(r.ackDeadline, max(deadline, r.lastAckAt.Add(minAckInterval)))
+}
+
+func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header uplinkHeader, status arrivalStatus) {
+	log := r.paths[packet.Path]
+	if log == nil {
+		log = &arrivalLog{}
+		r.paths[packet.Path], r.hasPath = log, true
+	}
+	log.lastPacketAt = now
+	r.ackPaths = header.ackPaths
+	r.activePaths |= 1 << packet.Path
+
+	delay := header.ackDelay
+	if followsGap := log.record(packet.Number, arrival{status, int64(r.toSessionTime(now) / timeUnit)}); followsGap {
+		delay = min(delay, log.reorderWindow())
+	}
+	r.scheduleAck(now.Add(delay))
+	if log.unreportedCount() >= maxUnreportedArrivals {
+		r.ackDeadline = min(r.ackDeadline, now)
+	}
+}
+
+// selectAckPath rotates over the paths that the sender prefers and that are known to be up, so that
+// a loss burst on one path does not take consecutive acks.
+func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
+	bestPath, bestRank := r.lastAckPath, -1
+	for step := range wire.PathID(wire.MaxPaths) {
+		path := (r.lastAckPath + 1 + step) % wire.MaxPaths
+		log := r.paths[path]
+		if log == nil {
+			continue
+		}
+		rank := 0
+		if r.activePaths.contains(path) {
+			rank++
+		}
+		if r.ackPaths.contains(path) && now.Sub(log.lastPacketAt) < ackPathTimeout {
+			rank += 2
+		}
+		if rank > bestRank {
+			bestPath, bestRank = path, rank
+		}
+	}
+	r.lastAckPath = bestPath
+	return bestPath
+}
+
+func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
+	r.ackDeadline, r.lastAckAt, r.activePaths = media.Never, now, 0
+	outcomes := r.outcomes.fillWindow()
+	header := ackHeader{
+		isWatched:         r.frames.isWatched,
+		sentAt:            r.toSessionTime(now),
+		firstOutcomeIndex: r.outcomes.firstIndex,
+		outcomeCount:      len(outcomes),
+	}
+	header.liveCredit, header.backfillCredit = r.frames.computeCredits()
+	buffer = header.append(buffer)
+	for _, entry := range outcomes {
+		buffer = entry.append(buffer)
+	}
+
+	blockCount := 0
+	for _, log := range r.paths {
+		if log != nil && log.arrivals.len() > 0 {
+			blockCount++
+		}
+	}
+	for path, log := range r.paths {
+		if log == nil || log.arrivals.len() == 0 {
+			continue
+		}
+		buffer = log.appendBlock(buffer, (maxAckSize-len(buffer))/blockCount, wire.PathID(path), int64(header.sentAt/timeUnit))
+		blockCount--
+		if log.unreportedCount() > 0 {
+			r.ackDeadline = now
+		}
+	}
+	return buffer
+}

@@ -1,0 +1,122 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
+	ackLossAllowance = 80 * time.Millisecond
+	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
+	// reach the same dead edge, and then backs off.
+	minRebindInterval = 300 * time.Millisecond
+	maxRebindInterval = 5 * time.Second
+	fastRebindCount   = 3
+	// firstRebindTimeout applies to a path whose round-trip time is unknown.
+	firstRebindTimeout = 2 * time.Second
+	// maxStalledPackets bounds the records of a silent path's probes.
+	maxStalledPackets = 128
+)
+
+// requeueFragments returns the packet's bytes to their frames' pending sets, at most once.
+func (packet *sentPacket) requeueFragments() {
+	if packet.isRedundant {
+		return
+	}
+	packet.isRedundant = true
+	for _, fragment := range packet.fragments[:packet.fragmentCount] {
+		fragment.frame.markLost(fragment.bytes)
+	}
+}
+
+// detectLosses declares the packets lost that were overtaken more than the reorder window before
+// ackTime. Their records stay for maxReorderWindow, so that a late arrival widens the window.
+func (p *path) detectLosses(ackTime time.Duration) {
+	packets := p.sent.items()
+	resolvedCount := 0
+	for index := range len(packets) - len(p.packetsInFlight()) {
+		packet := &packets[index]
+		if !packet.isAcked && !packet.isLost && ackTime-packet.overtakenAt >= p.reorderWindow()-reorderMargin/2 {
+			packet.isLost = true
+			packet.requeueFragments()
+			if !p.isDown && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
+				p.lossRatio += (1 - p.lossRatio) / lossWindowPackets
+				p.queueLimit.observeLoss(packet)
+			}
+		}
+		if index == resolvedCount && (packet.isAcked || packet.isLost && ackTime-packet.overtakenAt > maxReorderWindow) {
+			resolvedCount++
+		}
+	}
+	p.dropRecords(resolvedCount)
+}
+
+func (p *path) dropRecords(count int) {
+	p.sent.dropFirst(count)
+	p.firstNumber += wire.PacketNumber(count)
+}
+
+// reinjectPackets queues the unacknowledged bytes of this path for the others. The records stay,
+// so an ack that comes after all still cancels what has not been resent.
+func (p *path) reinjectPackets(includeBackfill bool) {
+	packets := p.sent.items()
+	for index := range packets {
+		packet := &packets[index]
+		if !packet.isAcked && (includeBackfill || packet.isLive) {
+			packet.requeueFragments()
+		}
+	}
+}
+
+// findStallTime returns when the oldest packet in flight on p is overdue. An ack on any path proves
+// that at once. Without acks the sender also waits out the ack delay and a lost ack.
+func (s *Sender) findStallTime(p *path) media.Instant {
+	if p.oldestDeparture == media.Never {
+		return media.Never
+	}
+	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold)
+	if overdueAt <= s.clock.reportedUntil {
+		return overdueAt
+	}
+	return overdueAt.Add(s.clock.ackLag + s.maxAckDelay() + ackLossAllowance)
+}
+
+func (p *path) markStalled(now, silentSince media.Instant) {
+	p.isStalled, p.stalledAt, p.rebindCount = true, now, 0
+	p.nextRebind = silentSince.Add(p.rebindInterval())
+}
+
+// rebindInterval exceeds the path's round-trip time, because a rebind loses the acks in flight.
+func (p *path) rebindInterval() time.Duration {
+	interval := minRebindInterval << min(max(p.rebindCount-fastRebindCount, 0), 8)
+	if !p.wasAcked {
+		interval = max(interval, firstRebindTimeout)
+	}
+	return max(min(interval, maxRebindInterval), 2*p.delay)
+}
+
+// checkPathTimers stalls a path whose packets are overdue, and rebinds one that stays silent.
+func (s *Sender) checkPathTimers(now media.Instant, p *path) {
+	if !p.isStalled {
+		if stallTime := s.findStallTime(p); now < stallTime {
+			s.lowerDeadline(stallTime)
+			return
+		}
+		p.markStalled(now, now.Add(-p.rebindInterval()/3))
+		p.reinjectPackets(false)
+	}
+	if now >= p.nextRebind {
+		p.isDown = true
+		p.rebindCount++
+		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), distantPast
+		p.reinjectPackets(true)
+		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
+		if s.config.OnRebind != nil {
+			s.config.OnRebind(p.id)
+		}
+	}
+	s.lowerDeadline(p.nextRebind)
+}

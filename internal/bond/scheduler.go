@@ -1,0 +1,102 @@
+package bond
+
+import (
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// NextPacket returns the next packet to send, if one is due. Its payload is built in buffer[:0],
+// whose capacity should be wire.MaxPlaintextSize.
+func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool) {
+	s.deadline = media.Never
+	if !s.hasSession {
+		return wire.Packet{}, false
+	}
+	for _, p := range s.paths {
+		s.checkPathTimers(now, p)
+		if s.isProbeDue(now, p) {
+			return s.buildProbe(now, p, buffer), true
+		}
+	}
+	if p, frame, skipBytes := s.scheduleLive(now); frame != nil {
+		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
+			return s.live.findPending(skipBytes, s.feedback.liveCredit)
+		}), true
+	}
+	if len(s.outgoing) > 0 {
+		if p := s.findFastestPath(); p != nil {
+			return s.buildMessagePacket(now, p, buffer), true
+		}
+	}
+	if p, frame := s.scheduleBackfill(now); frame != nil {
+		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
+			return s.backfill.findPending(now, p, s.feedback.backfillCredit)
+		}), true
+	}
+	for _, p := range s.paths {
+		if size := s.takePaddingSize(now, p); size > 0 {
+			return s.buildPaddingPacket(now, p, buffer, size), true
+		}
+	}
+	return wire.Packet{}, false
+}
+
+// scheduleLive picks the path with the earliest predicted arrival among those with room in their
+// queue. That path skips the bytes that the other paths will deliver sooner once they have room, so
+// a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
+func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, skipBytes int) {
+	if frame = s.live.findPending(0, s.feedback.liveCredit); frame == nil {
+		return nil, nil, 0
+	}
+	earliestArrival := media.Never
+	var fullPaths pathMask
+	for _, p := range s.paths {
+		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never {
+			continue
+		} else if sendTime > now {
+			fullPaths |= 1 << p.id
+			s.lowerDeadline(sendTime)
+		} else if arrival := p.predictArrival(now); arrival < earliestArrival {
+			selected, earliestArrival = p, arrival
+		}
+	}
+	if selected == nil {
+		return nil, nil, 0
+	}
+	for _, p := range s.paths {
+		if fullPaths.contains(p.id) {
+			skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty())), maxLiveQueueSize))
+		}
+	}
+	if skipBytes > 0 {
+		frame = s.live.findPending(skipBytes, s.feedback.liveCredit)
+	}
+	return selected, frame, skipBytes
+}
+
+// scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the
+// next live frame.
+func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
+	if s.backfill.isEmpty() {
+		return nil, nil
+	}
+	for _, p := range s.paths {
+		if sendTime := p.findSendTime(now, s.tuning.BackfillQueueTarget); sendTime > now {
+			s.lowerDeadline(sendTime)
+		} else if frame := s.backfill.findPending(now, p, s.feedback.backfillCredit); frame != nil {
+			return p, frame
+		}
+	}
+	return nil, nil
+}
+
+// findFastestPath returns the usable path with the lowest delay, or nil.
+func (s *Sender) findFastestPath() *path {
+	var fastest *path
+	for _, p := range s.paths {
+		if !p.isStalled && (fastest == nil || p.delay+p.lossPenalty() < fastest.delay+fastest.lossPenalty()) {
+			fastest = p
+		}
+	}
+	return fastest
+}

@@ -1,0 +1,114 @@
+package bond
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// ErrFramePending is returned by SenderConfig.ReadFrame while the frame is being read.
+var ErrFramePending = errors.New("frame read is in progress")
+
+// SenderConfig holds a Sender's dependencies. Only ReadFrame and OnDurable are required.
+type SenderConfig struct {
+	// ReadFrame returns a spooled frame for backfill without blocking. The sender asks for the lowest
+	// sequence first and keeps the payload. After ErrFramePending it asks again in a later
+	// NextPacket, and after any other error it goes on to the next frame.
+	ReadFrame func(media.Sequence) (media.Frame, error)
+	// OnDurable reports frames that are stored on two nodes. Ranges may repeat.
+	OnDurable func(media.SequenceRange)
+	// OnFirstSend is called before a frame's first packet is returned, and again for each resend.
+	OnFirstSend func(media.Sequence)
+	// OnRebind asks for a new source port on a silent path, whose edge may be dead.
+	OnRebind func(wire.PathID)
+	// OnKeyframeRequest asks the encoder for a keyframe.
+	OnKeyframeRequest func()
+	// Tuning replaces DefaultTuning if it is not nil.
+	Tuning *Tuning
+}
+
+// Sender is the camera's end of the transport. One Sender serves all sessions of an agent run, and
+// its path estimates outlive them. It resends every frame until that frame has a durable ack.
+//
+// After any other call, and at Deadline, call NextPacket until it returns false.
+type Sender struct {
+	messageSlots
+	config SenderConfig
+	tuning Tuning
+	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
+	paths     []*path
+	pathsByID [wire.MaxPaths]*path
+	live      liveQueue
+	backfill  backfillQueue
+	bitrate   bitrateController
+
+	hasSession bool
+	clock      sessionClock
+	// feedback is the header of the newest ack.
+	feedback            ackHeader
+	appliedOutcomeCount uint16
+	nextKeyframeRequest media.Instant
+	deadline            media.Instant
+}
+
+// NewSender returns a sender with no path and no session.
+func NewSender(config SenderConfig) *Sender {
+	s := &Sender{config: config, tuning: DefaultTuning(), deadline: media.Never, nextKeyframeRequest: distantPast}
+	if config.Tuning != nil {
+		s.tuning = *config.Tuning
+	}
+	s.backfill.readFrame = config.ReadFrame
+	return s
+}
+
+// AddPath starts using a modem. id must be less than wire.MaxPaths.
+func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
+	previous := s.pathsByID[id]
+	if slices.Contains(s.paths, previous) {
+		return
+	}
+	added := newPath(now, id, &s.tuning)
+	if previous != nil {
+		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
+		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
+	}
+	s.pathsByID[id], s.paths = added, append(s.paths, added)
+}
+
+// RemovePath stops using a modem, and sends what it had in flight on the others.
+func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
+	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
+		s.paths[index].reinjectPackets(true)
+		s.paths = slices.Delete(s.paths, index, index+1)
+	}
+}
+
+// NotePathAlive reports a handshake packet from a path. It postpones the path's rebind, and lets a
+// session that starts soon after use the path without probing it first.
+func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID) {
+	if p := s.pathsByID[id]; p != nil {
+		p.handshakeAt = now
+		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))
+	}
+}
+
+// Submit queues a newly captured frame. Call it for every frame in order, with or without a
+// session. The frame's sequence may be zero while there is no session.
+func (s *Sender) Submit(now media.Instant, frame LiveFrame) {
+	if s.hasSession {
+		s.backfill.unacknowledged.AddSequence(frame.Sequence)
+	}
+	s.live.stream.observeFrame(&frame)
+	s.live.push(frame)
+	s.applyDeadlinePolicy(now)
+	s.live.trimRecent(now, s.backfill.unacknowledged)
+	s.updateBitrateTarget(now)
+}
+
+// Deadline returns when NextPacket next has work, or media.Never. It is valid once NextPacket has
+// returned false.
+func (s *Sender) Deadline() media.Instant { return s.deadline }
+
+func (s *Sender) lowerDeadline(deadline media.Instant) { s.deadline = min(s.deadline, deadline) }

@@ -1,0 +1,77 @@
+package bond
+
+import (
+	"math"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// distantPast is before every instant, and far enough from the limit to subtract from one.
+	distantPast media.Instant = math.MinInt64 / 4
+	// clockDriftDivisor bounds the drift between the two monotonic clocks to 500 ppm, which is the
+	// largest frequency correction that Linux applies.
+	clockDriftDivisor = 2000
+)
+
+// Session is the result of a handshake.
+type Session struct {
+	// LastLive is the newest live frame that the cluster has, or zero.
+	LastLive media.Sequence
+	// Held are frames that the owner has and will acknowledge without a resend.
+	Held media.SequenceSet
+	// Unacknowledged are all frames in the spool with no durable ack.
+	Unacknowledged media.SequenceSet
+	// Stamp, if not nil, sets Sequence and CaptureTime of each frame that the sender has kept from
+	// before the handshake. index is LiveFrame.Index.
+	Stamp func(index uint64, frame *media.Frame)
+}
+
+// StartSession replaces the current session, if any. now is when the Welcome arrived, or later.
+// Packet numbers restart at zero. Live video resumes after LastLive if the sender still has that
+// frame's successor, and else at a keyframe.
+func (s *Sender) StartSession(now media.Instant, session Session) {
+	s.hasSession = true
+	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
+	s.feedback = ackHeader{isWatched: true, liveCredit: maxCredit}
+	s.appliedOutcomeCount = 0
+	for _, p := range s.pathsByID {
+		if p != nil {
+			p.startSession(now)
+		}
+	}
+	s.live.resumeAfter(session.LastLive, session.Stamp)
+	s.backfill.startSession(now, &session, s.live.frames.items())
+	s.applyDeadlinePolicy(now)
+	s.deadline = now
+}
+
+// EndSession stops sending until the next StartSession.
+func (s *Sender) EndSession() { s.hasSession, s.deadline = false, media.Never }
+
+// sessionClock maps the receiver's session time to the sender's clock.
+//
+// The mapped time of an event is never earlier than its true time, and later by about the lowest
+// downlink delay. It is thus the earliest time at which the sender could hear of the event.
+type sessionClock struct {
+	// origin is an upper bound on when session time was zero.
+	origin    media.Instant
+	updatedAt media.Instant
+	// reportedUntil is the mapped time of the newest ack.
+	reportedUntil media.Instant
+	// ackLag is the mean time by which acks arrive after their mapped time.
+	ackLag time.Duration
+}
+
+func (c *sessionClock) observeAck(now media.Instant, sentAt time.Duration) {
+	c.origin = min(c.origin.Add(now.Sub(c.updatedAt)/clockDriftDivisor), now.Add(-sentAt))
+	c.updatedAt = now
+	c.reportedUntil = max(c.reportedUntil, c.origin.Add(sentAt))
+	c.ackLag += (now.Sub(c.reportedUntil) - c.ackLag) / 4
+}
+
+// toEarliestSessionTime returns a lower bound on the session time at instant.
+func (c *sessionClock) toEarliestSessionTime(instant media.Instant) time.Duration {
+	return instant.Sub(c.origin) - instant.Sub(c.updatedAt).Abs()/clockDriftDivisor
+}

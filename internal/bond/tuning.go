@@ -1,0 +1,53 @@
+package bond
+
+import "time"
+
+// LiveDeadline is the age at which a frame is too late for a live viewer.
+const LiveDeadline = 1500 * time.Millisecond
+
+// Tuning holds the sender's parameters that trade delay against bytes or CPU time.
+// journal/transport-tuning.md has the measurements behind each default.
+type Tuning struct {
+	// QueueTarget is the modem queue delay up to which a path accepts live data.
+	QueueTarget time.Duration
+	// BackfillQueueTarget is the modem queue delay up to which a path accepts backfill.
+	BackfillQueueTarget time.Duration
+	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
+	OverdueThreshold time.Duration
+	// AckDelay is how long the receiver may hold back an ack.
+	AckDelay time.Duration
+	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer and no live backlog.
+	UnwatchedAckDelay time.Duration
+	// RateBusyWindow is the time constant of the capacity estimate, in link busy time.
+	RateBusyWindow time.Duration
+	// RateWindow is the time constant of the capacity estimate, in elapsed time.
+	RateWindow time.Duration
+	// CapacityProbeInterval is how long a path may be idle before duplicates measure its capacity.
+	CapacityProbeInterval time.Duration
+	// LossPenalty is the delay that the scheduler adds to a path per lost packet per delivered one.
+	LossPenalty time.Duration
+	// SkipCapacityFactor scales the capacity that the deadline policy expects during the next GOP.
+	SkipCapacityFactor float64
+	// BitrateFactor is the share of the estimated capacity that the bitrate target offers.
+	BitrateFactor float64
+	// BitrateDrainTime is the time in which the bitrate target lets a live backlog drain.
+	BitrateDrainTime time.Duration
+}
+
+// DefaultTuning returns the parameters that agents use.
+func DefaultTuning() Tuning {
+	return Tuning{
+		QueueTarget:           100 * time.Millisecond,
+		BackfillQueueTarget:   30 * time.Millisecond,
+		OverdueThreshold:      60 * time.Millisecond,
+		AckDelay:              30 * time.Millisecond,
+		UnwatchedAckDelay:     80 * time.Millisecond,
+		RateBusyWindow:        150 * time.Millisecond,
+		RateWindow:            400 * time.Millisecond,
+		CapacityProbeInterval: time.Second,
+		LossPenalty:           600 * time.Millisecond,
+		SkipCapacityFactor:    0.85,
+		BitrateFactor:         0.75,
+		BitrateDrainTime:      time.Second,
+	}
+}
