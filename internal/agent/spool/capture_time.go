@@ -1,0 +1,97 @@
+package spool
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// UnboundedUncertainty marks a capture time that is only a lower bound, because the camera's clock
+// was found to have stepped back. It is the largest uncertainty that a frame can carry.
+const UnboundedUncertainty = math.MaxUint32 * time.Millisecond
+
+// TimeCorrection dates again the frames that a run spooled with FlagEstimatedTime.
+type TimeCorrection struct {
+	// Offset is added to their capture times.
+	Offset time.Duration `cbor:"1,keyasint"`
+	// Uncertainty replaces theirs unless it is zero.
+	Uncertainty time.Duration `cbor:"2,keyasint"`
+	// Measured means that Offset was measured against cluster time, and clears FlagEstimatedTime.
+	Measured bool `cbor:"3,keyasint"`
+}
+
+func (c *TimeCorrection) apply(frame *media.Frame) {
+	if c == nil || frame.Flags&media.FlagEstimatedTime == 0 {
+		return
+	}
+	frame.CaptureTime = frame.CaptureTime.Add(c.Offset)
+	if c.Uncertainty != 0 {
+		frame.TimeUncertainty = c.Uncertainty
+	}
+	if c.Measured {
+		frame.Flags &^= media.FlagEstimatedTime
+	}
+}
+
+// CorrectTime sets the correction of the current run.
+func (s *Spool) CorrectTime(correction TimeCorrection) {
+	s.current.Correction = &correction
+	s.stateDirty = true
+}
+
+// CorrectEarlierRuns fixes the estimated times of the preceding runs that had neither cluster time
+// nor GPS time. Each moves by offset, or by less where it would otherwise end after its successor
+// starts. currentStart is when the current run started, in cluster time.
+func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Timestamp) {
+	limit := currentStart
+	for _, r := range slices.Backward(s.state.Runs[:len(s.state.Runs)-1]) {
+		if !r.EndEstimated {
+			break
+		}
+		if r.Correction == nil {
+			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.EndTime))}
+			s.stateDirty = true
+		}
+		limit = r.StartTime.Add(r.Correction.Offset)
+	}
+}
+
+// LatestCaptureTime returns the capture time of the newest frame of earlier runs, or zero.
+func (s *Spool) LatestCaptureTime() media.Timestamp {
+	if len(s.state.Runs) < 2 {
+		return 0
+	}
+	previous := s.state.Runs[len(s.state.Runs)-2]
+	if previous.EndEstimated && previous.Correction != nil {
+		return previous.EndTime.Add(previous.Correction.Offset)
+	}
+	return previous.EndTime
+}
+
+// SetWithheld names the capture times whose frames stay in the spool until a supervisor approves
+// their upload. Read finds those frames and takes them out of Sendable.
+func (s *Spool) SetWithheld(ranges []media.TimeRange) {
+	if slices.Equal(ranges, s.withheld) {
+		return
+	}
+	s.withheld, s.sendableStale = ranges, true
+	for _, r := range s.state.Runs {
+		r.withheld = nil
+	}
+}
+
+// checkWithheld reports whether record may have been captured in a withheld range, and notes it.
+func (s *Spool) checkWithheld(r *run, record Record) bool {
+	r.Correction.apply(&record.Frame)
+	isWithheld := slices.ContainsFunc(s.withheld, func(times media.TimeRange) bool {
+		return times.Contains(record.CaptureTime) ||
+			record.TimeUncertainty >= UnboundedUncertainty && record.CaptureTime < times.End
+	})
+	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
+		r.withheld.AddSequence(media.Sequence(record.Index))
+		s.sendableStale = true
+	}
+	return isWithheld
+}

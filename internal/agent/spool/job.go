@@ -1,0 +1,173 @@
+package spool
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Job is one batch of disk operations. Execute touches no state of the Spool.
+type Job struct {
+	disk *disk
+
+	obsoleteFiles []string
+	state         []byte // nil if it is unchanged
+	stateError    error
+
+	write        segmentWrite
+	writtenBytes int64
+	writeError   error
+
+	load      segmentLoad
+	loaded    segmentContents
+	loadError error
+}
+
+// segmentWrite describes what a job does to the active segment.
+type segmentWrite struct {
+	name    string // empty for no operation
+	create  bool
+	records []Record
+	sync    bool
+	// sealedName, if set, closes the file and renames it.
+	sealedName string
+}
+
+type segmentLoad struct {
+	segment *segment // nil for no operation; not dereferenced by Execute
+	name    string
+	run     media.RunID
+}
+
+// Execute performs the job's I/O. Errors are reported through Spool.Status.
+func (j *Job) Execute() {
+	for _, name := range j.obsoleteFiles {
+		// A file that stays is removed, or at worst sent again, after the next Open.
+		_ = j.disk.fs.Remove(j.disk.joinPath(name))
+	}
+	if j.state != nil {
+		j.stateError = j.disk.saveState(j.state)
+	}
+	if j.write.name != "" {
+		if j.writtenBytes, j.writeError = j.disk.writeSegment(j.write); j.writeError != nil {
+			_ = j.disk.closeSegment() // the segment is abandoned because of writeError
+		}
+	}
+	if j.load.segment != nil {
+		j.loaded, j.loadError = j.disk.readSegment(j.load.name, j.load.run)
+	}
+}
+
+// disk holds the spool's open files. Only the running job uses it.
+type disk struct {
+	fs            vfs.FS
+	path          string
+	directory     vfs.File
+	segment       vfs.File // nil if none is open
+	segmentHeader []byte
+	// entryUnsynced is true until the directory is synced after the segment's creation.
+	entryUnsynced bool
+	cipher        Cipher
+}
+
+func (d *disk) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
+
+func (d *disk) saveState(data []byte) error {
+	// The state omits runs whose segments were removed. If a power loss brought those segments back,
+	// their frames would have no binding and be recorded a second time.
+	if err := d.directory.Sync(); err != nil {
+		return err
+	}
+	for _, name := range stateFileNames {
+		file, err := d.fs.OpenReadWrite(d.joinPath(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		// vfs.File.Write may modify its argument.
+		_, err = file.Write(append([]byte(nil), data...))
+		// After a failure the other copy must stay untouched.
+		if err := errors.Join(err, file.SyncData(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *disk) writeSegment(write segmentWrite) (writtenBytes int64, err error) {
+	pooled := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(pooled)
+	buffer := (*pooled)[:0]
+	if write.create {
+		file, err := d.fs.Create(d.joinPath(write.name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return 0, err
+		}
+		d.segment, d.entryUnsynced = file, true
+		buffer = append(buffer, d.segmentHeader...)
+	}
+	for _, record := range write.records {
+		buffer = appendRecord(buffer, record, func(buffer []byte) []byte {
+			return d.cipher.Seal(buffer, record.Index, record.Payload)
+		})
+	}
+	*pooled, writtenBytes = buffer, int64(len(buffer))
+	if len(buffer) > 0 {
+		_, err = d.segment.Write(buffer)
+	}
+	if err == nil && write.sync {
+		err = d.syncSegment()
+	}
+	if err == nil && write.sealedName != "" {
+		// The rename needs no fsync: under either name the file yields the same frames.
+		if err = d.closeSegment(); err == nil {
+			err = d.fs.Rename(d.joinPath(write.name), d.joinPath(write.sealedName))
+		}
+	}
+	return writtenBytes, err
+}
+
+func (d *disk) syncSegment() error {
+	if err := d.segment.SyncData(); err != nil || !d.entryUnsynced {
+		return err
+	}
+	d.entryUnsynced = false
+	return d.directory.Sync()
+}
+
+func (d *disk) closeSegment() error {
+	if d.segment == nil {
+		return nil
+	}
+	file := d.segment
+	d.segment = nil
+	return file.Close()
+}
+
+func (d *disk) readSegment(name string, id media.RunID) (segmentContents, error) {
+	data, err := d.readFile(name)
+	if err != nil {
+		return segmentContents{}, err
+	}
+	return parseSegment(data, id), nil
+}
+
+func (d *disk) readFile(name string) ([]byte, error) {
+	file, err := d.fs.Open(d.joinPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}

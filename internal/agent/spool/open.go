@@ -1,0 +1,187 @@
+package spool
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open recovers the spool in config.Directory, or creates it, and starts a run. It reads the state
+// and the unsealed segments only, so its time does not grow with the bytes of the backlog.
+func Open(config Config) (*Spool, error) {
+	s := &Spool{config: config, sendableStale: true}
+	directory, err := openDirectory(config.FS, config.Directory)
+	if err == nil {
+		s.job.disk = &disk{fs: config.FS, path: config.Directory, directory: directory, cipher: config.Cipher}
+		if err = s.recoverSpool(); err != nil {
+			directory.Close()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open spool %q: %w", config.Directory, err)
+	}
+	return s, nil
+}
+
+// openDirectory opens path. It creates missing directories so that they survive a power loss.
+func openDirectory(fileSystem vfs.FS, path string) (vfs.File, error) {
+	directory, err := fileSystem.OpenDir(path)
+	parentPath := fileSystem.PathDir(path)
+	if !errors.Is(err, fs.ErrNotExist) || parentPath == path {
+		return directory, err
+	}
+	parent, err := openDirectory(fileSystem, parentPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(fileSystem.MkdirAll(path, 0o700), parent.Sync(), parent.Close()); err != nil {
+		return nil, err
+	}
+	return fileSystem.OpenDir(path)
+}
+
+func (s *Spool) recoverSpool() error {
+	if err := s.recoverState(); err != nil {
+		return err
+	}
+	if err := s.recoverSegments(); err != nil {
+		return err
+	}
+	if s.state.Camera != "" && s.state.Camera != s.config.Camera {
+		if count := s.PendingFrames(); count > 0 {
+			return fmt.Errorf("it holds %d unacknowledged frames of %s, but the stream key is for %s; "+
+				"upload them with a key of that camera, or use another spool directory", count, s.state.Camera, s.config.Camera)
+		}
+		s.state = state{}
+	}
+	isNew := s.state.Camera == ""
+	s.state.ID, s.state.Camera = cmp.Or(s.state.ID, s.config.NewID), s.config.Camera
+	s.startRun()
+	if s.config.Limit == 0 {
+		s.config.Limit = math.MaxInt64
+		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
+			s.config.Limit = (int64(usage.AvailBytes) + s.diskBytes) / 10 * 9
+		}
+	}
+	if !isNew {
+		return nil
+	}
+	// The ID must be durable before the cluster enrolls it.
+	return errors.Join(s.job.disk.saveState(s.state.encode()), s.job.disk.directory.Sync())
+}
+
+// recoverState loads the first intact state file. With none, the state stays empty.
+func (s *Spool) recoverState() error {
+	var readError error
+	for _, name := range stateFileNames {
+		data, err := s.job.disk.readFile(name)
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				readError = err
+			}
+			continue
+		}
+		if s.state, err = parseState(data); !errors.Is(err, errCorruptState) {
+			return err
+		}
+	}
+	return readError
+}
+
+// recoverSegments rebuilds the runs from the segment files and what the state says about them.
+func (s *Spool) recoverSegments() error {
+	names, err := s.config.FS.List(s.config.Directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names) // by run number, then by first index
+	var runs []*run
+	for _, name := range names {
+		found, ok := parseSegmentName(name)
+		if !ok {
+			continue
+		}
+		info, err := s.config.FS.Stat(s.job.disk.joinPath(name))
+		if err != nil {
+			return err
+		}
+		if len(runs) == 0 || runs[len(runs)-1].ID != found.run.ID {
+			if i := slices.IndexFunc(s.state.Runs, func(r *run) bool { return r.ID == found.run.ID }); i >= 0 {
+				found.run = s.state.Runs[i]
+			}
+			runs = append(runs, found.run)
+		}
+		found.run, found.size = runs[len(runs)-1], info.Size()
+		found.run.segments = append(found.run.segments, found)
+		s.diskBytes += found.size
+	}
+	s.state.Runs = runs
+	for i, r := range runs {
+		s.recoverRun(r, i == len(runs)-1)
+	}
+	s.pruneRuns()
+	return nil
+}
+
+// recoverRun finds the pending frames of r.
+func (s *Spool) recoverRun(r *run, isLatest bool) {
+	isUnsaved := r.SealedKey == nil
+	for i, found := range r.segments {
+		isLast := i == len(r.segments)-1
+		if !found.sealed || r.SealedKey == nil || isLast && (isLatest || isUnsaved) {
+			s.scanSegment(found)
+		}
+		if !isLast {
+			// Frames after a failed write were written again to the next segment.
+			found.end = min(found.end, r.segments[i+1].first)
+		}
+		r.frameCount = found.end
+		r.pending.Add(found.indexes())
+	}
+	r.pending.Remove(newIndexRange(0, r.ReleasedBelow))
+	if r.SealedKey == nil {
+		s.corruptFrames += int(r.pending.Count())
+		r.pending = nil
+	}
+	for _, found := range slices.Clone(r.segments) {
+		s.removeIfReleased(found)
+	}
+}
+
+// scanSegment reads what the state and the file name do not say about a segment. An unreadable
+// segment is left on disk for a later Open, and does not keep the camera from streaming.
+func (s *Spool) scanSegment(target *segment) {
+	r := target.run
+	contents, err := s.job.disk.readSegment(target.fileName(), r.ID)
+	if err != nil {
+		s.openError, target.unscanned, r.unscanned = err, true, true
+		return
+	}
+	s.state.ID = cmp.Or(s.state.ID, contents.spoolID)
+	if r.SealedKey == nil {
+		r.SealedKey = contents.sealedKey
+	}
+	if len(contents.records) == 0 {
+		return
+	}
+	last := contents.records[len(contents.records)-1]
+	r.StartTime = cmp.Or(r.StartTime, contents.records[0].CaptureTime)
+	r.setEndTime(&last.Frame)
+	if !target.sealed {
+		target.end = max(last.Index+1, target.first)
+	}
+}
+
+func (s *Spool) startRun() {
+	s.current = &run{ID: s.config.Run, SealedKey: s.config.Cipher.SealedKey()}
+	if count := len(s.state.Runs); count > 0 {
+		s.current.Number = s.state.Runs[count-1].Number + 1
+	}
+	s.state.Runs = append(s.state.Runs, s.current)
+	s.job.disk.segmentHeader = encodeSegmentHeader(s.state.ID, s.current)
+}

@@ -1,0 +1,127 @@
+package spool
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// cachedSegmentCount allows for reading an old backlog and resending recent frames in turn.
+const cachedSegmentCount = 2
+
+type loadedSegment struct {
+	segment *segment
+	records []Record
+}
+
+// Read returns the pending frame that has sequence. For a frame of an earlier run, sealedKey is that
+// run's, and the payload is still encrypted and aliases a whole segment's data.
+//
+// It returns false while a job loads the frame's segment, and for a frame that is not, or is found
+// not to be, in Sendable.
+func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []byte, ok bool) {
+	r, index := s.findRun(sequence)
+	if r == nil || !r.pending.Contains(media.Sequence(index)) {
+		return media.Frame{}, nil, false
+	}
+	record, ok := s.readRecord(r, index)
+	if !ok || s.checkWithheld(r, record) {
+		return media.Frame{}, nil, false
+	}
+	r.Correction.apply(&record.Frame)
+	record.Sequence = sequence
+	if r != s.current {
+		sealedKey = r.SealedKey
+	}
+	return record.Frame, sealedKey, true
+}
+
+// Resolve returns a frame of the current run, which the caller has kept, as Read would return it.
+func (s *Spool) Resolve(record Record) media.Frame {
+	s.current.Correction.apply(&record.Frame)
+	record.Run, record.Sequence = s.current.ID, s.FindSequence(record.Index)
+	return record.Frame
+}
+
+func (s *Spool) readRecord(r *run, index uint32) (Record, bool) {
+	if r != s.current {
+		return s.loadRecord(r, index)
+	}
+	if record, ok := findRecord(s.unsynced, index); ok {
+		return record, true
+	}
+	if record, ok := findRecord(s.queued, index); ok {
+		return record, true
+	}
+	record, ok := s.loadRecord(r, index)
+	if !ok {
+		return Record{}, false
+	}
+	var err error
+	if record.Payload, err = s.config.Cipher.Open(index, record.Payload); err != nil {
+		s.releaseCorruptFrames(r, newIndexRange(index, index+1))
+	}
+	return record, err == nil
+}
+
+// loadRecord returns a record from the cache, after requesting its segment if necessary.
+func (s *Spool) loadRecord(r *run, index uint32) (Record, bool) {
+	target := r.findSegment(index)
+	if record, ok := s.findCachedRecord(target, index); ok || target == s.job.load.segment {
+		return record, ok
+	}
+	s.loadRequest = target
+	s.Poll(s.now)
+	return s.findCachedRecord(target, index)
+}
+
+func (s *Spool) findCachedRecord(target *segment, index uint32) (Record, bool) {
+	for _, loaded := range s.cache {
+		if loaded.segment == target {
+			return findRecord(loaded.records, index)
+		}
+	}
+	return Record{}, false
+}
+
+func findRecord(records []Record, index uint32) (Record, bool) {
+	i, found := slices.BinarySearchFunc(records, index, func(r Record, index uint32) int { return cmp.Compare(r.Index, index) })
+	if !found {
+		return Record{}, false
+	}
+	return records[i], true
+}
+
+func (s *Spool) completeLoad(now media.Instant, job *Job) {
+	target := job.load.segment
+	if target.run.findSegment(target.first) != target {
+		return // acknowledged and removed in the meantime
+	}
+	if job.loadError != nil && !errors.Is(job.loadError, fs.ErrNotExist) {
+		// An I/O error may be transient, so the frames stay pending while other segments are sent.
+		s.readError, s.retryReadAt = job.loadError, now.Add(readRetryInterval)
+		s.unreadable, s.sendableStale = append(s.unreadable, target), true
+		return
+	}
+	s.cache = slices.DeleteFunc(s.cache, func(l loadedSegment) bool { return l.segment == target })
+	if len(s.cache) == cachedSegmentCount {
+		s.cache = slices.Delete(s.cache, 0, 1)
+	}
+	s.cache = append(s.cache, loadedSegment{target, job.loaded.records})
+	missing := media.NewSequenceSet(target.indexes())
+	for _, record := range job.loaded.records {
+		missing.Remove(newIndexRange(record.Index, record.Index+1))
+		s.checkWithheld(target.run, record)
+	}
+	for _, indexes := range missing {
+		s.releaseCorruptFrames(target.run, indexes)
+	}
+}
+
+func (s *Spool) releaseCorruptFrames(r *run, indexes media.SequenceRange) {
+	s.corruptFrames += int(r.pending.Intersect(indexes).Count())
+	s.releaseFrames(r, indexes)
+}

@@ -1,0 +1,122 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// A segment file holds consecutive frames of one run, as records:
+//
+//	0       3         4                     8
+//	| "FCR" | version | CRC-32C of the rest | media.Frame encoding |
+//
+// The frame's sequence field holds its index, and its payload is encrypted. The first record has
+// track trackHeader, and its payload is the spool ID and the run's sealed key, so that segments
+// outlive the loss of the state files.
+const (
+	recordPrefixSize             = 8
+	trackHeader      media.Track = 255
+	spoolIDSize                  = 8
+
+	// A sealed segment's name includes its end index, so that Open need not read it.
+	openNameFormat   = "%08x-%016x-%08x.open"
+	sealedNameFormat = "%08x-%016x-%08x-%08x.segment"
+)
+
+var (
+	recordMagic = []byte{'F', 'C', 'R', formatVersion}
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// segment describes the file that holds the frames [first, end) of a run.
+type segment struct {
+	run        *run
+	first, end uint32
+	size       int64
+	sealed     bool
+	// unscanned marks a file that Open could not read. It may hold more frames, so it is never removed.
+	unscanned bool
+}
+
+func (s *segment) indexes() media.SequenceRange { return newIndexRange(s.first, s.end) }
+
+func (s *segment) fileName() string {
+	if s.sealed {
+		return s.sealedFileName()
+	}
+	return fmt.Sprintf(openNameFormat, s.run.Number, s.run.ID, s.first)
+}
+
+func (s *segment) sealedFileName() string {
+	return fmt.Sprintf(sealedNameFormat, s.run.Number, s.run.ID, s.first, s.end)
+}
+
+// parseSegmentName is the inverse of fileName. The segment's run has only Number and ID.
+func parseSegmentName(name string) (*segment, bool) {
+	s := &segment{run: &run{}}
+	_, err := fmt.Sscanf(name, sealedNameFormat, &s.run.Number, &s.run.ID, &s.first, &s.end)
+	if s.sealed = err == nil; !s.sealed {
+		s.end = s.first
+	}
+	return s, s.fileName() == name && s.first <= s.end
+}
+
+// appendRecord appends a record whose payload is produced in place by appendPayload.
+func appendRecord(buffer []byte, record Record, appendPayload func([]byte) []byte) []byte {
+	start := len(buffer)
+	frameStart := start + recordPrefixSize
+	buffer = append(buffer, make([]byte, recordPrefixSize+media.FrameHeaderSize)...)
+	buffer = appendPayload(buffer)
+	record.Sequence = media.Sequence(record.Index)
+	record.Payload = buffer[frameStart+media.FrameHeaderSize:]
+	record.AppendHeader(buffer[:frameStart])
+	copy(buffer[start:], recordMagic)
+	binary.BigEndian.PutUint32(buffer[start+len(recordMagic):], crc32.Checksum(buffer[frameStart:], castagnoli))
+	return buffer
+}
+
+func encodeSegmentHeader(id media.SpoolID, r *run) []byte {
+	return appendRecord(nil, Record{Frame: media.Frame{Track: trackHeader, Run: r.ID}}, func(buffer []byte) []byte {
+		return append(binary.BigEndian.AppendUint64(buffer, uint64(id)), r.SealedKey...)
+	})
+}
+
+// segmentContents is the intact part of a segment file.
+type segmentContents struct {
+	spoolID   media.SpoolID
+	sealedKey []byte   // nil if the header is damaged
+	records   []Record // in rising index order; payloads are encrypted and alias the file's data
+}
+
+// parseSegment returns the intact records of the run id in data. After a damaged record it resumes
+// at the next record's magic, so damage costs only the frames that it touches.
+func parseSegment(data []byte, id media.RunID) segmentContents {
+	var contents segmentContents
+	for {
+		start := bytes.Index(data, recordMagic)
+		if start < 0 || len(data)-start < recordPrefixSize {
+			return contents
+		}
+		checksum := binary.BigEndian.Uint32(data[start+len(recordMagic):])
+		encoded := data[start+recordPrefixSize:]
+		frame, rest, err := media.ParseFrame(encoded)
+		if err != nil || frame.Run != id || crc32.Checksum(encoded[:frame.EncodedSize()], castagnoli) != checksum {
+			data = data[start+1:]
+			continue
+		}
+		data = rest
+		index, count := uint32(frame.Sequence), len(contents.records)
+		frame.Sequence = 0
+		switch {
+		case frame.Track == trackHeader && len(frame.Payload) >= spoolIDSize:
+			contents.spoolID = media.SpoolID(binary.BigEndian.Uint64(frame.Payload))
+			contents.sealedKey = bytes.Clone(frame.Payload[spoolIDSize:])
+		case count == 0 || contents.records[count-1].Index < index:
+			contents.records = append(contents.records, Record{frame, index})
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package spool
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// The state is kept in two identical files:
+//
+//	0       3         4      8                 12
+//	| "FCS" | version | size | CRC-32C of both | CBOR | padding |
+//
+// The checksum covers the bytes before it and the CBOR. The files are overwritten in place, one
+// after the other, so a torn write or a flipped bit leaves one intact, and a full disk does not
+// prevent a save.
+const (
+	formatVersion   = 1
+	stateMagic      = "FCS"
+	stateHeaderSize = 12
+	stateBlockSize  = 4096
+)
+
+var (
+	stateFileNames  = []string{"state.0", "state.1"}
+	errCorruptState = errors.New("the state file is damaged")
+)
+
+// Metadata is what the agent remembers across runs besides its frames.
+type Metadata struct {
+	// HighestEpoch is the highest epoch that the agent has accepted.
+	HighestEpoch media.Epoch `cbor:"1,keyasint"`
+	// Addresses are the ingest addresses that the cluster last announced.
+	Addresses []string `cbor:"2,keyasint"`
+	// ClusterTime is when WallClockOffset was measured, or zero if it never was.
+	ClusterTime media.Timestamp `cbor:"3,keyasint"`
+	// WallClockOffset is cluster time minus the camera's wall clock.
+	WallClockOffset time.Duration `cbor:"4,keyasint"`
+}
+
+type state struct {
+	ID       media.SpoolID `cbor:"1,keyasint"`
+	Camera   string        `cbor:"2,keyasint"`
+	Metadata Metadata      `cbor:"3,keyasint"`
+	Runs     []*run        `cbor:"4,keyasint"` // oldest first
+}
+
+func (s *state) encode() []byte {
+	for _, r := range s.Runs {
+		if r.unscanned {
+			continue
+		}
+		r.ReleasedBelow = r.frameCount
+		if len(r.pending) > 0 {
+			r.ReleasedBelow = uint32(r.pending[0].Start)
+		}
+	}
+	body, err := cbor.Marshal(s)
+	if err != nil {
+		panic(err) // every field has an encodable type
+	}
+	data := binary.BigEndian.AppendUint32(append([]byte(stateMagic), formatVersion), uint32(len(body)))
+	data = append(binary.BigEndian.AppendUint32(data, checksumState(data, body)), body...)
+	return append(data, make([]byte, stateBlockSize-len(data)%stateBlockSize)...)
+}
+
+func checksumState(header, body []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, body)
+}
+
+// parseState decodes a state file. Any error other than errCorruptState means that the file is
+// intact and must not be replaced.
+func parseState(data []byte) (state, error) {
+	if len(data) < stateHeaderSize || !bytes.HasPrefix(data, []byte(stateMagic)) {
+		return state{}, errCorruptState
+	}
+	size := binary.BigEndian.Uint32(data[4:])
+	body := data[stateHeaderSize:]
+	if uint64(size) > uint64(len(body)) || checksumState(data[:8], body[:size]) != binary.BigEndian.Uint32(data[8:]) {
+		return state{}, errCorruptState
+	}
+	if version := data[len(stateMagic)]; version != formatVersion {
+		return state{}, fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	}
+	var decoded state
+	if err := cbor.Unmarshal(body[:size], &decoded); err != nil {
+		return state{}, fmt.Errorf("decode state: %w", err)
+	}
+	return decoded, nil
+}
