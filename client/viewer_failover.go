@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/api/live/protocol"
+)
+
+const (
+	// silenceTimeout is how long a node may send nothing before the viewer looks for another.
+	silenceTimeout = 7 * protocol.HeartbeatInterval / 2
+	// attemptDelay is the time after which a connection attempt is joined by one to the next address.
+	// It doubles after each pass over the addresses, up to maxAttemptDelay.
+	attemptDelay    = 100 * time.Millisecond
+	maxAttemptDelay = time.Second
+	// minConnectionInterval spaces the connections of a viewer whose nodes close each one at once.
+	minConnectionInterval = 100 * time.Millisecond
+)
+
+// maintainConnection keeps the viewer connected until ctx ends. A suspect connection stays in use
+// until another is open, and its reader has returned before the subscriptions move, so no frame is
+// delivered twice.
+func (v *Viewer) maintainConnection(ctx context.Context) {
+	var current *viewerConnection
+	var isSilent bool
+	for ctx.Err() == nil {
+		next := v.raceConnections(ctx, func() bool { return isSilent && current.isResponsive() })
+		if next != nil {
+			v.replaceConnection(current, next)
+			current = next
+		}
+		if current != nil {
+			isSilent = current.waitForFailure(ctx)
+			v.demoteAddress(current.address)
+		}
+	}
+	if current != nil {
+		current.close()
+	}
+}
+
+func (v *Viewer) replaceConnection(previous, next *viewerConnection) {
+	if previous != nil {
+		previous.close()
+		<-previous.ended
+	}
+	if v.config.OnConnect != nil {
+		v.config.OnConnect(next.address)
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.connection, v.connectErr = next, nil
+	for _, s := range v.subscriptions {
+		v.sendSubscribe(s)
+	}
+	v.group.Go(next.readRecords)
+}
+
+// waitForFailure waits until the connection ends, is redirected or is silent, and reports the last.
+func (c *viewerConnection) waitForFailure(ctx context.Context) (isSilent bool) {
+	timer := time.NewTimer(minConnectionInterval)
+	defer timer.Stop()
+	var ended, redirected <-chan struct{}
+	for {
+		select {
+		case <-timer.C:
+			silence := c.getSilence()
+			if silence >= silenceTimeout {
+				return true
+			}
+			ended, redirected = c.ended, c.redirected
+			timer.Reset(silenceTimeout - silence)
+			continue
+		case <-ended:
+		case <-redirected:
+		case <-ctx.Done():
+		}
+		return false
+	}
+}
+
+func (c *viewerConnection) isResponsive() bool {
+	select {
+	case <-c.ended:
+		return false
+	default:
+		return c.getSilence() < silenceTimeout
+	}
+}
+
+// raceConnections starts staggered attempts on the addresses in turn and returns the first that
+// succeeds. It returns nil when ctx ends or hasRecovered reports that none is needed any more.
+func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) *viewerConnection {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	v.mutex.Lock()
+	addresses := v.addresses
+	v.mutex.Unlock()
+	results := make(chan *viewerConnection)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for attemptCount, delay := 0, attemptDelay; !hasRecovered(); {
+		select {
+		case <-timer.C:
+			index := attemptCount % len(addresses)
+			v.group.Go(func() { v.attemptConnection(ctx, addresses[index], results) })
+			if index == 0 && attemptCount > 0 {
+				delay = min(2*delay, maxAttemptDelay)
+			}
+			attemptCount++
+			timer.Reset(delay)
+		case connection := <-results:
+			switch {
+			case connection != nil && hasRecovered():
+				connection.close()
+			case connection != nil:
+				return connection
+			case attemptCount < len(addresses):
+				timer.Reset(0)
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// attemptConnection sends a new connection, or nil after a failure, to results.
+func (v *Viewer) attemptConnection(ctx context.Context, address string, results chan<- *viewerConnection) {
+	connection, err := v.dialNode(ctx, address)
+	if err != nil && ctx.Err() == nil {
+		v.setConnectError(err)
+	}
+	select {
+	case results <- connection:
+	case <-ctx.Done():
+		if connection != nil {
+			connection.close()
+		}
+	}
+}
+
+func (v *Viewer) setConnectError(err error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.connectErr = err
+}
+
+// demoteAddress makes address the last to be tried.
+func (v *Viewer) demoteAddress(address string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	others := slices.DeleteFunc(slices.Clone(v.addresses), func(other string) bool { return other == address })
+	v.addresses = slices.Concat(others, []string{address})
+}
+
+// learnAddresses sets the addresses to the client's and the valid ones of announced, in random order,
+// so that a failed node's viewers spread over the others. It requires the mutex.
+func (v *Viewer) learnAddresses(announced []string) {
+	addresses := slices.Clone(v.client.addresses())
+	for _, address := range announced {
+		if baseURL, err := parseBaseURL(address); err == nil && !slices.Contains(addresses, baseURL) {
+			addresses = append(addresses, baseURL)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	v.addresses = addresses
+}

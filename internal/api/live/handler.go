@@ -1,0 +1,118 @@
+// Package live serves live frames to viewers over WebSocket. It owns the connections, their flow
+// control, and the mapping of capture times onto each viewer's clock.
+//
+// It imports fanout and live/protocol; the caller authenticates. Each connection has the HTTP
+// server's goroutine, which holds all of its state and writes, and one goroutine that reads.
+package live
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// ConnectionBytes is the memory of one connection: its buffers, TLS state and goroutine stacks.
+	ConnectionBytes       = 80 << 10
+	defaultMaxConnections = 4096
+	// maxWebSocketHeaderSize is the header size of a server's message of up to 64 KiB.
+	maxWebSocketHeaderSize = 4
+)
+
+// Config configures a Handler.
+type Config struct {
+	Hub *fanout.Hub
+	// Addresses returns the base URLs at which viewers reach the cluster's nodes.
+	Addresses func() []string
+	// MaxConnections limits the open connections. Zero means 4,096.
+	MaxConnections int
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
+}
+
+// Access is what one authenticated viewer may do. Neither function may block.
+type Access struct {
+	// Authorize is called for each new subscription, and every second while it lasts. An error ends
+	// the subscription, and its text goes to the viewer.
+	Authorize func(media.CameraID) error
+	// OnView is called for each accepted subscription.
+	OnView func(media.CameraID)
+}
+
+// Handler serves the live protocol.
+type Handler struct {
+	config          Config
+	connectionCount atomic.Int64
+	refusals        prometheus.Counter
+	redirects       prometheus.Counter
+	invalidRequests prometheus.Counter
+}
+
+// NewHandler returns a Handler.
+func NewHandler(config Config) *Handler {
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
+	factory := promauto.With(config.Registerer)
+	h := &Handler{
+		config:          config,
+		refusals:        factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_refusals_total", Help: "Connections refused because the node was isolated or full."}),
+		redirects:       factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_redirects_total", Help: "Notices that advised a viewer to use another node."}),
+		invalidRequests: factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_invalid_requests_total", Help: "Connections closed for an invalid request."}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_live_connections", Help: "Open viewer connections."},
+		func() float64 { return float64(h.connectionCount.Load()) })
+	return h
+}
+
+// Serve upgrades a request whose credentials and Origin the caller has checked. It returns when the
+// connection or the request's context ends.
+func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
+	connectionCount := h.connectionCount.Add(1)
+	defer h.connectionCount.Add(-1)
+	if connectionCount > int64(h.config.MaxConnections) {
+		h.refuseConnection(w, fmt.Sprintf("this node has reached its limit of %d viewers", h.config.MaxConnections))
+		return
+	}
+	if h.config.Hub.IsIsolated() {
+		h.refuseConnection(w, "this node reaches no other node")
+		return
+	}
+	conn, err := websocket.Accept(bufferedHijacker{w}, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Name}, InsecureSkipVerify: true})
+	if err != nil {
+		h.invalidRequests.Inc()
+		return
+	}
+	err = newSession(h, conn, access).run(r.Context())
+	h.config.Logger.Debug("live connection ended", "remote", r.RemoteAddr, "error", err)
+}
+
+func (h *Handler) refuseConnection(w http.ResponseWriter, message string) {
+	h.refusals.Inc()
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusServiceUnavailable)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": "unavailable", "message": message}) // The viewer may have left.
+}
+
+// bufferedHijacker replaces net/http's 4 KiB write buffer, which would split most frames over two
+// system calls.
+type bufferedHijacker struct{ http.ResponseWriter }
+
+func (w bufferedHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if err == nil {
+		buffers.Writer = bufio.NewWriterSize(conn, maxWebSocketHeaderSize+protocol.MaxMessageSize)
+	}
+	return conn, buffers, err
+}

@@ -1,0 +1,74 @@
+// Package protocol defines the live viewing protocol, for the WebSocket handler and the Go client.
+// docs/viewer-protocol.md describes it.
+//
+// It imports media and the record framing of replaystream, and starts no goroutine.
+package protocol
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// Name is the WebSocket subprotocol. It carries the format version.
+	Name = "fieldcam.live.v1"
+	// HeartbeatInterval is the longest time for which a working node sends nothing.
+	HeartbeatInterval = 100 * time.Millisecond
+	// MaxSubscriptions limits the open feeds of one connection.
+	MaxSubscriptions = 256
+	// MaxRequestSize limits a Request, in bytes.
+	MaxRequestSize = 1 << 10
+	// MaxMessageSize limits a message from the node, so that it fits one TLS record.
+	MaxMessageSize = 16<<10 - 4
+)
+
+// Clock is a reading of the viewer's monotonic clock, in microseconds from any origin.
+type Clock int64
+
+// RequestType says what a Request asks for.
+type RequestType string
+
+// The request types.
+const (
+	RequestSubscribe   RequestType = "subscribe"
+	RequestUnsubscribe RequestType = "unsubscribe"
+	// RequestAck answers the oldest unanswered RecordAckRequest.
+	RequestAck RequestType = "ack"
+)
+
+// Request is one text message from the viewer.
+type Request struct {
+	Type RequestType `json:"type"`
+	// Clock is read before the request is sent.
+	Clock        Clock          `json:"clock_us"`
+	Subscription uint32         `json:"subscription,omitempty"`
+	Camera       media.CameraID `json:"camera,omitempty"`
+	// After and Epoch are those of the last frame received, or zero.
+	After media.Sequence `json:"after,string,omitempty"`
+	Epoch media.Epoch    `json:"epoch,omitempty"`
+}
+
+// NoticeType says what a Notice reports.
+type NoticeType string
+
+// The notice types.
+const (
+	// NoticeAddresses gives the base URLs of the cluster's nodes.
+	NoticeAddresses NoticeType = "addresses"
+	// NoticeState says whether a subscription's camera is offline.
+	NoticeState NoticeType = "state"
+	// NoticeEnded says that the node refused or ended a subscription, and why.
+	NoticeEnded NoticeType = "ended"
+	// NoticeRedirect advises the viewer to move to another node. The connection goes on meanwhile.
+	NoticeRedirect NoticeType = "redirect"
+)
+
+// Notice is the JSON body of a RecordNotice.
+type Notice struct {
+	Type         NoticeType `json:"type"`
+	Subscription uint32     `json:"subscription,omitempty"`
+	Offline      bool       `json:"offline,omitempty"`
+	Message      string     `json:"message,omitempty"`
+	Addresses    []string   `json:"addresses,omitempty"`
+}

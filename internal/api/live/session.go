@@ -1,0 +1,224 @@
+package live
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// refreshInterval is the time between checks of the viewer's access and of the node addresses.
+	refreshInterval = time.Second
+	// redirectDelay is how long only other nodes must reach an owner before a redirect. Nodes notice a
+	// dead owner up to two heartbeats apart, and moving would not help then.
+	redirectDelay = 200 * time.Millisecond
+	// Subscribe requests per second, and their burst. Each one writes an audit entry.
+	subscribeRate    = 100
+	subscribeBurst   = 4 * protocol.MaxSubscriptions
+	requestQueueSize = 16
+)
+
+// feed is one subscription, with the state that the viewer was last told.
+type feed struct {
+	camera  media.CameraID
+	offline bool
+}
+
+// session is one connection.
+type session struct {
+	handler *Handler
+	access  Access
+	conn    *websocket.Conn
+	writer  recordWriter
+	clock   viewerClock
+
+	viewer           *fanout.Viewer
+	feeds            map[fanout.SubscriptionID]*feed
+	subscribeLimiter *rate.Limiter
+
+	addresses   []string
+	refreshedAt media.Instant
+	// redirectAt is media.Never while this node can serve every feed.
+	redirectAt media.Instant
+}
+
+func newSession(handler *Handler, conn *websocket.Conn, access Access) *session {
+	return &session{
+		handler: handler, access: access, conn: conn, writer: recordWriter{conn: conn, window: newWindow()},
+		viewer: handler.config.Hub.NewViewer(), feeds: map[fanout.SubscriptionID]*feed{},
+		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst), redirectAt: media.Never,
+	}
+}
+
+// run serves the connection, closes it, and returns why it ended.
+func (s *session) run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer s.viewer.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Closing the connection is what interrupts a blocked read or write.
+	context.AfterFunc(ctx, func() { _ = s.conn.CloseNow() })
+
+	requests := make(chan receivedRequest, requestQueueSize)
+	group.Go(func() { readRequests(ctx, s.conn, requests) })
+	err := s.serveRequests(ctx, requests)
+	if invalid, ok := errors.AsType[invalidRequestError](err); ok {
+		s.handler.invalidRequests.Inc()
+		_ = s.conn.Close(websocket.StatusPolicyViolation, invalid.Error())
+	}
+	return err
+}
+
+func (s *session) serveRequests(ctx context.Context, requests <-chan receivedRequest) error {
+	if s.conn.Subprotocol() != protocol.Name {
+		return invalidRequestError("the WebSocket subprotocol must be " + protocol.Name)
+	}
+	s.refreshAccess(media.Now())
+	// This request measures the round trip before any frame is queued.
+	s.writer.writeAckRequest(media.Now())
+	timer := time.NewTimer(protocol.HeartbeatInterval)
+	defer timer.Stop()
+	for {
+		if err := s.sendFrames(); err != nil {
+			return err
+		}
+		select {
+		case <-s.viewer.Ready():
+		case request := <-requests:
+			// Taking all queued requests first puts every new feed's keyframe ahead of any backlog.
+			err := s.handleRequest(request)
+			for err == nil && len(requests) > 0 {
+				err = s.handleRequest(<-requests)
+			}
+			if err != nil {
+				return err
+			}
+		case <-timer.C:
+			timer.Reset(s.handleTimer(media.Now()))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sendFrames writes as many frames as the window allows, and flushes.
+func (s *session) sendFrames() error {
+	for now := media.Now(); s.writer.window.isOpen(now); {
+		item, found := s.viewer.TakeItem(now)
+		if !found {
+			break
+		}
+		s.writer.writeFrame(now, &protocol.Frame{
+			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,
+			EarliestCapture: s.clock.getEarliest(item.EarliestCapture),
+		})
+	}
+	return s.writer.flush()
+}
+
+func (s *session) handleRequest(request receivedRequest) error {
+	if request.err != nil {
+		return request.err
+	}
+	s.clock.addSample(request.receivedAt, request.Clock)
+	switch request.Type {
+	case protocol.RequestAck:
+		if !s.writer.window.handleAck(request.receivedAt) {
+			return invalidRequestError("ack without an ack request")
+		}
+	case protocol.RequestSubscribe:
+		if !s.subscribeLimiter.Allow() {
+			return invalidRequestError(fmt.Sprintf("more than %d subscribe requests per second", subscribeRate))
+		}
+		if err := s.openFeed(request); err != nil {
+			s.endFeed(request.Subscription, err)
+		}
+	case protocol.RequestUnsubscribe:
+		s.closeFeed(request.Subscription)
+	default:
+		return invalidRequestError(`request type is not "subscribe", "unsubscribe" or "ack"`)
+	}
+	return nil
+}
+
+func (s *session) openFeed(request receivedRequest) error {
+	if len(s.feeds) >= protocol.MaxSubscriptions {
+		return fmt.Errorf("the connection has reached its limit of %d subscriptions", protocol.MaxSubscriptions)
+	}
+	if err := s.access.Authorize(request.Camera); err != nil {
+		return err
+	}
+	s.viewer.Subscribe(request.receivedAt, request.Subscription, request.Camera, fanout.Position{Epoch: request.Epoch, Sequence: request.After})
+	s.feeds[request.Subscription] = &feed{camera: request.Camera}
+	s.access.OnView(request.Camera)
+	return nil
+}
+
+func (s *session) closeFeed(id fanout.SubscriptionID) {
+	s.viewer.Unsubscribe(id)
+	delete(s.feeds, id)
+}
+
+func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
+	s.closeFeed(id)
+	s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeEnded, Subscription: id, Message: reason.Error()})
+}
+
+// handleTimer writes the notices and the heartbeat that are due, and returns the time until the
+// next heartbeat may be.
+func (s *session) handleTimer(now media.Instant) time.Duration {
+	for id, f := range s.feeds {
+		if offline := s.viewer.IsOffline(id); offline != f.offline {
+			f.offline = offline
+			s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeState, Subscription: id, Offline: offline})
+		}
+	}
+	s.checkRedirect(now)
+	if now.Sub(s.refreshedAt) >= refreshInterval {
+		s.refreshAccess(now)
+	}
+	// A heartbeat that is nearly due goes now, which saves a wake-up.
+	if remaining := protocol.HeartbeatInterval - now.Sub(s.writer.lastWriteAt); remaining > protocol.HeartbeatInterval/4 {
+		return remaining
+	}
+	s.writer.writeHeartbeat(now)
+	return protocol.HeartbeatInterval
+}
+
+func (s *session) checkRedirect(now media.Instant) {
+	if !s.viewer.NeedsOtherNode() {
+		s.redirectAt = media.Never
+		return
+	}
+	s.redirectAt = min(s.redirectAt, now.Add(redirectDelay))
+	if now >= s.redirectAt || s.handler.config.Hub.IsIsolated() {
+		s.redirectAt = media.Never
+		s.handler.redirects.Inc()
+		s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeRedirect})
+	}
+}
+
+// refreshAccess ends the feeds that the viewer may no longer see, and reports changed addresses.
+func (s *session) refreshAccess(now media.Instant) {
+	s.refreshedAt = now
+	for id, f := range s.feeds {
+		if err := s.access.Authorize(f.camera); err != nil {
+			s.endFeed(id, err)
+		}
+	}
+	if addresses := s.handler.config.Addresses(); !slices.Equal(addresses, s.addresses) {
+		s.addresses = addresses
+		s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeAddresses, Addresses: addresses})
+	}
+}

@@ -1,0 +1,87 @@
+package live
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	minWindowSize     = 16 << 10
+	initialWindowSize = 32 << 10
+	maxWindowSize     = 4 << 20
+	// maxWindowGrowth is the most that the window grows per acknowledged byte.
+	maxWindowGrowth = 4
+	// targetQueueDelay is the time for which bytes may wait in socket buffers and on the link.
+	targetQueueDelay = 200 * time.Millisecond
+	// maxQueueDelay closes the window whatever its size, when the link has slowed down suddenly.
+	maxQueueDelay = 500 * time.Millisecond
+	// ackInterval is the longest time between ack requests. Acks also refresh the clock offset.
+	ackInterval       = 250 * time.Millisecond
+	acksPerWindow     = 4
+	messagesPerWindow = 8
+)
+
+// ackRequest is an ack request that the viewer has not answered.
+type ackRequest struct {
+	sentAt        media.Instant
+	offset        int64
+	bytesInFlight int64
+}
+
+// window limits the bytes that a viewer has been sent and has not read, to what it reads within
+// targetQueueDelay. A slow viewer's backlog thus stays in the fan-out cache, where it can be skipped.
+type window struct {
+	size                  int64
+	sentBytes, ackedBytes int64
+	lastRequest           ackRequest
+	outstanding           []ackRequest
+	minRoundTrip          time.Duration
+}
+
+func newWindow() window { return window{size: initialWindowSize, minRoundTrip: math.MaxInt64} }
+
+// isOpen reports whether another frame may be sent. A frame is never split by the window.
+func (w *window) isOpen(now media.Instant) bool {
+	isOverdue := len(w.outstanding) > 0 && now.Sub(w.outstanding[0].sentAt)-maxQueueDelay > w.minRoundTrip
+	return w.sentBytes-w.ackedBytes < w.size && !isOverdue
+}
+
+// getMessageSize returns the largest message to send. A browser sees only whole messages, so on a
+// slow link they must be small, or it would take the wait for one as the silence of a dead node.
+func (w *window) getMessageSize() int {
+	return int(min(w.size/messagesPerWindow, protocol.MaxMessageSize))
+}
+
+func (w *window) needsAckRequest(now media.Instant) bool {
+	return w.sentBytes-w.lastRequest.offset >= w.size/acksPerWindow || now.Sub(w.lastRequest.sentAt) >= ackInterval
+}
+
+func (w *window) addAckRequest(now media.Instant) {
+	w.lastRequest = ackRequest{sentAt: now, offset: w.sentBytes, bytesInFlight: w.sentBytes - w.ackedBytes}
+	w.outstanding = append(w.outstanding, w.lastRequest)
+}
+
+// handleAck resizes the window from the round trip of the oldest request. It returns false if there
+// is none.
+func (w *window) handleAck(now media.Instant) bool {
+	if len(w.outstanding) == 0 {
+		return false
+	}
+	request := w.outstanding[0]
+	w.outstanding = slices.Delete(w.outstanding, 0, 1)
+	roundTrip := max(now.Sub(request.sentAt), time.Microsecond)
+	w.minRoundTrip = min(w.minRoundTrip, roundTrip)
+	targetRoundTrip := w.minRoundTrip + targetQueueDelay
+	estimate := request.bytesInFlight * int64(targetRoundTrip) / int64(roundTrip)
+	if roundTrip > targetRoundTrip {
+		w.size = max(min(w.size, estimate), minWindowSize)
+	} else {
+		w.size = min(max(w.size, estimate), w.size+maxWindowGrowth*(request.offset-w.ackedBytes), maxWindowSize)
+	}
+	w.ackedBytes = request.offset
+	return true
+}

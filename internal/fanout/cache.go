@@ -1,0 +1,52 @@
+package fanout
+
+import (
+	"sort"
+	"unsafe"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// entry is a cached frame.
+type entry struct {
+	media.Frame
+	epoch           media.Epoch
+	earliestCapture media.Instant
+	arrivedAt       media.Instant
+}
+
+func (e *entry) getSize() int64 { return int64(len(e.Payload)) + int64(unsafe.Sizeof(*e)) }
+
+// cache holds one camera's recent frames in rising sequence order. It need not start at a keyframe.
+type cache struct {
+	entries   []entry
+	byteCount int64
+	// lastSequence and lastKeyframe are the newest that were appended, even if they have been dropped.
+	lastSequence media.Sequence
+	lastKeyframe media.Sequence
+}
+
+func (c *cache) appendEntry(added entry) {
+	c.entries = append(c.entries, added)
+	c.byteCount += added.getSize()
+	c.lastSequence = added.Sequence
+	if added.IsKeyframe() {
+		c.lastKeyframe = added.Sequence
+	}
+}
+
+// dropOldest removes the first entry and returns its size.
+func (c *cache) dropOldest() int64 {
+	size := c.entries[0].getSize()
+	c.entries[0] = entry{}
+	if c.entries = c.entries[1:]; len(c.entries) == 0 {
+		c.entries = nil
+	}
+	c.byteCount -= size
+	return size
+}
+
+// getEntriesAfter returns the entries whose sequence is above sequence.
+func (c *cache) getEntriesAfter(sequence media.Sequence) []entry {
+	return c.entries[sort.Search(len(c.entries), func(index int) bool { return c.entries[index].Sequence > sequence }):]
+}

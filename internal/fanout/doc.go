@@ -1,0 +1,8 @@
+// Package fanout carries live frames from a camera's owner to viewers on any node. It owns one
+// shared frame cache per camera, one upstream subscription per camera and node, one cursor per
+// viewer and camera, and the policy for slow viewers.
+//
+// It imports media and mesh, and knows no viewer transport. Publishers and mesh readers append to
+// the caches, each Viewer's own goroutine reads them, and Hub.Run renews and expires subscriptions.
+// Nothing is queued per viewer, so a slow viewer costs no memory and delays no other.
+package fanout

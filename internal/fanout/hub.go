@@ -1,0 +1,180 @@
+package fanout
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+// maintenanceInterval is the time between renewals of upstream subscriptions.
+const maintenanceInterval = 250 * time.Millisecond
+
+// Transport is the part of *mesh.Mesh that a Hub uses.
+type Transport interface {
+	Self() mesh.Member
+	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
+	Handle(kind mesh.Kind, handler mesh.Handler)
+	Peers() []mesh.PeerState
+	EarliestLocal(node mesh.NodeID, instant media.Instant) (media.Instant, bool)
+}
+
+// Config configures a Hub.
+type Config struct {
+	Mesh Transport
+	// CacheBytes limits the cached frames of all cameras. At 1.5 Mbit/s in 2 s GOPs, an owned camera
+	// needs about 200 kB on average and a watched one 400 kB. Unwatched cameras are evicted first.
+	CacheBytes int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Hub is one node's fan-out. Its methods are safe for concurrent use and never block.
+type Hub struct {
+	config  Config
+	self    mesh.NodeID
+	metrics metrics
+
+	cachedBytes        atomic.Int64
+	lastSubscriptionID atomic.Uint32
+
+	// mutex is never held together with a stream's mutex.
+	mutex   sync.RWMutex
+	streams map[media.CameraID]*stream
+	// streamList holds the values of streams. It is append-only, so a copy needs no lock.
+	streamList []*stream
+}
+
+// New returns a Hub and registers its handlers with config.Mesh.
+func New(config Config) (*Hub, error) {
+	if config.CacheBytes <= 0 {
+		return nil, fmt.Errorf("create fan-out: CacheBytes %d is not positive", config.CacheBytes)
+	}
+	h := &Hub{config: config, self: config.Mesh.Self().Node, streams: map[media.CameraID]*stream{}}
+	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
+	// An owner may still hold the subscription IDs of this node's previous process.
+	h.lastSubscriptionID.Store(rand.Uint32())
+	config.Mesh.Handle(mesh.KindFanoutControl, h.handleMessage)
+	config.Mesh.Handle(mesh.KindFanout, h.handleMessage)
+	return h, nil
+}
+
+// Publish releases a live frame of a camera that this node owns in epoch. It ignores backfill,
+// frames that it already has, and frames of an epoch that is known to have ended.
+func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
+	if !delivery.Live {
+		return
+	}
+	now := media.Now()
+	s := h.lockStream(delivery.Camera)
+	defer s.mutex.Unlock()
+	s.setRoute(now, epoch, h.self)
+	if epoch < s.epoch {
+		h.metrics.staleFrames.Inc()
+		return
+	}
+	s.appendEntry(entry{Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, arrivedAt: now})
+}
+
+// SetRoute records that owner, which is zero for none, owns camera in epoch. An epoch that is not
+// above the known one is ignored.
+func (h *Hub) SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID) {
+	s := h.lockStream(camera)
+	defer s.mutex.Unlock()
+	s.setRoute(media.Now(), epoch, owner)
+}
+
+// SetConnected records whether camera's agent is in contact with this node, its owner.
+func (h *Hub) SetConnected(camera media.CameraID, connected bool) {
+	s := h.lockStream(camera)
+	defer s.mutex.Unlock()
+	s.agentConnected = connected
+	s.serveDownstreams()
+}
+
+// IsWatched reports whether a viewer on this node, or another node through this one, watches camera.
+func (h *Hub) IsWatched(camera media.CameraID) bool {
+	s := h.findStream(camera)
+	return s != nil && s.watched.Load()
+}
+
+// IsIsolated reports whether this node has peers and reaches none of them.
+func (h *Hub) IsIsolated() bool {
+	peers := h.config.Mesh.Peers()
+	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer mesh.PeerState) bool { return peer.Reachable })
+}
+
+// Run renews and expires subscriptions and cached frames until ctx ends.
+func (h *Hub) Run(ctx context.Context) error {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			h.maintainStreams(media.Now())
+		}
+	}
+}
+
+func (h *Hub) maintainStreams(now media.Instant) {
+	h.mutex.RLock()
+	streams := h.streamList
+	h.mutex.RUnlock()
+	renewals := map[mesh.NodeID][]byte{}
+	for _, s := range streams {
+		s.mutex.Lock()
+		s.expireUnused(now)
+		if s.upstream != nil {
+			renewals[s.owner] = s.appendSubscribe(renewals[s.owner])
+		}
+		s.mutex.Unlock()
+	}
+	for owner, records := range renewals {
+		h.config.Mesh.Send(owner, mesh.KindFanoutControl, records)
+	}
+}
+
+// isReachedOnlyByPeers reports whether this node cannot reach node while one of its peers can.
+func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
+	reachedByPeer := false
+	for _, peer := range h.config.Mesh.Peers() {
+		if peer.Reachable && peer.Member.Node == node {
+			return false
+		}
+		reachedByPeer = reachedByPeer || peer.Reachable && slices.Contains(peer.Reaches, node)
+	}
+	return reachedByPeer && node != h.self
+}
+
+func (h *Hub) findStream(camera media.CameraID) *stream {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.streams[camera]
+}
+
+// lockStream returns camera's stream, which it creates if needed, with its mutex locked.
+func (h *Hub) lockStream(camera media.CameraID) *stream {
+	s := h.findStream(camera)
+	if s == nil {
+		h.mutex.Lock()
+		if s = h.streams[camera]; s == nil {
+			s = &stream{hub: h, camera: camera}
+			h.streams[camera] = s
+			h.streamList = append(h.streamList, s)
+		}
+		h.mutex.Unlock()
+	}
+	s.mutex.Lock()
+	return s
+}

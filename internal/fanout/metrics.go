@@ -1,0 +1,33 @@
+package fanout
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	cursors         prometheus.Gauge
+	staleFrames     prometheus.Counter
+	evictedFrames   prometheus.Counter
+	keyframeSkips   prometheus.Counter
+	resubscriptions prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) metrics {
+	const prefix = "fieldcam_fanout_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "cache_bytes", Help: "Size of the cached live frames."},
+		func() float64 { return float64(cachedBytes.Load()) })
+	return metrics{
+		cursors:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "subscriptions", Help: "Feeds that viewers have open on this node."}),
+		staleFrames:     newCounter("stale_frames_total", "Frames refused because their epoch had ended."),
+		evictedFrames:   newCounter("evicted_frames_total", "Frames dropped from the cache by a byte limit."),
+		keyframeSkips:   newCounter("keyframe_skips_total", "Times that a slow viewer skipped to a keyframe."),
+		resubscriptions: newCounter("resubscriptions_total", "Upstream subscriptions restarted after lost frames."),
+	}
+}

@@ -1,0 +1,92 @@
+package fanout
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const recordHeaderSize = 29
+
+type recordType uint8
+
+const (
+	// recordSubscribe starts or renews a subscription. The other types answer it.
+	recordSubscribe recordType = iota + 1
+	recordFrame
+	// recordConnected and recordOffline give the camera's state, after all cached frames.
+	recordConnected
+	recordOffline
+)
+
+// record is the unit of the protocol between hubs. A mesh message holds one or more, and the mesh
+// carries the format version. Integers are big-endian.
+//
+//	0      1        5              9       13      21                 29
+//	| type | camera | subscription | epoch | after | earliest capture | frame, in recordFrame only |
+type record struct {
+	recordType     recordType
+	camera         media.CameraID
+	subscriptionID uint32
+	epoch          media.Epoch
+	// after is the subscriber's last sequence: as it is in recordSubscribe, and as the owner assumes
+	// it to be in the answers, which exposes a lost message.
+	after media.Sequence
+	// earliestCapture is on the sender's clock.
+	earliestCapture media.Instant
+	frame           media.Frame
+}
+
+func (r *record) appendHeader(buffer []byte) []byte {
+	buffer = append(buffer, byte(r.recordType))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.camera))
+	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID)
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.epoch))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.after))
+	return binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
+}
+
+// parseRecord decodes the record at the start of data. Its frame's payload aliases data.
+func parseRecord(data []byte) (parsed record, rest []byte, err error) {
+	if len(data) < recordHeaderSize {
+		return record{}, nil, fmt.Errorf("parse fan-out record: %d bytes is shorter than the %d-byte header", len(data), recordHeaderSize)
+	}
+	parsed = record{
+		recordType:      recordType(data[0]),
+		camera:          media.CameraID(binary.BigEndian.Uint32(data[1:])),
+		subscriptionID:  binary.BigEndian.Uint32(data[5:]),
+		epoch:           media.Epoch(binary.BigEndian.Uint32(data[9:])),
+		after:           media.Sequence(binary.BigEndian.Uint64(data[13:])),
+		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[21:])),
+	}
+	rest = data[recordHeaderSize:]
+	switch parsed.recordType {
+	case recordFrame:
+		parsed.frame, rest, err = media.ParseFrame(rest)
+	case recordSubscribe, recordConnected, recordOffline:
+	default:
+		err = fmt.Errorf("parse fan-out record: type %d is unknown", parsed.recordType)
+	}
+	return parsed, rest, err
+}
+
+func (h *Hub) handleMessage(from mesh.Member, message []byte) {
+	now := media.Now()
+	for len(message) > 0 {
+		received, rest, err := parseRecord(message)
+		if err != nil {
+			h.config.Logger.Warn("dropped a malformed fan-out message", "peer", from.Node, "error", err)
+			return
+		}
+		s := h.lockStream(received.camera)
+		if received.recordType == recordSubscribe {
+			s.handleSubscribe(now, from.Node, &received)
+		} else {
+			s.handleUpstreamRecord(now, from.Node, &received)
+		}
+		s.mutex.Unlock()
+		message = rest
+	}
+}

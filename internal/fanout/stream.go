@@ -1,0 +1,132 @@
+package fanout
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// historyDuration is how long frames before the current GOP stay cached, so that a viewer who
+	// changes node resumes without a gap.
+	historyDuration = 2 * time.Second
+	// lingerDuration is how long a stream keeps its history and its upstream subscription after its
+	// last viewer has left or its epoch has changed: viewers of a failed node are about to arrive.
+	lingerDuration = 3 * time.Second
+	// lastPictureDuration is how long the last GOP of a silent camera stays cached.
+	lastPictureDuration = time.Minute
+	// maxStreamBytes limits one camera's cache. A viewer who joins a longer GOP waits for the next.
+	maxStreamBytes = 16 << 20
+	// unwatchedPercent is the cache usage above which unwatched cameras are evicted.
+	unwatchedPercent = 85
+)
+
+// stream is this node's state for one camera. Its methods require the mutex.
+type stream struct {
+	hub     *Hub
+	camera  media.CameraID
+	watched atomic.Bool
+
+	mutex sync.Mutex
+	epoch media.Epoch
+	owner mesh.NodeID
+	// agentConnected is what this node's ingest reported. It has meaning only on the owner.
+	agentConnected bool
+	cache          cache
+	lingerUntil    media.Instant
+	cursors        []*cursor
+	downstreams    []downstream
+	// upstream is nil unless this node is subscribed to another.
+	upstream *upstream
+}
+
+func (s *stream) isOwned() bool { return s.owner == s.hub.self }
+
+// isOffline reports whether the camera is known to have no contact with its owner.
+func (s *stream) isOffline() bool {
+	if s.upstream != nil {
+		return s.upstream.offline
+	}
+	return !s.isOwned() || !s.agentConnected
+}
+
+func (s *stream) setRoute(now media.Instant, epoch media.Epoch, owner mesh.NodeID) {
+	if epoch <= s.epoch {
+		return
+	}
+	s.epoch, s.owner, s.upstream = epoch, owner, nil
+	s.lingerUntil = now.Add(lingerDuration)
+	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return d.epoch < epoch })
+	s.updateWatched(now)
+	if len(s.cursors) > 0 {
+		s.subscribeUpstream()
+		s.wakeCursors()
+	}
+	s.serveDownstreams()
+}
+
+func (s *stream) updateWatched(now media.Instant) {
+	if s.watched.Swap(len(s.cursors)+len(s.downstreams) > 0) {
+		s.lingerUntil = now.Add(lingerDuration)
+	}
+}
+
+// appendEntry caches a frame and passes it on, unless its sequence is not new.
+func (s *stream) appendEntry(added entry) {
+	if added.Sequence <= s.cache.lastSequence {
+		return
+	}
+	s.cache.appendEntry(added)
+	s.hub.cachedBytes.Add(added.getSize())
+	s.serveDownstreams()
+	s.trimCache(added.arrivedAt)
+	s.wakeCursors()
+}
+
+func (s *stream) wakeCursors() {
+	for _, c := range s.cursors {
+		c.markPending()
+	}
+}
+
+// trimCache drops the frames that no viewer can need, and then those that exceed a byte limit.
+func (s *stream) trimCache(now media.Instant) {
+	watched := s.watched.Load()
+	keepsHistory := watched || now < s.lingerUntil
+	limit, minEntryCount := s.hub.config.CacheBytes, 1
+	if !watched {
+		limit, minEntryCount = limit*unwatchedPercent/100, 0
+	}
+	for len(s.cache.entries) > 0 {
+		oldest := &s.cache.entries[0]
+		// Only the current GOP's keyframe, and with it the frames after it, outlasts the history.
+		var retention time.Duration
+		if oldest.Sequence == s.cache.lastKeyframe {
+			retention = lastPictureDuration
+		} else if keepsHistory {
+			retention = historyDuration
+		}
+		if now.Sub(oldest.arrivedAt) < retention {
+			if len(s.cache.entries) <= minEntryCount || s.cache.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
+				return
+			}
+			s.hub.metrics.evictedFrames.Inc()
+		}
+		s.hub.cachedBytes.Add(-s.cache.dropOldest())
+	}
+}
+
+// expireUnused ends the subscriptions that nobody renews or reads, and drops old frames.
+func (s *stream) expireUnused(now media.Instant) {
+	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return now > d.expiresAt })
+	s.updateWatched(now)
+	if !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0 {
+		s.hub.cachedBytes.Add(-s.cache.byteCount)
+		s.upstream, s.cache = nil, cache{}
+	}
+	s.trimCache(now)
+}
