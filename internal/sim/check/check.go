@@ -1,0 +1,158 @@
+// Package check computes a report's figures and violations from a history. docs/history.md states
+// each rule.
+//
+// It does no I/O and starts no goroutine. It imports media, history, report and bound.
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/report"
+)
+
+// BoundFunc returns the total weight of the frames that an ideal sender would deliver on time from
+// the camera with the given index; see bound.CountOnTime.
+type BoundFunc func(cameraIndex int, getWeight func(captureTime media.Instant) int) int
+
+// checker accumulates the figures of all cameras.
+type checker struct {
+	history *history.History
+	report  *report.Report
+
+	live   liveTotals
+	groups map[string]*liveTotals
+
+	slowPictureAge, failoverPictureAge     report.Distribution
+	joinFirstFrame, joinLive               report.Distribution
+	reconnectResume, reconnectLive         report.Distribution
+	ackDelay, replayFirstFrame, revokeCall report.Distribution
+	uplinkBytes, videoBytes                int64
+}
+
+// cameraChecker checks one camera.
+type cameraChecker struct {
+	*checker
+	camera *history.Camera
+	frames *history.FrameIndex
+	revocationTimes
+	// announcements holds the first instant at which any client learned of each epoch.
+	announcements []announcement
+	// flagged holds the violations that count once for each captured frame.
+	flagged map[frameViolation]bool
+}
+
+// revocationTimes are media.Never for a camera that was not revoked. Figures leave a camera out
+// from revokeRequested on.
+type revocationTimes struct{ revokeRequested, revokeSucceeded media.Instant }
+
+type frameViolation struct {
+	frame     *history.Frame
+	violation report.Violation
+}
+
+// Evaluate returns every part of the report that follows from h.
+func Evaluate(h *history.History, countBound BoundFunc) *report.Report {
+	c := &checker{history: h, report: report.New(), groups: map[string]*liveTotals{}}
+	revocations := c.measureRevocations()
+	for index, camera := range h.Cameras {
+		cameraCheck := &cameraChecker{
+			checker:         c,
+			camera:          camera,
+			frames:          history.NewFrameIndex(camera),
+			revocationTimes: revocations[camera.ID],
+			flagged:         map[frameViolation]bool{},
+		}
+		cameraCheck.checkEpochs()
+		cameraCheck.checkRecording()
+		cameraCheck.measureReconnects()
+		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
+	}
+	c.checkNodes()
+	c.summarize()
+	return c.report
+}
+
+func (c *checker) measureRevocations() map[media.CameraID]revocationTimes {
+	times := map[media.CameraID]revocationTimes{}
+	for _, camera := range c.history.Cameras {
+		times[camera.ID] = revocationTimes{media.Never, media.Never}
+	}
+	for _, revocation := range c.history.Revocations {
+		c.revokeCall.Add(c.completeAtEnd(revocation.Succeeded).Sub(revocation.Requested))
+		for _, id := range revocation.Cameras {
+			times[id] = revocationTimes{min(times[id].revokeRequested, revocation.Requested), min(times[id].revokeSucceeded, revocation.Succeeded)}
+		}
+	}
+	return times
+}
+
+func (c *checker) checkNodes() {
+	var cpuTime time.Duration
+	cost := &c.report.Cost
+	for index, node := range c.history.Nodes {
+		cpuTime += node.CPUTime
+		cost.NodePeakRSSMiB = max(cost.NodePeakRSSMiB, report.ToMiB(node.PeakRSSBytes))
+		if node.PeakRSSBytes > c.history.NodeMemoryBytes {
+			c.report.AddViolation(report.MemoryBudget, "node %d: RSS reached %.0f MiB", index, report.ToMiB(node.PeakRSSBytes))
+		}
+		for _, crash := range node.Crashes {
+			c.report.AddViolation(report.NodeCrash, "node %d: %s", index, crash.Reason)
+		}
+	}
+	cost.NodeCores = cpuTime.Seconds() / c.history.CaptureEnd.Sub(c.history.WarmupEnd).Seconds()
+	cost.CamerasPerCore = report.Divide(float64(len(c.history.Cameras)), cost.NodeCores)
+}
+
+func (c *checker) summarize() {
+	r := c.report
+	r.Live = c.live.summarize()
+	for name, totals := range c.groups {
+		r.Groups[name] = totals.summarize()
+	}
+	r.SlowViewers.PictureAgeMs, r.Failover.PictureAgeMs = c.slowPictureAge.Summarize(), c.failoverPictureAge.Summarize()
+	r.Join.FirstFrameMs, r.Join.LiveMs = c.joinFirstFrame.Summarize(), c.joinLive.Summarize()
+	r.Reconnect.ResumeMs, r.Reconnect.LiveMs = c.reconnectResume.Summarize(), c.reconnectLive.Summarize()
+	r.Recording.AckMs, r.Replay.FirstFrameMs = c.ackDelay.Summarize(), c.replayFirstFrame.Summarize()
+	r.Revoke.CallMs = c.revokeCall.Summarize()
+	r.Uplink.OverheadRatio = report.Divide(c.uplinkBytes, c.videoBytes)
+}
+
+// completeAtEnd returns completion, or the end of the run for an operation that never completed.
+func (c *checker) completeAtEnd(completion media.Instant) media.Instant {
+	if completion == media.Never {
+		return c.history.End
+	}
+	return completion
+}
+
+// isCounted reports whether the figures cover this camera at instant.
+func (c *cameraChecker) isCounted(instant media.Instant) bool {
+	return c.history.IsMeasured(instant) && instant < c.revokeRequested
+}
+
+// measureOperation records an operation that began at start, if the figures cover start. One that
+// never completed lasts until the camera's revocation or the end of the run.
+func (c *cameraChecker) measureOperation(durations *report.Distribution, start, completion media.Instant) {
+	if completion == media.Never {
+		completion = c.completeAtEnd(c.revokeRequested)
+	}
+	if c.isCounted(start) {
+		durations.Add(completion.Sub(start))
+	}
+}
+
+// addViolation counts a violation at instant. The example gives the time as a scenario's at_s does.
+func (c *cameraChecker) addViolation(violation report.Violation, instant media.Instant, format string, arguments ...any) {
+	c.report.AddViolation(violation, "camera %d at %.3f s: %s", c.camera.ID, instant.Sub(c.history.WarmupEnd).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// flagFrame counts a violation at most once for frame.
+func (c *cameraChecker) flagFrame(violation report.Violation, frame *history.Frame, description string) {
+	if key := (frameViolation{frame, violation}); !c.flagged[key] {
+		c.flagged[key] = true
+		c.addViolation(violation, frame.Captured, "sequence %d %s", frame.Sequence, description)
+	}
+}

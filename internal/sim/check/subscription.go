@@ -1,0 +1,109 @@
+package check
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/bound"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/report"
+)
+
+const failoverWindow = 10 * time.Second
+
+// checkSubscriptions checks and measures every subscription of the camera.
+func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.Instant) int) int) {
+	if c.groups[c.camera.Group] == nil {
+		c.groups[c.camera.Group] = &liveTotals{}
+	}
+	live := cameraLive{totals: [2]*liveTotals{&c.live, c.groups[c.camera.Group]}, frames: c.camera.Devices[0].Frames}
+	for _, subscription := range c.camera.Subscriptions {
+		c.checkOrder(subscription)
+		view := newView(subscription.Start, c.identifyDeliveries(subscription))
+		c.checkSamples(subscription, view, &live)
+		c.measureRecovery(subscription, view)
+		if subscription.IsLimited {
+			continue
+		}
+		c.measureOperation(&c.joinFirstFrame, subscription.Start, view.findFirstPicture())
+		c.measureOperation(&c.joinLive, subscription.Start, view.findLive(subscription.Start))
+		live.addFrames(view, max(subscription.Start, c.history.WarmupEnd), min(subscription.End.Add(-bound.OnTimeLimit), c.revokeRequested))
+	}
+	live.finishCamera(countBound)
+	for _, instant := range c.camera.Devices[0].KeyframeRequests {
+		if c.isCounted(instant) {
+			c.report.Join.KeyframeRequests++
+		}
+	}
+}
+
+// checkOrder checks that sequences rise and that gap messages account for each jump exactly.
+func (c *cameraChecker) checkOrder(subscription *history.Subscription) {
+	var highest media.Sequence
+	gaps := subscription.Gaps
+	for i, delivery := range subscription.Deliveries {
+		var reported media.SequenceSet
+		var reportedCount uint64
+		for ; len(gaps) > 0 && gaps[0].DeliveryCount == i; gaps = gaps[1:] {
+			reported.Add(gaps[0].Range)
+			reportedCount += gaps[0].Range.Len()
+		}
+		missing := media.SequenceRange{Start: highest + 1, End: delivery.Sequence}
+		switch {
+		case i == 0:
+		case delivery.Sequence <= highest:
+			c.addViolation(report.Order, delivery.Time, "viewer %d received sequence %d after %d", subscription.Viewer, delivery.Sequence, highest)
+		case missing.Len() > 0 && (reportedCount != missing.Len() || reported[0] != missing):
+			c.addViolation(report.UnreportedGap, delivery.Time, "viewer %d missed %v, and its gap messages cover %v", subscription.Viewer, missing, reported)
+		}
+		highest = max(highest, delivery.Sequence)
+	}
+}
+
+// identifyDeliveries returns the deliveries that match a captured frame, and reports the others.
+func (c *cameraChecker) identifyDeliveries(subscription *history.Subscription) []arrival {
+	arrivals := make([]arrival, 0, len(subscription.Deliveries))
+	for _, delivery := range subscription.Deliveries {
+		frame, location := c.frames.Find(delivery.Sequence, delivery.Hash, delivery.IsKeyframe)
+		if frame == nil {
+			c.addViolation(report.CorruptFrame, delivery.Time, "viewer %d received bytes that were not captured as sequence %d", subscription.Viewer, delivery.Sequence)
+			continue
+		}
+		c.checkFencing(frame, "delivered", delivery.Epoch)
+		arrivals = append(arrivals, arrival{delivery.Time, frame, location})
+	}
+	return arrivals
+}
+
+func (c *cameraChecker) checkSamples(subscription *history.Subscription, view *view, live *cameraLive) {
+	for _, sample := range subscription.Samples {
+		age, hasPicture := view.getPictureAge(sample.Time)
+		if sample.IsLive && age > bound.OnTimeLimit {
+			c.addViolation(report.UnmarkedDelay, sample.Time, "viewer %d marked a picture of age %v as live", subscription.Viewer, age)
+		}
+		switch {
+		case !c.isCounted(sample.Time):
+		case subscription.IsLimited:
+			c.slowPictureAge.Add(age)
+		default:
+			live.addSample(age, hasPicture, sample.IsLive)
+		}
+	}
+}
+
+// measureRecovery adds the subscription's figures for the camera's reconnects and the node faults.
+func (c *cameraChecker) measureRecovery(subscription *history.Subscription, view *view) {
+	for _, reconnect := range c.camera.Reconnects {
+		if subscription.Start <= reconnect && reconnect < subscription.End {
+			c.measureOperation(&c.reconnectLive, reconnect, view.findLive(reconnect))
+		}
+	}
+	for _, node := range c.history.Nodes {
+		for _, fault := range node.Faults {
+			start, end := max(fault.Start, subscription.Start), min(fault.Start.Add(failoverWindow), subscription.End, c.revokeRequested)
+			if start < end {
+				c.failoverPictureAge.Add(view.findPeakAge(start, end))
+			}
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package history
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
+
+func (h *History) writeRunEvents(w *lineWriter) {
+	w.beginEvent("run").addInteger("version", formatVersion).addInteger("origin_utc_us", int64(h.Origin)).
+		addInstant("warmup_end_ns", h.WarmupEnd).addInstant("capture_end_ns", h.CaptureEnd).addInstant("end_ns", h.End).
+		addInteger("node_memory_bytes", h.NodeMemoryBytes).endEvent()
+	for _, camera := range h.Cameras {
+		w.beginEvent("camera").addInteger("camera", int64(camera.ID)).addValue("group", camera.Group).endEvent()
+		for _, instant := range camera.Reconnects {
+			w.beginEvent("reconnect").addInteger("camera", int64(camera.ID)).addInstant("time_ns", instant).endEvent()
+		}
+	}
+	for _, revocation := range h.Revocations {
+		w.beginEvent("revoke").addValue("cameras", revocation.Cameras).
+			addInstant("time_ns", revocation.Requested).addInstant("success_ns", revocation.Succeeded).endEvent()
+	}
+	for index, node := range h.Nodes {
+		begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("node", int64(index)) }
+		begin("node").addInteger("peak_rss_bytes", node.PeakRSSBytes).addInteger("cpu_ns", int64(node.CPUTime)).endEvent()
+		for _, fault := range node.Faults {
+			begin("fault").addValue("fault", fault.Type).addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).endEvent()
+		}
+		for _, crash := range node.Crashes {
+			begin("crash").addValue("reason", crash.Reason).endEvent()
+		}
+	}
+}
+
+func (h *History) writeCameraEvents(w *lineWriter) {
+	for _, camera := range h.Cameras {
+		for index, device := range camera.Devices {
+			device.writeEvents(func(eventType string) *lineWriter {
+				return w.beginEvent(eventType).addInteger("camera", int64(camera.ID)).addInteger("device", int64(index))
+			})
+		}
+	}
+}
+
+func (d *Device) writeEvents(begin func(eventType string) *lineWriter) {
+	begin("uplink").addInteger("bytes", d.UplinkBytes).endEvent()
+	for _, session := range d.Sessions {
+		begin("session").addInstant("time_ns", session.Time).addInteger("epoch", int64(session.Epoch)).
+			addDecimalString("owner", session.Owner).endEvent()
+	}
+	for _, refusal := range d.Refusals {
+		begin("refusal").addInstant("time_ns", refusal.Time).addValue("reason", refusal.Reason).endEvent()
+	}
+	for _, instant := range d.KeyframeRequests {
+		begin("keyframe_request").addInstant("time_ns", instant).endEvent()
+	}
+	for index, frame := range d.Frames {
+		begin("capture").addInteger("frame", int64(index)).addInstant("time_ns", frame.Captured).addInteger("size", int64(frame.Size)).
+			addBool("keyframe", frame.IsKeyframe).addDecimalString("hash", uint64(frame.Hash)).endEvent()
+		if frame.FirstSent != media.Never {
+			begin("send").addInteger("frame", int64(index)).addInstant("time_ns", frame.FirstSent).
+				addDecimalString("sequence", uint64(frame.Sequence)).endEvent()
+		}
+		if frame.Acknowledged != media.Never {
+			begin("ack").addInteger("frame", int64(index)).addInstant("time_ns", frame.Acknowledged).
+				addDecimalString("sequence", uint64(frame.Sequence)).addInteger("epoch", int64(frame.AckEpoch)).
+				addInteger("copies", int64(frame.CopyCount)).endEvent()
+		}
+	}
+}
+
+func (h *History) writeViewerEvents(w *lineWriter) {
+	var id int64
+	begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("subscription", id) }
+	for _, camera := range h.Cameras {
+		for _, s := range camera.Subscriptions {
+			begin("subscribe").addInteger("viewer", int64(s.Viewer)).addInteger("camera", int64(camera.ID)).
+				addBool("limited", s.IsLimited).addInstant("time_ns", s.Start).addInstant("end_ns", s.End).endEvent()
+			s.writeEvents(begin)
+			id++
+		}
+	}
+}
+
+func (s *Subscription) writeEvents(begin func(eventType string) *lineWriter) {
+	gaps := s.Gaps
+	for index, delivery := range s.Deliveries {
+		for ; len(gaps) > 0 && gaps[0].DeliveryCount == index; gaps = gaps[1:] {
+			begin("gap").addInstant("time_ns", delivery.Time).addDecimalString("start", uint64(gaps[0].Range.Start)).
+				addDecimalString("end", uint64(gaps[0].Range.End)).endEvent()
+		}
+		begin("deliver").addInstant("time_ns", delivery.Time).addDecimalString("sequence", uint64(delivery.Sequence)).
+			addInteger("epoch", int64(delivery.Epoch)).addBool("keyframe", delivery.IsKeyframe).
+			addDecimalString("hash", uint64(delivery.Hash)).endEvent()
+	}
+	for _, sample := range s.Samples {
+		begin("sample").addInstant("time_ns", sample.Time).addBool("live", sample.IsLive).endEvent()
+	}
+}
+
+func (h *History) writeReplayEvents(w *lineWriter) {
+	var id int64
+	for _, camera := range h.Cameras {
+		for _, replay := range camera.ListReplays() {
+			w.beginEvent("replay").addInteger("replay", id).addInteger("camera", int64(camera.ID)).
+				addBool("final", replay == &camera.FinalReplay).addInstant("time_ns", replay.Requested).
+				addInstant("first_frame_ns", replay.FirstFrame).addInteger("start_utc_us", int64(replay.Range.Start)).
+				addInteger("end_utc_us", int64(replay.Range.End)).addValue("error", replay.Error).endEvent()
+			for _, frame := range replay.Frames {
+				w.beginEvent("replay_frame").addInteger("replay", id).addDecimalString("sequence", uint64(frame.Sequence)).
+					addInteger("capture_utc_us", int64(frame.CaptureTime)).addBool("keyframe", frame.IsKeyframe).
+					addDecimalString("hash", uint64(frame.Hash)).endEvent()
+			}
+			id++
+		}
+	}
+}
+
+// ListReplays returns the camera's replay events, then its final replay.
+func (c *Camera) ListReplays() []*Replay { return append(slices.Clip(c.Replays), &c.FinalReplay) }

@@ -1,0 +1,171 @@
+// Package history holds everything that a simulation observed, and writes it as JSON Lines. The
+// checker works from a History alone.
+//
+// It imports only media and starts no goroutine. Instant 0 is the start of warm-up, and media.Never
+// stands for something that did not happen. While a simulation runs, each slice has one writer.
+package history
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// History is the record of one run.
+type History struct {
+	// Origin is the UTC time of instant 0.
+	Origin media.Timestamp
+	// The measured time is [WarmupEnd, CaptureEnd). End is the end of the drain.
+	WarmupEnd, CaptureEnd, End media.Instant
+	NodeMemoryBytes            int64
+
+	Cameras     []*Camera
+	Revocations []*Revocation
+	Nodes       []*Node
+}
+
+// IsMeasured reports whether instant is in the measured time.
+func (h *History) IsMeasured(instant media.Instant) bool {
+	return h.WarmupEnd <= instant && instant < h.CaptureEnd
+}
+
+// Camera is everything that concerns one stream key.
+type Camera struct {
+	ID    media.CameraID
+	Group string
+	// Devices holds the camera itself, then its clones.
+	Devices []*Device
+	// Reconnects are the instants at which the camera's first path returned or its agent restarted.
+	Reconnects    []media.Instant
+	Subscriptions []*Subscription
+	// Replays are those of replay events. FinalReplay is the whole recording after the drain.
+	Replays     []*Replay
+	FinalReplay Replay
+}
+
+// Device is one spool and the successive agents that ran on it.
+type Device struct {
+	// Frames are in capture order.
+	Frames   []Frame
+	Sessions []Session
+	Refusals []Refusal
+	// KeyframeRequests are those that came from outside the agent.
+	KeyframeRequests []media.Instant
+	// UplinkBytes counts packets, with IP and UDP headers, up to the request to revoke the key.
+	UplinkBytes int64
+}
+
+// Hash is the XXH64 of a payload.
+type Hash uint64
+
+// HashPayload returns the hash of payload.
+func HashPayload(payload []byte) Hash { return Hash(xxhash.Sum64(payload)) }
+
+// Frame is one captured frame and what its agent reported about it.
+type Frame struct {
+	Captured, FirstSent, Acknowledged media.Instant
+	Hash                              Hash
+	// Sequence is 0 until the frame is first sent.
+	Sequence   media.Sequence
+	AckEpoch   media.Epoch
+	Size       int32
+	IsKeyframe bool
+	// CopyCount is the number of running nodes whose data directories hold the frame after the drain.
+	CopyCount uint8
+}
+
+// IsUnderReplicated reports whether f was acknowledged and has fewer than two copies.
+func (f *Frame) IsUnderReplicated() bool { return f.Acknowledged != media.Never && f.CopyCount < 2 }
+
+// Session is a handshake that an agent accepted.
+type Session struct {
+	Time  media.Instant
+	Epoch media.Epoch
+	// Owner is the random ID of the owner's process.
+	Owner uint64
+}
+
+// Refusal is a handshake that the cluster refused.
+type Refusal struct {
+	Time   media.Instant
+	Reason string
+}
+
+// Subscription is one feed of one viewer, across the viewer's reconnects.
+type Subscription struct {
+	Viewer    int
+	IsLimited bool
+	// Start is the scheduled time of the request. End is the scheduled time at which the viewer
+	// closes the feed, or the end of capture. Deliveries can follow End.
+	Start, End media.Instant
+	// Deliveries are in the order in which the socket delivered them.
+	Deliveries []Delivery
+	Gaps       []Gap
+	Samples    []Sample
+}
+
+// Delivery is a frame that a viewer's socket delivered.
+type Delivery struct {
+	Time       media.Instant
+	Sequence   media.Sequence
+	Hash       Hash
+	Epoch      media.Epoch
+	IsKeyframe bool
+}
+
+// Gap is a gap message that came after DeliveryCount deliveries and before the next.
+type Gap struct {
+	DeliveryCount int
+	Range         media.SequenceRange
+}
+
+// Sample is one reading of a view's mark.
+type Sample struct {
+	Time   media.Instant
+	IsLive bool
+}
+
+// Replay is one read of a recording through the API.
+type Replay struct {
+	Requested, FirstFrame media.Instant
+	Range                 media.TimeRange
+	Frames                []ReplayedFrame
+	// Error is empty unless the read failed.
+	Error string
+}
+
+// ReplayedFrame is a frame that a replay returned.
+type ReplayedFrame struct {
+	Sequence    media.Sequence
+	Hash        Hash
+	CaptureTime media.Timestamp
+	IsKeyframe  bool
+}
+
+// Revocation is one key_revoke event.
+type Revocation struct {
+	Cameras              []media.CameraID
+	Requested, Succeeded media.Instant
+}
+
+// Node is what happened to the successive processes of one node.
+type Node struct {
+	Faults       []Fault
+	Crashes      []Crash
+	PeakRSSBytes int64
+	// CPUTime covers the measured time.
+	CPUTime time.Duration
+}
+
+// Fault is a node event.
+type Fault struct {
+	Type       string
+	Start, End media.Instant
+}
+
+// Crash is an exit that no event asked for.
+type Crash struct {
+	Reason string
+}

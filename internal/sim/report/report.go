@@ -1,0 +1,150 @@
+// Package report defines the result of a simulation, its JSON form and its printed summary.
+// docs/simulator.md defines each field.
+//
+// It imports no other fieldcam package and starts no goroutine.
+package report
+
+// MaxLagMs is the highest 99th percentile of the simulator's lag at which a run is valid.
+const MaxLagMs = 100
+
+// Report is the result of one run. A nil figure had no sample.
+type Report struct {
+	Run         Run             `json:"run"`
+	Live        Live            `json:"live"`
+	SlowViewers PictureAge      `json:"slow_viewers"`
+	Groups      map[string]Live `json:"groups"`
+	Join        Join            `json:"join"`
+	Reconnect   Reconnect       `json:"reconnect"`
+	Failover    PictureAge      `json:"failover"`
+	Revoke      Revoke          `json:"revoke"`
+	Recording   Recording       `json:"recording"`
+	Replay      Replay          `json:"replay"`
+	Uplink      Uplink          `json:"uplink"`
+	Cost        Cost            `json:"cost"`
+	Simulator   Simulator       `json:"simulator"`
+	// Violations has a count for every Violation.
+	Violations map[Violation]int `json:"violations"`
+	// ViolationExamples describes the first few occurrences of each violation.
+	ViolationExamples map[Violation][]string `json:"violation_examples"`
+	Nodes             []Node                 `json:"nodes"`
+}
+
+// Run identifies a run.
+type Run struct {
+	Scenario       string  `json:"scenario"`
+	Seed           int64   `json:"seed"`
+	Scale          float64 `json:"scale"`
+	Version        string  `json:"version"`
+	CPUCount       int     `json:"cpu_count"`
+	DataFilesystem string  `json:"data_filesystem"`
+}
+
+// Live holds the figures of the viewers with an unlimited downlink.
+type Live struct {
+	OnTimeRatio         *float64     `json:"on_time_ratio"`
+	OnTimeBound         *float64     `json:"on_time_bound"`
+	CameraP5OnTimeRatio *float64     `json:"camera_p5_on_time_ratio"`
+	DelayMs             *Percentiles `json:"delay_ms"`
+	PictureAgeMs        *Percentiles `json:"picture_age_ms"`
+	OnTimeKbps          *float64     `json:"on_time_kbps"`
+	DegradedRatio       *float64     `json:"degraded_ratio"`
+	FalseDegradedRatio  *float64     `json:"false_degraded_ratio"`
+}
+
+// PictureAge holds a distribution of picture ages.
+type PictureAge struct {
+	PictureAgeMs *Percentiles `json:"picture_age_ms"`
+}
+
+// Join holds the figures of opening a feed.
+type Join struct {
+	FirstFrameMs     *Percentiles `json:"first_frame_ms"`
+	LiveMs           *Percentiles `json:"live_ms"`
+	KeyframeRequests int          `json:"keyframe_requests"`
+}
+
+// Reconnect holds the figures of cameras that return.
+type Reconnect struct {
+	ResumeMs     *Percentiles `json:"resume_ms"`
+	LiveMs       *Percentiles `json:"live_ms"`
+	EpochChanges int          `json:"epoch_changes"`
+}
+
+// Revoke holds the figures of key_revoke events.
+type Revoke struct {
+	CallMs *Percentiles `json:"call_ms"`
+}
+
+// FrameCounts follows frames from capture to replay.
+type FrameCounts struct {
+	Captured     int `json:"captured"`
+	Acknowledged int `json:"acknowledged"`
+	Replayed     int `json:"replayed"`
+}
+
+// Recording holds the figures of the frames captured in the measured time.
+type Recording struct {
+	FrameCounts
+	// WholeRun includes warm-up.
+	WholeRun FrameCounts  `json:"whole_run"`
+	AckMs    *Percentiles `json:"ack_ms"`
+	DrainS   float64      `json:"drain_s"`
+}
+
+// Replay holds the figures of replay events.
+type Replay struct {
+	FirstFrameMs *Percentiles `json:"first_frame_ms"`
+	// Failed counts the reads that ended in an error.
+	Failed int `json:"failed"`
+}
+
+// Uplink holds the cost in cellular data.
+type Uplink struct {
+	OverheadRatio *float64 `json:"overhead_ratio"`
+}
+
+// Cost holds the resources that the nodes used.
+type Cost struct {
+	NodeCores      float64  `json:"node_cores"`
+	CamerasPerCore *float64 `json:"cameras_per_core"`
+	NodePeakRSSMiB float64  `json:"node_peak_rss_mib"`
+	ReorderPeakMiB *float64 `json:"reorder_peak_mib"`
+}
+
+// Simulator holds the figures of the load generator itself.
+type Simulator struct {
+	Cores         float64      `json:"cores"`
+	LagMs         *Percentiles `json:"lag_ms"`
+	PeakRSSMiB    float64      `json:"peak_rss_mib"`
+	SetupS        float64      `json:"setup_s"`
+	VerificationS float64      `json:"verification_s"`
+}
+
+// Node holds one node's resources over time.
+type Node struct {
+	Samples []NodeSample `json:"samples"`
+}
+
+// NodeSample is one reading of a node's metrics.
+type NodeSample struct {
+	// TimeS counts from the end of warm-up.
+	TimeS       float64 `json:"time_s"`
+	RSSMiB      float64 `json:"rss_mib"`
+	HeapMiB     float64 `json:"heap_mib"`
+	Goroutines  int     `json:"goroutines"`
+	Descriptors int     `json:"descriptors"`
+}
+
+// IsValid reports whether the simulator kept to its schedule.
+func (r *Report) IsValid() bool { return r.Simulator.LagMs != nil && r.Simulator.LagMs.P99 <= MaxLagMs }
+
+// Divide returns numerator/denominator, or nil if denominator is 0.
+func Divide[T int | int64 | float64](numerator, denominator T) *float64 {
+	if denominator == 0 {
+		return nil
+	}
+	return new(float64(numerator) / float64(denominator))
+}
+
+// ToMiB converts a number of bytes.
+func ToMiB[T int64 | float64](byteCount T) float64 { return float64(byteCount) / (1 << 20) }

@@ -1,0 +1,76 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+)
+
+// WriteSummary prints the main figures and every violation. Figures with no sample are left out.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := summaryTable{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+	table.addRow("scenario", "%q, seed %d, scale %g, %d CPUs, data on %s", r.Run.Scenario, r.Run.Seed, r.Run.Scale, r.Run.CPUCount, r.Run.DataFilesystem)
+	table.addOnTimeRow("on time", r.Live)
+	if len(r.Groups) > 1 {
+		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+			table.addOnTimeRow(fmt.Sprintf("  group %q", name), r.Groups[name])
+		}
+	}
+	if r.Live.DegradedRatio != nil {
+		table.addRow("marked degraded", "%.2f%% of samples, %.2f%% falsely", *r.Live.DegradedRatio*100, *r.Live.FalseDegradedRatio*100)
+	}
+	table.addPercentileRow("delay", r.Live.DelayMs)
+	table.addPercentileRow("picture age", r.Live.PictureAgeMs)
+	table.addPercentileRow("picture age, slow viewers", r.SlowViewers.PictureAgeMs)
+	table.addPercentileRow("picture age, failover peak", r.Failover.PictureAgeMs)
+	table.addPercentileRow("join to first frame", r.Join.FirstFrameMs)
+	table.addPercentileRow("join to live", r.Join.LiveMs)
+	table.addPercentileRow("reconnect to first ack", r.Reconnect.ResumeMs)
+	table.addPercentileRow("reconnect to live", r.Reconnect.LiveMs)
+	table.addPercentileRow("revoke call", r.Revoke.CallMs)
+	table.addPercentileRow("replay to first frame", r.Replay.FirstFrameMs)
+	if r.Replay.Failed > 0 {
+		table.addRow("failed replays", "%d", r.Replay.Failed)
+	}
+	table.addPercentileRow("capture to durable ack", r.Recording.AckMs)
+	table.addRow("frames", "%d captured, %d acknowledged, %d replayed; drained in %.1f s",
+		r.Recording.Captured, r.Recording.Acknowledged, r.Recording.Replayed, r.Recording.DrainS)
+	table.addRow("epoch changes", "%d", r.Reconnect.EpochChanges)
+	if r.Uplink.OverheadRatio != nil {
+		table.addRow("uplink bytes", "%.3f times the video", *r.Uplink.OverheadRatio)
+	}
+	if r.Cost.CamerasPerCore != nil {
+		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB", r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB)
+	}
+	table.addRow("simulator", "%.2f cores, peak RSS %.0f MiB; set-up %.1f s, verification %.1f s",
+		r.Simulator.Cores, r.Simulator.PeakRSSMiB, r.Simulator.SetupS, r.Simulator.VerificationS)
+	table.addPercentileRow("simulator lag", r.Simulator.LagMs)
+	table.addRow("violations", "%d", r.CountViolations())
+	for _, violation := range allViolations {
+		if count := r.Violations[violation]; count > 0 {
+			table.addRow("  "+string(violation), "%d, such as %s", count, r.ViolationExamples[violation][0])
+		}
+	}
+	return table.Flush()
+}
+
+// summaryTable buffers its rows, so only Flush can fail.
+type summaryTable struct{ *tabwriter.Writer }
+
+func (t summaryTable) addRow(label, format string, arguments ...any) {
+	fmt.Fprintf(t, "%s\t%s\n", label, fmt.Sprintf(format, arguments...))
+}
+
+func (t summaryTable) addOnTimeRow(label string, live Live) {
+	if live.OnTimeRatio != nil && live.OnTimeBound != nil {
+		t.addRow(label, "%.3f%% (ideal sender %.3f%%), %.0f kbit/s", *live.OnTimeRatio*100, *live.OnTimeBound*100, *live.OnTimeKbps)
+	}
+}
+
+func (t summaryTable) addPercentileRow(label string, figure *Percentiles) {
+	if figure != nil {
+		t.addRow(label, "p50 %.1f ms, p99 %.1f ms, max %.1f ms", figure.P50, figure.P99, figure.Max)
+	}
+}
