@@ -1,0 +1,112 @@
+package check
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/report"
+)
+
+// newConstant returns the percentiles of samples that all have one value.
+func newConstant(milliseconds float64) *report.Percentiles {
+	return &report.Percentiles{P50: milliseconds, P99: milliseconds, Max: milliseconds}
+}
+
+func TestFiguresOfCleanHistory(t *testing.T) {
+	r := newFixture().evaluate()
+	assert.Equal(t, report.Live{
+		OnTimeRatio: new(1.0), OnTimeBound: new(1.0), CameraP5OnTimeRatio: new(1.0), DelayMs: newConstant(50),
+		PictureAgeMs: newConstant(80), OnTimeKbps: new(80.0), DegradedRatio: new(0.0), FalseDegradedRatio: new(0.0),
+	}, r.Live)
+	assert.Equal(t, map[string]report.Live{"patrol": r.Live}, r.Groups)
+	assert.Equal(t, report.Recording{
+		FrameCounts: report.FrameCounts{Captured: 100, Acknowledged: 100, Replayed: 100},
+		WholeRun:    report.FrameCounts{Captured: 110, Acknowledged: 110, Replayed: 110},
+		AckMs:       newConstant(300), DrainS: 0.2,
+	}, r.Recording)
+	assert.Equal(t, new(1.1), r.Uplink.OverheadRatio)
+	assert.Equal(t, report.Cost{NodeCores: 0.2, CamerasPerCore: new(5.0), NodePeakRSSMiB: 100}, r.Cost)
+	assert.Nil(t, r.Join.FirstFrameMs, "a join in warm-up is not counted")
+}
+
+func TestOnTimeRatioCountsLateAndUndecodableFrames(t *testing.T) {
+	f := newFixture()
+	f.subscription.Deliveries[57].Time = 7300 * millisecond // Frame 57 is late; frame 58 waits exactly 1.5 s for it.
+	f.subscription.Deliveries[96].Hash++                    // The last 1.5 s do not count.
+	f.dropDeliveries(22, 23, [2]int{22, 23})                // Frames 22 to 29 are not decodable.
+	live := f.evaluate().Live
+	assert.Equal(t, new(76.0/85), live.OnTimeRatio)
+	assert.Equal(t, 1600.0, live.DelayMs.Max)
+}
+
+func TestDegradedMarkIsFalseBelowOneSecond(t *testing.T) {
+	f := newFixture()
+	f.dropDeliveries(20, 40, [2]int{20, 40})
+	for i := 25; i < 40; i++ {
+		f.subscription.Samples[i].IsLive = false
+	}
+	live := f.evaluate().Live
+	assert.Equal(t, new(0.15), live.DegradedRatio)
+	assert.Equal(t, new(0.04), live.FalseDegradedRatio)
+}
+
+func TestRecoveryFigures(t *testing.T) {
+	f := newFixture()
+	f.dropDeliveries(20, 50, [2]int{20, 50})
+	for i := 20; i < 50; i++ {
+		f.device.Frames[i].Acknowledged = 6 * second
+	}
+	f.camera.Reconnects = []media.Instant{4800 * millisecond}
+	f.Nodes[0].Faults = []history.Fault{{Start: 1950 * millisecond}}
+	f.announceEpochBeforeLastFrame()
+	r := f.evaluate()
+	assert.Equal(t, report.Reconnect{ResumeMs: newConstant(500), LiveMs: newConstant(250), EpochChanges: 1}, r.Reconnect)
+	assert.Equal(t, newConstant(3150), r.Failover.PictureAgeMs)
+}
+
+func TestJoinIsLiveOnlyOnceThePictureIsRecent(t *testing.T) {
+	f := newFixture()
+	f.subscription.Start = 4 * second
+	f.subscription.Deliveries = f.subscription.Deliveries[20:]
+	for i := range media.Instant(20) {
+		f.subscription.Deliveries[i].Time = (4010 + i) * millisecond
+	}
+	f.device.KeyframeRequests = []media.Instant{0, 4 * second}
+	assert.Equal(t, report.Join{FirstFrameMs: newConstant(10), LiveMs: newConstant(16), KeyframeRequests: 1}, f.evaluate().Join)
+}
+
+func TestIncompleteOperationsLastUntilEndOfRun(t *testing.T) {
+	f := newFixture()
+	f.camera.Subscriptions = append(f.camera.Subscriptions, &history.Subscription{Start: second, End: 11 * second})
+	f.camera.Replays = []*history.Replay{{Requested: 5 * second, FirstFrame: media.Never, Error: "timeout"}}
+	f.device.Frames[100].Acknowledged = media.Never
+	f.Revocations = []*history.Revocation{{Requested: 8 * second, Succeeded: media.Never}}
+	r := f.evaluate()
+	assert.Equal(t, new(0.5), r.Live.OnTimeRatio)
+	assert.Equal(t, newConstant(19_000), r.Join.FirstFrameMs)
+	assert.Equal(t, report.Replay{FirstFrameMs: newConstant(15_000), Failed: 1}, r.Replay)
+	assert.Equal(t, newConstant(12_000), r.Revoke.CallMs)
+	assert.Equal(t, []float64{10_000, 9}, []float64{r.Recording.AckMs.Max, r.Recording.DrainS})
+}
+
+func TestRevokedCameraIsLeftOutFromItsRevocation(t *testing.T) {
+	f := newFixture()
+	f.revokeBefore(50)
+	r := f.evaluate()
+	assert.Equal(t, new(1.0), r.Live.OnTimeRatio)
+	assert.Equal(t, new(0.0), r.Live.DegradedRatio)
+	assert.Equal(t, 40, r.Recording.Captured)
+	assert.Equal(t, newConstant(9), r.Revoke.CallMs)
+}
+
+func TestLimitedViewerIsLeftOutOfLiveAndJoin(t *testing.T) {
+	f := newFixture()
+	f.subscription.IsLimited, f.WarmupEnd = true, 0
+	r := f.evaluate()
+	assert.Zero(t, r.Live)
+	assert.Zero(t, r.Join)
+	assert.Equal(t, newConstant(80), r.SlowViewers.PictureAgeMs)
+}
