@@ -54,6 +54,14 @@ func newQuery(path string, query url.Values) request {
 	return r
 }
 
+// setParameter adds value to query unless it is the zero value.
+func setParameter[T comparable](query url.Values, name string, value T) {
+	var zero T
+	if value != zero {
+		query.Set(name, fmt.Sprint(value))
+	}
+}
+
 // fetchJSON sends r and decodes its response.
 func fetchJSON[T any](ctx context.Context, c *Client, r request) (T, error) {
 	var result T

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/url"
+	"strconv"
 )
 
 // AlarmKind names a condition that every console shows in its banner.
@@ -14,6 +16,7 @@ const (
 	AlarmNodeDown   AlarmKind = "node_down"
 	AlarmQuorumLost AlarmKind = "quorum_lost"
 	AlarmNotSaving  AlarmKind = "not_saving"
+	AlarmDiskFault  AlarmKind = "disk_fault"
 	AlarmDiskLow    AlarmKind = "disk_low"
 )
 
@@ -30,7 +33,7 @@ type AlarmList struct {
 	Time      Timestamp `json:"time"`
 }
 
-// NodeStatus describes one node. The figures are zero when it is not Reachable.
+// NodeStatus describes one node. The figures of a node that is not Reachable are the last known.
 type NodeStatus struct {
 	ID            int    `json:"id"`
 	Name          string `json:"name"`
@@ -40,8 +43,11 @@ type NodeStatus struct {
 	Voter         bool   `json:"voter"`
 	VoterOnly     bool   `json:"voter_only,omitempty"`
 	Draining      bool   `json:"draining,omitempty"`
-	DiskFull      bool   `json:"disk_full,omitempty"`
-	DiskStalled   bool   `json:"disk_stalled,omitempty"`
+	// Evacuated means that all footage of a draining or unreachable node has two copies elsewhere.
+	Evacuated       bool `json:"evacuated,omitempty"`
+	FailedDiskCount int  `json:"failed_disk_count,omitempty"`
+	DiskFull        bool `json:"disk_full,omitempty"`
+	DiskStalled     bool `json:"disk_stalled,omitempty"`
 	// OwnedCameraCount is the number of cameras whose owner is this node.
 	OwnedCameraCount int   `json:"owned_camera_count"`
 	UsedBytes        int64 `json:"used_bytes"`
@@ -56,10 +62,24 @@ type StorageStatus struct {
 	DaysLeft *float64 `json:"days_left,omitempty"`
 	// UnderReplicatedBytes is the footage that has fewer than two copies.
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
-	// RepairedBytes is the footage that the running nodes have copied to restore two copies.
-	RepairedBytes int64 `json:"repaired_bytes"`
-	// RepairIdle means that every reachable node has checked its copies and has nothing to repair.
-	RepairIdle bool `json:"repair_idle"`
+	// UnavailableBytes is the footage that is on no running node.
+	UnavailableBytes int64 `json:"unavailable_bytes"`
+	// RepairProgress is the repaired share of the peak of UnderReplicatedBytes, from 0 to 1.
+	RepairProgress float64 `json:"repair_progress"`
+	// RepairComplete means that all footage stored before CheckedAt has two copies on running nodes.
+	RepairComplete bool `json:"repair_complete"`
+	// CheckedAt is the time up to which the copies were compared. Until it is set, the figures on
+	// replication are unknown.
+	CheckedAt Timestamp `json:"checked_at,omitzero"`
+}
+
+// CameraTotals summarizes the cameras of the caller's groups.
+type CameraTotals struct {
+	CameraCounts   map[CameraState]int `json:"camera_counts"`
+	FullSpoolCount int                 `json:"full_spool_count"`
+	// BacklogBytes is the footage that the cameras have not uploaded.
+	BacklogBytes    int64    `json:"backlog_bytes"`
+	LargestBacklogs []Camera `json:"largest_backlogs"`
 }
 
 // Status describes the cluster as one node sees it.
@@ -69,11 +89,8 @@ type Status struct {
 	HasQuorum bool         `json:"has_quorum"`
 	Alarms    []Alarm      `json:"alarms"`
 	Nodes     []NodeStatus `json:"nodes"`
-	// CameraCounts, BacklogBytes and LargestBacklogs cover the caller's camera groups.
-	CameraCounts    map[CameraState]int `json:"camera_counts"`
-	BacklogBytes    int64               `json:"backlog_bytes"`
-	LargestBacklogs []Camera            `json:"largest_backlogs"`
-	Storage         StorageStatus       `json:"storage"`
+	CameraTotals
+	Storage StorageStatus `json:"storage"`
 }
 
 // GetStatus returns the state of the nodes, the cameras and the storage.
@@ -84,6 +101,24 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 // GetAlarms returns the active alarms.
 func (c *Client) GetAlarms(ctx context.Context) (AlarmList, error) {
 	return fetchJSON[AlarmList](ctx, c, newQuery("/alarms", nil))
+}
+
+// DrainRequest is the body of DrainNode.
+type DrainRequest struct {
+	Draining bool `json:"draining"`
+}
+
+// DrainNode starts or cancels moving a node's cameras and recordings to the other nodes.
+func (c *Client) DrainNode(ctx context.Context, name string, draining bool) error {
+	r := newRequest(http.MethodPut, "/nodes/"+url.PathEscape(name)+"/draining", DrainRequest{draining})
+	return c.sendCommand(ctx, r)
+}
+
+// RemoveNode removes an evacuated node. With force it removes any node, and its copies with it.
+func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
+	r := newRequest(http.MethodDelete, "/nodes/"+url.PathEscape(name), nil)
+	r.query = url.Values{"force": {strconv.FormatBool(force)}}
+	return c.sendCommand(ctx, r)
 }
 
 // GetMetrics returns the metrics of the node at baseURL in the Prometheus text format.

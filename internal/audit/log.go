@@ -133,14 +133,13 @@ func (l *Log) Record(event Event) {
 	l.recordedEvents.Inc()
 }
 
-// RecordDurably records any number of events, leaving half of the queue to Record, and then calls
-// WaitUntilDurable.
-func (l *Log) RecordDurably(ctx context.Context, events ...Event) {
-	for _, event := range events {
-		l.waitForProgress(ctx, func(p progress) bool { return p.queued-p.written < maxQueuedEvents/2 })
-		l.Record(event)
-	}
-	l.WaitUntilDurable(ctx)
+// RecordWithBackpressure is Record for bulk changes. It first waits, for at most durabilityTimeout,
+// until the queue is half empty, so that it neither overflows the queue nor displaces other events.
+func (l *Log) RecordWithBackpressure(event Event) {
+	ctx, cancel := context.WithTimeout(context.Background(), durabilityTimeout)
+	defer cancel()
+	l.waitForProgress(ctx, func(p progress) bool { return p.queued-p.written < maxQueuedEvents/2 })
+	l.Record(event)
 }
 
 // WaitUntilDurable waits, for at most durabilityTimeout, until the events recorded so far survive

@@ -33,6 +33,7 @@ type Session struct {
 }
 
 // SignIn starts a session for a local user. source is the client's address, for rate limiting.
+// If an existing user is refused, the result holds only the name, for the audit log.
 func (s *Service) SignIn(ctx context.Context, username, password string, source netip.Addr) (Session, error) {
 	name, _ := parseAccountName(username) // An invalid name becomes "", which is no user.
 	buckets := s.failures.findBuckets(name, source)
@@ -51,7 +52,7 @@ func (s *Service) SignIn(ctx context.Context, username, password string, source 
 	row, _ := s.users.Get(name)
 	if !cmp.Or(row.Value.Password, absentPassword).matchesPassword(password) || row.Value.Disabled {
 		buckets.countFailure()
-		return Session{}, apierror.Errorf(apierror.Unauthenticated, "the user name or password is wrong, or the account is disabled")
+		return Session{Principal: Principal{Name: row.Name}}, apierror.Errorf(apierror.Unauthenticated, "the user name or password is wrong, or the account is disabled")
 	}
 	return s.startSession(ctx, credential{Account: name, Generation: row.Value.Generation})
 }

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"mime"
+	"strconv"
+)
+
+// EstimatedSizeHeader is the response header with the approximate size of an export in bytes.
+const EstimatedSizeHeader = "Fieldcam-Estimated-Size"
+
+// ExportRequest selects the footage of an export.
+type ExportRequest struct {
+	Cameras []CameraID
+	Period  TimeRange
+	// CaseNumber is optional. It goes into the manifest and the audit log.
+	CaseNumber string
+}
+
+// ExportKey is the public key that verifies the cluster's export manifests.
+type ExportKey struct {
+	// PublicKey is an Ed25519 key in base64.
+	PublicKey string `json:"public_key"`
+}
+
+// Download is a file that is being received. A read fails if the node could not complete the file.
+// The caller closes it.
+type Download struct {
+	io.ReadCloser
+	// FileName is the name that the node suggests.
+	FileName string
+	// EstimatedBytes is 0 if the size is unknown.
+	EstimatedBytes int64
+}
+
+// Export streams a ZIP archive with one MP4 file per camera and a signed manifest.
+func (c *Client) Export(ctx context.Context, export ExportRequest) (*Download, error) {
+	query := encodePeriod(export.Period)
+	setParameter(query, "case_number", export.CaseNumber)
+	for _, camera := range export.Cameras {
+		query.Add("camera", fmt.Sprint(camera))
+	}
+	return c.startDownload(ctx, newQuery("/export", query))
+}
+
+// GetExportKey returns the key for `fieldcam verify`.
+func (c *Client) GetExportKey(ctx context.Context) (ExportKey, error) {
+	return fetchJSON[ExportKey](ctx, c, newQuery("/export-key", nil))
+}
+
+func (c *Client) startDownload(ctx context.Context, r request) (*Download, error) {
+	r.idempotent = false                   // Each node that received it would record an export.
+	response, err := c.sendRequest(ctx, r) //nolint:bodyclose // The Download owns the body.
+	if err != nil {
+		return nil, err
+	}
+	_, disposition, _ := mime.ParseMediaType(response.Header.Get("Content-Disposition"))
+	estimatedBytes, _ := strconv.ParseInt(response.Header.Get(EstimatedSizeHeader), 10, 64)
+	return &Download{ReadCloser: response.Body, FileName: disposition["filename"], EstimatedBytes: estimatedBytes}, nil
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"fmt"
+)
+
+// FeatureCollection is a GeoJSON (RFC 7946) collection of camera positions.
+type FeatureCollection struct {
+	Type     string    `json:"type"`
+	Features []Feature `json:"features"`
+}
+
+// Feature is one position of one camera.
+type Feature struct {
+	Type       string            `json:"type"`
+	Geometry   Point             `json:"geometry"`
+	Properties FeatureProperties `json:"properties"`
+}
+
+// Point is a GeoJSON point.
+type Point struct {
+	Type string `json:"type"`
+	// Coordinates are the longitude and the latitude, in that order.
+	Coordinates [2]float64 `json:"coordinates"`
+}
+
+// FeatureProperties describe the camera and the fix of a Feature.
+type FeatureProperties struct {
+	Camera CameraID `json:"camera"`
+	Name   string   `json:"name"`
+	Group  string   `json:"group"`
+	// State is set in the list of latest positions.
+	State CameraState `json:"state,omitempty"`
+	Time  Timestamp   `json:"time"`
+	// FirstTime is set in a search: it is the camera's first fix in the area, and Time is its last.
+	FirstTime Timestamp `json:"first_time,omitzero"`
+	Speed     float64   `json:"speed_mps"`
+	Heading   float64   `json:"heading_degrees"`
+}
+
+// ListPositions returns the latest position of each camera that has one.
+func (c *Client) ListPositions(ctx context.Context) (FeatureCollection, error) {
+	return fetchJSON[FeatureCollection](ctx, c, newQuery("/positions", nil))
+}
+
+// ListCameraPositions returns the recorded positions of one camera, in time order.
+func (c *Client) ListCameraPositions(ctx context.Context, camera CameraID, period TimeRange) (FeatureCollection, error) {
+	return fetchJSON[FeatureCollection](ctx, c, newQuery(formatCameraPath(camera, "/positions"), encodePeriod(period)))
+}
+
+// FindCamerasNear returns the cameras that, during period, were in the square that extends
+// radiusMeters in each direction from a point.
+func (c *Client) FindCamerasNear(ctx context.Context, latitude, longitude, radiusMeters float64, period TimeRange) (FeatureCollection, error) {
+	query := encodePeriod(period)
+	query.Set("latitude", fmt.Sprint(latitude))
+	query.Set("longitude", fmt.Sprint(longitude))
+	query.Set("radius_m", fmt.Sprint(radiusMeters))
+	return fetchJSON[FeatureCollection](ctx, c, newQuery("/positions/search", query))
+}

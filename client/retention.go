@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Group is a camera group.
+type Group struct {
+	Name        string `json:"name"`
+	CameraCount int    `json:"camera_count"`
+	// RetentionSeconds is the age at which footage is deleted, or 0 if it never is.
+	RetentionSeconds int64 `json:"retention_s"`
+}
+
+// GroupList is the response of ListGroups.
+type GroupList struct {
+	Groups []Group `json:"groups"`
+}
+
+// RetentionRequest is the body of SetRetention.
+type RetentionRequest struct {
+	// RetentionSeconds is the age at which footage is deleted, or 0 to keep all footage.
+	RetentionSeconds int64 `json:"retention_s"`
+}
+
+// NewHold describes footage that must outlast retention.
+type NewHold struct {
+	CaseNumber string     `json:"case_number"`
+	Cameras    []CameraID `json:"cameras"`
+	TimeRange
+	Note string `json:"note,omitempty"`
+}
+
+// Hold is a legal hold. A case may have several.
+type Hold struct {
+	ID string `json:"id"`
+	NewHold
+	// CameraNames are in the order of Cameras.
+	CameraNames []string  `json:"camera_names"`
+	CreatedBy   string    `json:"created_by"`
+	CreatedAt   Timestamp `json:"created_at"`
+}
+
+// HoldList is the response of ListHolds.
+type HoldList struct {
+	Holds []Hold `json:"holds"`
+}
+
+// ListGroups returns the caller's camera groups with their retention periods.
+func (c *Client) ListGroups(ctx context.Context) ([]Group, error) {
+	list, err := fetchJSON[GroupList](ctx, c, newQuery("/groups", nil))
+	return list.Groups, err
+}
+
+// SetRetention deletes a group's footage once it is older than period, except for footage under a
+// hold. A period of 0 keeps all footage.
+func (c *Client) SetRetention(ctx context.Context, group string, period time.Duration) error {
+	body := RetentionRequest{RetentionSeconds: int64(math.Ceil(period.Seconds()))}
+	return c.sendCommand(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/retention", body))
+}
+
+// ListHolds returns the holds whose cameras are all in the caller's groups.
+func (c *Client) ListHolds(ctx context.Context) ([]Hold, error) {
+	list, err := fetchJSON[HoldList](ctx, c, newQuery("/holds", nil))
+	return list.Holds, err
+}
+
+// AddHold places a legal hold.
+func (c *Client) AddHold(ctx context.Context, hold NewHold) (Hold, error) {
+	return fetchJSON[Hold](ctx, c, newRequest(http.MethodPost, "/holds", hold))
+}
+
+// ReleaseHold removes a legal hold. Its footage is then deleted if it is past retention.
+func (c *Client) ReleaseHold(ctx context.Context, id string) error {
+	return c.sendCommand(ctx, newRequest(http.MethodDelete, "/holds/"+url.PathEscape(id), nil))
+}
