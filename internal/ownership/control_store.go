@@ -1,0 +1,92 @@
+package ownership
+
+import (
+	"context"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+const requestTimeout = 3 * time.Second
+
+// queueRequest runs under s.mutex.
+func (s *Service) queueRequest(request *coordinator.Request) {
+	s.queuedRequests = append(s.queuedRequests, request)
+	s.wakeRun()
+}
+
+func (s *Service) executeRequest(ctx context.Context, request *coordinator.Request) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	startedAt := media.Now()
+	responses, err := s.callControlStore(ctx, request)
+	results := make([]coordinator.Result, len(responses))
+	for index := 0; index < len(responses) && err == nil; index++ {
+		results[index].IsApplied = responses[index].Applied
+		results[index].Record, err = s.decodeEntry(request.Cameras[index], responses[index].Entry)
+	}
+	s.config.Logger.Debug("ownership request ended", "cameras", len(request.Cameras), "is_commit", request.Proposals != nil,
+		"duration", media.Now().Sub(startedAt), "error", err)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.coordinator.HandleResponse(media.Now(), request, results, err)
+}
+
+func (s *Service) callControlStore(ctx context.Context, request *coordinator.Request) ([]control.Result, error) {
+	if request.Proposals != nil {
+		ops := make([]control.Op, len(request.Proposals))
+		for index, proposal := range request.Proposals {
+			ops[index] = record.NewSwapOp(proposal)
+		}
+		return s.config.Control.CommitEach(ctx, ops)
+	}
+	keys := make([]string, len(request.Cameras))
+	for index, camera := range request.Cameras {
+		keys[index] = record.FormatKey(camera)
+	}
+	entries, err := s.config.Control.Get(ctx, keys...)
+	results := make([]control.Result, len(entries))
+	for index, entry := range entries {
+		results[index].Entry = entry
+	}
+	return results, err
+}
+
+// decodeEntry returns nil for an absent entry, and the cached record if it has the entry's revision.
+func (s *Service) decodeEntry(camera media.CameraID, entry control.Entry) (*Record, error) {
+	if !entry.Exists() {
+		return nil, nil
+	}
+	if cached, exists := s.Lookup(camera); exists && cached.Revision == entry.Revision {
+		return cached, nil
+	}
+	return record.Decode(entry)
+}
+
+// applyUpdate decodes a watch update before it takes the lock.
+func (s *Service) applyUpdate(update control.Update) {
+	var changed []*Record
+	var deleted []media.CameraID
+	for _, entry := range update.Entries {
+		var committed *Record
+		camera, err := record.ParseKey(entry.Key)
+		if err == nil {
+			committed, err = s.decodeEntry(camera, entry)
+		}
+		switch {
+		case err != nil:
+			s.config.Logger.Error("ignoring an ownership record that cannot be decoded", "error", err)
+		case committed == nil:
+			deleted = append(deleted, camera)
+		default:
+			changed = append(changed, committed)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.coordinator.ApplyUpdate(media.Now(), update.Revision, changed, deleted)
+}

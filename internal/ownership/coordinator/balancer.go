@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/placement"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// Moves of working cameras are paced, because each costs a handshake and a copy of the GOP.
+const (
+	moveInterval             = 100 * time.Millisecond
+	maxHandOversPerInterval  = 64
+	maxRebalancesPerInterval = 8
+)
+
+// balancer paces the changes that no failure forces.
+type balancer struct {
+	nextMoveAt     media.Instant
+	handOverTokens int
+	// isRebalancing is set by an imbalance, and stays set until no move improves the balance.
+	isRebalancing bool
+}
+
+// planHandOver returns a pair without this member's working partner if a fitter node can replace it.
+// The member that stays makes the change, so a hand-over is a takeover from a live partner.
+func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
+	member := camera.record.GetPartner(c.config.Self)
+	if !c.view.IsAlive(member) {
+		return record.Pair{}
+	}
+	own, partner := c.view.GetNode(c.config.Self.Node), c.view.GetNode(member.Node)
+	penalty := partner.GetPartnerPenalty(own)
+	if penalty == 0 || (member == camera.record.Owner && own.GetPenalty() >= partner.GetPenalty()) {
+		return record.Pair{}
+	}
+	successor := c.view.ChooseReplica(camera.id, own)
+	if successor == nil || successor.GetPartnerPenalty(own) >= penalty {
+		return record.Pair{}
+	}
+	if !partner.Health.Stopping && !c.isDue(successor.GetStableAt()) {
+		return record.Pair{}
+	}
+	if !c.replicator.GetStatus(camera.id).IsSynchronized {
+		c.scheduleScan(c.nextMoveAt)
+		return record.Pair{}
+	}
+	return camera.newPair(own, successor)
+}
+
+func (c *Coordinator) takeHandOverToken() bool {
+	if c.handOverTokens == 0 {
+		c.scheduleScan(c.nextMoveAt)
+		return false
+	}
+	c.handOverTokens--
+	return true
+}
+
+func (c *Coordinator) runBalancer() {
+	if c.now < c.nextMoveAt {
+		return
+	}
+	c.nextMoveAt, c.handOverTokens = c.now.Add(moveInterval), maxHandOversPerInterval
+	if c.openRequestCount > 0 || (!c.isRebalancing && !c.view.IsImbalanced(c.now)) {
+		return
+	}
+	if c.isRebalancing = len(c.view.ChooseMoves(c.now)) > 0; !c.isRebalancing {
+		return
+	}
+	movable, requestedCount := c.findMovableCameras()
+	for range maxRebalancesPerInterval - requestedCount {
+		moves := c.view.ChooseMoves(c.now)
+		index := slices.IndexFunc(moves, func(move placement.Move) bool { return len(movable[move.Replica.Member]) > 0 })
+		if index < 0 {
+			return
+		}
+		move := moves[index]
+		camera := movable[move.Replica.Member][0]
+		movable[move.Replica.Member] = movable[move.Replica.Member][1:]
+		if move.NewReplica == nil {
+			c.requestPair(camera, c.completePair(camera, move.Replica), ReasonRebalance)
+		} else {
+			c.requestPair(camera, camera.newPair(c.view.GetNode(c.config.Self.Node), move.NewReplica), ReasonRebalance)
+		}
+	}
+}
+
+// findMovableCameras returns, by replica, the cameras of this owner that can move with no gap,
+// unwatched ones first, and the number of cameras whose move is still outstanding.
+func (c *Coordinator) findMovableCameras() (movable map[mesh.Member][]*cameraState, requestedCount int) {
+	movable = map[mesh.Member][]*cameraState{}
+	var watched []*cameraState
+	for _, camera := range c.orderedCameras {
+		if camera.record == nil || camera.record.Owner != c.config.Self {
+			continue
+		}
+		status := c.replicator.GetStatus(camera.id)
+		switch {
+		case camera.requestedPair.IsAssigned():
+			requestedCount++
+		// A camera catches up after one epoch change before it gets the next.
+		case camera.phase != phaseIdle || !status.IsSynchronized || c.now.Sub(camera.pairAppliedAt) < placement.StableDuration:
+		case status.IsWatched:
+			watched = append(watched, camera)
+		default:
+			movable[camera.record.Replica] = append(movable[camera.record.Replica], camera)
+		}
+	}
+	for _, camera := range watched {
+		movable[camera.record.Replica] = append(movable[camera.record.Replica], camera)
+	}
+	return movable, requestedCount
+}

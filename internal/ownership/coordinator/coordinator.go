@@ -1,0 +1,211 @@
+// Package coordinator changes ownership records: first claims, takeovers, hand-overs, rebalancing and
+// operators' edits.
+//
+// Every change takes the same steps in the same order: a linearizable read, a seal of the epoch that
+// was read, a compare-and-swap on the revision that was read, and an announcement. The read also
+// shows that a quorum exists, so no working pair is sealed while the control state is unavailable.
+//
+// A Coordinator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
+// depend on map order. It is not safe for concurrent use, and no effect may call back into it.
+package coordinator
+
+import (
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/placement"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
+)
+
+// Config configures a Coordinator and its Replicator. Every field is required.
+type Config struct {
+	replication.Config
+	// StartRequest starts a request to the control store. HandleResponse must follow, once.
+	StartRequest func(*Request)
+	// OnRecord reports a camera's newer record, or nil if the record was deleted.
+	OnRecord func(media.CameraID, *record.Record)
+}
+
+// Statistics holds a Coordinator's counters and gauges.
+type Statistics struct {
+	// Changes counts the committed changes that this process proposed.
+	Changes                                      [ReasonCount]uint64
+	Conflicts, FailedRequests, MalformedMessages uint64
+	// MemberCameras counts the records that name this process.
+	MemberCameras int
+	// UnsealedCameras counts the records that have unsealed epochs.
+	UnsealedCameras int
+}
+
+// cameraState is one camera's newest known record and the work that is outstanding on it.
+type cameraState struct {
+	id media.CameraID
+	// record is nil if the camera is not known to exist.
+	record *record.Record
+	// pairAppliedAt is when this process learned of record.Pair.
+	pairAppliedAt media.Instant
+	// countedPair is the pair under which the view counts the camera: the requested or proposed one
+	// if there is one, so that the choices within a batch see each other.
+	countedPair record.Pair
+	// sealedEpoch is the highest epoch that this process has sealed. It may be ahead of record.
+	sealedEpoch media.Epoch
+	sealedAt    media.Instant
+
+	intents
+	change
+}
+
+// Coordinator is one process's part in changing ownership.
+type Coordinator struct {
+	config     Config
+	replicator *replication.Replicator
+	view       *placement.View
+	statistics Statistics
+
+	// now is the time of the latest input.
+	now, startedAt media.Instant
+	cameras        map[media.CameraID]*cameraState
+	// orderedCameras fixes the order of scans.
+	orderedCameras []*cameraState
+	// watchRevision is the revision up to which ApplyUpdate has delivered every change.
+	watchRevision control.Revision
+	nextScanAt    media.Instant
+
+	pipeline
+	balancer
+}
+
+// New returns a Coordinator that knows no nodes and no records.
+func New(now media.Instant, config Config) *Coordinator {
+	c := &Coordinator{
+		config: config, view: placement.NewView(config.Self), now: now, startedAt: now,
+		cameras: map[media.CameraID]*cameraState{}, nextScanAt: media.Never,
+	}
+	c.outbox = map[mesh.NodeID]*message{}
+	c.replicator = replication.New(config.Config, func(camera media.CameraID, epoch media.Epoch) {
+		c.sealLocally(c.getCamera(camera), epoch)
+	})
+	return c
+}
+
+// Replicator returns the state machine that handles this process's frames.
+func (c *Coordinator) Replicator() *replication.Replicator { return c.replicator }
+
+// View returns this process's view of the nodes. The caller must not modify it.
+func (c *Coordinator) View() *placement.View { return c.view }
+
+// GetStatistics returns the current counters.
+func (c *Coordinator) GetStatistics() Statistics { return c.statistics }
+
+// Tick runs the timeouts of the Coordinator and its Replicator, and starts the queued changes. Call
+// it about every 10 ms.
+func (c *Coordinator) Tick(now media.Instant) {
+	c.now = now
+	c.replicator.Tick(now)
+	c.runBalancer()
+	if now >= c.nextScanAt {
+		c.nextScanAt = media.Never
+		for _, camera := range c.orderedCameras {
+			c.evaluateCamera(camera)
+		}
+	}
+	c.checkSealTimeouts()
+	c.flushEffects()
+}
+
+// ApplyObservation replaces the view of the nodes. The next Tick acts on it.
+func (c *Coordinator) ApplyObservation(now media.Instant, observation placement.Observation) {
+	c.now, c.nextScanAt = now, now
+	c.view.ApplyObservation(now, observation)
+}
+
+// ApplyUpdate applies the changes that the watch delivered up to revision.
+func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, changed []*record.Record, deleted []media.CameraID) {
+	c.now = now
+	for _, committed := range changed {
+		c.applyRecord(committed)
+	}
+	for _, id := range deleted {
+		if camera := c.cameras[id]; camera != nil && camera.record != nil {
+			c.replicator.RemoveCamera(id)
+			c.setRecord(camera, nil)
+		}
+	}
+	c.watchRevision = revision
+}
+
+// applyRecord applies a committed record from any source, unless a newer state is known.
+func (c *Coordinator) applyRecord(committed *record.Record) {
+	camera := c.getCamera(committed.Camera)
+	if committed.Revision <= c.watchRevision || (camera.record != nil && committed.Revision <= camera.record.Revision) {
+		return
+	}
+	if camera.record == nil || camera.record.Pair != committed.Pair {
+		camera.pairAppliedAt = c.now
+		camera.isClaimed, camera.requestedPair = false, record.Pair{}
+	}
+	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
+		camera.isClaimed, camera.newSpool = false, 0
+	}
+	c.replicator.ApplyRecord(c.now, committed)
+	if committed.Epoch <= camera.sealedEpoch {
+		c.replicator.Seal(camera.id)
+	}
+	c.setRecord(camera, committed)
+	c.evaluateCamera(camera)
+}
+
+func (c *Coordinator) setRecord(camera *cameraState, committed *record.Record) {
+	c.countRecord(camera.record, -1)
+	c.countRecord(committed, 1)
+	camera.record = committed
+	c.updateLoad(camera)
+	c.config.OnRecord(camera.id, committed)
+}
+
+func (c *Coordinator) countRecord(counted *record.Record, count int) {
+	if counted != nil && counted.HasMember(c.config.Self) {
+		c.statistics.MemberCameras += count
+	}
+	if counted != nil && len(counted.Unsealed) > 0 {
+		c.statistics.UnsealedCameras += count
+	}
+}
+
+// updateLoad recomputes camera.countedPair.
+func (c *Coordinator) updateLoad(camera *cameraState) {
+	var pair record.Pair
+	switch {
+	case camera.record == nil:
+	case camera.proposal != nil && camera.proposal.Revision == camera.record.Revision:
+		pair = camera.proposal.Pair
+	case camera.requestedPair.IsAssigned():
+		pair = camera.requestedPair
+	default:
+		pair = camera.record.Pair
+	}
+	c.view.MoveLoad(camera.countedPair, pair)
+	camera.countedPair = pair
+}
+
+func (c *Coordinator) getCamera(id media.CameraID) *cameraState {
+	camera := c.cameras[id]
+	if camera == nil {
+		camera = &cameraState{id: id}
+		camera.retryAt = c.now
+		c.cameras[id] = camera
+		c.orderedCameras = append(c.orderedCameras, camera)
+	}
+	return camera
+}
+
+// isDue reports whether deadline has passed. If not, it schedules a scan for then.
+func (c *Coordinator) isDue(deadline media.Instant) bool {
+	if c.now < deadline {
+		c.scheduleScan(deadline)
+	}
+	return c.now >= deadline
+}
+
+func (c *Coordinator) scheduleScan(at media.Instant) { c.nextScanAt = min(c.nextScanAt, at) }

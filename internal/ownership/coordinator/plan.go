@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/ownership/placement"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// Reason says why a record changes.
+type Reason uint8
+
+// The reasons for a change.
+const (
+	// ReasonEdit is an operator's edit.
+	ReasonEdit Reason = iota
+	// ReasonClaim assigns an unassigned camera.
+	ReasonClaim
+	// ReasonTakeover replaces a pair that has failed or was left sealed.
+	ReasonTakeover
+	// ReasonHandOver replaces a working member that is stopping, draining, unable to write, or in its
+	// partner's failure domain.
+	ReasonHandOver
+	// ReasonRebalance moves load to a node that has too little.
+	ReasonRebalance
+	// ReasonRenewal raises the epoch of the same pair.
+	ReasonRenewal
+	// ReasonMetadata lists a spool or removes sealed epochs, and keeps the epoch.
+	ReasonMetadata
+	// ReasonCount is the number of reasons.
+	ReasonCount
+)
+
+func (r Reason) String() string {
+	return [ReasonCount]string{"edit", "claim", "takeover", "hand_over", "rebalance", "renewal", "metadata"}[r]
+}
+
+// planChange returns the record that should replace the camera's current one, or nil. It runs on
+// the cached record to decide whether to read, and again on the record that was read.
+func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
+	if camera.record == nil {
+		return nil, 0
+	}
+	if camera.readCommandCount > 0 {
+		next := camera.record.Clone()
+		if isChanged, _ := camera.commands[0].edit(next); isChanged {
+			return next, ReasonEdit
+		}
+	}
+	if camera.record.KnowsSpool(camera.newSpool) || camera.record.Revoked {
+		camera.newSpool = 0
+	}
+	pair, reason := c.planPair(camera)
+	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
+	if !pair.IsAssigned() {
+		if !addsSpool && !slices.ContainsFunc(camera.record.Unsealed, c.hasEnded) {
+			return nil, 0
+		}
+		pair, reason = camera.record.Pair, ReasonMetadata
+	}
+	next := camera.record.Clone()
+	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, c.hasEnded)
+	if addsSpool {
+		next.AddSpool(camera.newSpool)
+	}
+	return next, reason
+}
+
+// hasEnded reports whether an epoch in the current record's Unsealed list is known to have stopped.
+// A member's node knows: it has either applied that newer record or restarted. A node that was removed
+// from the cluster no longer serves it.
+func (c *Coordinator) hasEnded(pair record.Pair) bool {
+	if pair.HasNode(c.config.Self.Node) {
+		return true
+	}
+	return c.view.IsRemoved(pair.Owner.Node) && c.view.IsRemoved(pair.Replica.Node)
+}
+
+// planPair returns the pair that should follow the camera's current one, or an unassigned pair.
+func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
+	switch {
+	case c.view.GetNode(c.config.Self.Node) == nil:
+		return record.Pair{}, 0
+	case !camera.record.IsAssigned():
+		if !camera.isClaimed || camera.record.Revoked {
+			return record.Pair{}, 0
+		}
+		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonClaim
+	case !camera.record.HasMember(c.config.Self):
+		return c.planRecovery(camera), ReasonTakeover
+	case c.needsTakeover(camera):
+		return c.completePair(camera, c.view.GetNode(c.config.Self.Node)), ReasonTakeover
+	}
+	if requested := camera.requestedPair; requested.IsAssigned() {
+		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) {
+			return requested, camera.requestedReason
+		}
+		camera.requestedPair = record.Pair{}
+		c.updateLoad(camera)
+	}
+	return c.planHandOver(camera), ReasonHandOver
+}
+
+// completePair returns the camera's next pair with owner and the best replica for it. The pair is
+// unassigned if owner is nil or has no possible replica.
+func (c *Coordinator) completePair(camera *cameraState, owner *placement.Node) record.Pair {
+	if owner == nil {
+		return record.Pair{}
+	}
+	replica := c.view.ChooseReplica(camera.id, owner)
+	if replica == nil {
+		return record.Pair{}
+	}
+	return camera.newPair(owner, replica)
+}
+
+func (s *cameraState) newPair(owner, replica *placement.Node) record.Pair {
+	return record.Pair{Epoch: s.record.Epoch + 1, Owner: owner.Member, Replica: replica.Member}
+}

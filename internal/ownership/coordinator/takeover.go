@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+const (
+	// partialPartitionDelay is how long a partner that other nodes still reach must be unreachable
+	// before the owner replaces it. The replica waits twice as long, so that the two do not race.
+	partialPartitionDelay = 200 * time.Millisecond
+	// restartDelay lets this process's view catch up with a record that names a new process.
+	restartDelay = 150 * time.Millisecond
+	// abandonedSealTimeout is how long a sealed member waits for another node's compare-and-swap.
+	abandonedSealTimeout = 500 * time.Millisecond
+	// recoveryDelay is how long a node leaves a takeover to the node that should make it.
+	recoveryDelay = 2 * time.Second
+	// startupTimeout is how long a new process waits for all nodes before it assigns pairs among some.
+	startupTimeout = 2 * time.Second
+)
+
+// needsTakeover reports whether this member should seal the epoch and continue with another partner.
+func (c *Coordinator) needsTakeover(camera *cameraState) bool {
+	roleFactor := time.Duration(1)
+	if camera.record.Replica == c.config.Self {
+		roleFactor = 2
+	}
+	if camera.sealedEpoch >= camera.record.Epoch && c.isDue(camera.sealedAt.Add(roleFactor*abandonedSealTimeout)) {
+		return true
+	}
+	partner := camera.record.GetPartner(c.config.Self)
+	if c.view.IsAlive(partner) {
+		return false
+	}
+	node := c.view.GetNode(partner.Node)
+	switch {
+	case node == nil || node.Reachable:
+		return c.isDue(camera.pairAppliedAt.Add(restartDelay))
+	case c.view.IsReachedByPeer(partner.Node):
+		return c.isDue(max(node.ChangedAt, camera.pairAppliedAt).Add(node.GetSuspicionDelay() + roleFactor*partialPartitionDelay))
+	default:
+		return c.isDue(node.ChangedAt.Add(node.GetSuspicionDelay()))
+	}
+}
+
+// planRecovery returns a new pair for a camera of other processes if both have failed, or if the
+// survivor has not taken over.
+func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
+	current := camera.record.Pair
+	ownerFailedAt, replicaFailedAt := c.getFailureTime(camera, current.Owner), c.getFailureTime(camera, current.Replica)
+	firstFailedAt, lastFailedAt := min(ownerFailedAt, replicaFailedAt), max(ownerFailedAt, replicaFailedAt)
+	if firstFailedAt == media.Never || (!c.view.IsComplete() && !c.isDue(c.startedAt.Add(startupTimeout))) {
+		return record.Pair{}
+	}
+	if lastFailedAt == media.Never {
+		survivor := current.Owner
+		if ownerFailedAt != media.Never {
+			survivor = current.Replica
+		}
+		if !c.view.IsAlive(survivor) || !c.isDue(firstFailedAt.Add(recoveryDelay)) {
+			return record.Pair{}
+		}
+		return c.completePair(camera, c.view.GetNode(survivor.Node))
+	}
+	deadline := lastFailedAt
+	if !c.reachesAnyNode(current) {
+		deadline = deadline.Add(sealTimeout)
+	}
+	if !c.view.IsResponsible(camera.id) {
+		deadline = deadline.Add(recoveryDelay)
+	}
+	if !c.isDue(deadline) {
+		return record.Pair{}
+	}
+	return c.completePair(camera, c.view.ChooseOwner(camera.id))
+}
+
+// getFailureTime returns the time from which member counts as failed, or media.Never if it is alive
+// or may be alive behind a partial partition.
+func (c *Coordinator) getFailureTime(camera *cameraState, member mesh.Member) media.Instant {
+	earliest := camera.pairAppliedAt.Add(restartDelay)
+	node := c.view.GetNode(member.Node)
+	switch {
+	case node == nil:
+		return earliest
+	case node.Reachable && node.Member != member:
+		return max(earliest, node.ChangedAt)
+	case node.Reachable || c.view.IsReachedByPeer(member.Node):
+		return media.Never
+	default:
+		return max(earliest, node.ChangedAt.Add(node.GetSuspicionDelay()))
+	}
+}
+
+// reachesAnyNode reports whether any process of either member's node is reachable.
+func (c *Coordinator) reachesAnyNode(pair record.Pair) bool {
+	owner, replica := c.view.GetNode(pair.Owner.Node), c.view.GetNode(pair.Replica.Node)
+	return (owner != nil && owner.Reachable) || (replica != nil && replica.Reachable)
+}

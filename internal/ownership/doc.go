@@ -1,0 +1,7 @@
+// Package ownership decides which two processes serve each camera, replicates frames between them,
+// and fences stale epochs and revoked keys. docs/guarantees.md states what it guarantees.
+//
+// Service is a lock, a timer and control store I/O around the state machines in the subpackages
+// coordinator and replication. It imports media, wire, store, control and mesh. Run owns the timer and
+// one goroutine per open request to the control store. All methods are safe for concurrent use.
+package ownership

@@ -1,0 +1,73 @@
+package ownership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Revoke revokes the keys of cameras. If err is nil, no frame that a camera sends afterward is
+// accepted, except for the cameras in pending: an epoch of theirs has two unreachable members. A
+// repeated call reports whether that is still so. After an error, some keys may be revoked.
+func (s *Service) Revoke(ctx context.Context, cameras []media.CameraID) (pending []media.CameraID, err error) {
+	now, _ := s.config.Mesh.ClusterTime()
+	return s.applyEdit(ctx, record.Revoke(now), cameras...)
+}
+
+// RotateKey replaces the camera's key, which may be revoked. pending has the meaning that it has for
+// Revoke, for the old key. Footage from the time of a revocation is withheld until ApproveWithheld.
+func (s *Service) RotateKey(ctx context.Context, camera media.CameraID, publicKey wire.PublicKey) (pending bool, err error) {
+	now, _ := s.config.Mesh.ClusterTime()
+	unsealed, err := s.applyEdit(ctx, record.RotateKey(now, publicKey), camera)
+	return len(unsealed) > 0, err
+}
+
+// ApproveSpool enrolls one of the camera's provisional spools, or fails with ErrUnknownSpool.
+func (s *Service) ApproveSpool(ctx context.Context, camera media.CameraID, spool media.SpoolID) error {
+	_, err := s.applyEdit(ctx, record.ApproveSpool(spool), camera)
+	return err
+}
+
+// ApproveWithheld lets the camera upload the footage that it captured while its key was revoked.
+func (s *Service) ApproveWithheld(ctx context.Context, camera media.CameraID) error {
+	_, err := s.applyEdit(ctx, record.ApproveWithheld, camera)
+	return err
+}
+
+// applyEdit waits for edit on every camera and returns, in rising order, those with unsealed epochs.
+// The edits go on if ctx ends, so that no camera is left sealed.
+func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...media.CameraID) ([]media.CameraID, error) {
+	type outcome struct {
+		record *Record
+		err    error
+	}
+	outcomes := make(chan outcome, len(cameras))
+	s.mutex.Lock()
+	for _, camera := range cameras {
+		s.coordinator.SubmitEdit(media.Now(), camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
+	}
+	s.mutex.Unlock()
+	s.wakeRun()
+
+	var unsealed []media.CameraID
+	var firstErr error
+	for range cameras {
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", control.ErrUnavailable, ctx.Err())
+		case result := <-outcomes:
+			firstErr = cmp.Or(firstErr, result.err)
+			if result.err == nil && len(result.record.Unsealed) > 0 {
+				unsealed = append(unsealed, result.record.Camera)
+			}
+		}
+	}
+	slices.Sort(unsealed)
+	return unsealed, firstErr
+}

@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// Load counts the cameras of one node.
+type Load struct {
+	Owned, Replicated int
+}
+
+type nodePair struct {
+	owner, replica mesh.NodeID
+}
+
+// Penalties rank the reasons not to use a node. A node with a penalty is still used when there is
+// no better one, so that live video goes on.
+const (
+	penaltySameDomain = 1 << iota
+	penaltyDraining
+	penaltyUnwritable
+	penaltyStopping
+)
+
+// GetPenalty returns zero for a node that is fit to keep its cameras, and more the less fit it is.
+func (n *Node) GetPenalty() int {
+	switch {
+	case n.Health.Stopping:
+		return penaltyStopping
+	case !n.IsWritable():
+		return penaltyUnwritable
+	case n.Info.Draining:
+		return penaltyDraining
+	default:
+		return 0
+	}
+}
+
+// IsWritable reports whether the node's store accepts frames.
+func (n *Node) IsWritable() bool { return !n.Health.DiskFull && !n.Health.DiskStalled }
+
+// GetPartnerPenalty returns the penalty of n as the other member of a pair with partner.
+func (n *Node) GetPartnerPenalty(partner *Node) int {
+	if n.Info.FailureDomain != "" && n.Info.FailureDomain == partner.Info.FailureDomain {
+		return n.GetPenalty() + penaltySameDomain
+	}
+	return n.GetPenalty()
+}
+
+// MoveLoad moves one camera between two pairs, either of which may be unassigned.
+func (v *View) MoveLoad(from, to record.Pair) {
+	v.addLoad(from, -1)
+	v.addLoad(to, 1)
+}
+
+func (v *View) addLoad(pair record.Pair, count int) {
+	if !pair.IsAssigned() {
+		return
+	}
+	owner, replica := v.loads[pair.Owner.Node], v.loads[pair.Replica.Node]
+	owner.Owned += count
+	replica.Replicated += count
+	v.loads[pair.Owner.Node], v.loads[pair.Replica.Node] = owner, replica
+	v.pairLoads[nodePair{pair.Owner.Node, pair.Replica.Node}] += count
+}
+
+// GetLoads returns a copy of every node's load.
+func (v *View) GetLoads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
+
+// ChooseOwner returns the fittest, least loaded node that has a possible replica, or nil.
+func (v *View) ChooseOwner(camera media.CameraID) *Node {
+	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
+		return node.GetPenalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
+	})
+}
+
+// ChooseReplica returns the fittest replica for owner, or nil. It spreads each owner's replicas over
+// all other nodes, so that all of them share its cameras when it fails.
+func (v *View) ChooseReplica(camera media.CameraID, owner *Node) *Node {
+	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
+		load := v.getPairLoad(owner, node)*len(v.nodes) + v.loads[node.Info.ID].Replicated
+		return node.GetPartnerPenalty(owner), load, node.CanPairWith(owner)
+	})
+}
+
+func (v *View) getPairLoad(owner, replica *Node) int {
+	return v.pairLoads[nodePair{owner.Info.ID, replica.Info.ID}]
+}
+
+// chooseNode returns the allowed node with the least (penalty, overload, load). camera breaks ties,
+// so that processes that choose at the same time do not all choose one node.
+func (v *View) chooseNode(camera media.CameraID, rateNode func(*Node) (penalty, load int, isAllowed bool)) *Node {
+	var best *Node
+	var bestCost [3]int
+	for offset := range v.nodes {
+		node := v.nodes[(uint64(camera)+uint64(offset))%uint64(len(v.nodes))]
+		penalty, load, isAllowed := rateNode(node)
+		cost := [3]int{penalty, 0, load}
+		if node.Health.Overloaded {
+			cost[1] = 1
+		}
+		if isAllowed && (best == nil || slices.Compare(cost[:], bestCost[:]) < 0) {
+			best, bestCost = node, cost
+		}
+	}
+	return best
+}
+
+// CanReplaceSelf reports whether two other nodes that are not stopping can form a pair.
+func (v *View) CanReplaceSelf() bool {
+	others := slices.DeleteFunc(slices.Clone(v.nodes), func(node *Node) bool { return node.Info.ID == v.self.Node || node.Health.Stopping })
+	return slices.ContainsFunc(others, func(node *Node) bool { return slices.ContainsFunc(others, node.CanPairWith) })
+}

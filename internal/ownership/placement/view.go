@@ -1,0 +1,150 @@
+// Package placement keeps one process's view of the nodes and their load, and chooses owners and
+// replicas from it.
+//
+// It does no I/O, reads no clock, starts no goroutine and does not depend on map order. A View is
+// not safe for concurrent use. Safety never depends on a View: a wrong one costs time only.
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+// StableDuration is how long a node must have been reachable before it takes cameras from a working pair.
+const StableDuration = 2 * time.Second
+
+// Node is what this process knows about one node, which may be its own.
+type Node struct {
+	Info control.NodeInfo
+	mesh.PeerState
+	// ChangedAt is when Reachable or the process last changed.
+	ChangedAt media.Instant
+	damping   damping
+}
+
+// View holds the nodes and the number of cameras on each.
+type View struct {
+	self mesh.Member
+	// nodes is sorted by ID.
+	nodes     []*Node
+	nodesByID map[mesh.NodeID]*Node
+	loads     map[mesh.NodeID]Load
+	pairLoads map[nodePair]int
+}
+
+// NewView returns a View with no nodes.
+func NewView(self mesh.Member) *View {
+	return &View{self: self, loads: map[mesh.NodeID]Load{}, pairLoads: map[nodePair]int{}}
+}
+
+// Observation is the input of a View.
+type Observation struct {
+	// Nodes is the node table, sorted by ID.
+	Nodes []control.NodeInfo
+	Peers []mesh.PeerState
+	// Health is this process's own.
+	Health mesh.Health
+}
+
+// ApplyObservation replaces the nodes' states.
+func (v *View) ApplyObservation(now media.Instant, observation Observation) {
+	own := mesh.PeerState{Member: v.self, Reachable: true, Health: observation.Health}
+	states := map[mesh.NodeID]mesh.PeerState{}
+	for _, peer := range observation.Peers {
+		states[peer.Member.Node] = peer
+		if peer.Reachable {
+			own.Reaches = append(own.Reaches, peer.Member.Node)
+		}
+	}
+	states[v.self.Node] = own
+
+	previous := v.nodesByID
+	v.nodes, v.nodesByID = nil, map[mesh.NodeID]*Node{}
+	for _, info := range observation.Nodes {
+		node := previous[info.ID]
+		if node == nil {
+			node = &Node{ChangedAt: now}
+		}
+		node.Info = info
+		node.applyState(now, states[info.ID])
+		v.nodes, v.nodesByID[info.ID] = append(v.nodes, node), node
+	}
+}
+
+func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
+	if state.Reachable && !n.Reachable && state.Member == n.Member {
+		n.damping.recordReturn(now, now.Sub(n.ChangedAt))
+	}
+	if state.Reachable != n.Reachable || state.Member.Process != n.Member.Process {
+		n.ChangedAt = now
+	}
+	n.PeerState = state
+}
+
+// GetNode returns nil if id is not in the node table.
+func (v *View) GetNode(id mesh.NodeID) *Node { return v.nodesByID[id] }
+
+// IsAlive reports whether the process member is reachable.
+func (v *View) IsAlive(member mesh.Member) bool {
+	node := v.GetNode(member.Node)
+	return node != nil && node.Reachable && node.Member == member
+}
+
+// IsReachedByPeer reports whether this process or any node that it reaches can reach id.
+func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
+	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Reachable && slices.Contains(node.Reaches, id) })
+}
+
+// IsComplete reports whether every node is reachable.
+func (v *View) IsComplete() bool {
+	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable })
+}
+
+// GetReachablePeers returns the other reachable nodes, in rising order.
+func (v *View) GetReachablePeers() []mesh.NodeID {
+	if own := v.GetNode(v.self.Node); own != nil {
+		return own.Reaches
+	}
+	return nil
+}
+
+// IsResponsible reports whether this process acts first for a camera that has no live member. The
+// cameras are divided among the reachable nodes, so that their commits do not conflict.
+func (v *View) IsResponsible(camera media.CameraID) bool {
+	count, ownIndex := 0, -1
+	for _, node := range v.nodes {
+		if node.isCandidate() {
+			if node.Info.ID == v.self.Node {
+				ownIndex = count
+			}
+			count++
+		}
+	}
+	return count > 0 && int(camera%media.CameraID(count)) == ownIndex
+}
+
+// GetSuspicionDelay returns the extra time to wait before the node's cameras are taken over.
+func (n *Node) GetSuspicionDelay() time.Duration { return n.damping.getDelay(n.ChangedAt) }
+
+// GetStableAt returns the time from which the node may take cameras from a working pair.
+func (n *Node) GetStableAt() media.Instant {
+	return n.ChangedAt.Add(StableDuration + stabilityFactor*n.GetSuspicionDelay())
+}
+
+func (n *Node) isCandidate() bool { return n.Reachable && !n.Info.VoterOnly }
+
+// CanPairWith reports whether n and other are two nodes that take cameras and reach each other.
+func (n *Node) CanPairWith(other *Node) bool {
+	return n.isCandidate() && other.isCandidate() &&
+		slices.Contains(n.Reaches, other.Info.ID) && slices.Contains(other.Reaches, n.Info.ID)
+}
+
+// IsRemoved reports whether id has left the cluster. IDs are issued in rising order, so a node that
+// is newer than the whole table does not count.
+func (v *View) IsRemoved(id mesh.NodeID) bool {
+	return v.GetNode(id) == nil && len(v.nodes) > 0 && id < v.nodes[len(v.nodes)-1].Info.ID
+}

@@ -1,0 +1,113 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// MaxProvisionalSpools is the greatest length of Record.ProvisionalSpools.
+const MaxProvisionalSpools = 8
+
+var (
+	// ErrRevoked reports the use of a revoked key.
+	ErrRevoked = errors.New("stream key is revoked")
+	// ErrUnknownSpool reports a spool that has not used the camera's key.
+	ErrUnknownSpool = errors.New("spool has not used this camera's key")
+)
+
+// Edit changes a private copy of a record and reports whether it changed anything. An Edit is
+// idempotent, because it is applied again whenever the outcome of a commit is unknown. Every Edit
+// that changes an assigned record also changes its Pair, which ends the camera's session.
+type Edit func(*Record) (isChanged bool, err error)
+
+// Revoke returns the Edit that revokes the current key at cluster time now.
+func Revoke(now media.Timestamp) Edit {
+	return func(r *Record) (bool, error) {
+		if r.Revoked {
+			return false, nil
+		}
+		r.Revoked, r.RevokedAt = true, now
+		r.clearMembers()
+		return true, nil
+	}
+}
+
+// RotateKey returns the Edit that replaces the key at cluster time now.
+func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
+	return func(r *Record) (bool, error) {
+		if r.PublicKey == publicKey {
+			if r.Revoked {
+				return false, fmt.Errorf("rotate key of camera %d: %w", r.Camera, ErrRevoked)
+			}
+			return false, nil
+		}
+		if r.Revoked {
+			r.addWithheld(media.TimeRange{Start: r.RevokedAt, End: now})
+		}
+		r.PublicKey, r.Revoked, r.RevokedAt = publicKey, false, 0
+		r.KeyGeneration++
+		r.EnrolledSpool, r.ProvisionalSpools = 0, nil
+		r.clearMembers()
+		return true, nil
+	}
+}
+
+// ApproveSpool returns the Edit that enrolls a provisional spool instead of the enrolled one.
+func ApproveSpool(spool media.SpoolID) Edit {
+	return func(r *Record) (bool, error) {
+		if spool != 0 && r.EnrolledSpool == spool {
+			return false, nil
+		}
+		index := slices.Index(r.ProvisionalSpools, spool)
+		if index < 0 {
+			return false, fmt.Errorf("approve spool %d of camera %d: %w", spool, r.Camera, ErrUnknownSpool)
+		}
+		r.EnrolledSpool, r.ProvisionalSpools = spool, slices.Delete(r.ProvisionalSpools, index, index+1)
+		r.Epoch++
+		return true, nil
+	}
+}
+
+// ApproveWithheld is the Edit that lets the camera upload all withheld footage.
+func ApproveWithheld(r *Record) (bool, error) {
+	if len(r.Withheld) == 0 {
+		return false, nil
+	}
+	r.Withheld = nil
+	r.Epoch++
+	return true, nil
+}
+
+// KnowsSpool reports whether spool is enrolled or provisional.
+func (r *Record) KnowsSpool(spool media.SpoolID) bool {
+	return r.EnrolledSpool == spool || slices.Contains(r.ProvisionalSpools, spool)
+}
+
+// AddSpool enrolls spool if it is the first to use the key, and lists it as provisional otherwise.
+func (r *Record) AddSpool(spool media.SpoolID) {
+	switch {
+	case r.KnowsSpool(spool):
+	case r.EnrolledSpool == 0:
+		r.EnrolledSpool = spool
+	default:
+		r.ProvisionalSpools = append(r.ProvisionalSpools, spool)
+		r.ProvisionalSpools = r.ProvisionalSpools[max(0, len(r.ProvisionalSpools)-MaxProvisionalSpools):]
+	}
+}
+
+func (r *Record) clearMembers() { r.Pair = Pair{Epoch: r.Epoch} }
+
+// addWithheld appends a range. Past the limit of a Welcome it merges the two oldest, which withholds
+// more and never less.
+func (r *Record) addWithheld(withheld media.TimeRange) {
+	r.Withheld = append(r.Withheld, withheld)
+	if len(r.Withheld) > wire.MaxRanges {
+		first, second := r.Withheld[0], r.Withheld[1]
+		r.Withheld[1] = media.TimeRange{Start: min(first.Start, second.Start), End: max(first.End, second.End)}
+		r.Withheld = r.Withheld[1:]
+	}
+}

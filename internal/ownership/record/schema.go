@@ -1,0 +1,75 @@
+package record
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// KeyPrefix precedes the decimal camera ID in the key of each record.
+const KeyPrefix = "ownership/"
+
+// A restore skips restoreEpochMargin epochs, and one more for each restoreEpochInterval of the
+// backup's age.
+const (
+	restoreEpochMargin   = 1024
+	restoreEpochInterval = 10 * time.Second
+)
+
+var schema = control.Schema[Record]{Prefix: KeyPrefix, Version: 1}
+
+// FormatKey returns the key of camera's record.
+func FormatKey(camera media.CameraID) string { return schema.Key(formatName(camera)) }
+
+func formatName(camera media.CameraID) string { return strconv.FormatUint(uint64(camera), 10) }
+
+// ParseKey returns the camera whose record has key.
+func ParseKey(key string) (media.CameraID, error) {
+	camera, err := strconv.ParseUint(strings.TrimPrefix(key, KeyPrefix), 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("parse ownership key %q: %w", key, err)
+	}
+	return media.CameraID(camera), nil
+}
+
+// NewSwapOp returns the write of r on the condition that the stored record is still at r.Revision.
+func NewSwapOp(r *Record) control.Op {
+	return schema.PutOp(formatName(r.Camera), *r).IfRevision(r.Revision)
+}
+
+// Decode parses an entry that exists.
+func Decode(entry control.Entry) (*Record, error) {
+	camera, err := ParseKey(entry.Key)
+	if err != nil {
+		return nil, err
+	}
+	row, err := schema.DecodeEntry(entry)
+	if err != nil {
+		return nil, err
+	}
+	row.Value.Camera, row.Value.Revision = camera, entry.Revision
+	return &row.Value, nil
+}
+
+// AdvanceForRestore returns the entry to restore from a backup of the given age. A record loses its
+// members and skips the epochs that may have been used since the backup. Other entries are unchanged.
+func AdvanceForRestore(entry control.Entry, age time.Duration) (control.Entry, error) {
+	if !strings.HasPrefix(entry.Key, KeyPrefix) {
+		return entry, nil
+	}
+	restored, err := Decode(control.Entry{Key: entry.Key, Value: entry.Value, Revision: 1})
+	if err != nil {
+		return entry, err
+	}
+	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
+	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
+	restored.Epoch += media.Epoch(min(skipped, int64(media.MaxEpoch-restored.Epoch)/2))
+	restored.clearMembers()
+	restored.Unsealed = nil
+	entry.Value = NewSwapOp(restored).Value
+	return entry, nil
+}

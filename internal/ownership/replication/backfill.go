@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+// AcceptsBackfill reports whether memory and the link to the replica have room for the camera's backfill.
+func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
+	s := r.getOwnedStream(camera)
+	return s != nil && s.isLinked && !s.isBlocked && r.memory.fitsBackfill(0) &&
+		r.config.Network.GetQueueUsage(s.partner.Node, mesh.KindBackfill) < backfillQueueLimit
+}
+
+// submitBackfill sends frame once. A frame that is lost on the way is reported as dropped, since the
+// camera still has it.
+func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
+	if s.isWithheld(frame.CaptureTime) {
+		return ErrWithheld
+	}
+	if s.ledger.unsettled.Contains(frame.Sequence) {
+		return nil
+	}
+	if !s.isLinked || !r.memory.fitsBackfill(getFrameBytes(&frame)) || !r.sendMessage(s, &message{kind: typeBackfill, frame: frame}) {
+		r.statistics.ShedBackfillFrames++
+		return ErrOverloaded
+	}
+	s.backfill = append(s.backfill, frame)
+	s.ledger.unsettled.AddSequence(frame.Sequence)
+	r.memory.backfillBytes += getFrameBytes(&frame)
+	return nil
+}
+
+// storeBackfill stores the accepted frame. The lane is ordered, so the frames sent before it were lost.
+func (r *Replicator) storeBackfill(s *stream, accepted media.Sequence) {
+	index := slices.IndexFunc(s.backfill, func(frame media.Frame) bool { return frame.Sequence == accepted })
+	if index < 0 {
+		return
+	}
+	for _, lost := range s.backfill[:index] {
+		r.dropFrames(s, newSingleRange(lost.Sequence))
+	}
+	r.storeOnOwner(s, s.backfill[index])
+	r.releaseBackfill(s, index+1)
+}
+
+// releaseBackfill removes the first count frames of s.backfill.
+func (r *Replicator) releaseBackfill(s *stream, count int) {
+	for index := range count {
+		r.memory.backfillBytes -= getFrameBytes(&s.backfill[index])
+	}
+	clear(s.backfill[:count])
+	s.backfill = s.backfill[count:]
+}

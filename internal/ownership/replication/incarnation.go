@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Grant holds the terms of a session. See wire.Welcome for the meaning of each field.
+type Grant struct {
+	Epoch       media.Epoch
+	Incarnation media.Incarnation
+	Provisional bool
+	LastLive    media.Sequence
+	Held        []media.SequenceRange
+	Withheld    []media.TimeRange
+}
+
+// GrantSession returns the terms of a session for an authorized Hello. Repeated calls for one run
+// return one incarnation.
+func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Grant, error) {
+	s := r.getOwnedStream(camera)
+	if s == nil {
+		return Grant{}, ErrRetry
+	}
+	incarnation, err := s.chooseIncarnation(hello)
+	if err != nil {
+		return Grant{}, err
+	}
+	held := s.ledger.unsettled
+	return Grant{
+		Epoch: s.record.Epoch, Incarnation: incarnation, Provisional: hello.Spool != s.record.EnrolledSpool,
+		LastLive: s.getLastLive(), Held: slices.Clone(held[max(0, len(held)-wire.MaxRanges):]), Withheld: s.record.Withheld,
+	}, nil
+}
+
+func (s *stream) chooseIncarnation(hello wire.Hello) (media.Incarnation, error) {
+	if s.isIssued(hello.Incarnation) && s.continuesLive(hello.Incarnation) {
+		return hello.Incarnation, nil
+	}
+	if s.issuedCount > 0 && s.lastIssuedRun == hello.Run && s.continuesLive(s.getNextIncarnation()-1) {
+		return s.getNextIncarnation() - 1, nil
+	}
+	if s.issuedCount > media.MaxIncarnationIndex {
+		return 0, ErrIncarnationsExhausted
+	}
+	incarnation := s.getNextIncarnation()
+	s.issuedCount++
+	s.lastIssuedRun = hello.Run
+	return incarnation, nil
+}
+
+// continuesLive reports whether new frames of incarnation are above every frame that a viewer has.
+// If the earlier epochs are unknown, only an incarnation of this epoch is certain to be.
+func (s *stream) continuesLive(incarnation media.Incarnation) bool {
+	if lastLive := s.getLastLive(); lastLive != 0 {
+		return incarnation >= lastLive.Incarnation()
+	}
+	return incarnation.Epoch() == s.record.Epoch
+}
+
+func (s *stream) getNextIncarnation() media.Incarnation {
+	return media.NewIncarnation(s.record.Epoch, 0) + media.Incarnation(s.issuedCount)
+}
+
+func (s *stream) isIssued(incarnation media.Incarnation) bool {
+	return incarnation != 0 && incarnation < s.getNextIncarnation()
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// stream is this process's state for one epoch of one camera.
+type stream struct {
+	record  *record.Record
+	role    role
+	partner mesh.Member
+
+	isSealed, isRemoved, isWatched bool
+	// isLinked is set once a probe has been answered (owner) or received (replica).
+	isLinked bool
+	// lastAccepted is the newest live frame that a replica accepted in this or an inherited epoch, so
+	// no viewer has a newer one. It is zero if that is unknown.
+	lastAccepted media.Sequence
+	// lastTransferred is the newest live frame sent (owner) or accepted (replica) in this epoch.
+	lastTransferred media.Sequence
+	lastFrameAt     media.Instant
+	history         history
+
+	ownerState
+	// historyEnd is, on the replica, the last inherited frame that the owner sends, or zero.
+	historyEnd media.Sequence
+}
+
+// Status is what takeover and hand-over need to know about a camera of this process.
+type Status struct {
+	IsWatched bool
+	// IsActive is set while the camera sends live frames.
+	IsActive bool
+	// IsSynchronized is set once the replica has all that the owner inherited, so that either member
+	// can be promoted with no gap.
+	IsSynchronized bool
+}
+
+// GetStatus returns the zero Status if this process is not a member for camera.
+func (r *Replicator) GetStatus(camera media.CameraID) Status {
+	s := r.streams[camera]
+	if s == nil {
+		return Status{}
+	}
+	return Status{
+		IsWatched:      s.isWatched,
+		IsActive:       len(s.history.frames)+len(s.pending) > 0,
+		IsSynchronized: s.isLinked && !s.hasPendingHistory() && s.lastTransferred >= s.historyEnd,
+	}
+}
+
+// ApplyRecord starts and ends epochs according to a committed record. A camera's records must be
+// applied in the order of their revisions; some may be skipped.
+func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
+	previous := r.streams[committed.Camera]
+	if previous != nil && previous.record.Pair == committed.Pair {
+		previous.record = committed
+		return
+	}
+	if !committed.HasMember(r.config.Self) {
+		r.RemoveCamera(committed.Camera)
+		return
+	}
+	s := &stream{record: committed, role: roleReplica, partner: committed.GetPartner(r.config.Self), lastFrameAt: now}
+	if committed.Owner == r.config.Self {
+		s.role = roleOwner
+	}
+	// After a skipped or unsealed epoch, viewers may have frames that this process has not seen.
+	if previous != nil && previous.record.Epoch+1 == committed.Epoch && !committed.IsUnsealed(previous.record.Epoch) &&
+		previous.record.KeyGeneration == committed.KeyGeneration {
+		r.inheritFrames(s, previous)
+	}
+	r.RemoveCamera(committed.Camera)
+	r.streams[committed.Camera] = s
+	r.orderedStreams = append(r.orderedStreams, s)
+	if s.role == roleOwner {
+		r.sendProbe(now, s)
+	} else {
+		r.sendMessage(s, &message{kind: typeReady})
+	}
+}
+
+// inheritFrames continues the live sequence of the preceding epoch. An owner submits the inherited
+// frames again, so they are replicated, stored, published and acknowledged like new ones.
+func (r *Replicator) inheritFrames(s, previous *stream) {
+	s.lastAccepted, s.isWatched = previous.lastAccepted, previous.isWatched
+	if s.role != roleOwner {
+		return
+	}
+	// A replica that received only part of the owner's history cannot continue from it.
+	if previous.role == roleOwner || previous.history.getLastSequence() == previous.lastAccepted {
+		for _, frame := range previous.history.frames {
+			r.enqueueLive(s, frame)
+		}
+	}
+	for _, frame := range previous.pending {
+		r.enqueueLive(s, frame)
+	}
+}
+
+// Seal stops the camera's current epoch: this process accepts, publishes and acknowledges nothing
+// more under it. Its frames are kept for the next epoch.
+func (r *Replicator) Seal(camera media.CameraID) {
+	s := r.streams[camera]
+	if s == nil || s.isSealed {
+		return
+	}
+	s.isSealed = true
+	if s.role == roleOwner {
+		r.config.OnEpochEnd(camera, s.record.Epoch)
+	}
+}
+
+// RemoveCamera seals the camera's current epoch and releases its frames.
+func (r *Replicator) RemoveCamera(camera media.CameraID) {
+	s := r.streams[camera]
+	if s == nil {
+		return
+	}
+	r.Seal(camera)
+	r.releaseHistory(s)
+	r.releaseBackfill(s, len(s.backfill))
+	for index := range s.pending {
+		r.memory.liveBytes -= getFrameBytes(&s.pending[index].Frame)
+	}
+	s.ownerState, s.isRemoved = ownerState{}, true
+	delete(r.streams, camera)
+}
+
+// getOwnedStream returns the camera's stream if this process owns it and it is not sealed.
+func (r *Replicator) getOwnedStream(camera media.CameraID) *stream {
+	if s := r.streams[camera]; s != nil && s.role == roleOwner && !s.isSealed {
+		return s
+	}
+	return nil
+}
