@@ -1,0 +1,142 @@
+// Command bondlab runs scenarios through the bonded transport in virtual time and prints one table
+// row per scenario and tuning. docs/bonding.md describes its use.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"regexp"
+	"runtime"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/goccy/go-yaml"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/sim/bondlab"
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+// seedStride separates the seeds of one scenario from those of the next.
+const seedStride = 1000
+
+type options struct {
+	seedCount, firstSeed int
+	scale                float64
+	tunings              []string
+	sweepPattern         *regexp.Regexp
+}
+
+type row struct {
+	spec     *scenario.Scenario
+	override string
+	result   bondlab.Result
+}
+
+func main() {
+	var config options
+	flag.IntVar(&config.seedCount, "seeds", 1, "number of seeds to pool in each row")
+	flag.IntVar(&config.firstSeed, "first-seed", 0, "index of the first seed; seed i is the scenario's plus 1000*i")
+	flag.Float64Var(&config.scale, "scale", 1, "factor for every count")
+	flag.Func("tuning", "changes to bond.Tuning for one row, such as ackdelay=10ms,bitratefactor=0.7; repeatable", func(value string) error {
+		config.tunings = append(config.tunings, value)
+		return nil
+	})
+	flag.Func("sweep", "also run the built-in cases whose names match this regular expression", func(value string) (err error) {
+		config.sweepPattern, err = regexp.Compile(value)
+		return err
+	})
+	flag.Parse()
+	if err := printTable(config, flag.Args()); err != nil {
+		fmt.Fprintln(os.Stderr, "bondlab:", err)
+		os.Exit(1)
+	}
+}
+
+func loadScenarios(config options, paths []string) ([]*scenario.Scenario, error) {
+	var specs []*scenario.Scenario
+	for _, path := range paths {
+		spec, err := scenario.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		specs = append(specs, spec)
+	}
+	for _, sweepCase := range bondlab.ListSweepCases() {
+		if config.sweepPattern == nil || !config.sweepPattern.MatchString(sweepCase.Name) {
+			continue
+		}
+		spec, err := sweepCase.Build()
+		if err != nil {
+			return nil, err
+		}
+		specs = append(specs, spec)
+	}
+	if len(specs) == 0 {
+		return nil, errors.New("expected a scenario file, or a -sweep pattern that matches a case")
+	}
+	return specs, nil
+}
+
+func printTable(config options, paths []string) error {
+	specs, err := loadScenarios(config, paths)
+	if err != nil {
+		return err
+	}
+	if len(config.tunings) == 0 {
+		config.tunings = []string{""}
+	}
+	var rows []*row
+	for _, spec := range specs {
+		if err := spec.Scale(config.scale); err != nil {
+			return err
+		}
+		for _, override := range config.tunings {
+			rows = append(rows, &row{spec: spec, override: override})
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, r := range rows {
+		group.Go(func() error { return r.runSeeds(config) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
+	fmt.Fprintln(table, "scenario\ton_time\tbound\tp5\tp50\tp99\tage_p99/max\tkbps\tbytes\tack_p50/p99\tdrain_s\tunacked\treconnect\treorder_mib\tpackets/acks/polls\ttuning")
+	for _, r := range rows {
+		fmt.Fprintln(table, r.format())
+	}
+	return table.Flush()
+}
+
+func (r *row) runSeeds(config options) error {
+	tuning := bond.DefaultTuning()
+	if err := yaml.UnmarshalWithOptions([]byte("{"+strings.ReplaceAll(r.override, "=", ": ")+"}"), &tuning, yaml.Strict()); err != nil {
+		return fmt.Errorf("parse tuning %q: %w", r.override, err)
+	}
+	for index := range config.seedCount {
+		spec := *r.spec
+		spec.Seed += scenario.Seed(seedStride * (config.firstSeed + index))
+		if err := bondlab.Run(&spec, tuning, &r.result); err != nil {
+			return fmt.Errorf("run %s: %w", spec.Name, err)
+		}
+	}
+	return nil
+}
+
+func (r *row) format() string {
+	result := &r.result
+	toRate := func(count int) float64 { return float64(count) / result.CameraSeconds }
+	return fmt.Sprintf("%s\t%.5f\t%.5f\t%.3f\t%d\t%d\t%d/%d\t%.0f\t%.3f\t%d/%d\t%.1f\t%d\t%d/%d\t%.1f\t%.0f/%.0f/%.0f\t%s",
+		r.spec.Name, result.OnTimeRatio(), result.OnTimeBound(), result.CameraP5OnTimeRatio(),
+		result.Delay.Milliseconds(50), result.Delay.Milliseconds(99),
+		result.PictureAge.Milliseconds(99), result.PictureAge.Milliseconds(100), result.OnTimeKbps(), result.OverheadRatio(),
+		result.AckDelay.Milliseconds(50), result.AckDelay.Milliseconds(99), result.DrainTime.Seconds(), result.UnacknowledgedCount,
+		result.ReconnectDelay.Milliseconds(50), result.ReconnectDelay.Milliseconds(99), float64(result.ReorderPeakBytes)/(1<<20),
+		toRate(result.UplinkPacketCount), toRate(result.AckCount), toRate(result.SenderPollCount), r.override)
+}

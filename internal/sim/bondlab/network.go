@@ -1,0 +1,126 @@
+package bondlab
+
+import (
+	"container/heap"
+	"math/rand/v2"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
+	"example.com/fieldcam/internal/wire"
+)
+
+type datagramKind uint8
+
+const (
+	kindUplink datagramKind = iota
+	kindHello
+	kindDownlink
+	kindWelcome
+	kindReset
+)
+
+func (k datagramKind) isUplink() bool { return k <= kindHello }
+
+// address is a modem's source address and the node that it reaches.
+type address struct{ carrierIndex, portIndex, edge int }
+
+type datagram struct {
+	wire.Packet
+	kind      datagramKind
+	session   int
+	address   address
+	arrivesAt media.Instant
+	// order keeps datagrams with the same arrival time in the order of their sending.
+	order int
+}
+
+type modem struct {
+	link    *link.Path
+	address address
+}
+
+// network carries one camera's datagrams.
+type network struct {
+	cluster   *cluster
+	random    *rand.Rand
+	modems    []modem
+	inTransit datagramHeap
+	spare     []*datagram
+	sentCount int
+}
+
+func (n *network) rebind(now media.Instant, path wire.PathID) {
+	current := &n.modems[path].address
+	current.portIndex++
+	current.edge = n.cluster.drawNode(now, balancerDelay, n.random)
+}
+
+func (n *network) getAddress(now media.Instant, path wire.PathID) address {
+	m := &n.modems[path]
+	if count := m.link.AddressCount(now); count != m.address.carrierIndex {
+		m.address.carrierIndex = count
+		n.rebind(now, path)
+	}
+	return m.address
+}
+
+// send passes a copy of message to its link, and returns the bytes that the link counts for it.
+func (n *network) send(now media.Instant, message datagram) (linkSize int) {
+	size := len(message.Payload) + wire.PacketOverhead
+	var transit link.Transit
+	if path := n.modems[message.Path].link; message.kind.isUplink() {
+		message.address, transit = n.getAddress(now, message.Path), path.SendUplink(now, size)
+	} else {
+		transit = path.SendDownlink(now, size)
+	}
+	for range transit.Copies {
+		var clone *datagram
+		if last := len(n.spare) - 1; last >= 0 {
+			clone, n.spare = n.spare[last], n.spare[:last]
+		} else {
+			clone = &datagram{}
+		}
+		payload := append(clone.Payload[:0], message.Payload...)
+		*clone = message
+		n.sentCount++
+		clone.Payload, clone.arrivesAt, clone.order = payload, transit.Arrival, n.sentCount
+		heap.Push(&n.inTransit, clone)
+	}
+	return size + link.HeaderSize
+}
+
+func (n *network) getNextArrival() media.Instant {
+	if len(n.inTransit) == 0 {
+		return media.Never
+	}
+	return n.inTransit[0].arrivesAt
+}
+
+// deliverUntil passes the datagrams that have arrived to handle, except those that met a failed
+// edge or an address that the modem no longer has.
+func (n *network) deliverUntil(now media.Instant, handle func(*datagram)) {
+	for n.getNextArrival() <= now {
+		message := heap.Pop(&n.inTransit).(*datagram)
+		_, isEdgeDown := n.cluster.findDowntime(now, message.address.edge)
+		if !isEdgeDown && (message.kind.isUplink() || message.address == n.getAddress(now, message.Path)) {
+			handle(message)
+		}
+		n.spare = append(n.spare, message)
+	}
+}
+
+type datagramHeap []*datagram
+
+func (h datagramHeap) Len() int      { return len(h) }
+func (h datagramHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *datagramHeap) Push(x any)   { *h = append(*h, x.(*datagram)) }
+
+func (h datagramHeap) Less(i, j int) bool {
+	return h[i].arrivesAt < h[j].arrivesAt || h[i].arrivesAt == h[j].arrivesAt && h[i].order < h[j].order
+}
+
+func (h *datagramHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,92 @@
+package bondlab
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+// SweepCase is a scenario of 40 watched cameras for 60 s, in the JSON fragments that vary.
+type SweepCase struct {
+	Name string
+	// Encoder has the camera group's fields, and each of Paths has one path's fields.
+	Encoder string
+	Paths   []string
+	Events  string
+}
+
+// Build returns the case as a scenario.
+func (c SweepCase) Build() (*scenario.Scenario, error) {
+	group := strings.TrimSuffix(`"group":"patrol","count":40,`+c.Encoder, ",")
+	return scenario.Parse(fmt.Appendf(nil, `{"name":%q,"seed":1,"duration_s":60,"drain_s":600,"cameras":[{%s,"paths":[{%s}]}],
+		"viewers":[{"group":"dispatch","count":40,"zipf_s":0}],"events":[%s]}`, c.Name, group, strings.Join(c.Paths, "},{"), c.Events))
+}
+
+// SwingingModem has the fields of the modem on which most cases are based.
+const SwingingModem = swingingCapacity + `,"delay_ms":[30,60]`
+
+const swingingCapacity = `"walk":{"step_ms":100,"step_kbps":150}`
+
+// ListSweepCases returns cases that each take one path or encoder field far from its default.
+func ListSweepCases() []SweepCase {
+	const modem, adaptive = SwingingModem, `"min_bitrate_kbps":400`
+	pair := func(fields string) []string { return []string{fields, fields} }
+	triple := func(fields string) []string { return []string{fields, fields, fields} }
+	change := func(fields string) string {
+		return `{"at_s":10,"type":"link_change","duration_s":10,` + fields + `},{"at_s":35,"type":"link_change","duration_s":10,` + fields + `}`
+	}
+	return []SweepCase{
+		{Name: "reference", Paths: pair(modem)},
+		{Name: "coarse-walk", Paths: pair(`"walk":{}`)},
+		{Name: "fast-walk", Paths: pair(`"walk":{"step_ms":50,"step_kbps":600}`)},
+		{Name: "tight-constant", Paths: pair(`"kbps":[830,900]`)},
+		{Name: "one-modem", Paths: []string{modem}},
+		{Name: "one-modem-adaptive", Encoder: adaptive, Paths: []string{modem}},
+		{Name: "six-narrow-modems", Paths: append(triple(`"kbps":[200,450]`), triple(`"kbps":[200,450]`)...)},
+		{Name: "lan", Paths: []string{`"kbps":100000,"delay_ms":1,"jitter_ms":0,"loss":0`}},
+		{Name: "delay-300", Paths: pair(swingingCapacity + `,"delay_ms":[250,350]`)},
+		{Name: "delay-700", Paths: triple(swingingCapacity + `,"delay_ms":700`)},
+		{Name: "delay-mixed", Paths: triple(swingingCapacity + `,"delay_ms":[10,500]`)},
+		{Name: "jitter-30", Paths: pair(modem + `,"jitter_ms":30`)},
+		{Name: "jitter-120", Paths: pair(modem + `,"jitter_ms":120`)},
+		{Name: "loss-0", Paths: pair(modem + `,"loss":0`)},
+		{Name: "loss-5", Paths: pair(modem + `,"loss":0.05`)},
+		{Name: "loss-20", Paths: triple(modem + `,"loss":0.2`)},
+		{Name: "loss-10-single", Paths: pair(modem + `,"loss":0.1,"loss_burst":1`)},
+		{Name: "loss-burst-20", Paths: pair(modem + `,"loss":0.03,"loss_burst":20`)},
+		{Name: "reorder-2", Paths: pair(modem + `,"reorder":0.02`)},
+		{Name: "reorder-30", Paths: pair(modem + `,"reorder":0.3`)},
+		{Name: "duplicate-20", Paths: pair(modem + `,"duplicate":0.2`)},
+		{Name: "queue-4", Paths: pair(modem + `,"queue_kb":4`)},
+		{Name: "queue-10", Paths: pair(modem + `,"queue_kb":10`)},
+		{Name: "queue-25", Paths: pair(modem + `,"queue_kb":25`)},
+		{Name: "queue-2000", Paths: pair(modem + `,"queue_kb":2000`)},
+		{Name: "mtu-1280", Paths: pair(modem + `,"mtu":1280`)},
+		{Name: "mtu-1200", Paths: pair(modem + `,"mtu":1200`)},
+		{Name: "mtu-576", Paths: pair(modem + `,"mtu":576`)},
+		{Name: "outage-short", Paths: triple(modem + `,"outage":{"mean_interval_s":3,"duration_s":[0.1,0.6]}`)},
+		{Name: "outage-long", Encoder: adaptive, Paths: pair(modem + `,"outage":{"mean_interval_s":20,"duration_s":[3,10],"new_address":false}`)},
+		{Name: "third-lossy", Paths: append(pair(modem), modem+`,"loss":0.4`)},
+		{Name: "third-slow", Paths: append(pair(modem), swingingCapacity+`,"delay_ms":2000`)},
+		{Name: "third-narrow", Paths: append(pair(modem), `"kbps":30`)},
+		{Name: "third-dead", Paths: append(pair(modem), modem+`,"loss":1`)},
+		{Name: "third-flapping", Paths: append(pair(modem), modem+`,"outage":{"mean_interval_s":0.5,"duration_s":0.5}`)},
+		{Name: "step-delay-100", Encoder: adaptive, Paths: pair(modem), Events: change(`"extra_delay_ms":100`)},
+		{Name: "step-delay-600", Paths: triple(modem), Events: change(`"extra_delay_ms":600`)},
+		{Name: "step-capacity", Paths: triple(modem), Events: change(`"paths":[0],"capacity_factor":0.03`)},
+		{Name: "step-capacity-adaptive", Encoder: adaptive, Paths: pair(modem), Events: change(`"capacity_factor":0.25`)},
+		{Name: "step-loss", Paths: triple(modem), Events: change(`"paths":[0],"loss":0.5`)},
+		{Name: "bitrate-50", Encoder: `"bitrate_kbps":50`, Paths: pair(modem)},
+		{Name: "bitrate-400", Encoder: `"bitrate_kbps":400`, Paths: triple(modem)},
+		{Name: "bitrate-3000", Encoder: `"bitrate_kbps":3000`, Paths: pair(modem)},
+		{Name: "bitrate-6000-adaptive", Encoder: `"bitrate_kbps":6000,` + adaptive, Paths: triple(modem)},
+		{Name: "fps-5", Encoder: `"fps":5`, Paths: pair(modem)},
+		{Name: "fps-60", Encoder: `"fps":60`, Paths: pair(modem)},
+		{Name: "gop-0.5", Encoder: `"gop_s":0.5`, Paths: pair(modem)},
+		{Name: "gop-4", Encoder: `"gop_s":4`, Paths: pair(modem)},
+		{Name: "gop-10", Encoder: `"gop_s":10`, Paths: pair(modem)},
+		{Name: "keyframe-30", Encoder: `"keyframe_ratio":30`, Paths: pair(modem)},
+		{Name: "size-jitter-1", Encoder: `"size_jitter":1`, Paths: pair(modem)},
+	}
+}
