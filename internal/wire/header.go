@@ -16,6 +16,8 @@ const (
 	MaxDatagramSize = 1232
 	// HeaderSize is the size of the clear header.
 	HeaderSize = 12
+	// CameraOffset is where the camera ID starts in the header.
+	CameraOffset = 4
 	// PacketOverhead is the number of bytes that Session.Seal adds to a payload.
 	PacketOverhead = HeaderSize + tagSize
 	// MaxPlaintextSize is the largest Packet.Payload.
@@ -76,7 +78,7 @@ func ParseHeader(datagram []byte) (Header, error) {
 		Type:    Type(datagram[0] & 0x0f),
 		Path:    PathID(datagram[1]),
 		Session: SessionID(binary.BigEndian.Uint16(datagram[2:])),
-		Camera:  media.CameraID(binary.BigEndian.Uint32(datagram[4:])),
+		Camera:  media.CameraID(binary.BigEndian.Uint32(datagram[CameraOffset:])),
 		Number:  PacketNumber(binary.BigEndian.Uint32(datagram[8:])),
 	}
 	if header.Path >= MaxPaths || !header.Type.allowsSize(len(datagram)) {

@@ -25,6 +25,7 @@ func NewResponder(clusterKey PrivateKey, random io.Reader) *Responder {
 // Handshake is an authenticated Hello and, after Answer, its Welcome.
 type Handshake struct {
 	Hello Hello
+	Token Token
 	// PublicKey is the key with which the agent authenticated.
 	PublicKey PublicKey
 
@@ -56,9 +57,10 @@ func (r *Responder) ReadHello(datagram []byte) (*Handshake, error) {
 		return nil, err
 	}
 	body := bytes.Clone(datagram[HeaderSize:])
+	token := Token(binary.BigEndian.Uint64(body))
 	state, err := noise.NewHandshakeState(noise.Config{
 		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Random: r.random,
-		Prologue: buildPrologue(header, Token(binary.BigEndian.Uint64(body))), StaticKeypair: r.keyPair,
+		Prologue: buildPrologue(header, token), StaticKeypair: r.keyPair,
 	})
 	if err != nil {
 		return nil, err
@@ -71,7 +73,7 @@ func (r *Responder) ReadHello(datagram []byte) (*Handshake, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Handshake{Hello: hello, PublicKey: PublicKey(state.PeerStatic()), header: header, state: state, helloBody: body}, nil
+	return &Handshake{Hello: hello, Token: token, PublicKey: PublicKey(state.PeerStatic()), header: header, state: state, helloBody: body}, nil
 }
 
 // Matches reports whether datagram is a copy, from any path, of the Hello that h was read from.

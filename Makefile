@@ -1,0 +1,29 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+.PHONY: build test lint test-go test-browser
+
+build:
+	CGO_ENABLED=0 go build -o bin/fieldcam ./cmd/fieldcam
+
+test: lint test-go test-browser
+
+lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
+	$(GOLANGCI_LINT) run --build-tags release ./...
+	npm run lint
+	npm run typecheck
+
+# Packages run one at a time, because several of them start whole clusters.
+test-go:
+	.ci/install-packages
+	go test -race -p 1 ./...
+
+test-browser: node_modules/.package-lock.json
+	npm test
+
+$(GOLANGCI_LINT):
+	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+node_modules/.package-lock.json: package-lock.json
+	.ci/install-packages
+	npm ci --no-audit --no-fund
