@@ -1,0 +1,147 @@
+package ingest
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	maxAttempts    = 4
+	attemptTimeout = 5 * time.Second
+	// restartSilence is how long a run must be silent before another run of its spool replaces it.
+	// Two runs that both keep sending are copies of one disk.
+	restartSilence = time.Second
+)
+
+// attempt is a handshake from its first Hello to its session's first data packet.
+type attempt struct {
+	helloBody []byte
+	routes    [wire.MaxPaths]route
+	expiresAt media.Instant
+	// handshake is nil while the Hello is queued.
+	handshake  *wire.Handshake
+	hasClaimed bool
+	isAnswered bool
+	// session is set if the answer granted one.
+	session *session
+}
+
+func (c *camera) findAttempt(hello []byte) *attempt {
+	for _, a := range c.attempts {
+		if bytes.Equal(a.helloBody, hello[wire.HeaderSize:]) {
+			return a
+		}
+	}
+	return nil
+}
+
+func (c *camera) addAttempt(a *attempt) {
+	if len(c.attempts) == 0 {
+		c.attemptsSince = c.shard.now
+	} else if len(c.attempts) == maxAttempts {
+		c.attempts = slices.Delete(c.attempts, 0, 1)
+	}
+	c.attempts = append(c.attempts, a)
+	c.deadline = min(c.deadline, a.expiresAt)
+}
+
+// advanceAttempts answers the attempts that can be decided, and returns when to call it again.
+func (c *camera) advanceAttempts() media.Instant {
+	deadline := media.Never
+	c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return a.expiresAt <= c.shard.now })
+	for _, a := range c.attempts {
+		deadline = min(deadline, a.expiresAt)
+		if a.handshake != nil && !a.isAnswered {
+			c.decideAttempt(a)
+			deadline = c.shard.now
+		}
+	}
+	return deadline
+}
+
+// decideAttempt grants or refuses a, or leaves it waiting.
+func (c *camera) decideAttempt(a *attempt) {
+	owners, hello := c.shard.config.Ownership, a.handshake.Hello
+	switch record, exists := owners.Lookup(c.id); {
+	case !exists:
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})
+	case record.PublicKey != a.handshake.PublicKey:
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
+	case record.Revoked:
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})
+	case !hasOwner(record):
+		if !a.hasClaimed {
+			a.hasClaimed = true
+			owners.Claim(c.id, hello.Spool)
+		}
+	case a.handshake.Token != c.shard.getToken(record):
+		// The Hello arrived before the camera had an owner. Its next copy gets the owner's token.
+		a.expiresAt = c.shard.now
+	case c.mayReplaceSession(hello, record):
+		if grant, err := owners.Admit(c.id, ownership.Request{PublicKey: a.handshake.PublicKey, Hello: hello}); err == nil {
+			c.grantAttempt(a, grant)
+		}
+	case c.session != nil && (c.session.hello.Spool != hello.Spool || c.lastContactAt.Sub(c.attemptsSince) > restartSilence):
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
+	}
+}
+
+// mayReplaceSession decides between agents that hold the same key. The enrolled spool always wins.
+func (c *camera) mayReplaceSession(hello wire.Hello, record *ownership.Record) bool {
+	isEnrolled := hello.Spool == record.EnrolledSpool || record.EnrolledSpool == 0
+	silence := c.shard.now.Sub(c.lastContactAt)
+	switch {
+	case c.session == nil:
+		// After a failover, the agent that was connected gets time to return before a new one starts.
+		return isEnrolled || hello.Incarnation != 0 || c.shard.now.Sub(c.attemptsSince) > connectedTimeout
+	case c.session.hello.Run == hello.Run:
+		return true
+	case c.session.hello.Spool == hello.Spool:
+		return silence > restartSilence
+	default:
+		return isEnrolled || silence > connectedTimeout
+	}
+}
+
+func (c *camera) grantAttempt(a *attempt, grant ownership.Grant) {
+	self := c.shard.peers.self
+	welcome := wire.Welcome{
+		Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive,
+		Held: limitRanges(grant.Held), Withheld: limitRanges(grant.Withheld), OwnerNode: uint16(self.Node), OwnerProcess: uint64(self.Process),
+	}
+	welcome.ClusterTime, welcome.TimeUncertainty = c.shard.config.Mesh.ClusterTime()
+	if keys := c.answerAttempt(a, welcome); keys != nil {
+		a.session = newSession(c, keys, a.handshake.Hello, grant)
+	}
+}
+
+// limitRanges returns the last ranges that fit a Welcome.
+func limitRanges[Range any](ranges []Range) []Range {
+	return ranges[max(0, len(ranges)-wire.MaxRanges):]
+}
+
+// answerAttempt sends welcome on every path from which the Hello came.
+func (c *camera) answerAttempt(a *attempt, welcome wire.Welcome) *wire.Session {
+	s := c.shard
+	keys, err := a.handshake.Answer(welcome)
+	if err != nil {
+		s.config.Logger.Warn("handshake failed", "camera", c.id, "error", err)
+		a.expiresAt = s.now
+		return nil
+	}
+	if welcome.Refusal != 0 {
+		s.metrics.refusedHandshakes.Inc()
+	}
+	a.isAnswered, a.expiresAt = true, s.now.Add(attemptTimeout)
+	for path := range a.routes {
+		if a.routes[path].edge != 0 {
+			s.reply(&a.routes[path], a.handshake.AppendWelcome(s.datagram[:0], wire.PathID(path)))
+		}
+	}
+	return keys
+}

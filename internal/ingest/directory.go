@@ -1,0 +1,164 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// statusPath and statusFileName carry the version of the CameraStatus encoding.
+	statusPath     = "/ingest/v1/statuses"
+	statusFileName = "camera-statuses-v1.cbor"
+
+	statusMaxAge       = time.Second
+	statusFetchTimeout = 500 * time.Millisecond
+	statusSaveInterval = 15 * time.Second
+)
+
+// Directory merges the camera statuses of all nodes. It keeps the last status of a camera whose
+// owner has gone, also across restarts, so that an offline camera still shows its last contact and
+// its backlog. It is safe for concurrent use.
+type Directory struct {
+	service  *Service
+	filePath string
+
+	mutex sync.Mutex // Held during a refresh, and taken before a shard's.
+	// statuses is replaced, never modified.
+	statuses  map[media.CameraID]CameraStatus
+	expiresAt media.Instant
+}
+
+// NewDirectory serves service's statuses to peers, and loads those that were saved in stateDirectory.
+func NewDirectory(service *Service, stateDirectory string) *Directory {
+	d := &Directory{service: service, filePath: filepath.Join(stateDirectory, statusFileName), statuses: map[media.CameraID]CameraStatus{}}
+	data, err := os.ReadFile(d.filePath)
+	if err == nil {
+		err = cbor.Unmarshal(data, &d.statuses)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		service.config.Logger.Warn("ignored the saved camera statuses", "file", d.filePath, "error", err)
+	}
+	service.config.Mesh.Mux().HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) {
+		_ = cbor.NewEncoder(w).Encode(service.Statuses()) // The peer detects a truncated response.
+	})
+	return d
+}
+
+// Statuses returns the status of every camera that has ever connected, at most a second old. The
+// caller must not modify the map.
+func (d *Directory) Statuses(ctx context.Context) map[media.CameraID]CameraStatus {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if media.Now() >= d.expiresAt {
+		now, _ := d.service.config.Mesh.ClusterTime()
+		d.statuses = mergeStatuses(now, d.statuses, d.fetchAll(ctx))
+		d.expiresAt = media.Now().Add(statusMaxAge)
+	}
+	return d.statuses
+}
+
+// Status returns one entry of Statuses.
+func (d *Directory) Status(ctx context.Context, camera media.CameraID) (CameraStatus, bool) {
+	status, exists := d.Statuses(ctx)[camera]
+	return status, exists
+}
+
+// Run saves the statuses periodically until ctx ends.
+func (d *Directory) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(statusSaveInterval):
+		}
+		if err := d.save(ctx); err != nil {
+			d.service.config.Logger.Warn("failed to save the camera statuses", "file", d.filePath, "error", err)
+		}
+	}
+}
+
+func (d *Directory) save(ctx context.Context) error {
+	data, err := cbor.Marshal(d.Statuses(ctx))
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(d.filePath+".tmp", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(d.filePath+".tmp", d.filePath)
+}
+
+func (d *Directory) fetchAll(ctx context.Context) []CameraStatus {
+	// The result is shared, so it must not depend on one caller's cancellation.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusFetchTimeout)
+	defer cancel()
+	peers := d.service.config.Mesh.Peers()
+	results := make([][]CameraStatus, len(peers))
+	var group sync.WaitGroup
+	for index, peer := range peers {
+		if peer.Reachable {
+			group.Go(func() {
+				if err := d.fetch(ctx, peer.Member.Node, &results[index]); err != nil {
+					d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
+				}
+			})
+		}
+	}
+	group.Wait()
+	return append(slices.Concat(results...), d.service.Statuses()...)
+}
+
+func (d *Directory) fetch(ctx context.Context, node mesh.NodeID, statuses *[]CameraStatus) error {
+	peers := d.service.config.Mesh
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peers.URL(node, statusPath), nil)
+	if err != nil {
+		return err
+	}
+	response, err := peers.HTTPClient().Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("get %s: status %s", request.URL, response.Status)
+	}
+	return cbor.NewDecoder(response.Body).Decode(statuses)
+}
+
+// mergeStatuses returns known updated with reported, in which former owners may repeat a camera.
+func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, reported []CameraStatus) map[media.CameraID]CameraStatus {
+	merged := maps.Clone(known)
+	for camera, status := range merged {
+		if status.Connected && now.Sub(status.LastContact) > connectedTimeout {
+			status.Connected = false
+			merged[camera] = status
+		}
+	}
+	for _, newer := range reported {
+		older := merged[newer.Camera]
+		if older.LastContact > newer.LastContact {
+			older, newer = newer, older
+		}
+		newer.Connected = newer.Connected || older.Connected
+		newer.LastVideo = max(newer.LastVideo, older.LastVideo)
+		if older.PositionTime > newer.PositionTime {
+			newer.Position, newer.PositionTime = older.Position, older.PositionTime
+		}
+		merged[newer.Camera] = newer
+	}
+	return merged
+}

@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/bond"
+)
+
+type dropReason uint8
+
+const (
+	dropMalformed dropReason = iota
+	dropUnauthenticated
+	dropUnknownSession
+	dropReplayed
+	dropStaleToken
+	dropRateLimited
+	dropNoOwner
+	dropQueueFull
+	dropShed
+	dropSendError
+)
+
+var dropReasonNames = [...]string{
+	dropMalformed: "malformed", dropUnauthenticated: "unauthenticated", dropUnknownSession: "unknown_session",
+	dropReplayed: "replayed", dropStaleToken: "stale_token", dropRateLimited: "rate_limited", dropNoOwner: "no_owner",
+	dropQueueFull: "queue_full", dropShed: "shed", dropSendError: "send_error",
+}
+
+type metrics struct {
+	receivedDatagrams, startedSessions, refusedHandshakes, refusedFrames prometheus.Counter
+
+	connectedCameras prometheus.Gauge
+	drops            [len(dropReasonNames)]prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, budget *bond.Budget, shedder *shedder) *metrics {
+	const prefix = "fieldcam_ingest_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGauge := func(name, help string, getValue func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("reorder_bytes", "Memory in reorder buffers.", budget.Used)
+	addGauge("reorder_peak_bytes", "Highest memory in reorder buffers since the node started.", budget.Peak)
+	addGauge("shed_level", "0 without overload; up to 16 pauses backfill; each level above sheds 1% of unwatched cameras.", func() int64 { return int64(shedder.level.Load()) })
+	m := &metrics{
+		receivedDatagrams: newCounter("received_datagrams_total", "Datagrams read from the ingest port."),
+		startedSessions:   newCounter("started_sessions_total", "Handshakes that led to a session."),
+		refusedHandshakes: newCounter("refused_handshakes_total", "Handshakes refused for a wrong, revoked or cloned key."),
+		refusedFrames:     newCounter("refused_frames_total", "Complete frames that the agent was asked to send again later."),
+		connectedCameras:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "connected_cameras", Help: "Cameras that are connected to this node as their owner."}),
+	}
+	drops := factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "dropped_datagrams_total", Help: "Datagrams that were dropped."}, []string{"reason"})
+	for reason, name := range dropReasonNames {
+		m.drops[reason] = drops.WithLabelValues(name)
+	}
+	return m
+}
+
+func (m *metrics) countDrops(reason dropReason, count int) { m.drops[reason].Add(float64(count)) }

@@ -1,0 +1,151 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// shardCount is part of the relay format: a batch goes to the shard with the sender's index.
+	shardCount = 4
+	// pollInterval trades delay against wake-ups and system calls. See journal/ingest-cost.md.
+	pollInterval = 4 * time.Millisecond
+	// idlePollInterval applies after idleTimeout without a datagram.
+	idlePollInterval = 20 * time.Millisecond
+	idleTimeout      = 5 * time.Second
+)
+
+// Ownership is the part of ownership.Service that ingest uses.
+type Ownership interface {
+	Lookup(media.CameraID) (*ownership.Record, bool)
+	Claim(media.CameraID, media.SpoolID)
+	Admit(media.CameraID, ownership.Request) (ownership.Grant, error)
+	Submit(media.Epoch, media.Delivery) error
+	AcceptsBackfill(media.CameraID) bool
+}
+
+// Viewers is the part of fanout.Hub that ingest uses.
+type Viewers interface {
+	IsWatched(media.CameraID) bool
+	SetConnected(media.CameraID, bool)
+}
+
+// Config configures a Service.
+type Config struct {
+	ListenAddress string
+	ClusterKey    wire.PrivateKey
+	Mesh          *mesh.Mesh
+	Ownership     Ownership
+	Viewers       Viewers
+	// GetAddresses returns the ingest addresses that agents should know.
+	GetAddresses func() []string
+	// ReorderBytes limits the reorder buffers of all sessions together.
+	ReorderBytes int64
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+// Service is one node's edge, and the sessions of the cameras that it owns.
+type Service struct {
+	config    Config
+	responder *wire.Responder
+	budget    *bond.Budget
+	metrics   *metrics
+	shedder   shedder
+	shards    [shardCount]*shard
+}
+
+// New binds the ingest port. Close releases it.
+func New(config Config) (*Service, error) {
+	sockets, err := udpsocket.Listen(udpsocket.Config{
+		Address: config.ListenAddress, Count: shardCount, KeyOffset: wire.CameraOffset, MaxDatagramSize: wire.MaxDatagramSize,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &Service{config: config, responder: wire.NewResponder(config.ClusterKey, rand.Reader), budget: bond.NewBudget(config.ReorderBytes)}
+	s.metrics = newMetrics(config.Registerer, s.budget, &s.shedder)
+	for index, socket := range sockets {
+		s.shards[index] = newShard(s, byte(index), socket)
+	}
+	config.Mesh.Handle(mesh.KindUplink, func(from mesh.Member, message []byte) { s.receiveBatch(from.Node, mesh.KindUplink, message) })
+	config.Mesh.Handle(mesh.KindDownlink, func(from mesh.Member, message []byte) { s.receiveBatch(from.Node, mesh.KindDownlink, message) })
+	return s, nil
+}
+
+// Address returns the bound address of the ingest port.
+func (s *Service) Address() netip.AddrPort { return s.shards[0].socket.Address() }
+
+// IsOverloaded reports whether the node is shedding ingest load.
+func (s *Service) IsOverloaded() bool { return s.shedder.shedsBackfill() }
+
+// HandleDurable acknowledges frames that are on two disks. It does not block.
+func (s *Service) HandleDurable(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
+	s.getShard(camera).inbox.pushEvent(event{eventDurable, camera, epoch, frames})
+}
+
+// HandleDropped asks the agent to send frames again later. It does not block.
+func (s *Service) HandleDropped(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
+	s.getShard(camera).inbox.pushEvent(event{eventDropped, camera, epoch, frames})
+}
+
+// HandleEpochEnd ends the camera's session under epoch. It does not block.
+func (s *Service) HandleEpochEnd(camera media.CameraID, epoch media.Epoch) {
+	s.getShard(camera).inbox.pushEvent(event{kind: eventEpochEnd, camera: camera, epoch: epoch})
+}
+
+func (s *Service) getShard(camera media.CameraID) *shard { return s.shards[camera%shardCount] }
+
+// Run polls the shards until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var meanWork time.Duration
+	for ctx.Err() == nil {
+		startedAt := media.Now()
+		s.pollShards(meanWork > pollInterval/2)
+
+		interval := idlePollInterval
+		var work, queueDelay time.Duration
+		for _, sh := range s.shards {
+			work, queueDelay = work+sh.pollDuration, max(queueDelay, sh.queueDelay)
+			if startedAt.Sub(sh.lastDatagramAt) < idleTimeout {
+				interval = pollInterval
+			}
+		}
+		meanWork += (work - meanWork) / 8
+		s.shedder.observe(startedAt, queueDelay)
+		time.Sleep(startedAt.Add(interval).Sub(media.Now()))
+	}
+	return nil
+}
+
+func (s *Service) pollShards(inParallel bool) {
+	var group sync.WaitGroup
+	for index, sh := range s.shards {
+		if inParallel && index < shardCount-1 {
+			group.Go(sh.poll)
+		} else {
+			sh.poll()
+		}
+	}
+	group.Wait()
+}
+
+// Close releases the ingest port. Run must have returned.
+func (s *Service) Close() {
+	for _, sh := range s.shards {
+		sh.socket.Close()
+	}
+}
