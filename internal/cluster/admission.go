@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"math"
+	"net/http"
+	"strings"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/rpc"
+	"example.com/fieldcam/internal/cluster/statedir"
+)
+
+// maxNodeCount limits the size of a cluster.
+const maxNodeCount = 256
+
+// serveJoin admits a node that presents the join secret, and gives it the control state.
+func (c *Cluster) serveJoin(ctx context.Context, request joinRequest) (statedir.State, error) {
+	for {
+		id, err := c.admitNode(ctx, request)
+		if errors.Is(err, control.ErrConflict) {
+			continue
+		}
+		if err != nil {
+			return statedir.State{}, err
+		}
+		c.config.Logger.Info("admitted a node", "id", id, "name", request.Node.Name, "address", request.Node.ControlAddress)
+		state := c.store.exportState()
+		state.Node = id
+		return state, nil
+	}
+}
+
+func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.NodeID, error) {
+	// The secret is checked against the mirror, so that an anonymous request costs no consensus
+	// round. The commit's condition fails if the mirror was outdated.
+	record, err := readClusterRecord(c.store.mirror)
+	if err != nil {
+		return 0, err
+	}
+	if subtle.ConstantTimeCompare(request.Secret, record.Value.JoinSecret) != 1 {
+		c.metrics.refusedRequests.Inc()
+		return 0, rpc.Refuse(http.StatusForbidden, "the join token is no longer valid; print the current one with `fieldcam cluster token`")
+	}
+	row, err := c.findReplacedNode(ctx, request.Node)
+	if err != nil {
+		return 0, err
+	}
+	joined := request.Node
+	joined.ID, joined.Voter, joined.Draining = row.Value.ID, row.Value.Voter, row.Value.Draining
+	if !row.Exists() {
+		if len(c.store.nodes.List()) >= maxNodeCount || record.Value.LastNodeID == math.MaxUint16 {
+			return 0, rpc.Refuse(http.StatusConflict, "the cluster has reached its limit of %d nodes or %d node IDs", maxNodeCount, math.MaxUint16)
+		}
+		record.Value.LastNodeID++
+		joined.ID = record.Value.LastNodeID
+	}
+	revision, err := c.store.Commit(ctx,
+		clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision),
+		control.NodeSchema.PutOp(joined.ID.String(), joined).IfRevision(row.Revision))
+	if err != nil {
+		return 0, err
+	}
+	return joined.ID, c.store.waitForRevision(ctx, revision)
+}
+
+// findReplacedNode returns the row of the stopped node that has the name of joining, if any.
+func (c *Cluster) findReplacedNode(ctx context.Context, joining control.NodeInfo) (control.Row[control.NodeInfo], error) {
+	var none control.Row[control.NodeInfo]
+	var replaced control.NodeInfo
+	for _, node := range c.store.nodes.List() {
+		if strings.EqualFold(node.Name, joining.Name) {
+			replaced = node
+		} else if node.ControlAddress == joining.ControlAddress {
+			return none, rpc.Refuse(http.StatusConflict, "address %s belongs to node %q; correct `host`, or set `name: %s` to replace that node",
+				node.ControlAddress, node.Name, node.Name)
+		}
+	}
+	if replaced.ID == 0 {
+		return none, nil
+	}
+	if _, err := c.supervisor.prober.probeNode(ctx, replaced, false); err == nil {
+		return none, rpc.Refuse(http.StatusConflict, "a node named %q is running at %s; give this node another `name`", replaced.Name, replaced.ControlAddress)
+	}
+	return control.NodeSchema.Read(ctx, c.store, replaced.ID.String())
+}

@@ -1,0 +1,249 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/pki"
+	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/config"
+)
+
+// startTimeout is how long Open waits for a quorum before it goes on with the last known state.
+const startTimeout = 3 * time.Second
+
+// ErrRemoved reports that the node has been removed from its cluster.
+var ErrRemoved = errors.New("this node has been removed from the cluster; run `fieldcam cluster join` to add it again")
+
+// Config configures a Cluster.
+type Config struct {
+	Node       config.Node
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Cluster is one node's membership of a cluster.
+type Cluster struct {
+	config     Config
+	directory  *statedir.Directory
+	store      *store
+	supervisor *supervisor
+	server     *http.Server
+	metrics    metrics
+	removed    chan struct{}
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+	serving    sync.WaitGroup
+
+	// These fields belong to persistPeriodically while it runs.
+	savedRevision control.Revision
+	savedKeyPair  []byte
+}
+
+// Open starts the node's part in the cluster, which runs until Close. A node with no control state
+// first joins with the configured token, and retries until ctx ends.
+//
+// Open returns once the node has caught up with the control state and etcd has all its voters. If
+// that takes more than a few seconds, it returns with the last known state.
+func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
+	clusterConfig.Logger = cmp.Or(clusterConfig.Logger, slog.Default())
+	directory, err := statedir.Open(clusterConfig.Node.ControlDirectory())
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: clusterConfig, directory: directory, removed: make(chan struct{})}
+	if err := c.loadState(ctx); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	listener, err := listenOnControlPort(ctx, clusterConfig.Node.Cluster.Listen, c.store.credentials)
+	if err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	c.startTasks(listener)
+	if err := c.waitUntilStarted(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) loadState(ctx context.Context) error {
+	node, logger := c.config.Node, c.config.Logger
+	state, err := loadOrJoin(ctx, c.directory, node, logger)
+	if err != nil {
+		return err
+	}
+	c.savedRevision = state.Snapshot.Revision
+	if c.store, err = newStore(state, node, logger); err != nil {
+		return err
+	}
+	if row, listed := c.store.nodes.Get(state.Node); listed && !strings.EqualFold(row.Name, node.Name) {
+		return fmt.Errorf("%q belongs to node %q, not to %q; set `name: %s`, or delete that directory and join as a new node",
+			c.directory.Path(), row.Name, node.Name, row.Name)
+	}
+	_, _ = c.directory.AdjustReserve() // This makes room on a full disk. persistPeriodically reports errors.
+	if err := c.renewCertificates(); err != nil {
+		return err
+	}
+	local, err := loadLocalMember(state.Node, c.directory, newMemberConfig(c.directory, node, logger), &c.store.endpoints.local)
+	if err != nil {
+		return err
+	}
+	prober := newProber(c.store, local)
+	c.supervisor = &supervisor{
+		store: c.store, local: local, prober: prober, logger: logger,
+		leader: &leaderDuties{store: c.store, prober: prober, logger: logger},
+	}
+	return nil
+}
+
+func newMemberConfig(directory *statedir.Directory, node config.Node, logger *slog.Logger) member.Config {
+	return member.Config{
+		Directory: directory.EtcdPath(), Address: node.Cluster.Advertise, SourceIP: getSourceIP(node), Logger: logger,
+		KeyPairFile: directory.KeyPairPath(), AuthorityFile: directory.AuthorityPath(), ServerName: pki.PeerServerName,
+	}
+}
+
+func (c *Cluster) startTasks(listener net.Listener) {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.cancel, c.metrics, c.server = cancel, newMetrics(c), c.newServer()
+	c.serving.Go(func() {
+		if err := c.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			c.config.Logger.Error("the control port has failed", "error", err)
+		}
+	})
+	c.tasks.Go(func() { c.store.followChanges(ctx) })
+	c.tasks.Go(func() { c.persistPeriodically(ctx) })
+	c.tasks.Go(func() {
+		for c.publishSelf(ctx) != nil && sleepFor(ctx, retryDelay) {
+			c.config.Logger.Debug("cannot update this node's row yet")
+		}
+	})
+	c.tasks.Go(func() {
+		if errors.Is(c.supervisor.run(ctx), ErrRemoved) {
+			close(c.removed)
+		}
+	})
+}
+
+// publishSelf catches up with the control state and writes the node's configuration to its row.
+func (c *Cluster) publishSelf(ctx context.Context) error {
+	if err := c.store.Sync(ctx); err != nil {
+		return err
+	}
+	self := c.Self()
+	if row, listed := c.store.nodes.Get(self.ID); !listed || row == self {
+		return nil
+	}
+	_, err := control.NodeSchema.Modify(ctx, c.store, self.ID.String(), func(row *control.NodeInfo, exists bool) error {
+		if !exists {
+			return ErrRemoved
+		}
+		*row = applyConfig(*row, c.config.Node)
+		return nil
+	})
+	return err
+}
+
+func (c *Cluster) waitUntilStarted(ctx context.Context) error {
+	waiting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for !c.IsSettled() && sleepFor(waiting, minRoundInterval) {
+		if c.isRemoved() {
+			return ErrRemoved
+		}
+	}
+	if !c.HasQuorum() || c.store.Sync(ctx) != nil {
+		c.config.Logger.Warn("etcd has no quorum; starting with the last known control state")
+	}
+	return ctx.Err()
+}
+
+func (c *Cluster) isRemoved() bool {
+	select {
+	case <-c.removed:
+		return true
+	default:
+		return false
+	}
+}
+
+// Close hands over etcd's leadership, saves the control state and stops all goroutines.
+func (c *Cluster) Close() error {
+	c.cancel()
+	c.tasks.Wait()
+	if running := c.store.endpoints.local.Load(); running != nil {
+		if err := handOverLeadership(running, c.Self().ID, c.supervisor.prober.measureSilences(c.store.nodes.List())); err != nil {
+			c.config.Logger.Info("stopping as the etcd leader", "error", err)
+		}
+	}
+	c.supervisor.local.stopMember()
+	err := c.server.Close()
+	c.serving.Wait()
+	c.store.endpoints.client.CloseIdleConnections()
+	if c.isRemoved() {
+		return errors.Join(err, c.eraseSecrets(), c.directory.Close())
+	}
+	return errors.Join(err, c.supervisor.local.saveProgress(), c.saveState(), c.directory.Close())
+}
+
+// Store returns the control state.
+func (c *Cluster) Store() control.Store { return c.store }
+
+// Nodes returns the node table.
+func (c *Cluster) Nodes() *control.NodeTable { return c.store.nodes }
+
+// Self returns this node's row.
+func (c *Cluster) Self() control.NodeInfo {
+	row, _ := c.store.nodes.Get(c.store.endpoints.self)
+	row.ID = c.store.endpoints.self
+	return applyConfig(row, c.config.Node)
+}
+
+// Secrets returns the keys that all nodes share.
+func (c *Cluster) Secrets() Secrets { return c.store.secrets }
+
+// HasQuorum reports whether the node has recently reached an etcd member that has a leader.
+func (c *Cluster) HasQuorum() bool { return c.store.endpoints.hasQuorum() }
+
+// IsSettled reports whether etcd has a leader and its full number of voters.
+func (c *Cluster) IsSettled() bool { return c.supervisor.settled.Load() }
+
+// IsLeader reports whether this node's etcd member is the leader.
+func (c *Cluster) IsLeader() bool { return c.supervisor.prober.getOwnStatus().View.IsLeader }
+
+// Removed is closed once the node has been removed from the cluster. It should then stop.
+func (c *Cluster) Removed() <-chan struct{} { return c.removed }
+
+// ServerTLS returns a configuration that accepts only nodes of this cluster.
+func (c *Cluster) ServerTLS() *tls.Config {
+	tlsConfig := c.store.credentials.NewServerTLS()
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		if peer := pki.PeerNodeID(state); c.isRemovedNode(peer) {
+			return fmt.Errorf("node %d has been removed from the cluster", peer)
+		}
+		return nil
+	}
+	return tlsConfig
+}
+
+// ClientTLS returns a configuration for connecting to any node of this cluster.
+func (c *Cluster) ClientTLS() *tls.Config { return c.store.credentials.NewClientTLS() }
+
+// GetHTTPSCertificate returns the default HTTPS certificate, which the cluster's authority signs.
+// It is a value for tls.Config.GetCertificate.
+func (c *Cluster) GetHTTPSCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return c.store.credentials.GetHTTPSCertificate(hello)
+}

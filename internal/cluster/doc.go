@@ -1,0 +1,14 @@
+// Package cluster makes a node part of a cluster. It founds and joins clusters, serves the control
+// port, keeps the node's copy of the control state, and runs an etcd member when the node is chosen
+// as a voter. Other components use it through control.Store.
+//
+//	cluster.go                 Open, Close and the accessors
+//	store.go, endpoints.go     control.Store on any voter, with retries
+//	follow.go                  keeps the copy of the control state current
+//	probes.go, supervisor.go   the once-a-second exchange of statuses, and what follows from it
+//	local_member.go, leader.go this node's etcd member, and the duties of the leader
+//	found.go, join.go          init, restore and join
+//
+// Each periodic task has one goroutine, which Close stops and waits for. Video does not pass
+// through this package; see package mesh.
+package cluster

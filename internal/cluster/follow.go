@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+)
+
+const (
+	// followedMemberCount is the number of members whose changes a node follows at once. With two,
+	// a paused or cut-off voter delays no change at all.
+	followedMemberCount = 2
+	// A poll that times out is repeated with twice the timeout, since it may be a large snapshot.
+	minPollTimeout = member.ChangesTimeout + 500*time.Millisecond
+	maxPollTimeout = 12 * time.Second
+)
+
+// followChanges keeps the mirror current until ctx ends.
+func (s *store) followChanges(ctx context.Context) {
+	var followed sync.Map // the node IDs with a poll in progress
+	var group sync.WaitGroup
+	for range followedMemberCount {
+		group.Go(func() {
+			for timeout := minPollTimeout; ctx.Err() == nil; {
+				start := time.Now()
+				succeeded := s.pollOneMember(ctx, timeout, &followed)
+				if time.Since(start) < timeout || timeout >= maxPollTimeout {
+					timeout = minPollTimeout
+				} else if s.endpoints.hasQuorum() {
+					timeout *= 2
+				}
+				if !succeeded {
+					sleepFor(ctx, retryDelay)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// pollOneMember waits for changes on the best member that is not being followed already.
+func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, followed *sync.Map) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, candidate := range s.endpoints.listByPreference() {
+		if _, busy := followed.LoadOrStore(candidate.node, true); busy {
+			continue
+		}
+		changes, err := candidate.service.WaitForChanges(ctx, s.mirror.Revision())
+		if err != nil {
+			s.endpoints.recordFailure(candidate.node)
+		} else {
+			s.applyChanges(changes)
+		}
+		followed.Delete(candidate.node)
+		return err == nil
+	}
+	return false
+}
+
+// applyChanges applies what the mirror lacks. The mirror's revision never falls.
+func (s *store) applyChanges(changes member.Changes) {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if changes.Snapshot != nil && changes.Snapshot.Revision > s.mirror.Revision() {
+		s.mirror.Replace(*changes.Snapshot)
+	}
+	for _, update := range changes.Updates {
+		if update.Revision > s.mirror.Revision() {
+			s.mirror.Apply(update)
+		}
+	}
+}
+
+// copyFrom catches up with another node's copy of the control state. It needs no quorum.
+func (s *store) copyFrom(ctx context.Context, node control.NodeInfo) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	snapshot, err := copyMethod.Call(ctx, s.endpoints.client, node.ControlAddress, struct{}{})
+	if err == nil {
+		s.applyChanges(member.Changes{Snapshot: &snapshot})
+	}
+	return err
+}

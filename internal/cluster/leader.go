@@ -1,0 +1,112 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+const (
+	// compactionInterval is both the time between compactions and the least history that is kept.
+	compactionInterval = 5 * time.Minute
+	stepTimeout        = 2 * time.Second
+	handOverTimeout    = 500 * time.Millisecond
+)
+
+// leaderDuties is the work that the supervisor does while its member leads etcd.
+type leaderDuties struct {
+	store  *store
+	prober *prober
+	logger *slog.Logger
+	// The next compaction frees the history before compactionRevision, which was current at
+	// compactionMarkedAt.
+	compactionRevision control.Revision
+	compactionMarkedAt time.Time
+}
+
+// performDuties makes at most one membership change, and reports whether it made one.
+func (d *leaderDuties) performDuties(ctx context.Context, leader *member.Member, statuses map[control.NodeID]voters.Status) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if d.planStep(leader, statuses).Action != voters.ActionNone {
+		// Planning again after a linearizable read keeps an outdated node table from deciding.
+		if err := d.store.Sync(ctx); err != nil {
+			return false, err
+		}
+	}
+	step := d.planStep(leader, statuses)
+	err := leader.ApplyStep(ctx, step)
+	changed := err == nil && step.Action != voters.ActionNone
+	if changed {
+		d.logger.Info("changed the etcd membership", "action", step.Action, "member", step.Member.Name)
+	}
+	if errors.Is(err, member.ErrLearnerBehind) {
+		err = nil
+	}
+	return changed, errors.Join(err, d.publishVoters(ctx, leader.GetView()), d.compactIfDue(ctx, leader))
+}
+
+func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.NodeID]voters.Status) voters.Step {
+	nodes, view := d.store.nodes.List(), leader.GetView()
+	if !view.IsLeader {
+		return voters.Step{}
+	}
+	return voters.Plan(voters.Situation{
+		Leader: d.store.endpoints.self, Nodes: nodes, Members: view.Members,
+		Statuses: statuses, Silences: d.prober.measureSilences(nodes),
+	})
+}
+
+func isVoter(view voters.View, node control.NodeID) bool {
+	return slices.ContainsFunc(view.Members, func(m voters.Member) bool { return !m.Learner && m.Node() == node })
+}
+
+// publishVoters makes NodeInfo.Voter agree with etcd.
+func (d *leaderDuties) publishVoters(ctx context.Context, view voters.View) error {
+	var ops []control.Op
+	for _, node := range d.store.nodes.List() {
+		if node.Voter == isVoter(view, node.ID) {
+			continue
+		}
+		row, err := control.NodeSchema.DecodeEntry(d.store.lookUpNodeEntry(node.ID))
+		if err != nil || !row.Exists() {
+			return err
+		}
+		row.Value.Voter = isVoter(view, node.ID)
+		ops = append(ops, control.NodeSchema.PutOp(row.Name, row.Value).IfRevision(row.Revision))
+	}
+	_, err := d.store.CommitEach(ctx, ops) // The next round repeats a write that met a conflict.
+	return err
+}
+
+func (d *leaderDuties) compactIfDue(ctx context.Context, leader *member.Member) error {
+	if time.Since(d.compactionMarkedAt) < compactionInterval {
+		return nil
+	}
+	revision := d.compactionRevision
+	d.compactionRevision, d.compactionMarkedAt = d.store.mirror.Revision(), time.Now()
+	if revision == 0 {
+		return nil
+	}
+	return leader.Compact(ctx, revision)
+}
+
+// handOverLeadership spares the cluster an election when this node stops.
+func handOverLeadership(running *member.Member, self control.NodeID, silences map[control.NodeID]time.Duration) error {
+	view := running.GetView()
+	successors := slices.DeleteFunc(view.Members, func(m voters.Member) bool { return m.Learner || m.Node() == self })
+	if !view.IsLeader || len(successors) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	successor := slices.MinFunc(successors, func(a, b voters.Member) int { return cmp.Compare(silences[a.Node()], silences[b.Node()]) })
+	return running.ApplyStep(ctx, voters.Step{Action: voters.ActionMoveLeader, Member: successor})
+}

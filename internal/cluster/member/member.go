@@ -1,0 +1,172 @@
+// Package member runs one embedded etcd member and translates between etcd and package control.
+// It is the only package that imports etcd. It opens no port: the caller serves Member.Handler.
+//
+// All methods are safe for concurrent use. Stop ends every goroutine that Start began.
+package member
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/crypto/bcrypt"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+// A follower starts an election after electionTicks to 2*electionTicks-1 ticks with no heartbeat.
+// See journal/control-failover.md for the alternatives.
+const (
+	tickMilliseconds = 30
+	electionTicks    = 7
+)
+
+const (
+	// etcd keeps retainedLogEntries in memory. One entry can hold a whole batch of takeovers.
+	retainedLogEntries = 100
+	snapshotInterval   = 1000
+	maxDatabaseBytes   = 4 << 30
+	// maxRequestBytes leaves room for the encoding of the largest commit, which names each
+	// conditional key twice.
+	maxRequestBytes = 3 * control.MaxCommitBytes
+	maxLearners     = 5
+)
+
+func init() {
+	// etcd preallocates two segments, of 64 MB by default. This variable is its only setting.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
+// Config configures a Member.
+type Config struct {
+	Directory string
+	// Name and Address identify this member. Address is the host:port that serves Handler over TLS.
+	Name, Address string
+	// SourceIP, if set, is the source address of connections to other members.
+	SourceIP net.IP
+	// Peers lists all members, this one included, when it joins with an empty Directory. With an
+	// empty Directory and no Peers, the member founds a new etcd cluster.
+	Peers   []voters.Member
+	Lineage Lineage
+	// KeyPairFile and AuthorityFile are PEM files. etcd reads KeyPairFile for each connection.
+	KeyPairFile, AuthorityFile string
+	ServerName                 string
+	Logger                     *slog.Logger
+}
+
+// Member is a running etcd member.
+type Member struct {
+	server  *etcdserver.EtcdServer
+	handler http.Handler
+	lineage Lineage
+	changes *changeLog
+}
+
+// Exists reports whether directory holds a member that Start can resume.
+func Exists(directory string) bool { return wal.Exist(datadir.ToWALDir(directory)) }
+
+// Start resumes, joins or founds a member. It does not wait for a leader.
+func Start(c Config) (*Member, error) {
+	serverConfig := newServerConfig(c)
+	server, err := etcdserver.NewServer(serverConfig)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd member %q in %q: %w", c.Name, c.Directory, err)
+	}
+	server.Start()
+	m := &Member{
+		server: server, handler: etcdhttp.NewPeerHandler(serverConfig.Logger, server), lineage: c.Lineage,
+		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())),
+	}
+	server.GoAttach(m.recordChanges)
+	return m, nil
+}
+
+func newServerConfig(c Config) config.ServerConfig {
+	logger := newEtcdLogger(c.Logger)
+	peerURLs := types.URLsMap{c.Name: newPeerURLs(c.Address)}
+	for _, peer := range c.Peers {
+		peerURLs[peer.Name] = newPeerURLs(peer.Address)
+	}
+	var sourceHost string
+	if c.SourceIP != nil { // etcd appends ":0", so an IPv6 address needs its brackets.
+		sourceHost = strings.TrimSuffix(net.JoinHostPort(c.SourceIP.String(), ""), ":")
+	}
+	return config.ServerConfig{
+		Name: c.Name, DataDir: c.Directory, Logger: logger,
+		PeerURLs: peerURLs[c.Name], InitialPeerURLsMap: peerURLs, InitialClusterToken: c.Name, NewCluster: len(c.Peers) == 0,
+		PeerTLSInfo: transport.TLSInfo{
+			CertFile: c.KeyPairFile, KeyFile: c.KeyPairFile, TrustedCAFile: c.AuthorityFile,
+			ServerName: c.ServerName, MinVersion: tls.VersionTLS13, LocalAddr: sourceHost,
+		},
+		TickMs: tickMilliseconds, ElectionTicks: electionTicks, PreVote: true,
+		// voters.Plan checks the quorum itself. etcd's check refuses changes for 5 s after a connect.
+		StrictReconfigCheck: false, MaxLearners: maxLearners,
+		SnapshotCount: snapshotInterval, SnapshotCatchUpEntries: retainedLogEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
+		QuotaBackendBytes: maxDatabaseBytes, MaxRequestBytes: maxRequestBytes, BackendFreelistType: bolt.FreelistMapType,
+		// The log makes commits durable, so the database may be written seldom.
+		BackendBatchInterval: time.Second,
+		WarningApplyDuration: time.Second, BcryptCost: uint(bcrypt.DefaultCost), V2Deprecation: config.V2DeprDefault,
+		ServerFeatureGate: features.NewDefaultServerFeatureGate(c.Name, logger),
+	}
+}
+
+func newPeerURLs(address string) types.URLs {
+	return types.URLs{url.URL{Scheme: "https", Host: address}}
+}
+
+// Handler serves the requests of other members.
+func (m *Member) Handler() http.Handler { return m.handler }
+
+// HasStopped reports whether the member has stopped, which it does by itself once it is removed.
+func (m *Member) HasStopped() bool {
+	select {
+	case <-m.server.StoppingNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+// Stop stops the member and waits for it.
+func (m *Member) Stop() { m.server.HardStop() }
+
+// errStopped reports a request to a member that has stopped.
+var errStopped = errors.New("the etcd member has stopped")
+
+// runAttached runs request while etcd's database is open. etcd closes it when the member stops,
+// and a later read would panic.
+func runAttached[T any](ctx context.Context, m *Member, request func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var result T
+	var err error
+	done := make(chan struct{})
+	m.server.GoAttach(func() {
+		defer close(done)
+		result, err = request(ctx)
+	})
+	select {
+	case <-done:
+		return result, err
+	case <-m.server.StoppingNotify():
+		var zero T
+		return zero, errStopped
+	}
+}

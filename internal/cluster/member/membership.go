@@ -1,0 +1,56 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+// ErrLearnerBehind reports that a learner cannot be promoted until it has caught up.
+var ErrLearnerBehind = etcderrors.ErrLearnerNotReady
+
+// GetView returns what the member knows of etcd's leader and members.
+func (m *Member) GetView() voters.View {
+	leader := m.server.Leader()
+	view := voters.View{HasLeader: leader != 0, IsLeader: leader == m.server.MemberID()}
+	view.MinIndex = m.lineage.FirstIndex() + m.server.AppliedIndex()
+	for _, member := range m.server.Cluster().Members() {
+		view.Members = append(view.Members, voters.Member{
+			ID: uint64(member.ID), Name: member.Name, Learner: member.IsLearner,
+			Address: strings.TrimPrefix(member.PeerURLs[0], "https://"),
+		})
+	}
+	view.MaxIndex = m.lineage.FirstIndex() + m.server.CommittedIndex()
+	return view
+}
+
+// ApplyStep makes one membership change.
+func (m *Member) ApplyStep(ctx context.Context, step voters.Step) error {
+	// The name is unique, so as a hash input it gives an ID that no removed member had.
+	changed := membership.NewMember(step.Member.Name, newPeerURLs(step.Member.Address), step.Member.Name, nil)
+	changed.IsLearner = step.Member.Learner
+	var err error
+	switch step.Action {
+	case voters.ActionAddLearner:
+		_, err = m.server.AddMember(ctx, *changed)
+	case voters.ActionUpdateAddress:
+		changed.ID = types.ID(step.Member.ID)
+		_, err = m.server.UpdateMember(ctx, *changed)
+	case voters.ActionPromote:
+		_, err = m.server.PromoteMember(ctx, step.Member.ID)
+	case voters.ActionRemove:
+		_, err = m.server.RemoveMember(ctx, step.Member.ID)
+	case voters.ActionMoveLeader:
+		err = m.server.MoveLeader(ctx, m.server.Lead(), step.Member.ID)
+	}
+	if err != nil {
+		return fmt.Errorf("%s, etcd member %q: %w", step.Action, step.Member.Name, err)
+	}
+	return nil
+}

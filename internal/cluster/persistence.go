@@ -1,0 +1,84 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/cluster/statedir"
+)
+
+const (
+	saveInterval = time.Second
+	// A large state is saved less often, so that saving takes at most 1/saveDutyDivisor of the time.
+	saveDutyDivisor = 50
+	maxSaveInterval = 10 * time.Second
+)
+
+// persistPeriodically keeps the control directory current until ctx ends.
+func (c *Cluster) persistPeriodically(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	var nextStateSave time.Time
+	for {
+		reserved, err := c.directory.AdjustReserve()
+		c.metrics.spaceReserved.Set(convertToGauge(reserved))
+		err = errors.Join(err, c.supervisor.local.saveProgress(), c.renewCertificates())
+		if start := time.Now(); start.After(nextStateSave) {
+			err = errors.Join(err, c.saveState())
+			nextStateSave = start.Add(min(time.Since(start)*saveDutyDivisor, maxSaveInterval))
+		}
+		if err != nil {
+			c.metrics.diskErrors.Inc()
+			warnings.Do(func() { c.config.Logger.Error("cannot update the control directory", "error", err) })
+		}
+		if !sleepFor(ctx, saveInterval) {
+			return
+		}
+	}
+}
+
+// saveState writes the copy of the control state, from which the node starts without a quorum.
+func (c *Cluster) saveState() error {
+	if c.store.mirror.Revision() == c.savedRevision {
+		return nil
+	}
+	state := c.store.exportState()
+	if err := c.directory.WriteState(state); err != nil {
+		return err
+	}
+	c.savedRevision = state.Snapshot.Revision
+	return nil
+}
+
+func (s *store) exportState() statedir.State {
+	return statedir.State{Node: s.endpoints.self, SavedAt: time.Now(), Snapshot: s.mirror.Snapshot("")}
+}
+
+// renewCertificates renews the certificates when they are due, and keeps etcd's files equal to them.
+func (c *Cluster) renewCertificates() error {
+	credentials := c.store.credentials
+	if err := credentials.RenewIfDue(time.Now()); err != nil {
+		return err
+	}
+	keyPair, err := credentials.EncodePeerKeyPair()
+	if err != nil || bytes.Equal(keyPair, c.savedKeyPair) {
+		return err
+	}
+	if err := c.directory.WriteCertificates(keyPair, credentials.Authority().CertificatePEM()); err != nil {
+		return err
+	}
+	c.savedKeyPair = keyPair
+	return nil
+}
+
+// eraseSecrets leaves a removed node with only the mark that it was removed.
+func (c *Cluster) eraseSecrets() error {
+	return errors.Join(
+		c.supervisor.local.discardMember(),
+		c.directory.WriteState(statedir.State{Removed: true, SavedAt: time.Now()}),
+		c.directory.WriteCertificates(nil, nil),
+	)
+}

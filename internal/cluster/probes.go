@@ -1,0 +1,117 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/rpc"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+const probeTimeout = 500 * time.Millisecond
+
+// prober exchanges statuses with other nodes.
+type prober struct {
+	store     *store
+	local     *localMember
+	startedAt time.Time
+	// wake asks the supervisor for an early round.
+	wake chan struct{}
+	// refusedAsRemoved is set once a peer has answered that this node was removed.
+	refusedAsRemoved atomic.Bool
+
+	mutex sync.Mutex // A leaf lock.
+	// received holds the statuses in the requests since the last round.
+	received map[control.NodeID]voters.Status
+	heardAt  map[control.NodeID]time.Time
+}
+
+func newProber(store *store, local *localMember) *prober {
+	return &prober{
+		store: store, local: local, startedAt: time.Now(), wake: make(chan struct{}, 1),
+		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
+	}
+}
+
+func (p *prober) getOwnStatus() voters.Status {
+	status, _ := p.local.getStatus()
+	status.Revision = p.store.mirror.Revision()
+	return status
+}
+
+func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.Status, error) {
+	if request.Sender.Node != 0 { // Restore asks without being a node.
+		p.recordStatus(request.Sender, p.received)
+	}
+	if request.Urgent {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+	return p.getOwnStatus(), nil
+}
+
+// recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.
+func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]voters.Status) {
+	p.local.witnessPosition(status)
+	p.store.endpoints.setRunning(status.Node, status.State == voters.MemberRunning)
+	if status.View.HasLeader {
+		p.store.endpoints.recordLeaderSeen()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	statuses[status.Node], p.heardAt[status.Node] = status, time.Now()
+}
+
+// probeNodes sends this node's status to targets. It returns their answers, and also those answers
+// together with the statuses that peers have sent since the last call.
+func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isUrgent func(control.NodeInfo) bool) (answers, heard map[control.NodeID]voters.Status) {
+	answers = map[control.NodeID]voters.Status{}
+	var group sync.WaitGroup
+	for _, target := range targets {
+		group.Go(func() {
+			if status, err := p.probeNode(ctx, target, isUrgent(target)); err == nil {
+				p.recordStatus(status, answers)
+			}
+		})
+	}
+	group.Wait()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	heard = maps.Clone(p.received)
+	maps.Copy(heard, answers)
+	clear(p.received)
+	return answers, heard
+}
+
+func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent bool) (voters.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, statusRequest{p.getOwnStatus(), urgent})
+	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
+		p.refusedAsRemoved.Store(true)
+	}
+	if err == nil && status.Node != target.ID {
+		err = fmt.Errorf("node %d answered at %s instead of node %d", status.Node, target.ControlAddress, target.ID)
+	}
+	return status, err
+}
+
+// measureSilences returns the time since each node was last heard, or since this process started.
+func (p *prober) measureSilences(nodes []control.NodeInfo) map[control.NodeID]time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	silences := map[control.NodeID]time.Duration{}
+	for _, node := range nodes {
+		silences[node.ID] = min(time.Since(p.heardAt[node.ID]), time.Since(p.startedAt))
+	}
+	return silences
+}

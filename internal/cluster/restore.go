@@ -1,0 +1,142 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/config"
+)
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	// BackupFile was written by Backup. If it is empty, the node's last known state is restored.
+	BackupFile string
+	// Overwrite allows the restore to replace a state that is newer, or of another cluster.
+	Overwrite bool
+	// Advance moves each entry's counters past all that the cluster can have issued in the time
+	// since the state was saved.
+	Advance func(entry control.Entry, elapsed time.Duration) (control.Entry, error)
+	Logger  *slog.Logger
+}
+
+// Restore makes the stopped node the only voter of a cluster that has lost its quorum for good.
+// The other nodes follow it when they reach it. Restore returns the time of the restored state.
+func Restore(ctx context.Context, node config.Node, options RestoreOptions) (savedAt time.Time, err error) {
+	directory, err := statedir.Open(node.ControlDirectory())
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	state, err := chooseRestoredState(directory, options)
+	if err != nil {
+		return time.Time{}, err
+	}
+	restored, err := newStore(state, node, options.Logger)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer restored.endpoints.client.CloseIdleConnections()
+	newest, err := surveyNodes(ctx, restored, options)
+	if err != nil {
+		return time.Time{}, err
+	}
+	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
+	f := founder{
+		directory: directory, node: node, logger: options.Logger,
+		lineage: member.GetLineage(max(newest, local.Snapshot.Revision)).Next(time.Now()),
+	}
+	ops, err := f.adoptNodes(restored)
+	if err != nil {
+		return time.Time{}, err
+	}
+	elapsed := max(0, time.Since(state.SavedAt))
+	for _, entry := range state.Snapshot.Entries {
+		if strings.HasPrefix(entry.Key, clusterSchema.Prefix) {
+			continue
+		}
+		advanced, err := options.Advance(entry, elapsed)
+		if err != nil {
+			return time.Time{}, fmt.Errorf("restore key %q: %w", entry.Key, err)
+		}
+		ops = append(ops, control.Put(advanced.Key, advanced.Value))
+	}
+	_, err = f.foundEtcd(ctx, ops)
+	return state.SavedAt, err
+}
+
+func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) (statedir.State, error) {
+	local, localErr := readOwnState(directory.Path())
+	if options.BackupFile == "" {
+		return local, localErr
+	}
+	backup, err := statedir.ReadBackup(options.BackupFile)
+	if err != nil || localErr != nil || options.Overwrite {
+		return backup, err
+	}
+	localRecord, localErr := readClusterRecord(loadMirror(local.Snapshot))
+	backupRecord, err := readClusterRecord(loadMirror(backup.Snapshot))
+	switch {
+	case err != nil || localErr != nil:
+		return backup, errors.Join(err, localErr)
+	case localRecord.Value.Secrets.NoiseKey != backupRecord.Value.Secrets.NoiseKey:
+		return backup, fmt.Errorf("%q is a backup of another cluster; pass --overwrite to replace this node's cluster with it", options.BackupFile)
+	case local.Snapshot.Revision > backup.Snapshot.Revision:
+		return backup, fmt.Errorf("this node's own state is newer than %q; restore without a file, or pass --overwrite to lose the newer changes", options.BackupFile)
+	}
+	return backup, nil
+}
+
+// surveyNodes returns the newest revision on any running node. It refuses a restore that would
+// split a working cluster or lose a newer state unasked.
+func surveyNodes(ctx context.Context, restored *store, options RestoreOptions) (control.Revision, error) {
+	newest := restored.mirror.Revision()
+	var newestNode string
+	for _, node := range restored.nodes.List() {
+		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
+		status, err := statusMethod.Call(attempt, restored.endpoints.client, node.ControlAddress, statusRequest{})
+		cancel()
+		if err == nil && status.View.HasLeader {
+			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
+		}
+		if err == nil && status.Revision > newest {
+			newest, newestNode = status.Revision, node.Name
+		}
+	}
+	if newestNode != "" && !options.Overwrite {
+		return 0, fmt.Errorf("node %q has a newer state; restore on that node without a file, or pass --overwrite to lose the newer changes", newestNode)
+	}
+	return newest, ctx.Err()
+}
+
+// adoptNodes sets the founder's cluster record and row, and returns the rows of the other nodes.
+func (f *founder) adoptNodes(restored *store) ([]control.Op, error) {
+	record, err := readClusterRecord(restored.mirror)
+	if err != nil {
+		return nil, err
+	}
+	f.record = record.Value
+	if f.record.LastNodeID > math.MaxUint16-maxNodeCount {
+		return nil, fmt.Errorf("the cluster has issued %d of its %d node IDs", f.record.LastNodeID, math.MaxUint16)
+	}
+	// Nodes that joined after the state was saved hold IDs above LastNodeID.
+	f.record.LastNodeID += maxNodeCount
+	f.self = applyConfig(control.NodeInfo{ID: f.record.LastNodeID, Voter: true}, f.node)
+	var ops []control.Op
+	for _, row := range restored.nodes.List() {
+		if strings.EqualFold(row.Name, f.node.Name) {
+			f.self.ID = row.ID
+			continue
+		}
+		row.Voter = false
+		ops = append(ops, control.NodeSchema.PutOp(row.ID.String(), row))
+	}
+	return ops, nil
+}

@@ -1,0 +1,113 @@
+package cluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/pki"
+)
+
+const (
+	// requestReadTimeout limits the TLS handshake, the header, and the body of a join request.
+	requestReadTimeout = 10 * time.Second
+	idleTimeout        = 2 * time.Minute
+	maxHeaderBytes     = 16 << 10
+	// unacknowledgedTimeout drops a connection across a partition. TCP's own backoff would keep
+	// etcd's streams silent for about as long again after the partition has ended.
+	unacknowledgedTimeout = 3 * time.Second
+)
+
+func listenOnControlPort(ctx context.Context, address string, credentials *pki.Credentials) (net.Listener, error) {
+	listenConfig := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		var optionErr error
+		err := socket.Control(func(descriptor uintptr) {
+			optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		})
+		return errors.Join(err, optionErr)
+	}}
+	listenConfig.SetMultipathTCP(false) // MPTCP sockets, the default, lack that option.
+	listener, err := listenConfig.Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("open cluster.listen: %w", err)
+	}
+	tlsConfig := credentials.NewServerTLS()
+	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // A joining node has no certificate.
+	return tls.NewListener(listener, tlsConfig), nil
+}
+
+func (c *Cluster) newServer() *http.Server {
+	public, nodesOnly := http.NewServeMux(), http.NewServeMux()
+	joinMethod.Handle(public, c.serveJoin)
+	statusMethod.Handle(nodesOnly, c.supervisor.prober.serveStatus)
+	copyMethod.Handle(nodesOnly, func(context.Context, struct{}) (control.Update, error) { return c.store.mirror.Snapshot(""), nil })
+	readMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Read))
+	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
+	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))
+	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
+	return &http.Server{
+		ReadHeaderTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			peer := pki.PeerNodeID(*r.TLS)
+			if peer == 0 { // HTTP/1 connections support deadlines.
+				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestReadTimeout))
+			}
+			switch {
+			case r.URL.Path == joinMethod.Path:
+				public.ServeHTTP(w, r)
+			case peer == 0:
+				c.metrics.refusedRequests.Inc()
+				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
+			case c.isRemovedNode(peer):
+				c.metrics.refusedRequests.Inc()
+				http.Error(w, fmt.Sprintf("node %d has been removed from the cluster", peer), http.StatusGone)
+			default:
+				nodesOnly.ServeHTTP(w, r)
+			}
+		}),
+	}
+}
+
+var errNoMember = errors.New("this node runs no etcd member")
+
+// bindToMember returns a handler that calls method on whichever member is running.
+func bindToMember[Request, Response any](e *endpoints, method func(memberService, context.Context, Request) (Response, error)) func(context.Context, Request) (Response, error) {
+	return func(ctx context.Context, request Request) (response Response, err error) {
+		if running := e.local.Load(); running != nil {
+			return method(running, ctx, request)
+		}
+		return response, errNoMember
+	}
+}
+
+func (c *Cluster) serveEtcdPeer(w http.ResponseWriter, r *http.Request) {
+	if running := c.store.endpoints.local.Load(); running != nil {
+		running.Handler().ServeHTTP(w, r)
+		return
+	}
+	http.Error(w, errNoMember.Error(), http.StatusServiceUnavailable)
+}
+
+// isRemovedNode reports whether id was issued and is now in neither the node table nor etcd. A
+// node that joined after this node's copy of the control state is not.
+func (c *Cluster) isRemovedNode(id control.NodeID) bool {
+	if _, listed := c.store.nodes.Get(id); listed {
+		return false
+	}
+	if running := c.store.endpoints.local.Load(); running != nil && isVoter(running.GetView(), id) {
+		return false
+	}
+	// The row is read after LastNodeID, because one commit writes both.
+	record, err := readClusterRecord(c.store.mirror)
+	return err == nil && id <= record.Value.LastNodeID && !c.store.lookUpNodeEntry(id).Exists()
+}

@@ -1,0 +1,174 @@
+// Package statedir owns a node's control directory:
+//
+//	state          the node's ID and its last known control state; a backup has the same format
+//	membership     the node's etcd member, and the disk positions that it witnessed on other nodes
+//	node.pem       the node's certificate and key, which etcd reads from a file
+//	authority.pem  the certificate of the cluster's authority
+//	reserve        preallocated space that is released to etcd when the disk fills
+//	etcd/          the etcd member, on a voter
+//
+// It starts no goroutine. Callers serialize the writes to each file.
+package statedir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+const (
+	stateName      = "state"
+	membershipName = "membership"
+	reserveName    = "reserve"
+	reserveBytes   = 32 << 20
+)
+
+// State is a node's identity and a snapshot of the control state.
+type State struct {
+	Node     control.NodeID
+	SavedAt  time.Time
+	Snapshot control.Update
+	// Removed marks a node that has been removed from its cluster. It keeps no snapshot.
+	Removed bool
+}
+
+// Membership is what a node remembers about etcd members.
+type Membership struct {
+	// MemberName is empty if the node has no member.
+	MemberName string
+	Position   voters.DiskPosition
+	Witnessed  map[control.NodeID]voters.DiskPosition
+}
+
+// ReadState reads the state in the control directory at path, which may be in use.
+func ReadState(path string) (State, error) { return readValue[State](filepath.Join(path, stateName)) }
+
+// ReadBackup reads a file that WriteBackup wrote.
+func ReadBackup(path string) (State, error) { return readValue[State](path) }
+
+// WriteBackup writes state to a file that only its owner can read.
+func WriteBackup(path string, state State) error { return writeValue(path, state) }
+
+// Directory is a control directory that this process has locked.
+type Directory struct {
+	path string
+	lock *os.File
+}
+
+// Open creates the directory if necessary and locks it until Close.
+func Open(path string) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the control directory: %w", err)
+	}
+	if err := syncDirectory(filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("create the control directory: %w", err)
+	}
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open the control directory: %w", err)
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("control directory %q is in use; stop the node that runs on this host first: %w", path, err)
+	}
+	// A killed process may have left temporary files of replaceFile, whose names start with a dot.
+	names, _ := fs.Glob(os.DirFS(path), ".*") // The pattern is valid.
+	for _, name := range names {
+		os.Remove(filepath.Join(path, name))
+	}
+	return &Directory{path: path, lock: lock}, nil
+}
+
+// Close releases the lock. When root has written the directory, Close first gives it to the owner
+// of its parent, so that a command run with sudo leaves files that the service can use.
+func (d *Directory) Close() error {
+	defer d.lock.Close()
+	var parent unix.Stat_t
+	if err := unix.Stat(filepath.Dir(d.path), &parent); err != nil || os.Geteuid() != 0 || parent.Uid == 0 {
+		return err
+	}
+	root, err := os.OpenRoot(d.path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return fs.WalkDir(root.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, root.Lchown(name, int(parent.Uid), int(parent.Gid)))
+	})
+}
+
+// Path returns the directory's path.
+func (d *Directory) Path() string { return d.path }
+
+// EtcdPath returns the data directory of the etcd member.
+func (d *Directory) EtcdPath() string { return filepath.Join(d.path, "etcd") }
+
+// KeyPairPath returns the file with the node's certificate and key.
+func (d *Directory) KeyPairPath() string { return filepath.Join(d.path, "node.pem") }
+
+// AuthorityPath returns the file with the authority's certificate.
+func (d *Directory) AuthorityPath() string { return filepath.Join(d.path, "authority.pem") }
+
+// WriteState replaces the state.
+func (d *Directory) WriteState(state State) error {
+	return writeValue(filepath.Join(d.path, stateName), state)
+}
+
+// ReadMembership returns the membership record. A missing or damaged one is empty: the node then
+// has no member and joins as a learner.
+func (d *Directory) ReadMembership() (Membership, error) {
+	membership, err := readValue[Membership](filepath.Join(d.path, membershipName))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return Membership{}, nil
+	}
+	return membership, err
+}
+
+// WriteMembership replaces the membership record.
+func (d *Directory) WriteMembership(membership Membership) error {
+	return writeValue(filepath.Join(d.path, membershipName), membership)
+}
+
+// WriteCertificates replaces the files at KeyPairPath and AuthorityPath.
+func (d *Directory) WriteCertificates(keyPairPEM, authorityPEM []byte) error {
+	return errors.Join(replaceFile(d.KeyPairPath(), keyPairPEM), replaceFile(d.AuthorityPath(), authorityPEM))
+}
+
+// AdjustReserve releases the reserved space when the disk is nearly full, and reserves it again
+// when there is room. It reports whether the space is reserved.
+func (d *Directory) AdjustReserve() (bool, error) {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(d.path, &usage); err != nil {
+		return false, fmt.Errorf("read the free space of %q: %w", d.path, err)
+	}
+	return adjustReserve(filepath.Join(d.path, reserveName), usage.Bavail*uint64(usage.Bsize))
+}
+
+func adjustReserve(path string, freeBytes uint64) (bool, error) {
+	if freeBytes < reserveBytes {
+		return false, os.RemoveAll(path)
+	}
+	if info, err := os.Stat(path); err == nil && info.Size() == reserveBytes {
+		return true, nil
+	}
+	if freeBytes < 4*reserveBytes {
+		return false, nil
+	}
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	if err := unix.Fallocate(int(file.Fd()), 0, 0, reserveBytes); err != nil {
+		return false, fmt.Errorf("reserve %d bytes in %q: %w", reserveBytes, path, err)
+	}
+	return true, nil
+}

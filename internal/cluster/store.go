@@ -1,0 +1,177 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/pki"
+	"example.com/fieldcam/internal/cluster/rpc"
+	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/config"
+)
+
+// requestTimeout limits each call that needs a quorum.
+const requestTimeout = 5 * time.Second
+
+// store implements control.Store on a copy of the control state and the voters' etcd members.
+type store struct {
+	mirror      *control.Mirror
+	nodes       *control.NodeTable
+	secrets     Secrets
+	credentials *pki.Credentials
+	endpoints   *endpoints
+	// applyMutex makes comparing an update with the mirror's revision and applying it atomic.
+	applyMutex sync.Mutex
+}
+
+func loadMirror(snapshot control.Update) *control.Mirror {
+	mirror := control.NewMirror()
+	mirror.Replace(snapshot)
+	return mirror
+}
+
+// newStore returns a store whose mirror stays at the saved state until followChanges runs.
+func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*store, error) {
+	mirror := loadMirror(state.Snapshot)
+	record, err := readClusterRecord(mirror)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := issueCredentials(record.Value, state.Node, node)
+	if err != nil {
+		return nil, err
+	}
+	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials}
+	s.nodes = control.NewNodeTable(s, logger, nil)
+	s.endpoints = newEndpoints(state.Node, s.nodes, rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node)))
+	return s, nil
+}
+
+func (s *store) lookUpNodeEntry(id control.NodeID) control.Entry {
+	return s.mirror.Lookup(control.NodeSchema.Key(id.String()))
+}
+
+// Watch implements control.Store.
+func (s *store) Watch(prefix string, receive func(control.Update)) (stop func()) {
+	return s.mirror.Watch(prefix, receive)
+}
+
+// Get implements control.Store.
+func (s *store) Get(ctx context.Context, keys ...string) ([]control.Entry, error) {
+	entries := make([]control.Entry, 0, len(keys))
+	for batch := range slices.Chunk(keys, control.MaxCommitOps) {
+		outcome, err := s.readKeys(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, outcome.Entries...)
+	}
+	return entries, nil
+}
+
+// Sync implements control.Store.
+func (s *store) Sync(ctx context.Context) error {
+	outcome, err := s.readKeys(ctx, nil)
+	if err != nil {
+		return err
+	}
+	return s.waitForRevision(ctx, outcome.Revision)
+}
+
+func (s *store) waitForRevision(ctx context.Context, revision control.Revision) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := s.mirror.WaitForRevision(ctx, revision); err != nil {
+		return fmt.Errorf("%w: wait for revision %d: %w", control.ErrUnavailable, revision, err)
+	}
+	return nil
+}
+
+// Commit implements control.Store.
+func (s *store) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
+	outcome, err := s.executeOps(ctx, ops, false)
+	if err != nil {
+		return 0, err
+	}
+	// The outcome is certain even if the wait fails. After a conflict, the wait lets the caller
+	// retry from its tables.
+	_ = s.waitForRevision(ctx, outcome.Revision)
+	if len(outcome.Entries) > 0 {
+		return 0, control.ErrConflict
+	}
+	return outcome.Revision, nil
+}
+
+// CommitEach implements control.Store.
+func (s *store) CommitEach(ctx context.Context, ops []control.Op) ([]control.Result, error) {
+	if err := control.ValidateKeys(ops); err != nil {
+		return nil, err
+	}
+	results := make([]control.Result, 0, len(ops))
+	for batch := range splitOps(ops) {
+		outcome, err := s.executeOps(ctx, batch, true)
+		if err != nil {
+			return nil, err
+		}
+		results = appendResults(results, batch, outcome)
+	}
+	return results, nil
+}
+
+func appendResults(results []control.Result, ops []control.Op, outcome member.Outcome) []control.Result {
+	conflicts := outcome.Entries // These are in the order of ops.
+	for _, op := range ops {
+		result := control.Result{Applied: true, Entry: control.Entry{Key: op.Key}}
+		switch {
+		case len(conflicts) > 0 && conflicts[0].Key == op.Key:
+			result, conflicts = control.Result{Entry: conflicts[0]}, conflicts[1:]
+		case op.Action == control.ActionPut:
+			result.Entry.Value, result.Entry.Revision = op.Value, outcome.Revision
+		case op.Action == control.ActionCheck:
+			result.Entry.Revision = op.ExpectedRevision
+		}
+		results = append(results, result)
+	}
+	return results
+}
+
+// splitOps splits ops into batches within the limits of one commit.
+func splitOps(ops []control.Op) iter.Seq[[]control.Op] {
+	return func(yield func([]control.Op) bool) {
+		for len(ops) > 0 {
+			count, size := 1, ops[0].Size()
+			for count < min(len(ops), control.MaxCommitOps) && size+ops[count].Size() <= control.MaxCommitBytes {
+				size += ops[count].Size()
+				count++
+			}
+			if !yield(ops[:count]) {
+				return
+			}
+			ops = ops[count:]
+		}
+	}
+}
+
+func (s *store) readKeys(ctx context.Context, keys []string) (member.Outcome, error) {
+	return s.endpoints.callAny(ctx, len(keys), func(ctx context.Context, service memberService) (member.Outcome, error) {
+		return service.Read(ctx, keys)
+	})
+}
+
+func (s *store) executeOps(ctx context.Context, ops []control.Op, independent bool) (member.Outcome, error) {
+	if err := control.ValidateCommit(ops); err != nil {
+		return member.Outcome{}, err
+	}
+	transaction := member.Transaction{ID: rand.Text(), Base: s.mirror.Revision(), Ops: ops, Independent: independent}
+	return s.endpoints.callAny(ctx, len(ops), func(ctx context.Context, service memberService) (member.Outcome, error) {
+		return service.Execute(ctx, transaction)
+	})
+}

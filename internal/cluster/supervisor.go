@@ -1,0 +1,179 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+const (
+	// Rounds are minRoundInterval apart after any change, and slow down to maxRoundInterval.
+	minRoundInterval = 10 * time.Millisecond
+	maxRoundInterval = time.Second
+	// maxWaitingInterval applies instead while a stored member waits for its peers.
+	maxWaitingInterval = 200 * time.Millisecond
+	warningInterval    = 10 * time.Second
+)
+
+// supervisor runs the rounds in which a node probes its peers, starts or discards its etcd member
+// and, as the leader, changes the set of voters.
+type supervisor struct {
+	store  *store
+	local  *localMember
+	prober *prober
+	leader *leaderDuties
+	logger *slog.Logger
+	// settled is true while etcd has a leader and a complete set of voters.
+	settled atomic.Bool
+}
+
+// run returns when ctx ends, or with ErrRemoved.
+func (s *supervisor) run(ctx context.Context) error {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	interval := minRoundInterval
+	for {
+		changed, err := s.runRound(ctx)
+		if err != nil && ctx.Err() == nil {
+			warnings.Do(func() { s.logger.Warn("cannot update the etcd membership yet", "error", err) })
+		}
+		status := s.prober.getOwnStatus()
+		// A voter keeps voting until the leader has taken it out of the quorum.
+		if (!s.store.lookUpNodeEntry(status.Node).Exists() || s.prober.refusedAsRemoved.Load()) && !status.View.HasLeader {
+			return ErrRemoved
+		}
+		switch interval = min(interval*3/2, maxRoundInterval); {
+		case changed:
+			interval = minRoundInterval
+		case status.State == voters.MemberStored:
+			interval = min(interval, maxWaitingInterval)
+		}
+		select {
+		case <-time.After(interval - minRoundInterval):
+		case <-s.prober.wake:
+		case <-ctx.Done():
+		}
+		if !sleepFor(ctx, minRoundInterval) {
+			return nil
+		}
+	}
+}
+
+// runRound reports whether it changed a member.
+func (s *supervisor) runRound(ctx context.Context) (bool, error) {
+	answers, heard := s.probePeers(ctx)
+	copyErr := s.adoptNewerState(ctx, answers)
+	changed, memberErr := s.updateOwnMember(heard)
+	own := s.prober.getOwnStatus()
+	if own.View.HasLeader {
+		s.store.endpoints.recordLeaderSeen()
+	}
+	answers[own.Node] = own
+	var leaderErr error
+	if running := s.local.running.Load(); running != nil && own.View.IsLeader {
+		var stepped bool
+		stepped, leaderErr = s.leader.performDuties(ctx, running, answers)
+		changed = changed || stepped
+	}
+	s.settled.Store(own.State != voters.MemberStored && isSettled(s.store.nodes.List(), answers))
+	return changed, errors.Join(copyErr, memberErr, leaderErr)
+}
+
+// isSettled reports whether a leader has a complete set of voters, and the node table shows them.
+func isSettled(nodes []control.NodeInfo, statuses map[control.NodeID]voters.Status) bool {
+	for _, status := range statuses {
+		if status.View.IsLeader && voters.IsSettled(nodes, status.View.Members) {
+			return !slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.Voter != isVoter(status.View, node.ID) })
+		}
+	}
+	return false
+}
+
+// probePeers probes the voters. The leader, and a node that is not settled, probe all nodes.
+func (s *supervisor) probePeers(ctx context.Context) (answers, heard map[control.NodeID]voters.Status) {
+	own := s.prober.getOwnStatus()
+	settled := s.settled.Load()
+	targets := slices.DeleteFunc(slices.Clone(s.store.nodes.List()), func(node control.NodeInfo) bool {
+		return node.ID == own.Node || settled && !own.View.IsLeader && !node.Voter
+	})
+	starting := time.Since(s.prober.startedAt) < startTimeout
+	return s.prober.probeNodes(ctx, targets, func(target control.NodeInfo) bool {
+		if own.View.IsLeader { // A new learner starts its member once it has heard of it.
+			return slices.ContainsFunc(own.View.Members, func(m voters.Member) bool { return m.Learner && m.Node() == target.ID })
+		}
+		return target.Voter && starting && !settled
+	})
+}
+
+// adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a
+// quorum, and after a restore has started a new lineage.
+func (s *supervisor) adoptNewerState(ctx context.Context, answers map[control.NodeID]voters.Status) error {
+	revision := s.store.mirror.Revision()
+	newest := voters.Status{Revision: revision}
+	for _, status := range answers {
+		if status.Revision > newest.Revision {
+			newest = status
+		}
+	}
+	source, found := s.store.nodes.Get(newest.Node)
+	if !found || s.store.endpoints.hasQuorum() && member.GetLineage(newest.Revision) == member.GetLineage(revision) {
+		return nil
+	}
+	return s.store.copyFrom(ctx, source)
+}
+
+// updateOwnMember starts or discards this node's member, and reports whether it did.
+func (s *supervisor) updateOwnMember(peers map[control.NodeID]voters.Status) (bool, error) {
+	lineage := member.GetLineage(s.store.mirror.Revision())
+	for id, peer := range peers {
+		if member.GetLineage(peer.View.MinIndex) != lineage {
+			peer.View = voters.View{}
+			peers[id] = peer
+		}
+	}
+	own, storedName := s.local.getStatus()
+	if own.State == voters.MemberAbsent {
+		return s.joinIfAdded(own.MemberName, peers)
+	}
+	running := s.local.running.Load()
+	fate := voters.DecideMemberFate(voters.OwnMember{
+		Node: own.Node, Name: storedName, Position: own.Position, Running: running != nil, Waited: time.Since(s.prober.startedAt),
+	}, s.store.nodes.List(), peers)
+	if running != nil && running.HasStopped() || member.GetLineage(own.Position.JoinIndex) < lineage {
+		fate = voters.FateDiscardRemoved
+	}
+	var err error
+	switch fate {
+	case voters.FateKeep:
+		return false, nil
+	case voters.FateResume:
+		s.logger.Info("etcd has no leader; resuming the member on disk", "member", storedName)
+		err = s.local.startMember(nil)
+	case voters.FateDiscardRemoved:
+		s.logger.Info("deleting an etcd member that has been removed", "member", storedName)
+		err = s.local.discardMember()
+	case voters.FateDiscardRolledBack:
+		s.logger.Warn("the control directory was rolled back; its etcd member will not vote", "member", storedName)
+		err = s.local.discardMember()
+	}
+	return err == nil, err
+}
+
+func (s *supervisor) joinIfAdded(offeredName string, peers map[control.NodeID]voters.Status) (bool, error) {
+	for _, peer := range peers {
+		if _, added := peer.View.FindMember(offeredName); added && peer.View.IsLeader {
+			s.logger.Info("joining etcd as a learner", "member", offeredName)
+			err := s.local.joinAsLearner(offeredName, peer.View)
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

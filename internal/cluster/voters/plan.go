@@ -1,0 +1,192 @@
+package voters
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const (
+	smallVoterCount  = 3
+	largeVoterCount  = 5
+	largeClusterSize = 7
+	// ReplacementDelay is how long a voter may be unreachable before another node takes its vote.
+	ReplacementDelay = 30 * time.Second
+)
+
+// Action is a kind of membership change.
+type Action string
+
+// The actions of a Step.
+const (
+	ActionNone          Action = ""
+	ActionAddLearner    Action = "add learner"
+	ActionPromote       Action = "promote"
+	ActionRemove        Action = "remove"
+	ActionMoveLeader    Action = "move leader"
+	ActionUpdateAddress Action = "update address"
+)
+
+// Step is one membership change.
+type Step struct {
+	Action Action
+	// Member has no ID for ActionAddLearner.
+	Member Member
+}
+
+// Situation is what the leader knows.
+type Situation struct {
+	Leader  control.NodeID
+	Nodes   []control.NodeInfo
+	Members []Member
+	// Statuses holds the nodes that have just answered, the leader among them.
+	Statuses map[control.NodeID]Status
+	// Silences holds the time since each node last answered.
+	Silences map[control.NodeID]time.Duration
+}
+
+// CountRequiredVoters returns the number of voters for a node table.
+func CountRequiredVoters(nodes []control.NodeInfo) int {
+	count := 0
+	for _, node := range nodes {
+		if !node.Draining {
+			count++
+		}
+	}
+	if count >= largeClusterSize {
+		return largeVoterCount
+	}
+	return min(count, smallVoterCount)
+}
+
+// IsSettled reports whether members is a complete set of voters for nodes.
+func IsSettled(nodes []control.NodeInfo, members []Member) bool {
+	return len(members) == CountRequiredVoters(nodes) && !slices.ContainsFunc(members, func(m Member) bool { return m.Learner })
+}
+
+// Plan returns the next change toward the best set of voters. A working voter is removed only after
+// its successor has been promoted.
+func Plan(s Situation) Step {
+	chosen := s.chooseVoters()
+	if step := s.planRepair(chosen); step.Action != ActionNone {
+		return step
+	}
+	complete := true
+	for _, node := range s.Nodes {
+		member, exists := s.findMember(node.ID)
+		switch {
+		case exists && member.Address != node.ControlAddress && s.isHealthy(member):
+			member.Address = node.ControlAddress
+			return Step{ActionUpdateAddress, member}
+		case chosen[node.ID] && !exists:
+			return Step{ActionAddLearner, Member{Name: s.Statuses[node.ID].MemberName, Address: node.ControlAddress, Learner: true}}
+		case chosen[node.ID] && member.Learner:
+			complete = false
+		}
+	}
+	for _, member := range s.Members {
+		if complete && !chosen[member.Node()] && s.keepsQuorumWithout(member) {
+			return s.planRemoval(member)
+		}
+	}
+	return Step{}
+}
+
+// planRepair removes a member that can never vote again, or promotes a learner.
+func (s Situation) planRepair(chosen map[control.NodeID]bool) Step {
+	for _, member := range s.Members {
+		status, answered := s.Statuses[member.Node()]
+		abandoned := answered && status.MemberName != member.Name
+		orphaned := !slices.ContainsFunc(s.Nodes, func(n control.NodeInfo) bool { return n.ID == member.Node() })
+		if (abandoned || orphaned || member.Learner && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
+			return s.planRemoval(member)
+		}
+	}
+	for _, member := range s.Members {
+		if member.Learner && s.isHealthy(member) {
+			return Step{ActionPromote, member}
+		}
+	}
+	return Step{}
+}
+
+func (s Situation) planRemoval(removed Member) Step {
+	if removed.Node() != s.Leader {
+		return Step{ActionRemove, removed}
+	}
+	for _, member := range s.Members {
+		if member != removed && !member.Learner && s.isHealthy(member) {
+			return Step{ActionMoveLeader, member}
+		}
+	}
+	return Step{}
+}
+
+func (s Situation) findMember(node control.NodeID) (Member, bool) {
+	for _, member := range s.Members {
+		if member.Node() == node {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+func (s Situation) isHealthy(member Member) bool {
+	status := s.Statuses[member.Node()]
+	return status.State == MemberRunning && status.MemberName == member.Name && status.View.HasLeader
+}
+
+func (s Situation) keepsQuorumWithout(removed Member) bool {
+	voterCount, healthyCount := 0, 0
+	for _, member := range s.Members {
+		if member != removed && !member.Learner {
+			voterCount++
+			if s.isHealthy(member) {
+				healthyCount++
+			}
+		}
+	}
+	return healthyCount > voterCount/2
+}
+
+// chooseVoters picks the best remaining node until there are enough.
+func (s Situation) chooseVoters() map[control.NodeID]bool {
+	candidates := slices.DeleteFunc(slices.Clone(s.Nodes), func(node control.NodeInfo) bool {
+		status, answered := s.Statuses[node.ID]
+		_, isMember := s.findMember(node.ID)
+		return node.Draining || !isMember && (!answered || status.State == MemberRunning)
+	})
+	chosen := map[control.NodeID]bool{}
+	domainCounts := map[string]int{}
+	for range min(CountRequiredVoters(s.Nodes), len(candidates)) {
+		slices.SortFunc(candidates, func(a, b control.NodeInfo) int {
+			return slices.Compare(s.rankNode(a, domainCounts), s.rankNode(b, domainCounts))
+		})
+		best := candidates[0]
+		candidates, chosen[best.ID] = candidates[1:], true
+		if best.FailureDomain != "" {
+			domainCounts[best.FailureDomain]++
+		}
+	}
+	return chosen
+}
+
+// rankNode returns a sort key; the lowest key is the best voter.
+func (s Situation) rankNode(node control.NodeInfo, domainCounts map[string]int) []int {
+	member, isMember := s.findMember(node.ID)
+	_, answered := s.Statuses[node.ID]
+	isVoter := isMember && !member.Learner
+	available := answered || isVoter && s.Silences[node.ID] < ReplacementDelay
+	return []int{
+		rankTrueFirst(available), domainCounts[node.FailureDomain], rankTrueFirst(node.VoterOnly),
+		rankTrueFirst(isVoter), rankTrueFirst(isMember), rankTrueFirst(answered), int(node.ID),
+	}
+}
+
+func rankTrueFirst(value bool) int {
+	if value {
+		return 0
+	}
+	return 1
+}

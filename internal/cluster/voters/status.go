@@ -1,0 +1,96 @@
+// Package voters decides which nodes vote in etcd: Plan gives the leader its next membership
+// change, and DecideMemberFate tells a node what to do with the member on its own disk.
+//
+// A member that has stopped is never trusted while the others have a quorum. They remove it, and
+// its node joins as a new learner, so a rolled-back disk need not even be detected. Only a cluster
+// with no leader resumes members from disk, after checking them against what other nodes witnessed.
+//
+// The package is pure: it does no I/O, reads no clock and imports only package control.
+package voters
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// Member is one member of etcd.
+type Member struct {
+	ID uint64
+	// Name comes from FormatMemberName. It is never used for a second member.
+	Name    string
+	Address string
+	Learner bool
+}
+
+// FormatMemberName returns the name of a member of node. nonce must be new.
+func FormatMemberName(node control.NodeID, nonce string) string { return node.String() + "-" + nonce }
+
+// Node returns the node that runs the member.
+func (m Member) Node() control.NodeID {
+	text, _, _ := strings.Cut(m.Name, "-")
+	id, _ := strconv.ParseUint(text, 10, 16) // A malformed name belongs to no node, which is ID 0.
+	return control.NodeID(id)
+}
+
+// View is what a running member knows of etcd. Members includes every change up to MinIndex of
+// the log, and none after MaxIndex.
+type View struct {
+	HasLeader, IsLeader bool
+	Members             []Member
+	MinIndex, MaxIndex  uint64
+}
+
+// FindMember returns the member with the given name.
+func (v View) FindMember(name string) (Member, bool) {
+	index := slices.IndexFunc(v.Members, func(m Member) bool { return m.Name == name })
+	if index < 0 {
+		return Member{}, false
+	}
+	return v.Members[index], true
+}
+
+// DiskPosition orders the states of one node's disk over time.
+type DiskPosition struct {
+	// JoinIndex is a log index at or after the addition of the node's member.
+	JoinIndex uint64
+	// Generation rises every second while the member runs. It is durable before it is reported.
+	Generation uint64
+}
+
+// IsBefore reports whether p is an older state than other.
+func (p DiskPosition) IsBefore(other DiskPosition) bool {
+	return cmp.Or(cmp.Compare(p.JoinIndex, other.JoinIndex), cmp.Compare(p.Generation, other.Generation)) < 0
+}
+
+// MemberState is the state of a node's own member.
+type MemberState uint8
+
+// The states of a node's member.
+const (
+	// MemberAbsent means that the node has no member.
+	MemberAbsent MemberState = iota
+	// MemberStored means that an earlier process left a member on disk, which is not running.
+	MemberStored
+	// MemberRunning means that the member takes part in etcd.
+	MemberRunning
+)
+
+// Status is what nodes tell each other about once a second.
+type Status struct {
+	Node  control.NodeID
+	State MemberState
+	// MemberName is the name of the running member, or else the name under which the node offers
+	// to join. It is never the name of a stored member.
+	MemberName string
+	Position   DiskPosition
+	// View is zero unless the member is running.
+	View View
+	// Witnessed holds the newest Position that each other node has reported to this one.
+	Witnessed map[control.NodeID]DiskPosition
+	// Revision is that of the node's copy of the control state.
+	Revision control.Revision
+}
