@@ -1,0 +1,110 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/fieldcam/client"
+)
+
+func init() {
+	rootCommand.AddCommand(newCommandGroup("camera", "Register, list and change cameras; CAMERA is a name or id:NUMBER",
+		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newCameraRevokeCommand(), newCameraApproveDeviceCommand(),
+		newClientCommand("show CAMERA", "Show a camera's state, backlog and modems", cobra.ExactArgs(1), runOnCamera(showCamera)),
+		newClientCommand("rename CAMERA NAME", "Rename a camera", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
+			return updateCamera(in, id, client.CameraUpdate{Name: in.arguments[1]})
+		})),
+		newClientCommand("move CAMERA GROUP", "Move a camera to another group", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
+			return updateCamera(in, id, client.CameraUpdate{Group: in.arguments[1]})
+		})),
+		newClientCommand("rotate CAMERA...", "Replace stream keys, revoked or not, and print the new ones", cobra.MinimumNArgs(1), runOnCameras(rotateKeys)),
+		newClientCommand("approve-footage CAMERA", "Accept what a camera captured while its key was revoked", cobra.ExactArgs(1), runOnCamera(func(in invocation, id client.CameraID) error {
+			return in.printConfirmation(in.client.ApproveFootage(in.ctx, id), "Approved the withheld footage of %s.", in.arguments[0])
+		})),
+	))
+}
+
+func newCameraListCommand() *cobra.Command {
+	var filter client.CameraFilter
+	command := newClientCommand("list", "List cameras", cobra.NoArgs, func(in invocation) error {
+		list, err := in.client.ListCameras(in.ctx, filter)
+		if err != nil {
+			return err
+		}
+		return in.printResult(list.Cameras, func(table textTable) { addCameraRows(table, list.Cameras...) })
+	})
+	flags := command.Flags()
+	flags.StringVar(&filter.Search, "search", "", "only names or groups that contain `text`")
+	flags.StringVar(&filter.Group, "group", "", "only this `group`")
+	addChoiceFlag(command, &filter.State, "state", "only this `state`", "live", "no_video", "offline", "never_connected", "revoked")
+	flags.Func("silent-for", "only cameras with no contact for this `duration`, such as 10m or 7d", func(text string) (err error) {
+		filter.SilentFor, err = parseDurationArgument(text)
+		return err
+	})
+	flags.Int64Var(&filter.MinBacklogBytes, "min-backlog-bytes", 0, "only cameras with at least this many `bytes` to upload")
+	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")
+	flags.BoolVar(&filter.NeedsApproval, "needs-approval", false, "only cameras with a provisional device or withheld footage")
+	addChoiceFlag(command, &filter.Sort, "sort", "sort by `field`", "name", "id", "last_contact", "backlog")
+	flags.IntVar(&filter.Limit, "limit", 0, "list at most `count` cameras")
+	return command
+}
+
+func addCameraRows(table textTable, cameras ...client.Camera) {
+	table.addRow("ID", "NAME", "GROUP", "STATE", "LAST CONTACT", "BACKLOG", "NOTES")
+	for _, camera := range cameras {
+		notes := joinConditions([]string{"spool full", "provisional device", "withheld footage"},
+			camera.SpoolFull, len(camera.ProvisionalDevices) > 0, len(camera.Withheld) > 0)
+		table.addRow(camera.ID, camera.Name, camera.Group, camera.State, formatTimestamp(camera.LastContact), formatByteCount(camera.BacklogBytes), notes)
+	}
+}
+
+func showCamera(in invocation, id client.CameraID) error {
+	camera, err := in.client.GetCamera(in.ctx, id)
+	if err != nil {
+		return err
+	}
+	return in.printResult(camera, func(table textTable) {
+		addCameraRows(table, camera.Camera)
+		table.addRow()
+		table.addRow("Last video:", formatTimestamp(camera.LastVideo))
+		table.addRow("Bitrate target:", fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps))
+		table.addRow("Lost frames:", camera.LostFrames)
+		if camera.OwnerNode != 0 {
+			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d", camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
+		}
+		if camera.Position != nil {
+			table.addRow("Position:", fmt.Sprintf("%.6f, %.6f", camera.Position.Latitude, camera.Position.Longitude))
+		}
+		if len(camera.ProvisionalDevices) > 0 {
+			table.addRow("Provisional devices:", strings.Join(camera.ProvisionalDevices, ", "))
+		}
+		for _, period := range camera.Withheld {
+			table.addRow("Withheld footage:", formatTimestamp(period.Start)+" to "+formatTimestamp(period.End))
+		}
+		table.addRow()
+		table.addRow("MODEM", "STATE", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
+		for _, modem := range camera.Modems {
+			table.addRow(modem.Name, modem.State, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
+		}
+	})
+}
+
+func updateCamera(in invocation, id client.CameraID, update client.CameraUpdate) error {
+	camera, err := in.client.UpdateCamera(in.ctx, id, update)
+	if err != nil {
+		return err
+	}
+	return in.printResult(camera, func(table textTable) { addCameraRows(table, camera) })
+}
+
+func newCameraApproveDeviceCommand() *cobra.Command {
+	var device string
+	command := newClientCommand("approve-device CAMERA", "Enroll a camera's provisional device instead of its earlier one", cobra.ExactArgs(1),
+		runOnCamera(func(in invocation, id client.CameraID) error {
+			return in.printConfirmation(in.client.ApproveDevice(in.ctx, id, device), "Approved the provisional device of %s.", in.arguments[0])
+		}))
+	command.Flags().StringVar(&device, "device", "", "device `ID` from \"camera show\", if the camera has several")
+	return command
+}

@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/fieldcam/client"
+)
+
+func newCameraAddCommand() *cobra.Command {
+	var group string
+	command := newClientCommand("add NAME...", "Register cameras and print their stream keys", cobra.MinimumNArgs(1), func(in invocation) error {
+		var cameras []client.NewCamera
+		for _, name := range in.arguments {
+			cameras = append(cameras, client.NewCamera{Name: name, Group: group})
+		}
+		keys, err := in.client.AddCameras(in.ctx, cameras...)
+		return errors.Join(printStreamKeys(in, keys), err)
+	})
+	command.Example = `  fieldcam camera add "Unit 214" --group patrol > unit-214.key`
+	command.Flags().StringVar(&group, "group", "default", "camera `group`")
+	return command
+}
+
+func rotateKeys(in invocation, ids []client.CameraID) error {
+	var keys []client.CameraKey
+	for _, id := range ids {
+		key, err := in.client.RotateKey(in.ctx, id)
+		if err != nil {
+			return errors.Join(printStreamKeys(in, keys), err)
+		}
+		if key.Pending {
+			in.PrintErrf("An unreachable node may still accept the old key of %s.\n", key.Name)
+		}
+		keys = append(keys, key)
+	}
+	return printStreamKeys(in, keys)
+}
+
+// printStreamKeys prints a single key alone, so that the output is a key file, and several as CSV.
+func printStreamKeys(in invocation, keys []client.CameraKey) error {
+	switch {
+	case len(keys) == 0:
+		return nil
+	case clientFlags.json:
+		return in.printJSON(keys)
+	case len(keys) > 1:
+		return writeKeysCSV(in.OutOrStdout(), keys, true)
+	}
+	in.PrintErrf("Stream key of %s (id:%d, group %s). It is not shown again.\n", keys[0].Name, keys[0].ID, keys[0].Group)
+	_, err := fmt.Fprintln(in.OutOrStdout(), keys[0].StreamKey)
+	return err
+}
+
+func writeKeysCSV(output io.Writer, keys []client.CameraKey, hasHeader bool) error {
+	var records [][]string
+	if hasHeader {
+		records = append(records, []string{"id", "name", "group", "stream_key"})
+	}
+	for _, key := range keys {
+		records = append(records, []string{fmt.Sprint(key.ID), key.Name, key.Group, key.StreamKey})
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}
+
+func newCameraImportCommand() *cobra.Command {
+	var (
+		keysPath string
+		isDryRun bool
+	)
+	command := newClientCommand("import FILE", `Add and regroup cameras from a CSV file with the columns "name" and "group"`, cobra.ExactArgs(1), func(in invocation) error {
+		sheet, err := os.ReadFile(in.arguments[0])
+		if err != nil {
+			return err
+		}
+		var result client.ImportResult
+		if isDryRun {
+			result, err = in.client.ImportCameras(in.ctx, sheet, true)
+		} else {
+			result, err = importAndSaveKeys(in, sheet, keysPath)
+		}
+		if err != nil {
+			return err
+		}
+		return in.printResult(result, func(table textTable) {
+			table.addRow("New cameras:", len(result.Added))
+			table.addRow("Moved to another group:", result.UpdatedCount)
+			table.addRow("Unchanged:", result.UnchangedCount)
+			if len(result.IgnoredColumns) > 0 {
+				table.addRow("Ignored columns:", fmt.Sprintf("%q", result.IgnoredColumns))
+			}
+			if isDryRun {
+				table.addRow("Dry run:", "nothing was changed")
+			} else if len(result.Added) > 0 {
+				table.addRow("Stream keys:", keysPath)
+			}
+		})
+	})
+	command.ValidArgsFunction = cobra.FixedCompletions([]string{"csv", "tsv", "txt"}, cobra.ShellCompDirectiveFilterFileExt)
+	command.Flags().StringVar(&keysPath, "keys-file", "stream-keys.csv", "CSV `file` to which the new cameras' stream keys are appended")
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "check the file and change nothing")
+	return command
+}
+
+// importAndSaveKeys opens the keys file first, because keys that cannot be saved are lost. It
+// appends, so that repeating an import keeps the keys of the earlier one.
+func importAndSaveKeys(in invocation, sheet []byte, keysPath string) (client.ImportResult, error) {
+	file, err := os.OpenFile(keysPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return client.ImportResult{}, fmt.Errorf("open --keys-file: %w", err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return client.ImportResult{}, err
+	}
+	result, err := in.client.ImportCameras(in.ctx, sheet, false)
+	if len(result.Added) > 0 {
+		err = errors.Join(err, writeKeysCSV(file, result.Added, info.Size() == 0), file.Sync())
+	}
+	return result, err
+}
+
+func newCameraRevokeCommand() *cobra.Command {
+	var timeout time.Duration
+	command := newClientCommand("revoke CAMERA...", "Revoke stream keys; saved footage stays", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+		ctx, cancel := context.WithTimeout(in.ctx, timeout)
+		defer cancel()
+		return in.printConfirmation(in.client.RevokeCameras(ctx, ids...), "Revoked stream keys: %d. No node accepts them any more.", len(ids))
+	}))
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for a pending revocation")
+	return command
+}

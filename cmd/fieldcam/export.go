@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"example.com/fieldcam/client"
+)
+
+const (
+	terminalProgressInterval = 100 * time.Millisecond
+	loggedProgressInterval   = 2 * time.Second
+	downloadBufferSize       = 256 << 10
+)
+
+func init() {
+	rootCommand.AddCommand(newExportCommand(), newClientCommand("export-key", "Print the public key that verifies this cluster's exports", cobra.NoArgs, func(in invocation) error {
+		key, err := in.client.GetExportKey(in.ctx)
+		if err != nil {
+			return err
+		}
+		return in.printResult(key, func(table textTable) { table.addRow(key.PublicKey) })
+	}))
+}
+
+func newExportCommand() *cobra.Command {
+	var (
+		request    client.ExportRequest
+		outputPath string
+	)
+	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
+		runOnCameras(func(in invocation, ids []client.CameraID) error {
+			request.Cameras = ids
+			return saveDownload(in, outputPath, func() (*client.Download, error) { return in.client.Export(in.ctx, request) })
+		}))
+	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
+	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
+	command.Flags().StringVarP(&outputPath, "output", "o", "", "new `file` to write, or - for standard output (default fieldcam-export-START.zip)")
+	return addPeriodFlags(command, &request.Period)
+}
+
+// saveDownload writes a new file that appears only once it is complete.
+func saveDownload(in invocation, path string, startDownload func() (*client.Download, error)) error {
+	if err := checkFileAbsent(path); err != nil {
+		return err
+	}
+	download, err := startDownload()
+	if err != nil {
+		return err
+	}
+	defer download.Close()
+	if path == "-" {
+		_, err := copyWithProgress(in, in.OutOrStdout(), download)
+		return err
+	}
+	path = cmp.Or(path, filepath.Base(download.FileName))
+	if err := checkFileAbsent(path); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	size, err := copyWithProgress(in, file, download)
+	if err != nil {
+		return fmt.Errorf("download %s: %w", path, err)
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return in.printResult(map[string]any{"path": path, "size_bytes": size}, func(table textTable) {
+		table.addRow(fmt.Sprintf("Wrote %s (%s).", path, formatByteCount(size)))
+	})
+}
+
+func checkFileAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("output file %q already exists; remove it or name another", path)
+	}
+	return nil
+}
+
+func copyWithProgress(in invocation, output io.Writer, download *client.Download) (int64, error) {
+	progress := &progressWriter{output: output, log: in.ErrOrStderr(), estimatedBytes: download.EstimatedBytes, interval: loggedProgressInterval, lineEnd: "\n", printedAt: time.Now()}
+	if term.IsTerminal(int(os.Stderr.Fd())) {
+		progress.interval, progress.lineEnd = terminalProgressInterval, "\x1b[K\r"
+		defer in.PrintErr(progress.lineEnd)
+	}
+	return io.CopyBuffer(progress, download, make([]byte, downloadBufferSize))
+}
+
+// progressWriter passes data to output and reports its amount to log once per interval.
+type progressWriter struct {
+	output, log                  io.Writer
+	writtenBytes, estimatedBytes int64
+	interval                     time.Duration
+	lineEnd                      string
+	printedAt                    time.Time
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	if time.Since(w.printedAt) >= w.interval {
+		w.printedAt = time.Now()
+		share := ""
+		if w.estimatedBytes > 0 {
+			share = fmt.Sprintf(" of about %s (%d%%)", formatByteCount(w.estimatedBytes), min(100*w.writtenBytes/w.estimatedBytes, 99))
+		}
+		fmt.Fprint(w.log, "Received ", formatByteCount(w.writtenBytes), share, w.lineEnd)
+	}
+	w.writtenBytes += int64(len(data))
+	return w.output.Write(data)
+}

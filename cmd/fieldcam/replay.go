@@ -1,0 +1,76 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"example.com/fieldcam/client"
+)
+
+func init() { rootCommand.AddCommand(newTimelineCommand(), newReplayCommand()) }
+
+func newTimelineCommand() *cobra.Command {
+	var period client.TimeRange
+	return addPeriodFlags(newClientCommand("timeline CAMERA", "Show which parts of a period are saved, still uploading or missing", cobra.ExactArgs(1),
+		runOnCamera(func(in invocation, id client.CameraID) error {
+			timeline, err := in.client.GetTimeline(in.ctx, id, period)
+			if err != nil {
+				return err
+			}
+			return in.printResult(timeline.Ranges, func(table textTable) {
+				table.addRow("START", "END", "LENGTH", "STATE")
+				for _, part := range timeline.Ranges {
+					table.addRow(formatTimestamp(part.Start), formatTimestamp(part.End), part.End.Sub(part.Start).Round(time.Millisecond), part.State)
+				}
+			})
+		})), &period)
+}
+
+func newReplayCommand() *cobra.Command {
+	var period client.TimeRange
+	command := newClientCommand("replay CAMERA", "Write recorded video to standard output as an H.264 Annex B stream", cobra.ExactArgs(1),
+		runOnCamera(func(in invocation, id client.CameraID) error {
+			if term.IsTerminal(int(os.Stdout.Fd())) {
+				return errors.New("standard output is a terminal; redirect it to a file or a player")
+			}
+			output := bufio.NewWriterSize(in.OutOrStdout(), downloadBufferSize)
+			for item, err := range in.client.Replay(in.ctx, id, period) {
+				if err == nil {
+					err = writeReplayItem(in, output, item)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return output.Flush()
+		}))
+	command.Example = `  fieldcam replay "Unit 214" --start 5m | ffplay -`
+	return addPeriodFlags(command, &period)
+}
+
+func writeReplayItem(in invocation, output io.Writer, item client.ReplayItem) error {
+	if item.Gap != nil {
+		in.PrintErrf("No video from %s to %s: %s\n", formatTimestamp(item.Gap.Start), formatTimestamp(item.Gap.End), item.Gap.Reason)
+		return nil
+	}
+	if item.Frame.Track != client.TrackVideo {
+		return nil
+	}
+	var units h264.AVCC
+	if err := units.Unmarshal(item.Frame.Payload); err != nil {
+		return fmt.Errorf("parse frame %d as H.264: %w", item.Frame.Sequence, err)
+	}
+	encoded, err := h264.AnnexB(units).Marshal()
+	if err == nil {
+		_, err = output.Write(encoded)
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/fieldcam/client"
+)
+
+const unlimitedRetention = "forever"
+
+func init() {
+	rootCommand.AddCommand(
+		newCommandGroup("retention", "Show and set how long each camera group's footage is kept",
+			newClientCommand("list", "List camera groups and their retention periods", cobra.NoArgs, listRetention),
+			newClientCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or 30d; "forever" keeps all`, cobra.ExactArgs(2), setRetention),
+		),
+		newCommandGroup("hold", "Manage legal holds, whose footage outlasts retention",
+			newHoldAddCommand(),
+			newClientCommand("list [CASE]", "List all holds, or those of one case number", cobra.MaximumNArgs(1), listHolds),
+			newClientCommand("release HOLD_ID", "Release a hold; footage past retention is then deleted", cobra.ExactArgs(1), func(in invocation) error {
+				return in.printConfirmation(in.client.ReleaseHold(in.ctx, in.arguments[0]), "Released hold %s.", in.arguments[0])
+			}),
+		),
+	)
+}
+
+func listRetention(in invocation) error {
+	groups, err := in.client.ListGroups(in.ctx)
+	if err != nil {
+		return err
+	}
+	return in.printResult(groups, func(table textTable) {
+		table.addRow("GROUP", "CAMERAS", "RETENTION")
+		for _, group := range groups {
+			table.addRow(group.Name, group.CameraCount, formatRetention(time.Duration(group.RetentionSeconds)*time.Second))
+		}
+	})
+}
+
+func setRetention(in invocation) (err error) {
+	group, text := in.arguments[0], strings.ToLower(in.arguments[1])
+	var period time.Duration
+	if text != unlimitedRetention {
+		// "6m" for six months would delete all but six minutes, so minutes are refused.
+		if period, err = parseDurationArgument(text); err != nil || period == 0 || strings.Contains(text, "m") {
+			return fmt.Errorf("period %q is not %q or a positive number of days, hours or seconds, such as 180d, 72h or 90s", text, unlimitedRetention)
+		}
+	}
+	return in.printConfirmation(in.client.SetRetention(in.ctx, group, period), "Retention of group %s: %s.", group, formatRetention(period))
+}
+
+func formatRetention(period time.Duration) string {
+	const day = hoursPerDay * time.Hour
+	switch {
+	case period == 0:
+		return unlimitedRetention
+	case period%day == 0:
+		return fmt.Sprintf("%dd", period/day)
+	default:
+		return period.String()
+	}
+}
+
+func newHoldAddCommand() *cobra.Command {
+	var request client.NewHold
+	command := newClientCommand("add CAMERA...", "Place a legal hold on a period of footage", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+		request.Cameras = ids
+		hold, err := in.client.AddHold(in.ctx, request)
+		if err != nil {
+			return err
+		}
+		return in.printResult(hold, func(table textTable) { addHoldRows(table, hold) })
+	}))
+	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number`")
+	command.Flags().StringVar(&request.Note, "note", "", "`text` that describes the hold")
+	cobra.CheckErr(command.MarkFlagRequired("case"))
+	return addPeriodFlags(command, &request.TimeRange)
+}
+
+func listHolds(in invocation) error {
+	holds, err := in.client.ListHolds(in.ctx)
+	if err != nil {
+		return err
+	}
+	matches := []client.Hold{}
+	for _, hold := range holds {
+		if len(in.arguments) == 0 || strings.EqualFold(hold.CaseNumber, in.arguments[0]) {
+			matches = append(matches, hold)
+		}
+	}
+	return in.printResult(matches, func(table textTable) { addHoldRows(table, matches...) })
+}
+
+func addHoldRows(table textTable, holds ...client.Hold) {
+	table.addRow("ID", "CASE", "START", "END", "CREATED BY", "CAMERAS", "NOTE")
+	for _, hold := range holds {
+		table.addRow(hold.ID, hold.CaseNumber, formatTimestamp(hold.Start), formatTimestamp(hold.End), hold.CreatedBy, strings.Join(hold.CameraNames, ", "), hold.Note)
+	}
+}
