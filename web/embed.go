@@ -7,5 +7,5 @@ import "embed"
 
 // Files holds the console, with index.html at its root.
 //
-//go:embed *.html
+//go:embed *.html *.svg */*
 var Files embed.FS

@@ -1,0 +1,26 @@
+import { pollRepeatedly } from "./async.js";
+import { setClusterTime } from "./clock.js";
+import { createElement } from "./dom.js";
+import { createIcon } from "./icons.js";
+import { learnAddresses, requestJSON } from "./request.js";
+
+const POLL_INTERVAL_MS = 2000;
+const UNREACHABLE_MESSAGE = "No node answers. Check this computer's network connection. The console keeps trying.";
+
+/** Returns the banner of cluster alarms. Its polls also refresh the node addresses and cluster time. */
+export function createAlarmBanner() {
+  const banner = createElement("div", { className: "alarms", role: "alert" });
+  /** @param {string[]} messages */
+  const showMessages = (messages) => {
+    if (banner.textContent === messages.join("")) return;
+    banner.replaceChildren(...messages.map((message) => createElement("p", {}, createIcon("warning"), createElement("span", {}, message))));
+  };
+  pollRepeatedly(async () => {
+    /** @type {{alarms: {message: string}[] | null, addresses: string[], time: string}} */
+    const { alarms, addresses, time } = await requestJSON("GET", "/alarms");
+    learnAddresses(addresses);
+    setClusterTime(Date.parse(time));
+    showMessages((alarms ?? []).map((alarm) => alarm.message));
+  }, { getIntervalMs: () => POLL_INTERVAL_MS, onError: () => showMessages([UNREACHABLE_MESSAGE]) });
+  return banner;
+}

@@ -1,0 +1,67 @@
+/** @typedef {Node | string | false | null | undefined} Child */
+
+/**
+ * Creates an element. A property whose name has a hyphen, such as "aria-label", is set as an
+ * attribute. String children become text nodes, never markup; empty children are left out.
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]> & {[attribute: `${string}-${string}`]: string}} [properties]
+ * @param {...Child} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, properties, ...children) {
+  const element = document.createElement(tag);
+  element.append(.../** @type {(Node | string)[]} */ (children.filter(Boolean)));
+  for (const [name, value] of Object.entries(properties ?? {})) {
+    if (name.includes("-")) element.setAttribute(name, String(value));
+    else Reflect.set(element, name, value);
+  }
+  return element;
+}
+
+/**
+ * @param {keyof SVGElementTagNameMap} tag
+ * @param {Record<string, string>} attributes
+ * @param {...Node} children
+ */
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Sets an element's text only if it differs, which avoids a layout and a screen reader announcement.
+ * @param {Element} element
+ * @param {string} text
+ */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/**
+ * Opens a modal dialog, which is removed when it closes.
+ * @param {string} title
+ * @param {...Child} children
+ */
+export function openDialog(title, ...children) {
+  const dialog = createElement("dialog", { "aria-label": title }, createElement("h2", {}, title), ...children);
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  dialog.showModal();
+  return dialog;
+}
+
+const TOAST_DURATION_MS = 5000;
+
+/**
+ * Shows a short message in place of the previous one.
+ * @param {string} message
+ */
+export function showToast(message) {
+  document.querySelector(".toast")?.remove();
+  const toast = createElement("div", { className: "toast", role: "status" }, message);
+  (document.fullscreenElement ?? document.body).append(toast);
+  setTimeout(() => toast.remove(), TOAST_DURATION_MS);
+}

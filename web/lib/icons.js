@@ -1,0 +1,39 @@
+import { createElement, createSvgElement } from "./dom.js";
+
+/** Stroked paths on a 24 by 24 grid. */
+const ICON_PATHS = {
+  chart: "M5 20v-5M10 20v-9M15 20V8M20 20V4",
+  close: "M6 6l12 12M18 6L6 18",
+  download: "M12 4v11M7 11l5 5 5-5M5 20h14",
+  enlarge: "M3 5h18v14H3zM15 5v14M15 12h6",
+  forward: "M4 6l8 6-8 6zM13 6l8 6-8 6z",
+  fullscreen: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
+  keyboard: "M2 6h20v12H2zM6 10h.1M10 10h.1M14 10h.1M18 10h.1M8 14h8",
+  link: "M9 15l6-6M11 6l1-1a4.9 4.9 0 017 7l-1 1M13 18l-1 1a4.9 4.9 0 01-7-7l1-1",
+  location: "M12 21c-4-4-7-7-7-11a7 7 0 0114 0c0 4-3 7-7 11zM10 10a2 2 0 104 0 2 2 0 10-4 0",
+  pause: "M8 5v14M16 5v14",
+  play: "M7 5l12 7-12 7z",
+  rewind: "M20 6l-8 6 8 6zM11 6l-8 6 8 6z",
+  stepBack: "M6 6v12M18 6l-8 6 8 6z",
+  stepForward: "M18 6v12M6 6l8 6-8 6z",
+  warning: "M12 3l10 18H2zM12 10v4M12 17.5v.1",
+};
+
+/** @typedef {keyof typeof ICON_PATHS} IconName */
+
+/** @param {IconName} name */
+export function createIcon(name) {
+  const path = createSvgElement("path", { d: ICON_PATHS[name] });
+  return createSvgElement("svg", { class: "icon", viewBox: "0 0 24 24", "aria-hidden": "true" }, path);
+}
+
+/**
+ * @param {IconName} icon
+ * @param {string} label The tooltip and accessible name.
+ * @param {() => void} onclick
+ * @param {string} [text] Shown beside the icon.
+ */
+export function createIconButton(icon, label, onclick, text) {
+  const className = text ? "" : "icon-button";
+  return createElement("button", { type: "button", className, title: label, "aria-label": label, onclick }, createIcon(icon), text);
+}
