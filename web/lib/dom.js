@@ -11,7 +11,7 @@
  */
 export function createElement(tag, properties, ...children) {
   const element = document.createElement(tag);
-  element.append(.../** @type {(Node | string)[]} */ (children.filter(Boolean)));
+  for (const child of children) if (child) element.append(child);
   for (const [name, value] of Object.entries(properties ?? {})) {
     if (name.includes("-")) element.setAttribute(name, String(value));
     else Reflect.set(element, name, value);

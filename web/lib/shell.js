@@ -35,7 +35,7 @@ function createHeader(user) {
     createElement("nav", { className: "tabs", "aria-label": "Main" },
       createPageLink("/", "Video wall"), user.role !== "viewer" && createPageLink("/admin/", "Administration")),
     clock,
-    createElement("span", { className: "muted" }, `${user.name} · ${user.role}`),
+    createElement("a", { href: "/admin/#account", className: "account-link", title: "Account" }, `${user.name} · ${user.role}`),
     createElement("button", { onclick: signOut }, "Sign out"));
 }
 

@@ -15,15 +15,15 @@ const RETURN_URL_KEY = "fieldcam.return-url";
  * @returns {Promise<Session>}
  */
 export async function obtainSession() {
-  const code = new URLSearchParams(location.hash.slice(1)).get("code");
+  const { code, error: signOnError } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  if (code || signOnError) history.replaceState(null, "", location.pathname + location.search);
   try {
     if (code) {
-      history.replaceState(null, "", location.pathname + location.search);
       const session = await createSession({ code });
       restoreReturnUrl();
       return session;
     }
-    return getToken() ? await requestJSON("GET", "/session") : showSignInForm("");
+    return getToken() ? await requestJSON("GET", "/session") : showSignInForm(signOnError ?? "");
   } catch (error) {
     return showSignInForm(formatError(error));
   }

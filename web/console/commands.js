@@ -1,0 +1,124 @@
+// Everything that a button or a key can do, each defined once.
+import { showToast } from "../lib/dom.js";
+import { formatError } from "../lib/format.js";
+import { sortByDistance } from "./camera-search.js";
+import { openExportDialog } from "./export-dialog.js";
+import { openKeyboardHelp } from "./keyboard.js";
+import { SPEEDS } from "./playback.js";
+import { formatViewUrl } from "./view-url.js";
+
+/** @import { Model } from "./console.js" */
+/**
+ * @typedef {{label: string, key: string, run: () => void}} Command key is a KeyboardEvent.key in lower case.
+ * @typedef {ReturnType<typeof createCommands>} Commands
+ * @typedef {object} Views
+ * @property {import("./camera-panel.js").CameraPanel} cameraPanel
+ * @property {import("./wall.js").Wall} wall
+ * @property {import("./timeline.js").Timeline} timeline
+ * @property {boolean} canExport
+ */
+
+const NEAREST_CAMERA_COUNT = 3;
+/** Less than the time between any two pictures. */
+const STEP_BACK_MS = 0.5;
+/** A pause stops at the selected feed's picture, unless that is more than this behind the wall. */
+const MAX_PAUSE_OFFSET_MS = 5000;
+
+/**
+ * @param {Model} model
+ * @param {Views} views
+ */
+export function createCommands(model, views) {
+  const commands = { ...createWallCommands(model, views), ...createPlaybackCommands(model, views) };
+  return { ...commands, showHelp: defineCommand("Keyboard shortcuts", "?", () => openKeyboardHelp(Object.values(commands))) };
+}
+
+/**
+ * @param {string} label
+ * @param {string} key
+ * @param {() => unknown} action A failure is shown to the user.
+ * @returns {Command}
+ */
+function defineCommand(label, key, action) {
+  const run = async () => {
+    try {
+      await action();
+    } catch (error) {
+      showToast(formatError(error));
+    }
+  };
+  return { label, key, run };
+}
+
+/**
+ * @param {Model} model
+ * @param {Views} views
+ */
+function createWallCommands(model, { cameraPanel, wall, timeline, canExport }) {
+  const { directory, layout } = model;
+  return {
+    focusSearch: defineCommand("Search cameras", "/", () => cameraPanel.focusSearch()),
+    selectPrevious: defineCommand("Select the previous feed", "[", () => layout.selectAdjacent(-1)),
+    selectNext: defineCommand("Select the next feed", "]", () => layout.selectAdjacent(1)),
+    addNearest: defineCommand("Add the nearest cameras", "n", () => {
+      const origin = directory.getCamera(layout.selectedId);
+      if (!origin?.position) throw new Error("Select a camera that has reported its position.");
+      const candidates = directory.cameras.filter((camera) => camera.state === "live" && camera !== origin);
+      const nearest = sortByDistance(candidates, origin.position).slice(0, NEAREST_CAMERA_COUNT);
+      if (nearest.length === 0) showToast("No other live camera has reported its position.");
+      layout.addCameras([origin, ...nearest].map((camera) => camera.id));
+      cameraPanel.showNearest(origin.id);
+    }),
+    toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
+    toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
+    toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullscreen(wall.getSelectedTile()?.element)),
+    toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullscreen(wall.element)),
+    removeFeed: defineCommand("Remove the feed", "x", () => layout.removeCamera(layout.selectedId)),
+    copyLink: defineCommand("Copy link to this view", "c", async () => {
+      await navigator.clipboard.writeText(formatViewUrl(model));
+      showToast("Link copied. It opens this view for anyone who may see these cameras.");
+    }),
+    exportVideo: defineCommand("Export video", "e", () => {
+      if (!canExport) throw new Error("Exporting needs the supervisor role. Copy the link and send it to a supervisor.");
+      if (layout.cameraIds.length === 0) throw new Error("Add the cameras to export to the wall first.");
+      openExportDialog(model, timeline.selection);
+    }),
+  };
+}
+
+/**
+ * @param {Model} model
+ * @param {Views} views
+ */
+function createPlaybackCommands({ playback }, { wall }) {
+  /** @param {number} seconds */
+  const seekBy = (seconds) => playback.seekTo(playback.getTime() + seconds * 1000);
+  /** @param {1 | -1} direction */
+  const changeSpeed = (direction) => playback.setSpeed(SPEEDS[SPEEDS.indexOf(playback.speed) + direction]);
+  const getShownTime = () => {
+    const pictureTime = wall.getSelectedTile()?.getPictureTime() ?? -Infinity;
+    return playback.getTime() - pictureTime < MAX_PAUSE_OFFSET_MS ? pictureTime : playback.getTime();
+  };
+  const pause = () => playback.pauseAt(playback.position ?? getShownTime());
+  return {
+    togglePause: defineCommand("Pause or play", " ", () => (playback.isPaused ? playback.resume() : pause())),
+    rewind: defineCommand("Back 30 s", "j", () => seekBy(-30)),
+    advance: defineCommand("Forward 30 s", "k", () => seekBy(30)),
+    rewindShort: defineCommand("Back 5 s", "arrowleft", () => seekBy(-5)),
+    advanceShort: defineCommand("Forward 5 s", "arrowright", () => seekBy(5)),
+    stepBack: defineCommand("Previous frame", ",", () => playback.pauseAt(getShownTime() - STEP_BACK_MS)),
+    stepForward: defineCommand("Next frame", ".", () => {
+      const nextTime = wall.getSelectedTile()?.getNextPictureTime() ?? Infinity;
+      if (nextTime < Infinity) playback.pauseAt(nextTime);
+      else pause();
+    }),
+    decreaseSpeed: defineCommand("Slower", "-", () => changeSpeed(-1)),
+    increaseSpeed: defineCommand("Faster", "+", () => changeSpeed(1)),
+    returnToLive: defineCommand("Back to live", "l", () => playback.returnToLive()),
+  };
+}
+
+/** @param {Element | undefined} element */
+function toggleFullscreen(element) {
+  return document.fullscreenElement === element ? document.exitFullscreen() : element?.requestFullscreen();
+}

@@ -1,0 +1,39 @@
+import { createElement } from "../lib/dom.js";
+import { LiveViewer } from "../stream/live-viewer.js";
+import { CameraDirectory } from "./camera-directory.js";
+import { CameraPanel } from "./camera-panel.js";
+import { createCommands } from "./commands.js";
+import { createControls } from "./controls.js";
+import { bindKeys } from "./keyboard.js";
+import { Playback } from "./playback.js";
+import { Timeline } from "./timeline.js";
+import { bindUrl } from "./view-url.js";
+import { WallLayout } from "./wall-layout.js";
+import { Wall } from "./wall.js";
+
+/**
+ * @typedef {object} Model The state that the console's parts share.
+ * @property {CameraDirectory} directory
+ * @property {WallLayout} layout
+ * @property {Playback} playback
+ * @property {LiveViewer} viewer
+ */
+
+/**
+ * Assembles the dispatcher's console.
+ * @param {HTMLElement} container
+ * @param {import("../lib/sign-in.js").Session} session
+ */
+export function startConsole(container, session) {
+  const model = { directory: new CameraDirectory(), layout: new WallLayout(), playback: new Playback(), viewer: new LiveViewer() };
+  const cameraPanel = new CameraPanel(model);
+  const timeline = new Timeline(model);
+  /** @type {Wall} */
+  const wall = new Wall(model, () => commands);
+  const commands = createCommands(model, { cameraPanel, wall, timeline, canExport: session.user.role !== "viewer" });
+  const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
+  container.append(cameraPanel.element, wall.element, footer);
+  bindKeys(commands, model.layout);
+  bindUrl(model);
+  if (model.layout.cameraIds.length === 0) cameraPanel.focusSearch();
+}

@@ -1,0 +1,39 @@
+import { createElement, openDialog } from "../lib/dom.js";
+
+/** @import { Command } from "./commands.js" */
+
+/** @type {Record<string, string>} */
+const KEY_LABELS = { " ": "Space", arrowleft: "←", arrowright: "→" };
+
+/** @param {string} key */
+export function formatKey(key) {
+  return KEY_LABELS[key] ?? key.toUpperCase();
+}
+
+/**
+ * Runs commands on their keys, except while the user types or a dialog is open.
+ * @param {Record<string, Command>} commands
+ * @param {import("./wall-layout.js").WallLayout} layout
+ */
+export function bindKeys(commands, layout) {
+  const commandsByKey = new Map(Object.values(commands).map((command) => [command.key, command]));
+  document.addEventListener("keydown", (event) => {
+    const target = /** @type {Element} */ (event.target);
+    const hasModifier = (event.ctrlKey || event.metaKey || event.altKey) && !event.getModifierState("AltGraph");
+    if (hasModifier || target.closest("input, select, dialog") || (event.key === " " && target.closest("button"))) return;
+    if (/^[1-9]$/.test(event.key)) layout.update({ selectedId: layout.cameraIds[Number(event.key) - 1] });
+    const command = commandsByKey.get(event.key.toLowerCase());
+    if (!command) return;
+    event.preventDefault();
+    command.run();
+  });
+}
+
+/** @param {Command[]} commands */
+export function openKeyboardHelp(commands) {
+  const rows = [{ label: "Select a feed", key: "1–9" }, ...commands].map(({ label, key }) =>
+    createElement("li", {}, label, createElement("kbd", {}, formatKey(key))));
+  openDialog("Keyboard shortcuts",
+    createElement("ul", { className: "shortcuts" }, ...rows),
+    createElement("form", { method: "dialog", className: "actions" }, createElement("button", {}, "Close")));
+}

@@ -1,0 +1,19 @@
+import { createElement } from "../lib/dom.js";
+import { startShell } from "../lib/shell.js";
+import { showCard } from "../lib/sign-in.js";
+
+const HIGH_PROFILE_CODEC = "avc1.64001f";
+
+async function isBrowserSupported() {
+  const hasInterfaces = "VideoDecoder" in window && "OffscreenCanvas" in window && "any" in AbortSignal;
+  return hasInterfaces && (await VideoDecoder.isConfigSupported({ codec: HIGH_PROFILE_CODEC })).supported;
+}
+
+// An insecure origin hides WebCodecs in every browser; startShell explains that case.
+if (isSecureContext && !await isBrowserSupported()) {
+  showCard("This browser cannot show the video", createElement("p", {},
+    "The console needs WebCodecs with an H.264 decoder. Open this address in a current version of Chrome or Edge."));
+} else {
+  const [session, { startConsole }] = await Promise.all([startShell(), import("./console.js")]);
+  startConsole(/** @type {HTMLElement} */ (document.querySelector("main")), session);
+}

@@ -1,0 +1,104 @@
+import { createElement, setText } from "../lib/dom.js";
+import { formatDateTime, formatTime } from "../lib/format.js";
+import { Player } from "../player/player.js";
+import { createCommandButton } from "./controls.js";
+import { LiveFeed, ReplayFeed } from "./feeds.js";
+import { LinkCharts } from "./link-charts.js";
+
+/** @typedef {Record<"addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed", import("./commands.js").Command>} TileCommands */
+
+/** One camera on the wall: its picture, mark, figures and buttons. */
+export class Tile {
+  #cameraId;
+  #model;
+  #player;
+  /** @type {LiveFeed | ReplayFeed} */
+  #feed;
+  #seekCount;
+  /** @type {LinkCharts | undefined} */
+  #charts;
+  #mark = createElement("span", { className: "mark", role: "status" });
+  #name = createElement("h3", { className: "truncate" });
+  #warning = createElement("p", { className: "tile-warning" });
+  #time = createElement("time", { className: "truncate" });
+  #provisional = createElement("strong", { className: "provisional", hidden: true }, "Unapproved device");
+  #detail = createElement("span", { className: "tile-detail" });
+
+  /**
+   * @param {number} cameraId
+   * @param {import("./console.js").Model} model
+   * @param {TileCommands} commands
+   */
+  constructor(cameraId, model, commands) {
+    const canvas = createElement("canvas");
+    this.#cameraId = cameraId;
+    this.#model = model;
+    this.#player = new Player(canvas);
+    this.#feed = this.#openFeed();
+    this.#seekCount = model.playback.seekCount;
+    const buttons = createElement("div", { className: "tile-buttons" },
+      createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
+      createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
+      createCommandButton("close", commands.removeFeed));
+    this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
+      createElement("header", {}, this.#mark, this.#name, buttons),
+      createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning),
+      createElement("footer", {}, this.#time, this.#provisional, this.#detail));
+    // Capturing selects the tile before a button runs its command on the selected camera.
+    this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
+    this.renderStatus();
+  }
+
+  /** Returns the time of the picture on the screen, if there is one. */
+  getPictureTime() {
+    return this.#player.picture?.time;
+  }
+
+  /** Returns the time of the next replayed picture, or Infinity if it is not known. */
+  getNextPictureTime() {
+    return this.#feed instanceof ReplayFeed ? this.#feed.getNextPictureTime() : Infinity;
+  }
+
+  followPlayback() {
+    if (this.#seekCount !== this.#model.playback.seekCount) {
+      this.#seekCount = this.#model.playback.seekCount;
+      this.#feed.close();
+      this.#feed = this.#openFeed();
+      this.renderStatus();
+    } else if (this.#feed instanceof ReplayFeed) {
+      this.#feed.followPlayback();
+    }
+  }
+
+  renderStatus() {
+    const { mark, warning, detail } = this.#feed.getStatus();
+    const { picture } = this.#player;
+    const timeText = picture ? (mark === "live" ? formatTime : formatDateTime)(picture.time) : "";
+    if (this.element.dataset.mark !== mark) this.element.dataset.mark = mark;
+    this.element.classList.toggle("has-warning", warning !== "");
+    this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
+    setText(this.#mark, mark);
+    setText(this.#name, this.#model.directory.getName(this.#cameraId));
+    setText(this.#warning, warning);
+    setText(this.#time, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
+    setText(this.#detail, detail);
+  }
+
+  toggleCharts() {
+    this.#charts?.close();
+    this.#charts = this.#charts ? undefined : new LinkCharts(this.#cameraId);
+    if (this.#charts) this.#warning.before(this.#charts.element);
+  }
+
+  close() {
+    this.#charts?.close();
+    this.#feed.close();
+    this.#player.close();
+    this.element.remove();
+  }
+
+  #openFeed() {
+    const { viewer, playback } = this.#model;
+    return playback.position === undefined ? new LiveFeed(viewer, this.#cameraId, this.#player) : new ReplayFeed(playback, this.#cameraId, this.#player);
+  }
+}

@@ -1,0 +1,47 @@
+// The view in the URL: ?cameras=3,1,7&enlarged=3&time=2030-01-02T03:04:05.678Z&paused
+
+/** @import { Model } from "./console.js" */
+
+const MAX_CAMERA_ID = 2 ** 32 - 1;
+
+/**
+ * Returns the URL that opens the current view.
+ * @param {Model} model
+ */
+export function formatViewUrl({ layout, playback }) {
+  const parameters = [
+    layout.cameraIds.length > 0 && `cameras=${layout.cameraIds.join(",")}`,
+    layout.enlargedId && `enlarged=${layout.enlargedId}`,
+    playback.position !== undefined && `time=${new Date(Math.ceil(playback.position)).toISOString()}`,
+    playback.isPaused && "paused",
+  ];
+  const url = new URL(location.pathname, location.origin);
+  url.search = parameters.filter(Boolean).join("&");
+  return url.href;
+}
+
+/**
+ * Opens the view of the page's URL, ignoring invalid values, and keeps the URL current from then on.
+ * @param {Model} model
+ */
+export function bindUrl(model) {
+  const { layout, playback } = model;
+  const parameters = new URLSearchParams(location.search);
+  const time = Date.parse(parameters.get("time") ?? "");
+  if (time > 0) {
+    // Unlike seekTo, this does not depend on the cluster time, which is not known yet.
+    playback.pauseAt(time);
+    if (!parameters.has("paused")) playback.resume();
+  }
+  const cameraIds = (parameters.get("cameras") ?? "").split(",").map(Number).filter((id) => Number.isInteger(id) && id > 0 && id <= MAX_CAMERA_ID);
+  layout.update({ cameraIds, enlargedId: Number(parameters.get("enlarged")) });
+
+  const updateUrl = () => history.replaceState(null, "", formatViewUrl(model));
+  layout.addObserver(updateUrl);
+  // Browsers limit the rate of history updates, so a running replay is recorded only when it starts.
+  let recordedSeekCount = -1;
+  playback.addObserver(() => {
+    if (playback.isPaused || playback.seekCount !== recordedSeekCount) updateUrl();
+    recordedSeekCount = playback.isPaused ? -1 : playback.seekCount;
+  });
+}

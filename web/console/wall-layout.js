@@ -1,0 +1,39 @@
+import { showToast } from "../lib/dom.js";
+import { Observable } from "./observable.js";
+
+const MAX_FEED_COUNT = 16;
+
+/** Which cameras are on the wall. A camera ID of 0 means none. */
+export class WallLayout extends Observable {
+  /** @type {number[]} */
+  cameraIds = [];
+  /** The camera that commands and the timeline apply to. */
+  selectedId = 0;
+  /** The camera whose tile is larger than the others. */
+  enlargedId = 0;
+
+  /** @param {{cameraIds?: number[], selectedId?: number, enlargedId?: number}} changes */
+  update({ cameraIds = this.cameraIds, selectedId = this.selectedId, enlargedId = this.enlargedId }) {
+    const uniqueIds = [...new Set(cameraIds)];
+    if (uniqueIds.length > MAX_FEED_COUNT) showToast(`The wall holds ${MAX_FEED_COUNT} feeds. Remove one to add another.`);
+    this.cameraIds = uniqueIds.slice(0, MAX_FEED_COUNT);
+    this.selectedId = [selectedId, this.selectedId].find((id) => this.cameraIds.includes(id)) ?? this.cameraIds[0] ?? 0;
+    this.enlargedId = this.cameraIds.includes(enlargedId) ? enlargedId : 0;
+    this.notifyObservers();
+  }
+
+  /** @param {number[]} cameraIds The first becomes the selected camera. */
+  addCameras(cameraIds) {
+    this.update({ cameraIds: [...this.cameraIds, ...cameraIds], selectedId: cameraIds[0] });
+  }
+
+  /** @param {number} cameraId */
+  removeCamera(cameraId) {
+    this.update({ cameraIds: this.cameraIds.filter((id) => id !== cameraId) });
+  }
+
+  /** @param {1 | -1} direction */
+  selectAdjacent(direction) {
+    this.update({ selectedId: this.cameraIds.at((this.cameraIds.indexOf(this.selectedId) + direction) % this.cameraIds.length) });
+  }
+}

@@ -1,0 +1,90 @@
+import { createElement } from "../lib/dom.js";
+import { Tile } from "./tile.js";
+
+const STATUS_INTERVAL_MS = 50;
+/** A page whose scripts have not run for this long is covered by a warning. */
+const WATCHDOG_TIMEOUT_MS = 1000;
+const PICTURE_ASPECT_RATIO = 16 / 9;
+/** The height of a tile's header and footer, in pixels. */
+const TILE_BARS_HEIGHT = 58;
+/** Square grids for a wall with one enlarged tile: their size, and the cells that tile spans. */
+const ENLARGED_GRIDS = [{ size: 3, span: 2 }, { size: 4, span: 3 }, { size: 5, span: 3 }];
+
+/** The grid of tiles. */
+export class Wall {
+  /** @type {Map<number, Tile>} */
+  #tiles = new Map();
+  #model;
+  #getCommands;
+  #placeholder = createElement("div", { className: "wall-placeholder" },
+    createElement("h2", {}, "No cameras on the wall"),
+    createElement("p", {}, "Click a camera in the list, or type a unit number and press ", createElement("kbd", {}, "Enter"), "."));
+
+  /**
+   * @param {import("./console.js").Model} model
+   * @param {() => import("./tile.js").TileCommands} getCommands
+   */
+  constructor(model, getCommands) {
+    this.#model = model;
+    this.#getCommands = getCommands;
+    const cover = createElement("div", { className: "wall-watchdog", "aria-hidden": "true" }, "Not live: this page is not responding");
+    this.element = createElement("section", { className: "wall", "aria-label": "Video wall" }, this.#placeholder, cover);
+    model.layout.addObserver(() => this.#renderTiles());
+    model.playback.addObserver(() => this.#tiles.forEach((tile) => tile.followPlayback()));
+    new ResizeObserver(() => this.#arrangeGrid()).observe(this.element);
+
+    // The compositor runs this animation, so it ends even if a blocked main thread freezes the marks.
+    const watchdog = cover.animate({ opacity: [0, 1] }, { duration: WATCHDOG_TIMEOUT_MS, easing: "step-end", fill: "forwards" });
+    const renderStatuses = () => {
+      this.#tiles.forEach((tile) => tile.renderStatus());
+      watchdog.currentTime = 0;
+    };
+    setInterval(renderStatuses, STATUS_INTERVAL_MS);
+    document.addEventListener("visibilitychange", renderStatuses);
+  }
+
+  getSelectedTile() {
+    return this.#tiles.get(this.#model.layout.selectedId);
+  }
+
+  #renderTiles() {
+    const { cameraIds, selectedId, enlargedId } = this.#model.layout;
+    for (const [cameraId, tile] of this.#tiles) {
+      if (cameraIds.includes(cameraId)) continue;
+      tile.close();
+      this.#tiles.delete(cameraId);
+    }
+    for (const cameraId of cameraIds) {
+      const tile = this.#tiles.get(cameraId) ?? new Tile(cameraId, this.#model, this.#getCommands());
+      if (!this.#tiles.has(cameraId)) this.element.append(tile.element);
+      this.#tiles.set(cameraId, tile);
+      tile.element.classList.toggle("selected", cameraId === selectedId && cameraIds.length > 1);
+      tile.element.classList.toggle("enlarged", cameraId === enlargedId);
+    }
+    this.#placeholder.hidden = cameraIds.length > 0;
+    this.#arrangeGrid();
+  }
+
+  #arrangeGrid() {
+    const tileCount = Math.max(this.#tiles.size, 1);
+    const enlargedGrid = this.#model.layout.enlargedId && tileCount > 1 && ENLARGED_GRIDS.find(({ size, span }) => size ** 2 - span ** 2 + 1 >= tileCount);
+    const columnCount = enlargedGrid ? enlargedGrid.size : chooseColumnCount(tileCount, this.element.getBoundingClientRect());
+    const span = enlargedGrid ? enlargedGrid.span : 1;
+    this.element.style.setProperty("--column-count", String(columnCount));
+    this.element.style.setProperty("--row-count", String(Math.max(span, Math.ceil((tileCount - 1 + span ** 2) / columnCount))));
+    this.element.style.setProperty("--enlarged-span", String(span));
+  }
+}
+
+/**
+ * Returns the number of columns that gives the largest pictures.
+ * @param {number} tileCount
+ * @param {{width: number, height: number}} area
+ */
+function chooseColumnCount(tileCount, { width, height }) {
+  const pictureWidths = Array.from({ length: tileCount }, (_, index) => {
+    const rowHeight = height / Math.ceil(tileCount / (index + 1));
+    return Math.min(width / (index + 1), (rowHeight - TILE_BARS_HEIGHT) * PICTURE_ASPECT_RATIO);
+  });
+  return pictureWidths.indexOf(Math.max(...pictureWidths)) + 1;
+}

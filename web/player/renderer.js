@@ -1,0 +1,43 @@
+/** @import { DecodedPicture } from "./decoder.js" */
+
+/**
+ * Draws the newest picture once per display refresh. A hidden page has no refreshes, so it reports
+ * no picture as drawn, and its feeds stop being marked live.
+ */
+export class Renderer {
+  /** @type {(picture: import("../stream/records.js").Picture) => void} */
+  onDrawn = () => {};
+  #context;
+  /** @type {DecodedPicture | undefined} */
+  #pending;
+
+  /** @param {OffscreenCanvas} canvas */
+  constructor(canvas) {
+    this.#context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d", { alpha: false }));
+  }
+
+  /** @param {DecodedPicture} decoded */
+  showPicture(decoded) {
+    if (!this.#pending) requestAnimationFrame(() => this.#drawPending());
+    this.discardPending();
+    this.#pending = decoded;
+  }
+
+  discardPending() {
+    this.#pending?.image.close();
+    this.#pending = undefined;
+  }
+
+  #drawPending() {
+    if (!this.#pending) return;
+    const { image, picture } = this.#pending;
+    const { canvas } = this.#context;
+    if (canvas.width !== image.displayWidth || canvas.height !== image.displayHeight) {
+      canvas.width = image.displayWidth;
+      canvas.height = image.displayHeight;
+    }
+    this.#context.drawImage(image, 0, 0, canvas.width, canvas.height);
+    this.discardPending();
+    this.onDrawn(picture);
+  }
+}

@@ -1,0 +1,113 @@
+import { raceAddresses, sleep } from "../lib/async.js";
+import { readClock } from "../lib/clock.js";
+import { API_PREFIX, getAddresses, getToken, preferAddress } from "../lib/request.js";
+
+const PROTOCOL_NAME = "fieldcam.live.v1";
+/** A working node sends something every 100 ms, in messages sized for the viewer's link. */
+const SILENCE_TIMEOUT_MS = 350;
+const CHECK_INTERVAL_MS = 50;
+const CONNECT_OPTIONS = { delayMs: 100, timeoutMs: 3000 };
+const MIN_RETRY_DELAY_MS = 100;
+const MAX_RETRY_DELAY_MS = 2000;
+
+/**
+ * A WebSocket to whichever node works. A suspect socket stays in use until another is open, and
+ * delivers nothing after that, so no frame arrives twice.
+ */
+export class LiveSocket {
+  /** @type {WebSocket | undefined} */
+  #socket;
+  #address = "";
+  #lastMessageAt = -Infinity;
+  #isRedirected = false;
+  #listener;
+
+  /** @param {{onOpen: () => void, onMessage: (message: Uint8Array) => void}} listener */
+  constructor(listener) {
+    this.#listener = listener;
+    this.#maintainConnection();
+  }
+
+  /**
+   * Sends a request, unless no socket is open; onOpen then sends the subscriptions again.
+   * @param {object} request
+   */
+  sendRequest(request) {
+    if (this.#socket?.readyState !== WebSocket.OPEN) return;
+    this.#socket.send(JSON.stringify({ ...request, clock_us: Math.floor(readClock() * 1000) }));
+  }
+
+  /** Moves to another node as soon as one accepts a connection. */
+  changeNode() {
+    this.#isRedirected = true;
+  }
+
+  #isHealthy() {
+    const isSilent = performance.now() - this.#lastMessageAt > SILENCE_TIMEOUT_MS;
+    return this.#socket?.readyState === WebSocket.OPEN && !isSilent && !this.#isRedirected;
+  }
+
+  async #maintainConnection() {
+    for (let retryDelayMs = MIN_RETRY_DELAY_MS; ;) {
+      try {
+        if (!this.#isHealthy()) {
+          const { address, result: socket } = await raceAddresses(this.#orderAddresses(), openSocket, CONNECT_OPTIONS);
+          if (this.#isHealthy()) socket.close();
+          else this.#replaceSocket(address, socket);
+        }
+        retryDelayMs = MIN_RETRY_DELAY_MS;
+        await sleep(CHECK_INTERVAL_MS);
+      } catch {
+        await sleep(retryDelayMs);
+        retryDelayMs = Math.min(2 * retryDelayMs, MAX_RETRY_DELAY_MS);
+      }
+    }
+  }
+
+  /** After a failure, starts at a random other node, so that viewers spread over the cluster. */
+  #orderAddresses() {
+    if (!this.#address) return getAddresses();
+    const others = getAddresses().filter((address) => address !== this.#address);
+    const startIndex = Math.floor(Math.random() * others.length);
+    return [...others.slice(startIndex), ...others.slice(0, startIndex), this.#address];
+  }
+
+  /**
+   * @param {string} address
+   * @param {WebSocket} socket
+   */
+  #replaceSocket(address, socket) {
+    this.#socket?.close();
+    this.#socket = socket;
+    this.#address = address;
+    this.#isRedirected = false;
+    this.#lastMessageAt = performance.now();
+    preferAddress(address);
+    socket.onmessage = (event) => {
+      this.#lastMessageAt = performance.now();
+      try {
+        this.#listener.onMessage(new Uint8Array(event.data));
+      } catch (error) {
+        socket.close();
+        throw error;
+      }
+    };
+    this.#listener.onOpen();
+  }
+}
+
+/**
+ * @param {string} address
+ * @param {AbortSignal} signal
+ * @returns {Promise<WebSocket>}
+ */
+function openSocket(address, signal) {
+  return new Promise((resolve, reject) => {
+    // A subprotocol is the only request header that a page can set on a WebSocket.
+    const socket = new WebSocket(`${address.replace(/^http/, "ws")}${API_PREFIX}/live`, [PROTOCOL_NAME, `fieldcam.bearer.${getToken()}`]);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => resolve(socket);
+    socket.onclose = () => reject(new Error(`connection to ${address} failed`));
+    signal.addEventListener("abort", () => socket.close());
+  });
+}

@@ -1,0 +1,99 @@
+import { learnAddresses } from "../lib/request.js";
+import { LiveSocket } from "./live-socket.js";
+import { parseFrame, parseJSON, RecordParser } from "./records.js";
+
+const RECORD_FRAME = 1;
+const RECORD_NOTICE = 2;
+const RECORD_ACK_REQUEST = 3;
+const ENVELOPE_SIZE = 24;
+
+/**
+ * @typedef {object} Subscription One feed. It lasts across reconnections.
+ * @property {number} id
+ * @property {number} cameraId
+ * @property {(frame: import("./records.js").Frame) => void} onFrame Gets decodable video frames.
+ * @property {bigint} lastSequence
+ * @property {boolean} isDecodable
+ * @property {number} gapCount
+ * @property {boolean} isOffline
+ * @property {string} endReason Why the node refused or ended the subscription, or empty.
+ */
+
+/** The browser's side of docs/viewer-protocol.md: all live feeds of a page, over one socket. */
+export class LiveViewer {
+  /** @type {Map<number, Subscription>} */
+  #subscriptions = new Map();
+  /** @type {Map<number, number>} The highest epoch received of each camera. */
+  #epochs = new Map();
+  #lastSubscriptionId = 0;
+  #parser = new RecordParser();
+  #socket = new LiveSocket({
+    onOpen: () => {
+      this.#parser = new RecordParser();
+      for (const subscription of this.#subscriptions.values()) this.#sendSubscribe(subscription);
+    },
+    onMessage: (message) => {
+      for (const { type, body } of this.#parser.parseChunk(message)) {
+        if (type === RECORD_FRAME) this.#handleFrame(body);
+        else if (type === RECORD_NOTICE) this.#handleNotice(parseJSON(body));
+        else if (type === RECORD_ACK_REQUEST) this.#socket.sendRequest({ type: "ack" });
+      }
+    },
+  });
+
+  /**
+   * @param {number} cameraId
+   * @param {Subscription["onFrame"]} onFrame
+   * @returns {Subscription}
+   */
+  subscribe(cameraId, onFrame) {
+    const id = ++this.#lastSubscriptionId;
+    const subscription = { id, cameraId, onFrame, lastSequence: 0n, isDecodable: false, gapCount: 0, isOffline: false, endReason: "" };
+    this.#subscriptions.set(id, subscription);
+    this.#sendSubscribe(subscription);
+    return subscription;
+  }
+
+  /** @param {Subscription} subscription */
+  unsubscribe({ id }) {
+    if (this.#subscriptions.delete(id)) this.#socket.sendRequest({ type: "unsubscribe", subscription: id });
+  }
+
+  /** @param {Subscription} subscription */
+  #sendSubscribe(subscription) {
+    const { id, cameraId, lastSequence } = subscription;
+    subscription.isOffline = false;
+    this.#socket.sendRequest({ type: "subscribe", subscription: id, camera: cameraId, after: String(lastSequence), epoch: this.#epochs.get(cameraId) });
+  }
+
+  /** @param {ArrayBuffer} body */
+  #handleFrame(body) {
+    const envelope = new DataView(body, 0, ENVELOPE_SIZE);
+    const subscription = this.#subscriptions.get(envelope.getUint32(0));
+    if (!subscription) return;
+    const frame = parseFrame(body, ENVELOPE_SIZE);
+    frame.picture.earliestCapture = Number(envelope.getBigInt64(16)) / 1000;
+    this.#epochs.set(subscription.cameraId, envelope.getUint32(4));
+    if (envelope.getBigUint64(8) !== 0n) subscription.gapCount++;
+    // After a missing frame, a decoder shows a corrupt picture and raises no error.
+    subscription.isDecodable = frame.isKeyframe || (subscription.isDecodable && frame.sequence === subscription.lastSequence + 1n);
+    subscription.lastSequence = frame.sequence;
+    if (subscription.isDecodable && frame.isVideo) subscription.onFrame(frame);
+  }
+
+  /** @param {{type: string, subscription: number, offline?: boolean, message: string, addresses?: string[]}} notice */
+  #handleNotice(notice) {
+    const subscription = this.#subscriptions.get(notice.subscription);
+    if (notice.type === "addresses") {
+      learnAddresses(notice.addresses ?? []);
+    } else if (notice.type === "redirect") {
+      this.#socket.changeNode();
+    } else if (notice.type === "state" && subscription) {
+      subscription.isOffline = notice.offline ?? false;
+    } else if (notice.type === "ended" && subscription) {
+      subscription.isOffline = true;
+      subscription.endReason = notice.message;
+      this.#subscriptions.delete(subscription.id);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+// The record framing and frame encoding that the live and replay streams share.
+
+const RECORD_HEADER_SIZE = 5;
+const FRAME_HEADER_SIZE = 42;
+/** The largest frame payload and room for its headers. */
+const MAX_BODY_SIZE = (4 << 20) + 1024;
+const TRACK_VIDEO = 0;
+const FLAG_KEYFRAME = 1;
+const FLAG_ESTIMATED_TIME = 2;
+const FLAG_PROVISIONAL = 4;
+
+/**
+ * @typedef {object} Picture What the console shows beside a frame.
+ * @property {number} time Presentation time in Unix milliseconds.
+ * @property {boolean} isTimeEstimated
+ * @property {boolean} isProvisional
+ * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
+ */
+
+/**
+ * @typedef {object} Frame
+ * @property {bigint} sequence
+ * @property {boolean} isVideo
+ * @property {boolean} isKeyframe
+ * @property {Picture} picture
+ * @property {Uint8Array<ArrayBuffer>} payload
+ */
+
+/** Reassembles records from chunks that may split them anywhere. */
+export class RecordParser {
+  #header = new Uint8Array(RECORD_HEADER_SIZE);
+  #target = this.#header;
+  #filledSize = 0;
+
+  /**
+   * Yields the records that chunk completes. Each body has its own buffer, which can be transferred.
+   * @param {Uint8Array} chunk
+   * @returns {Generator<{type: number, body: ArrayBuffer}>}
+   */
+  * parseChunk(chunk) {
+    for (let offset = 0; ;) {
+      const part = chunk.subarray(offset, offset + this.#target.length - this.#filledSize);
+      this.#target.set(part, this.#filledSize);
+      this.#filledSize += part.length;
+      offset += part.length;
+      if (this.#filledSize < this.#target.length) return;
+      this.#filledSize = 0;
+      if (this.#target === this.#header) {
+        const bodySize = new DataView(this.#header.buffer).getUint32(1);
+        if (bodySize > MAX_BODY_SIZE) throw new RangeError(`record size ${bodySize} exceeds the limit of ${MAX_BODY_SIZE}`);
+        this.#target = new Uint8Array(bodySize);
+      } else {
+        const body = this.#target.buffer;
+        this.#target = this.#header;
+        yield { type: this.#header[0], body };
+      }
+    }
+  }
+}
+
+/**
+ * Decodes the frame that starts at offset. docs/viewer-protocol.md gives the layout.
+ * @param {ArrayBuffer} body
+ * @param {number} offset
+ * @returns {Frame}
+ */
+export function parseFrame(body, offset) {
+  const header = new DataView(body, offset, FRAME_HEADER_SIZE);
+  const flags = header.getUint8(5);
+  return {
+    sequence: header.getBigUint64(6),
+    isVideo: header.getUint8(4) === TRACK_VIDEO,
+    isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
+    picture: {
+      time: (Number(header.getBigInt64(22)) + header.getInt32(34)) / 1000,
+      isTimeEstimated: (flags & FLAG_ESTIMATED_TIME) !== 0,
+      isProvisional: (flags & FLAG_PROVISIONAL) !== 0,
+    },
+    payload: new Uint8Array(body, offset + FRAME_HEADER_SIZE, header.getUint32(38)),
+  };
+}
+
+/** @param {ArrayBuffer} body */
+export function parseJSON(body) {
+  return JSON.parse(new TextDecoder().decode(body));
+}
