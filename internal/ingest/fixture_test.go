@@ -1,0 +1,182 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	testCamera    media.CameraID = 214
+	enrolledSpool media.SpoolID  = 7
+	testTimeout                  = 30 * time.Second
+	retryInterval                = 50 * time.Millisecond
+)
+
+// Indexes into fixture.services.
+const (
+	ownerIndex = iota
+	replicaIndex
+	edgeIndex
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// fixture is three ingest services on real meshes, with one camera whose record the test controls.
+type fixture struct {
+	t        *testing.T
+	key      wire.StreamKey
+	meshes   *meshtest.Cluster
+	services []*Service
+	record   atomic.Pointer[ownership.Record]
+}
+
+// fakeNode stands in for ownership and fanout on one node.
+type fakeNode struct {
+	*fixture
+	index int
+}
+
+func (n fakeNode) Lookup(camera media.CameraID) (*ownership.Record, bool) {
+	if camera != testCamera {
+		return nil, false
+	}
+	return n.record.Load(), true
+}
+
+func (n fakeNode) Admit(_ media.CameraID, request ownership.Request) (ownership.Grant, error) {
+	record := n.record.Load()
+	if record.Owner != n.meshes.Meshes[n.index].Self() {
+		return ownership.Grant{}, ownership.ErrRetry
+	}
+	return ownership.Grant{Epoch: record.Epoch, Incarnation: media.NewIncarnation(record.Epoch, 1), Provisional: request.Spool != enrolledSpool}, nil
+}
+
+func (fakeNode) Claim(media.CameraID, media.SpoolID)      {}
+func (fakeNode) Submit(media.Epoch, media.Delivery) error { return nil }
+func (fakeNode) AcceptsBackfill(media.CameraID) bool      { return true }
+func (fakeNode) IsWatched(media.CameraID) bool            { return true }
+func (fakeNode) SetConnected(media.CameraID, bool)        {}
+
+func newFixture(t *testing.T) *fixture {
+	clusterKey := wire.NewPrivateKey()
+	f := &fixture{t: t, key: wire.NewStreamKey(testCamera, clusterKey.Public(), nil), meshes: meshtest.New(t, 3)}
+	f.record.Store(&ownership.Record{Camera: testCamera, PublicKey: f.key.Private.Public(), EnrolledSpool: enrolledSpool})
+	f.assignPair(ownerIndex, replicaIndex)
+	for index, m := range f.meshes.Meshes {
+		service, err := New(Config{
+			ListenAddress: "127.0.0.1:0", ClusterKey: clusterKey, Mesh: m, Ownership: fakeNode{f, index}, Viewers: fakeNode{f, index},
+			GetAddresses: func() []string { return nil }, ReorderBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(context.Background())
+		var group sync.WaitGroup
+		group.Go(func() { assert.NoError(t, service.Run(ctx)) })
+		t.Cleanup(func() {
+			cancel()
+			group.Wait()
+			service.Close()
+		})
+		f.services = append(f.services, service)
+	}
+	return f
+}
+
+func (f *fixture) editRecord(edit func(*ownership.Record)) {
+	record := *f.record.Load()
+	edit(&record)
+	f.record.Store(&record)
+}
+
+func (f *fixture) assignPair(owner, replica int) {
+	f.editRecord(func(record *ownership.Record) {
+		record.Epoch, record.Owner, record.Replica = record.Epoch+1, f.meshes.Meshes[owner].Self(), f.meshes.Meshes[replica].Self()
+	})
+}
+
+// path is a camera's socket to one node.
+type path struct {
+	*fixture
+	conn net.Conn
+}
+
+func (f *fixture) dialPath(index int) path {
+	conn, err := net.Dial("udp", f.services[index].Address().String())
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { conn.Close() })
+	return path{f, conn}
+}
+
+// sendUntil resends request, as an agent would, until isDone accepts a reply, which is empty after a timeout.
+func (p path) sendUntil(request []byte, isDone func(reply []byte) bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
+		_, err := p.conn.Write(request)
+		require.NoError(p.t, err)
+		require.NoError(p.t, p.conn.SetReadDeadline(time.Now().Add(retryInterval)))
+		for size := -1; size != 0; {
+			reply := make([]byte, wire.MaxDatagramSize)
+			if size, _ = p.conn.Read(reply); isDone(reply[:size]) {
+				return
+			}
+		}
+	}
+	p.t.Fatal("timed out waiting for the expected result")
+}
+
+// sendUntilDropped sends request until the node at index counts another drop for reason.
+func (p path) sendUntilDropped(request []byte, index int, reason dropReason) {
+	p.t.Helper()
+	counter := p.services[index].metrics.drops[reason]
+	before := testutil.ToFloat64(counter)
+	p.sendUntil(request, func([]byte) bool { return testutil.ToFloat64(counter) > before })
+}
+
+type handshakeResult struct {
+	welcome wire.Welcome
+	// hello and firstPacket are the datagrams that were accepted.
+	hello, firstPacket []byte
+}
+
+// completeHandshake follows Resets until a Welcome arrives, and starts the session if it grants one.
+func (p path) completeHandshake(key wire.StreamKey, hello wire.Hello) (result handshakeResult) {
+	p.t.Helper()
+	var token wire.Token
+	var keys *wire.Session
+	for isAnswered := false; !isAnswered; {
+		initiator, err := wire.NewInitiator(key, wire.SessionID(hello.Run), token, hello, rand.Reader)
+		require.NoError(p.t, err)
+		result.hello = initiator.AppendHello(nil, 0)
+		p.sendUntil(result.hello, func(reply []byte) bool {
+			if reset, err := wire.ParseReset(reply); err == nil {
+				token = reset.Token
+				return token != initiator.Token()
+			}
+			result.welcome, keys, err = initiator.ReadWelcome(reply)
+			isAnswered = err == nil
+			return isAnswered
+		})
+	}
+	if keys != nil {
+		var err error
+		result.firstPacket, err = keys.Seal(nil, wire.Packet{})
+		require.NoError(p.t, err)
+		p.sendUntilDropped(result.firstPacket, int(result.welcome.OwnerNode-1), dropReplayed)
+	}
+	return result
+}
