@@ -1,0 +1,123 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+)
+
+func (s *Server) listUsers(c *call) (client.UserList, error) {
+	return client.UserList{Users: convertSlice(s.auth.ListUsers(c.principal), describeUser)}, nil
+}
+
+func (s *Server) addUser(c *call, request client.NewUser) (client.User, error) {
+	grant, err := parseGrant(auth.Role(request.Role), request.Groups)
+	if err != nil {
+		return client.User{}, err
+	}
+	user, err := s.auth.AddUser(c.ctx, c.principal, request.Name, request.Password, grant)
+	if err != nil {
+		return client.User{}, err
+	}
+	c.auditChange("user.add", nil, formatAccount(user.Account))
+	return describeUser(user), nil
+}
+
+func (s *Server) updateUser(c *call, request client.UserUpdate) (client.User, error) {
+	grant, err := parseGrant(auth.Role(request.Role), request.Groups)
+	if err != nil {
+		return client.User{}, err
+	}
+	update := auth.UserUpdate{Grant: grant, Disabled: request.Disabled}
+	if request.Password != "" {
+		update.Password = &request.Password
+	}
+	user, err := s.auth.UpdateUser(c.ctx, c.principal, c.request.PathValue("account"), update)
+	if err != nil {
+		return client.User{}, err
+	}
+	detail := formatAccount(user.Account)
+	if user.Disabled {
+		detail += ", disabled"
+	}
+	if update.Password != nil {
+		detail += ", password changed"
+	}
+	c.auditChange("user.update", nil, detail)
+	return describeUser(user), nil
+}
+
+func (s *Server) deleteUser(c *call) (noContent, error) {
+	name := c.request.PathValue("account")
+	return c.auditSuccess(s.auth.DeleteUser(c.ctx, c.principal, name), "user.delete", nil, name)
+}
+
+func (s *Server) listTokens(c *call) (client.TokenList, error) {
+	return client.TokenList{Tokens: convertSlice(s.auth.ListTokens(c.principal), describeToken)}, nil
+}
+
+func (s *Server) createToken(c *call, request client.NewToken) (client.Token, error) {
+	grant, err := parseGrant(auth.Role(request.Role), request.Groups)
+	if err != nil {
+		return client.Token{}, err
+	}
+	var expiresAt time.Time
+	if request.ExpiresAt != 0 {
+		expiresAt = request.ExpiresAt.Time()
+	}
+	token, secret, err := s.auth.CreateToken(c.ctx, c.principal, request.Name, grant, expiresAt)
+	if err != nil {
+		return client.Token{}, err
+	}
+	c.auditChange("token.create", nil, formatAccount(token.Account))
+	response := describeToken(token)
+	response.Secret = secret
+	return response, nil
+}
+
+func (s *Server) revokeToken(c *call) (noContent, error) {
+	name := c.request.PathValue("account")
+	return c.auditSuccess(s.auth.RevokeToken(c.ctx, c.principal, name), "token.revoke", nil, name)
+}
+
+// parseGrant replaces each of groups by its canonical form. Nil groups stay nil.
+func parseGrant(role auth.Role, groups []string) (grant auth.Grant, err error) {
+	for index, group := range groups {
+		if group == auth.AllGroups {
+			continue
+		}
+		if groups[index], err = fleet.ParseGroup(group); err != nil {
+			return auth.Grant{}, err
+		}
+	}
+	return auth.Grant{Role: role, Groups: groups}, nil
+}
+
+func formatAccount(account auth.Account) string {
+	return fmt.Sprintf("%s: %s of groups %q", account.Name, account.Role, account.Groups)
+}
+
+func describeIdentity(name string, grant auth.Grant) client.Identity {
+	return client.Identity{Name: name, Role: client.Role(grant.Role), Groups: grant.Groups}
+}
+
+func describeUser(user auth.User) client.User {
+	return client.User{
+		Identity:     describeIdentity(user.Name, user.Grant),
+		Disabled:     user.Disabled,
+		SingleSignOn: user.OIDCSubject != "",
+		CreatedAt:    media.NewTimestamp(user.CreatedAt),
+	}
+}
+
+func describeToken(token auth.Token) client.Token {
+	return client.Token{
+		NewToken:  client.NewToken{Identity: describeIdentity(token.Name, token.Grant), ExpiresAt: convertOptionalTime(token.ExpiresAt)},
+		CreatedBy: token.CreatedBy,
+		CreatedAt: media.NewTimestamp(token.CreatedAt),
+	}
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"io/fs"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const basePolicy = "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; " +
+	"form-action 'self'; frame-ancestors 'none'; connect-src 'self'"
+
+// ListAddresses returns the distinct base URLs of the nodes that take viewers.
+func ListAddresses(nodes []control.NodeInfo) []string {
+	addresses := make([]string, 0, len(nodes))
+	for _, node := range nodes {
+		if node.IsServing() && !slices.Contains(addresses, node.APIURL) {
+			addresses = append(addresses, node.APIURL)
+		}
+	}
+	return addresses
+}
+
+// applyBrowserPolicy lets a console served by any node call this one, and refuses every other
+// origin. Credentials are never cookies, so a request forged by another site carries none.
+func (s *Server) applyBrowserPolicy(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "same-origin")
+		header.Set("Cache-Control", "no-store")
+		header.Set("Content-Security-Policy", basePolicy)
+		if origin := r.Header.Get("Origin"); origin != "" {
+			if !s.isClusterOrigin(origin, r) {
+				s.refuseRequest(w, apierror.Errorf(apierror.Forbidden, "origin %q is not the api.public_url of any node", origin))
+				return
+			}
+			header.Set("Access-Control-Allow-Origin", origin)
+			header.Set("Access-Control-Expose-Headers", "*")
+			if r.Method == http.MethodOptions {
+				header.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
+				header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+				header.Set("Access-Control-Max-Age", "7200")
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *Server) isClusterOrigin(origin string, r *http.Request) bool {
+	origin = normalizeOrigin(origin)
+	return origin == normalizeOrigin(getBaseURL(r)) ||
+		slices.ContainsFunc(s.Nodes.List(), func(node control.NodeInfo) bool { return origin == normalizeOrigin(node.APIURL) })
+}
+
+func normalizeOrigin(origin string) string {
+	origin = strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(origin), "/"), ":443")
+	return strings.Replace(origin, "://localhost:", "://127.0.0.1:", 1)
+}
+
+func getBaseURL(r *http.Request) string {
+	if r.TLS == nil {
+		return "http://" + r.Host
+	}
+	return "https://" + r.Host
+}
+
+// serveConsole serves the console's files, which hold no data and include the sign-in form.
+func (s *Server) serveConsole(w http.ResponseWriter, r *http.Request) {
+	name := path.Join(".", r.URL.Path)
+	info, err := fs.Stat(s.Console, name)
+	if err == nil && info.IsDir() {
+		_, err = fs.Stat(s.Console, path.Join(name, "index.html"))
+	}
+	if err != nil || (r.Method != http.MethodGet && r.Method != http.MethodHead) {
+		s.refuseRequest(w, apierror.Errorf(apierror.NotFound, "there is no route %s %s", r.Method, r.URL.Path))
+		return
+	}
+	sources := []string{basePolicy}
+	for _, node := range s.Nodes.List() {
+		sources = append(sources, node.APIURL, "ws"+strings.TrimPrefix(node.APIURL, "http"))
+	}
+	w.Header().Set("Content-Security-Policy", strings.Join(sources, " "))
+	http.FileServerFS(s.Console).ServeHTTP(w, r)
+}

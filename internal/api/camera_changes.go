@@ -1,0 +1,148 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+)
+
+func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.ImportResult, error) {
+	entries := make([]fleet.Entry, len(request.Cameras))
+	for index, camera := range request.Cameras {
+		entries[index] = fleet.Entry{Row: index + 1, Name: camera.Name, Group: camera.Group}
+	}
+	return s.applyImport(c, fleet.Sheet{Entries: entries}, fleet.ImportOptions{Scope: c.principal})
+}
+
+func (s *Server) importCameras(c *call) (client.ImportResult, error) {
+	options := fleet.ImportOptions{Scope: c.principal, UpdateExisting: true, DryRun: c.query.readBool("dry_run")}
+	if c.query.err != nil {
+		return client.ImportResult{}, c.query.err
+	}
+	data, err := io.ReadAll(c.request.Body)
+	if err != nil {
+		return client.ImportResult{}, err
+	}
+	sheet, err := fleet.ParseCSV(data)
+	if err != nil {
+		return client.ImportResult{}, err
+	}
+	return s.applyImport(c, sheet, options)
+}
+
+func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOptions) (client.ImportResult, error) {
+	if len(sheet.Entries) == 0 {
+		return client.ImportResult{}, apierror.Errorf(apierror.Invalid, "the list has no cameras")
+	}
+	changes, err := s.Fleet.Import(c.ctx, sheet.Entries, options)
+	result := client.ImportResult{Added: []client.CameraKey{}, IgnoredColumns: sheet.IgnoredColumns}
+	switch {
+	case err == nil:
+		result.UnchangedCount = len(sheet.Entries) - len(changes)
+	case len(changes) > 0:
+		// The stream keys of the committed cameras exist only here, so they must be returned.
+		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v", len(changes), err)
+	default:
+		return result, err
+	}
+	for _, change := range changes {
+		action, detail := "camera.add", ""
+		if change.OldGroup == "" {
+			result.Added = append(result.Added, client.CameraKey{ID: change.ID, Name: change.Name, Group: change.Group, StreamKey: change.StreamKey})
+		} else {
+			result.UpdatedCount++
+			action, detail = "camera.update", formatOldCamera(change.Name, change.OldGroup)
+		}
+		if !options.DryRun {
+			c.auditChange(action, &change.Camera, detail)
+		}
+	}
+	return result, nil
+}
+
+func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camera, error) {
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.Camera{}, err
+	}
+	updated, err := s.Fleet.UpdateCamera(c.ctx, camera.ID, update.Name, update.Group, c.principal)
+	if err != nil {
+		return client.Camera{}, err
+	}
+	c.auditChange("camera.update", &updated, formatOldCamera(camera.Name, camera.Group))
+	return s.describeCamera(&updated, s.Directory.Statuses(c.ctx)[camera.ID]), nil
+}
+
+func formatOldCamera(name, group string) string {
+	return fmt.Sprintf("was %q in group %q", name, group)
+}
+
+func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.CameraKey{}, err
+	}
+	key := s.Fleet.NewStreamKey(camera.ID)
+	isPending, err := s.Ownership.RotateKey(c.ctx, camera.ID, key.Private.Public())
+	if err != nil {
+		return client.CameraKey{}, err
+	}
+	c.auditChange("camera.rotate", camera, "")
+	return client.CameraKey{ID: camera.ID, Name: camera.Name, Group: camera.Group, StreamKey: key.Encode(), Pending: isPending}, nil
+}
+
+func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.RevokeResult, error) {
+	cameras, err := c.findCameras(request.Cameras)
+	if err != nil {
+		return client.RevokeResult{}, err
+	}
+	// The event is recorded first: a revocation that times out may still take effect, and the
+	// client's retries then find the camera revoked.
+	for _, camera := range cameras {
+		if record, exists := s.Ownership.Lookup(camera.ID); !exists || !record.Revoked {
+			c.auditChange("camera.revoke", camera, "")
+		}
+	}
+	pending, err := s.Ownership.Revoke(c.ctx, convertSlice(cameras, getCameraID))
+	return client.RevokeResult{Pending: append([]media.CameraID{}, pending...)}, err
+}
+
+func (s *Server) approveDevice(c *call) (noContent, error) {
+	device := c.query.readString("device")
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return noContent{}, err
+	}
+	record, exists := s.Ownership.Lookup(camera.ID)
+	if !exists || len(record.ProvisionalSpools) == 0 {
+		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no provisional device", camera.Name)
+	}
+	devices := convertSlice(record.ProvisionalSpools, formatDevice)
+	if device == "" && len(devices) == 1 {
+		device = devices[0]
+	}
+	index := slices.Index(devices, device)
+	if index < 0 {
+		return noContent{}, apierror.Errorf(apierror.Invalid, "device %q is not one of the provisional devices %q of camera %q", device, devices, camera.Name)
+	}
+	return c.auditSuccess(s.Ownership.ApproveSpool(c.ctx, camera.ID, record.ProvisionalSpools[index]), "device.approve", camera, "device "+device)
+}
+
+func (s *Server) approveFootage(c *call) (noContent, error) {
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return noContent{}, err
+	}
+	record, exists := s.Ownership.Lookup(camera.ID)
+	if !exists || len(record.Withheld) == 0 {
+		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no withheld footage", camera.Name)
+	}
+	detail := strings.Join(convertSlice(record.Withheld, formatPeriod), ", ")
+	return c.auditSuccess(s.Ownership.ApproveWithheld(c.ctx, camera.ID), "footage.approve", camera, detail)
+}

@@ -1,0 +1,149 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"strconv"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// noVideoTimeout is the time without a video frame after which a connected camera is no_video.
+	noVideoTimeout = 5 * time.Second
+	// registrySyncTimeout bounds the wait for a camera that another node has just added.
+	registrySyncTimeout = time.Second
+)
+
+var cameraStates = []client.CameraState{client.CameraLive, client.CameraNoVideo, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked}
+
+// findCamera returns a camera of the caller's groups.
+func (c *call) findCamera(id media.CameraID) (*fleet.Camera, error) {
+	camera := c.server.Fleet.GetCamera(id)
+	if camera == nil {
+		ctx, cancel := context.WithTimeout(c.ctx, registrySyncTimeout)
+		defer cancel()
+		if err := c.server.Store.Sync(ctx); err != nil {
+			return nil, fmt.Errorf("camera %d is unknown to this node: %w", id, err)
+		}
+		camera = c.server.Fleet.GetCamera(id)
+	}
+	if camera == nil || !c.principal.CoversGroup(camera.Group) {
+		return nil, fleet.NewNotFoundError(id)
+	}
+	return camera, nil
+}
+
+// findCameras returns the distinct cameras of a list that must not be empty, in order.
+func (c *call) findCameras(ids []media.CameraID) ([]*fleet.Camera, error) {
+	if len(ids) == 0 {
+		return nil, apierror.Errorf(apierror.Invalid, "the request names no camera")
+	}
+	var cameras []*fleet.Camera
+	seen := map[media.CameraID]bool{}
+	for _, id := range ids {
+		camera, err := c.findCamera(id)
+		if err != nil {
+			return nil, err
+		}
+		if !seen[id] {
+			seen[id] = true
+			cameras = append(cameras, camera)
+		}
+	}
+	return cameras, nil
+}
+
+// findPathCamera returns the camera that the path names, unless a query parameter was invalid.
+func (c *call) findPathCamera() (*fleet.Camera, error) {
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
+	id, err := parseCameraID(c.request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	return c.findCamera(id)
+}
+
+func parseCameraID(text string) (media.CameraID, error) {
+	id, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0, apierror.Errorf(apierror.Invalid, "camera ID %q is not a positive 32-bit integer", text)
+	}
+	return media.CameraID(id), nil
+}
+
+func getCameraID(camera *fleet.Camera) media.CameraID { return camera.ID }
+
+// describeCameras returns the state of each camera in the covered groups, by name.
+func (s *Server) describeCameras(ctx context.Context, coversGroup func(string) bool) iter.Seq[client.Camera] {
+	statuses := s.Directory.Statuses(ctx)
+	return func(yield func(client.Camera) bool) {
+		for _, camera := range s.Fleet.ListCameras() {
+			if coversGroup(camera.Group) && !yield(s.describeCamera(camera, statuses[camera.ID])) {
+				return
+			}
+		}
+	}
+}
+
+// describeCamera joins the registry, the ownership record and the owner's session status.
+func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus) client.Camera {
+	description := client.Camera{
+		ID: camera.ID, Name: camera.Name, Group: camera.Group, State: client.CameraNeverConnected,
+		Provisional: status.Provisional, LastContact: status.LastContact, LastVideo: status.LastVideo,
+		BacklogBytes: int64(status.Agent.BacklogBytes), SpoolFull: status.Agent.SpoolFull,
+	}
+	if status.PositionTime != 0 {
+		description.Position, description.PositionTime = new(status.Position), status.PositionTime
+	}
+	record, exists := s.Ownership.Lookup(camera.ID)
+	if !exists {
+		return description
+	}
+	description.Withheld = record.Withheld
+	for _, spool := range record.ProvisionalSpools {
+		description.ProvisionalDevices = append(description.ProvisionalDevices, formatDevice(spool))
+	}
+	switch {
+	case record.Revoked:
+		description.State = client.CameraRevoked
+	case status.Connected && status.LastContact.Sub(status.LastVideo) < noVideoTimeout:
+		description.State = client.CameraLive
+	case status.Connected:
+		description.State = client.CameraNoVideo
+	case record.EnrolledSpool != 0:
+		description.State = client.CameraOffline
+	}
+	return description
+}
+
+// formatDevice names a spool. Operators know it as the device that holds it.
+func formatDevice(spool media.SpoolID) string { return fmt.Sprintf("%016x", uint64(spool)) }
+
+func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.CameraDetail{}, err
+	}
+	status := s.Directory.Statuses(c.ctx)[camera.ID]
+	detail := client.CameraDetail{
+		Camera:            s.describeCamera(camera, status),
+		Modems:            convertSlice(status.Agent.Modems, func(modem wire.ModemStatus) client.Modem { return client.Modem(modem) }),
+		BitrateTargetKbps: status.Agent.BitrateTargetKbps,
+		BacklogFrames:     status.Agent.BacklogFrames,
+		LostFrames:        status.Agent.LostFrames,
+	}
+	if record, exists := s.Ownership.Lookup(camera.ID); exists {
+		detail.Epoch, detail.OwnerNode, detail.ReplicaNode = record.Epoch, int(record.Owner.Node), int(record.Replica.Node)
+	}
+	return detail, nil
+}

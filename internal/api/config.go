@@ -1,0 +1,103 @@
+// Package api serves one node's HTTPS port: the HTTP API, the live WebSocket, the console, health
+// checks and metrics. It authenticates, authorizes and audits each request.
+//
+// The JSON types are those of package client, and routes.go lists every route. Nothing but the
+// node's assembly imports this package. Handlers run on net/http's goroutines; Run also owns the
+// goroutine that ends the streams of disabled users.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Config configures a Server.
+type Config struct {
+	// Settings supplies the node's name and its api and oidc sections.
+	Settings config.Node
+	Version  string
+	Listener net.Listener
+	// DefaultCertificate is used when Settings names no certificate file.
+	DefaultCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)
+	// SigningKey authenticates sessions. It is the same on every node.
+	SigningKey []byte
+
+	Store     control.Store
+	Nodes     *control.NodeTable
+	HasQuorum func() bool
+	// Health returns what this node reports in its heartbeats.
+	Health    func() mesh.Health
+	Mesh      Mesh
+	Fleet     *fleet.Registry
+	Audit     *audit.Log
+	Ownership Ownership
+	Recording Recording
+	Directory Directory
+	Live      LiveHandler
+	// Console holds the files that are served outside the API's paths.
+	Console fs.FS
+
+	Logger   *slog.Logger
+	Registry *prometheus.Registry
+}
+
+// Mesh is the part of mesh.Mesh that the API uses.
+type Mesh interface {
+	Self() mesh.Member
+	Peers() []mesh.PeerState
+	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
+}
+
+// Ownership is the part of ownership.Service that the API uses.
+type Ownership interface {
+	Lookup(camera media.CameraID) (*ownership.Record, bool)
+	Loads() map[mesh.NodeID]ownership.Load
+	Revoke(ctx context.Context, cameras []media.CameraID) (pending []media.CameraID, err error)
+	RotateKey(ctx context.Context, camera media.CameraID, key wire.PublicKey) (pending bool, err error)
+	ApproveSpool(ctx context.Context, camera media.CameraID, spool media.SpoolID) error
+	ApproveWithheld(ctx context.Context, camera media.CameraID) error
+}
+
+// Recording is the part of recording.Service that the API uses.
+type Recording interface {
+	Replay(ctx context.Context, camera media.CameraID, period media.TimeRange) iter.Seq2[recording.Item, error]
+	Timeline(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Interval, error)
+	ListFixes(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Fix, error)
+	FindCameras(ctx context.Context, area recording.Area, period media.TimeRange) ([]recording.Sighting, error)
+	AddHold(ctx context.Context, hold recording.Hold) (recording.Hold, error)
+	ReleaseHold(ctx context.Context, id string) error
+	ListHolds() []recording.Hold
+	SetRetention(ctx context.Context, rule recording.RetentionRule) error
+	ListRetention() []recording.RetentionRule
+	Status() recording.Status
+}
+
+// Directory is the part of ingest.Directory that the API uses.
+type Directory interface {
+	Statuses(ctx context.Context) map[media.CameraID]ingest.CameraStatus
+}
+
+// LiveHandler is the part of live.Handler that the API uses.
+type LiveHandler interface {
+	Serve(w http.ResponseWriter, r *http.Request, access live.Access)
+}

@@ -1,0 +1,136 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/auth"
+)
+
+const (
+	requestTimeout = 50 * time.Second
+	// Request bodies are limited by the route's role; the largest is an import of 100,000 cameras.
+	maxViewerBodySize = 16 << 10
+	maxBodySize       = 16 << 20
+
+	// bearerProtocolPrefix carries the token of a browser's WebSocket, which cannot set headers.
+	bearerProtocolPrefix = "fieldcam.bearer."
+	ticketParameter      = "ticket"
+)
+
+// call is one request while it is being served.
+type call struct {
+	server    *Server
+	ctx       context.Context
+	request   *http.Request
+	response  *responseWriter
+	query     queryParser
+	source    netip.Addr
+	principal auth.Principal
+	// hasAuditedChange is set by auditChange, so that the response waits for the audit log.
+	hasAuditedChange bool
+}
+
+func (s *Server) newMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, route := range s.listRoutes() {
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveRoute(route, w, r) })
+		if route.contentType == jsonContentType {
+			handler = gzhttp.GzipHandler(handler)
+		}
+		mux.Handle(route.pattern, handler)
+	}
+	mux.HandleFunc("/", s.serveConsole)
+	return mux
+}
+
+func (s *Server) serveRoute(route route, w http.ResponseWriter, r *http.Request) {
+	start := time.Now()
+	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
+	c := &call{server: s, ctx: r.Context(), request: r, response: &responseWriter{ResponseWriter: w}, source: remote.Addr()}
+	defer func() { s.metrics.observeRequest(route, c.response.status, time.Since(start)) }()
+
+	err := s.runHandler(route, c)
+	if err == nil {
+		return
+	}
+	apiError := classifyError(err)
+	// The query is not logged: it may hold a ticket or an authorization code.
+	s.Logger.Debug("request failed", "route", route.pattern, "user", c.principal.Name, "source", c.source, "error", apiError.Message)
+	c.auditFailure(apiError)
+	if c.response.status != 0 {
+		// Breaking the connection keeps a client from taking a partial download for a whole one.
+		panic(http.ErrAbortHandler)
+	}
+	writeError(c.response, apiError)
+}
+
+func (s *Server) runHandler(route route, c *call) (err error) {
+	if c.query, err = parseQuery(c.request.URL.RawQuery); err != nil {
+		return err
+	}
+	if route.role != anonymous {
+		if c.principal, err = s.authenticateCall(c); err != nil {
+			return err
+		}
+		if !c.principal.Role.Includes(route.role) {
+			return apierror.Errorf(apierror.Forbidden, "%s requires the %s role, and %s is a %s", route.pattern, route.role, c.principal.Name, c.principal.Role)
+		}
+	}
+	if !route.isRedirect {
+		if err := c.query.checkNames(route.parameters); err != nil {
+			return err
+		}
+	}
+	bodyLimit := int64(maxViewerBodySize)
+	if route.role.Includes(supervisor) {
+		bodyLimit = maxBodySize
+	}
+
+	var release context.CancelFunc
+	if route.isStream {
+		c.ctx, release = s.streams.addStream(c.ctx, c.principal)
+	} else {
+		c.ctx, release = context.WithTimeout(c.ctx, requestTimeout)
+	}
+	defer release()
+	c.request = c.request.WithContext(c.ctx)
+	c.request.Body = http.MaxBytesReader(c.response, c.request.Body, bodyLimit)
+	if route.contentType != "" {
+		c.response.Header().Set("Content-Type", route.contentType)
+	}
+	if c.ctx.Err() != nil {
+		return context.Cause(c.ctx)
+	}
+	return route.handle(c)
+}
+
+func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
+	if ticket := c.query.values.Get(ticketParameter); ticket != "" && c.request.Method == http.MethodGet {
+		c.query.values.Del(ticketParameter)
+		return s.auth.AuthenticateDownload(c.ctx, ticket, c.request.URL.Path+"?"+c.query.values.Encode())
+	}
+	if scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return s.auth.Authenticate(c.ctx, strings.TrimSpace(token))
+	}
+	for protocol := range strings.SplitSeq(c.request.Header.Get("Sec-WebSocket-Protocol"), ",") {
+		if token, isBearer := strings.CutPrefix(strings.TrimSpace(protocol), bearerProtocolPrefix); isBearer {
+			return s.auth.Authenticate(c.ctx, token)
+		}
+	}
+	return auth.Principal{}, apierror.Errorf(apierror.Unauthenticated, `the request has no "Authorization: Bearer" header`)
+}
+
+// requireAllGroups guards operations that affect every camera group.
+func (c *call) requireAllGroups() error {
+	if !c.principal.CoversGroup(auth.AllGroups) {
+		return apierror.Errorf(apierror.Forbidden, "%s requires access to all camera groups", c.request.Pattern)
+	}
+	return nil
+}

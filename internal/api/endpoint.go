@@ -1,0 +1,95 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+
+	"example.com/fieldcam/client/apierror"
+)
+
+const jsonContentType = "application/json"
+
+// endpoint is a handler with the description of its request and response, from which the OpenAPI
+// document is generated.
+type endpoint struct {
+	handle     func(*call) error
+	parameters []string
+	// requestType and responseType are nil unless the body is JSON.
+	requestType, responseType reflect.Type
+	contentType               string
+	// isStream lifts the request timeout. The handler is canceled when its credential is withdrawn.
+	isStream bool
+	// isRedirect marks a step of single sign-on, whose query parameters the provider chooses.
+	isRedirect bool
+}
+
+// noContent is the response type of a handler that answers with status 204.
+type noContent struct{}
+
+func serveJSON[Response any](handle func(*call) (Response, error), parameters ...string) endpoint {
+	return endpoint{parameters: parameters, responseType: reflect.TypeFor[Response](), contentType: jsonContentType, handle: func(c *call) error {
+		response, err := handle(c)
+		if err != nil {
+			return err
+		}
+		c.waitForAudit()
+		if _, isEmpty := any(response).(noContent); isEmpty {
+			c.response.WriteHeader(http.StatusNoContent)
+			return nil
+		}
+		return json.NewEncoder(c.response).Encode(response)
+	}}
+}
+
+func exchangeJSON[Request, Response any](handle func(*call, Request) (Response, error)) endpoint {
+	result := serveJSON(func(c *call) (response Response, err error) {
+		var request Request
+		if err := decodeBody(c.request.Body, &request); err != nil {
+			return response, err
+		}
+		return handle(c, request)
+	})
+	result.requestType = reflect.TypeFor[Request]()
+	return result
+}
+
+func serveRaw(contentType string, handle func(*call) error) endpoint {
+	return endpoint{handle: handle, contentType: contentType}
+}
+
+func serveStream(contentType string, handle func(*call) error, parameters ...string) endpoint {
+	return endpoint{handle: handle, parameters: parameters, contentType: contentType, isStream: true}
+}
+
+func serveRedirect(findLocation func(*call) string) endpoint {
+	return endpoint{isRedirect: true, handle: func(c *call) error {
+		c.response.Header().Set("Location", findLocation(c))
+		c.response.WriteHeader(http.StatusSeeOther)
+		return nil
+	}}
+}
+
+func decodeBody(body io.Reader, value any) error {
+	decoder := json.NewDecoder(body)
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(value)
+	if err == nil && decoder.More() {
+		err = errors.New("text follows the JSON value")
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); err == nil || isTooLarge {
+		return err
+	}
+	return apierror.Errorf(apierror.Invalid, "parse request body: %v", err)
+}
+
+// convertSlice never returns nil, so an empty list is [] in JSON.
+func convertSlice[From, To any](values []From, convert func(From) To) []To {
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
+}

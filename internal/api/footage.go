@@ -1,0 +1,107 @@
+package api
+
+import (
+	"bufio"
+	"encoding/json"
+	"net/http"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/api/replaystream"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+)
+
+const streamBufferSize = 64 << 10
+
+func (s *Server) serveLive(c *call) error {
+	s.Live.Serve(c.response, c.request, live.Access{
+		Authorize: func(id media.CameraID) error {
+			principal, err := s.auth.Refresh(c.principal)
+			if err != nil {
+				return err
+			}
+			if camera := s.Fleet.GetCamera(id); camera == nil || !principal.CoversGroup(camera.Group) {
+				return fleet.NewNotFoundError(id)
+			}
+			return nil
+		},
+		OnView: func(id media.CameraID) { c.auditAccess("footage.view", s.Fleet.GetCamera(id), "") },
+	})
+	return nil
+}
+
+func (s *Server) getTimeline(c *call) (client.Timeline, error) {
+	period := c.query.readPeriod()
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.Timeline{}, err
+	}
+	intervals, err := s.Recording.Timeline(c.ctx, camera.ID, period)
+	return client.Timeline{Ranges: convertSlice(intervals, func(interval recording.Interval) client.TimelineRange {
+		return client.TimelineRange{TimeRange: interval.TimeRange, State: string(interval.State)}
+	})}, err
+}
+
+func (s *Server) replayFootage(c *call) error {
+	period := c.query.readPeriod()
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return err
+	}
+	c.auditAccess("footage.replay", camera, formatPeriod(period))
+
+	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
+	hasFrame := false
+	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period) {
+		if err != nil && c.response.status == 0 {
+			return err // An HTTP error lets the client try another node.
+		}
+		if err != nil {
+			return output.finishStream(replaystream.TypeError, classifyError(err))
+		}
+		if err := output.writeItem(item); err != nil {
+			return err
+		}
+		if !hasFrame && item.Gap == nil {
+			// The first picture does not wait for the buffer to fill. A failure shows at the next write.
+			hasFrame = true
+			_ = output.Flush()
+			_ = http.NewResponseController(c.response).Flush()
+		}
+	}
+	return output.finishStream(replaystream.TypeEnd, nil)
+}
+
+// replayWriter writes replaystream records. Its bufio.Writer repeats its first error, so only the
+// last write of a record is checked.
+type replayWriter struct{ *bufio.Writer }
+
+func (w replayWriter) writeItem(item recording.Item) error {
+	if item.Gap != nil {
+		return w.writeJSON(replaystream.TypeGap, client.ReplayGap{TimeRange: item.Gap.TimeRange, Reason: string(item.Gap.State)})
+	}
+	_, _ = w.Write(item.Frame.AppendHeader(replaystream.AppendHeader(w.AvailableBuffer(), replaystream.TypeFrame, item.Frame.EncodedSize())))
+	_, err := w.Write(item.Frame.Payload)
+	return err
+}
+
+// writeJSON writes a record with an empty body if value is nil.
+func (w replayWriter) writeJSON(recordType replaystream.Type, value any) (err error) {
+	var body []byte
+	if value != nil {
+		if body, err = json.Marshal(value); err != nil {
+			return err
+		}
+	}
+	_, err = w.Write(append(replaystream.AppendHeader(w.AvailableBuffer(), recordType, len(body)), body...))
+	return err
+}
+
+func (w replayWriter) finishStream(recordType replaystream.Type, value any) error {
+	if err := w.writeJSON(recordType, value); err != nil {
+		return err
+	}
+	return w.Flush()
+}

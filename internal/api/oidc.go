@@ -1,0 +1,81 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/config"
+)
+
+const (
+	oidcCallbackPath = "/api/v1/oidc/callback"
+	// oidcCookieName binds a sign-in attempt to the browser that started it. It is no credential.
+	oidcCookieName = "fieldcam_oidc_attempt"
+)
+
+var errNoSingleSignOn = apierror.Errorf(apierror.NotFound, "single sign-on is not configured")
+
+func newOIDC(accounts *auth.Service, settings config.OIDC) (*auth.OIDC, error) {
+	oidcConfig := auth.OIDCConfig{Issuer: settings.Issuer, ClientID: settings.ClientID, ClientSecret: settings.ClientSecret, GroupsClaim: settings.GroupsClaim}
+	for index, role := range settings.Roles {
+		grant, err := parseGrant(auth.Role(role.Role), role.CameraGroups)
+		if err != nil {
+			return nil, fmt.Errorf("oidc.roles[%d].camera_groups: %w", index, err)
+		}
+		oidcConfig.Roles = append(oidcConfig.Roles, auth.RoleMapping{ClaimValue: role.ClaimValue, Grant: grant})
+	}
+	return auth.NewOIDC(accounts, oidcConfig)
+}
+
+func (s *Server) startSingleSignOn(c *call) (location string) {
+	if s.oidc == nil {
+		return formatSignInFailureURL(errNoSingleSignOn)
+	}
+	// The callback must reach the host that holds the cookie. The provider accepts registered URLs only.
+	providerURL, attempt, err := s.oidc.StartSignIn(c.ctx, getBaseURL(c.request)+oidcCallbackPath)
+	if err != nil {
+		return formatSignInFailureURL(err)
+	}
+	c.setAttemptCookie(attempt, int(auth.OIDCAttemptLifetime.Seconds()))
+	return providerURL
+}
+
+func (s *Server) finishSingleSignOn(c *call) (location string) {
+	code, err := s.verifyCallback(c)
+	c.setAttemptCookie("", -1)
+	if err != nil {
+		return formatSignInFailureURL(err)
+	}
+	return formatSignInURL(code)
+}
+
+func (s *Server) verifyCallback(c *call) (signInCode string, err error) {
+	if s.oidc == nil {
+		return "", errNoSingleSignOn
+	}
+	cookie, err := c.request.Cookie(oidcCookieName)
+	if err != nil {
+		return "", apierror.Errorf(apierror.Unauthenticated, "the single sign-on attempt has expired or was started in another browser")
+	}
+	if refusal := c.query.values.Get("error"); refusal != "" {
+		return "", apierror.Errorf(apierror.Unauthenticated, "the single sign-on provider answered %q", refusal)
+	}
+	signInCode, err = s.oidc.FinishSignIn(c.ctx, cookie.Value, c.query.values.Get("state"), c.query.values.Get("code"))
+	if apierror.HasCode(err, apierror.Forbidden) {
+		c.auditAccess("session.refuse", nil, "single sign-on: "+err.Error())
+	}
+	return signInCode, err
+}
+
+// formatSignInFailureURL returns the user to the sign-in form, which shows the message.
+func formatSignInFailureURL(err error) string { return "/#error=" + url.QueryEscape(err.Error()) }
+
+func (c *call) setAttemptCookie(value string, maxAgeSeconds int) {
+	http.SetCookie(c.response, &http.Cookie{
+		Name: oidcCookieName, Value: value, Path: oidcCallbackPath, MaxAge: maxAgeSeconds,
+		Secure: c.request.TLS != nil, HttpOnly: true, SameSite: http.SameSiteLaxMode,
+	})
+}

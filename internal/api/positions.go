@@ -1,0 +1,110 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+)
+
+const (
+	metersPerDegree = 111_195 // on a sphere with the Earth's mean radius
+	maxRadiusMeters = 1_000_000
+)
+
+func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
+	features := []client.Feature{}
+	for camera := range s.describeCameras(c.ctx, c.principal.CoversGroup) {
+		if camera.Position != nil {
+			properties := client.FeatureProperties{Camera: camera.ID, Name: camera.Name, Group: camera.Group, State: camera.State, Time: camera.PositionTime}
+			features = append(features, newFeature(*camera.Position, properties))
+		}
+	}
+	return newFeatureCollection(features), nil
+}
+
+func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) {
+	period := c.query.readPeriod()
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.FeatureCollection{}, err
+	}
+	c.auditAccess("positions.search", camera, formatPeriod(period))
+	fixes, err := s.Recording.ListFixes(c.ctx, camera.ID, period)
+	return newFeatureCollection(convertSlice(fixes, func(fix recording.Fix) client.Feature { return describeFix(camera, fix) })), err
+}
+
+func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
+	area, period := readArea(&c.query), c.query.readPeriod()
+	if c.query.err != nil {
+		return client.FeatureCollection{}, c.query.err
+	}
+	c.auditAccess("positions.search", nil, fmt.Sprintf("%s, bbox %.6f,%.6f,%.6f,%.6f", formatPeriod(period), area.West, area.South, area.East, area.North))
+	sightings, err := s.Recording.FindCameras(c.ctx, area, period)
+	features := []client.Feature{}
+	for _, sighting := range sightings {
+		if camera := s.Fleet.GetCamera(sighting.Last.Camera); camera != nil && c.principal.CoversGroup(camera.Group) {
+			feature := describeFix(camera, sighting.Last)
+			feature.Properties.FirstTime = sighting.First.Time
+			features = append(features, feature)
+		}
+	}
+	return newFeatureCollection(features), err
+}
+
+// readArea reads a bounding box, or a center and radius as the square around that circle.
+func readArea(query *queryParser) recording.Area {
+	hasCenter := query.values.Has("latitude") || query.values.Has("longitude") || query.values.Has("radius_m")
+	if hasBox := query.readString("bbox") != ""; hasBox == hasCenter {
+		query.reportProblem("give either the query parameter bbox, or latitude, longitude and radius_m")
+	} else if hasBox {
+		return readParameter(query, "bbox", "west,south,east,north in degrees", parseBoundingBox)
+	}
+	query.requireParameters("latitude", "longitude", "radius_m")
+	latitude, longitude := query.readNumber("latitude", -90, 90), query.readNumber("longitude", -180, 180)
+	halfHeight := query.readNumber("radius_m", 1, maxRadiusMeters) / metersPerDegree
+	area := recording.Area{West: -180, South: max(latitude-halfHeight, -90), East: 180, North: min(latitude+halfHeight, 90)}
+	if halfWidth := halfHeight / math.Cos(max(-area.South, area.North)*math.Pi/180); halfWidth < 180 {
+		area.West, area.East = math.Remainder(longitude-halfWidth, 360), math.Remainder(longitude+halfWidth, 360)
+	}
+	return area
+}
+
+func parseBoundingBox(text string) (recording.Area, bool) {
+	var area recording.Area
+	bounds, limits := []*float64{&area.West, &area.South, &area.East, &area.North}, []float64{180, 90, 180, 90}
+	fields := strings.Split(text, ",")
+	if len(fields) != len(bounds) {
+		return area, false
+	}
+	for index, field := range fields {
+		value, err := strconv.ParseFloat(strings.TrimSpace(field), 64)
+		if err != nil || math.IsNaN(value) || math.Abs(value) > limits[index] {
+			return area, false
+		}
+		*bounds[index] = value
+	}
+	return area, area.South <= area.North
+}
+
+func describeFix(camera *fleet.Camera, fix recording.Fix) client.Feature {
+	return newFeature(fix.Position, client.FeatureProperties{Camera: camera.ID, Name: camera.Name, Group: camera.Group, Time: fix.Time})
+}
+
+func newFeature(position media.Position, properties client.FeatureProperties) client.Feature {
+	properties.Speed, properties.Heading = position.Speed, position.Heading
+	return client.Feature{
+		Type:       "Feature",
+		Geometry:   client.Point{Type: "Point", Coordinates: [2]float64{position.Longitude, position.Latitude}},
+		Properties: properties,
+	}
+}
+
+func newFeatureCollection(features []client.Feature) client.FeatureCollection {
+	return client.FeatureCollection{Type: "FeatureCollection", Features: features}
+}

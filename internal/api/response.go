@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"mime"
+	"net/http"
+	"time"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/recording"
+)
+
+// fileTimeLayout is a UTC time that every file system accepts in a name.
+const fileTimeLayout = "20060102T150405Z"
+
+var statusByCode = map[apierror.Code]int{
+	apierror.Invalid:         http.StatusBadRequest,
+	apierror.Unauthenticated: http.StatusUnauthorized,
+	apierror.Forbidden:       http.StatusForbidden,
+	apierror.NotFound:        http.StatusNotFound,
+	apierror.Conflict:        http.StatusConflict,
+	apierror.TooLarge:        http.StatusRequestEntityTooLarge,
+	apierror.RateLimited:     http.StatusTooManyRequests,
+	apierror.Unavailable:     http.StatusServiceUnavailable,
+}
+
+var codeByCause = map[error]apierror.Code{
+	control.ErrConflict:          apierror.Conflict,
+	control.ErrUnknownNode:       apierror.NotFound,
+	control.ErrTooFewNodes:       apierror.Conflict,
+	control.ErrNotDraining:       apierror.Conflict,
+	ownership.ErrUnknownCamera:   apierror.NotFound,
+	ownership.ErrUnknownSpool:    apierror.NotFound,
+	ownership.ErrRevoked:         apierror.Conflict,
+	recording.ErrInvalidArgument: apierror.Invalid,
+	recording.ErrNotFound:        apierror.NotFound,
+}
+
+// classifyError treats an error that the request did not cause as a failure of this node.
+func classifyError(err error) *apierror.Error {
+	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
+		return apiError
+	}
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return apierror.Errorf(apierror.TooLarge, "the request body exceeds the limit of %d bytes", tooLarge.Limit)
+	}
+	for cause, code := range codeByCause {
+		if errors.Is(err, cause) {
+			return apierror.Errorf(code, "%v", err)
+		}
+	}
+	return apierror.Errorf(apierror.Unavailable, "%v", err)
+}
+
+func writeError(w http.ResponseWriter, apiError *apierror.Error) {
+	header := w.Header()
+	header.Set("Content-Type", jsonContentType)
+	header.Del("Content-Disposition")
+	if apiError.Code == apierror.Unauthenticated {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+	w.WriteHeader(statusByCode[apiError.Code])
+	_ = json.NewEncoder(w).Encode(apiError) // A client that has gone needs no answer.
+}
+
+// refuseRequest answers and counts a request that reaches no route.
+func (s *Server) refuseRequest(w http.ResponseWriter, apiError *apierror.Error) {
+	s.metrics.countRequest("none", statusByCode[apiError.Code])
+	writeError(w, apiError)
+}
+
+// responseWriter records the status, which is 0 until the response starts.
+type responseWriter struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *responseWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *responseWriter) Write(data []byte) (int, error) {
+	w.status = cmp.Or(w.status, http.StatusOK)
+	return w.ResponseWriter.Write(data)
+}
+
+// Unwrap gives http.ResponseController and the WebSocket library access to the connection.
+func (w *responseWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// streamWriter writes a response of any duration. It fails when the client stops reading for
+// writeTimeout or the call is canceled.
+type streamWriter struct{ call *call }
+
+func (w streamWriter) Write(data []byte) (int, error) {
+	if w.call.ctx.Err() != nil {
+		return 0, context.Cause(w.call.ctx)
+	}
+	if err := http.NewResponseController(w.call.response).SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return 0, err
+	}
+	return w.call.response.Write(data)
+}
+
+func (c *call) setFileName(name string) {
+	c.response.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+}

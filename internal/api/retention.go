@@ -1,0 +1,126 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+)
+
+const maxRetentionSeconds = 100 * 365 * 24 * 60 * 60
+
+// listGroups returns the groups that have a camera or a retention period.
+func (s *Server) listGroups(c *call) (client.GroupList, error) {
+	cameraCounts, periods := map[string]int{}, map[string]time.Duration{}
+	for _, rule := range s.Recording.ListRetention() {
+		cameraCounts[rule.Group], periods[rule.Group] = 0, rule.Period
+	}
+	for _, camera := range s.Fleet.ListCameras() {
+		cameraCounts[camera.Group]++
+	}
+	list := client.GroupList{Groups: []client.Group{}}
+	for _, name := range slices.Sorted(maps.Keys(cameraCounts)) {
+		if c.principal.CoversGroup(name) {
+			list.Groups = append(list.Groups, client.Group{Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second)})
+		}
+	}
+	return list, nil
+}
+
+func (s *Server) setRetention(c *call, request client.RetentionRequest) (noContent, error) {
+	name, err := fleet.ParseGroup(c.request.PathValue("group"))
+	if err != nil {
+		return noContent{}, err
+	}
+	if request.RetentionSeconds < 0 || request.RetentionSeconds > maxRetentionSeconds {
+		return noContent{}, apierror.Errorf(apierror.Invalid, "retention_s %d is not from 0 to %d", request.RetentionSeconds, int64(maxRetentionSeconds))
+	}
+	if err := s.Store.Sync(c.ctx); err != nil {
+		return noContent{}, err
+	}
+	list, _ := s.listGroups(c)
+	if !slices.ContainsFunc(list.Groups, func(group client.Group) bool { return group.Name == name }) {
+		return noContent{}, apierror.Errorf(apierror.NotFound, "group %q has no cameras or is outside your camera groups", name)
+	}
+	rule := recording.RetentionRule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
+	detail := "never delete footage"
+	if rule.Period > 0 {
+		detail = "delete footage after " + rule.Period.String()
+	}
+	return c.auditSuccess(s.Recording.SetRetention(c.ctx, rule), "retention.set", &fleet.Camera{Group: name}, detail)
+}
+
+// listVisibleHolds returns the holds whose cameras are all in the caller's groups.
+func (s *Server) listVisibleHolds(c *call) []recording.Hold {
+	return slices.DeleteFunc(slices.Clone(s.Recording.ListHolds()), func(hold recording.Hold) bool {
+		return slices.ContainsFunc(hold.Cameras, func(id media.CameraID) bool { return !c.principal.CoversGroup(s.getHeldCamera(id).Group) })
+	})
+}
+
+// getHeldCamera allows for a hold that reaches this node's cache just before its camera does.
+func (s *Server) getHeldCamera(id media.CameraID) *fleet.Camera {
+	if camera := s.Fleet.GetCamera(id); camera != nil {
+		return camera
+	}
+	return &fleet.Camera{ID: id, Group: auth.AllGroups}
+}
+
+func (s *Server) listHolds(c *call) (client.HoldList, error) {
+	return client.HoldList{Holds: convertSlice(s.listVisibleHolds(c), s.describeHold)}, nil
+}
+
+func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
+	cameras, err := c.findCameras(request.Cameras)
+	if err != nil {
+		return client.Hold{}, err
+	}
+	hold, err := s.Recording.AddHold(c.ctx, recording.Hold{
+		CaseNumber: request.CaseNumber, Cameras: convertSlice(cameras, getCameraID), TimeRange: request.TimeRange,
+		Note: request.Note, CreatedBy: c.principal.Name,
+	})
+	if err != nil {
+		return client.Hold{}, err
+	}
+	s.auditHold(c, "hold.add", hold)
+	return s.describeHold(hold), nil
+}
+
+func (s *Server) releaseHold(c *call) (noContent, error) {
+	if err := s.Store.Sync(c.ctx); err != nil {
+		return noContent{}, err
+	}
+	id, holds := c.request.PathValue("hold"), s.listVisibleHolds(c)
+	index := slices.IndexFunc(holds, func(hold recording.Hold) bool { return hold.ID == id })
+	if index < 0 {
+		return noContent{}, apierror.Errorf(apierror.NotFound, "hold %q does not exist or is outside your camera groups", id)
+	}
+	if err := s.Recording.ReleaseHold(c.ctx, id); err != nil {
+		return noContent{}, err
+	}
+	s.auditHold(c, "hold.release", holds[index])
+	return noContent{}, nil
+}
+
+func (s *Server) auditHold(c *call, action string, hold recording.Hold) {
+	detail := fmt.Sprintf("hold %s, case %s, %s", hold.ID, hold.CaseNumber, formatPeriod(hold.TimeRange))
+	for _, id := range hold.Cameras {
+		c.auditChange(action, s.getHeldCamera(id), detail)
+	}
+}
+
+func (s *Server) describeHold(hold recording.Hold) client.Hold {
+	return client.Hold{
+		ID:          hold.ID,
+		NewHold:     client.NewHold{CaseNumber: hold.CaseNumber, Cameras: hold.Cameras, TimeRange: hold.TimeRange, Note: hold.Note},
+		CameraNames: convertSlice(hold.Cameras, func(id media.CameraID) string { return s.getHeldCamera(id).Name }),
+		CreatedBy:   hold.CreatedBy,
+		CreatedAt:   hold.CreatedAt,
+	}
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"example.com/fieldcam/internal/api/replaystream"
+	"example.com/fieldcam/internal/auth"
+)
+
+// The least role that a route requires.
+const (
+	anonymous     auth.Role = ""
+	viewer                  = auth.RoleViewer
+	supervisor              = auth.RoleSupervisor
+	administrator           = auth.RoleAdministrator
+)
+
+// route is one operation of the API. Its handler limits it to the caller's camera groups.
+type route struct {
+	// pattern is a method and a path, as http.ServeMux reads them.
+	pattern string
+	role    auth.Role
+	endpoint
+}
+
+// listRoutes returns every route. The strings after a handler are its query parameters.
+func (s *Server) listRoutes() []route {
+	return []route{
+		{"GET /livez", anonymous, serveRaw("text/plain", s.checkLiveness)},
+		{"GET /readyz", anonymous, serveRaw("text/plain", s.checkReadiness)},
+		{"GET /metrics", viewer, serveRaw("text/plain", s.serveMetrics)},
+		{"GET /debug/pprof/{profile}", administrator, serveStream("application/octet-stream", serveProfile, "seconds", "debug", "gc")},
+
+		{"GET /api/v1/sign-in-methods", anonymous, serveJSON(s.getSignInMethods)},
+		{"POST /api/v1/session", anonymous, exchangeJSON(s.signIn)},
+		{"GET /api/v1/oidc/start", anonymous, serveRedirect(s.startSingleSignOn)},
+		{"GET /api/v1/oidc/callback", anonymous, serveRedirect(s.finishSingleSignOn)},
+		{"GET /api/v1/session", viewer, serveJSON(s.getSession)},
+		{"DELETE /api/v1/session", viewer, serveJSON(s.signOut)},
+		{"PUT /api/v1/session/password", viewer, exchangeJSON(s.changePassword)},
+		{"POST /api/v1/sign-in-links", viewer, exchangeJSON(s.createSignInLink)},
+		{"POST /api/v1/download-links", viewer, exchangeJSON(s.createDownloadLink)},
+
+		{"GET /api/v1/cameras", viewer, serveCachedJSON(&s.cameraLists, s.listCameras,
+			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "sort", "offset", "limit")},
+		{"GET /api/v1/cameras/{id}", viewer, serveJSON(s.getCamera)},
+		{"GET /api/v1/groups", viewer, serveJSON(s.listGroups)},
+		{"POST /api/v1/cameras", administrator, exchangeJSON(s.addCameras)},
+		{"POST /api/v1/cameras/import", administrator, serveJSON(s.importCameras, "dry_run")},
+		{"PATCH /api/v1/cameras/{id}", administrator, exchangeJSON(s.updateCamera)},
+		{"POST /api/v1/cameras/{id}/rotate", administrator, serveJSON(s.rotateKey)},
+		{"POST /api/v1/cameras/revoke", supervisor, exchangeJSON(s.revokeCameras)},
+		{"POST /api/v1/cameras/{id}/approve-device", supervisor, serveJSON(s.approveDevice, "device")},
+		{"POST /api/v1/cameras/{id}/approve-footage", supervisor, serveJSON(s.approveFootage)},
+
+		{"GET /api/v1/live", viewer, serveStream("", s.serveLive)},
+		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end")},
+		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage, "start", "end")},
+
+		{"GET /api/v1/positions", viewer, serveJSON(s.listPositions)},
+		{"GET /api/v1/positions/search", viewer, serveJSON(s.searchPositions, "bbox", "latitude", "longitude", "radius_m", "start", "end")},
+		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},
+
+		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds)},
+		{"POST /api/v1/holds", supervisor, exchangeJSON(s.addHold)},
+		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold)},
+		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention)},
+
+		{"GET /api/v1/users", administrator, serveJSON(s.listUsers)},
+		{"POST /api/v1/users", administrator, exchangeJSON(s.addUser)},
+		{"PATCH /api/v1/users/{account}", administrator, exchangeJSON(s.updateUser)},
+		{"DELETE /api/v1/users/{account}", administrator, serveJSON(s.deleteUser)},
+		{"GET /api/v1/tokens", administrator, serveJSON(s.listTokens)},
+		{"POST /api/v1/tokens", administrator, exchangeJSON(s.createToken)},
+		{"DELETE /api/v1/tokens/{account}", administrator, serveJSON(s.revokeToken)},
+		{"GET /api/v1/audit", administrator, serveJSON(s.searchAudit, "since", "until", "actor", "action", "camera_id", "text", "before", "limit")},
+		{"GET /api/v1/audit.csv", administrator, serveStream("text/csv", s.exportAudit, "since", "until", "actor", "action", "camera_id", "text")},
+
+		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},
+		{"GET /api/v1/status", viewer, serveJSON(s.getStatus)},
+		{"PUT /api/v1/nodes/{node}/draining", administrator, exchangeJSON(s.drainNode)},
+		{"DELETE /api/v1/nodes/{node}", administrator, serveJSON(s.removeNode, "force")},
+	}
+}

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	readTimeout       = time.Minute
+	// writeTimeout applies to a whole JSON response, and to each write of a streamed one.
+	writeTimeout    = 2 * time.Minute
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 2 * time.Second
+	maxHeaderSize   = 32 << 10
+)
+
+// Server is the HTTP server of one node.
+type Server struct {
+	Config
+	auth *auth.Service
+	// oidc is nil unless single sign-on is configured.
+	oidc        *auth.OIDC
+	httpServer  *http.Server
+	streams     streamSet
+	cameraLists listCache
+	metrics     requestMetrics
+}
+
+// New returns a Server. Connections wait in the listener's queue until Run.
+func New(config Config) (*Server, error) {
+	tlsConfig, err := newTLSConfig(config)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry)}
+	s.auth, err = auth.New(auth.Config{Store: config.Store, SigningKey: config.SigningKey, SessionLifetime: config.Settings.API.SessionLifetime, Logger: config.Logger})
+	if err != nil {
+		return nil, err
+	}
+	if config.Settings.OIDC.Issuer != "" {
+		if s.oidc, err = newOIDC(s.auth, config.Settings.OIDC); err != nil {
+			s.auth.Close()
+			return nil, err
+		}
+	}
+	config.Registry.MustRegister(stateCollector{s})
+	s.httpServer = &http.Server{
+		Handler:           s.applyBrowserPolicy(s.newMux()),
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	}
+	return s, nil
+}
+
+// newTLSConfig returns nil for plain HTTP.
+func newTLSConfig(config Config) (*tls.Config, error) {
+	settings := config.Settings.API
+	if settings.PlainHTTP {
+		if address, ok := config.Listener.Addr().(*net.TCPAddr); !ok || !address.IP.IsLoopback() {
+			return nil, fmt.Errorf("serve plain HTTP: listen address %s is not a loopback address", config.Listener.Addr())
+		}
+		return nil, nil
+	}
+	// Small first records would split a viewer's first keyframe into many writes.
+	tlsConfig := &tls.Config{GetCertificate: config.DefaultCertificate, DynamicRecordSizingDisabled: true}
+	if settings.TLSCertificateFile != "" {
+		files, err := openCertificateFiles(settings.TLSCertificateFile, settings.TLSKeyFile, config.Logger)
+		if err != nil {
+			return nil, err
+		}
+		tlsConfig.GetCertificate = files.getCertificate
+	}
+	return tlsConfig, nil
+}
+
+// Run serves until ctx ends. It then ends the streams and lets other requests finish.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.auth.Close()
+	serving, stop := context.WithCancel(ctx)
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() {
+		s.streams.superviseStreams(serving, s.auth)
+		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		if s.httpServer.Shutdown(shutdownContext) != nil {
+			s.httpServer.Close()
+		}
+		s.streams.handlers.Wait()
+	})
+	var err error
+	if s.Settings.API.PlainHTTP {
+		err = s.httpServer.Serve(s.Listener)
+	} else {
+		err = s.httpServer.ServeTLS(s.Listener, "", "")
+	}
+	stop()
+	supervisor.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serve API port %s: %w", s.Listener.Addr(), err)
+}
+
+func (s *Server) getClusterTime() media.Timestamp {
+	now, _ := s.Mesh.ClusterTime()
+	return now
+}

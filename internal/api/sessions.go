@@ -1,0 +1,98 @@
+package api
+
+import (
+	"net/url"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/media"
+)
+
+func (s *Server) getSignInMethods(*call) (client.SignInMethods, error) {
+	return client.SignInMethods{OIDC: s.oidc != nil}, nil
+}
+
+func (s *Server) signIn(c *call, request client.SignInRequest) (client.Session, error) {
+	var (
+		session auth.Session
+		err     error
+	)
+	if request.Code != "" {
+		session, err = s.auth.SignInWithCode(c.ctx, request.Code)
+	} else {
+		session, err = s.auth.SignIn(c.ctx, request.Username, request.Password, c.source)
+	}
+	// After a wrong password, session has the name if it is a user's. Other text is not recorded,
+	// since it is often a password typed into the wrong field.
+	c.principal = session.Principal
+	if err != nil {
+		if request.Code == "" && apierror.HasCode(err, apierror.Unauthenticated) {
+			c.auditAccess("session.refuse", nil, "wrong user name or password, or disabled account")
+		}
+		return client.Session{}, err
+	}
+	c.auditAccess("session.start", nil, "")
+	return s.describeSession(session), nil
+}
+
+func (s *Server) getSession(c *call) (client.Session, error) {
+	return s.describeSession(auth.Session{Principal: c.principal}), nil
+}
+
+func (s *Server) signOut(c *call) (noContent, error) {
+	return c.auditSuccess(s.auth.SignOut(c.ctx, c.principal), "session.end", nil, "")
+}
+
+func (s *Server) changePassword(c *call, change client.PasswordChange) (client.Session, error) {
+	session, err := s.auth.ChangePassword(c.ctx, c.principal, change.CurrentPassword, change.NewPassword, c.source)
+	if err != nil {
+		return client.Session{}, err
+	}
+	c.auditChange("user.update", nil, session.Name+": password changed")
+	return s.describeSession(session), nil
+}
+
+func (s *Server) createSignInLink(c *call, request client.SignInLinkRequest) (client.Link, error) {
+	lifetime := time.Duration(request.LifetimeSeconds) * time.Second
+	code, err := s.auth.NewSignInCode(c.principal, lifetime)
+	if err != nil {
+		return client.Link{}, err
+	}
+	c.auditAccess("session.link", nil, "valid for "+lifetime.String())
+	return client.Link{URL: formatSignInURL(code)}, nil
+}
+
+// formatSignInURL puts the code in the fragment, which browsers send to no server or proxy.
+func formatSignInURL(code string) string { return "/#code=" + code }
+
+// createDownloadLink checks no permission: the route does when the link is used.
+func (s *Server) createDownloadLink(c *call, request client.DownloadLinkRequest) (client.Link, error) {
+	target, err := url.ParseRequestURI(request.Path)
+	if err != nil || !strings.HasPrefix(request.Path, "/api/v1/") {
+		return client.Link{}, apierror.Errorf(apierror.Invalid, "path %q is not a path under /api/v1/", request.Path)
+	}
+	query := target.Query()
+	query.Set(ticketParameter, s.auth.NewDownloadTicket(c.principal, target.Path+"?"+query.Encode()))
+	target.RawQuery = query.Encode()
+	return client.Link{URL: target.String()}, nil
+}
+
+func (s *Server) describeSession(session auth.Session) client.Session {
+	return client.Session{
+		Token:       session.Token,
+		ExpiresAt:   convertOptionalTime(session.SessionExpiry()),
+		User:        describeIdentity(session.Name, session.Grant),
+		HasPassword: session.HasPassword,
+		Addresses:   ListAddresses(s.Nodes.List()),
+	}
+}
+
+func convertOptionalTime(value time.Time) media.Timestamp {
+	if value.IsZero() {
+		return 0
+	}
+	return media.NewTimestamp(value)
+}
