@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -46,6 +47,9 @@ type Config struct {
 	FS vfs.FS
 	// Directories has one data directory per disk. The store uses the subdirectory "recordings".
 	Directories []string
+	// ClusterID is written to each new data directory. Open refuses a directory of another cluster,
+	// whose camera IDs name other cameras.
+	ClusterID string
 	// OnCommit reports frames passed to Append: with a nil error they are durable, otherwise they
 	// are not kept. Every accepted frame is reported, duplicates too. Calls for different data
 	// directories may be concurrent. It may call Append and Health.
@@ -71,6 +75,19 @@ type Config struct {
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+}
+
+func (c Config) withDefaults() Config {
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.CommitInterval = cmp.Or(c.CommitInterval, DefaultCommitInterval)
+	c.BufferBytes = cmp.Or(c.BufferBytes, DefaultBufferBytes)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, DefaultSegmentBytes)
+	c.SegmentDuration = cmp.Or(c.SegmentDuration, DefaultSegmentDuration)
+	c.StallTimeout = cmp.Or(c.StallTimeout, DefaultStallTimeout)
+	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
+	c.ScrubPause = cmp.Or(c.ScrubPause, DefaultScrubPause)
+	return c
 }
 
 // Commit names consecutive frames of one camera that were appended under one epoch.

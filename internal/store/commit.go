@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxSegmentExtents bounds the memory that lists the segment being written.
+	maxSegmentExtents = 1 << 16
+	// probeInterval is how often a disk without commits is tested.
+	probeInterval = 5 * time.Second
+)
+
+// runWriter commits until ctx ends, and once more after that.
+func (d *disk) runWriter(ctx context.Context) {
+	timer := time.NewTimer(d.store.config.CommitInterval)
+	defer timer.Stop()
+	for isRunning := true; isRunning; {
+		select {
+		case <-ctx.Done():
+			isRunning = false
+		case <-timer.C:
+		case <-d.commitRequests:
+		}
+		timer.Reset(d.store.config.CommitInterval)
+		d.commitQueue()
+		d.probeIfIdle()
+	}
+}
+
+// commitQueue writes the queued frames, and reopens a failed disk that works again.
+func (d *disk) commitQueue() {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if b := d.store.takeQueue(d, true); b != nil {
+		// A request that is still pending was made for the frames of b.
+		select {
+		case <-d.commitRequests:
+		default:
+		}
+		b.sortFrames()
+		err := d.writeFrames(d.selectNewFrames(b))
+		d.store.metrics.commitSeconds.Observe(time.Since(b.startedAt).Seconds())
+		d.store.finishBatch(b, err)
+		d.inFlight.Store(nil)
+	}
+	if !d.isFailed.Load() {
+		d.refreshUsage()
+	} else if d.directory.probeWrite() == nil && d.open() == nil {
+		d.logger.Info("data directory works again")
+	}
+}
+
+func (d *disk) probeIfIdle() {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if d.isWritable() && time.Since(d.lastWrite) > probeInterval {
+		d.recordWriteResult(d.directory.probeWrite())
+	}
+}
+
+// selectNewFrames returns the frames of b that are not yet on the disk, each once.
+func (d *disk) selectNewFrames(b *batch) []*media.Frame {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	frames := make([]*media.Frame, 0, len(b.frames))
+	var stored SpanSet
+	for i := range b.frames {
+		frame := &b.frames[i].Frame
+		if i == 0 || frame.Camera != b.frames[i-1].Camera {
+			stored = d.cameras[frame.Camera].spans
+		} else if frame.Sequence == b.frames[i-1].Sequence {
+			continue
+		}
+		if _, isStored := stored.Find(frame.Sequence); !isStored {
+			frames = append(frames, frame)
+		}
+	}
+	return frames
+}
+
+// writeFrames makes frames durable and visible to readers. It requires commitMutex.
+func (d *disk) writeFrames(frames []*media.Frame) (err error) {
+	if d.isFailed.Load() {
+		return fmt.Errorf("data directory %q has failed", d.dataDirectory)
+	}
+	if len(frames) == 0 {
+		return nil
+	}
+	if d.active == nil {
+		err = d.startSegment()
+	}
+	var extents []extent
+	if err == nil {
+		extents, err = d.writer.writeCommit(frames)
+	}
+	if d.recordWriteResult(err); err != nil {
+		// Linux reports a write-back error once, so a later sync of this file would prove nothing.
+		d.sealActiveSegment()
+		return err
+	}
+	d.store.metrics.writtenBytes.Add(float64(d.writer.size - d.active.size))
+	d.mutex.Lock()
+	d.active.addExtents(extents, d.writer.size)
+	d.cameras.addExtents(extents)
+	d.mutex.Unlock()
+	config := &d.store.config
+	if d.active.size >= config.SegmentBytes || d.active.extentCount >= maxSegmentExtents || time.Since(d.active.createdAt) >= config.SegmentDuration {
+		d.sealActiveSegment()
+	}
+	return nil
+}
+
+func (d *disk) startSegment() (err error) {
+	d.active = &unindexedSegment{id: d.allocateSegmentID(), createdAt: time.Now()}
+	// The segment is listed before its file exists, so that a concurrent load does not recover it.
+	d.mutex.Lock()
+	d.unindexed = append(d.unindexed, d.active)
+	d.mutex.Unlock()
+	d.writer, err = createSegment(d.directory, d.active.id, &d.staging)
+	return err
+}
+
+// sealActiveSegment ends the segment being written and has it indexed. It requires commitMutex.
+func (d *disk) sealActiveSegment() {
+	if d.writer != nil {
+		_ = d.writer.file.Close() // every commit that was reported as durable has been synced
+	}
+	if d.active != nil {
+		d.mutex.Lock()
+		d.active.isSealed = true
+		d.mutex.Unlock()
+		sendRequest(d.maintenanceRequests)
+	}
+	d.writer, d.active = nil, nil
+}
+
+// detectStall marks a disk whose commit exceeds the stall timeout, and fails the frames that wait for
+// it, so that they are sent again and reach another disk or node.
+func (d *disk) detectStall() {
+	inFlight, timeout := d.inFlight.Load(), d.store.config.StallTimeout
+	if inFlight == nil || time.Since(inFlight.startedAt) < timeout {
+		d.isStalled.Store(false)
+		return
+	}
+	err := fmt.Errorf("commit to %q exceeds the stall timeout of %v: %w", d.dataDirectory, timeout, ErrBusy)
+	if !d.isStalled.Swap(true) {
+		d.logger.Error("data directory is stalled", "error", err)
+	}
+	d.store.finishBatch(inFlight, err)
+	if queued := d.store.takeQueue(d, false); queued != nil {
+		d.store.finishBatch(queued, err)
+	}
+}

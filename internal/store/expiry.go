@@ -1,0 +1,165 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Expiry says which footage of one camera is to be deleted. The zero value deletes nothing.
+type Expiry struct {
+	// Before is the capture time before which footage has expired.
+	Before media.Timestamp
+	// Holds are kept nevertheless.
+	Holds []media.TimeRange
+}
+
+// Covers reports whether all footage within times is to be deleted.
+func (e Expiry) Covers(times media.TimeRange) bool {
+	return e.Before != 0 && times.End <= e.Before && !slices.ContainsFunc(e.Holds, times.Overlaps)
+}
+
+// mayCoverPart reports whether times can contain a whole extent that is to be deleted. It is false
+// for what remains of a hold, so held footage costs nothing in later passes.
+func (e Expiry) mayCoverPart(times media.TimeRange) bool {
+	return e.Before != 0 && times.Start < e.Before && !slices.ContainsFunc(e.Holds, func(hold media.TimeRange) bool {
+		return hold.Start.Add(-holdTolerance) <= times.Start && times.End <= hold.End.Add(holdTolerance)
+	})
+}
+
+// holdTolerance is how far footage may extend past a hold without being examined for deletion.
+const holdTolerance = maxExtentDuration / 2
+
+// Policy returns the Expiry of each camera.
+type Policy func(media.CameraID) Expiry
+
+// ExtendHolds returns expiry with each hold starting at the keyframe that decoding it needs.
+func (s *Store) ExtendHolds(ctx context.Context, camera media.CameraID, expiry Expiry) (Expiry, error) {
+	if expiry.Before == 0 || len(expiry.Holds) == 0 {
+		return expiry, nil
+	}
+	extended := Expiry{Before: expiry.Before, Holds: slices.Clone(expiry.Holds)}
+	summary := s.SummarizeCamera(camera)
+	for i, hold := range expiry.Holds {
+		lookback := media.TimeRange{Start: hold.Start.Add(-MaxGOPDuration), End: hold.Start + 1}
+		if slices.ContainsFunc(summary.UnreadableSpans, func(span Span) bool { return span.Video.Overlaps(lookback) }) {
+			extended.Holds[i].Start = lookback.Start
+		}
+		for _, span := range summary.Spans {
+			if !span.Video.Overlaps(lookback) {
+				continue
+			}
+			point, err := s.FindSeekPoint(ctx, camera, span.Sequences, hold.Start)
+			if err != nil {
+				return Expiry{}, err
+			} else if point.Sequence != 0 {
+				extended.Holds[i].Start = min(extended.Holds[i].Start, point.Time)
+			}
+		}
+	}
+	return extended, nil
+}
+
+// extendPolicy applies ExtendHolds to policy, once per camera. A camera for which that fails expires
+// nothing in this pass.
+func (s *Store) extendPolicy(ctx context.Context, policy Policy) Policy {
+	cache := map[media.CameraID]Expiry{}
+	return func(camera media.CameraID) Expiry {
+		expiry, isCached := cache[camera]
+		if !isCached {
+			var err error
+			if expiry, err = s.ExtendHolds(ctx, camera, policy(camera)); err != nil && ctx.Err() == nil {
+				s.config.Logger.Warn("skipping retention of a held camera", "camera", camera, "error", err)
+			}
+			cache[camera] = expiry
+		}
+		return expiry
+	}
+}
+
+// DeleteExpired deletes expired footage and frees its space. It calls loadPolicy, concurrently, before
+// every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once all
+// of its run has expired. The cost of a pass does not depend on the footage that is kept.
+func (s *Store) DeleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
+	errs := make([]error, len(s.disks))
+	var group sync.WaitGroup
+	for i, d := range s.disks {
+		if d.isWorking() {
+			group.Go(func() { errs[i] = d.deleteExpired(ctx, loadPolicy) })
+		}
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
+	policy, err := loadPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	// A failure to index, as on a full disk, must not prevent the deletions that would cure it.
+	errs := d.sealAndIndex(func(active *unindexedSegment) bool {
+		for camera, extents := range active.extents {
+			if policy(camera).Covers(extents[0].Time) {
+				return true
+			}
+		}
+		return false
+	})
+	segments, err := d.findExpiredSegments(d.store.extendPolicy(ctx, policy))
+	errs = errors.Join(errs, err)
+	for _, id := range segments {
+		if policy, err = loadPolicy(ctx); err != nil {
+			return err
+		}
+		errs = errors.Join(errs, d.expireSegment(ctx, id, d.store.extendPolicy(ctx, policy)))
+	}
+	return errs
+}
+
+// findExpiredSegments returns the segments that have an expired run, oldest first.
+func (d *disk) findExpiredSegments(policy Policy) ([]segmentID, error) {
+	inventory := Inventory{}
+	d.addToInventory(inventory)
+	segments := map[segmentID]bool{}
+	for camera, spans := range inventory {
+		expiry := policy(camera)
+		for _, span := range spans {
+			if !expiry.mayCoverPart(span.Time) {
+				continue
+			}
+			err := d.index.visitRuns(camera, span.Sequences, func(entry runEntry) bool {
+				if entry.Time.End <= expiry.Before && expiry.mayCoverPart(entry.Time) {
+					segments[entry.table.segment] = true
+				}
+				return entry.Time.Start < expiry.Before
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(segments)), nil
+}
+
+func (d *disk) expireSegment(ctx context.Context, id segmentID, policy Policy) error {
+	d.maintenanceMutex.Lock()
+	defer d.maintenanceMutex.Unlock()
+	previous, err := d.readIndexedTable(id)
+	if err != nil {
+		return err
+	}
+	next, expired := previous.partition(func(e *extent) bool { return policy(e.camera).Covers(e.Time) })
+	if len(expired) == 0 {
+		return nil
+	}
+	if err := d.reclaimSpace(ctx, previous, next, deletion{extents: expired, isExpired: true}); err != nil {
+		return err
+	}
+	d.store.metrics.expiredBytes.Add(float64(sumExtentBytes(expired)))
+	return nil
+}

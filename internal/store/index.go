@@ -1,0 +1,217 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	indexCacheBytes    = 2 << 20
+	indexMemTableBytes = 1 << 20
+	indexBlockBytes    = 16 << 10
+	indexMaxOpenFiles  = 128
+)
+
+var errIndexInvalid = errors.New("index must be rebuilt")
+
+// index is the Pebble database of one directory. All of its content is derived from table files, so
+// it has no write-ahead log, and any error in it is answered by a rebuild. The database is created
+// by the first update; until then the index is empty. Calls other than view must be serialized.
+type index struct {
+	directory directory
+	logger    *slog.Logger
+
+	mutex    sync.RWMutex // held for writing only to replace the fields below
+	database *pebble.DB
+	monitor  *indexMonitor
+	readOnly bool
+}
+
+// indexMonitor receives the errors on which Pebble would otherwise end the process, since one failed
+// disk must not stop a node.
+type indexMonitor struct {
+	vfs.FS
+	logger  *slog.Logger
+	once    sync.Once
+	invalid chan struct{}
+}
+
+func (m *indexMonitor) invalidate(cause error) {
+	m.once.Do(func() {
+		m.logger.Error("recording index will be rebuilt", "error", cause)
+		close(m.invalid)
+	})
+}
+
+func (m *indexMonitor) Infof(string, ...any) {}
+
+func (m *indexMonitor) Errorf(format string, arguments ...any) {
+	m.logger.Warn("recording index error", "error", fmt.Sprintf(format, arguments...))
+}
+
+func (m *indexMonitor) Fatalf(format string, arguments ...any) {
+	m.invalidate(fmt.Errorf(format, arguments...))
+}
+
+// OpenDir intercepts directory syncs, on whose failure Pebble panics.
+func (m *indexMonitor) OpenDir(name string) (vfs.File, error) {
+	file, err := m.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return monitoredDirectory{file, m}, nil
+}
+
+type monitoredDirectory struct {
+	vfs.File
+	monitor *indexMonitor
+}
+
+func (d monitoredDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.monitor.invalidate(err)
+	}
+	return nil
+}
+
+func (x *index) path() string { return x.directory.joinPath("index") }
+
+// openExisting opens the database if there is one. Until the first update it is read-only, which
+// works on a disk with no free space.
+func (x *index) openExisting() error {
+	if _, err := x.directory.fs.Stat(x.path()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return x.openDatabase(true)
+}
+
+func (x *index) openDatabase(readOnly bool) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.closeLocked()
+	monitor := &indexMonitor{FS: x.directory.fs, logger: x.logger, invalid: make(chan struct{})}
+	options := &pebble.Options{
+		FS: monitor, Logger: monitor, EventListener: &pebble.EventListener{BackgroundError: monitor.invalidate},
+		ReadOnly: readOnly, DisableWAL: true, DisableTableStats: true,
+		CacheSize: indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
+	}
+	options.Levels[0].BlockSize = indexBlockBytes
+	database, err := pebble.Open(x.path(), options)
+	x.database, x.monitor, x.readOnly = database, monitor, readOnly
+	if err != nil {
+		monitor.invalidate(err)
+		return fmt.Errorf("open index %q: %w", x.path(), err)
+	}
+	return nil
+}
+
+func (x *index) close() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.closeLocked()
+}
+
+func (x *index) closeLocked() {
+	if x.database != nil {
+		if err := x.database.Close(); err != nil {
+			x.logger.Warn("close recording index", "error", err)
+		}
+	}
+	x.database, x.monitor = nil, nil
+}
+
+// deleteDatabase empties the index.
+func (x *index) deleteDatabase() error {
+	x.close()
+	return x.directory.fs.RemoveAll(x.path())
+}
+
+// invalidate requests a rebuild, because the index contradicts the files.
+func (x *index) invalidate(cause error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.monitor != nil {
+		x.monitor.invalidate(cause)
+	}
+}
+
+func (x *index) isInvalid() bool {
+	if x.monitor == nil {
+		return false
+	}
+	select {
+	case <-x.monitor.invalid:
+		return true
+	default:
+		return false
+	}
+}
+
+// view calls visit for each key in [start, end) until it returns false. The arguments of visit are
+// valid only during the call, and it must not use the index.
+func (x *index) view(start, end []byte, visit func(key, value []byte) bool) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.database == nil {
+		return nil
+	}
+	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid && visit(iterator.Key(), iterator.Value()); {
+		valid = iterator.Next()
+	}
+	if err = iterator.Close(); isMediaError(err) || pebble.IsCorruptionError(err) {
+		x.monitor.invalidate(err)
+	}
+	return err
+}
+
+// indexUpdate maps keys to new values. A nil value deletes its key.
+type indexUpdate map[string][]byte
+
+// applyUpdate applies update atomically and durably.
+func (x *index) applyUpdate(update indexUpdate) error {
+	if x.isInvalid() {
+		return errIndexInvalid
+	}
+	if x.database == nil || x.readOnly {
+		if err := x.openDatabase(false); err != nil {
+			return err
+		}
+	}
+	batch := x.database.NewBatch()
+	defer batch.Close()
+	var err error
+	for key, value := range update {
+		if value == nil {
+			err = errors.Join(err, batch.Delete([]byte(key), nil))
+		} else {
+			err = errors.Join(err, batch.Set([]byte(key), value, nil))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	flushed, err := x.database.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	// Pebble retries a failed flush for ever.
+	select {
+	case <-flushed:
+		return nil
+	case <-x.monitor.invalid:
+		return errIndexInvalid
+	}
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// queuedFrameOverhead is the memory that a queued frame takes beyond its payload.
+	queuedFrameOverhead = 96
+	// repairEpoch marks frames from AppendCopy. Real epochs start at 1.
+	repairEpoch media.Epoch = 0
+	// copyRetryInterval is how often AppendCopy tries again on a full buffer.
+	copyRetryInterval = 10 * time.Millisecond
+)
+
+type queuedFrame struct {
+	media.Frame
+	epoch media.Epoch
+}
+
+// A batch is the frames of one group commit on one disk.
+type batch struct {
+	frames []queuedFrame
+	bytes  int64
+	// commits is set when the batch leaves the queue, and so is startedAt.
+	commits   []Commit
+	startedAt time.Time
+	sorted    sync.Once
+	finished  sync.Once
+	done      chan struct{}
+}
+
+// Append queues frame for the next group commit, whose result goes to Config.OnCommit. It does not
+// block, and keeps a reference to the payload. A frame that is already stored is not written again.
+func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
+	err := s.enqueueFrame(queuedFrame{frame, epoch}, s.config.BufferBytes)
+	if err != nil {
+		s.metrics.refusedFrames.Inc()
+	}
+	return err
+}
+
+// AppendCopy queues a frame that repair copies from another node. It waits while half of the buffer
+// is in use, so that it never causes Append to fail. The frame is not reported to Config.OnCommit;
+// it appears in the Inventory once it is durable.
+func (s *Store) AppendCopy(ctx context.Context, frame media.Frame) error {
+	for {
+		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
+			return err
+		}
+		if err := sleep(ctx, copyRetryInterval); err != nil {
+			return errors.Join(ErrBusy, err)
+		}
+	}
+}
+
+func (s *Store) enqueueFrame(frame queuedFrame, limitBytes int64) error {
+	if len(frame.Payload) > media.MaxPayloadSize || frame.Sequence == math.MaxUint64 {
+		return fmt.Errorf("append frame of camera %d: sequence %d or payload size %d is out of range", frame.Camera, frame.Sequence, len(frame.Payload))
+	}
+	size := int64(len(frame.Payload) + queuedFrameOverhead)
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	d := s.selectDisk(frame.Camera)
+	switch {
+	case d == nil && s.Health().Full:
+		return ErrFull
+	case d == nil || s.bufferedBytes > 0 && s.bufferedBytes+size > limitBytes:
+		return ErrBusy
+	}
+	if d.queue == nil {
+		d.queue = &batch{frames: make([]queuedFrame, 0, s.lastBatchLength+s.lastBatchLength/8), done: make(chan struct{})}
+	}
+	d.queue.frames = append(d.queue.frames, frame)
+	d.queue.bytes += size
+	s.bufferedBytes += size
+	if d.queue.bytes*3*int64(len(s.disks)) >= s.config.BufferBytes {
+		sendRequest(d.commitRequests)
+	}
+	return nil
+}
+
+// selectDisk returns the writable disk for camera, or nil. Rendezvous hashing, weighted by capacity,
+// keeps a camera on one disk across restarts, so that its frames there form few spans.
+func (s *Store) selectDisk(camera media.CameraID) (selected *disk) {
+	if len(s.disks) == 1 && s.disks[0].isWritable() {
+		return s.disks[0]
+	}
+	bestScore := -1.0
+	for i, d := range s.disks {
+		// Whole GiB, because some file systems report a total size that varies slightly.
+		if score := ScorePlacement(camera, uint64(i), float64(d.totalBytes.Load()>>30+1)); score > bestScore && d.isWritable() {
+			selected, bestScore = d, score
+		}
+	}
+	return selected
+}
+
+// ScorePlacement returns the weighted rendezvous hash of camera on a candidate disk or node. Each
+// candidate has the highest score for a share of the cameras that is proportional to its weight.
+func ScorePlacement(camera media.CameraID, candidate uint64, weight float64) float64 {
+	var generator rand.PCG
+	generator.Seed(uint64(camera), uint64(camera)<<32|candidate)
+	uniform := (float64(generator.Uint64()>>12) + 0.5) / (1 << 52)
+	return -weight / math.Log(uniform)
+}
+
+// takeQueue removes the queued batch of d, if there is one, and with isWritten makes it the batch in
+// flight.
+func (s *Store) takeQueue(d *disk, isWritten bool) *batch {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	taken := d.queue
+	if taken != nil {
+		d.queue, taken.startedAt, s.lastBatchLength = nil, time.Now(), len(taken.frames)
+		if isWritten {
+			d.inFlight.Store(taken)
+		}
+	}
+	return taken
+}
+
+// sortFrames orders the frames by camera and sequence, and computes commits.
+func (b *batch) sortFrames() {
+	b.sorted.Do(func() {
+		slices.SortFunc(b.frames, func(x, y queuedFrame) int { return compareFrames(&x.Frame, &y.Frame) })
+		for i := range b.frames {
+			frame := &b.frames[i]
+			last := len(b.commits) - 1
+			switch {
+			case frame.epoch == repairEpoch:
+			case last >= 0 && b.commits[last].Camera == frame.Camera && b.commits[last].Epoch == frame.epoch && b.commits[last].Range.End >= frame.Sequence:
+				b.commits[last].Range.End = frame.Sequence + 1
+			default:
+				b.commits = append(b.commits, Commit{frame.Camera, frame.epoch, media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1}})
+			}
+		}
+	})
+}
+
+func compareFrames(a, b *media.Frame) int {
+	if a.Camera != b.Camera {
+		return cmp.Compare(a.Camera, b.Camera)
+	}
+	return cmp.Compare(a.Sequence, b.Sequence)
+}
+
+// finishBatch reports the result of b. Only the first call has an effect: a batch that was reported
+// as stalled may still complete.
+func (s *Store) finishBatch(b *batch, err error) {
+	b.finished.Do(func() {
+		b.sortFrames()
+		s.queueMutex.Lock()
+		s.bufferedBytes -= b.bytes
+		s.queueMutex.Unlock()
+		if len(b.commits) > 0 && s.config.OnCommit != nil {
+			s.config.OnCommit(b.commits, err)
+		}
+		close(b.done)
+	})
+}
+
+// WaitForCommits waits until every frame that was queued before the call is durable or has failed.
+// It starts no commit.
+func (s *Store) WaitForCommits(ctx context.Context) error {
+	var pending []*batch
+	s.queueMutex.Lock()
+	for _, d := range s.disks {
+		if newest := cmp.Or(d.queue, d.inFlight.Load()); newest != nil {
+			pending = append(pending, newest)
+		}
+	}
+	s.queueMutex.Unlock()
+	for _, b := range pending {
+		select {
+		case <-b.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

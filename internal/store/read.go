@@ -1,0 +1,197 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Priority selects the read slots that a request waits for.
+type Priority uint8
+
+// The priorities, highest first.
+const (
+	PriorityReplay Priority = iota
+	PriorityExport
+	// PriorityBackground is for repair, scrubbing and compaction.
+	PriorityBackground
+	priorityCount
+)
+
+// readSlotCounts limits the concurrent reads of each priority on one disk. A commit therefore queues
+// behind at most seven reads, and a saturated disk divides its seeks in these proportions.
+var readSlotCounts = [priorityCount]int64{4, 2, 1}
+
+// scheduledFile is a file whose reads each take a read slot.
+type scheduledFile struct {
+	vfs.File
+	ctx      context.Context
+	disk     *disk
+	priority Priority
+}
+
+func (f scheduledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	slots := f.disk.readSlots[f.priority]
+	if err := slots.Acquire(f.ctx, 1); err != nil {
+		return 0, err
+	}
+	defer slots.Release(1)
+	f.disk.store.metrics.reads.Inc()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (d *disk) openScheduled(ctx context.Context, path string, priority Priority) (scheduledFile, error) {
+	file, err := d.directory.fs.Open(path, vfs.RandomReadsOption)
+	return scheduledFile{file, ctx, d, min(priority, PriorityBackground)}, err
+}
+
+// readSegment is readExtents on a segment of d. It has corrupt extents removed.
+func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, priority Priority, visit extentVisitor) error {
+	file, err := d.openScheduled(ctx, d.directory.segmentPath(id), priority)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Several dispatchers often replay the same incident, so only replay uses the page cache.
+	if priority != PriorityReplay {
+		enableDirectIO(file)
+	}
+	return readExtents(file, extents, func(e extent, frames []media.Frame, corruption error) error {
+		if corruption != nil {
+			d.reportCorruption(id, e, corruption)
+		}
+		return visit(e, frames, corruption)
+	})
+}
+
+// ReadFrames calls visit for each frame of camera in sequences, in order, until visit returns an
+// error. It stops with ErrNotStored or ErrCorrupt at the first frame that it cannot deliver. visit
+// may keep the frames.
+func (s *Store) ReadFrames(ctx context.Context, camera media.CameraID, sequences media.SequenceRange, priority Priority, visit func(media.Frame) error) error {
+	deliver := func(_ extent, frames []media.Frame, corruption error) error {
+		for _, frame := range frames {
+			if sequences.Contains(frame.Sequence) {
+				sequences.Start = frame.Sequence + 1
+				if err := visit(frame); err != nil {
+					return err
+				}
+			}
+		}
+		return corruption
+	}
+	var missingSegment segmentID
+	for sequences.Len() > 0 {
+		d, found, err := s.findRun(ctx, camera, sequences.Start, priority)
+		if err != nil {
+			return err
+		}
+		extents := slices.DeleteFunc(found.extents, func(e extent) bool {
+			return e.Sequences.End <= sequences.Start || e.Sequences.Start >= sequences.End
+		})
+		err = d.readSegment(ctx, found.segment, extents, priority, deliver)
+		if errors.Is(err, fs.ErrNotExist) {
+			// Compaction may have replaced the segment since the lookup.
+			if found.segment != missingSegment {
+				missingSegment = found.segment
+				continue
+			}
+			d.requestRebuild(err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findRun returns the run that contains a frame, and its disk. The caller owns the run's extents.
+func (s *Store) findRun(ctx context.Context, camera media.CameraID, sequence media.Sequence, priority Priority) (*disk, run, error) {
+	err := ErrNotStored
+	for d := range s.listWorkingDisks() {
+		found, diskErr := d.findRun(ctx, camera, sequence, priority)
+		if diskErr == nil {
+			return d, found, nil
+		} else if !errors.Is(diskErr, ErrNotStored) {
+			err = diskErr
+		}
+	}
+	return nil, run{}, fmt.Errorf("find sequence %d of camera %d: %w", sequence, camera, err)
+}
+
+func (d *disk) findRun(ctx context.Context, camera media.CameraID, sequence media.Sequence, priority Priority) (run, error) {
+	// A segment enters the index before it leaves d.unindexed, so this order of lookups finds it.
+	found, isStored := d.findUnindexedRun(camera, sequence)
+	if !isStored {
+		return run{}, ErrNotStored
+	} else if found.extents != nil {
+		return found, nil
+	}
+	var damagedTable tableID
+	for {
+		var entry runEntry
+		err := d.index.visitRuns(camera, media.SequenceRange{Start: sequence, End: sequence + 1}, func(visited runEntry) bool {
+			entry = visited
+			return false
+		})
+		if err != nil {
+			return run{}, err
+		} else if entry.extentCount == 0 {
+			return run{}, ErrNotStored
+		}
+		extents, err := d.readRunExtents(ctx, entry, priority)
+		if isDataLoss(err) {
+			// The table may have been replaced since the lookup.
+			if entry.table != damagedTable {
+				damagedTable = entry.table
+				continue
+			}
+			d.requestRebuild(err)
+		}
+		return run{Span: entry.Span, camera: camera, segment: entry.table.segment, extents: extents}, err
+	}
+}
+
+// findUnindexedRun reports whether a frame is on d, and returns its run if that is not indexed yet.
+func (d *disk) findUnindexedRun(camera media.CameraID, sequence media.Sequence) (found run, isStored bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if _, isStored = d.cameras[camera].spans.Find(sequence); !isStored {
+		return run{}, false
+	}
+	for _, segment := range d.unindexed {
+		if !slices.ContainsFunc(segment.extents[camera], func(e extent) bool { return e.Sequences.Contains(sequence) }) {
+			continue
+		}
+		extents := slices.Clone(segment.extents[camera])
+		sortBySequence(extents)
+		for candidate := range splitRuns(segment.id, extents) {
+			if candidate.Sequences.Contains(sequence) {
+				return candidate, true
+			}
+		}
+	}
+	return run{}, true
+}
+
+func (d *disk) readRunExtents(ctx context.Context, entry runEntry, priority Priority) ([]extent, error) {
+	file, err := d.openScheduled(ctx, d.directory.tablePath(entry.table), priority)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := readExactly(file, tableHeaderSize+int64(entry.firstIndex)*tableEntrySize, entry.extentCount*tableEntrySize)
+	if err != nil {
+		return nil, err
+	}
+	extents, err := parseTableEntries(data)
+	if err == nil && (extents[0].Sequences.Start != entry.Sequences.Start || extents[len(extents)-1].Sequences.End != entry.Sequences.End) {
+		err = fmt.Errorf("%q lacks the indexed sequences %v: %w", d.directory.tablePath(entry.table), entry.Sequences, ErrCorrupt)
+	}
+	return extents, err
+}

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxSpaceAmplification is the ratio of allocated to valid bytes above which a segment is
+	// compacted. It is reached by extents of a few blocks, whose first and last block cannot be freed.
+	maxSpaceAmplification = 1.25
+	// compactionCommitBytes bounds the memory of a compaction.
+	compactionCommitBytes = 1 << 20
+)
+
+func sumExtentBytes(extents []extent) (total int64) {
+	for i := range extents {
+		total += extents[i].Bytes
+	}
+	return total
+}
+
+// hole is a block-aligned range of a segment file that no valid extent touches.
+type hole struct{ start, end int64 }
+
+func findHoles(t table) (holes []hole, allocatedBytes int64) {
+	extents := slices.Clone(t.extents)
+	sortByOffset(extents)
+	allocatedBytes = t.endOffset
+	var start int64
+	for _, e := range append(extents, extent{offset: t.endOffset}) {
+		if end := alignDown(e.offset); end > start {
+			holes = append(holes, hole{start, end})
+			allocatedBytes -= end - start
+		}
+		start = alignUp(e.endOffset())
+	}
+	return holes, allocatedBytes
+}
+
+// reclaimSpace reduces a segment from the extents of previous to those of next, and returns the
+// space to the file system: by removing the file if nothing remains, by punching holes if that frees
+// nearly all, and otherwise by copying. It requires maintenanceMutex.
+func (d *disk) reclaimSpace(ctx context.Context, previous, next table, deleted deletion) error {
+	if len(next.extents) == 0 {
+		return d.replaceTable(previous, next, deleted)
+	}
+	holes, allocatedBytes := findHoles(next)
+	if float64(allocatedBytes) <= maxSpaceAmplification*float64(sumExtentBytes(next.extents)) {
+		// Punching comes first: it needs no free space, and after a crash the old table still lists the
+		// expired extents, so the next pass repeats it.
+		if err := d.punchHoles(next.segment, holes); err == nil {
+			return d.replaceTable(previous, next, deleted)
+		} else if !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	compacted, err := d.copyExtents(ctx, next)
+	if err != nil {
+		return err
+	}
+	return d.replaceTable(previous, compacted, deleted)
+}
+
+func (d *disk) punchHoles(id segmentID, holes []hole) error {
+	file, err := d.directory.fs.OpenReadWrite(d.directory.segmentPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, h := range holes {
+		if err := punchHole(file, h.start, h.end); err != nil {
+			return err
+		}
+	}
+	return file.Sync()
+}
+
+// copyExtents writes the frames of source to a new segment and returns its table.
+func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
+	writer, err := createSegment(d.directory, d.allocateSegmentID(), &stagingBuffer{})
+	if err != nil {
+		return table{}, err
+	}
+	defer writer.file.Close()
+	result := table{segment: writer.id}
+	var pending []*media.Frame
+	var pendingBytes int64
+	commitPending := func() error {
+		slices.SortFunc(pending, compareFrames)
+		extents, err := writer.writeCommit(pending)
+		result.extents, result.endOffset = append(result.extents, extents...), writer.size
+		pending, pendingBytes = nil, 0
+		return err
+	}
+	sortByOffset(source.extents)
+	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground, func(e extent, frames []media.Frame, corruption error) error {
+		for i := range frames {
+			// A payload would otherwise keep its whole read buffer in memory.
+			frames[i].Payload = slices.Clone(frames[i].Payload)
+			pending = append(pending, &frames[i])
+		}
+		if pendingBytes += e.Bytes; corruption == nil && pendingBytes >= compactionCommitBytes {
+			return commitPending()
+		}
+		return corruption
+	})
+	if err == nil && len(pending) > 0 {
+		err = commitPending()
+	}
+	if err != nil {
+		return table{}, errors.Join(err, d.directory.fs.Remove(d.directory.segmentPath(writer.id)))
+	}
+	return result, nil
+}

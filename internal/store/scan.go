@@ -1,0 +1,66 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// ScanFrames calls visit for every frame with a valid checksum in the given data directories. It
+// writes nothing, takes no lock and does not use the index, so the node may be running.
+func ScanFrames(fileSystem vfs.FS, dataDirectories []string, visit func(media.Frame)) error {
+	for _, dataDirectory := range dataDirectories {
+		directory := newDirectory(fileSystem, dataDirectory)
+		files, err := directory.listFiles()
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("scan %q: %w", directory.path, err)
+		}
+		for _, id := range slices.Sorted(maps.Keys(files.segments)) {
+			// Retention may have deleted the segment since the listing.
+			if err := directory.scanSegment(id, files.tables[id], visit); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("scan %q: %w", directory.segmentPath(id), err)
+			}
+		}
+	}
+	return nil
+}
+
+// ScanSequences returns the sequences of the frames that ScanFrames visits.
+func ScanSequences(fileSystem vfs.FS, dataDirectories []string) (map[media.CameraID]media.SequenceSet, error) {
+	result := map[media.CameraID]media.SequenceSet{}
+	err := ScanFrames(fileSystem, dataDirectories, func(frame media.Frame) {
+		set := result[frame.Camera]
+		set.AddSequence(frame.Sequence)
+		result[frame.Camera] = set
+	})
+	return result, err
+}
+
+func (d directory) scanSegment(id segmentID, tables []tableID, visit func(media.Frame)) error {
+	file, size, err := d.openWithSize(d.segmentPath(id))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	contents, found, err := d.readNewestTable(tables)
+	if err == nil && !found {
+		contents.extents, _, err = scanCommits(file, size, id)
+	}
+	if err != nil {
+		return err
+	}
+	sortByOffset(contents.extents)
+	enableDirectIO(file)
+	return readExtents(file, contents.extents, func(_ extent, frames []media.Frame, _ error) error {
+		for _, frame := range frames {
+			visit(frame)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// MaxFrameInterval is the longest step in capture time between two frames of one Span.
+	MaxFrameInterval = 2 * time.Second
+	// maxSpansSplitByTime bounds the SpanSet of a camera whose frames are all far apart in time. A
+	// larger set merges consecutive sequences whatever their capture times.
+	maxSpansSplitByTime = 4096
+	spanSize            = 56
+)
+
+// Span summarizes frames of one camera that have consecutive sequences and continuous capture
+// times. Days of uninterrupted footage are a single Span.
+type Span struct {
+	Sequences media.SequenceRange
+	// Time contains the capture times of all frames, and Video those of the video frames. Video is
+	// zero if there are none.
+	Time, Video media.TimeRange
+	// Bytes is the encoded size of the frames. It is prorated when a span is cut.
+	Bytes int64
+}
+
+// NewSpan returns the span of one frame.
+func NewSpan(frame *media.Frame) Span {
+	span := Span{
+		Sequences: media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1},
+		Time:      media.TimeRange{Start: frame.CaptureTime, End: frame.CaptureTime + 1},
+		Bytes:     int64(frame.EncodedSize()),
+	}
+	if frame.Track == media.TrackVideo {
+		span.Video = span.Time
+	}
+	return span
+}
+
+// HasVideo reports whether s contains a video frame.
+func (s Span) HasVideo() bool { return s.Video.Start < s.Video.End }
+
+// isContinuedBy reports whether next follows s in both sequence and time.
+func (s Span) isContinuedBy(next Span) bool {
+	if s.Sequences.End != next.Sequences.Start || next.Time.Start.Sub(s.Time.End).Abs() > MaxFrameInterval {
+		return false
+	}
+	return !s.HasVideo() || !next.HasVideo() || next.Video.Start.Sub(s.Video.End) <= MaxFrameInterval
+}
+
+// merge returns the union of two spans that overlap or are adjacent.
+func (s Span) merge(other Span) Span {
+	s.Bytes += other.Bytes - other.prorateBytes(s.Sequences)
+	s.Sequences = media.SequenceRange{Start: min(s.Sequences.Start, other.Sequences.Start), End: max(s.Sequences.End, other.Sequences.End)}
+	s.Time = joinTimes(s.Time, other.Time)
+	if !s.HasVideo() {
+		s.Video = other.Video
+	} else if other.HasVideo() {
+		s.Video = joinTimes(s.Video, other.Video)
+	}
+	return s
+}
+
+func joinTimes(a, b media.TimeRange) media.TimeRange {
+	return media.TimeRange{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
+}
+
+// prorateBytes estimates the size of the frames of s that are in sequences.
+func (s Span) prorateBytes(sequences media.SequenceRange) int64 {
+	shared := media.SequenceRange{Start: max(s.Sequences.Start, sequences.Start), End: min(s.Sequences.End, sequences.End)}
+	return int64(float64(shared.Len()) / float64(s.Sequences.Len()) * float64(s.Bytes))
+}
+
+// cut returns the part of s with the given sequences, whose capture times lie within bounds.
+func (s Span) cut(sequences media.SequenceRange, bounds media.TimeRange) Span {
+	part := Span{Sequences: sequences, Bytes: max(s.prorateBytes(sequences), 1)}
+	part.Time.Start = min(max(s.Time.Start, bounds.Start), s.Time.End-1)
+	part.Time.End = max(min(s.Time.End, bounds.End), part.Time.Start+1)
+	part.Video = media.TimeRange{Start: max(s.Video.Start, part.Time.Start), End: min(s.Video.End, part.Time.End)}
+	if !part.HasVideo() {
+		part.Video = media.TimeRange{}
+	}
+	return part
+}
+
+// appendSpan appends seven big-endian 64-bit integers: the start and end of Sequences, Time and
+// Video, then Bytes.
+func appendSpan(buffer []byte, s Span) []byte {
+	return appendFields(buffer, uint64(s.Sequences.Start), uint64(s.Sequences.End), uint64(s.Time.Start), uint64(s.Time.End),
+		uint64(s.Video.Start), uint64(s.Video.End), uint64(s.Bytes))
+}
+
+// parseSpan decodes the first spanSize bytes of data.
+func parseSpan(data []byte) Span {
+	return Span{
+		Sequences: media.SequenceRange{Start: media.Sequence(getField(data, 0)), End: media.Sequence(getField(data, 1))},
+		Time:      media.TimeRange{Start: media.Timestamp(getField(data, 2)), End: media.Timestamp(getField(data, 3))},
+		Video:     media.TimeRange{Start: media.Timestamp(getField(data, 4)), End: media.Timestamp(getField(data, 5))},
+		Bytes:     int64(getField(data, 6)),
+	}
+}
+
+// SpanSet is a set of frames of one camera, as spans that are sorted by sequence and disjoint. Add
+// and Remove modify the backing array.
+type SpanSet []Span
+
+// Inventory maps cameras to sets of their frames.
+type Inventory map[media.CameraID]SpanSet
+
+// Add returns the union of s and spans.
+func (s SpanSet) Add(spans ...Span) SpanSet {
+	canMerge := func(left, right Span) bool {
+		return left.isContinuedBy(right) || len(s) >= maxSpansSplitByTime && left.Sequences.End == right.Sequences.Start
+	}
+	for _, span := range spans {
+		first, last := s.findOverlap(span.Sequences)
+		for _, member := range s[first:last] {
+			span = span.merge(member)
+		}
+		for ; first > 0 && canMerge(s[first-1], span); first-- {
+			span = s[first-1].merge(span)
+		}
+		for ; last < len(s) && canMerge(span, s[last]); last++ {
+			span = span.merge(s[last])
+		}
+		s = slices.Replace(s, first, last, span)
+	}
+	return s
+}
+
+// Remove returns s without the sequences of spans. The times of a removed span bound the times of
+// what remains on either side of it.
+func (s SpanSet) Remove(spans ...Span) SpanSet {
+	for _, span := range spans {
+		first, last := s.findOverlap(span.Sequences)
+		if first == last {
+			continue
+		}
+		remainders := make([]Span, 0, 2)
+		if left := s[first]; left.Sequences.Start < span.Sequences.Start {
+			remainders = append(remainders, left.cut(
+				media.SequenceRange{Start: left.Sequences.Start, End: span.Sequences.Start},
+				media.TimeRange{Start: left.Time.Start, End: span.Time.Start}))
+		}
+		if right := s[last-1]; right.Sequences.End > span.Sequences.End {
+			remainders = append(remainders, right.cut(
+				media.SequenceRange{Start: span.Sequences.End, End: right.Sequences.End},
+				media.TimeRange{Start: span.Time.End, End: right.Time.End}))
+		}
+		s = slices.Replace(s, first, last, remainders...)
+	}
+	return s
+}
+
+// Overlapping returns the subslice of whole spans that share a sequence with sequences.
+func (s SpanSet) Overlapping(sequences media.SequenceRange) SpanSet {
+	first, last := s.findOverlap(sequences)
+	return s[first:last:last]
+}
+
+// Find returns the span that contains sequence.
+func (s SpanSet) Find(sequence media.Sequence) (Span, bool) {
+	if found := s.Overlapping(media.SequenceRange{Start: sequence, End: sequence + 1}); len(found) > 0 {
+		return found[0], true
+	}
+	return Span{}, false
+}
+
+// Bytes returns the total size of the spans.
+func (s SpanSet) Bytes() (total int64) {
+	for _, span := range s {
+		total += span.Bytes
+	}
+	return total
+}
+
+func (s SpanSet) findOverlap(sequences media.SequenceRange) (first, last int) {
+	first = sort.Search(len(s), func(i int) bool { return s[i].Sequences.End > sequences.Start })
+	last = first
+	for last < len(s) && s[last].Sequences.Start < sequences.End {
+		last++
+	}
+	return first, last
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (s SpanSet) MarshalBinary() ([]byte, error) { return appendSpans(nil, s), nil }
+
+func appendSpans(buffer []byte, spans SpanSet) []byte {
+	buffer = slices.Grow(buffer, len(spans)*spanSize)
+	for _, span := range spans {
+		buffer = appendSpan(buffer, span)
+	}
+	return buffer
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *SpanSet) UnmarshalBinary(data []byte) error {
+	if len(data)%spanSize != 0 {
+		return fmt.Errorf("parse spans: size %d is not a multiple of %d: %w", len(data), spanSize, ErrCorrupt)
+	}
+	*s = make(SpanSet, 0, len(data)/spanSize)
+	var previousEnd media.Sequence
+	for encoded := range slices.Chunk(data, spanSize) {
+		span := parseSpan(encoded)
+		if span.Sequences.Len() == 0 || span.Sequences.Start < previousEnd {
+			return fmt.Errorf("parse spans: range %v is empty or out of order: %w", span.Sequences, ErrCorrupt)
+		}
+		previousEnd = span.Sequences.End
+		*s = append(*s, span)
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// stallChecksPerTimeout is how many times per Config.StallTimeout the disks are checked.
+const stallChecksPerTimeout = 20
+
+// Store holds one node's recordings.
+type Store struct {
+	config  Config
+	disks   []*disk
+	metrics *metrics
+
+	// queueMutex guards the fields below and each disk's queue. No other lock is taken under it.
+	queueMutex      sync.Mutex
+	bufferedBytes   int64
+	lastBatchLength int
+}
+
+// Open recovers the data directories, creating those that do not exist. A directory that cannot be
+// opened is marked as failed and tried again at each commit. Open fails if none can be opened, or if
+// one belongs to another format version or cluster.
+func Open(config Config) (*Store, error) {
+	if len(config.Directories) == 0 {
+		return nil, errors.New("open store: Directories is empty")
+	}
+	s := &Store{config: config.withDefaults()}
+	for _, dataDirectory := range config.Directories {
+		s.disks = append(s.disks, newDisk(s, dataDirectory))
+	}
+	s.metrics = newMetrics(s)
+	errs := make([]error, len(s.disks))
+	var group sync.WaitGroup
+	for i, d := range s.disks {
+		group.Go(func() { errs[i] = d.open() })
+	}
+	group.Wait()
+	if err := errors.Join(errs...); errors.Is(err, errIncompatible) || !slices.Contains(errs, nil) {
+		return nil, errors.Join(err, s.Close())
+	} else if err != nil {
+		s.config.Logger.Error("continuing without a data directory", "error", err)
+	}
+	return s, nil
+}
+
+// Run commits, indexes and scrubs until ctx ends. It commits what is queued before it returns.
+func (s *Store) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, d := range s.disks {
+		group.Go(func() { d.runWriter(ctx) })
+		group.Go(func() { d.runMaintenance(ctx) })
+		group.Go(func() { d.runScrubber(ctx) })
+	}
+	for sleep(ctx, s.config.StallTimeout/stallChecksPerTimeout) == nil {
+		for _, d := range s.disks {
+			d.detectStall()
+		}
+	}
+	return nil
+}
+
+// sleep waits for duration, or returns the error of ctx if that ends first.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err()
+}
+
+// Commit writes all queued frames now and calls Config.OnCommit before it returns.
+func (s *Store) Commit() {
+	for _, d := range s.disks {
+		d.commitQueue()
+	}
+}
+
+// Close releases the files, after Run has returned. It discards frames that are still queued.
+func (s *Store) Close() (err error) {
+	for _, d := range s.disks {
+		d.commitMutex.Lock()
+		d.maintenanceMutex.Lock()
+		err = errors.Join(err, d.closeFiles())
+		d.maintenanceMutex.Unlock()
+		d.commitMutex.Unlock()
+	}
+	return err
+}
+
+// Health reports whether the store accepts frames. It takes no lock.
+func (s *Store) Health() Health {
+	if slices.ContainsFunc(s.disks, (*disk).isWritable) {
+		return Health{}
+	}
+	isWorking := slices.ContainsFunc(s.disks, (*disk).isWorking)
+	return Health{Stalled: !isWorking, Full: isWorking}
+}
+
+// Disks returns the status of each data directory.
+func (s *Store) Disks() []DiskStatus {
+	statuses := make([]DiskStatus, len(s.disks))
+	for i, d := range s.disks {
+		statuses[i] = d.getStatus()
+	}
+	return statuses
+}
+
+func (s *Store) listWorkingDisks() iter.Seq[*disk] {
+	return func(yield func(*disk) bool) {
+		for _, d := range s.disks {
+			if d.isWorking() && !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// Inventory returns the durable frames of all cameras, from memory. It leaves out the data
+// directories that have failed or whose commit has been stalled for longer than maxStall.
+func (s *Store) Inventory(maxStall time.Duration) Inventory {
+	inventory := Inventory{}
+	for _, d := range s.disks {
+		if b := d.inFlight.Load(); d.isFailed.Load() || d.isStalled.Load() && b != nil && time.Since(b.startedAt) > maxStall {
+			continue
+		}
+		d.addToInventory(inventory)
+	}
+	return inventory
+}
+
+func (d *disk) addToInventory(inventory Inventory) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for camera, record := range d.cameras {
+		if len(record.spans) > 0 {
+			inventory[camera] = inventory[camera].Add(record.spans...)
+		}
+	}
+}
+
+// CameraSummary describes what a node holds of one camera.
+type CameraSummary struct {
+	// Spans are the frames on working data directories, and UnreadableSpans those on the others.
+	Spans           SpanSet `cbor:"1,keyasint"`
+	UnreadableSpans SpanSet `cbor:"2,keyasint"`
+	// ExpiredBefore is the end of the newest footage that retention has deleted.
+	ExpiredBefore media.Timestamp `cbor:"3,keyasint"`
+}
+
+// SummarizeCamera describes the durable frames of camera, from memory.
+func (s *Store) SummarizeCamera(camera media.CameraID) (summary CameraSummary) {
+	for _, d := range s.disks {
+		d.mutex.RLock()
+		record := d.cameras[camera]
+		if d.isWorking() {
+			summary.Spans = summary.Spans.Add(record.spans...)
+		} else {
+			summary.UnreadableSpans = summary.UnreadableSpans.Add(record.spans...)
+		}
+		summary.ExpiredBefore = max(summary.ExpiredBefore, record.expiredBefore)
+		d.mutex.RUnlock()
+	}
+	return summary
+}
+
+// Sequences returns the sequences of camera that are durable on working data directories.
+func (s *Store) Sequences(camera media.CameraID) (sequences media.SequenceSet) {
+	for _, span := range s.SummarizeCamera(camera).Spans {
+		sequences.Add(span.Sequences)
+	}
+	return sequences
+}
