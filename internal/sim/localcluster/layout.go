@@ -1,0 +1,134 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/goccy/go-yaml"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/config"
+)
+
+// Ports lie below Linux's ephemeral range, so that no connection takes one while its node is down.
+const (
+	minPort         = 10240
+	maxPort         = 32768
+	maxDrawAttempts = 100
+)
+
+// Node holds the properties of a node that do not change.
+type Node struct {
+	ID              control.NodeID
+	Name            string
+	IngestAddress   netip.AddrPort
+	BaseURL         string
+	DataDirectories []string
+	// DiskDirectory holds everything that the node stores.
+	DiskDirectory string
+	ConfigFile    string
+	LogFile       string
+}
+
+// createHosts gives each node its own loopback address, by which the proxies recognize the sender
+// of a connection. All APIs are on 127.0.0.1, where a browser shares its cookies between them.
+func (c *Cluster) createHosts() error {
+	if c.options.Partitionable {
+		c.network = newNetwork()
+	}
+	ports := portAllocator{drawn: map[uint16]bool{}}
+	address := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 0})
+	var controlAddresses []string
+	for index := range c.options.NodeCount {
+		address = address.Next()
+		h, err := c.createHost(index, address, &ports)
+		if err = errors.Join(ports.err, err); err != nil {
+			return err
+		}
+		c.hosts = append(c.hosts, h)
+		controlAddresses = append(controlAddresses, h.config.Cluster.Advertise)
+	}
+	for _, h := range c.hosts {
+		h.config.Cluster.JoinAddresses = controlAddresses
+	}
+	return nil
+}
+
+func (c *Cluster) createHost(index int, address netip.Addr, ports *portAllocator) (*host, error) {
+	name := fmt.Sprintf("node%d", index+1)
+	h := &host{address: address, Node: Node{
+		ID: control.NodeID(index + 1), Name: name, IngestAddress: ports.drawPort(address),
+		DiskDirectory: filepath.Join(c.directory, name),
+		ConfigFile:    filepath.Join(c.directory, name+".yaml"),
+		LogFile:       filepath.Join(c.options.LogDirectory, name+".log"),
+	}}
+	node := config.NewDefault()
+	node.Name, node.StateDirectory, node.MemoryMiB = name, h.DiskDirectory, c.options.MemoryMiB
+	node.Ingest.Listen, node.Ingest.ReorderBudgetMiB = h.IngestAddress.String(), c.options.ReorderBudgetMiB
+	node.Cluster.Listen, node.Mesh.Listen = ports.drawPort(address).String(), ports.drawPort(address).String()
+	node.API.Listen, node.API.PlainHTTP = ports.drawPort(netip.AddrFrom4([4]byte{127, 0, 0, 1})).String(), c.options.PlainHTTP
+	if c.network != nil {
+		node.Cluster.Advertise, node.Mesh.Advertise = ports.drawPort(address).String(), ports.drawPort(address).String()
+		if err := errors.Join(
+			c.network.addProxy(address, node.Cluster.Advertise, node.Cluster.Listen),
+			c.network.addProxy(address, node.Mesh.Advertise, node.Mesh.Listen),
+		); err != nil {
+			return nil, err
+		}
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(index, &node)
+	}
+	text, err := yaml.Marshal(node)
+	if err != nil {
+		return nil, err
+	}
+	h.config, err = config.Parse(h.ConfigFile, string(text), nil)
+	h.BaseURL, h.DataDirectories = h.config.API.PublicURL, h.config.Storage.DataDirectories
+	return h, err
+}
+
+func (h *host) writeConfig() error {
+	text, err := yaml.Marshal(h.config)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(h.ConfigFile, text, 0o600)
+}
+
+// portAllocator draws distinct ports that are free for TCP and UDP.
+type portAllocator struct {
+	drawn map[uint16]bool
+	err   error
+}
+
+func (a *portAllocator) drawPort(address netip.Addr) netip.AddrPort {
+	var err error
+	for range maxDrawAttempts {
+		candidate := netip.AddrPortFrom(address, uint16(minPort+rand.IntN(maxPort-minPort)))
+		if err = checkPortFree(candidate); err == nil && !a.drawn[candidate.Port()] {
+			a.drawn[candidate.Port()] = true
+			return candidate
+		}
+	}
+	a.err = fmt.Errorf("find a free port on %s: %w", address, err)
+	return netip.AddrPortFrom(address, 0)
+}
+
+func checkPortFree(address netip.AddrPort) error {
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	socket, err := net.ListenPacket("udp", address.String())
+	if err != nil {
+		return err
+	}
+	return socket.Close()
+}
