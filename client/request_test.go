@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/api/replaystream"
+)
+
+// newScriptedClient returns a client of one server per handler. A nil handler is a dead node.
+func newScriptedClient(t *testing.T, handlers ...http.HandlerFunc) *client.Client {
+	var addresses []string
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		if handler == nil {
+			defer server.Close()
+		}
+		addresses = append(addresses, server.URL)
+	}
+	apiClient, err := client.New(client.Config{Addresses: addresses})
+	require.NoError(t, err)
+	t.Cleanup(apiClient.Close)
+	return apiClient
+}
+
+func newFixedHandler(status int, body string, requestCount *atomic.Int64) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		w.WriteHeader(status)
+		fmt.Fprint(w, body)
+	}
+}
+
+func stallRequest(_ http.ResponseWriter, r *http.Request) {
+	_, _ = io.Copy(io.Discard, r.Body)
+	<-r.Context().Done()
+}
+
+func TestNewRefusesUnsafeAddresses(t *testing.T) {
+	for address, expectedMessage := range map[string]string{"http://node1.example.org": "unencrypted", "node1:8443": "is not a URL"} {
+		_, err := client.New(client.Config{Addresses: []string{address}})
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestQuerySkipsDeadPausedAndUnavailableNodes(t *testing.T) {
+	var requestCount atomic.Int64
+	apiClient := newScriptedClient(t, nil, stallRequest,
+		newFixedHandler(http.StatusBadGateway, "<html>", &requestCount), newFixedHandler(http.StatusOK, `{"version":"1.2"}`, &requestCount))
+	status, err := apiClient.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, "1.2", status.Version)
+}
+
+func TestChangeIsNotRepeatedOnceANodeMayHaveReceivedIt(t *testing.T) {
+	var requestCount atomic.Int64
+	breakConnection := func(http.ResponseWriter, *http.Request) {
+		requestCount.Add(1)
+		panic(http.ErrAbortHandler)
+	}
+	_, err := newScriptedClient(t, nil, breakConnection, breakConnection).RotateKey(t.Context(), 1)
+	require.Error(t, err)
+	require.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestRevokeMovesToAnotherNodeUntilNothingIsPending(t *testing.T) {
+	var pendingCount, successCount atomic.Int64
+	apiClient := newScriptedClient(t, newFixedHandler(http.StatusOK, `{"pending":[2]}`, &pendingCount), stallRequest,
+		newFixedHandler(http.StatusOK, `{"pending":[]}`, &successCount))
+	require.NoError(t, apiClient.RevokeCameras(t.Context(), 1, 2))
+	require.Positive(t, successCount.Load())
+}
+
+func TestRevokeReportsPendingCamerasWhenCanceled(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var requestCount atomic.Int64
+	err := newScriptedClient(t, func(w http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 3 {
+			cancel()
+		}
+		fmt.Fprint(w, `{"pending":[2]}`)
+	}).RevokeCameras(ctx, 1, 2)
+	require.ErrorContains(t, err, "cameras [2] is pending")
+}
+
+func TestRevokeDoesNotRetryARefusal(t *testing.T) {
+	var requestCount atomic.Int64
+	err := newScriptedClient(t, newFixedHandler(http.StatusForbidden, `{"code":"forbidden"}`, &requestCount)).RevokeCameras(t.Context(), 1)
+	require.True(t, apierror.HasCode(err, apierror.Forbidden), err)
+	require.EqualValues(t, 1, requestCount.Load())
+}
+
+func TestReplayReportsEveryTruncation(t *testing.T) {
+	frame := client.Frame{Camera: 1, Sequence: 7, Payload: []byte("payload")}
+	body := frame.Append(replaystream.AppendHeader(nil, replaystream.TypeFrame, frame.EncodedSize()))
+	body = replaystream.AppendHeader(body, replaystream.TypeEnd, 0)
+	var size atomic.Int64
+	apiClient := newScriptedClient(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body[:size.Load()]) })
+	for ; size.Load() <= int64(len(body)); size.Add(1) {
+		var lastError error
+		for item, err := range apiClient.Replay(t.Context(), 1, client.TimeRange{End: 1}) {
+			if lastError = err; err == nil {
+				require.Equal(t, frame, item.Frame)
+			}
+		}
+		require.Equal(t, size.Load() < int64(len(body)), lastError != nil, "size %d: %v", size.Load(), lastError)
+	}
+}

@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	waitTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+func openLog(t testing.TB, peers Peers, fs vfs.FS) *Log {
+	log, err := Open(Config{Directory: "/", FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	return log
+}
+
+func runLog(t testing.TB, log *Log) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error, 1)
+	go func() { result <- log.Run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(t, <-result)
+	})
+	t.Cleanup(stop)
+	return stop
+}
+
+func searchDetails(t testing.TB, log *Log, query Query) (details []string) {
+	for match, err := range log.Search(t.Context(), query) {
+		require.NoError(t, err)
+		details = append(details, match.Detail)
+	}
+	return details
+}
+
+func waitForDetails(t *testing.T, log *Log, expected ...string) {
+	require.Eventually(t, func() bool { return slices.Equal(expected, searchDetails(t, log, Query{})) }, waitTimeout, pollInterval)
+}
+
+func requireProgress(t testing.TB, log *Log, isReached func(progress) bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.True(t, log.waitForProgress(ctx, isReached))
+}
+
+func TestEventsOfALostNodeAreRelayedToAnEmptyDisk(t *testing.T) {
+	cluster := meshtest.New(t, 3)
+	var (
+		logs  []*Log
+		stops []func()
+	)
+	for index, mesh := range cluster.Meshes {
+		log := openLog(t, mesh, vfs.NewMem())
+		logs, stops = append(logs, log), append(stops, runLog(t, log))
+		log.Record(Event{Time: media.Timestamp(index + 1), Detail: fmt.Sprint("node ", index)})
+	}
+	for _, log := range logs {
+		waitForDetails(t, log, "node 2", "node 1", "node 0")
+	}
+
+	cluster.Stop(0)
+	stops[0]()
+	stops[2]()
+	cluster.Restart(2)
+	replacement := openLog(t, cluster.Meshes[2], vfs.NewMem())
+	runLog(t, replacement)
+	replacement.Record(Event{Time: 4, Detail: "after restart"})
+	for _, log := range []*Log{logs[1], replacement} {
+		waitForDetails(t, log, "after restart", "node 2", "node 1", "node 0")
+	}
+}
+
+func TestDurableEventSurvivesPowerLoss(t *testing.T) {
+	cluster := meshtest.New(t, 2)
+	disks := []*vfs.MemFS{vfs.NewCrashableMem(), vfs.NewCrashableMem()}
+	log := openLog(t, cluster.Meshes[0], disks[0])
+	runLog(t, log)
+	runLog(t, openLog(t, cluster.Meshes[1], disks[1]))
+	log.Record(Event{Time: 1, Detail: "export"})
+	requireProgress(t, log, func(p progress) bool { return p.synced == 1 && p.replicated == 1 })
+
+	for _, disk := range disks {
+		recovered := openLog(t, meshtest.New(t, 1).Meshes[0], disk.CrashClone(vfs.CrashCloneCfg{}))
+		runLog(t, recovered)
+		require.Equal(t, []string{"export"}, searchDetails(t, recovered, Query{}))
+	}
+}
+
+func TestRecordNeverBlocksAndStopStoresTheQueue(t *testing.T) {
+	disk := vfs.NewMem()
+	log := openLog(t, meshtest.New(t, 1).Meshes[0], disk)
+	for range maxQueuedEvents + 1 {
+		log.Record(Event{Time: 1})
+	}
+	runLog(t, log)()
+
+	reopened := openLog(t, meshtest.New(t, 1).Meshes[0], disk)
+	runLog(t, reopened)
+	counts, err := reopened.database.readCounts()
+	require.NoError(t, err)
+	require.Equal(t, map[originID]uint64{log.origin: maxQueuedEvents}, counts)
+}
+
+func TestInsertIgnoresDuplicatesAndGaps(t *testing.T) {
+	log := openLog(t, meshtest.New(t, 1).Meshes[0], vfs.NewMem())
+	runLog(t, log)
+	events := []Event{{Detail: "a"}, {Detail: "b"}, {Detail: "c"}}
+	for _, step := range []struct{ firstIndex, endIndex, expectedCount uint64 }{{1, 3, 0}, {0, 2, 2}, {0, 1, 2}, {1, 3, 3}} {
+		count, err := log.database.insertBatch(eventBatch{Origin: 1, FirstIndex: step.firstIndex, Events: events[step.firstIndex:step.endIndex]})
+		require.NoError(t, err)
+		require.Equal(t, step.expectedCount, count)
+	}
+	require.Equal(t, []string{"c", "b", "a"}, searchDetails(t, log, Query{}))
+}
+
+func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
+	disk, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
+	database, err := openDatabase("/", disk, logger)
+	require.NoError(t, err)
+	require.NoError(t, database.pebble.Set([]byte{keyVersion}, encodeIntegers(nil, 2), pebble.Sync))
+	require.NoError(t, database.close())
+	_, err = openDatabase("/", disk, logger)
+	require.ErrorContains(t, err, "format version 2")
+}
