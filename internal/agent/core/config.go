@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -16,10 +17,13 @@ type Config struct {
 	// FS and Directory locate the spool, which is created if it does not exist.
 	FS        vfs.FS
 	Directory string
-	// SpoolLimit is the most bytes that the spool keeps on disk. Zero means no limit.
+	// SpoolLimit is the most bytes that the spool keeps on disk. Zero means nine tenths of the space
+	// that is available to it.
 	SpoolLimit int64
 	// PathCount is the number of modems. Paths are indexed from 0.
 	PathCount int
+	// PathNames, if set, names each path in the status.
+	PathNames []string
 	// MaxBitrate is the encoder's nominal rate in bit/s. MinBitrate is the lowest rate that it can
 	// follow, or zero for an encoder that ignores BitrateTarget and keyframe requests.
 	MinBitrate, MaxBitrate int
@@ -29,6 +33,9 @@ type Config struct {
 	// Random supplies identifiers and keys. Nil means crypto/rand.
 	Random   io.Reader
 	Observer Observer
+	// StartDiskJob, if set, hands a job to another goroutine. That calls Execute, and the driver then
+	// calls CompleteDiskJob. By default disk I/O runs inline, which suits a file system in memory.
+	StartDiskJob func(*spool.Job)
 }
 
 // Sample is one encoded picture or position.
@@ -67,7 +74,8 @@ type Observer struct {
 	OnDurable func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)
 	// OnSession reports each accepted handshake, whether or not the epoch has changed.
 	OnSession func(now media.Instant, session SessionInfo)
-	// OnRefusal reports that the cluster refused a handshake. The Core keeps its spool and retries.
+	// OnRefusal reports that the cluster refused a handshake, as a RefusalError. The Core keeps its
+	// spool and retries.
 	OnRefusal func(now media.Instant, reason error)
 }
 
@@ -75,7 +83,8 @@ type Observer struct {
 type SessionInfo struct {
 	Epoch       media.Epoch
 	Incarnation media.Incarnation
-	// OwnerProcess is the random ID of the owner's process.
+	// OwnerNode and OwnerProcess identify the process that announced the epoch.
+	OwnerNode    uint16
 	OwnerProcess uint64
 	// Provisional is true until an operator approves this spool.
 	Provisional bool

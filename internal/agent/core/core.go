@@ -1,50 +1,213 @@
 package core
 
 import (
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"time"
 
+	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 // MaxDatagramSize is the buffer size that NextDatagram needs.
-const MaxDatagramSize = 1232
+const MaxDatagramSize = wire.MaxDatagramSize
+
+// offlineTimeout is how long the cluster may be silent before the camera counts as offline.
+const offlineTimeout = 5 * time.Second
+
+// ErrSampleSize is wrapped by the error for a sample that is empty or too large.
+var ErrSampleSize = errors.New("payload size is out of range")
 
 // Core is one agent run.
-type Core struct{}
+type Core struct {
+	config Config
+	key    wire.StreamKey
+	run    media.RunID
+	spool  *spool.Spool
+	sender *bond.Sender
+	clock  clock
+	paths  []path
+
+	handshake handshake
+	session   *wire.Session // nil while there is none
+	info      SessionInfo   // of the latest session
+	// onlineUntil is offlineTimeout after the latest authenticated datagram.
+	onlineUntil  media.Instant
+	nextStatusAt media.Instant
+
+	// sent holds the sequences that this run has sent. firstUnsent is the index after the newest
+	// frame of this run among them.
+	sent              media.SequenceSet
+	firstUnsent       uint32
+	keyframeRequested bool
+
+	// now is the time of the call in progress, for the sender's callbacks.
+	now       media.Instant
+	plaintext [wire.MaxPlaintextSize]byte
+}
 
 // New opens the spool and starts a run.
-func New(now media.Instant, config Config) (*Core, error) { return nil, errors.ErrUnsupported }
+func New(now media.Instant, config Config) (*Core, error) {
+	key, err := wire.ParseStreamKey(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	if len(key.Addresses) == 0 {
+		return nil, errors.New("the stream key has no ingest address")
+	}
+	if config.PathCount < 1 || config.PathCount > wire.MaxPaths {
+		return nil, fmt.Errorf("path count %d is outside the range of 1 to %d", config.PathCount, wire.MaxPaths)
+	}
+	if config.Random == nil {
+		config.Random = rand.Reader
+	}
+	var drawn struct {
+		Run          media.RunID
+		Spool        media.SpoolID
+		Session      wire.SessionID
+		AddressIndex uint16
+	}
+	if err := binary.Read(config.Random, binary.BigEndian, &drawn); err != nil {
+		return nil, fmt.Errorf("draw identifiers: %w", err)
+	}
+	c := &Core{config: config, key: key, run: drawn.Run, now: now, onlineUntil: now}
+	if err := c.openSpool(drawn.Spool); err != nil {
+		return nil, err
+	}
+	c.clock = newClock(now, config.WallClock, c.spool)
+	c.sender = bond.NewSender(bond.SenderConfig{
+		ReadFrame:         c.readFrame,
+		OnDurable:         c.handleDurable,
+		OnFirstSend:       c.handleFirstSend,
+		OnRebind:          func(id wire.PathID) { c.paths[id].rebindRequested = true },
+		OnKeyframeRequest: func() { c.keyframeRequested = true },
+	})
+	c.addPaths(now, int(drawn.AddressIndex))
+	c.handshake = handshake{sessionID: drawn.Session, startAt: now}
+	return c, nil
+}
 
 // Capture spools a sample and queues it for sending. It fails only for an invalid sample.
 func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
-	return FrameID{}, errors.ErrUnsupported
+	c.now = now
+	if size := len(sample.Payload); size == 0 || size > wire.MaxSpooledPayloadSize {
+		return FrameID{}, fmt.Errorf("capture frame: %w: %d bytes, expected 1 to %d", ErrSampleSize, size, wire.MaxSpooledPayloadSize)
+	}
+	frame := media.Frame{Camera: c.key.Camera, Track: sample.Track, PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
+	if sample.Keyframe {
+		frame.Flags = media.FlagKeyframe
+	}
+	c.clock.stampFrame(sample.Captured, &frame)
+	index, err := c.spool.Append(frame)
+	if err != nil {
+		return FrameID{}, err
+	}
+	c.spool.Poll(now)
+	if c.spool.Incarnation() != 0 {
+		frame = c.spool.Resolve(spool.Record{Frame: frame, Index: index})
+	}
+	c.sender.Submit(now, bond.LiveFrame{Frame: frame, Index: uint64(index), CapturedAt: sample.Captured})
+	return FrameID{c.run, index}, nil
 }
 
 // HandleDatagram processes a datagram that arrived on path, on its current or its previous socket.
-// It may overwrite datagram and does not retain it.
-func (c *Core) HandleDatagram(now media.Instant, path int, datagram []byte) {}
+// It does not retain datagram, and ignores one that is malformed, forged or replayed.
+func (c *Core) HandleDatagram(now media.Instant, path int, datagram []byte) {
+	c.now = now
+	header, err := wire.ParseHeader(datagram)
+	if err != nil || header.Camera != c.key.Camera {
+		return
+	}
+	switch header.Type {
+	case wire.TypeData:
+		c.handleData(now, datagram)
+	case wire.TypeWelcome:
+		c.handleWelcome(now, path, datagram)
+	case wire.TypeReset:
+		c.handleReset(now, path, datagram)
+	}
+}
+
+func (c *Core) handleData(now media.Instant, datagram []byte) {
+	if c.session == nil {
+		return
+	}
+	packet, err := c.session.Open(c.plaintext[:], datagram)
+	if err != nil || c.sender.HandlePacket(now, packet) != nil {
+		return
+	}
+	c.onlineUntil = now.Add(offlineTimeout)
+	if message := c.sender.Message(); message != nil {
+		c.handleNotice(now, message)
+	}
+}
 
 // NextDatagram runs due timers and returns a datagram to send now, whose payload aliases buffer.
 func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
-	return Datagram{}, false
+	c.now = now
+	c.spool.Poll(now)
+	c.advanceHandshake(now)
+	if index, ok := c.takeHelloPath(); ok {
+		return Datagram{index, c.paths[index].address, c.handshake.initiator.AppendHello(buffer[:0], wire.PathID(index))}, true
+	}
+	if c.session == nil {
+		return Datagram{}, false
+	}
+	if now >= c.nextStatusAt {
+		c.sendStatus(now)
+	}
+	packet, ok := c.sender.NextPacket(now, c.plaintext[:])
+	if !ok {
+		return Datagram{}, false
+	}
+	payload, err := c.session.Seal(buffer[:0], packet)
+	if err != nil {
+		// The session's packet numbers cannot be used any more.
+		c.endSession()
+		c.requestHandshake(now)
+		return Datagram{}, false
+	}
+	return Datagram{int(packet.Path), c.paths[packet.Path].address, payload}, true
 }
 
-// NextRebind returns a path that must send from a new source port from now on, because its edge
-// node may be dead. The driver keeps receiving on the path's previous port until the next rebind.
-func (c *Core) NextRebind(now media.Instant) (path int, ok bool) { return 0, false }
+// CompleteDiskJob applies the results of a job from Config.StartDiskJob.
+func (c *Core) CompleteDiskJob(now media.Instant, job *spool.Job) { c.spool.CompleteJob(now, job) }
 
 // Deadline returns the next instant at which NextDatagram or NextRebind has work.
-func (c *Core) Deadline() media.Instant { return media.Never }
+func (c *Core) Deadline() media.Instant {
+	deadline := min(c.spool.Deadline(), c.handshake.getDeadline(), c.getRebindDeadline())
+	if c.session != nil {
+		deadline = min(deadline, c.sender.Deadline(), c.nextStatusAt.Add(statusTimerSlack))
+	}
+	return deadline
+}
 
-// BitrateTarget returns the rate in bit/s that the encoder should produce.
-func (c *Core) BitrateTarget() int { return 0 }
+// BitrateTarget returns the rate in bit/s that the encoder should produce. While the camera is
+// offline that is MaxBitrate, since only the recording's quality is at stake.
+func (c *Core) BitrateTarget() int {
+	if c.config.MinBitrate == 0 || c.now >= c.onlineUntil {
+		return c.config.MaxBitrate
+	}
+	return min(max(c.sender.BitrateTarget(), c.config.MinBitrate), c.config.MaxBitrate)
+}
 
 // TakeKeyframeRequest reports, once per request, that the encoder should produce a keyframe.
-func (c *Core) TakeKeyframeRequest() bool { return false }
+func (c *Core) TakeKeyframeRequest() bool {
+	requested := c.keyframeRequested
+	c.keyframeRequested = false
+	return requested
+}
 
 // PendingFrames returns the number of frames, of all runs, that have no durable acknowledgement.
-func (c *Core) PendingFrames() int { return 0 }
+func (c *Core) PendingFrames() int { return c.spool.PendingFrames() }
 
-// Close writes and syncs what the spool holds in memory and releases its files. To simulate a
-// crash, abandon the Core instead.
-func (c *Core) Close() error { return nil }
+// Close writes and syncs what the spool holds in memory and releases its files. No disk job may be
+// running. To simulate a crash, abandon the Core instead.
+func (c *Core) Close() error {
+	c.clock.saveOffset(c.now)
+	return c.spool.Close()
+}

@@ -35,6 +35,23 @@ func (c *TimeCorrection) apply(frame *media.Frame) {
 	}
 }
 
+// spooledTime is a capture time before its run's correction.
+type spooledTime struct {
+	Time      media.Timestamp `cbor:"1,keyasint"`
+	Estimated bool            `cbor:"2,keyasint"`
+}
+
+func newSpooledTime(frame *media.Frame) spooledTime {
+	return spooledTime{frame.CaptureTime, frame.Flags&media.FlagEstimatedTime != 0}
+}
+
+func (r *run) correctTime(spooled spooledTime) media.Timestamp {
+	if spooled.Estimated && r.Correction != nil {
+		return spooled.Time.Add(r.Correction.Offset)
+	}
+	return spooled.Time
+}
+
 // CorrectTime sets the correction of the current run.
 func (s *Spool) CorrectTime(correction TimeCorrection) {
 	s.current.Correction = &correction
@@ -47,14 +64,14 @@ func (s *Spool) CorrectTime(correction TimeCorrection) {
 func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Timestamp) {
 	limit := currentStart
 	for _, r := range slices.Backward(s.state.Runs[:len(s.state.Runs)-1]) {
-		if !r.EndEstimated {
+		if !r.EndTime.Estimated {
 			break
 		}
 		if r.Correction == nil {
-			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.EndTime))}
+			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.EndTime.Time))}
 			s.stateDirty = true
 		}
-		limit = r.StartTime.Add(r.Correction.Offset)
+		limit = r.correctTime(r.StartTime)
 	}
 }
 
@@ -64,10 +81,34 @@ func (s *Spool) LatestCaptureTime() media.Timestamp {
 		return 0
 	}
 	previous := s.state.Runs[len(s.state.Runs)-2]
-	if previous.EndEstimated && previous.Correction != nil {
-		return previous.EndTime.Add(previous.Correction.Offset)
+	return previous.correctTime(previous.EndTime)
+}
+
+// PendingTimes returns at most limit ranges that cover the capture times of all pending frames.
+func (s *Spool) PendingTimes(limit int) []media.TimeRange {
+	var ranges []media.TimeRange
+	for _, r := range s.state.Runs {
+		for _, indexes := range r.pending {
+			start, _ := s.findTimeBounds(r, uint32(indexes.Start))
+			_, end := s.findTimeBounds(r, uint32(indexes.End-1))
+			next := media.TimeRange{Start: r.correctTime(start), End: r.correctTime(end) + 1}
+			if last := len(ranges) - 1; last >= 0 && (len(ranges) == limit || ranges[last].Overlaps(next)) {
+				ranges[last] = media.TimeRange{Start: min(ranges[last].Start, next.Start), End: max(ranges[last].End, next.End)}
+			} else {
+				ranges = append(ranges, next)
+			}
+		}
 	}
-	return previous.EndTime
+	return ranges
+}
+
+// findTimeBounds returns times that enclose a pending frame's, without reading the disk.
+func (s *Spool) findTimeBounds(r *run, index uint32) (start, end spooledTime) {
+	if holder := r.findSegment(index); holder != nil {
+		return holder.startTime, holder.endTime
+	}
+	record, _ := findRecord(s.queued, index)
+	return newSpooledTime(&record.Frame), newSpooledTime(&record.Frame)
 }
 
 // SetWithheld names the capture times whose frames stay in the spool until a supervisor approves

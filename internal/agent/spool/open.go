@@ -149,6 +149,7 @@ func (s *Spool) recoverRun(r *run, isLatest bool) {
 		r.pending = nil
 	}
 	for _, found := range slices.Clone(r.segments) {
+		found.startTime, found.endTime = r.StartTime, r.EndTime
 		s.removeIfReleased(found)
 	}
 }
@@ -170,8 +171,8 @@ func (s *Spool) scanSegment(target *segment) {
 		return
 	}
 	last := contents.records[len(contents.records)-1]
-	r.StartTime = cmp.Or(r.StartTime, contents.records[0].CaptureTime)
-	r.setEndTime(&last.Frame)
+	r.StartTime = cmp.Or(r.StartTime, newSpooledTime(&contents.records[0].Frame))
+	r.EndTime = newSpooledTime(&last.Frame)
 	if !target.sealed {
 		target.end = max(last.Index+1, target.first)
 	}

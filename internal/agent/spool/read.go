@@ -24,7 +24,7 @@ type loadedSegment struct {
 // not to be, in Sendable.
 func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []byte, ok bool) {
 	r, index := s.findRun(sequence)
-	if r == nil || !r.pending.Contains(media.Sequence(index)) {
+	if r == nil || !r.pending.Contains(media.Sequence(index)) || r.withheld.Contains(media.Sequence(index)) {
 		return media.Frame{}, nil, false
 	}
 	record, ok := s.readRecord(r, index)
@@ -61,7 +61,7 @@ func (s *Spool) readRecord(r *run, index uint32) (Record, bool) {
 		return Record{}, false
 	}
 	var err error
-	if record.Payload, err = s.config.Cipher.Open(index, record.Payload); err != nil {
+	if record.Payload, err = s.config.Cipher.Open(record.Payload); err != nil {
 		s.releaseCorruptFrames(r, newIndexRange(index, index+1))
 	}
 	return record, err == nil

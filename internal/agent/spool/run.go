@@ -16,11 +16,10 @@ type run struct {
 	Bindings []binding `cbor:"4,keyasint"`
 	// ReleasedBelow is an index below which no frame was pending when the state was saved.
 	ReleasedBelow uint32 `cbor:"5,keyasint"`
-	// StartTime and EndTime are the spooled capture times of the first and the last frame.
-	StartTime    media.Timestamp `cbor:"6,keyasint"`
-	EndTime      media.Timestamp `cbor:"7,keyasint"`
-	EndEstimated bool            `cbor:"8,keyasint"`
-	Correction   *TimeCorrection `cbor:"9,keyasint"`
+	// StartTime and EndTime are the capture times of the first and the last frame.
+	StartTime  spooledTime     `cbor:"6,keyasint"`
+	EndTime    spooledTime     `cbor:"7,keyasint"`
+	Correction *TimeCorrection `cbor:"8,keyasint"`
 
 	frameCount uint32
 	// pending and withheld are sets of indexes, not of sequences.
@@ -29,10 +28,6 @@ type run struct {
 	segments []*segment // in index order, not overlapping
 	// unscanned is true if any segment is, so that pending may be incomplete.
 	unscanned bool
-}
-
-func (r *run) setEndTime(last *media.Frame) {
-	r.EndTime, r.EndEstimated = last.CaptureTime, last.Flags&media.FlagEstimatedTime != 0
 }
 
 func newIndexRange(first, end uint32) media.SequenceRange {

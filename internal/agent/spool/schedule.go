@@ -110,7 +110,8 @@ func (s *Spool) planWrite(write *segmentWrite) {
 	seal := s.active != nil && len(s.queued) > 0 && (s.queued[0].Index != s.active.end || !s.hasRoom(0, &s.queued[0]))
 	if !seal && len(s.queued) > 0 && s.hasRoom(0, &s.queued[0]) {
 		if write.create = s.active == nil; write.create {
-			s.active = &segment{run: s.current, first: s.queued[0].Index, end: s.queued[0].Index}
+			s.active = &segment{run: s.current, first: s.queued[0].Index, end: s.queued[0].Index, startTime: newSpooledTime(&s.queued[0].Frame)}
+			s.activeName = s.active.fileName()
 			s.current.segments = append(s.current.segments, s.active)
 		}
 		write.records, seal = s.takeRecords()
@@ -120,9 +121,6 @@ func (s *Spool) planWrite(write *segmentWrite) {
 		write.sealedName = s.active.sealedFileName()
 	}
 	if seal || write.sync || len(write.records) > 0 {
-		if write.create {
-			s.activeName = s.active.fileName()
-		}
 		write.name = s.activeName
 	}
 }
@@ -143,7 +141,7 @@ func (s *Spool) takeRecords() (records []Record, segmentFull bool) {
 		takenBytes += int64(record.EncodedSize() + recordAllowance)
 		remaining -= int64(record.EncodedSize())
 		s.queuedBytes -= record.EncodedSize()
-		s.active.end++
+		s.active.end, s.active.endTime = record.Index+1, newSpooledTime(&record.Frame)
 	}
 	s.unsynced = append(s.unsynced, s.queued[:count]...)
 	s.queued = slices.Delete(s.queued, 0, count)

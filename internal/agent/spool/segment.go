@@ -38,6 +38,8 @@ type segment struct {
 	first, end uint32
 	size       int64
 	sealed     bool
+	// startTime and endTime enclose the capture times of the frames.
+	startTime, endTime spooledTime
 	// unscanned marks a file that Open could not read. It may hold more frames, so it is never removed.
 	unscanned bool
 }

@@ -26,7 +26,7 @@ type Cipher interface {
 	// Seal appends the ciphertext of the frame with the given index to buffer.
 	Seal(buffer []byte, index uint32, plaintext []byte) []byte
 	// Open returns the plaintext of a frame of the current run.
-	Open(index uint32, ciphertext []byte) ([]byte, error)
+	Open(ciphertext []byte) ([]byte, error)
 }
 
 // Config configures a Spool for one agent run.
@@ -117,11 +117,11 @@ func (s *Spool) Append(frame media.Frame) (uint32, error) {
 	}
 	frame.Run = s.current.ID
 	if index == 0 {
-		s.current.StartTime = frame.CaptureTime
+		s.current.StartTime = newSpooledTime(&frame)
 		s.stateDirty = true
 	}
 	s.current.frameCount++
-	s.current.setEndTime(&frame)
+	s.current.EndTime = newSpooledTime(&frame)
 	s.current.pending.Add(newIndexRange(index, index+1))
 	s.sendableStale = true
 	s.queued = append(s.queued, Record{frame, index})

@@ -1,0 +1,86 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+var errNotSendable = errors.New("the frame is acknowledged, withheld or unreadable")
+
+// spoolCipher implements spool.Cipher. Disk jobs seal with a copy of their own, because a
+// wire.SpoolCipher is not safe for concurrent use.
+type spoolCipher struct{ sealer, opener wire.SpoolCipher }
+
+func (c *spoolCipher) SealedKey() []byte {
+	key := c.opener.SealedKey()
+	return key[:]
+}
+
+func (c *spoolCipher) Seal(buffer []byte, index uint32, plaintext []byte) []byte {
+	return c.sealer.Encrypt(buffer, uint64(index), plaintext)
+}
+
+func (c *spoolCipher) Open(ciphertext []byte) ([]byte, error) {
+	return c.opener.Decrypt(nil, ciphertext)
+}
+
+func (c *Core) openSpool(newID media.SpoolID) error {
+	cipher, err := wire.NewSpoolCipher(c.key.Camera, c.key.Cluster, c.config.Random)
+	if err != nil {
+		return err
+	}
+	c.spool, err = spool.Open(spool.Config{
+		FS:        c.config.FS,
+		Directory: c.config.Directory,
+		Limit:     c.config.SpoolLimit,
+		Camera:    fmt.Sprintf("camera %d of cluster %x", c.key.Camera, c.key.Cluster[:8]),
+		NewID:     newID,
+		Run:       c.run,
+		Cipher:    &spoolCipher{*cipher, *cipher},
+		StartJob:  c.config.StartDiskJob,
+	})
+	return err
+}
+
+// readFrame supplies the sender's backfill.
+func (c *Core) readFrame(sequence media.Sequence) (media.Frame, error) {
+	frame, sealedKey, ok := c.spool.Read(sequence)
+	switch {
+	case !ok && c.spool.Sendable().Contains(sequence):
+		return media.Frame{}, bond.ErrFramePending
+	case !ok:
+		return media.Frame{}, errNotSendable
+	case sealedKey != nil:
+		frame.Flags |= media.FlagEncrypted
+		frame.Payload = slices.Concat(sealedKey, frame.Payload)
+	}
+	return frame, nil
+}
+
+func (c *Core) handleFirstSend(sequence media.Sequence) {
+	if c.sent.Contains(sequence) {
+		return
+	}
+	c.sent.AddSequence(sequence)
+	run, index, ok := c.spool.FindFrame(sequence)
+	if run == c.run {
+		c.firstUnsent = max(c.firstUnsent, index+1)
+	}
+	if report := c.config.Observer.OnFirstSent; ok && report != nil {
+		report(c.now, FrameID{run, index}, sequence, c.info.Epoch)
+	}
+}
+
+func (c *Core) handleDurable(sequences media.SequenceRange) {
+	c.spool.Acknowledge(sequences, func(run media.RunID, index uint32, sequence media.Sequence) {
+		if report := c.config.Observer.OnDurable; report != nil {
+			report(c.now, FrameID{run, index}, sequence, c.info.Epoch)
+		}
+	})
+}

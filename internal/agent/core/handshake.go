@@ -1,0 +1,207 @@
+package core
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// A Hello is repeated on every path at an interval that grows with its age, between these limits.
+	// The first repeats are quick because a takeover ends within a few hundred milliseconds.
+	minHelloInterval     = 50 * time.Millisecond
+	maxHelloInterval     = 500 * time.Millisecond
+	helloIntervalDivisor = 10
+
+	minRefusalDelay = time.Second
+	maxRefusalDelay = 8 * time.Second
+
+	// stateSaveTimeout is how long a granted session waits for its epoch and its binding to reach the
+	// disk. After that live video goes first: a crash before the save ends can then record frames
+	// twice, but cannot lose one or reuse a sequence.
+	stateSaveTimeout = 150 * time.Millisecond
+)
+
+// RefusalError is the cluster's reason for granting no session.
+type RefusalError struct {
+	// Refusal is zero if the nodes could not decrypt the Hello.
+	Refusal wire.Refusal
+}
+
+func (e RefusalError) Error() string {
+	if e.Refusal == 0 {
+		return "the stream key belongs to another cluster"
+	}
+	return e.Refusal.String()
+}
+
+// handshake is in one of four states: idle, scheduled (startAt), waiting for a Welcome (initiator),
+// or waiting for the disk (grant).
+type handshake struct {
+	startAt   media.Instant // media.Never unless a handshake is scheduled
+	initiator *wire.Initiator
+	grant     *grant
+
+	sessionID    wire.SessionID
+	token        wire.Token
+	firstHelloAt media.Instant
+	nextHelloAt  media.Instant
+	refusal      error // of the latest answer
+	refusalDelay time.Duration
+}
+
+type grant struct {
+	welcome  wire.Welcome
+	session  *wire.Session
+	deadline media.Instant
+}
+
+func (h *handshake) getDeadline() media.Instant {
+	switch {
+	case h.initiator != nil:
+		return h.nextHelloAt
+	case h.grant != nil:
+		return h.grant.deadline
+	default:
+		return h.startAt
+	}
+}
+
+// requestHandshake schedules a handshake unless one is under way. A session goes on until it ends.
+func (c *Core) requestHandshake(now media.Instant) {
+	if c.handshake.getDeadline() == media.Never {
+		c.handshake.startAt = now
+	}
+}
+
+func (c *Core) advanceHandshake(now media.Instant) {
+	h := &c.handshake
+	if now >= h.startAt {
+		c.startHandshake(now)
+	}
+	if h.initiator != nil && now >= h.nextHelloAt {
+		h.nextHelloAt = now.Add(min(max(now.Sub(h.firstHelloAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval))
+		for i := range c.paths {
+			c.paths[i].helloDue = true
+		}
+	}
+	if h.grant != nil && (c.spool.IsStateSaved() || now >= h.grant.deadline) {
+		c.startSession(now, h.grant)
+		h.grant = nil
+	}
+}
+
+func (c *Core) startHandshake(now media.Instant) {
+	h := &c.handshake
+	if h.sessionID++; c.session != nil && h.sessionID == c.session.ID() {
+		h.sessionID++
+	}
+	hello := wire.Hello{Spool: c.spool.ID(), Run: c.run, Incarnation: c.spool.Incarnation(), HighestEpoch: c.spool.Metadata().HighestEpoch}
+	var err error
+	if h.initiator, err = wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random); err != nil {
+		c.postponeHandshake(now, err)
+		return
+	}
+	h.startAt, h.firstHelloAt, h.nextHelloAt = media.Never, now, now
+	for i := range c.paths {
+		c.paths[i].restartRebindTimer(now)
+	}
+}
+
+// postponeHandshake reports reason and tries again after a growing delay.
+func (c *Core) postponeHandshake(now media.Instant, reason error) {
+	h := &c.handshake
+	h.refusalDelay = min(max(2*h.refusalDelay, minRefusalDelay), maxRefusalDelay)
+	h.initiator, h.refusal, h.startAt = nil, reason, now.Add(h.refusalDelay)
+	if report := c.config.Observer.OnRefusal; report != nil {
+		report(now, reason)
+	}
+}
+
+func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
+	h := &c.handshake
+	reset, err := wire.ParseReset(datagram)
+	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
+	if err != nil || !answersHello && (c.session == nil || reset.Session != c.session.ID()) {
+		return
+	}
+	c.notePathAlive(now, path)
+	switch {
+	case !answersHello:
+		h.token = reset.Token
+		c.requestHandshake(now)
+	case reset.Reason == wire.ResetUnknownKey:
+		// A Reset is not authenticated, so it never ends a session. One address may also have been
+		// given to another cluster.
+		c.paths[path].rebindRequested = true
+		c.postponeHandshake(now, RefusalError{})
+	case reset.Token != h.initiator.Token():
+		h.token, h.initiator, h.startAt = reset.Token, nil, now
+	}
+}
+
+func (c *Core) handleWelcome(now media.Instant, path int, datagram []byte) {
+	h := &c.handshake
+	if h.initiator == nil {
+		return
+	}
+	welcome, session, err := h.initiator.ReadWelcome(datagram)
+	if err != nil {
+		return
+	}
+	h.initiator = nil
+	c.notePathAlive(now, path)
+	metadata := c.spool.Metadata()
+	switch {
+	case welcome.Refusal != 0:
+		c.endSession()
+		c.onlineUntil = now
+		c.postponeHandshake(now, RefusalError{welcome.Refusal})
+		return
+	case welcome.Epoch < metadata.HighestEpoch:
+		// This path's edge routes to a stale owner.
+		c.paths[path].rebindRequested, h.startAt = true, now.Add(minHelloInterval)
+		return
+	}
+	c.endSession()
+	c.onlineUntil = now.Add(offlineTimeout)
+	if welcome.Epoch > metadata.HighestEpoch {
+		metadata.HighestEpoch = welcome.Epoch
+		c.spool.SetMetadata(metadata)
+	}
+	if welcome.Incarnation != c.spool.Incarnation() {
+		c.spool.Bind(welcome.Incarnation, c.firstUnsent)
+	}
+	c.clock.addMeasurement(h.firstHelloAt, now, welcome.ClusterTime, welcome.TimeUncertainty)
+	c.spool.SetWithheld(welcome.Withheld)
+	h.refusal, h.refusalDelay, h.grant = nil, 0, &grant{welcome, session, now.Add(stateSaveTimeout)}
+}
+
+func (c *Core) startSession(now media.Instant, granted *grant) {
+	welcome := &granted.welcome
+	c.session, c.nextStatusAt = granted.session, now
+	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
+	c.sender.StartSession(now, bond.Session{
+		LastLive:       welcome.LastLive,
+		Held:           media.NewSequenceSet(welcome.Held...),
+		Unacknowledged: c.spool.Sendable(),
+		Stamp: func(index uint64, frame *media.Frame) {
+			// Only a frame that was captured before the first Welcome lacks its time correction.
+			if frame.Sequence == 0 {
+				*frame = c.spool.Resolve(spool.Record{Frame: *frame, Index: uint32(index)})
+			}
+			frame.Sequence = c.spool.FindSequence(uint32(index))
+		},
+	})
+	if report := c.config.Observer.OnSession; report != nil {
+		report(now, c.info)
+	}
+}
+
+func (c *Core) endSession() {
+	c.session = nil
+	c.sender.EndSession()
+}

@@ -1,0 +1,91 @@
+package core
+
+import (
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	statusInterval = time.Second
+	// statusTimerSlack lets a status wait for a poll that a frame or an ack causes anyway.
+	statusTimerSlack = 100 * time.Millisecond
+	// modemAbsent is the state of a path whose interface is missing or has no address.
+	modemAbsent = "absent"
+)
+
+// Status is a Core's current state.
+type Status struct {
+	// AgentStatus is what the owner is told every second.
+	wire.AgentStatus
+	Camera    media.CameraID
+	Connected bool
+	// Session describes the latest session.
+	Session SessionInfo
+	// Refusal is why the latest handshake failed, or nil.
+	Refusal error
+	Spool   spool.Status
+}
+
+// Status returns the connection's state, the modems' figures and the backlog.
+func (c *Core) Status(now media.Instant) Status {
+	backlog := c.spool.Status()
+	return Status{
+		AgentStatus: wire.AgentStatus{
+			SentAt:            now,
+			Modems:            c.listModems(),
+			BitrateTargetKbps: uint32(c.BitrateTarget() / 1000),
+			BacklogBytes:      uint64(backlog.PendingBytes),
+			BacklogFrames:     uint64(backlog.PendingFrames),
+			Pending:           c.spool.PendingTimes(wire.MaxRanges),
+			SpoolFull:         backlog.Full,
+			LostFrames:        uint64(backlog.DroppedFrames + backlog.CorruptFrames),
+		},
+		Camera:    c.key.Camera,
+		Connected: now < c.onlineUntil,
+		Session:   c.info,
+		Refusal:   c.handshake.refusal,
+		Spool:     backlog,
+	}
+}
+
+func (c *Core) listModems() []wire.ModemStatus {
+	modems := make([]wire.ModemStatus, len(c.paths))
+	for i := range modems {
+		modems[i] = wire.ModemStatus{Name: "modem" + strconv.Itoa(i), State: modemAbsent}
+		if i < len(c.config.PathNames) {
+			modems[i].Name = c.config.PathNames[i]
+		}
+	}
+	for _, stats := range c.sender.AppendPathStats(make([]bond.PathStats, 0, wire.MaxPaths)) {
+		modem := &modems[stats.Path]
+		modem.State, modem.Loss, modem.RTTMs = string(stats.State), float32(stats.Loss), uint32(stats.RTT.Milliseconds())
+		modem.RateKbps, modem.EstimateKbps = uint32(stats.SendRate/1000), uint32(stats.Capacity/1000)
+	}
+	return modems
+}
+
+func (c *Core) sendStatus(now media.Instant) {
+	c.nextStatusAt = now.Add(statusInterval)
+	c.sender.SendMessage(c.Status(now).Encode())
+	if c.session.NeedsRekey() {
+		c.requestHandshake(now)
+	}
+}
+
+func (c *Core) handleNotice(now media.Instant, message []byte) {
+	notice, err := wire.ParseNotice(message)
+	if err != nil {
+		return
+	}
+	c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
+	if metadata := c.spool.Metadata(); len(notice.Addresses) > 0 && !slices.Equal(metadata.Addresses, notice.Addresses) {
+		metadata.Addresses = notice.Addresses
+		c.spool.SetMetadata(metadata)
+	}
+}
