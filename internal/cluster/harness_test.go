@@ -1,0 +1,195 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/config"
+)
+
+const (
+	testTimeout      = 40 * time.Second
+	testPollInterval = 20 * time.Millisecond
+)
+
+func TestMain(m *testing.M) {
+	if configText := os.Getenv(childConfigVariable); configText != "" {
+		runChildNode(configText)
+	}
+	// etcd keeps the idle connections of its peer client, and the prober of a removed peer, after it stops.
+	goleak.VerifyTestMain(m,
+		goleak.IgnoreAnyFunction("net/http.(*persistConn).readLoop"),
+		goleak.IgnoreAnyFunction("net/http.(*persistConn).writeLoop"))
+}
+
+// testCluster is a cluster whose nodes run in the test's process.
+type testCluster struct {
+	t      testing.TB
+	subnet string
+	token  string
+	nodes  []*testNode
+}
+
+type testNode struct {
+	*Cluster   // nil while the node is stopped
+	t          testing.TB
+	configText string
+	config     config.Node
+	logger     *slog.Logger
+}
+
+// newTestCluster founds a cluster whose first node is not yet started.
+func newTestCluster(t testing.TB, extraConfig string) *testCluster {
+	c := &testCluster{t: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256))}
+	first := c.configureNode(extraConfig)
+	founded, err := Init(t.Context(), first.config, []control.Op{control.Put("seed", []byte("seeded"))}, first.logger)
+	require.NoError(t, err)
+	c.token = founded.JoinToken
+	return c
+}
+
+func startTestCluster(t testing.TB, nodeCount int) *testCluster {
+	c := newTestCluster(t, "")
+	c.nodes[0].start()
+	for range nodeCount - 1 {
+		c.joinNode("").start()
+	}
+	c.waitUntilSettled()
+	return c
+}
+
+func (c *testCluster) configureNode(extraConfig string) *testNode {
+	number := len(c.nodes) + 1
+	n := &testNode{t: c.t, configText: fmt.Sprintf("name: node%[1]d\nhost: %[2]s%[1]d\nstate_directory: %[3]s\ncluster: {listen: '%[2]s%[1]d:17401'}\n%[4]s",
+		number, c.subnet, c.t.TempDir(), extraConfig)}
+	var err error
+	n.config, err = config.Parse("node.yaml", n.configText, nil)
+	require.NoError(c.t, err)
+	n.logger = slog.New(slog.DiscardHandler)
+	if _, isTest := c.t.(*testing.T); isTest {
+		n.logger = n.config.Log.NewLogger(c.t.Output()).With("node", number)
+	}
+	c.t.Cleanup(n.stop)
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *testCluster) joinNode(extraConfig string) *testNode {
+	n := c.configureNode(extraConfig)
+	require.NoError(c.t, n.join(c.token))
+	return n
+}
+
+func (c *testCluster) listRunning() []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n.Cluster == nil })
+}
+
+// waitUntilSettled waits until the running nodes that have a member are exactly the running voters.
+func (c *testCluster) waitUntilSettled() {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		return !slices.ContainsFunc(c.listRunning(), func(n *testNode) bool {
+			status := n.getStatus()
+			own, listed := status.View.FindMember(status.MemberName)
+			return !n.IsSettled() || n.Self().Voter != (listed && !own.Learner) || len(n.Nodes().List()) != len(c.listRunning()[0].Nodes().List())
+		})
+	}, testTimeout, testPollInterval)
+}
+
+// findLeader returns the leader and the other running nodes.
+func (c *testCluster) findLeader() (*testNode, []*testNode) {
+	running, index := c.listRunning(), -1
+	require.Eventually(c.t, func() bool {
+		index = slices.IndexFunc(running, func(n *testNode) bool { return n.IsLeader() })
+		return index >= 0
+	}, testTimeout, testPollInterval)
+	leader := running[index]
+	return leader, slices.Delete(running, index, index+1)
+}
+
+func startTogether(nodes ...*testNode) {
+	var group sync.WaitGroup
+	for _, n := range nodes {
+		group.Go(func() { assert.NoError(n.t, n.open()) })
+	}
+	group.Wait()
+}
+
+func (n *testNode) join(token string) error {
+	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
+	defer cancel()
+	return Join(ctx, n.config, token, n.logger)
+}
+
+func (n *testNode) open() (err error) {
+	n.Cluster, err = Open(n.t.Context(), Config{Node: n.config, Logger: n.logger})
+	return err
+}
+
+func (n *testNode) start() { require.NoError(n.t, n.open()) }
+
+func (n *testNode) stop() {
+	if n.Cluster != nil {
+		assert.NoError(n.t, n.Close())
+		n.Cluster = nil
+	}
+}
+
+// crash stops the node without a transfer of the leadership.
+func (n *testNode) crash() {
+	n.cancel()
+	n.tasks.Wait()
+	n.supervisor.local.stopMember()
+	n.stop()
+}
+
+func (n *testNode) getStatus() voters.Status { return n.supervisor.prober.getOwnStatus() }
+
+// copyDisk copies the stopped node's control directory, and returns the function that restores it.
+func (n *testNode) copyDisk() (rollBack func()) {
+	saved := filepath.Join(n.t.TempDir(), "control")
+	require.NoError(n.t, os.RemoveAll(filepath.Join(n.config.ControlDirectory(), "reserve")))
+	require.NoError(n.t, os.CopyFS(saved, os.DirFS(n.config.ControlDirectory())))
+	return func() {
+		n.eraseDisk()
+		require.NoError(n.t, os.Rename(saved, n.config.ControlDirectory()))
+	}
+}
+
+func (n *testNode) eraseDisk() { require.NoError(n.t, os.RemoveAll(n.config.ControlDirectory())) }
+
+func (n *testNode) putValue(key, value string) {
+	n.t.Helper()
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		_, err := n.Store().Commit(n.t.Context(), control.Put(key, []byte(value)))
+		assert.NoError(t, err)
+	}, testTimeout, testPollInterval)
+}
+
+// getValue reads key linearizably, once there is a quorum.
+func (n *testNode) getValue(key string) string {
+	n.t.Helper()
+	var entries []control.Entry
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) {
+		var err error
+		entries, err = n.Store().Get(n.t.Context(), key)
+		assert.NoError(t, err)
+	}, testTimeout, testPollInterval)
+	return string(entries[0].Value)
+}
+
+func (n *testNode) getCachedValue(key string) string { return string(n.store.mirror.Lookup(key).Value) }

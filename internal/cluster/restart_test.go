@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+func TestRestartedVoterRejoinsAsANewMember(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	n := c.nodes[0]
+	n.config.Cluster.JoinToken, n.config.Cluster.JoinAddresses = c.token, []string{c.nodes[1].config.Cluster.Advertise}
+	names := []string{n.getStatus().MemberName}
+	var rollBack func()
+	for _, disk := range []struct {
+		name    string
+		prepare func()
+	}{
+		{"kept", func() { rollBack = n.copyDisk() }},
+		{"rolled back", func() { rollBack() }},
+		{"empty", n.eraseDisk},
+	} {
+		n.crash()
+		c.nodes[1].putValue("key", disk.name)
+		disk.prepare()
+		n.start()
+		c.waitUntilSettled()
+		assert.Equal(t, disk.name, n.getCachedValue("key"))
+		assert.Equal(t, control.NodeID(1), n.Self().ID)
+		assert.True(t, n.Self().Voter)
+		require.NotContains(t, names, n.getStatus().MemberName, "disk %s", disk.name)
+		names = append(names, n.getStatus().MemberName)
+	}
+}
+
+func TestWholeClusterRestartKeepsEveryCommit(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	c.nodes[3].putValue("key", "before")
+	for _, n := range c.nodes {
+		n.crash()
+	}
+	startTogether(c.nodes...)
+	for _, n := range c.nodes {
+		assert.Equal(t, "before", n.getValue("key"))
+	}
+}
+
+func TestNodeWithoutQuorumServesItsLastKnownState(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	outdated, current := c.nodes[1], c.nodes[2]
+	outdated.crash()
+	current.putValue("key", "value")
+	c.nodes[0].crash()
+	current.crash()
+
+	outdated.start()
+	assert.False(t, outdated.HasQuorum())
+	assert.Equal(t, "seeded", outdated.getCachedValue("seed"))
+	assert.Equal(t, voters.MemberStored, outdated.getStatus().State)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := outdated.Store().Get(ctx, "key")
+	require.ErrorIs(t, err, control.ErrUnavailable, "an outdated node must not answer that the key is absent")
+
+	current.start()
+	assert.Equal(t, "value", outdated.getValue("key"), "two of three voters restore the quorum")
+	assert.True(t, outdated.HasQuorum())
+}
+
+// A rolled-back voter and a lagging voter are a majority that lacks an acknowledged commit. Plain
+// etcd elects one of them and loses the commit.
+func TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	rolledBack, lagging, intact := c.nodes[0], c.nodes[1], c.nodes[2]
+	local := rolledBack.supervisor.local
+	require.Eventually(t, func() bool { return rolledBack.getStatus().Position.Generation > 2 }, testTimeout, testPollInterval)
+	local.writeMutex.Lock() // This holds back the node's periodic writes during the copy.
+	rollBack, copied := rolledBack.copyDisk(), rolledBack.getStatus().Position
+	local.writeMutex.Unlock()
+	require.Eventually(t, func() bool { return copied.IsBefore(lagging.getStatus().Witnessed[1]) }, testTimeout, testPollInterval)
+	lagging.crash()
+	intact.putValue("key", "acknowledged")
+	intact.crash()
+	rolledBack.crash()
+
+	rollBack()
+	startTogether(rolledBack, lagging)
+	require.Eventually(t, func() bool { return rolledBack.getStatus().State != voters.MemberStored }, testTimeout, testPollInterval)
+	assert.Equal(t, voters.MemberAbsent, rolledBack.getStatus().State)
+	assert.False(t, lagging.HasQuorum())
+
+	intact.start()
+	assert.Equal(t, "acknowledged", rolledBack.getValue("key"))
+	c.waitUntilSettled()
+}
