@@ -42,7 +42,7 @@ type viewerConnection struct {
 func (v *Viewer) dialNode(ctx context.Context, address string) (*viewerConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, liveConnectTimeout)
 	defer cancel()
-	conn, response, err := websocket.Dial(ctx, address+livePath, &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
+	conn, response, err := websocket.Dial(ctx, address+livePath, &websocket.DialOptions{
 		HTTPClient:   v.client.httpClient,
 		HTTPHeader:   http.Header{"Authorization": {"Bearer " + v.client.config.Token}},
 		Subprotocols: []string{protocol.Name},
@@ -88,8 +88,7 @@ func (c *viewerConnection) Read(buffer []byte) (byteCount int, err error) {
 				return 0, err
 			}
 		}
-		// Only the bare io.EOF is the end of a message; a wrapped one is a broken connection.
-		if byteCount, err = c.message.Read(buffer); err == io.EOF {
+		if byteCount, err = c.message.Read(buffer); err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a broken connection.
 			c.message, err = nil, nil
 		}
 	}

@@ -39,8 +39,7 @@ func (c *cursor) takeItem(now media.Instant, keyframeOnly bool) (Item, bool) {
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
 	last := c.position.Sequence
-	unsent := c.stream.cache.getEntriesAfter(last)
-	next := c.selectEntry(now, unsent)
+	next := c.selectEntry(now, c.stream.cache.getEntriesAfter(last))
 	if next == nil {
 		c.pending.Store(false)
 		return Item{}, false
@@ -54,9 +53,7 @@ func (c *cursor) takeItem(now media.Instant, keyframeOnly bool) (Item, bool) {
 	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.position.Epoch, EarliestCapture: next.earliestCapture}
 	if last != 0 && next.Sequence != last+1 {
 		item.Gap = media.SequenceRange{Start: last + 1, End: next.Sequence}
-		if unsent[0].Sequence == last+1 {
-			c.stream.hub.metrics.keyframeSkips.Inc()
-		}
+		c.stream.hub.metrics.gaps.Inc()
 	}
 	return item, true
 }

@@ -11,7 +11,7 @@ type metrics struct {
 	cursors         prometheus.Gauge
 	staleFrames     prometheus.Counter
 	evictedFrames   prometheus.Counter
-	keyframeSkips   prometheus.Counter
+	gaps            prometheus.Counter
 	resubscriptions prometheus.Counter
 }
 
@@ -27,7 +27,7 @@ func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) met
 		cursors:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "subscriptions", Help: "Feeds that viewers have open on this node."}),
 		staleFrames:     newCounter("stale_frames_total", "Frames refused because their epoch had ended."),
 		evictedFrames:   newCounter("evicted_frames_total", "Frames dropped from the cache by a byte limit."),
-		keyframeSkips:   newCounter("keyframe_skips_total", "Times that a slow viewer skipped to a keyframe."),
+		gaps:            newCounter("gaps_total", "Gaps reported to viewers, whether the camera or a slow viewer skipped frames."),
 		resubscriptions: newCounter("resubscriptions_total", "Upstream subscriptions restarted after lost frames."),
 	}
 }

@@ -1,0 +1,142 @@
+package live_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/fanout/fanouttest"
+	"example.com/fieldcam/internal/media"
+)
+
+const maxConnections = 4
+
+var addresses = []string{"http://localhost:1", "http://localhost:2", "http://localhost:3"}
+
+// fixture is a cluster of handlers on in-memory connections, in virtual time.
+type fixture struct {
+	*fanouttest.Cluster
+	t         *testing.T
+	listeners map[string]*memoryListener
+	// deniedCamera is the camera that viewers may not see.
+	deniedCamera atomic.Uint32
+	viewCount    atomic.Int64
+}
+
+func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	fanouttest.Run(t, 64<<20, func(t *testing.T, cluster *fanouttest.Cluster) {
+		f := &fixture{Cluster: cluster, t: t, listeners: map[string]*memoryListener{}}
+		access := live.Access{Authorize: f.authorizeCamera, OnView: func(media.CameraID) { f.viewCount.Add(1) }}
+		for node, hub := range cluster.Hubs {
+			handler := live.NewHandler(live.Config{
+				Hub: hub, Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
+			})
+			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.Serve(w, r, access) })}
+			listener := newMemoryListener(t.Context())
+			f.listeners[fmt.Sprint("localhost:", node)] = listener
+			go func() { _ = server.Serve(listener) }()
+		}
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the connections' goroutines end.
+		test(t, f)
+	})
+}
+
+func (f *fixture) authorizeCamera(camera media.CameraID) error {
+	if uint32(camera) == f.deniedCamera.Load() {
+		return errors.New("access denied")
+	}
+	return nil
+}
+
+// startCamera publishes camera's frames in real time on node 3.
+func (f *fixture) startCamera(camera media.CameraID) {
+	f.SetRoute(camera, 1, 3)
+	f.Hubs[3].SetConnected(camera, true)
+	go func() {
+		for index := 0; f.t.Context().Err() == nil; index++ {
+			f.PublishFrames(camera, 1, 3, index, index+1)
+			time.Sleep(fanouttest.FrameInterval)
+		}
+	}()
+}
+
+func (f *fixture) newDialer(link *downlink) func(context.Context, string, string) (net.Conn, error) {
+	return func(_ context.Context, _, address string) (net.Conn, error) { return f.listeners[address].dial(link) }
+}
+
+type testViewer struct {
+	*client.Viewer
+	t            *testing.T
+	link         downlink
+	connectCount atomic.Int64
+}
+
+// newViewer returns a viewer that is configured with the address of node 1 alone.
+func (f *fixture) newViewer(downlinkKbps int64) *testViewer {
+	v := &testViewer{t: f.t}
+	v.link.kbps.Store(downlinkKbps)
+	c, err := client.New(client.Config{Addresses: addresses[:1], DialContext: f.newDialer(&v.link)})
+	require.NoError(f.t, err)
+	v.Viewer = c.NewViewer(client.ViewerConfig{OnConnect: func(string) { v.connectCount.Add(1) }})
+	f.t.Cleanup(v.Close)
+	return v
+}
+
+// feedStatistics describes what a subscription has received.
+type feedStatistics struct {
+	frameCount, gapCount int
+	peakPictureAge       time.Duration
+}
+
+// testFeed checks each frame's order, gap and payload.
+type testFeed struct {
+	*client.Subscription
+	mutex      sync.Mutex
+	last       client.LiveFrame
+	statistics feedStatistics
+}
+
+func (v *testViewer) openFeed(camera media.CameraID) *testFeed {
+	feed := &testFeed{last: client.LiveFrame{EarliestCapture: time.Now()}}
+	feed.Subscription = v.Subscribe(camera, func(frame *client.LiveFrame) {
+		feed.mutex.Lock()
+		defer feed.mutex.Unlock()
+		expected := fanouttest.NewDelivery(camera, int(frame.Sequence-fanouttest.FirstSequence))
+		assert.True(v.t, bytes.Equal(expected.Payload, frame.Payload), "payload of frame %d", frame.Sequence)
+		assert.Greater(v.t, frame.Sequence, feed.last.Sequence)
+		assert.True(v.t, frame.IsKeyframe() || frame.Sequence == feed.last.Sequence+1, "frame %d is not decodable", frame.Sequence)
+		var expectedGap client.SequenceRange
+		if feed.last.Sequence != 0 && frame.Sequence != feed.last.Sequence+1 {
+			expectedGap = client.SequenceRange{Start: feed.last.Sequence + 1, End: frame.Sequence}
+			feed.statistics.gapCount++
+		}
+		assert.Equal(v.t, expectedGap, frame.Gap)
+		feed.statistics.frameCount++
+		feed.statistics.peakPictureAge = max(feed.statistics.peakPictureAge, time.Since(feed.last.EarliestCapture))
+		feed.last = *frame
+	})
+	return feed
+}
+
+// takeStatistics returns the statistics since the last call.
+func (f *testFeed) takeStatistics() feedStatistics {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	statistics := f.statistics
+	statistics.peakPictureAge = max(statistics.peakPictureAge, time.Since(f.last.EarliestCapture))
+	f.statistics = feedStatistics{}
+	return statistics
+}

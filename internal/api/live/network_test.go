@@ -1,0 +1,90 @@
+package live_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	packetSize = 1500
+	// socketBufferPackets makes a connection buffer about as much as the kernel's largest sockets.
+	socketBufferPackets = 4096
+	lanKbps             = 1_000_000
+)
+
+// downlink is a viewer's link. A rate of zero delivers nothing.
+type downlink struct{ kbps atomic.Int64 }
+
+// memoryListener is one node's listener. Closing it also breaks its connections, as a crash does.
+type memoryListener struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	accepted chan net.Conn
+	// paused stops all traffic from the node and leaves its connections open.
+	paused atomic.Bool
+}
+
+func newMemoryListener(ctx context.Context) *memoryListener {
+	ctx, cancel := context.WithCancel(ctx)
+	return &memoryListener{ctx: ctx, cancel: cancel, accepted: make(chan net.Conn)}
+}
+
+func (l *memoryListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (l *memoryListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (l *memoryListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.accepted:
+		return conn, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *memoryListener) dial(link *downlink) (net.Conn, error) {
+	viewerEnd, viewerRelay := net.Pipe()
+	nodeEnd, nodeRelay := net.Pipe()
+	select {
+	case l.accepted <- nodeEnd:
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+	context.AfterFunc(l.ctx, func() { _ = nodeEnd.Close() })
+	go l.relayPackets(nodeRelay, viewerRelay, func() int64 { return lanKbps })
+	go l.relayPackets(viewerRelay, nodeRelay, func() int64 {
+		if l.paused.Load() {
+			return 0
+		}
+		return link.kbps.Load()
+	})
+	return viewerEnd, nil
+}
+
+func (l *memoryListener) relayPackets(destination, source net.Conn, getKbps func() int64) {
+	defer destination.Close()
+	packets := make(chan []byte, socketBufferPackets)
+	go func() {
+		defer close(packets)
+		buffer := make([]byte, packetSize)
+		for byteCount, err := source.Read(buffer); err == nil; byteCount, err = source.Read(buffer) {
+			packets <- bytes.Clone(buffer[:byteCount])
+		}
+	}()
+	for packet := range packets {
+		kbps := getKbps()
+		for ; kbps == 0 && l.ctx.Err() == nil; kbps = getKbps() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if l.ctx.Err() == nil {
+			time.Sleep(time.Duration(len(packet)) * 8 * time.Millisecond / time.Duration(kbps))
+			_, _ = destination.Write(packet) // A closed destination discards the rest.
+		}
+	}
+}

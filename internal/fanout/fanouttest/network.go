@@ -1,0 +1,133 @@
+package fanouttest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// suspicionDelay is how long a link is down before its nodes find each other unreachable.
+	suspicionDelay = 300 * time.Millisecond
+	queueLength    = 1 << 14
+)
+
+// LinkState is the condition of the link between two nodes.
+type LinkState int
+
+// The link states.
+const (
+	LinkUp LinkState = iota
+	// LinkDown accepts messages and loses them.
+	LinkDown
+	// LinkFull refuses messages.
+	LinkFull
+)
+
+type link struct {
+	state     LinkState
+	changedAt time.Time
+	byteCount int
+}
+
+type message struct {
+	from, to mesh.NodeID
+	data     []byte
+}
+
+// Network delivers messages between hubs without delay.
+type Network struct {
+	queue    chan message
+	handlers [NodeCount + 1]mesh.Handler
+
+	mutex sync.Mutex
+	links [NodeCount + 1][NodeCount + 1]link
+}
+
+func newNetwork() *Network { return &Network{queue: make(chan message, queueLength)} }
+
+// SetLinks sets the state of the links between node and each of peers, in both directions.
+func (n *Network) SetLinks(state LinkState, node mesh.NodeID, peers ...mesh.NodeID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, peer := range peers {
+		changed := n.getLink(node, peer)
+		changed.state, changed.changedAt = state, time.Now()
+	}
+}
+
+// GetByteCount returns the bytes that the link between two nodes has carried.
+func (n *Network) GetByteCount(first, second mesh.NodeID) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.getLink(first, second).byteCount
+}
+
+func (n *Network) getLink(first, second mesh.NodeID) *link {
+	return &n.links[min(first, second)][max(first, second)]
+}
+
+func (n *Network) listReachable(node mesh.NodeID) (reachable []mesh.NodeID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for peer := mesh.NodeID(1); peer <= NodeCount; peer++ {
+		if l := n.getLink(node, peer); peer != node && (l.state != LinkDown || time.Since(l.changedAt) < suspicionDelay) {
+			reachable = append(reachable, peer)
+		}
+	}
+	return reachable
+}
+
+func (n *Network) deliverMessages(ctx context.Context) {
+	for {
+		select {
+		case next := <-n.queue:
+			n.handlers[next.to](mesh.Member{Node: next.from}, next.data)
+			clear(next.data) // A handler may not keep its message.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// transport is one node's fanout.Transport.
+type transport struct {
+	network *Network
+	node    mesh.NodeID
+}
+
+func (t transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
+
+func (t transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
+
+func (t transport) EarliestLocal(_ mesh.NodeID, instant media.Instant) (media.Instant, bool) {
+	return instant, true
+}
+
+func (t transport) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
+	t.network.mutex.Lock()
+	defer t.network.mutex.Unlock()
+	l := t.network.getLink(t.node, to)
+	if l.state == LinkUp {
+		data := slices.Concat(parts...)
+		l.byteCount += len(data)
+		t.network.queue <- message{t.node, to, data}
+	}
+	return l.state != LinkFull
+}
+
+func (t transport) Peers() (peers []mesh.PeerState) {
+	reachable := t.network.listReachable(t.node)
+	for peer := mesh.NodeID(1); peer <= NodeCount; peer++ {
+		if peer != t.node {
+			peers = append(peers, mesh.PeerState{
+				Member: mesh.Member{Node: peer}, Reachable: slices.Contains(reachable, peer), Reaches: t.network.listReachable(peer),
+			})
+		}
+	}
+	return peers
+}

@@ -1,0 +1,156 @@
+package fanout_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/fanout/fanouttest"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	camera     = 7
+	cacheBytes = 64 << 20
+	first      = fanouttest.FirstSequence
+)
+
+func openViewer(hub *fanout.Hub, position fanout.Position) *fanout.Viewer {
+	viewer := hub.NewViewer()
+	viewer.Subscribe(media.Now(), 1, camera, position)
+	synctest.Wait()
+	return viewer
+}
+
+func takeItems(viewer *fanout.Viewer) (items []fanout.Item) {
+	synctest.Wait()
+	for item, found := viewer.TakeItem(media.Now()); found; item, found = viewer.TakeItem(media.Now()) {
+		items = append(items, item)
+	}
+	return items
+}
+
+// requireFrames checks that viewer has exactly the frames with indexes [start, end), after a gap
+// that starts at the index gapStart.
+func requireFrames(t *testing.T, viewer *fanout.Viewer, gapStart, start, end int) []fanout.Item {
+	t.Helper()
+	items := takeItems(viewer)
+	require.Equal(t, end-start, len(items), "frame count")
+	for offset, item := range items {
+		var expectedGap media.SequenceRange
+		if offset == 0 && gapStart < start {
+			expectedGap = media.SequenceRange{Start: first + media.Sequence(gapStart), End: first + media.Sequence(start)}
+		}
+		require.Equal(t, fanouttest.NewDelivery(camera, start+offset).Frame, item.Frame)
+		require.Equal(t, expectedGap, item.Gap)
+	}
+	return items
+}
+
+func TestJoinStartsAtNewestKeyframe(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		c.PublishFrames(camera, 1, 1, 0, 70)
+		for _, hub := range c.Hubs {
+			requireFrames(t, openViewer(hub, fanout.Position{}), 60, 60, 70)
+		}
+	})
+}
+
+func TestGapEndsAtKeyframeAndCoversPositionFrames(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		requireFrames(t, viewer, 0, 0, 10)
+		position := fanouttest.NewDelivery(camera, 59)
+		position.Track = media.TrackPosition
+		c.Hubs[1].Publish(1, position)
+		assert.Empty(t, takeItems(viewer))
+		c.PublishFrames(camera, 1, 1, 60, 125)
+		requireFrames(t, viewer, 10, 60, 125)
+	})
+}
+
+func TestBackfillIsNotDelivered(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		backfill := fanouttest.NewDelivery(camera, 0)
+		backfill.Live = false
+		c.Hubs[1].Publish(1, backfill)
+		assert.Empty(t, takeItems(viewer))
+	})
+}
+
+func TestLaggingViewerSkipsOnlyWhenKeyframeIsAhead(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		c.PublishFrames(camera, 1, 1, 0, 5)
+		requireFrames(t, viewer, 0, 0, 5)
+		c.PublishFrames(camera, 1, 1, 5, 30)
+		time.Sleep(1100 * time.Millisecond)
+		requireFrames(t, viewer, 5, 5, 30)
+		c.PublishFrames(camera, 1, 1, 30, 62)
+		time.Sleep(1100 * time.Millisecond)
+		requireFrames(t, viewer, 30, 60, 62)
+		assert.Equal(t, 1.0, c.GetMetric(1, "gaps_total"))
+	})
+}
+
+func TestKeyframesOfAllFeedsComeFirst(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		viewer := c.Hubs[1].NewViewer()
+		for id, after := range []media.Sequence{first, first, 0} {
+			c.PublishFrames(media.CameraID(id), 1, 1, 0, 3)
+			viewer.Subscribe(media.Now(), uint32(id), media.CameraID(id), fanout.Position{Sequence: after})
+		}
+		var order []fanout.SubscriptionID
+		for _, item := range takeItems(viewer) {
+			order = append(order, item.Subscription)
+		}
+		assert.Equal(t, []fanout.SubscriptionID{2, 0, 1, 2, 0, 1, 2}, order)
+	})
+}
+
+func TestResumeOnAnotherNodeCrossesGOPBoundary(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		openViewer(c.Hubs[2], fanout.Position{})
+		time.Sleep(time.Minute)
+		c.SetLinks(fanouttest.LinkDown, 2, 1, 3)
+		c.PublishFrames(camera, 1, 1, 0, 70)
+		time.Sleep(1900 * time.Millisecond)
+		requireFrames(t, openViewer(c.Hubs[3], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 51, 70)
+		time.Sleep(3 * time.Second)
+		requireFrames(t, openViewer(c.Hubs[3], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 60, 70)
+	})
+}
+
+func TestResumeWaitsUntilNodeKnowsViewersEpoch(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		viewer := openViewer(c.Hubs[1], fanout.Position{Epoch: 2, Sequence: first + 8})
+		assert.Empty(t, takeItems(viewer))
+		c.SetRoute(camera, 2, 2)
+		assert.Equal(t, media.Epoch(2), requireFrames(t, viewer, 9, 9, 10)[0].Epoch)
+	})
+}
+
+func TestViewerNeedsOtherNodeOnlyIfOneWouldHelp(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		viewer, ownerViewer := openViewer(c.Hubs[2], fanout.Position{}), openViewer(c.Hubs[1], fanout.Position{})
+		assert.False(t, viewer.NeedsOtherNode())
+		c.SetLinks(fanouttest.LinkDown, 1, 2)
+		time.Sleep(time.Second)
+		assert.True(t, viewer.NeedsOtherNode(), "node 3 reaches the owner")
+		assert.False(t, ownerViewer.NeedsOtherNode())
+		c.SetLinks(fanouttest.LinkDown, 1, 3)
+		time.Sleep(time.Second)
+		assert.False(t, viewer.NeedsOtherNode(), "no node reaches the owner")
+		assert.True(t, ownerViewer.NeedsOtherNode())
+	})
+}
