@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -34,6 +35,8 @@ type Config struct {
 	// CacheBytes limits the cached frames of all cameras. At 1.5 Mbit/s in 2 s GOPs, an owned camera
 	// needs about 200 kB on average and a watched one 400 kB. Unwatched cameras are evicted first.
 	CacheBytes int64
+	// Now reads the monotonic clock. Nil means media.Now.
+	Now        func() media.Instant
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -59,6 +62,9 @@ func New(config Config) (*Hub, error) {
 	if config.CacheBytes <= 0 {
 		return nil, fmt.Errorf("create fan-out: CacheBytes %d is not positive", config.CacheBytes)
 	}
+	if config.Now == nil {
+		config.Now = media.Now
+	}
 	h := &Hub{config: config, self: config.Mesh.Self().Node, streams: map[media.CameraID]*stream{}}
 	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
 	// An owner may still hold the subscription IDs of this node's previous process.
@@ -74,7 +80,7 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	if !delivery.Live {
 		return
 	}
-	now := media.Now()
+	now := h.config.Now()
 	s := h.lockStream(delivery.Camera)
 	defer s.mutex.Unlock()
 	s.setRoute(now, epoch, h.self)
@@ -90,7 +96,7 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 func (h *Hub) SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID) {
 	s := h.lockStream(camera)
 	defer s.mutex.Unlock()
-	s.setRoute(media.Now(), epoch, owner)
+	s.setRoute(h.config.Now(), epoch, owner)
 }
 
 // SetConnected records whether camera's agent is in contact with this node, its owner.
@@ -122,12 +128,13 @@ func (h *Hub) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			h.maintainStreams(media.Now())
+			h.Tick(h.config.Now())
 		}
 	}
 }
 
-func (h *Hub) maintainStreams(now media.Instant) {
+// Tick does what Run does every 250 ms, for a caller that drives the clock itself.
+func (h *Hub) Tick(now media.Instant) {
 	h.mutex.RLock()
 	streams := h.streamList
 	h.mutex.RUnlock()
@@ -140,8 +147,8 @@ func (h *Hub) maintainStreams(now media.Instant) {
 		}
 		s.mutex.Unlock()
 	}
-	for owner, records := range renewals {
-		h.config.Mesh.Send(owner, mesh.KindFanoutControl, records)
+	for _, owner := range slices.Sorted(maps.Keys(renewals)) {
+		h.config.Mesh.Send(owner, mesh.KindFanoutControl, renewals[owner])
 	}
 }
 

@@ -73,7 +73,7 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 }
 
 func (h *Hub) handleMessage(from mesh.Member, message []byte) {
-	now := media.Now()
+	now := h.config.Now()
 	for len(message) > 0 {
 		received, rest, err := parseRecord(message)
 		if err != nil {

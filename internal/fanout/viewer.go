@@ -71,7 +71,7 @@ func (v *Viewer) Unsubscribe(id SubscriptionID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return c == removed })
-	s.updateWatched(media.Now())
+	s.updateWatched(v.hub.config.Now())
 }
 
 // Close ends all subscriptions.
