@@ -125,12 +125,14 @@ func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
 	h := &c.handshake
 	reset, err := wire.ParseReset(datagram)
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
-	if err != nil || !answersHello && (c.session == nil || reset.Session != c.session.ID()) {
+	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
+	answersData := c.session != nil && reset.Session == c.session.ID() && reset.Reason == wire.ResetUnknownSession
+	if err != nil || !answersHello && !answersData {
 		return
 	}
 	c.notePathAlive(now, path)
 	switch {
-	case !answersHello:
+	case answersData:
 		h.token = reset.Token
 		c.requestHandshake(now)
 	case reset.Reason == wire.ResetUnknownKey:
