@@ -21,6 +21,8 @@ type Camera struct {
 	Paths []*link.Profile
 	// Runs are the times in which the agent is running, in order. The last ends at media.Never.
 	Runs []Interval
+	// RevokeTime is when the revocation of the camera's key is first requested, or media.Never.
+	RevokeTime media.Instant
 	// Clones are other devices with this camera's key, each with one run.
 	Clones []*Camera
 
@@ -45,6 +47,7 @@ func newCamera(group scenario.CameraGroup, seed scenario.Seed, run Interval, hor
 		Encoder:     encoder.DrawConfig(group, seed),
 		ClockOffset: scenario.Milliseconds(group.ClockOffsetMs.Draw(seed.NewRandom("clock"))),
 		Runs:        []Interval{run},
+		RevokeTime:  media.Never,
 		spec:        group,
 		horizon:     horizon,
 	}

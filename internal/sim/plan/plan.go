@@ -38,6 +38,8 @@ type Action struct {
 	Start media.Instant
 	// Cameras holds the index of each camera to revoke, or of each replay client's camera.
 	Cameras []int
+	// NodeOrders holds, for each client of the action, the order in which it tries the nodes.
+	NodeOrders [][]int
 }
 
 // Build draws the plan of a valid scenario from its seed.
@@ -64,12 +66,16 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 	case scenario.Replay:
 		for range event.Count {
 			action.Cameras = append(action.Cameras, candidates[random.IntN(len(candidates))])
+			action.NodeOrders = append(action.NodeOrders, random.Perm(p.Scenario.Nodes))
 		}
 		p.Actions = append(p.Actions, action)
 	case scenario.ViewerJoin:
 		p.addJoiningViewers(action, candidates[0], random)
 	case scenario.KeyRevoke:
-		action.Cameras = limitCount(candidates, event.Count)
+		action.Cameras, action.NodeOrders = limitCount(candidates, event.Count), [][]int{random.Perm(p.Scenario.Nodes)}
+		for _, index := range action.Cameras {
+			p.Cameras[index].RevokeTime = min(p.Cameras[index].RevokeTime, action.Start)
+		}
 		p.Actions = append(p.Actions, action)
 	case scenario.LinkOutage, scenario.LinkChange, scenario.CameraRestart, scenario.CameraClone:
 		for _, index := range limitCount(candidates, event.Count) {

@@ -59,6 +59,23 @@ func (p *Plan) addJoiningViewers(action Action, camera int, random *rand.Rand) {
 	}
 }
 
+// ListCamerasByFeedCount returns the indexes of all cameras, the most watched at instant first.
+func (p *Plan) ListCamerasByFeedCount(instant media.Instant) []int {
+	indexes, feedCounts := make([]int, len(p.Cameras)), make([]int, len(p.Cameras))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	for _, viewer := range p.Viewers {
+		for _, feed := range viewer.Feeds {
+			if feed.Contains(instant) {
+				feedCounts[feed.Camera]++
+			}
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return feedCounts[b] - feedCounts[a] })
+	return indexes
+}
+
 // feedChooser assigns cameras to feeds.
 type feedChooser struct {
 	camerasByRank []int

@@ -133,6 +133,8 @@ type NodeSample struct {
 	HeapMiB     float64 `json:"heap_mib"`
 	Goroutines  int     `json:"goroutines"`
 	Descriptors int     `json:"descriptors"`
+	// ReorderPeakMiB is the peak since the node's process started.
+	ReorderPeakMiB *float64 `json:"reorder_peak_mib"`
 }
 
 // IsValid reports whether the simulator kept to its schedule.

@@ -23,7 +23,7 @@ type Scenario struct {
 	Nodes         int    `json:"nodes"`
 	NodeMemoryMiB int    `json:"node_memory_mib"`
 	// ReorderBudgetMiB is 0 for the node's default.
-	ReorderBudgetMiB int           `json:"reorder_budget_mib"`
+	ReorderBudgetMiB float64       `json:"reorder_budget_mib"`
 	Landing          string        `json:"landing"`
 	Warmup           Seconds       `json:"warmup_s"`
 	Duration         Seconds       `json:"duration_s"`

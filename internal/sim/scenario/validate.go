@@ -62,7 +62,7 @@ func (s *Scenario) validate() error {
 	var v validator
 	v.checkBetween("nodes", float64(s.Nodes), 2, maxNodes)
 	v.checkPositive("node_memory_mib", float64(s.NodeMemoryMiB), maxMemoryMiB)
-	v.checkBetween("reorder_budget_mib", float64(s.ReorderBudgetMiB), 0, float64(s.NodeMemoryMiB))
+	v.checkBetween("reorder_budget_mib", s.ReorderBudgetMiB, 0, float64(s.NodeMemoryMiB))
 	v.checkChoice("landing", s.Landing, LandingRandom, LandingDirect)
 	v.checkBetween("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	v.checkPositive("duration_s", float64(s.Duration), maxSeconds)

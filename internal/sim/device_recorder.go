@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"sync/atomic"
+
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/emulator"
+	"example.com/fieldcam/internal/sim/history"
+)
+
+// deviceRecorder writes one device's events to its history. Only the device's event loop calls it.
+type deviceRecorder struct {
+	device *history.Device
+	// revokeTime is when the revocation of the key is requested, or media.Never.
+	revokeTime media.Instant
+	// firstFrames holds the index of each agent run's first frame.
+	firstFrames map[media.RunID]int
+	// unacknowledgedCount may be read by any goroutine.
+	unacknowledgedCount atomic.Int64
+}
+
+func newDeviceRecorder(expectedFrameCount int, revokeTime media.Instant) *deviceRecorder {
+	return &deviceRecorder{
+		device:      &history.Device{Frames: make([]history.Frame, 0, expectedFrameCount)},
+		revokeTime:  revokeTime,
+		firstFrames: map[media.RunID]int{},
+	}
+}
+
+func (r *deviceRecorder) newObserver() emulator.Observer {
+	return emulator.Observer{
+		Observer: core.Observer{
+			OnFirstSent: r.recordFirstSend, OnDurable: r.recordAck, OnSession: r.recordSession, OnRefusal: r.recordRefusal,
+		},
+		OnCapture: r.recordCapture, OnUplink: r.recordUplink, OnRemoteKeyframeRequest: r.recordKeyframeRequest,
+	}
+}
+
+func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
+	if id.Index == 0 {
+		r.firstFrames[id.Run] = len(r.device.Frames)
+	}
+	r.device.Frames = append(r.device.Frames, history.Frame{
+		Captured: sample.Captured, FirstSent: media.Never, Acknowledged: media.Never,
+		Hash: history.HashPayload(sample.Payload), Size: int32(len(sample.Payload)), IsKeyframe: sample.Keyframe,
+	})
+	r.unacknowledgedCount.Add(1)
+}
+
+func (r *deviceRecorder) getFrame(id core.FrameID) *history.Frame {
+	return &r.device.Frames[r.firstFrames[id.Run]+int(id.Index)]
+}
+
+func (r *deviceRecorder) recordFirstSend(now media.Instant, id core.FrameID, sequence media.Sequence, _ media.Epoch) {
+	if frame := r.getFrame(id); frame.FirstSent == media.Never {
+		frame.FirstSent, frame.Sequence = now, sequence
+	}
+}
+
+func (r *deviceRecorder) recordAck(now media.Instant, id core.FrameID, sequence media.Sequence, epoch media.Epoch) {
+	if frame := r.getFrame(id); frame.Acknowledged == media.Never {
+		frame.Acknowledged, frame.Sequence, frame.AckEpoch = now, sequence, epoch
+		r.unacknowledgedCount.Add(-1)
+	}
+}
+
+func (r *deviceRecorder) recordSession(now media.Instant, session core.SessionInfo) {
+	r.device.Sessions = append(r.device.Sessions, history.Session{Time: now, Epoch: session.Epoch, Owner: session.OwnerProcess})
+}
+
+func (r *deviceRecorder) recordRefusal(now media.Instant, reason error) {
+	r.device.Refusals = append(r.device.Refusals, history.Refusal{Time: now, Reason: reason.Error()})
+}
+
+func (r *deviceRecorder) recordUplink(now media.Instant, size int) {
+	if now < r.revokeTime {
+		r.device.UplinkBytes += int64(size)
+	}
+}
+
+func (r *deviceRecorder) recordKeyframeRequest(now media.Instant) {
+	r.device.KeyframeRequests = append(r.device.KeyframeRequests, now)
+}

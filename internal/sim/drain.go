@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/store"
+)
+
+const (
+	drainPollInterval  = 20 * time.Millisecond
+	repairPollInterval = time.Second
+)
+
+// countUnacknowledgedFrames returns the number of frames for which the drain waits.
+func (r *run) countUnacknowledgedFrames() (count int64) {
+	for _, recorder := range r.recorders {
+		if recorder.revokeTime == media.Never {
+			count += recorder.unacknowledgedCount.Load()
+		}
+	}
+	return count
+}
+
+// waitForRepair counts the copies of every frame, and repeats that while an acknowledged frame has
+// fewer than two and the drain has time left. The cluster's status only says when to count again.
+func (r *run) waitForRepair(ctx context.Context) error {
+	indexes := map[media.CameraID]*history.FrameIndex{}
+	for _, camera := range r.history.Cameras {
+		indexes[camera.ID] = history.NewFrameIndex(camera)
+	}
+	for {
+		r.history.End = r.clock.now()
+		underReplicatedCount, err := r.countCopies(indexes)
+		if err != nil || underReplicatedCount == 0 || r.history.End >= r.plan.DrainEnd {
+			return err
+		}
+		r.printProgress("repair: waiting for a second copy of %d frames", underReplicatedCount)
+		r.clock.waitUntil(ctx, min(r.history.End.Add(repairPollInterval), r.plan.DrainEnd))
+		r.clock.pollUntil(ctx, r.plan.DrainEnd, repairPollInterval, func() bool { return r.isRepairComplete(ctx) })
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) isRepairComplete(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, err := r.api.GetStatus(ctx)
+	return err == nil && status.Storage.RepairComplete
+}
+
+// countCopies sets each frame's CopyCount from the segment files of the running nodes.
+func (r *run) countCopies(indexes map[media.CameraID]*history.FrameIndex) (underReplicatedCount int, err error) {
+	nodes := r.listRunningNodes()
+	holdings := make([]map[media.CameraID]media.SequenceSet, len(nodes))
+	var group errgroup.Group
+	for i, index := range nodes {
+		group.Go(func() (err error) {
+			holdings[i], err = scanIntactFrames(r.nodes[index].DataDirectories, indexes)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	sets := make([]media.SequenceSet, len(nodes))
+	for _, camera := range r.history.Cameras {
+		for i, holding := range holdings {
+			sets[i] = holding[camera.ID]
+		}
+		for _, device := range camera.Devices {
+			underReplicatedCount += setCopyCounts(device.Frames, sets)
+		}
+	}
+	return underReplicatedCount, nil
+}
+
+// scanIntactFrames returns the sequences under which directories hold the bytes that were captured.
+func scanIntactFrames(directories []string, indexes map[media.CameraID]*history.FrameIndex) (map[media.CameraID]media.SequenceSet, error) {
+	holding := map[media.CameraID]media.SequenceSet{}
+	err := store.ScanFrames(vfs.Default, directories, func(stored media.Frame) {
+		index := indexes[stored.Camera]
+		if index == nil {
+			return
+		}
+		if frame, _ := index.Find(stored.Sequence, history.HashPayload(stored.Payload), stored.IsKeyframe()); frame != nil {
+			set := holding[stored.Camera]
+			set.AddSequence(stored.Sequence)
+			holding[stored.Camera] = set
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("scan the data directories %q: %w", directories, err)
+	}
+	return holding, nil
+}
+
+func setCopyCounts(frames []history.Frame, setsByNode []media.SequenceSet) (underReplicatedCount int) {
+	for i := range frames {
+		frame := &frames[i]
+		frame.CopyCount = 0
+		for _, set := range setsByNode {
+			if set.Contains(frame.Sequence) {
+				frame.CopyCount++
+			}
+		}
+		if frame.IsUnderReplicated() {
+			underReplicatedCount++
+		}
+	}
+	return underReplicatedCount
+}

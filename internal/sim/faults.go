@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+const (
+	// landingRemovalDelay is how long a load balancer takes to notice a killed or paused node.
+	landingRemovalDelay = 2 * time.Second
+	nodePollInterval    = 50 * time.Millisecond
+)
+
+// runFault performs a node event from its start to its end. A fault that would outlast the drain
+// is permanent.
+func (r *run) runFault(ctx context.Context, action plan.Action) error {
+	n := r.selectNode(ctx, action)
+	if n == nil {
+		return nil
+	}
+	// A fault at the very end of warm-up follows the snapshot.
+	if err := r.snapshotDisksOnce(); err != nil {
+		return err
+	}
+	start, end := r.clock.now(), media.Never
+	if action.Duration != nil {
+		end = start.Add(action.Duration.Duration())
+	}
+	faultIndex, err := n.beginFault(action, start)
+	if err != nil {
+		return err
+	}
+	r.printProgress("%s of node %d at %.1f s", action.Type, n.index, start.Sub(r.plan.Measured.Start).Seconds())
+	removalTime := start.Add(landingRemovalDelay)
+	if action.Type != scenario.NodePartition && end >= removalTime && r.clock.waitUntil(ctx, removalTime) {
+		r.emulator.SetNodeAvailable(n.index, false)
+	}
+	if end > r.plan.DrainEnd || !r.clock.waitUntil(ctx, end) {
+		return nil
+	}
+	if err := n.endFault(action.Type, faultIndex, end); err != nil {
+		return err
+	}
+	if action.Type != scenario.NodePartition {
+		r.restoreLanding(ctx, n, removalTime)
+	}
+	return nil
+}
+
+// restoreLanding puts a restarted or resumed node back in the draw once it passes its readiness
+// check, as a load balancer does. Until then the node is out of the draw from removalTime on.
+func (r *run) restoreLanding(ctx context.Context, n *node, removalTime media.Instant) {
+	r.clock.pollUntil(ctx, r.plan.DrainEnd, nodePollInterval, func() bool {
+		checkContext, cancel := context.WithTimeout(ctx, landingRemovalDelay)
+		defer cancel()
+		isReady := r.api.CheckReady(checkContext, n.BaseURL) == nil
+		r.emulator.SetNodeAvailable(n.index, isReady || r.clock.now() < removalTime)
+		return isReady || !slices.Contains(r.listRunningNodes(), n.index)
+	})
+}
+
+// selectNode returns the node that action names, or nil if the run ends before a camera has an owner.
+func (r *run) selectNode(ctx context.Context, action plan.Action) *node {
+	if action.Node != scenario.BusiestNode {
+		return r.nodes[action.Node]
+	}
+	for {
+		for _, camera := range r.plan.ListCamerasByFeedCount(action.Start) {
+			requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+			detail, err := r.api.GetCamera(requestContext, r.history.Cameras[camera].ID)
+			cancel()
+			if err != nil {
+				break
+			}
+			if index := slices.IndexFunc(r.nodes, func(n *node) bool { return int(n.ID) == detail.OwnerNode }); index >= 0 {
+				return r.nodes[index]
+			}
+		}
+		if !r.clock.waitUntil(ctx, r.clock.now().Add(nodePollInterval)) {
+			return nil
+		}
+	}
+}
+
+// beginFault returns the fault's index in the node's history.
+func (n *node) beginFault(action plan.Action, start media.Instant) (faultIndex int, err error) {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.activeFaults[action.Type]++
+	switch action.Type {
+	case scenario.NodeKill:
+		if action.Disk != scenario.DiskKeep {
+			n.restartDisk = localcluster.Disk(action.Disk)
+		}
+		n.updateUsage()
+		err = n.cluster.Kill(n.index)
+	case scenario.NodePause:
+		err = n.cluster.Pause(n.index)
+	default:
+		err = n.cluster.Partition(n.index)
+	}
+	n.record.Faults = append(n.record.Faults, history.Fault{Type: string(action.Type), Start: start, End: media.Never})
+	return len(n.record.Faults) - 1, err
+}
+
+// endFault undoes a fault, unless another of the same type is still in effect.
+func (n *node) endFault(faultType scenario.EventType, faultIndex int, end media.Instant) error {
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	n.record.Faults[faultIndex].End = end
+	if n.activeFaults[faultType]--; n.activeFaults[faultType] > 0 {
+		return nil
+	}
+	switch faultType {
+	case scenario.NodeKill:
+		disk := n.restartDisk
+		n.restartDisk = localcluster.DiskKeep
+		if err := n.cluster.Restart(n.index, disk); err != nil || n.activeFaults[scenario.NodePause] == 0 {
+			return err
+		}
+		return n.cluster.Pause(n.index)
+	case scenario.NodePause:
+		return n.cluster.Resume(n.index)
+	default:
+		return n.cluster.Heal(n.index)
+	}
+}
+
+// snapshotDisks copies the disks of the nodes that an event may restart with an old disk.
+func (r *run) snapshotDisks() error {
+	var indexes []int
+	for _, action := range r.plan.Actions {
+		if action.Disk != scenario.DiskOld {
+			continue
+		}
+		if action.Node == scenario.BusiestNode {
+			return r.cluster.SnapshotDisks()
+		}
+		indexes = append(indexes, int(action.Node))
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	return r.cluster.SnapshotDisks(indexes...)
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/plan"
+)
+
+const (
+	// replayIdleTimeout ends a replay that delivers nothing for this long.
+	replayIdleTimeout = 30 * time.Second
+	// finalReplayMargin widens the final replay, so that it finds frames with a wrong capture time.
+	finalReplayMargin = time.Hour
+)
+
+// runReplayEvent starts one new client for each camera of action. replays receives their records.
+func (r *run) runReplayEvent(ctx context.Context, action plan.Action, replays []*history.Replay) error {
+	var group errgroup.Group
+	for i, index := range action.Cameras {
+		group.Go(func() error {
+			api, err := client.New(r.getClientConfig(action.NodeOrders[i]))
+			if err != nil {
+				return err
+			}
+			defer api.Close()
+			r.readReplay(ctx, api, r.history.Cameras[index].ID, replays[i])
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// addReplayRecords adds the history's records for a replay event.
+func (r *run) addReplayRecords(action plan.Action) (replays []*history.Replay) {
+	end := r.history.Origin.Add(action.Start.Sub(0))
+	for _, index := range action.Cameras {
+		replay := &history.Replay{
+			Requested: action.Start, FirstFrame: media.Never,
+			Range: media.TimeRange{Start: end.Add(-action.Length.Duration()), End: end},
+		}
+		camera := r.history.Cameras[index]
+		camera.Replays, replays = append(camera.Replays, replay), append(replays, replay)
+	}
+	return replays
+}
+
+// replayAllCameras reads back every camera's whole recording, through all running nodes in parallel.
+func (r *run) replayAllCameras(ctx context.Context) error {
+	nodes := r.listRunningNodes()
+	if len(nodes) == 0 {
+		nodes = []int{0} // Every replay fails, and records why.
+	}
+	workerCount := max(runtime.GOMAXPROCS(0), len(nodes))
+	var group errgroup.Group
+	for worker := range workerCount {
+		group.Go(func() error {
+			first := worker % len(nodes)
+			api, err := client.New(r.getClientConfig(slices.Concat(nodes[first:], nodes[:first])))
+			if err != nil {
+				return err
+			}
+			defer api.Close()
+			for index := worker; index < len(r.history.Cameras) && ctx.Err() == nil; index += workerCount {
+				camera, margin := r.history.Cameras[index], finalReplayMargin+r.plan.Cameras[index].ClockOffset.Abs()
+				camera.FinalReplay = history.Replay{
+					Requested: r.clock.now(), FirstFrame: media.Never,
+					Range:  client.NewTimeRange(r.history.Origin.Time().Add(-margin), time.Now().Add(margin)),
+					Frames: make([]history.ReplayedFrame, 0, len(camera.Devices[0].Frames)),
+				}
+				r.readReplay(ctx, api, camera.ID, &camera.FinalReplay)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// readReplay reads replay.Range and records the outcome in replay.
+func (r *run) readReplay(ctx context.Context, api *client.Client, camera media.CameraID, replay *history.Replay) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	idleTimer := time.AfterFunc(replayIdleTimeout, cancel)
+	defer idleTimer.Stop()
+	for item, err := range api.Replay(ctx, camera, replay.Range) {
+		idleTimer.Reset(replayIdleTimeout)
+		if err != nil {
+			replay.Error = err.Error()
+		} else if frame := &item.Frame; item.Gap == nil {
+			if replay.FirstFrame == media.Never {
+				replay.FirstFrame = r.clock.now()
+			}
+			replay.Frames = append(replay.Frames, history.ReplayedFrame{
+				Sequence: frame.Sequence, Hash: history.HashPayload(frame.Payload), CaptureTime: frame.CaptureTime, IsKeyframe: frame.IsKeyframe(),
+			})
+		}
+	}
+}
