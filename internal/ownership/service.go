@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	tickInterval = 10 * time.Millisecond
+	tickInterval        = 10 * time.Millisecond
+	observationInterval = 5 * time.Second
 	// overloadDuration is how long IsOverloaded stays true after a live frame was shed.
 	overloadDuration = 2 * time.Second
 )
@@ -43,6 +44,7 @@ type Service struct {
 	coordinator    *coordinator.Coordinator
 	replicator     *replication.Replicator
 	health         mesh.Health
+	observedAt     media.Instant
 	queuedRequests []*coordinator.Request
 }
 
@@ -101,8 +103,8 @@ func (s *Service) runTick() []*coordinator.Request {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := media.Now()
-	if s.isViewStale.Swap(false) || health != s.health {
-		s.health = health
+	if s.isViewStale.Swap(false) || health != s.health || now.Sub(s.observedAt) > observationInterval {
+		s.health, s.observedAt = health, now
 		s.coordinator.ApplyObservation(now, placement.Observation{Nodes: s.nodes.List(), Peers: s.config.Mesh.Peers(), Health: health})
 	}
 	s.coordinator.Tick(now)

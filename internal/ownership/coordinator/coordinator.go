@@ -70,7 +70,9 @@ type Coordinator struct {
 	orderedCameras []*cameraState
 	// watchRevision is the revision up to which ApplyUpdate has delivered every change.
 	watchRevision control.Revision
-	nextScanAt    media.Instant
+	// observedRevision is a revision that the view's node table is known to include.
+	observedRevision control.Revision
+	nextScanAt       media.Instant
 
 	pipeline
 	balancer
@@ -114,9 +116,10 @@ func (c *Coordinator) Tick(now media.Instant) {
 	c.flushEffects()
 }
 
-// ApplyObservation replaces the view of the nodes. The next Tick acts on it.
+// ApplyObservation replaces the view of the nodes, whose table must not be older than the last
+// ApplyUpdate. The next Tick acts on it. Call it on every change, and at least every few seconds.
 func (c *Coordinator) ApplyObservation(now media.Instant, observation placement.Observation) {
-	c.now, c.nextScanAt = now, now
+	c.now, c.nextScanAt, c.observedRevision = now, now, c.watchRevision
 	c.view.ApplyObservation(now, observation)
 }
 

@@ -50,30 +50,31 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	if camera.record.KnowsSpool(camera.newSpool) || camera.record.Revoked {
 		camera.newSpool = 0
 	}
+	hasEnded := func(unsealed record.Pair) bool { return c.hasEnded(camera.record, unsealed) }
 	pair, reason := c.planPair(camera)
 	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
 	if !pair.IsAssigned() {
-		if !addsSpool && !slices.ContainsFunc(camera.record.Unsealed, c.hasEnded) {
+		if !addsSpool && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
 			return nil, 0
 		}
 		pair, reason = camera.record.Pair, ReasonMetadata
 	}
 	next := camera.record.Clone()
-	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, c.hasEnded)
+	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
 	if addsSpool {
 		next.AddSpool(camera.newSpool)
 	}
 	return next, reason
 }
 
-// hasEnded reports whether an epoch in the current record's Unsealed list is known to have stopped.
+// hasEnded reports whether an epoch in current.Unsealed is known to have stopped.
 // A member's node knows: it has either applied that newer record or restarted. A node that was removed
 // from the cluster no longer serves it.
-func (c *Coordinator) hasEnded(pair record.Pair) bool {
+func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
 	if pair.HasNode(c.config.Self.Node) {
 		return true
 	}
-	return c.view.IsRemoved(pair.Owner.Node) && c.view.IsRemoved(pair.Replica.Node)
+	return current.Revision <= c.observedRevision && c.view.GetNode(pair.Owner.Node) == nil && c.view.GetNode(pair.Replica.Node) == nil
 }
 
 // planPair returns the pair that should follow the camera's current one, or an unassigned pair.

@@ -142,9 +142,3 @@ func (n *Node) CanPairWith(other *Node) bool {
 	return n.isCandidate() && other.isCandidate() &&
 		slices.Contains(n.Reaches, other.Info.ID) && slices.Contains(other.Reaches, n.Info.ID)
 }
-
-// IsRemoved reports whether id has left the cluster. IDs are issued in rising order, so a node that
-// is newer than the whole table does not count.
-func (v *View) IsRemoved(id mesh.NodeID) bool {
-	return v.GetNode(id) == nil && len(v.nodes) > 0 && id < v.nodes[len(v.nodes)-1].Info.ID
-}

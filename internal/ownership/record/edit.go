@@ -99,7 +99,8 @@ func (r *Record) AddSpool(spool media.SpoolID) {
 	}
 }
 
-func (r *Record) clearMembers() { r.Pair = Pair{Epoch: r.Epoch} }
+// clearMembers starts an epoch that no process serves.
+func (r *Record) clearMembers() { r.Pair = Pair{Epoch: r.Epoch + 1} }
 
 // addWithheld appends a range. Past the limit of a Welcome it merges the two oldest, which withholds
 // more and never less.

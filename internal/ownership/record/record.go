@@ -16,7 +16,7 @@ import (
 // Pair names the two processes that serve one epoch of a camera.
 type Pair struct {
 	Epoch media.Epoch `json:"epoch"`
-	// Owner and Replica are zero while the camera is unassigned. Epoch is then the last one used.
+	// Owner and Replica are zero while the camera is unassigned.
 	Owner   mesh.Member `json:"owner,omitzero"`
 	Replica mesh.Member `json:"replica,omitzero"`
 }
