@@ -24,9 +24,8 @@ const (
 )
 
 func init() {
-	command := &cobra.Command{Use: "cluster", Short: "Found, join, back up and restore a cluster; run these on a node's host"}
-	command.AddCommand(newInitCommand(), newJoinCommand(), newJoinTokenCommand(), newAuthorityCommand(), newBackupCommand(), newRestoreCommand())
-	rootCommand.AddCommand(command)
+	rootCommand.AddCommand(newCommandGroup("cluster", "Found, join, back up and restore a cluster; run these on a node's host",
+		newInitCommand(), newJoinCommand(), newJoinTokenCommand(), newAuthorityCommand(), newBackupCommand(), newRestoreCommand()))
 }
 
 // addConfigFlag declares --config on command and returns the function that loads that file.
