@@ -7,12 +7,17 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
 )
+
+// joinRetryDelay is how long a node that failed to start a member makes no offer, so that the leader
+// picks another node instead of one with a broken disk.
+const joinRetryDelay = 2 * time.Second
 
 // localMember is this node's etcd member and the durable record of it. Only the supervisor's
 // goroutine starts and discards the member.
@@ -26,8 +31,9 @@ type localMember struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	// In record, MemberName and Position are always durable.
-	record      statedir.Membership
-	offeredName string
+	record       statedir.Membership
+	offeredName  string
+	joinFailedAt time.Time
 }
 
 func newMemberName(node control.NodeID) string {
@@ -52,6 +58,9 @@ func loadLocalMember(node control.NodeID, directory *statedir.Directory, templat
 func (l *localMember) getStatus() (status voters.Status, storedName string) {
 	l.mutex.Lock()
 	status = voters.Status{Node: l.node, MemberName: l.offeredName, Position: l.record.Position, Witnessed: maps.Clone(l.record.Witnessed)}
+	if time.Since(l.joinFailedAt) < joinRetryDelay {
+		status.MemberName = ""
+	}
 	storedName = l.record.MemberName
 	running := l.running.Load()
 	l.mutex.Unlock()
@@ -100,6 +109,17 @@ func (l *localMember) saveProgress() error {
 
 // joinAsLearner starts a new member under the offered name, which leader lists.
 func (l *localMember) joinAsLearner(name string, leader voters.View) error {
+	err := l.createMember(name, leader)
+	if err == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	l.joinFailedAt = time.Now()
+	l.mutex.Unlock()
+	return errors.Join(err, l.discardMember())
+}
+
+func (l *localMember) createMember(name string, leader voters.View) error {
 	if err := os.RemoveAll(l.template.Directory); err != nil {
 		return err
 	}
@@ -108,10 +128,7 @@ func (l *localMember) joinAsLearner(name string, leader voters.View) error {
 	}); err != nil {
 		return err
 	}
-	if err := l.startMember(leader.Members); err != nil {
-		return errors.Join(err, l.discardMember())
-	}
-	return nil
+	return l.startMember(leader.Members)
 }
 
 // startMember starts the member in the record. peers is nil for one that has run before.

@@ -34,8 +34,8 @@ import (
 // A follower starts an election after electionTicks to 2*electionTicks-1 ticks with no heartbeat.
 // See journal/control-failover.md for the alternatives.
 const (
-	tickMilliseconds = 30
-	electionTicks    = 7
+	tickMilliseconds = 45
+	electionTicks    = 5
 )
 
 const (

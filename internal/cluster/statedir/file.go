@@ -78,8 +78,16 @@ func writeValue(path string, value any) error {
 // replaceFile replaces a file atomically and durably. Only its owner can read it.
 func replaceFile(path string, data []byte) error {
 	parent := filepath.Dir(path)
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(parent)); err != nil {
+	// renameio.WriteFile would keep the permissions of an existing file.
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(parent), renameio.WithStaticPermissions(0o600))
+	if err != nil {
 		return err
+	}
+	if _, err := file.Write(data); err != nil {
+		return errors.Join(err, file.Cleanup())
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return errors.Join(err, file.Cleanup())
 	}
 	return syncDirectory(parent)
 }

@@ -62,7 +62,11 @@ func CountRequiredVoters(nodes []control.NodeInfo) int {
 
 // IsSettled reports whether members is a complete set of voters for nodes.
 func IsSettled(nodes []control.NodeInfo, members []Member) bool {
-	return len(members) == CountRequiredVoters(nodes) && !slices.ContainsFunc(members, func(m Member) bool { return m.Learner })
+	return len(members) == CountRequiredVoters(nodes) && !hasLearner(members)
+}
+
+func hasLearner(members []Member) bool {
+	return slices.ContainsFunc(members, func(m Member) bool { return m.Learner })
 }
 
 // Plan returns the next change toward the best set of voters. A working voter is removed only after
@@ -72,7 +76,10 @@ func Plan(s Situation) Step {
 	if step := s.planRepair(chosen); step.Action != ActionNone {
 		return step
 	}
-	complete := true
+	// A starting member fails if the member list changes under it, so learners join one at a time.
+	if hasLearner(s.Members) {
+		return Step{}
+	}
 	for _, node := range s.Nodes {
 		member, exists := s.findMember(node.ID)
 		switch {
@@ -81,12 +88,10 @@ func Plan(s Situation) Step {
 			return Step{ActionUpdateAddress, member}
 		case chosen[node.ID] && !exists:
 			return Step{ActionAddLearner, Member{Name: s.Statuses[node.ID].MemberName, Address: node.ControlAddress, Learner: true}}
-		case chosen[node.ID] && member.Learner:
-			complete = false
 		}
 	}
 	for _, member := range s.Members {
-		if complete && !chosen[member.Node()] && s.keepsQuorumWithout(member) {
+		if !chosen[member.Node()] && s.keepsQuorumWithout(member) {
 			return s.planRemoval(member)
 		}
 	}
@@ -153,9 +158,9 @@ func (s Situation) keepsQuorumWithout(removed Member) bool {
 // chooseVoters picks the best remaining node until there are enough.
 func (s Situation) chooseVoters() map[control.NodeID]bool {
 	candidates := slices.DeleteFunc(slices.Clone(s.Nodes), func(node control.NodeInfo) bool {
-		status, answered := s.Statuses[node.ID]
+		status := s.Statuses[node.ID]
 		_, isMember := s.findMember(node.ID)
-		return node.Draining || !isMember && (!answered || status.State == MemberRunning)
+		return node.Draining || !isMember && (status.MemberName == "" || status.State == MemberRunning)
 	})
 	chosen := map[control.NodeID]bool{}
 	domainCounts := map[string]int{}

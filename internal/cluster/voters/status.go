@@ -84,7 +84,7 @@ type Status struct {
 	Node  control.NodeID
 	State MemberState
 	// MemberName is the name of the running member, or else the name under which the node offers
-	// to join. It is never the name of a stored member.
+	// to join, if it does. It is never the name of a stored member.
 	MemberName string
 	Position   DiskPosition
 	// View is zero unless the member is running.

@@ -1,0 +1,59 @@
+# Configuration of a fieldcam node. docs/configuration.md describes every setting.
+# A line that starts with "#" and no space shows a setting with its default.
+
+# Required: the IP address or DNS name by which other nodes reach this one.
+host:
+
+# The node's name in the cluster. The default is the host name.
+#name:
+
+# The rack or building. The two copies of a recording go to different failure domains.
+#failure_domain:
+
+# A node that only votes takes no cameras, recordings or viewers.
+#voter_only: false
+
+#state_directory: /var/lib/fieldcam
+#memory_mib: 4096
+
+#storage:
+#  # One directory for each disk. The default is "recordings" in state_directory.
+#  data_directories:
+#  repair_delay: 30s
+
+#api:
+#  listen: ":8443"
+#  # The URL that browsers use. The default is https://HOST:8443.
+#  public_url:
+#  # Without these, the cluster's own authority signs the certificate.
+#  tls_certificate_file:
+#  tls_key_file:
+#  plain_http: false
+#  session_lifetime: 16h
+
+#ingest:
+#  listen: ":7400"
+#  # The address that cameras send to. The default is HOST:7400.
+#  advertise:
+#  reorder_budget_mib: 0
+
+#cluster:
+#  listen: ":7401"
+#  advertise:
+#  join_token:
+#  join_addresses:
+
+#mesh:
+#  listen: ":7402"
+#  advertise:
+
+#oidc:
+#  issuer:
+#  client_id:
+#  client_secret:
+#  groups_claim: groups
+#  roles:
+
+#log:
+#  level: info
+#  format: text
