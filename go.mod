@@ -2,6 +2,8 @@ module example.com/fieldcam
 
 go 1.26.8
 
+ignore ./node_modules
+
 require (
 	github.com/HdrHistogram/hdrhistogram-go v1.1.2
 	github.com/bluenviron/gortsplib/v5 v5.6.4

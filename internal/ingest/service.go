@@ -71,7 +71,7 @@ type Service struct {
 // New binds the ingest port. Close releases it.
 func New(config Config) (*Service, error) {
 	sockets, err := udpsocket.Listen(udpsocket.Config{
-		Address: config.ListenAddress, Count: shardCount, KeyOffset: wire.CameraOffset, MaxDatagramSize: wire.MaxDatagramSize,
+		Network: "udp", Address: config.ListenAddress, Count: shardCount, KeyOffset: wire.CameraOffset, MaxDatagramSize: wire.MaxDatagramSize,
 	})
 	if err != nil {
 		return nil, err

@@ -22,6 +22,18 @@ const (
 //	| remote address | remote port | local address |
 type Endpoint [EndpointSize]byte
 
+// NewEndpoint returns the Endpoint for sending to remote from local, which may be the zero address.
+func NewEndpoint(remote netip.AddrPort, local netip.Addr) (e Endpoint) {
+	*(*[16]byte)(e.remoteAddress()), *(*[16]byte)(e.localAddress()) = remote.Addr().As16(), local.As16()
+	binary.BigEndian.PutUint16(e.remotePort(), remote.Port())
+	return e
+}
+
+// LocalAddress returns the address to which a datagram for a wildcard socket was sent.
+func (e *Endpoint) LocalAddress() netip.Addr {
+	return netip.AddrFrom16([16]byte(e.localAddress())).Unmap()
+}
+
 func (e *Endpoint) remoteAddress() []byte { return e[:16] }
 func (e *Endpoint) remotePort() []byte    { return e[16:18] }
 func (e *Endpoint) localAddress() []byte  { return e[18:] }

@@ -22,8 +22,12 @@ const kernelBufferSize = 8 << 20
 
 // Config describes a group of sockets that share one port.
 type Config struct {
+	// Network is "udp", "udp4" or "udp6", as for net.ListenPacket.
+	Network string
 	Address string
-	Count   int
+	// Interface, if set, is the only network interface that the sockets use.
+	Interface string
+	Count     int
 	// KeyOffset locates a big-endian uint32 in each datagram. That key modulo Count is the index of
 	// the socket that receives the datagram.
 	KeyOffset uint32
@@ -45,7 +49,7 @@ type Socket struct {
 // Listen binds config.Count sockets to config.Address.
 func Listen(config Config) ([]*Socket, error) {
 	// Binding once without SO_REUSEPORT fails if another process has the port, and resolves port 0.
-	probe, err := net.ListenPacket("udp", config.Address)
+	probe, err := net.ListenPacket(config.Network, config.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +59,7 @@ func Listen(config Config) ([]*Socket, error) {
 	var sockets []*Socket
 	for range config.Count {
 		socket := &Socket{address: address, incoming: newBatch(config.MaxDatagramSize + 1), outgoing: newBatch(config.MaxDatagramSize)}
-		if socket.descriptor, err = bindDescriptor(address); err != nil {
+		if socket.descriptor, err = bindDescriptor(config.Network, address); err != nil {
 			break
 		}
 		sockets = append(sockets, socket)
@@ -74,11 +78,11 @@ func Listen(config Config) ([]*Socket, error) {
 
 // bindDescriptor returns a duplicate of a bound, non-blocking socket. Closing the original removes
 // the socket from the network poller.
-func bindDescriptor(address netip.AddrPort) (descriptor int, err error) {
+func bindDescriptor(network string, address netip.AddrPort) (descriptor int, err error) {
 	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 		return callWithDescriptor(raw, func(original int) error { return unix.SetsockoptInt(original, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 	}}
-	conn, err := listenConfig.ListenPacket(context.Background(), "udp", address.String())
+	conn, err := listenConfig.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
 		return 0, err
 	}
@@ -113,6 +117,9 @@ func (s *Socket) setOptions(config Config) error {
 		setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, kernelBufferSize),
 		unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(steering)), Filter: &steering[0]}),
 	)
+	if config.Interface != "" {
+		err = errors.Join(err, unix.BindToDevice(s.descriptor, config.Interface))
+	}
 	// These fail without CAP_NET_ADMIN and leave the sizes that were set above.
 	_ = setOption(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, kernelBufferSize)
 	_ = setOption(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, kernelBufferSize)

@@ -14,7 +14,7 @@ import (
 func TestDatagramsAreSteeredByKeyAndAnsweredFromTheirDestination(t *testing.T) {
 	for _, address := range []string{"127.0.0.9:0", ":0"} {
 		t.Run(address, func(t *testing.T) {
-			config := Config{Address: address, Count: 3, KeyOffset: 1, MaxDatagramSize: 100}
+			config := Config{Network: "udp", Address: address, Count: 3, KeyOffset: 1, MaxDatagramSize: 100}
 			sockets, err := Listen(config)
 			require.NoError(t, err)
 			for _, socket := range sockets {
