@@ -1,0 +1,74 @@
+// Tests of the console's modules that need no browser.
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { getDistance, indexCameras, searchCameras, sortByDistance } from "../../web/console/camera-search.js";
+import { raceAddresses } from "../../web/lib/async.js";
+import { convertToAnnexB } from "../../web/player/h264.js";
+import { parseFrame, RecordParser } from "../../web/stream/records.js";
+
+test("search ignores case, accents and punctuation, and puts whole numbers first", () => {
+  const names = ["Unit-214", "Engine 1214", "Unit 30", "Unit 4", "Cañón drone"];
+  const cameras = indexCameras(names.map((name) => ({ name, group: name.startsWith("Unit") ? "patrol" : "fire", state: "live" })));
+  const expectedNames = {
+    214: ["Unit-214", "Engine 1214"],
+    UNIT214: ["Unit-214"],
+    " #214  fire ": ["Engine 1214"],
+    canon: ["Cañón drone"],
+    patrol: ["Unit 4", "Unit 30", "Unit-214"],
+    "(boat": [],
+  };
+  for (const [query, expected] of Object.entries(expectedNames)) {
+    assert.deepEqual(searchCameras(cameras, { query, group: "", state: "" }).map(({ name }) => name), expected, query);
+  }
+});
+
+test("distances are great-circle distances", () => {
+  const origin = { latitude: 60, longitude: 179.9 };
+  assert.equal(Math.round(getDistance(origin, { latitude: 61, longitude: 179.9 }) / 1000), 111);
+  const cameras = [{ id: 1, position: { latitude: 60.15, longitude: 179.9 } }, { id: 2 }, { id: 3, position: { latitude: 60, longitude: -179.9 } }];
+  assert.deepEqual(sortByDistance(cameras, origin).map(({ id }) => id), [3, 1]);
+});
+
+test("a race passes over failed and silent addresses and aborts the other attempts", async () => {
+  const signals = {};
+  const attempt = (address, signal) => new Promise((resolve, reject) => {
+    signals[address] = signal;
+    signal.onabort = () => reject(new Error("aborted"));
+    if (address === "failed") reject(new Error("refused"));
+    if (address === "working") resolve("response");
+  });
+  const winner = await raceAddresses(["failed", "silent", "working", "unused"], attempt, { delayMs: 1, timeoutMs: 60_000 });
+  assert.deepEqual(winner, { address: "working", result: "response" });
+  assert.deepEqual([signals.silent.aborted, signals.working.aborted, signals.unused], [true, false, undefined]);
+  await assert.rejects(raceAddresses(["failed", "silent"], attempt, { delayMs: 1, timeoutMs: 5 }), /aborted/);
+});
+
+test("records are reassembled from chunks of any size", () => {
+  const stream = Uint8Array.of(1, 0, 0, 0, 3, 7, 8, 9, 4, 0, 0, 0, 0, 2, 0, 0, 0, 1, 5, 3, 0, 0, 0, 0);
+  for (let chunkSize = 1; chunkSize <= stream.length; chunkSize++) {
+    const parser = new RecordParser();
+    const records = [];
+    for (let offset = 0; offset < stream.length; offset += chunkSize) records.push(...parser.parseChunk(stream.subarray(offset, offset + chunkSize)));
+    assert.deepEqual(records.map(({ type, body }) => [type, ...new Uint8Array(body)]), [[1, 7, 8, 9], [4], [2, 5], [3]]);
+  }
+});
+
+test("an access unit gets start codes and yields its codec string", () => {
+  const payload = Uint8Array.of(0, 0, 0, 4, 0x67, 0x64, 0, 0x1f, 0, 0, 0, 2, 0x65, 0x88);
+  assert.equal(convertToAnnexB(payload), "avc1.64001f");
+  assert.deepEqual([...payload], [0, 0, 0, 1, 0x67, 0x64, 0, 0x1f, 0, 0, 0, 1, 0x65, 0x88]);
+});
+
+test("the parsers accept random input or throw a RangeError", () => {
+  const parsers = [convertToAnnexB, (bytes) => parseFrame(bytes.buffer, 0), (bytes) => [...new RecordParser().parseChunk(bytes)]];
+  for (let seed = 0; seed < 3000; seed++) {
+    // Most bytes are zero, so that many lengths are valid.
+    const bytes = Uint8Array.from(createHash("sha512").update(String(seed)).digest().subarray(seed % 64), (byte) => (byte < 64 ? byte % 8 : 0));
+    try {
+      parsers[seed % parsers.length](bytes);
+    } catch (error) {
+      assert.ok(error instanceof RangeError, `seed ${seed}: ${error}`);
+    }
+  }
+});
