@@ -47,7 +47,7 @@ func (c *Core) Status(now media.Instant) Status {
 			LostFrames:        uint64(backlog.DroppedFrames + backlog.CorruptFrames),
 		},
 		Camera:    c.key.Camera,
-		Connected: now < c.onlineUntil,
+		Connected: now < c.onlineUntil && c.info.Epoch != 0,
 		Session:   c.info,
 		Refusal:   c.handshake.refusal,
 		Spool:     backlog,

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // Open recovers the spool in config.Directory, or creates it, and starts a run. It reads the state
@@ -26,6 +28,20 @@ func Open(config Config) (*Spool, error) {
 		return nil, fmt.Errorf("open spool %q: %w", config.Directory, err)
 	}
 	return s, nil
+}
+
+// Lock creates the spool's directory if necessary, and excludes other processes from it.
+func Lock(fileSystem vfs.FS, path string) (io.Closer, error) {
+	directory, err := openDirectory(fileSystem, path)
+	if err != nil {
+		return nil, fmt.Errorf("open spool %q: %w", path, err)
+	}
+	// A lock on the directory itself needs no write, so it also works on a full or read-only disk.
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("lock spool %q; another agent may be using it, and each camera needs its own: %w", path, err)
+	}
+	return directory, nil
 }
 
 // openDirectory opens path. It creates missing directories so that they survive a power loss.

@@ -1,0 +1,42 @@
+// Package control is the agent's local interface: HTTP on a Unix socket, which serves the agent's
+// status and tells the encoder its bitrate target and when to send a keyframe.
+//
+// A Server is safe for concurrent use, and no client can block its callers. The package imports
+// media and wire.
+package control
+
+import (
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// The paths that a Server serves.
+const (
+	StatusPath  = "/v1/status"
+	EncoderPath = "/v1/encoder"
+)
+
+// Status is the response at StatusPath.
+type Status struct {
+	Camera      media.CameraID `json:"camera"`
+	Connected   bool           `json:"connected"`
+	Epoch       media.Epoch    `json:"epoch"`
+	Provisional bool           `json:"provisional"`
+	// Refusal is why the cluster refused the latest handshake.
+	Refusal string `json:"refusal,omitempty"`
+	// ReceivingVideo is true if the source gave a frame in the last few seconds.
+	ReceivingVideo bool `json:"receiving_video"`
+	wire.AgentStatus
+	// WithheldFrames wait for a supervisor's approval.
+	WithheldFrames  int    `json:"withheld_frames"`
+	SpoolBytes      int64  `json:"spool_bytes"`
+	SpoolLimitBytes int64  `json:"spool_limit_bytes"`
+	SpoolError      string `json:"spool_error,omitempty"`
+}
+
+// EncoderCommand is one line of the JSON Lines stream at EncoderPath.
+type EncoderCommand struct {
+	BitrateKbps int `json:"bitrate_kbps"`
+	// Keyframe asks for the next frame to be a keyframe.
+	Keyframe bool `json:"keyframe"`
+}

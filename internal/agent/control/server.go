@@ -1,0 +1,118 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// A bitrate target is sent at once if it differs from the last one by this share, and otherwise
+	// with the next command, which comes at least once in commandInterval.
+	urgentBitrateChange = 0.1
+	commandInterval     = time.Second
+	requestTimeout      = 5 * time.Second
+)
+
+// Server holds what the agent last published.
+type Server struct {
+	mutex       sync.Mutex
+	status      Status
+	bitrateKbps int
+	// keyframeCount is the number of keyframe requests so far.
+	keyframeCount int
+	// changed is closed, and replaced, when the encoder must be told. signaledKbps is the rate then.
+	changed      chan struct{}
+	signaledKbps int
+}
+
+// NewServer returns a Server with an empty status.
+func NewServer(bitrateKbps int) *Server {
+	return &Server{bitrateKbps: bitrateKbps, signaledKbps: bitrateKbps, changed: make(chan struct{})}
+}
+
+// PublishStatus replaces the status.
+func (s *Server) PublishStatus(status Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.status = status
+}
+
+// PublishCommand passes command to the encoders. A slow one gets only the latest bitrate.
+func (s *Server) PublishCommand(command EncoderCommand) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.bitrateKbps = command.BitrateKbps; command.Keyframe {
+		s.keyframeCount++
+	}
+	if command.Keyframe || math.Abs(float64(s.bitrateKbps-s.signaledKbps)) > urgentBitrateChange*float64(s.signaledKbps) {
+		close(s.changed)
+		s.changed, s.signaledKbps = make(chan struct{}), s.bitrateKbps
+	}
+}
+
+// Listen opens the Unix socket at path. It replaces a socket that an earlier process left behind.
+func Listen(path string) (net.Listener, error) {
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		connection, err := net.DialTimeout("unix", path, requestTimeout)
+		if err == nil {
+			connection.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	listener, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, fmt.Errorf("open the control socket: %w", err)
+	}
+	return listener, nil
+}
+
+// Serve answers requests until ctx ends, and closes listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+StatusPath, s.serveStatus)
+	mux.HandleFunc("GET "+EncoderPath, s.serveCommands)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	s.mutex.Lock()
+	status := s.status
+	s.mutex.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(status) // fails only if the client has left
+}
+
+func (s *Server) serveCommands(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/jsonl")
+	for sentKeyframeCount := math.MaxInt; ; {
+		s.mutex.Lock()
+		command, changed := EncoderCommand{s.bitrateKbps, s.keyframeCount > sentKeyframeCount}, s.changed
+		sentKeyframeCount = s.keyframeCount
+		s.mutex.Unlock()
+		if json.NewEncoder(w).Encode(command) != nil || http.NewResponseController(w).Flush() != nil {
+			return
+		}
+		select {
+		case <-r.Context().Done():
+			return
+		case <-changed:
+		case <-time.After(commandInterval):
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package modem
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// link is the state of a network interface.
+type link struct {
+	index     int
+	addresses string
+	// problem says why the interface cannot carry a path, or is empty.
+	problem string
+}
+
+func inspectLink(name string) link {
+	if name == "" {
+		return link{addresses: "any"}
+	}
+	found, err := net.InterfaceByName(name)
+	if err != nil {
+		return link{problem: err.Error()}
+	}
+	if found.Flags&net.FlagRunning == 0 {
+		return link{problem: "it is down"}
+	}
+	addresses, err := found.Addrs()
+	if err != nil {
+		return link{problem: err.Error()}
+	}
+	var usable []string
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && !network.IP.IsLinkLocalUnicast() {
+			usable = append(usable, network.IP.String())
+		}
+	}
+	if len(usable) == 0 {
+		return link{problem: "it has no IP address"}
+	}
+	return link{index: found.Index, addresses: strings.Join(usable, ",")}
+}
+
+// listenOnInterface opens a UDP socket, on a free port, that uses only the named interface.
+func listenOnInterface(ctx context.Context, name string) (*net.UDPConn, error) {
+	var config net.ListenConfig
+	if name != "" {
+		config.Control = func(_, _ string, raw syscall.RawConn) error {
+			var bindError error
+			err := raw.Control(func(descriptor uintptr) { bindError = unix.BindToDevice(int(descriptor), name) })
+			if errors.Is(bindError, unix.EPERM) {
+				return fmt.Errorf("bind to interface %q, which needs CAP_NET_RAW before Linux 5.7: %w", name, bindError)
+			}
+			return errors.Join(err, bindError)
+		}
+	}
+	connection, err := config.ListenPacket(ctx, "udp", ":0")
+	if err != nil {
+		return nil, err
+	}
+	return connection.(*net.UDPConn), nil
+}
+
+// hasStrictReversePathFilter reports whether the kernel drops replies that arrive on the interface
+// while the best route uses another. The higher of two settings applies.
+func hasStrictReversePathFilter(name string) bool {
+	mode := ""
+	for _, scope := range []string{"all", name} {
+		value, err := os.ReadFile(filepath.Join("/proc/sys/net/ipv4/conf", scope, "rp_filter"))
+		if err != nil {
+			return false
+		}
+		mode = max(mode, strings.TrimSpace(string(value)))
+	}
+	return mode == "1"
+}
