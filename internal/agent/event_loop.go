@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	statusInterval = 100 * time.Millisecond
-	videoTimeout   = 3 * time.Second
+	statusInterval        = 100 * time.Millisecond
+	videoTimeout          = 3 * time.Second
 	maxPositionBackdating = 500 * time.Millisecond
 	// A node may refuse a key that it has not yet learned, so a single refusal is not final.
 	finalRefusalCount = 2
@@ -32,10 +32,11 @@ type eventLoop struct {
 	core     *core.Core
 	modems   []*modem.Modem
 
-	isDiskBusy bool
+	isDiskBusy   bool
 	lastCaptured media.Instant
 	videoUntil   media.Instant
 	sourceEnded  bool
+	sourceError  error
 	refusalCount int
 	err          error // ends the loop
 }
@@ -73,7 +74,7 @@ func (l *eventLoop) processEvents(ctx context.Context) error {
 			l.control.PublishStatus(status)
 			reporter.logChanges(now, status)
 			if isFinished, err := l.checkFinished(status); isFinished {
-				return err
+				return errors.Join(l.sourceError, err)
 			}
 		}
 		timer.Reset(min(l.core.Deadline(), nextStatusAt).Sub(readClock()))
@@ -135,10 +136,13 @@ func (l *eventLoop) captureSample(now media.Instant, sample core.Sample) {
 	}
 }
 
+// endSource ends the loop at once if the source never worked, and otherwise after the upload.
 func (l *eventLoop) endSource(err error) {
-	if l.sourceEnded, l.err = true, err; err == nil {
-		l.config.Logger.Info("the source has ended; waiting for acknowledgements", "frames", l.core.PendingFrames())
+	if l.sourceEnded, l.sourceError = true, err; l.videoUntil == 0 {
+		l.err = err
+		return
 	}
+	l.config.Logger.Info("the source has ended; waiting for acknowledgements", "frames", l.core.PendingFrames())
 }
 
 // checkFinished reports whether the source has ended and nothing more can be uploaded.

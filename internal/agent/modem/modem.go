@@ -63,9 +63,9 @@ type socket struct {
 // New returns a Modem whose link is down until Run reports otherwise.
 func New(config Config) *Modem {
 	return &Modem{
-config: config, requests: make(chan request, sendQueueLength),
-resolver: resolver{entries: make(map[string]*resolverEntry)}, addressIndex: rand.IntN(1 << 16),
-}
+		config: config, requests: make(chan request, sendQueueLength),
+		resolver: resolver{entries: make(map[string]*resolverEntry)}, addressIndex: rand.IntN(1 << 16),
+	}
 }
 
 // Send queues a copy of payload for address, which is "host:port".
