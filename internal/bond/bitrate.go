@@ -10,8 +10,9 @@ const (
 	// capacityRiseTime is the time constant with which the target follows a rising capacity. It
 	// follows a falling capacity at once.
 	capacityRiseTime = 300 * time.Millisecond
-	// minBitrateTarget distinguishes a congested sender from one with no usable path.
-	minBitrateTarget = 16_000
+	// minBitrateTarget distinguishes a congested sender from one that sets no limit.
+	minBitrateTarget    = 16_000
+	shortOutageDuration = 30 * time.Second
 )
 
 type bitrateController struct {
@@ -22,15 +23,15 @@ type bitrateController struct {
 }
 
 // BitrateTarget returns the video rate that the paths can carry live, in bits per second, as of the
-// last Submit. The encoder clamps it to its own range. It is zero while no path is usable.
+// last Submit. The encoder clamps it to its own range. Zero means no limit: the sender has never
+// had a usable path, or has had none for 30 s.
 func (s *Sender) BitrateTarget() int { return s.bitrate.target }
 
 // sumGoodput returns the frame bytes per second of the paths that can deliver a frame on time.
 func (s *Sender) sumGoodput() float64 {
-	fastest := s.findFastestPath()
 	total := 0.0
 	for _, p := range s.paths {
-		if !p.isStalled && (p.delay < LiveDeadline || p == fastest) {
+		if !p.isStalled && !s.isTooSlowForLive(p) {
 			total += p.goodput()
 		}
 	}
@@ -43,7 +44,10 @@ func (s *Sender) updateBitrateTarget(now media.Instant) {
 	controller := &s.bitrate
 	goodput := s.sumGoodput()
 	if goodput == 0 || !s.hasSession {
-		controller.target = 0
+		// Small frames let live video resume soonest, but a long outage should not degrade the recording.
+		if controller.target = min(controller.target, minBitrateTarget); now.Sub(controller.updatedAt) > shortOutageDuration {
+			controller.target = 0
+		}
 		return
 	}
 	if controller.capacity == 0 {

@@ -16,6 +16,8 @@ const (
 
 	// oversizedDivisor defines an oversized frame as one above this fraction of the limit.
 	oversizedDivisor = 4
+	// creditMarginDivisor withholds that fraction from credits, for the frames already in flight.
+	creditMarginDivisor = 8
 	// cameraDivisor limits one camera's waiting frames to this fraction of the limit.
 	cameraDivisor = 4
 )

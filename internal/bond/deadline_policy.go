@@ -88,12 +88,13 @@ func (s *Sender) findSkipStart(now media.Instant, keyframeIndex int) int {
 		return keyframeIndex
 	}
 	spareBytes := s.computeSpareBytes(now, frames[keyframeIndex:])
-	pendingBytes := 0.0
+	pendingBytes, onTimeBytes := 0.0, 0.0
 	for _, frame := range frames[start:keyframeIndex] {
-		if pendingBytes += float64(frame.pending.size()); pendingBytes > spareBytes {
-			break
+		if pendingBytes += float64(frame.pending.size()); pendingBytes > s.forecastBytes(now, frame.CapturedAt.Add(LiveDeadline)) {
+			continue
 		}
-		if pendingBytes <= s.forecastBytes(now, frame.CapturedAt.Add(LiveDeadline)) {
+		// Frames that are mostly sent are cheaper to finish than any frame of the next GOP.
+		if onTimeBytes += float64(frame.EncodedSize()); pendingBytes <= max(spareBytes, onTimeBytes/2) {
 			return keyframeIndex
 		}
 	}
@@ -119,13 +120,24 @@ func (s *Sender) computeSpareBytes(now media.Instant, frames []*outgoingFrame) f
 // path is stalled it assumes that they all return now, so that a short silence skips nothing.
 func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
 	hasUsablePath := s.findFastestPath() != nil
+	deadline = s.toMappedDeadline(deadline)
 	total := 0.0
 	for _, p := range s.paths {
-		if !p.isStalled || !hasUsablePath {
+		if !p.isDown || !hasUsablePath {
 			total += p.forecastBytes(now, deadline)
 		}
 	}
 	return total
+}
+
+// toMappedDeadline converts the time by which a viewer needs a frame to the mapped time (see
+// sessionClock) by which the receiver needs it. It assumes that the fastest path is symmetric.
+func (s *Sender) toMappedDeadline(deadline media.Instant) media.Instant {
+	lowestDelay := 2 * LiveDeadline
+	for _, p := range s.paths {
+		lowestDelay = min(lowestDelay, p.delay)
+	}
+	return deadline.Add(max(lowestDelay-s.clock.ackLag, 0)/2 - s.tuning.DeadlineMargin)
 }
 
 // requestKeyframeIfBehind asks for a keyframe when the queued frames are undecodable or too late.
@@ -134,7 +146,9 @@ func (s *Sender) requestKeyframeIfBehind(now media.Instant) {
 		return
 	}
 	pendingBytes := s.live.countPendingBytes()
-	isLate := now.Sub(s.live.frames.items()[0].CapturedAt) > LiveDeadline || float64(pendingBytes) > s.forecastBytes(now, now.Add(LiveDeadline))
+	oldest := s.live.frames.items()[0]
+	isLate := float64(oldest.pending.size()) > s.forecastBytes(now, oldest.CapturedAt.Add(LiveDeadline)) ||
+		float64(pendingBytes) > s.forecastBytes(now, now.Add(LiveDeadline))
 	if !s.live.isDecodable || isLate && pendingBytes > 2*s.live.stream.keyframeSize {
 		s.nextKeyframeRequest = now.Add(keyframeRequestInterval)
 		s.config.OnKeyframeRequest()

@@ -9,7 +9,7 @@ import (
 const (
 	// Rates are in link bytes per second.
 	initialRate = 125_000
-	minRate     = 4_000
+	minRate     = 2_000
 	maxRate     = 50_000_000
 	// maxServiceTime caps one sample, so that a pause of the link does not dominate the estimate.
 	maxServiceTime = 150 * time.Millisecond
@@ -111,14 +111,14 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 	previousDeparture := e.lastDeparture()
 	serviceTime := departure.Sub(max(previousDeparture, packet.sentAt))
 	wasQueued := packet.sentAt.Add(e.jitter) <= previousDeparture || packet.sentAt.Sub(e.lastSentAt) < timeUnit
+	predicted := e.predictServiceTime(int(packet.size))
 	if !wasQueued {
 		// Jitter does not cancel out for the first packet of a train, which only bounds the rate.
-		predicted := e.predictServiceTime(int(packet.size))
 		if serviceTime = min(max(predicted, serviceTime-e.jitter), serviceTime+e.jitter/4); serviceTime == predicted {
 			return
 		}
 	}
-	serviceTime = min(max(serviceTime, 0), maxServiceTime)
+	serviceTime = min(max(serviceTime, 0), max(maxServiceTime, 2*predicted))
 	elapsed := max(departure.Sub(e.sampledAt), 0)
 	decay := 1 / (1 + float64(elapsed)/float64(e.tuning.RateWindow) + float64(serviceTime)/float64(e.tuning.RateBusyWindow))
 	e.sampledAt = departure

@@ -27,6 +27,8 @@ type sentFragment struct {
 // sentPacket is the record of a packet whose fate is not yet known.
 type sentPacket struct {
 	sentAt media.Instant
+	// departure is when the packet is predicted to leave the modem queue.
+	departure media.Instant
 	// overtakenAt is the session time at which a later packet arrived before this one.
 	overtakenAt time.Duration
 	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
@@ -144,8 +146,9 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	packet.sentAt = now
 	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
-	p.sent.push(*packet)
 	p.busyUntil = max(now, p.busyUntil).Add(p.predictServiceTime(int(packet.size)))
+	packet.departure = p.busyUntil
+	p.sent.push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
 	p.lastPacketAt = now
 	p.meter.addBytes(now, int(packet.size))
@@ -162,5 +165,6 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 			p.oldestDeparture = p.busyUntil
 			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter))
 		}
+		packets[index].departure = p.busyUntil
 	}
 }

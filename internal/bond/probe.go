@@ -12,6 +12,9 @@ const (
 	// fastProbeInterval applies early in a stall, and while a step in delay is unconfirmed.
 	fastProbeInterval = 30 * time.Millisecond
 	fastProbeDuration = time.Second
+	// probeShareDivisor keeps fast probes to that fraction of a narrow link.
+	probeShareDivisor = 8
+	probeSize         = uplinkHeaderSize + linkOverhead
 	// outageProbeInterval applies until a stall has lasted outageProbeDuration.
 	outageProbeInterval = 100 * time.Millisecond
 	outageProbeDuration = time.Minute
@@ -24,7 +27,7 @@ const (
 func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 	switch stallDuration := now.Sub(p.stalledAt); {
 	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.suspectsDelayStep():
-		return fastProbeInterval
+		return min(max(fastProbeInterval, p.predictServiceTime(probeShareDivisor*probeSize)), outageProbeInterval)
 	case p.isStalled && stallDuration < outageProbeDuration:
 		return outageProbeInterval
 	}

@@ -28,7 +28,7 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 		return 0, 0
 	}
 	budget := r.config.Budget
-	used := budget.Used()
+	used := budget.Used() + budget.limit/creditMarginDivisor
 	if !r.isBackfillPaused {
 		backfill = budget.computeCredit(shareBackfill, used)
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
+	// lossBurstSize is the length of an ordinary loss burst, in link bytes.
+	lossBurstSize = 4 * (wire.MaxPlaintextSize + linkOverhead)
 	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
 	// reach the same dead edge, and then backs off.
 	minRebindInterval = 300 * time.Millisecond
@@ -71,13 +73,36 @@ func (p *path) reinjectPackets(includeBackfill bool) {
 	}
 }
 
+// reinjectSlowPackets queues the live packets at the end of a modem queue again, if the path has
+// slowed down so much that another one would deliver them far sooner.
+func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
+	alternative := media.Never
+	for _, p := range s.paths {
+		if p != slow && !p.isStalled {
+			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain))
+		}
+	}
+	if slow.busyUntil.Add(slow.delay) <= alternative {
+		return
+	}
+	alternative = alternative.Add(time.Duration(float64(s.live.countPendingBytes()) / s.sumGoodput() * float64(time.Second)))
+	packets := slow.packetsInFlight()
+	for index := len(packets) - 1; index >= 0 && packets[index].departure.Add(slow.delay) > alternative; index-- {
+		if packets[index].isLive {
+			packets[index].requeueFragments()
+		}
+	}
+}
+
 // findStallTime returns when the oldest packet in flight on p is overdue. An ack on any path proves
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
 	if p.oldestDeparture == media.Never {
 		return media.Never
 	}
-	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold)
+	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
+	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
+	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime)
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}

@@ -51,7 +51,7 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	earliestArrival := media.Never
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never {
+		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never || s.isTooSlowForLive(p) {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id
@@ -88,6 +88,11 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		}
 	}
 	return nil, nil
+}
+
+// isTooSlowForLive reports whether p would make any frame late, and a faster path exists.
+func (s *Sender) isTooSlowForLive(p *path) bool {
+	return p.delay > LiveDeadline-s.tuning.QueueTarget && p.delay > s.findFastestPath().delay+LiveDeadline/3
 }
 
 // findFastestPath returns the usable path with the lowest delay, or nil.

@@ -41,6 +41,9 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 	for _, p := range s.paths {
 		s.updatePath(now, p)
 	}
+	for _, p := range s.paths {
+		s.reinjectSlowPackets(now, p)
+	}
 	s.live.removeAcked()
 	s.backfill.removeFrames((*outgoingFrame).isAcked)
 	s.applyOutcomes(header.firstOutcomeIndex, outcomes[:header.outcomeCount])

@@ -14,6 +14,8 @@ type Tuning struct {
 	BackfillQueueTarget time.Duration
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
+	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
+	ReinjectionGain time.Duration
 	// AckDelay is how long the receiver may hold back an ack.
 	AckDelay time.Duration
 	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer and no live backlog.
@@ -26,6 +28,9 @@ type Tuning struct {
 	CapacityProbeInterval time.Duration
 	// LossPenalty is the delay that the scheduler adds to a path per lost packet per delivered one.
 	LossPenalty time.Duration
+	// DeadlineMargin is the part of LiveDeadline kept for prediction error and the way to the viewer.
+	DeadlineMargin time.Duration
+	X1, X2, X3, X4 float64
 	// SkipCapacityFactor scales the capacity that the deadline policy expects during the next GOP.
 	SkipCapacityFactor float64
 	// BitrateFactor is the share of the estimated capacity that the bitrate target offers.
@@ -40,12 +45,14 @@ func DefaultTuning() Tuning {
 		QueueTarget:           100 * time.Millisecond,
 		BackfillQueueTarget:   30 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
+		ReinjectionGain:       100 * time.Millisecond,
 		AckDelay:              30 * time.Millisecond,
 		UnwatchedAckDelay:     80 * time.Millisecond,
-		RateBusyWindow:        150 * time.Millisecond,
-		RateWindow:            400 * time.Millisecond,
+		RateBusyWindow:        70 * time.Millisecond,
+		RateWindow:            250 * time.Millisecond,
 		CapacityProbeInterval: time.Second,
 		LossPenalty:           600 * time.Millisecond,
+		DeadlineMargin:        50 * time.Millisecond,
 		SkipCapacityFactor:    0.85,
 		BitrateFactor:         0.75,
 		BitrateDrainTime:      time.Second,

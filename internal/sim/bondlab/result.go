@@ -6,13 +6,18 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/bound"
+	"example.com/fieldcam/internal/sim/link"
+	"example.com/fieldcam/internal/wire"
 )
+
+const fullPacketSize = wire.MaxPlaintextSize + wire.PacketOverhead + link.HeaderSize
 
 // Result accumulates the figures of one or more runs. Live figures cover the watched cameras, each
 // with the same weight.
 type Result struct {
-	FrameCount, OnTimeCount, BoundCount, OnTimeBytes int
+	FrameCount, OnTimeCount, BoundCount, HeaderBoundCount, OnTimeBytes int
 	// WatchedSeconds and CameraSeconds are summed over cameras.
 	WatchedSeconds, CameraSeconds                float64
 	Delay, PictureAge, ReconnectDelay, AckDelay  Distribution
@@ -31,6 +36,9 @@ func (r *Result) OnTimeRatio() float64 { return float64(r.OnTimeCount) / float64
 
 // OnTimeBound returns the on-time ratio of an ideal sender.
 func (r *Result) OnTimeBound() float64 { return float64(r.BoundCount) / float64(r.FrameCount) }
+
+// HeaderBound is OnTimeBound for a sender that pays for the frame, encryption, UDP and IP headers.
+func (r *Result) HeaderBound() float64 { return float64(r.HeaderBoundCount) / float64(r.FrameCount) }
 
 // OnTimeKbps returns the mean on-time video rate of a watched camera.
 func (r *Result) OnTimeKbps() float64 { return float64(r.OnTimeBytes) * 8 / 1000 / r.WatchedSeconds }
@@ -64,7 +72,12 @@ func (c *camera) addTotals() {
 	c.viewer.sampleUntil(measured.End)
 	r.FrameCount += frameCount
 	r.OnTimeCount += c.viewer.onTimeCount
-	r.BoundCount += bound.CountOnTime(c.plan.ListNominalFrames(measured.End), c.plan.Paths, c.viewer.getWeight)
+	frames := c.plan.ListNominalFrames(measured.End)
+	r.BoundCount += bound.CountOnTime(frames, c.plan.Paths, c.viewer.getWeight)
+	for index := range frames {
+		frames[index].Size = (frames[index].Size + media.FrameHeaderSize) * fullPacketSize / wire.MaxPlaintextSize
+	}
+	r.HeaderBoundCount += bound.CountOnTime(frames, c.plan.Paths, c.viewer.getWeight)
 	r.WatchedSeconds += (measured.End.Sub(measured.Start) - bound.OnTimeLimit).Seconds()
 	r.cameraRatios = append(r.cameraRatios, float64(c.viewer.onTimeCount)/float64(frameCount))
 }
