@@ -15,6 +15,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrBusy is wrapped when this node already runs its maximum number of exports.
 	ErrBusy = errors.New("too many concurrent requests")
+	// ErrUnavailable is wrapped when the nodes that a complete answer needs do not respond.
+	ErrUnavailable = errors.New("recordings are unavailable")
 )
 
 // State says whether a time range is recorded, or why it is not.

@@ -48,11 +48,11 @@ func addPositionEntries(entries indexUpdate, t table) {
 	}
 }
 
-// ListFixes returns this node's fixes of camera within times, in no particular order.
-func (s *Store) ListFixes(camera media.CameraID, times media.TimeRange) ([]Fix, error) {
+// ListFixes returns up to limit of this node's fixes of camera within times, in no particular order.
+func (s *Store) ListFixes(camera media.CameraID, times media.TimeRange, limit int) ([]Fix, error) {
 	var fixes []Fix
 	collect := func(fix Fix) {
-		if times.Contains(fix.Time) {
+		if times.Contains(fix.Time) && len(fixes) < limit {
 			fixes = append(fixes, fix)
 		}
 	}

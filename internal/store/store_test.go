@@ -167,7 +167,7 @@ func TestPositionsAreFoundByCameraAndByArea(t *testing.T) {
 		require.NoError(t, err)
 		return Fix{stream.Camera, stream.Time(index), position}
 	}
-	fixes, err := f.ListFixes(1, first.Times(1489, 1519))
+	fixes, err := f.ListFixes(1, first.Times(1489, 1519), 10)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []Fix{getFix(first, 1489), getFix(first, 1499), getFix(first, 1509)}, fixes)
 

@@ -1,0 +1,80 @@
+package recording
+
+import (
+	"context"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+const (
+	// memoryQueryTimeout applies to answers from memory, and diskQueryTimeout to those that wait for a
+	// few disk operations.
+	memoryQueryTimeout = 5 * time.Second
+	diskQueryTimeout   = 10 * time.Second
+	searchTimeout      = time.Minute
+)
+
+// endpoints are the queries that a node answers from its own store.
+type endpoints struct {
+	summary   endpoint[media.CameraID, summaryResponse]
+	seek      endpoint[seekRequest, store.SeekPoint]
+	inventory endpoint[struct{}, inventoryResponse]
+	fixes     endpoint[fixesRequest, []Fix]
+	sightings endpoint[sightingsRequest, store.Sightings]
+}
+
+type summaryResponse struct {
+	Summary store.CameraSummary
+	// IsCaughtUp is clusterView.isCaughtUp of the answering node.
+	IsCaughtUp bool
+}
+
+type seekRequest struct {
+	Camera    media.CameraID
+	Sequences media.SequenceRange
+	Target    media.Timestamp
+}
+
+type inventoryResponse struct {
+	Inventory store.Inventory
+	Disks     []store.DiskStatus
+}
+
+type fixesRequest struct {
+	Camera media.CameraID
+	Times  media.TimeRange
+}
+
+type sightingsRequest struct {
+	Area  Area
+	Times media.TimeRange
+}
+
+func (s *Service) registerEndpoints() {
+	m, local := s.config.Mesh, s.config.Store
+	s.endpoints = endpoints{
+		summary: registerEndpoint(m, "summary", memoryQueryTimeout, func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
+			return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp}, nil
+		}),
+		seek: registerEndpoint(m, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
+			return local.FindSeekPoint(ctx, r.Camera, r.Sequences, r.Target)
+		}),
+		inventory: registerEndpoint(m, "inventory", diskQueryTimeout, func(ctx context.Context, _ struct{}) (inventoryResponse, error) {
+			// A frame that is durable on its other node and only queued here needs no repair.
+			if err := local.WaitForCommits(ctx); err != nil {
+				return inventoryResponse{}, err
+			}
+			return inventoryResponse{local.Inventory(s.config.RepairDelay), local.Disks()}, nil
+		}),
+		fixes: registerEndpoint(m, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
+			return local.ListFixes(r.Camera, r.Times, MaxFixes+1)
+		}),
+		sightings: registerEndpoint(m, "sightings", searchTimeout, func(ctx context.Context, r sightingsRequest) (store.Sightings, error) {
+			return local.FindCameras(ctx, r.Area, r.Times)
+		}),
+	}
+	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)
+	m.Mux().HandleFunc("POST "+pathPrefix+copyFramesName, s.handleCopyFrames)
+}

@@ -1,0 +1,136 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"unicode"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// Limits of legal holds. Lengths are in bytes.
+const (
+	MaxHolds            = 100_000
+	MaxHoldCameras      = 40_000
+	MaxCaseNumberLength = 200
+	MaxNoteLength       = 4000
+)
+
+var holdSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
+
+// holdTable caches the holds. Unlike a control.Table it keeps track of rows that it cannot decode,
+// because ignoring a hold would delete evidence.
+type holdTable struct {
+	stopWatch func()
+
+	mutex        sync.Mutex
+	byKey        map[string]Hold
+	decodeErrors map[string]error
+	// byCamera is immutable, and nil after a change until it is needed.
+	byCamera map[media.CameraID][]media.TimeRange
+}
+
+func newHoldTable(store control.Store) *holdTable {
+	t := &holdTable{byKey: map[string]Hold{}, decodeErrors: map[string]error{}}
+	t.stopWatch = store.Watch(holdSchema.Prefix, func(update control.Update) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.byCamera = nil
+		for _, entry := range update.Entries {
+			delete(t.byKey, entry.Key)
+			delete(t.decodeErrors, entry.Key)
+			if row, err := holdSchema.DecodeEntry(entry); err != nil {
+				t.decodeErrors[entry.Key] = err
+			} else if row.Exists() {
+				t.byKey[entry.Key] = row.Value
+			}
+		}
+	})
+	return t
+}
+
+func (t *holdTable) getDecodeError() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return errors.Join(slices.Collect(maps.Values(t.decodeErrors))...)
+}
+
+func (t *holdTable) getTimesByCamera() map[media.CameraID][]media.TimeRange {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byCamera == nil {
+		t.byCamera = map[media.CameraID][]media.TimeRange{}
+		for _, hold := range t.byKey {
+			for _, camera := range hold.Cameras {
+				t.byCamera[camera] = append(t.byCamera[camera], hold.TimeRange)
+			}
+		}
+	}
+	return t.byCamera
+}
+
+// AddHold stores hold under a new ID. Its range may lie in the future, and covers footage that is
+// uploaded later.
+func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
+	hold.CaseNumber = strings.TrimSpace(hold.CaseNumber)
+	hold.Cameras = slices.Compact(slices.Sorted(slices.Values(hold.Cameras)))
+	hold.ID, hold.CreatedAt = strings.ToLower(rand.Text()[:16]), s.getClusterTime()
+	if err := s.validateHold(hold); err != nil {
+		return Hold{}, fmt.Errorf("add hold: %w", err)
+	}
+	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold)); err != nil {
+		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
+	}
+	return hold, nil
+}
+
+func (s *Service) validateHold(hold Hold) error {
+	s.holds.mutex.Lock()
+	holdCount := len(s.holds.byKey)
+	s.holds.mutex.Unlock()
+	switch {
+	case hold.CaseNumber == "" || len(hold.CaseNumber) > MaxCaseNumberLength || strings.ContainsFunc(hold.CaseNumber, unicode.IsControl):
+		return fmt.Errorf("%w: case_number must be one line of 1 to %d bytes", ErrInvalidArgument, MaxCaseNumberLength)
+	case len(hold.Cameras) == 0 || len(hold.Cameras) > MaxHoldCameras:
+		return fmt.Errorf("%w: a hold has 1 to %d cameras, not %d", ErrInvalidArgument, MaxHoldCameras, len(hold.Cameras))
+	case len(hold.Note) > MaxNoteLength:
+		return fmt.Errorf("%w: note has %d bytes, and the limit is %d", ErrInvalidArgument, len(hold.Note), MaxNoteLength)
+	case holdCount >= MaxHolds:
+		return fmt.Errorf("%w: the cluster has its limit of %d holds", ErrInvalidArgument, MaxHolds)
+	}
+	return validateTimes(hold.TimeRange)
+}
+
+// ReleaseHold removes a hold. Its footage is deleted if it has expired and no other hold covers it.
+func (s *Service) ReleaseHold(ctx context.Context, id string) error {
+	row, err := holdSchema.Read(ctx, s.config.Control, id)
+	if err == nil && !row.Exists() {
+		err = ErrNotFound
+	}
+	if err == nil {
+		_, err = s.config.Control.Commit(ctx, holdSchema.DeleteOp(id))
+	}
+	if err != nil {
+		return fmt.Errorf("release hold %q: %w", id, err)
+	}
+	return nil
+}
+
+// ListHolds returns all holds, by case number and then by age. It needs no quorum.
+func (s *Service) ListHolds() []Hold {
+	s.holds.mutex.Lock()
+	holds := slices.Collect(maps.Values(s.holds.byKey))
+	s.holds.mutex.Unlock()
+	slices.SortFunc(holds, func(a, b Hold) int {
+		return cmp.Or(cmp.Compare(a.CaseNumber, b.CaseNumber), cmp.Compare(a.CreatedAt, b.CreatedAt))
+	})
+	return holds
+}

@@ -1,0 +1,41 @@
+package recording
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	repairedBytes, repairErrors, replayedBytes, holderErrors prometheus.Counter
+}
+
+func newMetrics(s *Service) *metrics {
+	const prefix = "fieldcam_recording_"
+	factory := promauto.With(s.config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	addGauge := func(name, help string, getValue func(*Status) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return getValue(&s.latest.Load().status) })
+	}
+	addGauge("under_replicated_bytes", "Footage of the cluster with fewer than two copies.", func(status *Status) float64 {
+		return float64(status.UnderReplicatedBytes)
+	})
+	addGauge("unavailable_bytes", "Footage of the cluster that is on no running node.", func(status *Status) float64 {
+		return float64(status.UnavailableBytes)
+	})
+	addGauge("disk_left_seconds", "Time until the cluster's disks are full; +Inf if recordings do not grow.", func(status *Status) float64 {
+		if status.DaysLeft == nil {
+			return math.Inf(1)
+		}
+		return *status.DaysLeft * day.Seconds()
+	})
+	return &metrics{
+		repairedBytes: newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
+		repairErrors:  newCounter("repair_errors_total", "Repair transfers that failed."),
+		replayedBytes: newCounter("replayed_bytes_total", "Bytes read for replays and exports that this node served."),
+		holderErrors:  newCounter("holder_errors_total", "Reads for replay or export that one holder could not complete."),
+	}
+}

@@ -1,0 +1,193 @@
+package recording
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// nodeState is what this node knows of one node's store.
+type nodeState struct {
+	info control.NodeInfo
+	// current is the last inventory received, or nil, and previous is current as of one round earlier.
+	current, previous store.Inventory
+	disks             []store.DiskStatus
+	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
+	// for less than the repair delay.
+	isPresent, isExpectedBack bool
+	absentSince               time.Time
+}
+
+func (n *nodeState) id() mesh.NodeID { return mesh.NodeID(n.info.ID) }
+
+// isPermanent reports whether the node's copies count toward the required two.
+func (n *nodeState) isPermanent() bool { return n.isPresent && !n.info.Draining }
+
+// participant is a reachable storage node. Any change among them may call for repair.
+type participant struct {
+	member     mesh.Member
+	isDraining bool
+}
+
+func (s *Service) listParticipants(nodes []control.NodeInfo) (participants []participant) {
+	members := map[mesh.NodeID]mesh.Member{s.self: s.config.Mesh.Self()}
+	for _, peer := range s.config.Mesh.Peers() {
+		if peer.Reachable {
+			members[peer.Member.Node] = peer.Member
+		}
+	}
+	for _, node := range nodes {
+		if member, isReachable := members[mesh.NodeID(node.ID)]; isReachable {
+			participants = append(participants, participant{member, node.Draining})
+		}
+	}
+	return participants
+}
+
+// clusterView is the immutable result of one round of the monitor.
+type clusterView struct {
+	status       Status
+	participants []participant
+	unavailable  store.Inventory
+	// isCaughtUp is set once this process has seen that every frame has two copies. Until then, its disk
+	// may lack frames that it acknowledged before it started.
+	isCaughtUp bool
+}
+
+func (v *clusterView) isEvacuated(node mesh.NodeID) bool {
+	return slices.ContainsFunc(v.status.Nodes, func(status NodeStatus) bool { return status.Node == uint16(node) && status.Evacuated })
+}
+
+// Status returns the result of the last comparison of inventories. Its slices must not be modified.
+func (s *Service) Status() Status {
+	view := s.latest.Load()
+	status := view.status
+	if !slices.Equal(view.participants, s.listParticipants(s.listStorageNodes())) {
+		status.RepairComplete, status.Nodes = false, slices.Clone(status.Nodes)
+		for i := range status.Nodes {
+			status.Nodes[i].Evacuated = false
+		}
+	}
+	return status
+}
+
+// monitor fetches and compares the inventories of all nodes, in rounds. One goroutine uses it.
+type monitor struct {
+	service *Service
+	nodes   []*nodeState
+	// previousRoundAt is the cluster time at which the previous round began.
+	previousRoundAt          media.Timestamp
+	peakUnderReplicatedBytes int64
+	growth                   growthEstimator
+	// comparisonTime is the duration of the last comparison.
+	comparisonTime time.Duration
+}
+
+// runRound publishes a new clusterView and returns the frames that this node must copy.
+func (m *monitor) runRound(ctx context.Context) store.Inventory {
+	s := m.service
+	previous, infos, startedAt := s.latest.Load(), s.listStorageNodes(), s.getClusterTime()
+	view := &clusterView{participants: s.listParticipants(infos)}
+	presentCount := m.fetchInventories(ctx, infos)
+	if ctx.Err() != nil {
+		return nil
+	}
+
+	comparisonStart := time.Now()
+	result := compareInventories(m.nodes, s.self, previous.unavailable, s.getPolicy())
+	m.comparisonTime = time.Since(comparisonStart)
+
+	// Frames are compared one round after they appear, so a conclusion needs two rounds with the same
+	// nodes. A round in which a reachable node did not answer does not count as one.
+	if presentCount != len(view.participants) {
+		view.participants = nil
+	}
+	isStable := view.participants != nil && slices.Equal(view.participants, previous.participants)
+	view.status, view.unavailable = m.buildStatus(result, isStable), result.unavailable
+	isUnknown := func(node *nodeState) bool { return node.current == nil }
+	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
+	m.previousRoundAt = startedAt
+	s.latest.Store(view)
+	m.logChange(previous.status, view.status)
+	if slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack }) {
+		return nil
+	}
+	return result.toCopy
+}
+
+// fetchInventories updates m.nodes and returns the number of nodes that answered.
+func (m *monitor) fetchInventories(ctx context.Context, infos []control.NodeInfo) int {
+	responses := m.service.endpoints.inventory.callNodes(ctx, listNodeIDs(infos), struct{}{})
+	nodes := make([]*nodeState, len(infos))
+	for i, info := range infos {
+		node := &nodeState{absentSince: time.Now()}
+		if index := slices.IndexFunc(m.nodes, func(known *nodeState) bool { return known.info.ID == info.ID }); index >= 0 {
+			node = m.nodes[index]
+		}
+		if node.isPresent {
+			node.absentSince = time.Now()
+		}
+		node.info, node.previous = info, node.current
+		var response inventoryResponse
+		if response, node.isPresent = responses[node.id()]; node.isPresent {
+			node.current, node.disks = response.Inventory, response.Disks
+		}
+		node.isExpectedBack = !node.isPresent && !info.Draining && time.Since(node.absentSince) < m.service.config.RepairDelay
+		nodes[i] = node
+	}
+	m.nodes = nodes
+	return len(responses)
+}
+
+func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
+	status := Status{
+		CheckedAt:            m.previousRoundAt,
+		RepairComplete:       isStable && result.underReplicatedBytes == 0,
+		UnderReplicatedBytes: result.underReplicatedBytes,
+		UnavailableBytes:     result.unavailableBytes,
+		RepairProgress:       1,
+	}
+	if m.peakUnderReplicatedBytes = max(m.peakUnderReplicatedBytes, result.underReplicatedBytes); result.underReplicatedBytes == 0 {
+		m.peakUnderReplicatedBytes = 0
+	} else {
+		status.RepairProgress -= float64(result.underReplicatedBytes) / float64(m.peakUnderReplicatedBytes)
+	}
+	unknownCount := 0
+	for _, node := range m.nodes {
+		if node.current == nil {
+			unknownCount++
+		}
+	}
+	for _, node := range m.nodes {
+		isEvacuated := isStable && !node.isPermanent() && !result.isNeeded[node.id()]
+		if !node.isPresent {
+			// An absent node may hold more than its last inventory, and two that were never seen may share
+			// the only copies of a frame.
+			isEvacuated = isEvacuated && status.RepairComplete && (node.current != nil || unknownCount == 1)
+		}
+		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks, Evacuated: isEvacuated})
+	}
+	if isStable && unknownCount <= 1 {
+		m.growth.addSample(time.Now(), result.uniqueBytes+result.unavailableBytes)
+	}
+	status.DaysLeft = m.growth.estimateDaysLeft(computeCapacity(m.nodes, result.underReplicatedBytes), m.service.rules.Len() > 0)
+	return status
+}
+
+func (m *monitor) logChange(previous, current Status) {
+	logger := m.service.config.Logger
+	switch {
+	case previous.UnderReplicatedBytes == 0 && current.UnderReplicatedBytes > 0:
+		logger.Warn("recordings are under-replicated", "bytes", current.UnderReplicatedBytes)
+	case previous.UnderReplicatedBytes > 0 && current.UnderReplicatedBytes == 0:
+		logger.Info("recordings have two copies again")
+	}
+	if previous.UnavailableBytes == 0 && current.UnavailableBytes > 0 {
+		logger.Error("recordings are on no reachable node", "bytes", current.UnavailableBytes)
+	}
+}

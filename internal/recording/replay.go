@@ -1,0 +1,187 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+const (
+	// When no holder delivers a frame, a replay fetches the coverage again up to maxReadRetries times.
+	// The pause before each retry doubles from firstRetryPause, and lets a holder remove a corrupt extent.
+	maxReadRetries  = 6
+	firstRetryPause = 50 * time.Millisecond
+)
+
+// Replay yields the frames of camera within times in sequence order, starting at the keyframe at or
+// before times.Start, and a gap for every part of times that has no saved video. Frames that follow
+// a gap are yielded even if the keyframe that they depend on is missing. An error ends the iteration.
+func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange) iter.Seq2[Item, error] {
+	return s.replayWithPriority(ctx, camera, times, store.PriorityReplay)
+}
+
+func (s *Service) replayWithPriority(ctx context.Context, camera media.CameraID, times media.TimeRange, priority store.Priority) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		r := replay{service: s, camera: camera, times: times, priority: priority, yield: yield}
+		if err := r.run(ctx); err != nil && !r.isStopped {
+			yield(Item{}, fmt.Errorf("replay camera %d: %w", camera, err))
+		}
+	}
+}
+
+// replay is the state of one Replay call.
+type replay struct {
+	service  *Service
+	camera   media.CameraID
+	times    media.TimeRange
+	priority store.Priority
+	yield    func(Item, error) bool
+
+	coverage *coverage
+	// gaps are those not yet yielded, sorted by time.
+	gaps []Interval
+	// position is the time up to which the current span has been yielded.
+	position  media.Timestamp
+	isStopped bool
+}
+
+func (r *replay) run(ctx context.Context) (err error) {
+	if err := validateTimes(r.times); err != nil {
+		return err
+	}
+	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err != nil {
+		return err
+	}
+	r.gaps = slices.DeleteFunc(r.coverage.buildTimeline(r.times), func(interval Interval) bool { return interval.State == StateSaved })
+	for _, span := range r.coverage.readable {
+		if span.Time.Overlaps(r.times) && !r.isStopped {
+			if err := r.readSpan(ctx, span); err != nil {
+				return err
+			}
+		}
+	}
+	r.yieldGapsBefore(r.times.End)
+	return nil
+}
+
+func (r *replay) yieldItem(item Item) { r.isStopped = r.isStopped || !r.yield(item, nil) }
+
+func (r *replay) yieldGapsBefore(end media.Timestamp) {
+	for len(r.gaps) > 0 && r.gaps[0].Start < end {
+		gap := r.gaps[0]
+		r.gaps = r.gaps[1:]
+		r.yieldItem(Item{Gap: &gap})
+	}
+}
+
+// listHolders returns the nodes that have any of sequences, in random order to spread the reads.
+func (r *replay) listHolders(sequences media.SequenceRange) (holders []mesh.NodeID) {
+	for node, spans := range r.coverage.byNode {
+		if len(spans.Overlapping(sequences)) > 0 {
+			holders = append(holders, node)
+		}
+	}
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	return holders
+}
+
+// findStart returns the frame of span at which to start reading. A GOP may be divided among nodes, so
+// it asks every holder and takes the newest keyframe.
+func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoint, error) {
+	if span.Time.Start >= r.times.Start {
+		return store.SeekPoint{Sequence: span.Sequences.Start}, nil
+	}
+	points := r.service.endpoints.seek.callNodes(ctx, r.listHolders(span.Sequences), seekRequest{r.camera, span.Sequences, r.times.Start})
+	if len(points) == 0 {
+		return store.SeekPoint{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
+	}
+	best := store.SeekPoint{Sequence: span.Sequences.Start}
+	for _, point := range points {
+		point.IsKeyframe = point.IsKeyframe && span.Video.End > r.times.Start
+		if span.Sequences.Contains(point.Sequence) && (point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence) {
+			best = point
+		}
+	}
+	return best, nil
+}
+
+func (r *replay) readSpan(ctx context.Context, span store.Span) error {
+	start, err := r.findStart(ctx, span)
+	if err != nil {
+		return err
+	}
+	r.position = max(span.Time.Start, r.times.Start)
+	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
+	visit := func(frame media.Frame) bool {
+		if start.IsKeyframe || frame.CaptureTime >= r.times.Start {
+			r.yieldGapsBefore(frame.CaptureTime)
+			r.yieldItem(Item{Frame: frame})
+			r.position = max(r.position, frame.CaptureTime+1)
+		}
+		return !r.isStopped
+	}
+	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
+		next := request.Sequences.Start
+		holders := r.listHolders(media.SequenceRange{Start: next, End: next + 1})
+		if len(holders) == 0 {
+			r.skipUnavailable(span, &request)
+			continue
+		}
+		if err = r.readFromAny(ctx, holders, &request, visit); err == nil {
+			retryCount = 0
+			continue
+		}
+		if retryCount == maxReadRetries {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(firstRetryPause << retryCount):
+		}
+		retryCount++
+		if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFromAny tries holders in turn, and returns nil once one of them has delivered a frame.
+func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request *readRequest, visit func(media.Frame) bool) (err error) {
+	first := request.Sequences.Start
+	for _, holder := range holders {
+		if err = r.service.readFromHolder(ctx, holder, request, visit); err != nil && ctx.Err() == nil {
+			r.service.metrics.holderErrors.Inc()
+		}
+		if request.Sequences.Start > first {
+			return nil
+		}
+	}
+	return err
+}
+
+// skipUnavailable reports, as a gap, frames of span that have lost their last holder since the replay
+// began, and advances request past them.
+func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
+	gap := Interval{media.TimeRange{Start: r.position, End: span.Time.End}, StateUnavailable}
+	if remaining := r.coverage.readable.Overlapping(request.Sequences); len(remaining) > 0 {
+		request.Sequences.Start, gap.End = remaining[0].Sequences.Start, remaining[0].Time.Start
+	} else {
+		request.Sequences.Start = request.Sequences.End
+	}
+	if gap.End.Add(-store.MaxFrameInterval) <= r.coverage.deletedBefore && r.coverage.isComplete {
+		gap.State = StateExpired
+	}
+	if gap.End = min(gap.End, r.times.End); gap.Start < gap.End {
+		r.yieldGapsBefore(gap.Start)
+		r.yieldItem(Item{Gap: &gap})
+	}
+}

@@ -1,0 +1,146 @@
+// Package recording presents the stores of all nodes as one recording: replay, timelines, position
+// search and export. It also keeps two copies of every frame, and applies retention and legal holds.
+//
+// It imports media, store, mesh and control. All methods of Service are safe for concurrent use. Run
+// owns the goroutine that compares inventories and repairs, and the one that applies retention.
+package recording
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultRepairDelay          = 30 * time.Second
+	DefaultRepairBytesPerSecond = 64 << 20
+	DefaultInventoryInterval    = 2 * time.Second
+	DefaultRetentionInterval    = 10 * time.Second
+	DefaultMaxExports           = 4
+)
+
+// Config configures a Service. Store, Mesh, Control and ExportKey are required.
+type Config struct {
+	Store   *store.Store
+	Mesh    *mesh.Mesh
+	Control control.Store
+	// ExportKey signs export manifests.
+	ExportKey ed25519.PrivateKey
+	// GetGroup returns a camera's group from a cache of Control. Footage of a camera for which it
+	// returns false is never deleted.
+	GetGroup func(media.CameraID) (group string, found bool)
+	// GetBacklog returns a camera's last report, or the zero Backlog if there is none.
+	GetBacklog func(context.Context, media.CameraID) Backlog
+	// RepairDelay is how long a node may be absent before its copies are replaced.
+	RepairDelay time.Duration
+	// RepairBytesPerSecond limits what this node sends for repair.
+	RepairBytesPerSecond int64
+	// InventoryInterval is the least time between two comparisons of the nodes' inventories.
+	InventoryInterval time.Duration
+	// RetentionInterval is the time between two searches for expired footage.
+	RetentionInterval time.Duration
+	// MaxExports limits the concurrent exports of this node. Each takes up to about 25 MiB.
+	MaxExports int64
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Backlog is what a camera last said about the frames that it has not uploaded.
+type Backlog struct {
+	ReportedAt media.Timestamp
+	// Pending covers the capture times of those frames.
+	Pending []media.TimeRange
+}
+
+// Service is one node's access to the recordings of the whole cluster.
+type Service struct {
+	config      Config
+	self        mesh.NodeID
+	nodes       *control.NodeTable
+	rules       *control.Table[RetentionRule]
+	holds       *holdTable
+	endpoints   endpoints
+	exportSlots *semaphore.Weighted
+	metrics     *metrics
+	// latest is the result of the last comparison of inventories. It is never nil.
+	latest atomic.Pointer[clusterView]
+}
+
+// New returns a Service and adds its routes to the mesh.
+func New(config Config) (*Service, error) {
+	if config.Store == nil || config.Mesh == nil || config.Control == nil || len(config.ExportKey) != ed25519.PrivateKeySize {
+		return nil, errors.New("create recording service: Store, Mesh, Control and ExportKey are required")
+	}
+	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
+	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
+	config.InventoryInterval = cmp.Or(config.InventoryInterval, DefaultInventoryInterval)
+	config.RetentionInterval = cmp.Or(config.RetentionInterval, DefaultRetentionInterval)
+	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Service{
+		config:      config,
+		self:        config.Mesh.Self().Node,
+		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
+		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
+		holds:       newHoldTable(config.Control),
+		exportSlots: semaphore.NewWeighted(config.MaxExports),
+	}
+	s.latest.Store(&clusterView{})
+	s.metrics = newMetrics(s)
+	s.registerEndpoints()
+	return s, nil
+}
+
+// Run repairs and applies retention until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { s.runRepair(ctx) })
+	group.Go(func() { s.runRetention(ctx) })
+	group.Wait()
+	s.nodes.Close()
+	s.rules.Close()
+	s.holds.stopWatch()
+	return nil
+}
+
+// listStorageNodes returns the nodes that may hold recordings, sorted by ID.
+func (s *Service) listStorageNodes() []control.NodeInfo {
+	return slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return node.VoterOnly })
+}
+
+func listNodeIDs(nodes []control.NodeInfo) []mesh.NodeID {
+	ids := make([]mesh.NodeID, len(nodes))
+	for i, node := range nodes {
+		ids[i] = mesh.NodeID(node.ID)
+	}
+	return ids
+}
+
+func (s *Service) getClusterTime() media.Timestamp {
+	now, _ := s.config.Mesh.ClusterTime()
+	return now
+}
+
+func validateTimes(times media.TimeRange) error {
+	if times.Start >= times.End {
+		return fmt.Errorf("%w: start %v is not before end %v", ErrInvalidArgument, times.Start, times.End)
+	}
+	return nil
+}

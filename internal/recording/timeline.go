@@ -1,0 +1,115 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// backlogReportDelay bounds how much older than its ReportedAt a camera's report can be.
+const backlogReportDelay = 5 * time.Second
+
+// Timeline divides times into consecutive intervals of differing State. It reads no disk.
+func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times media.TimeRange) ([]Interval, error) {
+	if err := validateTimes(times); err != nil {
+		return nil, err
+	}
+	c, err := s.fetchCoverage(ctx, camera)
+	if err != nil {
+		return nil, err
+	}
+	return c.buildTimeline(times), nil
+}
+
+// A timelineRule gives its state to the times in its ranges that no earlier rule covers.
+type timelineRule struct {
+	state  State
+	ranges []media.TimeRange
+}
+
+func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
+	var video, withoutVideo, missingSequences, unavailable []media.TimeRange
+	for i, span := range c.readable {
+		video, withoutVideo = append(video, span.Video), append(withoutVideo, span.Time)
+		if i == 0 {
+			continue
+		}
+		previous := c.readable[i-1]
+		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
+		if previous.Sequences.End == span.Sequences.Start {
+			withoutVideo = append(withoutVideo, between)
+		} else if previous.Sequences.Start.Incarnation() == span.Sequences.Start.Incarnation() {
+			missingSequences = append(missingSequences, between)
+		}
+	}
+	for _, span := range c.unavailable {
+		unavailable = append(unavailable, span.Time)
+	}
+	if !c.isComplete {
+		unavailable = append(unavailable, times)
+	}
+	selectBefore := func(end media.Timestamp) []media.TimeRange {
+		return []media.TimeRange{{Start: math.MinInt64, End: end}}
+	}
+	return applyRules(times, []timelineRule{
+		{StateSaved, video},
+		{StateSaved, c.listShortMargins()},
+		{StateNeverCaptured, withoutVideo},
+		{StateUnavailable, unavailable},
+		{StateExpired, selectBefore(c.deletedBefore)},
+		{StateNotUploaded, slices.Concat(missingSequences, c.backlog.Pending)},
+		{StateExpired, selectBefore(c.expiry.Before)},
+		{StateNeverCaptured, selectBefore(c.backlog.ReportedAt.Add(-backlogReportDelay))},
+		{StateNotUploaded, []media.TimeRange{times}},
+	})
+}
+
+// listShortMargins returns the times between the ends of spans and their video that are no longer than
+// a frame interval may be. They come from a position frame at the end of a span, and are not gaps.
+func (c *coverage) listShortMargins() (margins []media.TimeRange) {
+	for _, span := range c.readable {
+		for _, margin := range []media.TimeRange{{Start: span.Time.Start, End: span.Video.Start}, {Start: span.Video.End, End: span.Time.End}} {
+			if span.HasVideo() && margin.End.Sub(margin.Start) <= store.MaxFrameInterval {
+				margins = append(margins, margin)
+			}
+		}
+	}
+	return margins
+}
+
+// applyRules sweeps over the range boundaries of rules, the last of which covers all of times.
+func applyRules(times media.TimeRange, rules []timelineRule) (timeline []Interval) {
+	type boundary struct {
+		time              media.Timestamp
+		ruleIndex, change int
+	}
+	var boundaries []boundary
+	for i, rule := range rules {
+		for _, r := range rule.ranges {
+			if start, end := max(r.Start, times.Start), min(r.End, times.End); start < end {
+				boundaries = append(boundaries, boundary{start, i, 1}, boundary{end, i, -1})
+			}
+		}
+	}
+	slices.SortFunc(boundaries, func(a, b boundary) int { return cmp.Compare(a.time, b.time) })
+	openRanges := make([]int, len(rules))
+	for i, current := range boundaries[:len(boundaries)-1] {
+		openRanges[current.ruleIndex] += current.change
+		end := boundaries[i+1].time
+		if end == current.time {
+			continue
+		}
+		state := rules[slices.IndexFunc(openRanges, func(count int) bool { return count > 0 })].state
+		if last := len(timeline) - 1; last >= 0 && timeline[last].State == state {
+			timeline[last].End = end
+		} else {
+			timeline = append(timeline, Interval{media.TimeRange{Start: current.time, End: end}, state})
+		}
+	}
+	return timeline
+}
