@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
@@ -40,7 +38,7 @@ type Observer struct {
 type Device struct {
 	config   DeviceConfig
 	loop     *loop
-	spool    vfs.FS
+	spool    *spoolFS
 	modems   []modem
 	runs     []plan.Interval // The current or next run, and those after it.
 	agent    *core.Core      // Nil between runs.
@@ -49,7 +47,7 @@ type Device struct {
 }
 
 func newDevice(config DeviceConfig) *Device {
-	device := &Device{config: config, spool: vfs.NewMem(), runs: config.Plan.Runs, wakeup: media.Never}
+	device := &Device{config: config, spool: newSpoolFS(), runs: config.Plan.Runs, wakeup: media.Never}
 	for i, profile := range config.Plan.Paths {
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
 		device.modems = append(device.modems, modem{device: device, index: i, path: link.NewPath(profile), random: random})

@@ -74,7 +74,13 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 		for i := first; i < len(e.devices); i += loopCount {
 			devices = append(devices, e.devices[i])
 		}
-		group.Go(func() error { return (&loop{emulator: e, origin: origin}).run(ctx, devices) })
+		l, err := newLoop(e, origin)
+		group.Go(func() error {
+			if err != nil {
+				return err
+			}
+			return l.run(ctx, devices)
+		})
 	}
 	return group.Wait()
 }

@@ -2,26 +2,28 @@ package emulator
 
 import (
 	"context"
-	"net/netip"
+	"encoding/binary"
+	"fmt"
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 )
 
 // Source addresses run from 127.1.0.0 up to 127.255.0.0.
 const (
-	firstSourceAddress sourceAddress = 127<<24 | 1<<16
-	sourceAddressCount               = 254 << 16
+	firstSourceAddress = 127<<24 | 1<<16
+	sourceAddressCount = 254 << 16
 )
 
-// sourceAddress is an IPv4 address as an integer.
-type sourceAddress uint32
+// sourceAddress is the IPv4 address of a camera's end of a path.
+type sourceAddress [4]byte
 
 // packet is a datagram on a modelled link, in either direction.
 type packet struct {
-	node   netip.AddrPort // Set on the uplink only.
-	source sourceAddress  // The camera's end.
+	route  udpsocket.Endpoint // Set on the uplink.
+	source sourceAddress      // Set on the downlink.
 	size   int
 	copies int
 	data   [core.MaxDatagramSize]byte
@@ -32,7 +34,7 @@ type packet struct {
 type loop struct {
 	emulator *Emulator
 	origin   media.Instant
-	socket   *socket
+	socket   *udpsocket.Socket
 
 	modems       map[sourceAddress]*modem
 	addressCount int
@@ -44,12 +46,18 @@ type loop struct {
 	dueDevices       []*Device
 }
 
-func (l *loop) run(ctx context.Context, devices []*Device) (err error) {
-	if l.socket, err = openSocket(); err != nil {
-		return err
+func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
+	// The wildcard address receives for every 127.x.y.z, and the interface keeps it on loopback.
+	sockets, err := udpsocket.Listen(udpsocket.Config{Network: "udp4", Address: "0.0.0.0:0", Interface: "lo", Count: 1, MaxDatagramSize: core.MaxDatagramSize})
+	if err != nil {
+		return nil, err
 	}
-	defer l.socket.close()
-	l.modems = make(map[sourceAddress]*modem)
+	return &loop{emulator: emulator, origin: origin, socket: sockets[0], modems: map[sourceAddress]*modem{}}, nil
+}
+
+// run drives devices until ctx ends, and then closes the socket.
+func (l *loop) run(ctx context.Context, devices []*Device) error {
+	defer l.socket.Close()
 	for _, device := range devices {
 		device.loop = l
 		l.scheduleWakeup(device, 0)
@@ -69,9 +77,7 @@ func (l *loop) run(ctx context.Context, devices []*Device) (err error) {
 func (l *loop) readClock() media.Instant { return media.Now() - l.origin }
 
 func (l *loop) runTick(tick media.Instant) error {
-	if err := l.receiveFromNodes(); err != nil {
-		return err
-	}
+	l.receiveFromNodes(tick)
 	l.deliverToAgents(tick)
 	l.dueDevices = l.wakeups.expire(tick, l.dueDevices[:0])
 	for _, device := range l.dueDevices {
@@ -84,32 +90,45 @@ func (l *loop) runTick(tick media.Instant) error {
 		}
 		l.scheduleWakeup(device, max(device.findDeadline(), tick+tickInterval))
 	}
-	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
-	l.freePackets = append(l.freePackets, l.duePackets...)
-	return l.socket.send(l.duePackets)
+	return l.sendToNodes(tick)
 }
 
-// receiveFromNodes puts every datagram that is waiting in the socket on its modem's downlink.
-func (l *loop) receiveFromNodes() error {
+// receiveFromNodes puts every datagram that is waiting in the socket on its modem's downlink, from
+// the time at which the kernel received it.
+func (l *loop) receiveFromNodes(tick media.Instant) {
 	for {
-		count, err := l.socket.receive()
-		now := l.readClock()
-		for i := range count {
-			source, datagram := l.socket.getReceived(i)
+		datagrams := l.socket.Receive()
+		for i := range datagrams {
+			datagram := &datagrams[i]
+			source := sourceAddress(datagram.From.LocalAddress().As4())
 			modem := l.modems[source]
 			if modem == nil {
 				continue
 			}
-			if transit := modem.path.SendDownlink(now, len(datagram)); transit.Copies > 0 {
+			if transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data)); transit.Copies > 0 {
 				p := l.allocatePacket()
-				p.source, p.size, p.copies = source, copy(p.data[:], datagram), transit.Copies
-				l.downlink.add(roundUpToTick(transit.Arrival), p)
+				p.source, p.size, p.copies = source, copy(p.data[:], datagram.Data), transit.Copies
+				l.downlink.add(max(roundUpToTick(transit.Arrival), tick), p)
 			}
 		}
-		if count < batchSize {
-			return err
+		if len(datagrams) < udpsocket.BatchSize {
+			return
 		}
 	}
+}
+
+func (l *loop) sendToNodes(tick media.Instant) error {
+	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
+	for _, p := range l.duePackets {
+		for range p.copies {
+			l.socket.Send(&p.route, p.data[:p.size])
+		}
+	}
+	l.freePackets = append(l.freePackets, l.duePackets...)
+	if errorCount := l.socket.Flush(); errorCount > 0 {
+		return fmt.Errorf("the kernel refused to send %d datagrams to the nodes", errorCount)
+	}
+	return nil
 }
 
 func (l *loop) deliverToAgents(tick media.Instant) {
@@ -146,7 +165,8 @@ func (l *loop) allocatePacket() *packet {
 // allocateAddress returns an unused source address and routes its downlink to m.
 func (l *loop) allocateAddress(m *modem) sourceAddress {
 	for {
-		address := firstSourceAddress + sourceAddress(l.addressCount%sourceAddressCount)
+		var address sourceAddress
+		binary.BigEndian.PutUint32(address[:], firstSourceAddress+uint32(l.addressCount%sourceAddressCount))
 		l.addressCount++
 		if l.modems[address] == nil {
 			l.modems[address] = m

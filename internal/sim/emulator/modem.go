@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
 )
@@ -14,9 +15,10 @@ type modem struct {
 	index  int
 	path   *link.Path
 	random *rand.Rand
-	// current is 0 until the next packet allocates an address. previous still receives after a rebind.
+	// current is zero until the next packet allocates an address. previous still receives after a rebind.
 	current, previous sourceAddress
-	node              netip.AddrPort
+	route             udpsocket.Endpoint
+	hasRoute          bool
 	addressCount      int // The link's count of address changes when current was allocated.
 }
 
@@ -28,14 +30,16 @@ func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
 		m.addressCount = count
 		m.releaseAddresses()
 	}
-	if m.current == 0 {
-		m.current, m.node = loop.allocateAddress(m), loop.emulator.chooseNode(namedAddress, m.random)
+	if m.current == (sourceAddress{}) {
+		m.current = loop.allocateAddress(m)
+		node := loop.emulator.chooseNode(namedAddress, m.random)
+		m.route, m.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(m.current)), node.IsValid()
 	}
 	transit := m.path.SendUplink(now, p.size)
-	if transit.Copies == 0 || !m.node.IsValid() {
+	if transit.Copies == 0 || !m.hasRoute {
 		return false
 	}
-	p.source, p.node, p.copies = m.current, m.node, transit.Copies
+	p.route, p.copies = m.route, transit.Copies
 	loop.uplink.add(roundUpToTick(transit.Arrival), p)
 	return true
 }
@@ -43,11 +47,11 @@ func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
 // rebind makes the next packet leave from a new address.
 func (m *modem) rebind() {
 	delete(m.device.loop.modems, m.previous)
-	m.previous, m.current = m.current, 0
+	m.previous, m.current = m.current, sourceAddress{}
 }
 
 func (m *modem) releaseAddresses() {
 	delete(m.device.loop.modems, m.previous)
 	delete(m.device.loop.modems, m.current)
-	m.previous, m.current = 0, 0
+	m.previous, m.current = sourceAddress{}, sourceAddress{}
 }
