@@ -158,6 +158,9 @@ func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, r
 		if older.PositionTime > newer.PositionTime {
 			newer.Position, newer.PositionTime = older.Position, older.PositionTime
 		}
+		if older.AgentReportedAt > newer.AgentReportedAt {
+			newer.Agent, newer.AgentReportedAt = older.Agent, older.AgentReportedAt
+		}
 		merged[newer.Camera] = newer
 	}
 	return merged

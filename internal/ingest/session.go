@@ -58,13 +58,13 @@ func (s *session) handleAgentStatus(message []byte) {
 		sh.metrics.countDrops(dropMalformed, 1)
 		return
 	}
-	s.camera.status.Agent = status
+	clusterTime, uncertainty := sh.config.Mesh.ClusterTime()
+	s.camera.status.Agent, s.camera.status.AgentReportedAt = status, clusterTime
 	if sh.now < s.nextNoticeAt {
 		return
 	}
 	s.nextNoticeAt = sh.now.Add(noticeInterval)
-	notice := wire.Notice{StatusSentAt: status.SentAt, Addresses: sh.config.GetAddresses()}
-	notice.ClusterTime, notice.TimeUncertainty = sh.config.Mesh.ClusterTime()
+	notice := wire.Notice{StatusSentAt: status.SentAt, ClusterTime: clusterTime, TimeUncertainty: uncertainty, Addresses: sh.config.GetAddresses()}
 	for len(notice.Encode()) > bond.MaxMessageSize {
 		notice.Addresses = notice.Addresses[1:]
 	}

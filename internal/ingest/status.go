@@ -17,9 +17,11 @@ type CameraStatus struct {
 	Position     media.Position  `cbor:"5,keyasint,omitzero"`
 	PositionTime media.Timestamp `cbor:"6,keyasint,omitempty"`
 	// Spool and Provisional describe the latest session.
-	Spool       media.SpoolID    `cbor:"7,keyasint"`
-	Provisional bool             `cbor:"8,keyasint,omitempty"`
-	Agent       wire.AgentStatus `cbor:"9,keyasint"`
+	Spool       media.SpoolID `cbor:"7,keyasint"`
+	Provisional bool          `cbor:"8,keyasint,omitempty"`
+	// Agent is valid if AgentReportedAt is not zero.
+	Agent           wire.AgentStatus `cbor:"9,keyasint"`
+	AgentReportedAt media.Timestamp  `cbor:"10,keyasint,omitempty"`
 }
 
 // observeFrame ignores a frame with a capture time in the future, which would hide all later ones.

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"runtime/debug"
+
+	"example.com/fieldcam/internal/config"
+)
+
+const (
+	mebibyte = 1 << 20
+	// unmanagedBytes is resident memory that the Go runtime does not count: the executable and etcd's
+	// memory-mapped database.
+	unmanagedBytes = 56 * mebibyte
+	// exportBytes is the most memory that one export takes.
+	exportBytes = 25 * mebibyte
+	// gcPercent lets the heap triple between collections while it is below the limit.
+	gcPercent = 200
+)
+
+// memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
+// and fan-out refer to the same payloads, so their shares overlap.
+type memoryBudget struct {
+	heap, mesh, reorder, replication, store, fanout, viewers, exports int64
+}
+
+func divideMemory(settings config.Node) memoryBudget {
+	total := int64(settings.MemoryMiB) * mebibyte
+	budget := memoryBudget{
+		heap: total*3/4 - unmanagedBytes, mesh: total / 16, reorder: total / 12,
+		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 8, exports: total / 8,
+	}
+	if settings.Ingest.ReorderBudgetMiB > 0 {
+		budget.reorder = int64(settings.Ingest.ReorderBudgetMiB * mebibyte)
+	}
+	return budget
+}
+
+func (b memoryBudget) configureRuntime() {
+	debug.SetMemoryLimit(b.heap)
+	debug.SetGCPercent(gcPercent)
+}

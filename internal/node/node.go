@@ -1,0 +1,100 @@
+// Package node assembles one node from its configuration, runs it, and stops it in order.
+//
+// It imports every server package, and only cmd/fieldcam imports it. Run owns one goroutine per
+// component.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/store"
+)
+
+const handOverTimeout = 15 * time.Second
+
+// node holds the components. All are built before any runs, so their callbacks may refer to each other.
+type node struct {
+	lifecycle
+	settings config.Node
+	version  string
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	budget   memoryBudget
+
+	isStopping      atomic.Bool
+	ingestAddresses atomic.Pointer[[]string]
+
+	cluster   *cluster.Cluster
+	mesh      *mesh.Mesh
+	store     *store.Store
+	hub       *fanout.Hub
+	ownership *ownership.Service
+	ingest    *ingest.Service
+	directory *ingest.Directory
+	fleet     *fleet.Registry
+	recording *recording.Service
+}
+
+// Run serves until ctx ends, and then hands the node's cameras to other nodes before it returns. It
+// returns cluster.ErrRemoved if the node no longer belongs to the cluster.
+func Run(ctx context.Context, settings config.Node, version string, logger *slog.Logger) (err error) {
+	n := &node{settings: settings, version: version, logger: logger, registry: prometheus.NewRegistry(), budget: divideMemory(settings)}
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.budget.configureRuntime()
+
+	defer func() { err = errors.Join(err, n.closeAll()) }()
+	if n.cluster, err = cluster.Open(ctx, cluster.Config{Node: settings, Logger: logger, Registerer: n.registry}); err != nil {
+		return err
+	}
+	n.addCloser(n.cluster.Close)
+	for _, build := range []func() error{n.buildMesh, n.buildStore, n.buildFanout, n.buildOwnership, n.buildIngest, n.buildRecording, n.buildAPI} {
+		if err := build(); err != nil {
+			return err
+		}
+	}
+
+	failed := n.startAll()
+	defer n.stopAll()
+	logger.Info("node started", "name", settings.Name, "id", n.mesh.Self().Node, "version", version, "url", settings.API.PublicURL)
+	select {
+	case err := <-failed:
+		return err
+	case <-n.cluster.Removed():
+		return cluster.ErrRemoved
+	case <-ctx.Done():
+		n.handOver()
+		return nil
+	}
+}
+
+func (n *node) handOver() {
+	n.isStopping.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	if err := n.ownership.HandOver(ctx); err != nil {
+		n.logger.Warn("stopping without a complete hand-over", "error", err)
+	}
+}
+
+func (n *node) getHealth() mesh.Health {
+	disks := n.store.Health()
+	return mesh.Health{
+		DiskStalled: disks.Stalled, DiskFull: disks.Full,
+		Overloaded: n.ownership.IsOverloaded() || n.ingest.IsOverloaded(), Stopping: n.isStopping.Load(),
+	}
+}
