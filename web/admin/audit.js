@@ -1,0 +1,110 @@
+import { createElement, showToast } from "../lib/dom.js";
+import { formatDateTime, formatError } from "../lib/format.js";
+import { API_PREFIX, requestJSON, sendRequest } from "../lib/request.js";
+import { findCameraId } from "./cameras.js";
+import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
+import { createField, createSelect, readTime } from "./forms.js";
+
+/** @typedef {{time: string, actor: string, action: string, source: string, camera_name?: string, group?: string, detail?: string}} AuditEvent */
+
+/** @type {Record<string, string>} */
+const ACTION_LABELS = {
+  "footage.view": "Viewed live",
+  "footage.replay": "Replayed",
+  "footage.export": "Exported",
+  "footage.approve": "Approved footage",
+  "positions.search": "Searched positions",
+  "camera.add": "Added camera",
+  "camera.update": "Changed camera",
+  "camera.rotate": "Issued new key",
+  "camera.revoke": "Revoked key",
+  "device.approve": "Approved device",
+  "hold.add": "Added hold",
+  "hold.release": "Released hold",
+  "retention.set": "Set retention",
+  "session.start": "Signed in",
+  "session.end": "Signed out",
+  "session.refuse": "Sign-in refused",
+  "session.link": "Created sign-in link",
+  "user.add": "Added user",
+  "user.update": "Changed user",
+  "user.delete": "Deleted user",
+  "token.create": "Created token",
+  "token.revoke": "Revoked token",
+  "node.drain": "Drained node",
+  "node.remove": "Removed node",
+  "audit.export": "Exported audit log",
+  "request.deny": "Access denied",
+  "request.fail": "Change unconfirmed",
+};
+const UTC_TIME_PATTERN = /\d{4}-\d\d-\d\dT[\d:.]+Z/g;
+
+export function createAuditPage() {
+  const text = createElement("input", { type: "search", placeholder: "Any text" });
+  const actor = createElement("input", { type: "text" });
+  const camera = createElement("input", { type: "text" });
+  const action = createSelect({ "": "All actions", ...ACTION_LABELS });
+  const since = createElement("input", { type: "datetime-local" });
+  const until = createElement("input", { type: "datetime-local" });
+  /** The cursor of each page up to the current one. */
+  let cursors = [""];
+
+  const buildQuery = async () => new URLSearchParams({
+    text: text.value, actor: actor.value, action: action.value, since: readTime(since), until: readTime(until),
+    camera_id: camera.value.trim() && String(await findCameraId(camera.value)),
+  });
+  const { element, refresh } = createRegion(async (signal) => {
+    /** @type {{events: AuditEvent[], next?: string}} */
+    const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursors.at(-1)}`, undefined, signal);
+    const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
+    const older = createButton("Older", () => showPage([...cursors, page.next ?? ""]));
+    newer.disabled = cursors.length === 1;
+    older.disabled = !page.next;
+    const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
+    return [createEventTable(page.events, emptyText), createActions(newer, older)];
+  });
+
+  /** @param {string[]} newCursors */
+  function showPage(newCursors) {
+    cursors = newCursors;
+    refresh();
+  }
+
+  /** @param {SubmitEvent} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    showPage([""]);
+  };
+  return [
+    createHeading("Audit log", "Who viewed, replayed, exported or changed what. Every node keeps a copy.",
+      createButton("Export CSV", () => buildQuery().then(downloadEvents).catch((error) => showToast(formatError(error))))),
+    createElement("form", { className: "row filters", onsubmit },
+      createField("Text", text), createField("User", actor), createField("Camera", camera), createField("Action", action),
+      createField("From", since), createField("To", until), createElement("button", { className: "primary" }, "Search")),
+    element,
+  ];
+}
+
+/**
+ * @param {AuditEvent[]} events
+ * @param {string} emptyText
+ */
+function createEventTable(events, emptyText) {
+  return createTable(events, emptyText, {
+    Time: (event) => createTime(event.time),
+    User: (event) => event.actor,
+    Action: (event) => createElement("span", { className: "nowrap", title: event.action }, ACTION_LABELS[event.action] ?? event.action),
+    Camera: (event) => createElement("span", { className: "nowrap" }, event.camera_name),
+    Group: (event) => event.group,
+    Detail: (event) => event.detail?.replace(UTC_TIME_PATTERN, (time) => (Number.isNaN(Date.parse(time)) ? time : formatDateTime(time))),
+    Address: (event) => event.source,
+  });
+}
+
+/** @param {URLSearchParams} query */
+async function downloadEvents(query) {
+  const filters = new URLSearchParams([...query].filter(([, value]) => value));
+  const response = await sendRequest("POST", "/download-links", { path: `${API_PREFIX}/audit.csv?${filters}` });
+  const link = await response.json();
+  createElement("a", { href: new URL(link.url, response.url).href, download: "", target: "_blank" }).click();
+}

@@ -1,0 +1,119 @@
+import { createElement } from "../lib/dom.js";
+import { formatBytes, formatCount } from "../lib/format.js";
+import { requestJSON } from "../lib/request.js";
+import { openAddForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm, openRotateForm } from "./camera-forms.js";
+import { openImportForm } from "./camera-import.js";
+import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
+import { createField, createSelect } from "./forms.js";
+
+/**
+ * @typedef {object} Camera
+ * @property {number} id
+ * @property {string} name
+ * @property {string} group
+ * @property {string} state
+ * @property {string} [last_contact]
+ * @property {number} [backlog_bytes]
+ * @property {boolean} [spool_full]
+ * @property {string[]} [provisional_devices]
+ * @property {{start: string, end: string}[]} [withheld]
+ */
+
+const PAGE_SIZE = 50;
+
+/** @type {Record<string, Parameters<typeof createBadge>>} */
+const STATE_BADGES = {
+  live: ["Live", "success"], no_video: ["No video", "warning"], offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
+};
+
+/** Labels by query parameter. */
+const FILTERS = {
+  "": "All cameras",
+  "state=live": "Live",
+  "state=no_video": "Connected without video",
+  "state=offline": "Offline",
+  "silent_for=24h": "No contact for 24 h",
+  "state=never_connected": "Never connected",
+  "spool_full=true": "Spool full",
+  "needs_approval=true": "Needs approval",
+  "state=revoked": "Revoked",
+};
+
+/** @type {Record<string, (camera: Camera) => import("../lib/dom.js").Child>} */
+export const CAMERA_COLUMNS = {
+  Name: (camera) => createElement("a", { href: `/?cameras=${camera.id}`, title: `Watch camera ${camera.id}` }, camera.name),
+  Group: (camera) => camera.group,
+  State: (camera) => createElement("div", { className: "row" },
+    createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger")),
+  "Last contact": (camera) => createTime(camera.last_contact),
+  Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0),
+};
+
+/** @param {import("./main.js").PageContext} context */
+export function createCamerasPage({ isAdministrator }) {
+  const search = createElement("input", { type: "search", placeholder: "Name or group" });
+  const filter = createSelect(FILTERS);
+  const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
+  let offset = 0;
+
+  const { element, refresh } = createRegion(async (signal) => {
+    const query = new URLSearchParams({ search: search.value, sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
+    /** @type {{cameras: Camera[], total_count: number}} */
+    const list = await requestJSON("GET", `/cameras?${query}&${filter.value}`, undefined, signal);
+    const emptyText = search.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
+    return [createTable(list.cameras, emptyText, { ...CAMERA_COLUMNS, "": createCameraActions }), createPager(list.total_count)];
+  });
+
+  /** @param {number} newOffset */
+  function showOffset(newOffset) {
+    offset = newOffset;
+    refresh();
+  }
+
+  /** @param {number} totalCount */
+  function createPager(totalCount) {
+    if (totalCount <= PAGE_SIZE && offset === 0) return createActions(createElement("span", { className: "muted" }, formatCount(totalCount, "camera")));
+    const previous = createButton("Previous", () => showOffset(offset - PAGE_SIZE));
+    const next = createButton("Next", () => showOffset(offset + PAGE_SIZE));
+    previous.disabled = offset === 0;
+    next.disabled = offset + PAGE_SIZE >= totalCount;
+    const position = `${offset + 1}–${Math.min(offset + PAGE_SIZE, totalCount)} of ${formatCount(totalCount, "camera")}`;
+    return createActions(createElement("span", { className: "muted" }, position), previous, next);
+  }
+
+  /**
+   * @param {Camera} camera
+   * @returns {HTMLElement}
+   */
+  function createCameraActions(camera) {
+    const isRevoked = camera.state === "revoked";
+    const revokeButton = createButton("Revoke", () => openRevokeForm(camera, refresh), "danger");
+    revokeButton.disabled = isRevoked;
+    return createActions(
+      !isRevoked && camera.provisional_devices && createButton("Approve device", () => openDeviceApproval(camera, refresh), "primary"),
+      !isRevoked && camera.withheld && createButton("Approve footage", () => openFootageApproval(camera, refresh), "primary"),
+      isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
+      isAdministrator && createButton("New key", () => openRotateForm(camera, refresh)),
+      revokeButton);
+  }
+
+  return [
+    createHeading("Cameras", "Each camera streams with its own key and belongs to one group.",
+      createButton("Refresh", refresh),
+      isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),
+      isAdministrator && createButton("Add camera", () => openAddForm(refresh), "primary")),
+    createElement("div", { className: "row filters", oninput: () => showOffset(0) },
+      createField("Search", search), createField("Show", filter), createField("Sort by", sort)),
+    element,
+  ];
+}
+
+/**
+ * @param {string} name
+ * @returns {Promise<number>}
+ */
+export async function findCameraId(name) {
+  const { cameras } = await requestJSON("GET", `/cameras?${new URLSearchParams({ name })}`);
+  if (cameras.length === 0) throw new Error(`No camera in your groups is named “${name}”.`);
+  return cameras[0].id;
+}

@@ -1,0 +1,79 @@
+import { createElement } from "../lib/dom.js";
+import { formatDateTime, formatError } from "../lib/format.js";
+
+/** @typedef {import("../lib/dom.js").Child} Child */
+
+/**
+ * @param {string} title
+ * @param {string} description
+ * @param {...Child} buttons
+ */
+export function createHeading(title, description, ...buttons) {
+  return createElement("div", { className: "row section-heading" },
+    createElement("div", {}, createElement("h1", {}, title), createElement("p", { className: "muted" }, description)), ...buttons);
+}
+
+/**
+ * @param {string} text
+ * @param {() => unknown} onclick
+ * @param {"" | "primary" | "danger"} [className]
+ */
+export function createButton(text, onclick, className = "") {
+  return createElement("button", { type: "button", className, onclick }, text);
+}
+
+/** @param {...Child} buttons */
+export function createActions(...buttons) {
+  return createElement("div", { className: "actions" }, ...buttons);
+}
+
+/**
+ * @param {string} text
+ * @param {"" | "success" | "warning" | "danger"} [severity]
+ */
+export function createBadge(text, severity = "") {
+  return createElement("span", { className: `badge ${severity}` }, text);
+}
+
+/** @param {string | undefined} time RFC 3339. */
+export function createTime(time) {
+  return time && createElement("time", { className: "nowrap", dateTime: time }, formatDateTime(time));
+}
+
+/**
+ * @template Row
+ * @param {Row[]} rows
+ * @param {string} emptyText Shown instead of a table without rows.
+ * @param {Record<string, (row: Row) => Child>} columns The cell of a row, by column heading.
+ */
+export function createTable(rows, emptyText, columns) {
+  /** @param {Row} row */
+  const createRow = (row) => createElement("tr", {}, ...Object.values(columns).map((createCell) => createElement("td", {}, createCell(row))));
+  const table = createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)))),
+    createElement("tbody", {}, ...rows.map(createRow)));
+  return createElement("div", { className: "table-frame" }, rows.length > 0 ? table : createElement("p", { className: "muted" }, emptyText));
+}
+
+/**
+ * Returns a region that shows the result or the error of loadContent, now and after each refresh.
+ * A refresh cancels the preceding one, so a slow response never replaces a newer one.
+ * @param {(signal: AbortSignal) => Promise<Node[]>} loadContent
+ */
+export function createRegion(loadContent) {
+  const element = createElement("div", { className: "stack" });
+  let controller = new AbortController();
+  const refresh = async () => {
+    controller.abort();
+    const { signal } = controller = new AbortController();
+    const children = await loadContent(signal).catch((error) => [createErrorText(error)]);
+    if (!signal.aborted) element.replaceChildren(...children);
+  };
+  queueMicrotask(refresh); // loadContent may refer to the region that this call returns.
+  return { element, refresh };
+}
+
+/** @param {unknown} error */
+export function createErrorText(error) {
+  return createElement("p", { className: "error", role: "alert" }, formatError(error));
+}

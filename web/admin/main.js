@@ -1,0 +1,50 @@
+import { createElement } from "../lib/dom.js";
+import { startShell } from "../lib/shell.js";
+import { createAccountPage } from "./account.js";
+import { createAuditPage } from "./audit.js";
+import { createCamerasPage } from "./cameras.js";
+import { createClusterPage } from "./cluster.js";
+import { createHoldsPage } from "./holds.js";
+import { createRetentionPage } from "./retention.js";
+import { createTokensPage } from "./tokens.js";
+import { createUsersPage } from "./users.js";
+
+/**
+ * @typedef {object} PageContext
+ * @property {import("../lib/sign-in.js").Session & {has_password?: boolean, expires_at?: string}} session
+ * @property {boolean} isAdministrator
+ * @property {AbortSignal} signal Aborts when the user leaves the page.
+ */
+
+const ROLES_BY_RANK = ["viewer", "supervisor", "administrator"];
+
+/** @type {{id: string, title: string, role: string, createPage: (context: PageContext) => Node[]}[]} */
+const PAGES = [
+  { id: "cameras", title: "Cameras", role: "supervisor", createPage: createCamerasPage },
+  { id: "holds", title: "Legal holds", role: "supervisor", createPage: createHoldsPage },
+  { id: "retention", title: "Retention", role: "supervisor", createPage: createRetentionPage },
+  { id: "users", title: "Users", role: "administrator", createPage: createUsersPage },
+  { id: "tokens", title: "API tokens", role: "administrator", createPage: createTokensPage },
+  { id: "audit", title: "Audit log", role: "administrator", createPage: createAuditPage },
+  { id: "cluster", title: "Cluster", role: "viewer", createPage: createClusterPage },
+  { id: "account", title: "Your account", role: "viewer", createPage: createAccountPage },
+];
+
+const session = await startShell();
+const pages = PAGES.filter((page) => ROLES_BY_RANK.indexOf(page.role) <= ROLES_BY_RANK.indexOf(session.user.role));
+const links = pages.map((page) => createElement("a", { href: `#${page.id}` }, page.title));
+const content = createElement("div", { className: "admin-page" });
+let pageController = new AbortController();
+
+function showPage() {
+  pageController.abort();
+  pageController = new AbortController();
+  const page = pages.find(({ id }) => location.hash === `#${id}`) ?? pages[0];
+  for (const link of links) link.ariaCurrent = link.hash === `#${page.id}` ? "page" : null;
+  document.title = `${page.title} · fieldcam`;
+  content.replaceChildren(...page.createPage({ session, isAdministrator: session.user.role === "administrator", signal: pageController.signal }));
+}
+
+document.querySelector("main")?.append(createElement("nav", { "aria-label": "Administration" }, ...links), content);
+addEventListener("hashchange", showPage);
+showPage();

@@ -1,0 +1,43 @@
+import { createElement } from "../lib/dom.js";
+import { formatCount, formatDuration } from "../lib/format.js";
+import { requestJSON } from "../lib/request.js";
+import { createActions, createButton, createHeading, createRegion, createTable } from "./elements.js";
+import { createField, openForm } from "./forms.js";
+
+/** @typedef {{name: string, camera_count: number, retention_s: number}} Group */
+
+const SECONDS_PER_DAY = 86_400;
+
+/** @param {import("./main.js").PageContext} context */
+export function createRetentionPage({ isAdministrator }) {
+  const { element, refresh } = createRegion(async (signal) => {
+    /** @type {{groups: Group[]}} */
+    const { groups } = await requestJSON("GET", "/groups", undefined, signal);
+    return [createTable(groups, "No camera groups yet. A group exists once it has a camera.", {
+      Group: (group) => group.name,
+      Cameras: (group) => group.camera_count.toLocaleString(),
+      "Footage is deleted": (group) => formatRetention(group.retention_s),
+      "": (group) => isAdministrator && createActions(createButton("Change", () => openRetentionForm(group, refresh))),
+    })];
+  });
+  return [createHeading("Retention", "Nothing is deleted until a group has a retention period. Footage under a legal hold is always kept."), element];
+}
+
+/** @param {number} seconds */
+function formatRetention(seconds) {
+  if (seconds === 0) return "Never";
+  return `After ${seconds < SECONDS_PER_DAY ? formatDuration(seconds * 1000) : formatCount(seconds / SECONDS_PER_DAY, "day")}`;
+}
+
+/**
+ * @param {Group} group
+ * @param {() => void} onChange
+ */
+function openRetentionForm(group, onChange) {
+  const days = createElement("input", { type: "number", min: "0.01", step: "any", value: String(group.retention_s / SECONDS_PER_DAY || "") });
+  const path = `/groups/${encodeURIComponent(group.name)}/retention`;
+  const submit = () => requestJSON("PUT", path, { retention_s: Math.round(Number(days.value) * SECONDS_PER_DAY) }).then(onChange);
+  openForm({ title: `Retention of ${group.name}`, submitText: "Apply", isDestructive: true, submit },
+    createField("Days to keep footage", days, "Leave this empty to keep all footage."),
+    `Older footage of ${formatCount(group.camera_count, "camera")} is deleted permanently, starting now, unless a legal hold covers it.`);
+}
