@@ -20,6 +20,8 @@ host:
 #  # One directory for each disk. The default is "recordings" in state_directory.
 #  data_directories:
 #  repair_delay: 30s
+#  repair_mib_per_s: 64
+#  commit_interval: 500ms
 
 #api:
 #  listen: ":8443"

@@ -70,8 +70,10 @@ type Ingest struct {
 // Storage configures recordings.
 type Storage struct {
 	// DataDirectories has one directory for each disk.
-	DataDirectories []string      `yaml:"data_directories"`
-	RepairDelay     time.Duration `yaml:"repair_delay"`
+	DataDirectories    []string      `yaml:"data_directories"`
+	RepairDelay        time.Duration `yaml:"repair_delay"`
+	RepairMiBPerSecond int           `yaml:"repair_mib_per_s"`
+	CommitInterval     time.Duration `yaml:"commit_interval"`
 }
 
 // API configures the port for the console, the HTTP API and viewers.
@@ -111,7 +113,7 @@ func NewDefault() Node {
 		Ingest:         Ingest{Listen: ":7400"},
 		Cluster:        Cluster{Listen: ":7401"},
 		Mesh:           Mesh{Listen: ":7402"},
-		Storage:        Storage{RepairDelay: 30 * time.Second},
+		Storage:        Storage{RepairDelay: 30 * time.Second, RepairMiBPerSecond: 64, CommitInterval: 500 * time.Millisecond},
 		API:            API{Listen: ":8443", SessionLifetime: 16 * time.Hour},
 		OIDC:           OIDC{GroupsClaim: "groups"},
 	}

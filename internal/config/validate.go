@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	minMemoryMiB = 128
-	maxMemoryMiB = 4 << 20
+	minMemoryMiB          = 128
+	maxMemoryMiB          = 4 << 20
+	maxRepairMiBPerSecond = 100_000
+	minCommitInterval     = 10 * time.Millisecond
+	maxCommitInterval     = 2 * time.Second
 )
 
 var (
@@ -31,9 +34,7 @@ func (d *decoder) validate(n *Node) {
 	} else if budget := n.Ingest.ReorderBudgetMiB; !(budget >= 0 && budget <= float64(n.MemoryMiB)) {
 		d.reportProblem("ingest.reorder_budget_mib", "%v is out of range; use 0 to memory_mib (%d)", budget, n.MemoryMiB)
 	}
-	if n.Storage.RepairDelay < time.Second {
-		d.reportProblem("storage.repair_delay", "%v is too short; use at least 1s", n.Storage.RepairDelay)
-	}
+	d.validateStorage(n.Storage)
 	n.FailureDomain = strings.ToLower(n.FailureDomain)
 	d.validateChoice("log.level", &n.Log.Level, "debug", "info", "warn", "error")
 	d.validateChoice("log.format", &n.Log.Format, "text", "json")
@@ -49,6 +50,18 @@ func (d *decoder) validate(n *Node) {
 func (d *decoder) validateChoice(path string, value *string, choices ...string) {
 	if *value = strings.ToLower(*value); !slices.Contains(choices, *value) {
 		d.reportProblem(path, "%q is not valid; use one of %s", *value, strings.Join(choices, ", "))
+	}
+}
+
+func (d *decoder) validateStorage(storage Storage) {
+	if storage.RepairDelay < time.Second {
+		d.reportProblem("storage.repair_delay", "%v is too short; use at least 1s", storage.RepairDelay)
+	}
+	if rate := storage.RepairMiBPerSecond; rate < 1 || rate > maxRepairMiBPerSecond {
+		d.reportProblem("storage.repair_mib_per_s", "%d is out of range; use 1 to %d", rate, maxRepairMiBPerSecond)
+	}
+	if interval := storage.CommitInterval; interval < minCommitInterval || interval > maxCommitInterval {
+		d.reportProblem("storage.commit_interval", "%v is out of range; use %v to %v", interval, minCommitInterval, maxCommitInterval)
 	}
 }
 

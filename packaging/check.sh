@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Tests what build.sh left in dist/, and follows docs/deployment.md with the package. The test makes
+# its own network and mount namespaces, which needs root.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+(cd dist && sha256sum --quiet --check SHA256SUMS)
+run_tests() { go test -tags release -count=1 -timeout 20m "$@" ./test/deployment; }
+run_tests -skip TestDeploymentGuide
+as_root=()
+((EUID == 0)) || as_root=(-exec sudo)
+run_tests "${as_root[@]}" -run TestDeploymentGuide
