@@ -7,17 +7,17 @@ import "sync/atomic"
 type budgetShare int64
 
 const (
-	shareBackfill budgetShare = 45
-	shareLive     budgetShare = 70
-	// The next frame in live order releases the frames that wait for it, so it has a higher share.
-	shareNextLive        budgetShare = 76
-	shareWatchedLive     budgetShare = 96
+	// Unwatched cameras lose their credit before they are refused, which leaves room for the frames
+	// in flight. Live credit ends first, because the same frames need less memory as backfill.
+	shareLiveCredit     budgetShare = 50
+	shareBackfillCredit budgetShare = 62
+	shareUnwatched      budgetShare = 72
+	shareWatchedLive    budgetShare = 96
+	// The next frame in live order releases the frames that wait for it.
 	shareWatchedNextLive budgetShare = 100
 
 	// oversizedDivisor defines an oversized frame as one above this fraction of the limit.
 	oversizedDivisor = 4
-	// creditMarginDivisor withholds that fraction from credits, for the frames already in flight.
-	creditMarginDivisor = 8
 	// cameraDivisor limits one camera's waiting frames to this fraction of the limit.
 	cameraDivisor = 4
 )

@@ -15,6 +15,7 @@ const (
 	// maxLiveQueueSize and maxLiveQueueLength bound the live queue when no keyframe comes.
 	maxLiveQueueSize        = 12 << 20
 	maxLiveQueueLength      = 1024
+	maxHandoverDuration     = 4 * time.Second
 	keyframeRequestInterval = time.Second
 )
 
@@ -55,7 +56,8 @@ func (m *streamModel) deltaRate() float64 {
 func (s *Sender) applyDeadlinePolicy(now media.Instant) {
 	for s.live.frames.len() > 0 {
 		frames := s.live.frames.items()
-		isOverLimit := s.live.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
+		isOverLimit := s.live.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength ||
+			!s.feedback.isWatched && s.hasSession && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
 		if frames[0].isDecodable && now.Sub(frames[0].CapturedAt) < minSkipAge && !isOverLimit {
 			return
 		}
@@ -104,14 +106,13 @@ func (s *Sender) findSkipStart(now media.Instant, keyframeIndex int) int {
 // computeSpareBytes returns how many bytes can precede frames, which start with a keyframe, before
 // one of them or of their predicted successors is late.
 func (s *Sender) computeSpareBytes(now media.Instant, frames []*outgoingFrame) float64 {
-	factor := s.tuning.SkipCapacityFactor
 	keyframe := frames[0]
 	keyframeBytes := float64(keyframe.pending.size())
-	spareBytes := factor*s.forecastBytes(now, keyframe.CapturedAt.Add(LiveDeadline)) - keyframeBytes
+	spareBytes := s.forecastGOPBytes(now, keyframe.CapturedAt.Add(LiveDeadline)) - keyframeBytes
 	// The GOP has to stay on time only until the keyframe after it can take over the links.
 	if span := s.live.stream.gopDuration - LiveDeadline; span > 0 {
 		neededBytes := keyframeBytes + s.live.stream.deltaRate()*span.Seconds()
-		spareBytes = min(spareBytes, factor*s.forecastBytes(now, keyframe.CapturedAt.Add(span+LiveDeadline))-neededBytes)
+		spareBytes = min(spareBytes, s.forecastGOPBytes(now, keyframe.CapturedAt.Add(span+LiveDeadline))-neededBytes)
 	}
 	return spareBytes
 }
@@ -128,6 +129,18 @@ func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
 		}
 	}
 	return total
+}
+
+// forecastGOPBytes is forecastBytes for a deadline in the next GOP. It leaves a margin for falling
+// capacity, and counts on half of a path that is probably in a handover.
+func (s *Sender) forecastGOPBytes(now, deadline media.Instant) float64 {
+	total := s.forecastBytes(now, deadline)
+	for _, p := range s.paths {
+		if p.isDown && p.wasAcked && now.Sub(p.stalledAt) < maxHandoverDuration {
+			total += p.forecastBytes(now, deadline) / 2
+		}
+	}
+	return total * s.tuning.SkipCapacityFactor
 }
 
 // toMappedDeadline converts the time by which a viewer needs a frame to the mapped time (see

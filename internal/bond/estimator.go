@@ -83,7 +83,7 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	case !isConsecutive:
 	case !packet.isProbe:
 		e.sampleServiceTime(packet, e.departureOrigin.Add(arrivedAt))
-	case arrivedAt-e.lastArrival >= minIdleGap:
+	case arrivedAt-e.lastArrival >= max(minIdleGap, 3*e.predictServiceTime(probeSize)):
 		e.observeIdleProbe(origin)
 	}
 	e.lastArrival, e.lastSentAt = arrivedAt, packet.sentAt

@@ -6,18 +6,6 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func (r *reassembler) selectLiveShare(isNext bool) budgetShare {
-	switch {
-	case r.isWatched && isNext:
-		return shareWatchedNextLive
-	case r.isWatched:
-		return shareWatchedLive
-	case isNext:
-		return shareNextLive
-	}
-	return shareLive
-}
-
 func (r *reassembler) isAtCameraLimit() bool {
 	return int64(r.reservedBytes) > min(r.config.Budget.limit/cameraDivisor, maxCredit) || len(r.frames) >= maxBufferedFrames
 }
@@ -28,19 +16,24 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 		return 0, 0
 	}
 	budget := r.config.Budget
-	used := budget.Used() + budget.limit/creditMarginDivisor
+	used := budget.Used()
 	if !r.isBackfillPaused {
-		backfill = budget.computeCredit(shareBackfill, used)
+		backfill = budget.computeCredit(shareBackfillCredit, used)
 	}
-	return budget.computeCredit(r.selectLiveShare(false), used), backfill
+	if r.isWatched {
+		return budget.computeCredit(shareWatchedLive, used), backfill
+	}
+	return budget.computeCredit(shareLiveCredit, used), backfill
 }
 
 // reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
 func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
 	isNext := fragment.isLive && fragment.sequence == r.nextLive
-	share := shareBackfill
-	if fragment.isLive {
-		share = r.selectLiveShare(isNext)
+	share := shareUnwatched
+	if r.isWatched && isNext {
+		share = shareWatchedNextLive
+	} else if r.isWatched && fragment.isLive {
+		share = shareWatchedLive
 	}
 	size := fragment.frameSize + frameOverhead
 	if !isNext && r.isAtCameraLimit() || !r.config.Budget.reserve(share, size) {

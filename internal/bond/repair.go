@@ -74,12 +74,13 @@ func (p *path) reinjectPackets(includeBackfill bool) {
 }
 
 // reinjectSlowPackets queues the live packets at the end of a modem queue again, if the path has
-// slowed down so much that another one would deliver them far sooner.
+// slowed down so much that another one would deliver them far sooner. A higher base delay does not
+// count, since the scheduler knew it.
 func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain))
+			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+max(slow.delay-p.delay, 0)))
 		}
 	}
 	if slow.busyUntil.Add(slow.delay) <= alternative {

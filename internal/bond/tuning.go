@@ -30,7 +30,6 @@ type Tuning struct {
 	LossPenalty time.Duration
 	// DeadlineMargin is the part of LiveDeadline kept for prediction error and the way to the viewer.
 	DeadlineMargin time.Duration
-	X1, X2, X3, X4 float64
 	// SkipCapacityFactor scales the capacity that the deadline policy expects during the next GOP.
 	SkipCapacityFactor float64
 	// BitrateFactor is the share of the estimated capacity that the bitrate target offers.
@@ -45,7 +44,7 @@ func DefaultTuning() Tuning {
 		QueueTarget:           100 * time.Millisecond,
 		BackfillQueueTarget:   30 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
-		ReinjectionGain:       100 * time.Millisecond,
+		ReinjectionGain:       60 * time.Millisecond,
 		AckDelay:              30 * time.Millisecond,
 		UnwatchedAckDelay:     80 * time.Millisecond,
 		RateBusyWindow:        70 * time.Millisecond,
