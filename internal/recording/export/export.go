@@ -1,0 +1,96 @@
+// Package export writes and verifies evidence exports: a ZIP archive of MP4 files, a manifest and the
+// manifest's signature.
+//
+// It imports only media and media/h264, and starts no goroutine.
+package export
+
+import (
+	"archive/zip"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// MaxCameras is the largest number of cameras in one export.
+const MaxCameras = 1000
+
+// Camera identifies an exported camera.
+type Camera struct {
+	ID   media.CameraID `json:"id"`
+	Name string         `json:"name"`
+}
+
+// Request selects the footage of an export.
+type Request struct {
+	Cameras    []Camera
+	Range      media.TimeRange
+	ExportedBy string
+	CaseNumber string
+}
+
+// Sink receives the recording of one camera.
+type Sink interface {
+	// AddFrame takes the frames in sequence order.
+	AddFrame(media.Frame) error
+	AddGap(Gap)
+}
+
+// Exporter holds what an export needs besides its Request.
+type Exporter struct {
+	// ReadCamera passes the recording of a camera within the request's range to sink.
+	ReadCamera func(camera media.CameraID, sink Sink) error
+	Key        ed25519.PrivateKey
+	Now        media.Timestamp
+}
+
+// WriteArchive streams the export to w. After an error, what was written is not a valid archive.
+func (e Exporter) WriteArchive(w io.Writer, request Request) error {
+	output := archiveWriter{zip.NewWriter(w), e.Now}
+	manifest := Manifest{
+		Version: manifestVersion, PublicKey: e.Key.Public().(ed25519.PublicKey), CreatedAt: e.Now,
+		ExportedBy: request.ExportedBy, CaseNumber: request.CaseNumber, Range: request.Range,
+	}
+	for _, camera := range request.Cameras {
+		writer := newCameraWriter(output, camera, request.Range)
+		err := e.ReadCamera(camera.ID, writer)
+		if err == nil {
+			err = writer.finish()
+		}
+		if err != nil {
+			return fmt.Errorf("export camera %q: %w", camera.Name, err)
+		}
+		manifest.Cameras = append(manifest.Cameras, writer.entry)
+	}
+	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode manifest: %w", err)
+	}
+	encoded = append(encoded, '\n')
+	if err := output.writeFile(manifestName, encoded); err != nil {
+		return err
+	}
+	if err := output.writeFile(signatureName, ed25519.Sign(e.Key, encoded)); err != nil {
+		return err
+	}
+	return output.Close()
+}
+
+type archiveWriter struct {
+	*zip.Writer
+	now media.Timestamp
+}
+
+func (a archiveWriter) createFile(name string) (io.Writer, error) {
+	return a.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: a.now.Time()})
+}
+
+func (a archiveWriter) writeFile(name string, content []byte) error {
+	file, err := a.createFile(name)
+	if err == nil {
+		_, err = file.Write(content)
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package export
+
+import (
+	"crypto/ed25519"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	manifestVersion = 1
+	manifestName    = "manifest.json"
+	// signatureName holds the 64-byte Ed25519 signature of the manifest file's bytes.
+	signatureName = "manifest.sig"
+)
+
+// States of a Gap that this package acts on. The others are those of a recording's timeline.
+const (
+	// StateNotUploaded marks pending backfill: a later export may contain this range.
+	StateNotUploaded = "not_uploaded"
+	// StateUndecodable marks recorded frames that are left out because a frame they depend on is missing.
+	StateUndecodable = "undecodable"
+)
+
+// Manifest describes an export.
+type Manifest struct {
+	Version    int               `json:"version"`
+	PublicKey  ed25519.PublicKey `json:"public_key"`
+	CreatedAt  media.Timestamp   `json:"created_at"`
+	ExportedBy string            `json:"exported_by"`
+	CaseNumber string            `json:"case_number,omitempty"`
+	Range      media.TimeRange   `json:"range"`
+	Cameras    []CameraEntry     `json:"cameras"`
+}
+
+// CameraEntry describes the export of one camera.
+type CameraEntry struct {
+	Camera
+	Files []File `json:"files"`
+	// Gaps are the parts of the range without pictures, by start time.
+	Gaps []Gap `json:"gaps"`
+	// PendingBackfill is set if any gap has StateNotUploaded.
+	PendingBackfill bool `json:"pending_backfill"`
+	// UndecodableFrameCount counts the recorded video frames that are in no file.
+	UndecodableFrameCount int `json:"undecodable_frame_count"`
+}
+
+// Gap is a time range without pictures.
+type Gap struct {
+	media.TimeRange
+	State string `json:"state"`
+}
+
+// File describes one MP4 file.
+type File struct {
+	Name   string `json:"name"`
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+	// FirstCaptureTime is the capture time of the picture at playback position 0.
+	FirstCaptureTime media.Timestamp `json:"first_capture_time"`
+	LastCaptureTime  media.Timestamp `json:"last_capture_time"`
+	FirstSequence    media.Sequence  `json:"first_sequence,string"`
+	LastSequence     media.Sequence  `json:"last_sequence,string"`
+	FrameCount       int             `json:"frame_count"`
+	// MaxTimeUncertaintyMs bounds the error of the capture times that are not estimated.
+	MaxTimeUncertaintyMs    int64 `json:"max_time_uncertainty_ms"`
+	EstimatedTimeFrameCount int   `json:"estimated_time_frame_count"`
+	ProvisionalFrameCount   int   `json:"provisional_frame_count"`
+}
+
+func (f *File) addFrame(frame *media.Frame) {
+	if f.FrameCount == 0 {
+		f.FirstCaptureTime, f.FirstSequence = frame.CaptureTime, frame.Sequence
+	}
+	f.LastCaptureTime, f.LastSequence = frame.CaptureTime, frame.Sequence
+	f.FrameCount++
+	if frame.Flags&media.FlagEstimatedTime != 0 {
+		f.EstimatedTimeFrameCount++
+	} else {
+		f.MaxTimeUncertaintyMs = max(f.MaxTimeUncertaintyMs, frame.TimeUncertainty.Milliseconds())
+	}
+	if frame.Flags&media.FlagProvisional != 0 {
+		f.ProvisionalFrameCount++
+	}
+}

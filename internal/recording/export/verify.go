@@ -1,0 +1,140 @@
+package export
+
+import (
+	"archive/zip"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+)
+
+const maxManifestBytes = 256 << 20
+
+// Verify checks the export at path, which is an archive or the directory it was extracted to: the
+// manifest's signature, each listed file's size and SHA-256, and that no other file is present. With a
+// nil trustedKey it accepts any signer, so the caller must then judge Manifest.PublicKey.
+func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Manifest{}, err
+	}
+	var names []string
+	if info.IsDir() {
+		entries, err := os.ReadDir(path)
+		if err != nil {
+			return Manifest{}, err
+		}
+		for _, entry := range entries {
+			names = append(names, entry.Name())
+		}
+		return verifyFiles(os.DirFS(path), names, trustedKey)
+	}
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("the file is not an export archive, or its download is incomplete: %w", err)
+	}
+	defer archive.Close()
+	for _, file := range archive.File {
+		names = append(names, file.Name)
+	}
+	return verifyFiles(archive, names, trustedKey)
+}
+
+func verifyFiles(files fs.FS, names []string, trustedKey ed25519.PublicKey) (Manifest, error) {
+	manifest, err := readManifest(files, trustedKey)
+	if err != nil {
+		return Manifest{}, err
+	}
+	isExpected := map[string]bool{manifestName: true, signatureName: true}
+	var errs []error
+	for _, camera := range manifest.Cameras {
+		for _, file := range camera.Files {
+			if isExpected[file.Name] {
+				return Manifest{}, fmt.Errorf("the manifest lists %q twice", file.Name)
+			}
+			isExpected[file.Name] = true
+			errs = append(errs, verifyDigest(files, file))
+		}
+	}
+	for _, name := range names {
+		// A second archive entry with a listed name could replace the verified one on extraction.
+		if !isExpected[name] {
+			errs = append(errs, fmt.Errorf("file %q was added: the manifest does not cover it", name))
+		}
+		delete(isExpected, name)
+	}
+	return manifest, errors.Join(errs...)
+}
+
+func readManifest(files fs.FS, trustedKey ed25519.PublicKey) (Manifest, error) {
+	encoded, manifestErr := readFile(files, manifestName, maxManifestBytes)
+	signature, signatureErr := readFile(files, signatureName, ed25519.SignatureSize)
+	if err := errors.Join(manifestErr, signatureErr); err != nil {
+		return Manifest{}, err
+	}
+	var manifest Manifest
+	switch err := json.Unmarshal(encoded, &manifest); {
+	case err != nil:
+		return Manifest{}, fmt.Errorf("parse %s: %w", manifestName, err)
+	case manifest.Version != manifestVersion:
+		return Manifest{}, fmt.Errorf("manifest version %d is not the supported version %d", manifest.Version, manifestVersion)
+	case len(manifest.PublicKey) != ed25519.PublicKeySize || !ed25519.Verify(manifest.PublicKey, encoded, signature):
+		return Manifest{}, fmt.Errorf("%s was altered: its signature does not match", manifestName)
+	case trustedKey != nil && !trustedKey.Equal(manifest.PublicKey):
+		return Manifest{}, fmt.Errorf("the export is signed by key %s, not by the trusted key %s", FormatKey(manifest.PublicKey), FormatKey(trustedKey))
+	}
+	return manifest, nil
+}
+
+func readFile(files fs.FS, name string, limitBytes int64) ([]byte, error) {
+	file, err := files.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, limitBytes+1))
+	if err == nil && int64(len(content)) > limitBytes {
+		err = fmt.Errorf("size exceeds the limit of %d bytes", limitBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	return content, nil
+}
+
+func verifyDigest(files fs.FS, expected File) error {
+	file, err := files.Open(expected.Name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrInvalid) {
+		return fmt.Errorf("file %q is missing", expected.Name)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	digest := sha256.New()
+	size, err := io.Copy(digest, io.LimitReader(file, expected.Bytes+1))
+	if err != nil && !errors.Is(err, zip.ErrChecksum) {
+		return fmt.Errorf("read %q: %w", expected.Name, err)
+	}
+	if actual := hex.EncodeToString(digest.Sum(nil)); size != expected.Bytes || actual != expected.SHA256 {
+		return fmt.Errorf("file %q was altered: its SHA-256 is not %q", expected.Name, expected.SHA256)
+	}
+	return nil
+}
+
+// FormatKey returns key in base64, as the manifest has it.
+func FormatKey(key ed25519.PublicKey) string { return base64.StdEncoding.EncodeToString(key) }
+
+// ParseKey is the inverse of FormatKey.
+func ParseKey(text string) (ed25519.PublicKey, error) {
+	key, err := base64.StdEncoding.DecodeString(text)
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("public key %q is not %d bytes in base64", text, ed25519.PublicKeySize)
+	}
+	return key, nil
+}
