@@ -25,7 +25,7 @@ type AuditEvent struct {
 // AuditPage holds events, newest first.
 type AuditPage struct {
 	Events []AuditEvent `json:"events"`
-	// Next continues the search. It is empty on the last page.
+	// Next continues the search. It is empty on the last page; a slow search may end a page early.
 	Next string `json:"next,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strings"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -19,6 +20,7 @@ import (
 const (
 	defaultAuditPageSize = 100
 	maxAuditPageSize     = 10_000
+	auditPageTimeLimit   = 3 * time.Second
 )
 
 // newEvent describes an action of the caller. camera may be nil, or hold only a group.
@@ -95,20 +97,12 @@ func (s *Server) searchAudit(c *call) (client.AuditPage, error) {
 		return id, err == nil
 	})
 	pageSize := cmp.Or(int(c.query.readInteger("limit", maxAuditPageSize)), defaultAuditPageSize)
-	page := client.AuditPage{Events: []client.AuditEvent{}}
 	if c.query.err != nil {
-		return page, c.query.err
+		return client.AuditPage{}, c.query.err
 	}
-	for match, err := range s.Audit.Search(c.ctx, query) {
-		if err != nil {
-			return page, fmt.Errorf("search the audit log: %w", err)
-		}
-		if page.Events = append(page.Events, client.AuditEvent(match.Event)); len(page.Events) == pageSize {
-			page.Next = hex.EncodeToString(match.ID)
-			break
-		}
-	}
-	return page, nil
+	page, err := s.Audit.SearchPage(c.ctx, query, pageSize, auditPageTimeLimit)
+	events := convertSlice(page.Events, func(event audit.Event) client.AuditEvent { return client.AuditEvent(event) })
+	return client.AuditPage{Events: events, Next: hex.EncodeToString(page.Next)}, err
 }
 
 func (s *Server) exportAudit(c *call) error {

@@ -38,7 +38,7 @@ func truncateText(text string) string {
 }
 
 // WriteCSV writes events as a spreadsheet, with a byte order mark that identifies it as UTF-8.
-func WriteCSV(output io.Writer, events iter.Seq2[Match, error]) error {
+func WriteCSV(output io.Writer, events iter.Seq2[Event, error]) error {
 	writer := csv.NewWriter(output)
 	if err := writer.Write([]string{"\ufefftime", "actor", "action", "camera_id", "camera_name", "group", "detail", "source", "node"}); err != nil {
 		return err

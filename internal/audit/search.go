@@ -2,12 +2,15 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,35 +28,50 @@ type Query struct {
 	Camera        media.CameraID
 	// Text matches any part of any text field, in any letter case.
 	Text string
-	// Before continues a search after the Match with this ID.
+	// Before is the Page.Next of an earlier search.
 	Before []byte
 	// CoversGroup, if set, limits the events by Event.Group.
 	CoversGroup func(group string) bool
 }
 
-// Match is an event and its ID, which is the same on every node.
-type Match struct {
-	Event
-	ID []byte
+// Page is a part of a search result, newest first.
+type Page struct {
+	Events []Event
+	// Next is the Query.Before that continues the search on any node, or nil at its end.
+	Next []byte
 }
 
-// Search returns the matching events in this node's copy, newest first. An error is the last value.
-func (l *Log) Search(ctx context.Context, query Query) iter.Seq2[Match, error] {
-	return func(yield func(Match, error) bool) {
-		for cursor := newSearchCursor(query); !cursor.isDone(); {
-			var matches []Match
-			err := ctx.Err()
-			if err == nil {
-				matches, err = cursor.scanKeys(l.database)
-			}
+// SearchPage searches this node's copy until it has limit events or timeLimit has passed. Text and
+// CoversGroup have no index, so a page may end early and still have a Next.
+func (l *Log) SearchPage(ctx context.Context, query Query, limit int, timeLimit time.Duration) (Page, error) {
+	cursor, start := newSearchCursor(query), time.Now()
+	for !cursor.isDone() {
+		if err := cmp.Or(ctx.Err(), cursor.scanKeys(l.database, limit)); err != nil {
+			return Page{}, fmt.Errorf("search the audit log: %w", err)
+		}
+		if !cursor.isDone() && (len(cursor.matches) == limit || time.Since(start) >= timeLimit) {
+			return Page{Events: cursor.matches, Next: cursor.upper[len(cursor.prefix):]}, nil
+		}
+	}
+	return Page{Events: cursor.matches}, nil
+}
+
+// Search returns all matching events, newest first. An error is the last value.
+func (l *Log) Search(ctx context.Context, query Query) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for remaining := query; ; {
+			page, err := l.SearchPage(ctx, remaining, keysPerScan, 0)
 			if err != nil {
-				yield(Match{}, err)
+				yield(Event{}, err)
 				return
 			}
-			for _, match := range matches {
-				if !yield(match, nil) {
+			for _, event := range page.Events {
+				if !yield(event, nil) {
 					return
 				}
+			}
+			if remaining.Before = page.Next; page.Next == nil {
+				return
 			}
 		}
 	}
@@ -65,6 +83,7 @@ type searchCursor struct {
 	prefix, lower, upper []byte
 	// encodedText is Text as it appears inside a JSON string.
 	encodedText []byte
+	matches     []Event
 }
 
 func newSearchCursor(query Query) *searchCursor {
@@ -89,21 +108,19 @@ func newSearchCursor(query Query) *searchCursor {
 
 func (c *searchCursor) isDone() bool { return bytes.Compare(c.lower, c.upper) >= 0 }
 
-// scanKeys advances the cursor by at most keysPerScan keys.
-func (c *searchCursor) scanKeys(database *database) ([]Match, error) {
-	var matches []Match
-	err := database.scanRange(c.lower, c.upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
+// scanKeys advances the cursor by keysPerScan keys, or until it has limit matches.
+func (c *searchCursor) scanKeys(database *database, limit int) error {
+	return database.scanRange(c.lower, c.upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
 		iterator.Last()
 		for keyCount := 1; iterator.Valid(); keyCount++ {
-			id := iterator.Key()[len(c.prefix):]
-			event, isMatch, err := c.testEntry(db, id, iterator.Value())
+			event, isMatch, err := c.testEntry(db, iterator.Key()[len(c.prefix):], iterator.Value())
 			if err != nil {
 				return err
 			}
 			if isMatch {
-				matches = append(matches, Match{Event: event, ID: slices.Clone(id)})
+				c.matches = append(c.matches, event)
 			}
-			if keyCount == keysPerScan {
+			if keyCount == keysPerScan || len(c.matches) == limit {
 				c.upper = slices.Clone(iterator.Key())
 				return nil
 			}
@@ -112,7 +129,6 @@ func (c *searchCursor) scanKeys(database *database) ([]Match, error) {
 		c.upper = c.lower
 		return nil
 	})
-	return matches, err
 }
 
 // testEntry loads and tests one event. value is empty in a secondary index.

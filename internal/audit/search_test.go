@@ -57,10 +57,15 @@ func TestSearchResumesAmongEventsWithTheSameTime(t *testing.T) {
 	log := newFilledLog(t, events...)
 	all := searchDetails(t, log, Query{})
 	require.Len(t, all, len(events))
-	for first := range log.Search(t.Context(), Query{}) {
-		require.Equal(t, all[1:], searchDetails(t, log, Query{Actor: "desk1", Before: first.ID}))
-		break
-	}
+	page, err := log.SearchPage(t.Context(), Query{}, 3, waitTimeout)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 3)
+	require.Equal(t, all[3:], searchDetails(t, log, Query{Actor: "desk1", Before: page.Next}))
+
+	page, err = log.SearchPage(t.Context(), Query{Text: "absent"}, 3, 0)
+	require.NoError(t, err)
+	require.Empty(t, page.Events)
+	require.Equal(t, all[keysPerScan:], searchDetails(t, log, Query{Before: page.Next}))
 }
 
 func TestCSVKeepsFormulasAsText(t *testing.T) {
