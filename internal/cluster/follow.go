@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 )
 
@@ -76,10 +75,10 @@ func (s *store) applyChanges(changes member.Changes) {
 }
 
 // copyFrom catches up with another node's copy of the control state. It needs no quorum.
-func (s *store) copyFrom(ctx context.Context, node control.NodeInfo) error {
+func (s *store) copyFrom(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	snapshot, err := copyMethod.Call(ctx, s.endpoints.client, node.ControlAddress, struct{}{})
+	snapshot, err := copyMethod.Call(ctx, s.endpoints.client, address, struct{}{})
 	if err == nil {
 		s.applyChanges(member.Changes{Snapshot: &snapshot})
 	}

@@ -131,6 +131,14 @@ func (l *localMember) createMember(name string, leader voters.View) error {
 	return l.startMember(leader.Members)
 }
 
+// resumeMember starts the stored member. Generation 0 thus marks a founder that has never run.
+func (l *localMember) resumeMember() error {
+	if err := l.updateRecord(func(record *statedir.Membership) { record.Position.Generation++ }); err != nil {
+		return err
+	}
+	return l.startMember(nil)
+}
+
 // startMember starts the member in the record. peers is nil for one that has run before.
 func (l *localMember) startMember(peers []voters.Member) error {
 	status, storedName := l.getStatus()

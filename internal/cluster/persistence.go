@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
 )
 
@@ -21,6 +22,9 @@ const (
 // persistPeriodically keeps the control directory current until ctx ends.
 func (c *Cluster) persistPeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
+	// A change to the nodes is saved at once, because a restart looks for its witnesses among them.
+	nodesChanged := make(chan struct{}, 1)
+	defer c.store.Watch(control.NodeSchema.Prefix, func(control.Update) { sendWakeUp(nodesChanged) })()
 	var nextStateSave time.Time
 	for {
 		reserved, err := c.directory.AdjustReserve()
@@ -34,7 +38,11 @@ func (c *Cluster) persistPeriodically(ctx context.Context) {
 			c.metrics.diskErrors.Inc()
 			warnings.Do(func() { c.config.Logger.Error("cannot update the control directory", "error", err) })
 		}
-		if !sleepFor(ctx, saveInterval) {
+		select {
+		case <-time.After(saveInterval):
+		case <-nodesChanged:
+			nextStateSave = time.Time{}
+		case <-ctx.Done():
 			return
 		}
 	}

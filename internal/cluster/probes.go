@@ -42,7 +42,7 @@ func newProber(store *store, local *localMember) *prober {
 
 func (p *prober) getOwnStatus() voters.Status {
 	status, _ := p.local.getStatus()
-	status.Revision = p.store.mirror.Revision()
+	status.Address, status.Revision = p.local.template.Address, p.store.mirror.Revision()
 	return status
 }
 
@@ -51,12 +51,17 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 		p.recordStatus(request.Sender, p.received)
 	}
 	if request.Urgent {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+		sendWakeUp(p.wake)
 	}
 	return p.getOwnStatus(), nil
+}
+
+// sendWakeUp fills a channel of capacity 1, unless it is full.
+func sendWakeUp(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
 }
 
 // recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.

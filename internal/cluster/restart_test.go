@@ -103,3 +103,22 @@ func TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne(t *testing.T) {
 	assert.Equal(t, "acknowledged", rolledBack.getValue("key"))
 	c.waitUntilSettled()
 }
+
+func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	first := c.nodes[0]
+	first.stop()
+	rollBack := first.copyDisk()
+	first.start()
+	foundingName := first.getStatus().MemberName
+	startTogether(c.joinNode(""), c.joinNode(""))
+	c.waitUntilSettled()
+	first.crash()
+	c.nodes[1].putValue("key", "acknowledged")
+
+	rollBack()
+	first.start()
+	assert.NotEqual(t, foundingName, first.getStatus().MemberName)
+	assert.Equal(t, "acknowledged", first.getValue("key"))
+}

@@ -70,7 +70,7 @@ func (s *supervisor) run(ctx context.Context) error {
 // runRound reports whether it changed a member.
 func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	answers, heard := s.probePeers(ctx)
-	copyErr := s.adoptNewerState(ctx, answers)
+	copyErr := s.adoptNewerState(ctx, heard)
 	changed, memberErr := s.updateOwnMember(heard)
 	own := s.prober.getOwnStatus()
 	if own.View.HasLeader {
@@ -114,20 +114,20 @@ func (s *supervisor) probePeers(ctx context.Context) (answers, heard map[control
 }
 
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a
-// quorum, and after a restore has started a new lineage.
-func (s *supervisor) adoptNewerState(ctx context.Context, answers map[control.NodeID]voters.Status) error {
+// quorum, after a restore has started a new lineage, and when the node table lacks that peer.
+func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.NodeID]voters.Status) error {
 	revision := s.store.mirror.Revision()
 	newest := voters.Status{Revision: revision}
-	for _, status := range answers {
+	for _, status := range peers {
 		if status.Revision > newest.Revision {
 			newest = status
 		}
 	}
-	source, found := s.store.nodes.Get(newest.Node)
-	if !found || s.store.endpoints.hasQuorum() && member.GetLineage(newest.Revision) == member.GetLineage(revision) {
+	_, listed := s.store.nodes.Get(newest.Node)
+	if newest.Node == 0 || listed && s.store.endpoints.hasQuorum() && member.GetLineage(newest.Revision) == member.GetLineage(revision) {
 		return nil
 	}
-	return s.store.copyFrom(ctx, source)
+	return s.store.copyFrom(ctx, newest.Address)
 }
 
 // updateOwnMember starts or discards this node's member, and reports whether it did.
@@ -156,7 +156,7 @@ func (s *supervisor) updateOwnMember(peers map[control.NodeID]voters.Status) (bo
 		return false, nil
 	case voters.FateResume:
 		s.logger.Info("etcd has no leader; resuming the member on disk", "member", storedName)
-		err = s.local.startMember(nil)
+		err = s.local.resumeMember()
 	case voters.FateDiscardRemoved:
 		s.logger.Info("deleting an etcd member that has been removed", "member", storedName)
 		err = s.local.discardMember()

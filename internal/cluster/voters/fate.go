@@ -63,7 +63,7 @@ func DecideMemberFate(own OwnMember, nodes []control.NodeInfo, peers map[control
 }
 
 func hasEnoughWitnesses(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) bool {
-	voterCount, answerCount, intactCount := 1, 1, 1
+	voterCount, answerCount, intactCount, runningCount := 1, 1, 1, 0
 	for _, node := range nodes {
 		if !node.Voter || node.ID == own.Node {
 			continue
@@ -74,10 +74,14 @@ func hasEnoughWitnesses(own OwnMember, nodes []control.NodeInfo, peers map[contr
 			if peer.State != MemberAbsent {
 				intactCount++
 			}
+			if peer.State == MemberRunning {
+				runningCount++
+			}
 		}
 	}
 	if voterCount == 1 {
 		return own.Position.Generation == 0 || own.Waited >= soleVoterTimeout
 	}
-	return answerCount == voterCount || own.Waited >= missingVoterTimeout && intactCount > voterCount/2
+	// A running majority with no leader is most likely in an election, and will replace this member.
+	return answerCount == voterCount && runningCount <= voterCount/2 || own.Waited >= missingVoterTimeout && intactCount > voterCount/2
 }

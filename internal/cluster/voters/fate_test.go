@@ -30,6 +30,7 @@ func TestDecideMemberFate(t *testing.T) {
 		{"all voters answer", peers{2: newWitness(position), 3: stored}, 0, FateResume},
 		{"a majority waits for the last voter", peers{2: stored}, 0, FateKeep},
 		{"a majority goes on without it", peers{2: stored}, missingVoterTimeout, FateResume},
+		{"the others are in an election", peers{2: {State: MemberRunning}, 3: {State: MemberRunning}}, 0, FateKeep},
 		{"an empty disk is no witness", peers{2: {}}, time.Hour, FateKeep},
 		{"a later generation was seen", peers{2: stored, 3: stored, 4: newWitness(DiskPosition{10, 6})}, 0, FateDiscardRolledBack},
 		{"a later member was seen", peers{2: newWitness(DiskPosition{11, 0})}, 0, FateDiscardRolledBack},

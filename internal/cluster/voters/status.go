@@ -81,8 +81,9 @@ const (
 
 // Status is what nodes tell each other about once a second.
 type Status struct {
-	Node  control.NodeID
-	State MemberState
+	Node    control.NodeID
+	Address string
+	State   MemberState
 	// MemberName is the name of the running member, or else the name under which the node offers
 	// to join, if it does. It is never the name of a stored member.
 	MemberName string
