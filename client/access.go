@@ -72,6 +72,8 @@ type DownloadLinkRequest struct {
 // Link is a URL that holds a credential, relative to the base URL of any node.
 type Link struct {
 	URL string `json:"url"`
+	// EstimatedBytes is the approximate size of the export that URL downloads, if it is one.
+	EstimatedBytes int64 `json:"estimated_bytes"`
 }
 
 // User is a local or single sign-on account.

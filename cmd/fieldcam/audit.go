@@ -23,7 +23,8 @@ func newAuditCommand() *cobra.Command {
 			filter.Camera = ids[0]
 		}
 		if csvPath != "" {
-			return saveDownload(in, csvPath, func() (*client.Download, error) { return in.client.ExportAudit(in.ctx, filter) })
+			_, err := saveDownload(in, csvPath, func() (*client.Download, error) { return in.client.ExportAudit(in.ctx, filter) })
+			return err
 		}
 		page, err := in.client.SearchAudit(in.ctx, filter, "", limit)
 		if err != nil {

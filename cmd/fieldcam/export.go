@@ -39,7 +39,15 @@ func newExportCommand() *cobra.Command {
 	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
 		runOnCameras(func(in invocation, ids []client.CameraID) error {
 			request.Cameras = ids
-			return saveDownload(in, outputPath, func() (*client.Download, error) { return in.client.Export(in.ctx, request) })
+			key, err := in.client.GetExportKey(in.ctx)
+			if err != nil {
+				return err
+			}
+			path, err := saveDownload(in, outputPath, func() (*client.Download, error) { return in.client.Export(in.ctx, request) })
+			if err == nil && path != "-" {
+				in.PrintErrf("Check it with: fieldcam verify %q --public-key %s\n", path, key.PublicKey)
+			}
+			return err
 		}))
 	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
@@ -47,37 +55,37 @@ func newExportCommand() *cobra.Command {
 	return addPeriodFlags(command, &request.Period)
 }
 
-// saveDownload writes a new file that appears only once it is complete.
-func saveDownload(in invocation, path string, startDownload func() (*client.Download, error)) error {
+// saveDownload writes a new file that appears only once it is complete, and returns its path.
+func saveDownload(in invocation, path string, startDownload func() (*client.Download, error)) (string, error) {
 	if err := checkFileAbsent(path); err != nil {
-		return err
+		return path, err
 	}
 	download, err := startDownload()
 	if err != nil {
-		return err
+		return path, err
 	}
 	defer download.Close()
 	if path == "-" {
 		_, err := copyWithProgress(in, in.OutOrStdout(), download)
-		return err
+		return path, err
 	}
 	path = cmp.Or(path, filepath.Base(download.FileName))
 	if err := checkFileAbsent(path); err != nil {
-		return err
+		return path, err
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
-		return err
+		return path, err
 	}
 	defer func() { _ = file.Cleanup() }()
 	size, err := copyWithProgress(in, file, download)
 	if err != nil {
-		return fmt.Errorf("download %s: %w", path, err)
+		return path, fmt.Errorf("download %s: %w", path, err)
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
+		return path, err
 	}
-	return in.printResult(map[string]any{"path": path, "size_bytes": size}, func(table textTable) {
+	return path, in.printResult(map[string]any{"path": path, "size_bytes": size}, func(table textTable) {
 		table.addRow(fmt.Sprintf("Wrote %s (%s).", path, formatByteCount(size)))
 	})
 }

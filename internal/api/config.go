@@ -8,7 +8,9 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
+	"io"
 	"io/fs"
 	"iter"
 	"log/slog"
@@ -28,6 +30,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/export"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -84,6 +87,9 @@ type Recording interface {
 	Timeline(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Interval, error)
 	ListFixes(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Fix, error)
 	FindCameras(ctx context.Context, area recording.Area, period media.TimeRange) ([]recording.Sighting, error)
+	Export(ctx context.Context, output io.Writer, request export.Request) error
+	EstimateExportSize(ctx context.Context, request export.Request) (int64, error)
+	ExportPublicKey() ed25519.PublicKey
 	AddHold(ctx context.Context, hold recording.Hold) (recording.Hold, error)
 	ReleaseHold(ctx context.Context, id string) error
 	ListHolds() []recording.Hold

@@ -79,8 +79,8 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 		if c.principal, err = s.authenticateCall(c); err != nil {
 			return err
 		}
-		if !c.principal.Role.Includes(route.role) {
-			return apierror.Errorf(apierror.Forbidden, "%s requires the %s role, and %s is a %s", route.pattern, route.role, c.principal.Name, c.principal.Role)
+		if err := c.requireRole(route.role); err != nil {
+			return err
 		}
 	}
 	if !route.isRedirect {
@@ -127,10 +127,17 @@ func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
 	return auth.Principal{}, apierror.Errorf(apierror.Unauthenticated, `the request has no "Authorization: Bearer" header`)
 }
 
+func (c *call) requireRole(role auth.Role) error {
+	if !c.principal.Role.Includes(role) {
+		return apierror.Errorf(apierror.Forbidden, "this operation requires the %s role, and %s is a %s", role, c.principal.Name, c.principal.Role)
+	}
+	return nil
+}
+
 // requireAllGroups guards operations that affect every camera group.
 func (c *call) requireAllGroups() error {
 	if !c.principal.CoversGroup(auth.AllGroups) {
-		return apierror.Errorf(apierror.Forbidden, "%s requires access to all camera groups", c.request.Pattern)
+		return apierror.Errorf(apierror.Forbidden, "this operation requires access to all camera groups, and %s has %q", c.principal.Name, c.principal.Groups)
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ var codeByCause = map[error]apierror.Code{
 	ownership.ErrUnknownSpool:    apierror.NotFound,
 	ownership.ErrRevoked:         apierror.Conflict,
 	recording.ErrInvalidArgument: apierror.Invalid,
+	recording.ErrBusy:            apierror.RateLimited,
 	recording.ErrNotFound:        apierror.NotFound,
 }
 

@@ -54,6 +54,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/live", viewer, serveStream("", s.serveLive)},
 		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end")},
 		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage, "start", "end")},
+		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage, "camera", "start", "end", "case_number")},
+		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 
 		{"GET /api/v1/positions", viewer, serveJSON(s.listPositions)},
 		{"GET /api/v1/positions/search", viewer, serveJSON(s.searchPositions, "bbox", "latitude", "longitude", "radius_m", "start", "end")},

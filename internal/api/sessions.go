@@ -68,16 +68,27 @@ func (s *Server) createSignInLink(c *call, request client.SignInLinkRequest) (cl
 // formatSignInURL puts the code in the fragment, which browsers send to no server or proxy.
 func formatSignInURL(code string) string { return "/#code=" + code }
 
-// createDownloadLink checks no permission: the route does when the link is used.
+// createDownloadLink grants nothing: the route checks the permissions when the link is used. An
+// export is validated here too, because a browser does not show the error of a download.
 func (s *Server) createDownloadLink(c *call, request client.DownloadLinkRequest) (client.Link, error) {
 	target, err := url.ParseRequestURI(request.Path)
 	if err != nil || !strings.HasPrefix(request.Path, "/api/v1/") {
 		return client.Link{}, apierror.Errorf(apierror.Invalid, "path %q is not a path under /api/v1/", request.Path)
 	}
+	var plan exportPlan
 	query := target.Query()
+	if target.Path == exportPath {
+		c.query.values = query
+		if err := c.requireRole(supervisor); err != nil {
+			return client.Link{}, err
+		}
+		if plan, err = s.planExport(c); err != nil {
+			return client.Link{}, err
+		}
+	}
 	query.Set(ticketParameter, s.auth.NewDownloadTicket(c.principal, target.Path+"?"+query.Encode()))
 	target.RawQuery = query.Encode()
-	return client.Link{URL: target.String()}, nil
+	return client.Link{URL: target.String(), EstimatedBytes: plan.estimatedBytes}, nil
 }
 
 func (s *Server) describeSession(session auth.Session) client.Session {

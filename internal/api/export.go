@@ -1,0 +1,67 @@
+package api
+
+import (
+	"strconv"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/export"
+)
+
+const exportPath = "/api/v1/export"
+
+// exportPlan is a validated export.
+type exportPlan struct {
+	export.Request
+	cameras        []*fleet.Camera
+	estimatedBytes int64
+}
+
+func (s *Server) planExport(c *call) (plan exportPlan, err error) {
+	plan.Request = export.Request{Range: c.query.readPeriod(), CaseNumber: c.query.readString("case_number"), ExportedBy: c.principal.Name}
+	if plan.cameras, err = c.findQueryCameras(); err != nil {
+		return exportPlan{}, err
+	}
+	plan.Cameras = convertSlice(plan.cameras, func(camera *fleet.Camera) export.Camera { return export.Camera{ID: camera.ID, Name: camera.Name} })
+	plan.estimatedBytes, err = s.Recording.EstimateExportSize(c.ctx, plan.Request)
+	return plan, err
+}
+
+func (s *Server) exportFootage(c *call) error {
+	plan, err := s.planExport(c)
+	if err != nil {
+		return err
+	}
+	detail := formatPeriod(plan.Range)
+	if plan.CaseNumber != "" {
+		detail += ", case " + plan.CaseNumber
+	}
+	for _, camera := range plan.cameras {
+		c.auditChange("footage.export", camera, detail)
+	}
+	c.waitForAudit()
+
+	c.response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(plan.estimatedBytes, 10))
+	c.setFileName("fieldcam-export-" + plan.Range.Start.Time().Format(fileTimeLayout) + ".zip")
+	return s.Recording.Export(c.ctx, streamWriter{c}, plan.Request)
+}
+
+func (c *call) findQueryCameras() ([]*fleet.Camera, error) {
+	if c.query.err != nil {
+		return nil, c.query.err
+	}
+	var ids []media.CameraID
+	for _, text := range c.query.values["camera"] {
+		id, err := parseCameraID(text)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return c.findCameras(ids)
+}
+
+func (s *Server) getExportKey(*call) (client.ExportKey, error) {
+	return client.ExportKey{PublicKey: export.FormatKey(s.Recording.ExportPublicKey())}, nil
+}
