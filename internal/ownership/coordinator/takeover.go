@@ -75,6 +75,11 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 	if !c.isDue(deadline) {
 		return record.Pair{}
 	}
+	// After a restart of both nodes, the former placement is balanced and holds the camera's recordings.
+	owner, replica := c.view.GetNode(current.Owner.Node), c.view.GetNode(current.Replica.Node)
+	if owner != nil && replica != nil && owner.CanPairWith(replica) && owner.GetPenalty()+replica.GetPenalty() == 0 {
+		return camera.newPair(owner, replica)
+	}
 	return c.completePair(camera, c.view.ChooseOwner(camera.id))
 }
 

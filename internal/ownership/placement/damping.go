@@ -23,10 +23,16 @@ type damping struct {
 	updatedAt media.Instant
 }
 
-// recordReturn doubles the delay if the absence that ends now was a false suspicion.
+// recordReturn raises the delay if the absence that ends now was a false suspicion. One alone costs a
+// later failover little. A repeated one raises the delay above the absence.
 func (d *damping) recordReturn(now media.Instant, absence time.Duration) {
-	if absence <= falseSuspicionLimit {
-		d.delay, d.updatedAt = min(max(2*d.getDelay(now), minSuspicionDelay), maxSuspicionDelay), now
+	if absence > falseSuspicionLimit {
+		return
+	}
+	previous := d.getDelay(now)
+	d.delay, d.updatedAt = minSuspicionDelay, now
+	if previous >= minSuspicionDelay/2 {
+		d.delay = min(max(d.delay, previous, 2*absence), maxSuspicionDelay)
 	}
 }
 

@@ -99,9 +99,9 @@ func (v *View) IsReachedByPeer(id mesh.NodeID) bool {
 	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.Reachable && slices.Contains(node.Reaches, id) })
 }
 
-// IsComplete reports whether every node is reachable.
+// IsComplete reports whether every node reaches every other.
 func (v *View) IsComplete() bool {
-	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable })
+	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })
 }
 
 // GetReachablePeers returns the other reachable nodes, in rising order.

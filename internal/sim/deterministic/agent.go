@@ -1,0 +1,138 @@
+package deterministic
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	pathCount     = 2
+	pathLoss      = 0.01
+	frameInterval = 100 * time.Millisecond
+	gopLength     = 10
+)
+
+// agent is one device that holds a camera's key.
+type agent struct {
+	sim           *Simulation
+	camera        *camera
+	fileSystem    *vfs.MemFS
+	key           wire.StreamKey
+	keyGeneration uint32
+	// core is nil while the agent is not running.
+	core          *core.Core
+	capturedCount int
+	timerAt       media.Instant
+	// highestEpoch is the highest epoch that the current run has accepted.
+	highestEpoch media.Epoch
+
+	edges  [pathCount]*node
+	delays [pathCount]time.Duration
+	// outages counts overlapping losses of all paths.
+	outages int
+}
+
+func newAgent(c *camera) *agent {
+	a := &agent{sim: c.sim, camera: c, fileSystem: vfs.NewCrashableMem(), key: c.key, keyGeneration: c.keyGeneration, timerAt: media.Never}
+	for path := range pathCount {
+		a.edges[path], a.delays[path] = a.sim.drawNode(), a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
+	}
+	return a
+}
+
+// startRun starts the agent unless it is running.
+func (a *agent) startRun() {
+	if a.core != nil {
+		return
+	}
+	s := a.sim
+	run, err := core.New(s.now, core.Config{
+		Key: a.key.Encode(), FS: a.fileSystem, Directory: "/spool", SpoolLimit: unlimitedBytes, PathCount: pathCount, MaxBitrate: 100_000,
+		WallClock: s.getClusterTime().Add(s.drawDuration(-24*time.Hour, 24*time.Hour)), Random: s.keyRandom,
+		Observer: core.Observer{
+			OnFirstSent: func(_ media.Instant, _ core.FrameID, sequence media.Sequence, _ media.Epoch) {
+				a.camera.recordFirstSend(a, sequence)
+			},
+			OnDurable: func(_ media.Instant, _ core.FrameID, sequence media.Sequence, epoch media.Epoch) {
+				a.camera.checkAcknowledgement(sequence, epoch)
+			},
+			OnSession: func(_ media.Instant, session core.SessionInfo) { a.camera.checkSession(a, session) },
+		},
+	})
+	if !s.requireSuccess(err) {
+		return
+	}
+	a.core, a.capturedCount, a.highestEpoch = run, 0, 0
+	s.scheduleEvery(frameInterval, func() bool {
+		if a.core == run && a.camera.isCapturing {
+			a.captureFrame()
+		}
+		return a.core == run
+	})
+	a.sendDatagrams()
+}
+
+// killRun ends the run without closing the spool.
+func (a *agent) killRun(isPowerLoss bool) {
+	a.sim.writeTrace("agent of camera %d is killed, power loss %v", a.camera.id, isPowerLoss)
+	a.core, a.fileSystem = nil, cloneAfterCrash(a.fileSystem, isPowerLoss)
+}
+
+func (a *agent) captureFrame() {
+	isKeyframe := a.capturedCount%gopLength == 0
+	a.capturedCount++
+	_, err := a.core.Capture(a.sim.now, core.Sample{Keyframe: isKeyframe, Captured: a.sim.now, Payload: a.camera.newPayload(a, isKeyframe)})
+	a.sim.requireSuccess(err)
+	a.sendDatagrams()
+}
+
+func (a *agent) sendDatagrams() {
+	s := a.sim
+	for {
+		datagram, isDue := a.core.NextDatagram(s.now, s.packetBuffer[:])
+		if !isDue {
+			break
+		}
+		edge, data := a.edges[datagram.Path], bytes.Clone(datagram.Payload)
+		a.crossPath(datagram.Path, func() {
+			if p := edge.process; p != nil {
+				p.deliverInput(func() { p.ingest.handleDatagram(route{edge.info.ID, a}, data) })
+			}
+		})
+	}
+	for path, isDue := a.core.NextRebind(s.now); isDue; path, isDue = a.core.NextRebind(s.now) {
+		a.edges[path] = s.drawNode()
+	}
+	if deadline := max(a.core.Deadline(), s.now.Add(pollInterval)); deadline < a.timerAt {
+		a.timerAt = deadline
+		s.scheduleAt(deadline, func() {
+			if a.timerAt == deadline {
+				if a.timerAt = media.Never; a.core != nil {
+					a.sendDatagrams()
+				}
+			}
+		})
+	}
+}
+
+func (a *agent) receiveDatagram(path wire.PathID, data []byte) {
+	a.crossPath(int(path), func() {
+		if a.core != nil {
+			a.core.HandleDatagram(a.sim.now, int(path), data)
+			a.sendDatagrams()
+		}
+	})
+}
+
+// crossPath calls arrive after the path's delay, unless the datagram is lost.
+func (a *agent) crossPath(path int, arrive func()) {
+	if a.outages == 0 && !a.sim.drawBool(pathLoss) {
+		a.sim.scheduleAfter(a.delays[path], arrive)
+	}
+}

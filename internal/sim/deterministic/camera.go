@@ -1,0 +1,96 @@
+package deterministic
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wire"
+)
+
+// camera is one camera's devices, its viewer and the ground truth that the checks use.
+type camera struct {
+	sim           *Simulation
+	id            media.CameraID
+	key           wire.StreamKey
+	keyGeneration uint32
+	decrypter     wire.BacklogDecrypter
+	agent         *agent
+	viewer        *viewer
+	isCapturing   bool
+	// isChangingKey is set from the start of a revocation or rotation until the agent has the new key.
+	isChangingKey bool
+
+	// captures is indexed by the number at the start of each payload.
+	captures     []capture
+	sentFrames   map[media.Sequence]*sentFrame
+	acknowledged media.SequenceSet
+	owners       map[media.Epoch]uint64
+	// endedAt holds, for each epoch, when the control store first said that it had stopped.
+	endedAt map[media.Epoch]media.Instant
+	// firstValidGeneration is one more than the last key generation whose revocation has succeeded.
+	firstValidGeneration uint32
+}
+
+type capture struct {
+	at      media.Instant
+	payload []byte
+	// isRequired is false for a frame that a fault on the device may have destroyed, or a clone's.
+	isRequired bool
+}
+
+// sentFrame is the state of the world when a sequence was first sent.
+type sentFrame struct {
+	at         media.Instant
+	agentEpoch media.Epoch
+	// isRevoked is set while the frame has been sent only under a key whose revocation had succeeded.
+	isRevoked bool
+	// payload is nil until a viewer or a disk has shown the frame.
+	payload []byte
+}
+
+func newCamera(s *Simulation, id media.CameraID) *camera {
+	c := &camera{
+		sim: s, id: id, keyGeneration: 1, isCapturing: true, decrypter: wire.BacklogDecrypter{Camera: id, ClusterKey: s.clusterKey},
+		key:        wire.StreamKey{Camera: id, Private: s.drawKey(), Cluster: s.clusterKey.Public(), Addresses: []string{"balancer.test:1"}},
+		sentFrames: map[media.Sequence]*sentFrame{}, owners: map[media.Epoch]uint64{}, endedAt: map[media.Epoch]media.Instant{},
+	}
+	s.control.swapRecord(record.New(id, c.key.Private.Public()))
+	c.agent, c.viewer = newAgent(c), newViewer(c)
+	s.scheduleAfter(s.drawDuration(100*time.Millisecond, 500*time.Millisecond), c.agent.startRun)
+	return c
+}
+
+// newPayload records a capture by a and returns its unique payload. A keyframe needs several packets.
+func (c *camera) newPayload(a *agent, isKeyframe bool) []byte {
+	size := 16 + c.sim.random.IntN(200)
+	if isKeyframe {
+		size += 1300
+	}
+	payload := make([]byte, size)
+	binary.BigEndian.PutUint32(payload, uint32(len(c.captures)))
+	binary.BigEndian.PutUint64(payload[size-8:], c.sim.random.Uint64())
+	c.captures = append(c.captures, capture{at: c.sim.now, payload: payload, isRequired: a == c.agent})
+	return payload
+}
+
+// excuseCaptures stops requiring the frames captured since the given time to reach the recording.
+// Those that were acknowledged are still required.
+func (c *camera) excuseCaptures(since media.Instant) {
+	for index := len(c.captures) - 1; index >= 0 && c.captures[index].at >= since; index-- {
+		c.captures[index].isRequired = false
+	}
+}
+
+func (c *camera) recordFirstSend(a *agent, sequence media.Sequence) {
+	isRevoked := a.keyGeneration < c.firstValidGeneration
+	if sent := c.sentFrames[sequence]; sent != nil {
+		// A device with a new key uploads what was refused under its old one.
+		sent.isRevoked = sent.isRevoked && isRevoked
+		return
+	}
+	c.sentFrames[sequence] = &sentFrame{at: c.sim.now, agentEpoch: a.highestEpoch, isRevoked: isRevoked}
+}
+
+func (c *camera) getRecord() *record.Record { return c.sim.control.records[c.id] }

@@ -1,0 +1,142 @@
+package deterministic
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/store"
+)
+
+// Each check runs in the step that could violate it. Checks that docs/simulator.md also has keep
+// their names.
+
+// checkFencing runs when a frame is stored, published or acknowledged under epoch.
+func (c *camera) checkFencing(sequence media.Sequence, epoch media.Epoch, action string) {
+	sent := c.sentFrames[sequence]
+	endedAt, hasEnded := c.endedAt[epoch]
+	switch {
+	case sent == nil:
+		c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x was %s and never sent", c.id, sequence, action)
+	case sent.isRevoked:
+		c.sim.reportViolation("revoked_frame", "camera %d: sequence %#x was %s", c.id, sequence, action)
+	case epoch < sent.agentEpoch || (hasEnded && sent.at > endedAt):
+		c.sim.reportViolation("stale_epoch_frame", "camera %d: sequence %#x was %s under epoch %d", c.id, sequence, action, epoch)
+	}
+}
+
+func (c *camera) checkAcknowledgement(sequence media.Sequence, epoch media.Epoch) {
+	c.checkFencing(sequence, epoch, "acknowledged")
+	copyCount := 0
+	for _, n := range c.sim.nodes {
+		if n.disk.reported[c.id].Contains(sequence) {
+			copyCount++
+		}
+	}
+	if copyCount < 2 {
+		c.sim.reportViolation("early_acknowledgement", "camera %d: sequence %#x has %d synced copies", c.id, sequence, copyCount)
+	}
+	c.acknowledged.AddSequence(sequence)
+	c.sim.summary.AcknowledgedFrames++
+	c.sim.updateDigest(sequence)
+}
+
+func (c *camera) checkSession(a *agent, session core.SessionInfo) {
+	c.sim.writeTrace("camera %d has a session: %+v", c.id, session)
+	if owner, isKnown := c.owners[session.Epoch]; (isKnown && owner != session.OwnerProcess) || session.Epoch < a.highestEpoch {
+		c.sim.reportViolation("epoch_conflict", "camera %d accepted %+v after epoch %d", c.id, session, a.highestEpoch)
+	}
+	c.owners[session.Epoch], a.highestEpoch = session.OwnerProcess, session.Epoch
+}
+
+// checkPayload verifies that frame was captured and that its sequence names no other frame. It returns
+// the index of the capture.
+func (c *camera) checkPayload(frame *media.Frame) int {
+	if sent := c.sentFrames[frame.Sequence]; sent != nil && len(frame.Payload) >= 4 {
+		index := int(binary.BigEndian.Uint32(frame.Payload))
+		if sent.payload == nil && index < len(c.captures) {
+			sent.payload = c.captures[index].payload
+		}
+		if bytes.Equal(sent.payload, frame.Payload) {
+			return index
+		}
+	}
+	c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x has another frame's payload", c.id, frame.Sequence)
+	return 0
+}
+
+func (v *viewer) checkItem(item *fanout.Item) {
+	c, s, sequence := v.camera, v.camera.sim, item.Frame.Sequence
+	v.pictureCapturedAt = c.captures[c.checkPayload(&item.Frame)].at
+	missing := media.SequenceRange{Start: v.position.Sequence + 1, End: sequence}
+	switch {
+	case sequence <= v.position.Sequence:
+		s.reportViolation("order", "camera %d: sequence %#x follows %#x", c.id, sequence, v.position.Sequence)
+	case item.Epoch < v.position.Epoch:
+		s.reportViolation("epoch_conflict", "camera %d: viewer got epoch %d after %d", c.id, item.Epoch, v.position.Epoch)
+	case v.position.Sequence != 0 && item.Gap != missing && item.Gap.Len()+missing.Len() > 0:
+		s.reportViolation("unreported_gap", "camera %d: gap is %v, expected %v", c.id, item.Gap, missing)
+	case missing.Len() > 0 && !item.Frame.IsKeyframe():
+		s.reportViolation("undecodable_frame", "camera %d: sequence %#x follows a gap and is not a keyframe", c.id, sequence)
+	case item.EarliestCapture+v.process.startedAt > v.pictureCapturedAt:
+		s.reportViolation("unmarked_delay", "camera %d: sequence %#x is older than its age bound", c.id, sequence)
+	}
+	if item.Gap.Len() > 0 {
+		s.writeTrace("viewer of camera %d has a gap: %#x to %#x", c.id, item.Gap.Start, item.Gap.End)
+		s.summary.Gaps++
+	}
+	s.summary.DeliveredFrames++
+	s.updateDigest(sequence)
+}
+
+// checkRecordChange verifies a compare-and-swap, and notes the epochs that it declares stopped.
+func (s *Simulation) checkRecordChange(previous, next *record.Record) {
+	if next.Pair != previous.Pair {
+		s.summary.EpochChanges++
+		if next.Epoch <= previous.Epoch {
+			s.reportViolation("epoch_conflict", "camera %d: pair %v follows %v", next.Camera, next.Pair, previous.Pair)
+		}
+		if next.IsUnsealed(previous.Epoch) {
+			s.summary.UnsealedEpochs++
+		}
+	}
+	if next.IsAssigned() && next.Owner.Node == next.Replica.Node {
+		s.reportViolation("under_replicated", "camera %d: pair %v is on one node", next.Camera, next.Pair)
+	}
+	if int(next.Camera) > len(s.cameras) {
+		return
+	}
+	c := s.getCamera(next.Camera)
+	for epoch := range next.Epoch {
+		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) {
+			c.endedAt[epoch] = s.now
+		}
+	}
+}
+
+// checkRecovery verifies that a reopened store has every frame that its node reported as synced.
+func (s *Simulation) checkRecovery(n *node, reopened *store.Store) {
+	for _, c := range s.cameras {
+		recovered := reopened.Sequences(c.id)
+		for _, reported := range n.disk.reported[c.id] {
+			if !n.disk.hasLostData && recovered.Intersect(reported).Count() != reported.Len() {
+				s.reportViolation("synced_frame_lost", "node %d, camera %d: recovered %v of %v", n.info.ID, c.id, recovered.Intersect(reported), reported)
+			}
+		}
+	}
+}
+
+func (s *Simulation) checkMemory(p *process) {
+	used := p.coordinator.Replicator().GetStatistics().MemoryBytes
+	if limit := s.config.MemoryLimitBytes; used < 0 || (limit > 0 && used > limit) {
+		s.reportViolation("memory_budget", "node %d uses %d bytes, limit %d", p.self.Node, used, limit)
+	}
+}
+
+func (s *Simulation) updateDigest(sequence media.Sequence) {
+	const fnvPrime = 1099511628211
+	s.summary.Digest = (s.summary.Digest ^ uint64(sequence) ^ uint64(s.now)) * fnvPrime
+}

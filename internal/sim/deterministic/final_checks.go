@@ -1,0 +1,99 @@
+package deterministic
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// recoveryTimeout exceeds the agent's longest wait after a refusal.
+const recoveryTimeout = 60 * time.Second
+
+// finishRun requires the cluster to recover unaided once the faults have ended: every camera is live,
+// and after capture stops, every frame is recorded. It then cuts the power and reads the disks.
+func (s *Simulation) finishRun() (Summary, error) {
+	s.writeTrace("final checks start")
+	startedAt := s.now
+	s.runUntil(recoveryTimeout, func() error { return s.findDegradedCamera(startedAt) })
+	for _, c := range s.cameras {
+		c.isCapturing = false
+	}
+	s.runUntil(recoveryTimeout, s.findBacklog)
+	for _, n := range s.nodes {
+		n.killProcess(true)
+	}
+	if s.err == nil {
+		s.checkRecordings()
+	}
+	return s.summary, s.err
+}
+
+// findDegradedCamera describes a camera whose viewer has no timely picture captured after since.
+func (s *Simulation) findDegradedCamera(since media.Instant) error {
+	for _, c := range s.cameras {
+		if c.isChangingKey {
+			return fmt.Errorf("key change of camera %d is incomplete", c.id)
+		}
+		if age := c.viewer.getPictureAge(); age > bond.LiveDeadline || c.viewer.pictureCapturedAt <= since {
+			return fmt.Errorf("picture of camera %d is %v old", c.id, age)
+		}
+	}
+	return nil
+}
+
+func (s *Simulation) findBacklog() error {
+	for _, c := range s.cameras {
+		if count := c.agent.core.PendingFrames(); count > 0 {
+			return fmt.Errorf("camera %d has %d unacknowledged frames", c.id, count)
+		}
+		if unsealed := c.getRecord().Unsealed; len(unsealed) > 0 {
+			return fmt.Errorf("camera %d has unsealed epochs %v", c.id, unsealed)
+		}
+	}
+	return nil
+}
+
+func (s *Simulation) checkRecordings() {
+	type frameKey struct {
+		camera   media.CameraID
+		sequence media.Sequence
+	}
+	copyCounts, expectedCopies := map[frameKey]int{}, 2
+	for _, n := range s.nodes {
+		if n.disk.hasLostData {
+			expectedCopies--
+		}
+		isOnNode := map[frameKey]bool{}
+		s.requireSuccess(store.ScanFrames(n.disk.fileSystem, dataDirectories, func(frame media.Frame) {
+			c := s.getCamera(frame.Camera)
+			c.captures[c.checkPayload(&frame)].isRequired = false
+			if key := (frameKey{frame.Camera, frame.Sequence}); !isOnNode[key] {
+				isOnNode[key] = true
+				copyCounts[key]++
+			}
+		}))
+	}
+	for _, c := range s.cameras {
+		c.checkCopies(expectedCopies, func(sequence media.Sequence) int { return copyCounts[frameKey{c.id, sequence}] })
+	}
+}
+
+func (c *camera) checkCopies(expectedCopies int, countCopies func(media.Sequence) int) {
+	for _, acknowledged := range c.acknowledged {
+		for sequence := acknowledged.Start; sequence < acknowledged.End; sequence++ {
+			if count := countCopies(sequence); count == 0 {
+				c.sim.reportViolation("acknowledged_lost", "camera %d: sequence %#x is on no disk", c.id, sequence)
+			} else if count < expectedCopies {
+				c.sim.reportViolation("under_replicated", "camera %d: sequence %#x has one copy", c.id, sequence)
+			}
+		}
+	}
+	for _, captured := range c.captures {
+		if captured.isRequired {
+			c.sim.reportViolation("recording_gap", "camera %d: the frame captured at %v is on no disk", c.id, captured.at.Sub(0))
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package deterministic
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+const laneCount = 3
+
+// laneDelays holds the longest ordinary delay of the control, live and bulk lanes.
+var laneDelays = [laneCount]time.Duration{time.Millisecond, 6 * time.Millisecond, 20 * time.Millisecond}
+
+func getLaneIndex(kind mesh.Kind) int {
+	switch kind {
+	case mesh.KindOwnership, mesh.KindFanoutControl:
+		return 0
+	case mesh.KindBackfill:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// link is one direction between two nodes. The fault fields count overlapping faults.
+type link struct {
+	lanes [laneCount]lane
+	// cuts holds back every lane, and heartbeatLosses only the heartbeats.
+	cuts, heartbeatLosses int
+}
+
+// lane models one TCP connection: messages arrive in order, late if it is held back, or not at all if
+// it is reset.
+type lane struct {
+	queue       []queuedMessage
+	queuedBytes int64
+	stalls      int
+}
+
+type queuedMessage struct {
+	size    int64
+	deliver func()
+}
+
+// deliverQueued delivers up to count messages, unless the lane is held back.
+func (l *link) deliverQueued(laneIndex, count int) {
+	for ln := &l.lanes[laneIndex]; count > 0 && len(ln.queue) > 0 && l.cuts == 0 && ln.stalls == 0; count-- {
+		first := ln.queue[0]
+		ln.queue, ln.queuedBytes = ln.queue[1:], ln.queuedBytes-first.size
+		first.deliver()
+	}
+}
+
+func (l *link) flushLanes() {
+	for index := range l.lanes {
+		l.deliverQueued(index, len(l.lanes[index].queue))
+	}
+}
+
+func (l *link) resetLanes() {
+	for index := range l.lanes {
+		l.lanes[index].queue, l.lanes[index].queuedBytes = nil, 0
+	}
+}
+
+// sendInput queues an input of the given size for the current process of a node.
+func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func(*process)) bool {
+	destination := p.sim.getNode(to)
+	receiver := destination.process
+	if receiver == nil {
+		return destination.isPoweredOff
+	}
+	if p.GetQueueUsage(to, kind) >= 1 {
+		return false
+	}
+	l, laneIndex := p.node.getLink(destination), getLaneIndex(kind)
+	ln := &l.lanes[laneIndex]
+	ln.queue = append(ln.queue, queuedMessage{int64(size), func() { receiver.deliverInput(func() { input(receiver) }) }})
+	ln.queuedBytes += int64(size)
+	p.sim.scheduleAfter(p.sim.drawDuration(0, laneDelays[laneIndex]), func() { l.deliverQueued(laneIndex, 1) })
+	return true
+}
+
+// Send models mesh.Mesh.Send.
+func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+	data := slices.Concat(parts...)
+	return p.sendInput(to, kind, len(data), func(receiver *process) { receiver.handlers[kind](p.self, data) })
+}
+
+// GetQueueUsage models mesh.Mesh.GetQueueUsage.
+func (p *process) GetQueueUsage(to mesh.NodeID, kind mesh.Kind) float64 {
+	queuedBytes := p.node.getLink(p.sim.getNode(to)).lanes[getLaneIndex(kind)].queuedBytes
+	return min(1, float64(queuedBytes)/float64(cmp.Or(p.sim.config.QueueBytes, unlimitedBytes)))
+}
+
+// Handle models mesh.Mesh.Handle.
+func (p *process) Handle(kind mesh.Kind, handler mesh.Handler) { p.handlers[kind] = handler }
+
+// Self models mesh.Mesh.Self.
+func (p *process) Self() mesh.Member { return p.self }

@@ -1,0 +1,121 @@
+package deterministic
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// startClaimedCluster returns a cluster with cameraCount cameras that have no agents. Each was claimed
+// by three nodes at once, as a Hello on three paths does, within one second.
+func startClaimedCluster(t *testing.T, nodeCount, cameraCount int) *Simulation {
+	t.Helper()
+	s := newSimulation(Config{Seed: *firstSeed, NodeCount: nodeCount})
+	for index := range media.CameraID(cameraCount) {
+		s.control.swapRecord(record.New(index+1, [32]byte{}))
+		s.scheduleAfter(s.drawDuration(500*time.Millisecond, 1500*time.Millisecond), func() {
+			for range 3 {
+				p := s.drawNode().process
+				p.coordinator.Claim(p.getNow(), index+1, 1)
+			}
+		})
+	}
+	s.runFor(2 * time.Second)
+	require.NoError(t, s.findUnservedCamera())
+	return s
+}
+
+func (s *Simulation) findUnservedCamera() error {
+	isServing := func(member mesh.Member) bool {
+		return member.Node != 0 && s.getNode(member.Node).isRunning() && s.getNode(member.Node).process.self == member
+	}
+	for _, current := range s.control.records {
+		if !isServing(current.Owner) || !isServing(current.Replica) {
+			return fmt.Errorf("camera %d has pair %v", current.Camera, current.Pair)
+		}
+	}
+	return nil
+}
+
+func assertBalanced(t *testing.T, s *Simulation, tolerance float64) {
+	t.Helper()
+	owned, replicated := make([]float64, len(s.nodes)), make([]float64, len(s.nodes))
+	for _, current := range s.control.records {
+		owned[current.Owner.Node-1]++
+		replicated[current.Replica.Node-1]++
+	}
+	t.Logf("owned %v, replicated %v, %d epoch changes", owned, replicated, s.summary.EpochChanges)
+	mean := float64(len(s.control.records)) / float64(len(s.nodes))
+	for index := range s.nodes {
+		assert.InEpsilon(t, mean, owned[index], tolerance)
+		assert.InEpsilon(t, mean, replicated[index], tolerance)
+	}
+	require.NoError(t, s.err)
+}
+
+func TestConcurrentClaimsAreBalancedAndNeverMoved(t *testing.T) {
+	for _, size := range [][2]int{{3, 60}, {3, 300}, {8, 800}} {
+		s := startClaimedCluster(t, size[0], size[1])
+		s.runFor(10 * time.Second)
+		assertBalanced(t, s, 0.15)
+		assert.EqualValues(t, size[1], s.summary.EpochChanges)
+	}
+}
+
+func TestLoadSpreadsBackToAReturnedNodeAndThenStops(t *testing.T) {
+	for _, size := range [][2]int{{3, 200}, {8, 800}} {
+		s := startClaimedCluster(t, size[0], size[1])
+		s.nodes[0].killProcess(true)
+		s.runUntil(600*time.Millisecond, s.findUnservedCamera)
+		s.nodes[0].startProcess()
+		s.summary.EpochChanges = 0
+		s.runFor(15 * time.Second)
+		assertBalanced(t, s, 0.15)
+		moveCount := s.summary.EpochChanges
+		assert.Less(t, int(moveCount), 4*size[1]/size[0], "the least is three moves for each camera that the node should own")
+		s.runFor(5 * time.Second)
+		assert.Equal(t, moveCount, s.summary.EpochChanges)
+	}
+}
+
+func TestWholeClusterRestartReassignsEveryCamera(t *testing.T) {
+	s := startClaimedCluster(t, 8, *restartCameraCount)
+	s.killCluster()()
+	restartedAt := s.now
+	s.summary.EpochChanges = 0
+	s.runUntil(3*time.Second, s.findUnservedCamera)
+	t.Logf("every camera has a running pair %v after the first node could start", s.now.Sub(restartedAt))
+	assertBalanced(t, s, 0.15)
+	assert.Zero(t, s.summary.UnsealedEpochs)
+}
+
+func TestRepeatedFalseSuspicionsAreDamped(t *testing.T) {
+	s := startClaimedCluster(t, 4, 100)
+	stallEachNode := func() {
+		for _, n := range s.nodes {
+			s.scheduleAfter(700*time.Millisecond, n.pauseProcess())
+			s.runFor(time.Second)
+		}
+	}
+	for range 5 {
+		stallEachNode()
+	}
+	t.Logf("%d epoch changes before damping took effect", s.summary.EpochChanges-100)
+	s.summary.EpochChanges = 0
+	for range 10 {
+		stallEachNode()
+	}
+	assert.Zero(t, s.summary.EpochChanges)
+
+	s.runFor(time.Minute)
+	s.nodes[0].killProcess(true)
+	s.runUntil(600*time.Millisecond, s.findUnservedCamera)
+	require.NoError(t, s.err, "a real failure is handled at full speed once the damping has decayed")
+}

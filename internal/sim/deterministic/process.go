@@ -1,0 +1,155 @@
+package deterministic
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/placement"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/store"
+)
+
+const (
+	tickInterval       = 25 * time.Millisecond
+	ticksPerHeartbeat  = 2
+	ticksPerHubTick    = 10
+	ticksPerCommit     = int(store.DefaultCommitInterval / tickInterval)
+	ticksPerViewUpdate = 200
+	unlimitedBytes     = 1 << 30
+)
+
+// process is one run of a node's program.
+type process struct {
+	sim  *Simulation
+	node *node
+	self mesh.Member
+	// startedAt is the simulated instant at which this process's own clock reads zero.
+	startedAt media.Instant
+	tickCount int
+	// deferred holds the inputs that arrived during a pause.
+	deferred []func()
+
+	coordinator *coordinator.Coordinator
+	hub         *fanout.Hub
+	store       *store.Store
+	ingest      *ingest
+	handlers    map[mesh.Kind]mesh.Handler
+	detector
+	records       map[media.CameraID]*record.Record
+	watchRevision control.Revision
+
+	health       mesh.Health
+	isStopping   bool
+	isCommitting atomic.Bool
+	committedAt  media.Instant
+	isViewStale  bool
+}
+
+func newProcess(n *node) *process {
+	s := n.sim
+	p := &process{
+		sim: s, node: n, self: mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)}, startedAt: s.now, committedAt: s.now,
+		handlers: map[mesh.Kind]mesh.Handler{}, records: map[media.CameraID]*record.Record{}, detector: newDetector(n),
+		tickCount: s.random.IntN(ticksPerCommit), isViewStale: true,
+	}
+	var storeErr, hubErr error
+	p.store, storeErr = p.openStore()
+	p.hub, hubErr = fanout.New(fanout.Config{Mesh: p, CacheBytes: unlimitedBytes, Now: p.getNow})
+	if !s.requireSuccess(cmp.Or(storeErr, hubErr)) {
+		return nil
+	}
+	s.checkRecovery(n, p.store)
+	p.ingest = newIngest(p)
+	p.coordinator = coordinator.New(0, coordinator.Config{
+		Config: replication.Config{
+			Self: p.self, Network: p, Store: p, MemoryLimitBytes: cmp.Or(s.config.MemoryLimitBytes, unlimitedBytes),
+			OnDurable: p.ingest.handleDurable, OnDropped: p.ingest.handleDropped, OnEpochEnd: p.ingest.handleEpochEnd,
+			Publish: p.publishFrame, IsWatched: p.hub.IsWatched,
+		},
+		StartRequest: func(request *coordinator.Request) { s.control.startRequest(p, request) },
+		OnRecord: func(id media.CameraID, committed *record.Record) {
+			p.records[id] = committed
+			p.hub.SetRoute(id, committed.Epoch, committed.Owner.Node)
+		},
+	})
+	p.Handle(mesh.KindOwnership, func(from mesh.Member, data []byte) { p.coordinator.HandleMessage(p.getNow(), from, data) })
+	handleReplication := func(from mesh.Member, data []byte) { p.coordinator.Replicator().HandleMessage(p.getNow(), from, data) }
+	p.Handle(mesh.KindReplication, handleReplication)
+	p.Handle(mesh.KindBackfill, handleReplication)
+
+	s.scheduleEvery(tickInterval, func() bool {
+		if n.process == p && n.pauses == 0 {
+			p.runTick()
+		}
+		return n.process == p
+	})
+	return p
+}
+
+func (p *process) getNow() media.Instant { return p.sim.now - p.startedAt }
+
+// deliverInput runs input now, after the pause, or never if the process has ended.
+func (p *process) deliverInput(input func()) {
+	switch {
+	case p.node.process != p:
+	case p.node.pauses > 0:
+		p.deferred = append(p.deferred, input)
+	default:
+		input()
+		p.sim.checkMemory(p)
+	}
+}
+
+func (p *process) runDeferred() {
+	deferred := p.deferred
+	p.deferred = nil
+	for _, input := range deferred {
+		p.deliverInput(input)
+	}
+}
+
+func (p *process) runTick() {
+	p.tickCount++
+	if p.tickCount%ticksPerCommit == 0 {
+		p.commitStore()
+	}
+	if p.tickCount%ticksPerHeartbeat == 0 {
+		p.updateHealth()
+		p.isViewStale = p.exchangeHeartbeats() || p.isViewStale
+	}
+	if p.tickCount%ticksPerHubTick == 0 {
+		p.hub.Tick(p.getNow())
+	}
+	p.sim.control.deliverWatch(p)
+	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
+		p.isViewStale = false
+		observation := placement.Observation{Peers: slices.Clone(p.peers), Health: p.health}
+		for _, n := range p.sim.nodes {
+			observation.Nodes = append(observation.Nodes, n.info)
+		}
+		p.coordinator.ApplyObservation(p.getNow(), observation)
+	}
+	p.coordinator.Tick(p.getNow())
+	p.ingest.answerHellos()
+}
+
+func (p *process) updateHealth() {
+	stored := p.store.Health()
+	isStalled := p.node.disk.stalls > 0 && p.sim.now.Sub(p.committedAt) > store.DefaultStallTimeout
+	health := mesh.Health{DiskFull: stored.Full, DiskStalled: stored.Stalled || isStalled, Stopping: p.isStopping}
+	p.isViewStale = p.isViewStale || health != p.health
+	p.health = health
+}
+
+func (p *process) publishFrame(epoch media.Epoch, delivery media.Delivery) {
+	p.sim.getCamera(delivery.Camera).checkFencing(delivery.Sequence, epoch, "published")
+	p.hub.Publish(epoch, delivery)
+}
