@@ -2,6 +2,7 @@ package bond
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -64,33 +65,64 @@ func (s *Sender) buildPaddingPacket(now media.Instant, p *path, buffer []byte, s
 
 // buildDataPacket fills a packet from frame, and then from the frames that findNext returns.
 func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, frame *outgoingFrame, findNext func() *outgoingFrame) wire.Packet {
-	buffer = s.buildHeader(p).append(buffer[:0])
+	header := s.buildHeader(p)
 	record := sentPacket{isLive: frame.state == frameLive}
+	record.departure, record.fragments[0].frame = max(now, p.busyUntil), frame
+	header.isShard = s.tuning.ParityRatio > 0 && record.isLive && s.isRepairTooLate(p, &record, s.tuning.DuplicationMargin)
+	if buffer = header.append(buffer[:0]); header.isShard {
+		buffer = s.parity.appendShardHeader(buffer, len(s.parity.shards), 0)
+	}
 	for sizeLimit := p.mtu.packetSize(); frame != nil; frame = findNext() {
 		var bytes byteRange
-		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
+		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame, &frame.pending)
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
 		if record.fragmentCount++; record.fragmentCount == maxFragmentsPerPacket || sizeLimit-len(buffer) < minFragmentSpace {
 			break
 		}
 	}
 	p.lastDataAt = now
+	packet := p.finishPacket(now, &record, buffer)
+	if header.isShard {
+		if len(s.parity.shards) == 0 {
+			s.parity.closesAt = now.Add(s.tuning.ParityBlockDuration)
+		}
+		s.parity.shards = append(s.parity.shards, slices.Clone(buffer[uplinkHeaderSize+shardHeaderSize:]))
+		return packet
+	}
+	if record.isLive && s.isRepairTooLate(p, &record, s.tuning.DuplicationMargin) {
+		s.duplicates.push(duplicate{record, p})
+	}
+	return packet
+}
+
+func (s *Sender) buildDuplicatePacket(now media.Instant, p *path, buffer []byte, original *sentPacket) wire.Packet {
+	buffer = s.buildHeader(p).append(buffer[:0])
+	record := sentPacket{isRedundant: true}
+	for _, fragment := range original.fragments[:original.fragmentCount] {
+		if fragment.frame.state != frameLive || p.mtu.packetSize()-len(buffer) < minFragmentSpace {
+			break
+		}
+		source := byteSet{media.SequenceSet{fragment.bytes.toSequenceRange()}}
+		buffer, fragment.bytes = s.appendFragment(buffer, p.mtu.packetSize(), fragment.frame, &source)
+		record.fragments[record.fragmentCount] = fragment
+		record.fragmentCount++
+	}
 	return p.finishPacket(now, &record, buffer)
 }
 
-// appendFragment appends the first pending bytes of frame that keep buffer within sizeLimit.
-func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, byteRange) {
+// appendFragment moves from source the first bytes of frame that keep buffer within sizeLimit.
+func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame, source *byteSet) ([]byte, byteRange) {
 	if !frame.wasSent && s.config.OnFirstSend != nil {
 		s.config.OnFirstSend(frame.Sequence)
 	}
 	frame.wasSent = true
-	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: frame.pending.firstOffset()}
+	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: source.firstOffset()}
 	if frame.state == frameLive {
 		header.isLive, header.liveFloor = true, s.live.frames.items()[0].Sequence
 		header.earliestCapture = s.clock.toEarliestSessionTime(frame.CapturedAt)
 	}
 	buffer = header.append(buffer)
 	const lengthSize = 2
-	bytes := frame.pending.takeFirst(sizeLimit - len(buffer) - lengthSize)
+	bytes := source.takeFirst(sizeLimit - len(buffer) - lengthSize)
 	return frame.appendBytes(binary.BigEndian.AppendUint16(buffer, uint16(bytes.size())), bytes), bytes
 }

@@ -2,6 +2,7 @@ package bond
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"example.com/fieldcam/internal/media"
@@ -28,6 +29,7 @@ type Receiver struct {
 	start    media.Instant
 	frames   reassembler
 	outcomes outcomeLog
+	parity   parityDecoder
 	paths    [wire.MaxPaths]*arrivalLog
 
 	ackDeadline media.Instant
@@ -60,23 +62,41 @@ func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
 	if header.hasMessage {
 		r.incoming = bytes.Clone(input.readBytes(len(input.data)))
 	}
+	if header.isShard {
+		recovered, err := r.parity.addShard(&input)
+		for _, shard := range recovered {
+			_, shardErr := r.addFragments(now, packet, &decoder{data: shard})
+			err = errors.Join(err, shardErr)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	status, err := r.addFragments(now, packet, &input)
+	if err != nil {
+		return err
+	}
+	r.outcomes.confirm(header.outcomeCount)
+	r.recordArrival(now, packet, header, status)
+	return nil
+}
+
+func (r *Receiver) addFragments(now media.Instant, packet wire.Packet, input *decoder) (arrivalStatus, error) {
 	status := statusReceived
 	for input.hasFragment() {
 		fragment, data := input.readFragment()
 		if input.failed {
-			return newMalformedError("fragment", packet)
+			return statusMissing, newMalformedError("fragment", packet)
 		}
 		isStored, err := r.frames.addFragment(now, &fragment, data)
 		if err != nil {
-			return err
+			return statusMissing, err
 		}
 		if !isStored {
 			status = statusRefused
 		}
 	}
-	r.outcomes.confirm(header.outcomeCount)
-	r.recordArrival(now, packet, header, status)
-	return nil
+	return status, nil
 }
 
 func newMalformedError(part string, packet wire.Packet) error {

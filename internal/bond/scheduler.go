@@ -18,6 +18,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildProbe(now, p, buffer), true
 		}
 	}
+	s.closeParityBlock(now)
 	if p, frame, skipBytes := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
 			return s.live.findPending(skipBytes, s.feedback.liveCredit)
@@ -27,6 +28,12 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 		if p := s.findFastestPath(); p != nil {
 			return s.buildMessagePacket(now, p, buffer), true
 		}
+	}
+	if packet, isDue := s.buildParityPacket(now, buffer); isDue {
+		return packet, true
+	}
+	if p, original := s.scheduleDuplicate(now); p != nil {
+		return s.buildDuplicatePacket(now, p, buffer, &original), true
 	}
 	if p, frame := s.scheduleBackfill(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {

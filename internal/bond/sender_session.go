@@ -36,6 +36,7 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
 	s.feedback = ackHeader{isWatched: true, liveCredit: maxCredit}
 	s.appliedOutcomeCount = 0
+	s.parity = parityEncoder{}
 	for _, p := range s.pathsByID {
 		if p != nil {
 			p.startSession(now)

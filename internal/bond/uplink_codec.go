@@ -14,6 +14,7 @@ const (
 
 	uplinkHeaderSize = 4
 	messageFlag      = 0x80
+	shardFlag        = 0x40
 	ackDelayUnit     = 2 * time.Millisecond
 	maxFrameSize     = media.FrameHeaderSize + media.MaxPayloadSize
 	// maxSessionTime bounds the times in packets, so that arithmetic on them cannot overflow.
@@ -32,6 +33,7 @@ func (m pathMask) contains(path wire.PathID) bool { return m&(1<<path) != 0 }
 //	| message (1), ack delay (7)  | ack paths | outcome count |
 type uplinkHeader struct {
 	hasMessage bool
+	isShard    bool
 	ackDelay   time.Duration
 	// ackPaths are the paths on which the sender expects acks to arrive soonest.
 	ackPaths pathMask
@@ -40,7 +42,10 @@ type uplinkHeader struct {
 }
 
 func (h uplinkHeader) append(buffer []byte) []byte {
-	first := byte(min(h.ackDelay/ackDelayUnit, messageFlag-1))
+	first := byte(min(h.ackDelay/ackDelayUnit, shardFlag-1))
+	if h.isShard {
+		first |= shardFlag
+	}
 	if h.hasMessage {
 		first |= messageFlag
 	}
@@ -51,7 +56,8 @@ func (d *decoder) readUplinkHeader() uplinkHeader {
 	first := d.readUint8()
 	return uplinkHeader{
 		hasMessage:   first&messageFlag != 0,
-		ackDelay:     time.Duration(first&^messageFlag) * ackDelayUnit,
+		ackDelay:     time.Duration(first%shardFlag) * ackDelayUnit,
+		isShard:      first&shardFlag != 0,
 		ackPaths:     pathMask(d.readUint8()),
 		outcomeCount: d.readUint16(),
 	}

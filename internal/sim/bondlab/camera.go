@@ -41,13 +41,14 @@ type camera struct {
 	frames         []encoder.Frame
 	unacknowledged media.SequenceSet
 	lastDurableAt  media.Instant
+	durableBytes   int
 	// session is the number of the sender's session, and helloSession of the one it is asking for.
 	session, helloSession int
 	nextHello, nextStatus media.Instant
 	buffer                [wire.MaxPlaintextSize]byte
 }
 
-func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning bond.Tuning, result *Result) *camera {
+func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuning, result *Result) *camera {
 	c := &camera{schedule: schedule, plan: schedule.Cameras[index], result: result, helloSession: 1}
 	c.nextHello = c.plan.Runs[0].Start
 	c.network = network{cluster: nodes, random: c.plan.Seed.NewRandom("nodes")}
@@ -60,7 +61,7 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning bond.Tunin
 		OnDurable:         c.markDurable,
 		OnRebind:          func(path wire.PathID) { c.network.rebind(c.now, path) },
 		OnKeyframeRequest: c.encoder.RequestKeyframe,
-		Tuning:            &tuning,
+		Tuning:            tuning,
 	})
 	for path, profile := range c.plan.Paths {
 		c.network.modems = append(c.network.modems, modem{link: link.NewPath(profile)})
@@ -156,6 +157,7 @@ func (c *camera) markDurable(sequences media.SequenceRange) {
 	}
 	for _, acked := range c.unacknowledged.Intersect(sequences) {
 		for _, frame := range c.frames[acked.Start.Counter():acked.End.Counter()] {
+			c.durableBytes += frame.Size
 			if c.schedule.Measured.Contains(frame.CaptureTime) {
 				c.result.AckDelay.add(c.now.Sub(frame.CaptureTime))
 			}

@@ -19,9 +19,17 @@ import (
 // stepDuration is how far one camera runs ahead of the others that share its node's budget.
 const stepDuration = 20 * time.Millisecond
 
+// Options are the optional parameters of Run.
+type Options struct {
+	// Tuning replaces the senders' default if it is not nil.
+	Tuning *bond.Tuning
+	// OnSample gets the state of each camera every 100 ms of the measured time.
+	OnSample func(Sample)
+}
+
 // Run simulates spec and adds its figures to result. It fails if a frame is corrupt, out of order,
 // or given too low an age, and for events other than link changes, node faults and viewer activity.
-func Run(spec *scenario.Scenario, tuning bond.Tuning, result *Result) error {
+func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	schedule := plan.Build(spec)
 	cluster, err := newCluster(schedule)
 	if err != nil {
@@ -29,29 +37,41 @@ func Run(spec *scenario.Scenario, tuning bond.Tuning, result *Result) error {
 	}
 	cameras := make([]*camera, len(schedule.Cameras))
 	for index := range cameras {
-		cameras[index] = newCamera(schedule, index, cluster, tuning, result)
+		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)
 	}
 	for _, viewer := range schedule.Viewers {
 		for _, feed := range viewer.Feeds {
 			cameras[feed.Camera].viewer.isWatched = true
 		}
 	}
-	for now, isRunning := media.Instant(0), true; isRunning && now < schedule.DrainEnd; {
-		now, isRunning = now.Add(stepDuration), false
-		for index, c := range cameras {
-			if c.isDrained() {
-				continue
-			}
-			if isRunning = true; c.runUntil(now) != nil {
-				return fmt.Errorf("seed %d, camera %d, time %v: %w", spec.Seed, index, time.Duration(c.now), c.err)
-			}
-		}
+	if err := runCameras(schedule, cameras, options.OnSample); err != nil {
+		return err
 	}
 	for _, c := range cameras {
 		c.addTotals()
 	}
 	for _, budget := range cluster.budgets {
 		result.ReorderPeakBytes = max(result.ReorderPeakBytes, budget.Peak())
+	}
+	return nil
+}
+
+func runCameras(schedule *plan.Plan, cameras []*camera, onSample func(Sample)) error {
+	for now, isRunning := media.Instant(0), true; isRunning && now < schedule.DrainEnd; {
+		now, isRunning = now.Add(stepDuration), false
+		isSampleDue := onSample != nil && schedule.Measured.Contains(now) && time.Duration(now)%sampleInterval == 0
+		for index, c := range cameras {
+			if c.isDrained() {
+				continue
+			}
+			isRunning = true
+			if err := c.runUntil(now); err != nil {
+				return fmt.Errorf("seed %d, camera %d, time %v: %w", schedule.Scenario.Seed, index, time.Duration(c.now), err)
+			}
+			if isSampleDue {
+				onSample(c.takeSample(now, index))
+			}
+		}
 	}
 	return nil
 }

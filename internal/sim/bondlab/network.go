@@ -37,6 +37,8 @@ type datagram struct {
 type modem struct {
 	link    *link.Path
 	address address
+	// capacity is read for samples only.
+	capacity *link.Capacity
 }
 
 // network carries one camera's datagrams.

@@ -25,8 +25,6 @@ type viewer struct {
 	onTimeCount  int
 	// reconnects are the camera's returns that no on-time frame has followed yet.
 	reconnects []media.Instant
-	// onLiveFrame, if not nil, gets the capture time and delay of each live frame.
-	onLiveFrame func(media.Instant, time.Duration)
 }
 
 func (v *viewer) observeDelivery(delivery *media.Delivery) error {
@@ -46,9 +44,6 @@ func (v *viewer) observeDelivery(delivery *media.Delivery) error {
 	delay := now.Sub(frame.CaptureTime)
 	v.sampleUntil(now)
 	v.lastSequence, v.lastCapture = delivery.Sequence, frame.CaptureTime
-	if v.onLiveFrame != nil {
-		v.onLiveFrame(frame.CaptureTime, delay)
-	}
 	if !v.isWatched || !c.schedule.Measured.Contains(frame.CaptureTime) {
 		return nil
 	}

@@ -122,7 +122,7 @@ func (r *row) runSeeds(config options) error {
 	for index := range config.seedCount {
 		spec := *r.spec
 		spec.Seed += scenario.Seed(seedStride * (config.firstSeed + index))
-		if err := bondlab.Run(&spec, tuning, &r.result); err != nil {
+		if err := bondlab.Run(&spec, bondlab.Options{Tuning: &tuning}, &r.result); err != nil {
 			return fmt.Errorf("run %s: %w", spec.Name, err)
 		}
 	}
