@@ -2,7 +2,6 @@ package bond
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -67,62 +66,44 @@ func (s *Sender) buildPaddingPacket(now media.Instant, p *path, buffer []byte, s
 func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, frame *outgoingFrame, findNext func() *outgoingFrame) wire.Packet {
 	header := s.buildHeader(p)
 	record := sentPacket{isLive: frame.state == frameLive}
-	record.departure, record.fragments[0].frame = max(now, p.busyUntil), frame
-	header.isShard = s.tuning.ParityRatio > 0 && record.isLive && s.isRepairTooLate(p, &record, s.tuning.DuplicationMargin)
+	header.isShard = record.isLive && s.needsParity(now, p)
 	if buffer = header.append(buffer[:0]); header.isShard {
-		buffer = s.parity.appendShardHeader(buffer, len(s.parity.shards), 0)
+		buffer = s.parity.appendDataHeader(buffer)
 	}
 	for sizeLimit := p.mtu.packetSize(); frame != nil; frame = findNext() {
 		var bytes byteRange
-		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame, &frame.pending)
+		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
 		if record.fragmentCount++; record.fragmentCount == maxFragmentsPerPacket || sizeLimit-len(buffer) < minFragmentSpace {
 			break
 		}
 	}
 	p.lastDataAt = now
-	packet := p.finishPacket(now, &record, buffer)
 	if header.isShard {
-		if len(s.parity.shards) == 0 {
-			s.parity.closesAt = now.Add(s.tuning.ParityBlockDuration)
-		}
-		s.parity.shards = append(s.parity.shards, slices.Clone(buffer[uplinkHeaderSize+shardHeaderSize:]))
-		return packet
-	}
-	if record.isLive && s.isRepairTooLate(p, &record, s.tuning.DuplicationMargin) {
-		s.duplicates.push(duplicate{record, p})
-	}
-	return packet
-}
-
-func (s *Sender) buildDuplicatePacket(now media.Instant, p *path, buffer []byte, original *sentPacket) wire.Packet {
-	buffer = s.buildHeader(p).append(buffer[:0])
-	record := sentPacket{isRedundant: true}
-	for _, fragment := range original.fragments[:original.fragmentCount] {
-		if fragment.frame.state != frameLive || p.mtu.packetSize()-len(buffer) < minFragmentSpace {
-			break
-		}
-		source := byteSet{media.SequenceSet{fragment.bytes.toSequenceRange()}}
-		buffer, fragment.bytes = s.appendFragment(buffer, p.mtu.packetSize(), fragment.frame, &source)
-		record.fragments[record.fragmentCount] = fragment
-		record.fragmentCount++
+		s.parity.addDataShard(now, buffer[uplinkHeaderSize+shardHeaderSize:], p.lossRatio)
 	}
 	return p.finishPacket(now, &record, buffer)
 }
 
-// appendFragment moves from source the first bytes of frame that keep buffer within sizeLimit.
-func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame, source *byteSet) ([]byte, byteRange) {
+func (s *Sender) buildParityPacket(now media.Instant, p *path, buffer, shard []byte) wire.Packet {
+	header := s.buildHeader(p)
+	header.isShard = true
+	return p.finishPacket(now, &sentPacket{}, append(header.append(buffer[:0]), shard...))
+}
+
+// appendFragment appends the first pending bytes of frame that keep buffer within sizeLimit.
+func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, byteRange) {
 	if !frame.wasSent && s.config.OnFirstSend != nil {
 		s.config.OnFirstSend(frame.Sequence)
 	}
 	frame.wasSent = true
-	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: source.firstOffset()}
+	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: frame.pending.firstOffset()}
 	if frame.state == frameLive {
 		header.isLive, header.liveFloor = true, s.live.frames.items()[0].Sequence
 		header.earliestCapture = s.clock.toEarliestSessionTime(frame.CapturedAt)
 	}
 	buffer = header.append(buffer)
 	const lengthSize = 2
-	bytes := source.takeFirst(sizeLimit - len(buffer) - lengthSize)
+	bytes := frame.pending.takeFirst(sizeLimit - len(buffer) - lengthSize)
 	return frame.appendBytes(binary.BigEndian.AppendUint16(buffer, uint16(bytes.size())), bytes), bytes
 }

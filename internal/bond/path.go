@@ -95,7 +95,8 @@ func (p *path) startSession(now media.Instant) {
 	p.firstNumber, p.ackedEnd, p.hasBase = 0, 0, false
 	p.busyUntil, p.oldestDeparture = now, media.Never
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = distantPast, distantPast, now
-	p.markStalled(now, now)
+	// A path that missed the handshake has been silent for a round trip already.
+	p.markStalled(now, now.Add(-p.delay))
 	p.isStalled, p.isDown = now.Sub(p.handshakeAt) > minRebindInterval, false
 }
 
@@ -127,7 +128,7 @@ func (p *path) lossPenalty() time.Duration {
 
 // predictArrival returns when a full packet sent now would arrive, with the loss penalty.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	return max(now, p.busyUntil).Add(p.predictServiceTime(p.mtu.packetSize()+linkOverhead) + p.delay + p.lossPenalty())
+	return max(now, p.busyUntil).Add(p.predictServiceTime(p.mtu.packetSize()+linkOverhead) + p.delay + p.lossPenalty() + p.predictServiceTime(int(p.tuning.X2*1260*float64(len(p.packetsInFlight())))))
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the

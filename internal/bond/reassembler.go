@@ -49,7 +49,6 @@ type reassembler struct {
 	needsKeyframe bool
 	// delivered has the deliveries of the current and the previous expiry period.
 	delivered                   [2]media.SequenceSet
-	nextExpiry                  media.Instant
 	isWatched, isBackfillPaused bool
 }
 
@@ -60,7 +59,6 @@ func newReassembler(now media.Instant, config ReceiverConfig, outcomes *outcomeL
 		outcomes:      outcomes,
 		nextLive:      config.LastLive + 1,
 		needsKeyframe: config.LastLive == 0,
-		nextExpiry:    now.Add(expiryInterval),
 	}
 }
 

@@ -72,19 +72,8 @@ func (r *reassembler) dropFrame(index int) {
 	r.removeFrame(index)
 }
 
-func (r *reassembler) expiryDeadline() media.Instant {
-	if len(r.frames)+len(r.delivered[0])+len(r.delivered[1]) == 0 {
-		return media.Never
-	}
-	return r.nextExpiry
-}
-
 // expireFrames frees the memory of frames that make no progress, as when the camera is offline.
 func (r *reassembler) expireFrames(now media.Instant) {
-	if now < r.nextExpiry {
-		return
-	}
-	r.nextExpiry = now.Add(expiryInterval)
 	r.delivered[0], r.delivered[1] = r.delivered[1][:0], r.delivered[0]
 	for index := len(r.frames); index > 0; index-- {
 		if now.Sub(r.frames[index-1].updatedAt) >= expiryInterval {

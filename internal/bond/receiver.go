@@ -32,6 +32,7 @@ type Receiver struct {
 	parity   parityDecoder
 	paths    [wire.MaxPaths]*arrivalLog
 
+	nextExpiry  media.Instant
 	ackDeadline media.Instant
 	lastAckAt   media.Instant
 	lastAckPath wire.PathID
@@ -43,7 +44,8 @@ type Receiver struct {
 // NewReceiver starts a session. now must not be later than the sending of the session's Welcome:
 // the first bounds on frame age rest on that order.
 func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
-	r := &Receiver{start: now, ackDeadline: media.Never, lastAckAt: now}
+	r := &Receiver{start: now, ackDeadline: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
+	r.parity.budget = config.Budget
 	r.frames = newReassembler(now, config, &r.outcomes)
 	return r
 }
@@ -63,12 +65,7 @@ func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
 		r.incoming = bytes.Clone(input.readBytes(len(input.data)))
 	}
 	if header.isShard {
-		recovered, err := r.parity.addShard(&input)
-		for _, shard := range recovered {
-			_, shardErr := r.addFragments(now, packet, &decoder{data: shard})
-			err = errors.Join(err, shardErr)
-		}
-		if err != nil {
+		if err := r.addShard(now, packet, &input); err != nil {
 			return err
 		}
 	}
@@ -79,6 +76,23 @@ func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
 	r.outcomes.confirm(header.outcomeCount)
 	r.recordArrival(now, packet, header, status)
 	return nil
+}
+
+// addShard consumes a shard header, and the rest of input too if it is parity.
+func (r *Receiver) addShard(now media.Instant, packet wire.Packet, input *decoder) error {
+	header := input.readShardHeader()
+	if input.failed {
+		return newMalformedError("shard header", packet)
+	}
+	recovered, err := r.parity.addShard(now, header, input.data)
+	for _, shard := range recovered {
+		_, shardErr := r.addFragments(now, packet, &decoder{data: shard})
+		err = errors.Join(err, shardErr)
+	}
+	if header.dataCount > 0 {
+		input.data = nil
+	}
+	return err
 }
 
 func (r *Receiver) addFragments(now media.Instant, packet wire.Packet, input *decoder) (arrivalStatus, error) {
@@ -109,7 +123,11 @@ func (r *Receiver) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bo
 	if now < r.Deadline() {
 		return wire.Packet{}, false
 	}
-	r.frames.expireFrames(now)
+	if now >= r.nextExpiry {
+		r.nextExpiry = now.Add(expiryInterval)
+		r.frames.expireFrames(now)
+		r.parity.discardBlocks(now.Add(-LiveDeadline))
+	}
 	switch {
 	case now >= r.ackDeadline:
 		path := r.selectAckPath(now)
@@ -134,7 +152,7 @@ func (r *Receiver) Deadline() media.Instant {
 	case len(r.outgoing) > 0:
 		return r.start
 	}
-	return min(r.ackDeadline, r.frames.expiryDeadline())
+	return min(r.ackDeadline, r.nextExpiry)
 }
 
 // MarkDurable tells the sender, reliably, that sequences are stored on two nodes.

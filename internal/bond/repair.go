@@ -7,6 +7,10 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+// OldPortLifetime is how long a path should go on receiving on a source port after a rebind, because
+// its silence may turn out to be a step in delay.
+const OldPortLifetime = 2 * time.Second
+
 const (
 	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
@@ -14,9 +18,9 @@ const (
 	lossBurstSize = 4 * (wire.MaxPlaintextSize + linkOverhead)
 	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
 	// reach the same dead edge, and then backs off.
-	minRebindInterval = 300 * time.Millisecond
+	minRebindInterval = 200 * time.Millisecond
 	maxRebindInterval = 5 * time.Second
-	fastRebindCount   = 3
+	fastRebindCount   = 5
 	// firstRebindTimeout applies to a path whose round-trip time is unknown.
 	firstRebindTimeout = 2 * time.Second
 	// maxStalledPackets bounds the records of a silent path's probes.
@@ -115,13 +119,13 @@ func (p *path) markStalled(now, silentSince media.Instant) {
 	p.nextRebind = silentSince.Add(p.rebindInterval())
 }
 
-// rebindInterval exceeds the path's round-trip time, because a rebind loses the acks in flight.
+// rebindInterval exceeds the path's round-trip time, so that each new port can prove itself.
 func (p *path) rebindInterval() time.Duration {
 	interval := minRebindInterval << min(max(p.rebindCount-fastRebindCount, 0), 8)
 	if !p.wasAcked {
 		interval = max(interval, firstRebindTimeout)
 	}
-	return max(min(interval, maxRebindInterval), 2*p.delay)
+	return max(min(interval, maxRebindInterval), p.delay*3/2)
 }
 
 // checkPathTimers stalls a path whose packets are overdue, and rebinds one that stays silent.

@@ -18,7 +18,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildProbe(now, p, buffer), true
 		}
 	}
-	s.closeParityBlock(now)
+	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
 	if p, frame, skipBytes := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
 			return s.live.findPending(skipBytes, s.feedback.liveCredit)
@@ -29,11 +29,8 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildMessagePacket(now, p, buffer), true
 		}
 	}
-	if packet, isDue := s.buildParityPacket(now, buffer); isDue {
-		return packet, true
-	}
-	if p, original := s.scheduleDuplicate(now); p != nil {
-		return s.buildDuplicatePacket(now, p, buffer, &original), true
+	if p, shard := s.scheduleParity(now); p != nil {
+		return s.buildParityPacket(now, p, buffer, shard), true
 	}
 	if p, frame := s.scheduleBackfill(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {

@@ -38,13 +38,12 @@ type Sender struct {
 	config SenderConfig
 	tuning Tuning
 	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
-	paths      []*path
-	pathsByID  [wire.MaxPaths]*path
-	live       liveQueue
-	backfill   backfillQueue
-	bitrate    bitrateController
-	duplicates queue[duplicate]
-	parity     parityEncoder
+	paths     []*path
+	pathsByID [wire.MaxPaths]*path
+	live      liveQueue
+	backfill  backfillQueue
+	bitrate   bitrateController
+	parity    parityEncoder
 
 	hasSession bool
 	clock      sessionClock

@@ -16,14 +16,12 @@ type Tuning struct {
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
 	ReinjectionGain time.Duration
-	// DuplicationMargin is how long before the live deadline a resend must be able to arrive. A
-	// packet of a watched camera for which it could not is sent twice.
-	DuplicationMargin time.Duration
-	// ParityRatio, if not zero, replaces duplicates with that many parity packets per data packet.
-	// It is off while the two are being compared.
+	// ParityMargin is how long before the live deadline a resend must be able to arrive. Where the
+	// round trip is too long for that, a watched camera adds parity packets.
+	ParityMargin time.Duration
+	// ParityRatio is the number of parity packets per data packet, beyond twice the loss ratio.
 	ParityRatio float64
-	// ParityBlockDuration is the longest time that one parity block spans.
-	ParityBlockDuration time.Duration
+	X1, X2      float64
 	// AckDelay is how long the receiver may hold back an ack.
 	AckDelay time.Duration
 	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer and no live backlog.
@@ -53,8 +51,8 @@ func DefaultTuning() Tuning {
 		BackfillQueueTarget:   30 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
-		DuplicationMargin:     100 * time.Millisecond,
-		ParityBlockDuration:   250 * time.Millisecond,
+		ParityMargin:          200 * time.Millisecond,
+		ParityRatio:           0.2,
 		AckDelay:              30 * time.Millisecond,
 		UnwatchedAckDelay:     80 * time.Millisecond,
 		RateBusyWindow:        70 * time.Millisecond,

@@ -29,8 +29,8 @@ func (m pathMask) contains(path wire.PathID) bool { return m&(1<<path) != 0 }
 // uplinkHeader starts every packet from the sender. A message or any number of fragments follows.
 // A packet with neither is a probe.
 //
-//	0                             1           2               4
-//	| message (1), ack delay (7)  | ack paths | outcome count |
+//	0                                       1           2               4
+//	| message (1), shard (1), ack delay (6) | ack paths | outcome count |
 type uplinkHeader struct {
 	hasMessage bool
 	isShard    bool

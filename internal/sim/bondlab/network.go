@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math/rand/v2"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/wire"
@@ -37,6 +38,8 @@ type datagram struct {
 type modem struct {
 	link    *link.Path
 	address address
+	// rebindTimes holds when each port index was given up.
+	rebindTimes []media.Instant
 	// capacity is read for samples only.
 	capacity *link.Capacity
 }
@@ -54,6 +57,7 @@ type network struct {
 func (n *network) rebind(now media.Instant, path wire.PathID) {
 	current := &n.modems[path].address
 	current.portIndex++
+	n.modems[path].rebindTimes = append(n.modems[path].rebindTimes, now)
 	current.edge = n.cluster.drawNode(now, balancerDelay, n.random)
 }
 
@@ -64,6 +68,12 @@ func (n *network) getAddress(now media.Instant, path wire.PathID) address {
 		n.rebind(now, path)
 	}
 	return m.address
+}
+
+func (n *network) isReceiving(now media.Instant, path wire.PathID, target address) bool {
+	current := n.getAddress(now, path)
+	return target == current ||
+		target.carrierIndex == current.carrierIndex && now.Sub(n.modems[path].rebindTimes[target.portIndex]) < bond.OldPortLifetime
 }
 
 // send passes a copy of message to its link, and returns the bytes that the link counts for it.
@@ -104,7 +114,7 @@ func (n *network) deliverUntil(now media.Instant, handle func(*datagram)) {
 	for n.getNextArrival() <= now {
 		message := heap.Pop(&n.inTransit).(*datagram)
 		_, isEdgeDown := n.cluster.findDowntime(now, message.address.edge)
-		if !isEdgeDown && (message.kind.isUplink() || message.address == n.getAddress(now, message.Path)) {
+		if !isEdgeDown && (message.kind.isUplink() || n.isReceiving(now, message.Path, message.address)) {
 			handle(message)
 		}
 		n.spare = append(n.spare, message)
