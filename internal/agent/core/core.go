@@ -186,13 +186,14 @@ func (c *Core) Deadline() media.Instant {
 	return deadline
 }
 
-// BitrateTarget returns the rate in bit/s that the encoder should produce. While the camera is
-// offline that is MaxBitrate, since only the recording's quality is at stake.
+// BitrateTarget returns the rate in bit/s that the encoder should produce. In a long outage that is
+// MaxBitrate, since only the recording's quality is at stake.
 func (c *Core) BitrateTarget() int {
-	if c.config.MinBitrate == 0 || c.now >= c.onlineUntil {
+	target := c.sender.BitrateTarget()
+	if target == 0 || c.config.MinBitrate == 0 {
 		return c.config.MaxBitrate
 	}
-	return min(max(c.sender.BitrateTarget(), c.config.MinBitrate), c.config.MaxBitrate)
+	return min(max(target, c.config.MinBitrate), c.config.MaxBitrate)
 }
 
 // TakeKeyframeRequest reports, once per request, that the encoder should produce a keyframe.

@@ -11,61 +11,11 @@ import (
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
 )
 
-const (
-	tsPacketSize = 188
-	tsSyncByte   = 0x47
-	// maxUnparsedBytes is the most input that may pass without a packet boundary, or in one picture.
-	maxUnparsedBytes = 2 * media.MaxPayloadSize
-)
-
-// packetReader gives the demultiplexer one aligned packet per Read, and leaves out the packets of
-// tracks that are not recorded, so that those cannot disturb the video.
-type packetReader struct {
-	input    *bufio.Reader
-	videoPID uint16 // zero until the program map has been read
-	// unparsedBytes counts garbage and video since the last complete video packet.
-	unparsedBytes int
-	aligned       bool
-	err           error
-}
-
-// Read reports every failure as io.EOF, so that the demultiplexer flushes its last picture.
-func (r *packetReader) Read(packet []byte) (int, error) {
-	for r.err == nil {
-		if r.unparsedBytes > maxUnparsedBytes {
-			r.err = fmt.Errorf("%d bytes of input hold no complete MPEG-TS video packet", r.unparsedBytes)
-			break
-		}
-		size := tsPacketSize
-		if !r.aligned {
-			size++ // Any byte can be 0x47, so alignment takes two sync bytes.
-		}
-		var data []byte
-		if data, r.err = r.input.Peek(size); r.err != nil {
-			break
-		}
-		if r.aligned = data[0] == tsSyncByte && (r.aligned || data[tsPacketSize] == tsSyncByte); !r.aligned {
-			r.unparsedBytes++
-			_, r.err = r.input.Discard(1)
-			continue
-		}
-		pid := uint16(data[1]&0x1f)<<8 | uint16(data[2])
-		copy(packet, data[:tsPacketSize])
-		if _, r.err = r.input.Discard(tsPacketSize); r.videoPID != 0 && pid != r.videoPID {
-			continue
-		}
-		r.unparsedBytes += tsPacketSize
-		return tsPacketSize, nil
-	}
-	return 0, io.EOF
-}
-
 // selectVideo chooses the first H.264 track of a program.
-func (r *packetReader) selectVideo(program *astits.PMTData, s *stream) error {
+func (r *packetReader) selectVideo(program *astits.PMTData) error {
 	err := errNoVideo
 	for _, track := range program.ElementaryStreams {
 		switch {
@@ -76,9 +26,9 @@ func (r *packetReader) selectVideo(program *astits.PMTData, s *stream) error {
 		case track.StreamType.IsVideo():
 			err = CodecError{track.StreamType.String()}
 		case track.StreamType.IsAudio():
-			s.reportAudio(track.StreamType.String())
+			r.stream.reportAudio(track.StreamType.String())
 		default:
-			s.logger.Info("an audio or data track is not recorded", "stream_type", uint8(track.StreamType))
+			r.stream.logger.Info("an audio or data track is not recorded", "stream_type", uint8(track.StreamType))
 		}
 	}
 	if r.videoPID == 0 {
@@ -90,7 +40,7 @@ func (r *packetReader) selectVideo(program *astits.PMTData, s *stream) error {
 // readMPEGTS reads a transport stream until input ends.
 func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	// The buffer holds the largest datagram.
-	packets := &packetReader{input: bufio.NewReaderSize(input, 1<<16+tsPacketSize)}
+	packets := &packetReader{stream: s, input: bufio.NewReaderSize(input, 1<<16+tsPacketSize)}
 	header, err := packets.input.Peek(boxHeaderSize)
 	if err != nil {
 		return fmt.Errorf("no data arrived: %w", err)
@@ -109,7 +59,7 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 			s.reportDamage(err)
 			continue
 		case data.PMT != nil && packets.videoPID == 0:
-			err = packets.selectVideo(data.PMT, s)
+			err = packets.selectVideo(data.PMT)
 		case data.PES != nil && data.PID == packets.videoPID:
 			err = assembler.addPacket(ctx, data.PES)
 			packets.unparsedBytes = len(assembler.data)

@@ -163,10 +163,12 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 			s.stateDirty, s.retryStateAt = true, now.Add(writeRetryInterval)
 		}
 	}
+	// After a failed write, a load of the same segment may have used a name that it never got.
+	isLoadValid := job.load.segment != nil && (job.writeError == nil || job.load.segment != s.active)
 	if job.write.name != "" {
 		s.completeWrite(now, job)
 	}
-	if job.load.segment != nil {
+	if isLoadValid {
 		s.completeLoad(now, job)
 	}
 	s.job, s.jobRunning = Job{disk: job.disk}, false

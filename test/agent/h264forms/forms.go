@@ -43,7 +43,7 @@ var Forms = []Form{
 	newForm("negative-offsets", ".mp4", "-bf 2 -x264-params b-adapt=0 -movflags negative_cts_offsets"),
 	newForm("four-slices", ".ts", "-x264-params slices=4"),
 	newForm("sixty-slices", ".ts", "-x264-params slice-max-mbs=4"),
-	newForm("changing-parameter-sets", ".ts", "-t 1 -s 160x96 -profile:v baseline", "-t 1 -output_ts_offset 1 -mpegts_flags initial_discontinuity"),
+	newForm("changing-parameter-sets", ".ts", "-t 1 -s 160x96 -profile:v baseline", "-t 1 -output_ts_offset 1"),
 	{Name: "no-vui", Extension: ".ts", Width: 320, Height: 180, parts: []string{"-profile:v main"}, rewrite: removeVUI},
 	newForm("long-gop", ".mp4", "-g 9000"),
 	newForm("open-gop", ".ts", "-bf 3 -x264-params b-adapt=0:open-gop=1"),

@@ -1,0 +1,157 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func TestFramesCapturedDuringTheHandshakeArriveLive(t *testing.T) {
+	f := newFixture(t)
+	sent := make(map[uint32]media.Sequence)
+	f.config.Observer.OnFirstSent = func(_ media.Instant, frame FrameID, sequence media.Sequence, _ media.Epoch) {
+		assert.NotContains(t, sent, frame.Index)
+		sent[frame.Index] = sequence
+	}
+	f.startRun()
+	f.advanceTime(3 * time.Second)
+	f.drainSpool()
+
+	f.requireAllLive(400 * time.Millisecond)
+	assert.Equal(t, len(f.frames), f.durableCount)
+	for index, frame := range f.frames {
+		assert.Equal(t, media.NewSequence(f.sessions[0].Incarnation, uint32(index)), frame.received.Sequence)
+		assert.Equal(t, frame.received.Sequence, sent[uint32(index)])
+	}
+}
+
+func TestFailoverResumesLiveVideoWithoutAGap(t *testing.T) {
+	f := newFixture(t)
+	f.startRun()
+	f.advanceTime(2100 * time.Millisecond)
+	f.isOffline = true
+	f.advanceTime(500 * time.Millisecond)
+	f.owner.EndSession()
+	f.owner.Epoch, f.isOffline = 2, false
+	f.advanceTime(2 * time.Second)
+	f.drainSpool()
+
+	f.requireAllLive(time.Second)
+	require.Len(t, f.sessions, 2)
+	assert.Equal(t, SessionInfo{Epoch: 2, Incarnation: f.sessions[0].Incarnation}, f.sessions[1])
+}
+
+func TestSlowPathCausesNoSecondHandshake(t *testing.T) {
+	f := newFixture(t)
+	f.delays[1] = 650 * time.Millisecond
+	f.startRun()
+	f.advanceTime(5 * time.Second)
+	assert.Len(t, f.sessions, 1)
+}
+
+func TestNewIncarnationRenumbersOnlyFramesThatWereNeverSent(t *testing.T) {
+	f := newFixture(t)
+	f.startRun()
+	f.advanceTime(2 * time.Second)
+	f.isOffline = true
+	f.advanceTime(3 * time.Second)
+	f.owner.EndSession()
+	f.owner.Epoch, f.owner.LastLive, f.isOffline = 2, 0, false
+	f.advanceTime(2 * time.Second)
+	f.drainSpool()
+
+	assert.Empty(t, f.listMissing())
+	assert.Len(t, f.bySequence, len(f.frames), "no frame has two sequences")
+	assert.Equal(t, media.Epoch(2), f.owner.LastLive.Incarnation().Epoch())
+}
+
+func TestLowerEpochIsRejectedEvenAfterAPowerLoss(t *testing.T) {
+	f := newFixture(t)
+	f.owner.Epoch = 5
+	f.startRun()
+	f.advanceTime(time.Second)
+	f.disk, f.owner.Epoch = f.disk.CrashClone(vfs.CrashCloneCfg{}), 4
+	f.startRun()
+	f.advanceTime(time.Second)
+
+	assert.Len(t, f.sessions, 1)
+	assert.Equal(t, media.Epoch(5), f.owner.Hello.HighestEpoch)
+}
+
+func TestSilentPathTriesTheOtherAddresses(t *testing.T) {
+	f := newFixture(t)
+	f.delays, f.deadAddresses = f.delays[:1], []string{"a:1", "b:1"}
+	f.startRun()
+	f.advanceTime(3 * time.Second)
+	require.Len(t, f.sessions, 1)
+
+	f.deadAddresses = []string{"b:1", "c:1"}
+	f.advanceTime(3 * time.Second)
+	f.drainSpool()
+	assert.Len(t, f.sessions, 1, "a new address needs no handshake")
+}
+
+func TestAnnouncedAddressesSurviveARestart(t *testing.T) {
+	f := newFixture(t)
+	f.owner.Addresses = []string{"d:1"}
+	f.startRun()
+	f.advanceTime(time.Second)
+	f.deadAddresses = f.owner.Key.Addresses
+	f.startRun()
+	f.advanceTime(time.Second)
+	assert.Len(t, f.sessions, 2)
+}
+
+func TestRefusalIsReportedAndTheSpoolIsKept(t *testing.T) {
+	for expected, breakKey := range map[string]func(*fixture){
+		"the stream key is revoked":                      func(f *fixture) { f.owner.Refusal = wire.RefusalRevoked },
+		"the stream key is not the camera's current key": func(f *fixture) { f.owner.Key.Private = wire.NewPrivateKey() },
+		"the stream key belongs to another cluster": func(f *fixture) {
+			f.config.Key = wire.NewStreamKey(f.owner.Key.Camera, wire.NewPrivateKey().Public(), f.owner.Key.Addresses).Encode()
+		},
+	} {
+		t.Run(expected, func(t *testing.T) {
+			f := newFixture(t)
+			breakKey(f)
+			f.startRun()
+			f.advanceTime(5 * time.Second)
+
+			require.Len(t, f.refusals, 3, "retries follow after 1 s and 2 s")
+			assert.EqualError(t, f.refusals[0], expected)
+			assert.EqualError(t, f.core.Status(f.now).Refusal, expected)
+			assert.Equal(t, len(f.frames), f.core.PendingFrames())
+		})
+	}
+}
+
+func TestStatusDescribesEachModem(t *testing.T) {
+	f := newFixture(t)
+	f.config.PathNames = []string{"wwan0", "wwan1"}
+	f.startRun()
+	f.core.SetPathUp(f.now, 1, false)
+	f.advanceTime(4 * time.Second)
+
+	modems := f.owner.Status.Modems
+	require.Len(t, modems, 2)
+	assert.Equal(t, "active", modems[0].State)
+	assert.InDelta(t, 60, modems[0].RTTMs, 20)
+	assert.InDelta(t, 350, modems[0].RateKbps, 100)
+	assert.Equal(t, wire.ModemStatus{Name: "wwan1", State: "absent"}, modems[1])
+}
+
+func TestBitrateTargetFallsInAStallAndReturnsOffline(t *testing.T) {
+	f := newFixture(t)
+	f.startRun()
+	f.advanceTime(2 * time.Second)
+	f.isOffline = true
+	f.advanceTime(2 * time.Second)
+	assert.Equal(t, f.config.MinBitrate, f.core.BitrateTarget())
+	f.advanceTime(40 * time.Second)
+	assert.Equal(t, f.config.MaxBitrate, f.core.BitrateTarget())
+}

@@ -1,0 +1,154 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/test/agent/h264forms"
+)
+
+var errEnoughFrames = errors.New("the test has enough frames")
+
+// collectFrames runs a source until it ends or has given limit frames.
+func collectFrames(t *testing.T, config Config, limit int) (frames []Frame, log string, err error) {
+	var output strings.Builder
+	start := time.Now()
+	config.Logger = slog.New(slog.NewTextHandler(&output, nil))
+	config.Now = func() media.Instant { return media.Instant(time.Since(start)) }
+	config.Emit = func(frame Frame) error {
+		assert.LessOrEqual(t, frame.Captured, config.Now())
+		if frames = append(frames, frame); len(frames) == limit {
+			return errEnoughFrames
+		}
+		return nil
+	}
+	if err = Run(t.Context(), config); errors.Is(err, errEnoughFrames) {
+		err = nil
+	}
+	return frames, output.String(), err
+}
+
+// encodeClip returns the path and the bytes of ten small frames.
+func encodeClip(t testing.TB, name, options string) (string, []byte) {
+	path := filepath.Join(t.TempDir(), name)
+	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields("-f lavfi -i testsrc2=size=64x64:rate=25:duration=0.4 "+options), path)...)
+	require.NoError(t, err)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return path, data
+}
+
+func TestLoopedFileKeepsItsFrameRate(t *testing.T) {
+	path, _ := encodeClip(t, "clip.mp4", "-c:v libx264")
+	synctest.Test(t, func(t *testing.T) {
+		frames, _, err := collectFrames(t, Config{Location: path, Loop: true}, 35)
+		require.NoError(t, err)
+		for index, frame := range frames {
+			assert.Equal(t, time.Duration(index)*testInterval, frame.Captured.Sub(0))
+			assert.Equal(t, index%10 == 0, frame.Keyframe)
+		}
+	})
+}
+
+func TestTransportStreamSurvivesGarbageDuplicatesAndJoins(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", "-c:v libx264")
+	var duplicated []byte
+	for packet := range slices.Chunk(clip, tsPacketSize) {
+		duplicated = slices.Concat(duplicated, packet, packet)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		frames, _, err := collectFrames(t, Config{Location: "-", Stdin: bytes.NewReader(slices.Concat([]byte("Garbage"), clip, duplicated, clip))}, 0)
+		require.NoError(t, err)
+		require.Len(t, frames, 30)
+		for index, frame := range frames {
+			assert.Equal(t, frames[index%10].Payload, frame.Payload)
+		}
+	})
+}
+
+func TestTruncatedFileGivesItsFramesAndThenAnError(t *testing.T) {
+	path, clip := encodeClip(t, "clip.mp4", "-c:v libx264 -movflags faststart")
+	require.NoError(t, os.Truncate(path, int64(len(clip)-1)))
+	frames, _, err := collectFrames(t, Config{Location: path}, 0)
+	assert.ErrorContains(t, err, "truncated")
+	assert.Len(t, frames, 9)
+}
+
+func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
+	for _, test := range []struct{ location, encoderOptions, expected string }{
+		{"clip.ts", "-c:v libx265 -x265-params log-level=none", "the video codec is H.265 (HEVC)"},
+		{"clip.mp4", "-c:v libx265 -x265-params log-level=none", "the video codec is H.265 (HEVC)"},
+		{"clip.ts", "-c:v mpeg2video", "the video codec is MPEG2 Video"},
+		{"clip.mp4", "-c:v libvpx-vp9", "the video codec is VP9"},
+		{"clip.ts", "-f lavfi -i sine=duration=1 -map 1", "no video track"},
+		{"clip.mkv", "-c:v libx264", "neither MPEG-TS nor an MP4 file"},
+		{filepath.Join(t.TempDir(), "absent.mp4"), "", "no such file"},
+		{"rtmp://user:secret@127.0.0.1/live", "", `scheme "rtmp" is not supported`},
+		{"rtsp://user:secret%@127.0.0.1/live", "", "percent-encode"},
+		{"srt://127.0.0.1:1?mode=rendezvous&passphrase=secretsecret", "", `mode "rendezvous" is not supported`},
+		{"udp://127.0.0.1", "", "port"},
+		{"-", "", "no data arrived"},
+	} {
+		t.Run(test.expected, func(t *testing.T) {
+			t.Parallel()
+			if test.encoderOptions != "" {
+				test.location, _ = encodeClip(t, test.location, test.encoderOptions)
+			}
+			_, log, err := collectFrames(t, Config{Location: test.location, Stdin: strings.NewReader("")}, 0)
+			require.ErrorContains(t, err, test.expected)
+			assert.NotContains(t, err.Error()+log, "secret")
+		})
+	}
+}
+
+// fuzzReader checks that read, given any input, ends and starts its frames with a keyframe.
+func fuzzReader(t *testing.T, read readFunc) {
+	queue := make(chan timedFrame)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		defer close(queue)
+		_ = read(ctx, &stream{now: media.Now, queue: queue, logger: slog.New(slog.DiscardHandler)}) // most inputs are malformed
+	}()
+	count := 0
+	for frame := range queue {
+		assert.True(t, frame.Keyframe || !frame.isFirst)
+		if count++; count == 1000 {
+			cancel()
+		}
+	}
+}
+
+func FuzzReadMP4(f *testing.F) {
+	for _, flags := range []string{"faststart", "frag_keyframe+empty_moov"} {
+		_, clip := encodeClip(f, "clip.mp4", "-c:v libx264 -s 16x16 -movflags "+flags)
+		f.Add(clip)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzReader(t, func(ctx context.Context, s *stream) error {
+			return readMP4(ctx, io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), s)
+		})
+	})
+}
+
+func FuzzReadMPEGTS(f *testing.F) {
+	_, clip := encodeClip(f, "clip.ts", "-c:v libx264 -s 16x16")
+	f.Add(clip)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzReader(t, func(ctx context.Context, s *stream) error { return readMPEGTS(ctx, bytes.NewReader(data), s) })
+	})
+}

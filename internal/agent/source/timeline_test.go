@@ -1,0 +1,86 @@
+package source
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const testInterval = 40 * time.Millisecond
+
+// dateFrames returns the capture times of count frames. describe gets each frame's nominal time and
+// returns its timestamp and its arrival time.
+func dateFrames(t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration)) []time.Duration {
+	var line timeline
+	var frames []Frame
+	for index := range count {
+		timestamp, arrival := describe(time.Duration(index) * testInterval)
+		template.decodeTime, template.arrived, template.isFirst = timestamp, media.Instant(arrival), index == 0
+		frames = append(frames, line.addFrame(template)...)
+	}
+	var times []time.Duration
+	for _, frame := range append(frames, line.endBurst(true)...) {
+		times = append(times, frame.Captured.Sub(0))
+	}
+	require.Len(t, times, count)
+	require.IsIncreasing(t, times)
+	return times
+}
+
+func TestArrivalJitterDoesNotReachCaptureTimes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	times := dateFrames(t, timedFrame{}, 500, func(nominal time.Duration) (time.Duration, time.Duration) {
+		return nominal + time.Hour, nominal + time.Duration(random.Int64N(int64(testInterval)))
+	})
+	for index := 1; index < len(times); index++ {
+		assert.InEpsilon(t, testInterval, times[index]-times[index-1], 0.1)
+	}
+}
+
+func TestInitialBurstIsDatedBackAndAddsNoDelay(t *testing.T) {
+	times := dateFrames(t, timedFrame{isPiped: true}, 300, func(nominal time.Duration) (time.Duration, time.Duration) {
+		return nominal, max(nominal, 5*time.Second)
+	})
+	for index, captured := range times {
+		assert.Equal(t, time.Duration(index)*testInterval, captured)
+	}
+}
+
+func TestRecordingOnAPipeIsPlayedInRealTime(t *testing.T) {
+	for _, count := range []int{50, 2000} {
+		times := dateFrames(t, timedFrame{isPiped: true}, count, func(nominal time.Duration) (time.Duration, time.Duration) { return nominal, 0 })
+		for index, captured := range times {
+			require.Equal(t, time.Duration(index)*testInterval, captured)
+		}
+	}
+}
+
+func TestCaptureTimesFollowTheAgentsClock(t *testing.T) {
+	const eventAt = time.Minute
+	jumpBy := func(step time.Duration) func(time.Duration) time.Duration {
+		return func(nominal time.Duration) time.Duration { return nominal + step*min(nominal/eventAt, 1) }
+	}
+	for name, test := range map[string]struct{ timestamp, arrival func(time.Duration) time.Duration }{
+		"fast source clock":    {func(nominal time.Duration) time.Duration { return nominal + nominal/100 }, jumpBy(0)},
+		"slow source clock":    {func(nominal time.Duration) time.Duration { return nominal - nominal/100 }, jumpBy(0)},
+		"timestamps jump on":   {jumpBy(time.Hour), jumpBy(0)},
+		"timestamps jump back": {jumpBy(-time.Hour), jumpBy(0)},
+		"source clock paused":  {jumpBy(0), jumpBy(3 * time.Second)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			times := dateFrames(t, timedFrame{}, 10_000, func(nominal time.Duration) (time.Duration, time.Duration) {
+				return test.timestamp(nominal), test.arrival(nominal)
+			})
+			for index, captured := range times {
+				if nominal := time.Duration(index) * testInterval; nominal < eventAt || nominal > eventAt+2*driftWindow {
+					require.InDelta(t, test.arrival(nominal), captured, float64(100*time.Millisecond), "at %v", nominal)
+				}
+			}
+		})
+	}
+}
