@@ -39,7 +39,7 @@ func (r *run) addDevice(camera *history.Camera, devicePlan *plan.Camera, streamK
 	}
 	recorder := newDeviceRecorder(frameCount, devicePlan.RevokeTime)
 	camera.Devices = append(camera.Devices, recorder.device)
-	r.emulator.AddDevice(emulator.DeviceConfig{
+	recorder.emulated = r.emulator.AddDevice(emulator.DeviceConfig{
 		StreamKey: streamKey,
 		Plan:      devicePlan,
 		Source:    emulator.NewModelSource(devicePlan.Encoder, r.plan.Measured.End),

@@ -11,7 +11,8 @@ import (
 
 // deviceRecorder writes one device's events to its history. Only the device's event loop calls it.
 type deviceRecorder struct {
-	device *history.Device
+	device   *history.Device
+	emulated *emulator.Device
 	// revokeTime is when the revocation of the key is requested, or media.Never.
 	revokeTime media.Instant
 	// firstFrames holds the index of each agent run's first frame.

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,13 @@ func (r *run) countUnacknowledgedFrames() (count int64) {
 		}
 	}
 	return count
+}
+
+// isDrained reports whether every event has ended and every frame has been captured and
+// acknowledged. An event loop that runs late is still capturing after the scheduled end.
+func (r *run) isDrained() bool {
+	isCapturing := func(recorder *deviceRecorder) bool { return !recorder.emulated.HasCaptureEnded() }
+	return !slices.ContainsFunc(r.recorders, isCapturing) && r.countUnacknowledgedFrames() == 0 && r.pendingActionCount.Load() == 0
 }
 
 // waitForRepair counts the copies of every frame, and repeats that while an acknowledged frame has

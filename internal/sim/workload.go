@@ -44,9 +44,7 @@ func (r *run) runWorkload(parent context.Context) error {
 	}
 
 	r.measureCPUTime(ctx)
-	r.clock.pollUntil(ctx, r.plan.DrainEnd, drainPollInterval, func() bool {
-		return r.countUnacknowledgedFrames() == 0 && r.pendingActionCount.Load() == 0
-	})
+	r.clock.pollUntil(ctx, r.plan.DrainEnd, drainPollInterval, r.isDrained)
 	stop()
 	if err := errors.Join(group.Wait(), context.Cause(parent)); err != nil {
 		return err

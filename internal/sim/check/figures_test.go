@@ -94,11 +94,11 @@ func TestIncompleteOperationsLastUntilEndOfRun(t *testing.T) {
 
 func TestRevokedCameraIsLeftOutFromItsRevocation(t *testing.T) {
 	f := newFixture()
-	f.revokeBefore(50)
+	f.revokeBefore(60)
 	r := f.evaluate()
 	assert.Equal(t, new(1.0), r.Live.OnTimeRatio)
 	assert.Equal(t, new(0.0), r.Live.DegradedRatio)
-	assert.Equal(t, 40, r.Recording.Captured)
+	assert.Equal(t, 50, r.Recording.Captured)
 	assert.Equal(t, newConstant(9), r.Revoke.CallMs)
 }
 

@@ -36,14 +36,15 @@ type Observer struct {
 
 // Device is one camera: a source, an agent with its spool in memory, and modems.
 type Device struct {
-	config   DeviceConfig
-	loop     *loop
-	spool    *spoolFS
-	modems   []modem
-	runs     []plan.Interval // The current or next run, and those after it.
-	agent    *core.Core      // Nil between runs.
-	wakeup   media.Instant
-	linksCut atomic.Bool
+	config       DeviceConfig
+	loop         *loop
+	spool        *spoolFS
+	modems       []modem
+	runs         []plan.Interval // The current or next run, and those after it.
+	agent        *core.Core      // Nil between runs.
+	wakeup       media.Instant
+	linksCut     atomic.Bool
+	captureEnded atomic.Bool
 }
 
 func newDevice(config DeviceConfig) *Device {
@@ -58,6 +59,10 @@ func newDevice(config DeviceConfig) *Device {
 // SetLinksCut makes every path lose everything in both directions, or ends that. It is safe for
 // concurrent use.
 func (d *Device) SetLinksCut(isCut bool) { d.linksCut.Store(isCut) }
+
+// HasCaptureEnded reports whether the running agent has been given the source's last frame. It is
+// safe for concurrent use.
+func (d *Device) HasCaptureEnded() bool { return d.captureEnded.Load() }
 
 func (d *Device) estimatePacketRate() float64 {
 	settings := d.config.Plan.Encoder
@@ -83,7 +88,7 @@ func (d *Device) advance(now media.Instant) error {
 	}
 	d.sendDatagrams(now)
 	for path, ok := d.agent.NextRebind(now); ok; path, ok = d.agent.NextRebind(now) {
-		d.modems[path].rebind()
+		d.modems[path].rebind(now)
 	}
 	if d.config.Plan.Encoder.IsAdaptive {
 		d.config.Source.SetTarget(now, float64(d.agent.BitrateTarget())/1000)
@@ -133,7 +138,8 @@ func (d *Device) stopAgent() {
 }
 
 func (d *Device) captureFrames(now media.Instant) error {
-	for source := d.config.Source; source.NextCaptureTime() <= min(now, d.runs[0].End-1); {
+	source := d.config.Source
+	for source.NextCaptureTime() <= min(now, d.runs[0].End-1) {
 		sample := source.NextSample()
 		frame, err := d.agent.Capture(now, sample)
 		if err != nil {
@@ -142,6 +148,9 @@ func (d *Device) captureFrames(now media.Instant) error {
 		if onCapture := d.config.Observer.OnCapture; onCapture != nil {
 			onCapture(frame, sample)
 		}
+	}
+	if source.NextCaptureTime() == media.Never {
+		d.captureEnded.Store(true)
 	}
 	return nil
 }

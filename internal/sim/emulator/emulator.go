@@ -20,8 +20,9 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// packetsPerLoop is the packet rate, per second, that occupies about half of a core.
-const packetsPerLoop = 50_000
+// packetsPerLoop is the packet rate, per second, that occupies about a sixth of a core. A loop
+// with that much slack catches up quickly after other processes have preempted it.
+const packetsPerLoop = 12_000
 
 // Config configures an Emulator.
 type Config struct {

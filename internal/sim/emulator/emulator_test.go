@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
@@ -118,13 +119,14 @@ func TestNewAddressesLandOnAvailableNodes(t *testing.T) {
 	assert.Equal(t, first, f.exchangePacket(0), "an address in use keeps its node")
 	sources, nodeCounts := map[netip.AddrPort]bool{}, map[int]int{}
 	for range 60 {
-		f.modem.rebind()
+		f.modem.rebind(0)
 		datagram := f.exchangePacket(0)
 		sources[datagram.source] = true
 		nodeCounts[datagram.node]++
 	}
 	assert.Len(t, sources, 60)
-	assert.Len(t, f.loop.modems, 2)
+	f.sendPacket(media.Instant(bond.OldPortLifetime))
+	assert.Len(t, f.loop.modems, 1)
 	assert.InDeltaMapValues(t, map[int]int{(first.node + 1) % 3: 30, (first.node + 2) % 3: 30}, nodeCounts, 12)
 }
 
@@ -133,7 +135,7 @@ func TestRepliesReachOnlyCurrentAndPreviousAddressAfterDelay(t *testing.T) {
 	beforeOutage := f.exchangePacket(0)
 	assert.False(t, f.sendPacket(1500*millisecond))
 	previous := f.exchangePacket(2000 * millisecond)
-	f.modem.rebind()
+	f.modem.rebind(2000 * millisecond)
 	current := f.exchangePacket(2000 * millisecond)
 
 	f.loop.origin -= 3000 * millisecond

@@ -4,7 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/ingest/udpsocket"
@@ -63,7 +64,7 @@ func (l *loop) run(ctx context.Context, devices []*Device) error {
 		l.scheduleWakeup(device, 0)
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
-		time.Sleep(tick.Sub(l.readClock()))
+		l.sleepUntil(tick)
 		if err := l.runTick(tick); err != nil {
 			return err
 		}
@@ -75,6 +76,13 @@ func (l *loop) run(ctx context.Context, devices []*Device) error {
 }
 
 func (l *loop) readClock() media.Instant { return media.Now() - l.origin }
+
+// sleepUntil sleeps in the kernel. time.Sleep would also wake a second thread to look for work.
+func (l *loop) sleepUntil(tick media.Instant) {
+	for now := l.readClock(); now < tick; now = l.readClock() {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(tick-now))), nil) // It fails only when a signal interrupts it.
+	}
+}
 
 func (l *loop) runTick(tick media.Instant) error {
 	l.receiveFromNodes(tick)

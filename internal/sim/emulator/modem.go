@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
@@ -15,11 +16,18 @@ type modem struct {
 	index  int
 	path   *link.Path
 	random *rand.Rand
-	// current is zero until the next packet allocates an address. previous still receives after a rebind.
-	current, previous sourceAddress
-	route             udpsocket.Endpoint
-	hasRoute          bool
-	addressCount      int // The link's count of address changes when current was allocated.
+	// current is zero until the next packet allocates an address.
+	current sourceAddress
+	// retired are the addresses that still receive after a rebind, oldest first.
+	retired      []retiredAddress
+	route        udpsocket.Endpoint
+	hasRoute     bool
+	addressCount int // The link's count of address changes when current was allocated.
+}
+
+type retiredAddress struct {
+	address sourceAddress
+	expiry  media.Instant
 }
 
 // send puts p, which the agent addressed to namedAddress, on the uplink. It reports whether p will
@@ -30,6 +38,7 @@ func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
 		m.addressCount = count
 		m.releaseAddresses()
 	}
+	m.releaseExpiredAddresses(now)
 	if m.current == (sourceAddress{}) {
 		m.current = loop.allocateAddress(m)
 		node := loop.emulator.chooseNode(namedAddress, m.random)
@@ -45,13 +54,19 @@ func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
 }
 
 // rebind makes the next packet leave from a new address.
-func (m *modem) rebind() {
-	delete(m.device.loop.modems, m.previous)
-	m.previous, m.current = m.current, sourceAddress{}
+func (m *modem) rebind(now media.Instant) {
+	m.retired = append(m.retired, retiredAddress{m.current, now.Add(bond.OldPortLifetime)})
+	m.current = sourceAddress{}
 }
 
+func (m *modem) releaseExpiredAddresses(now media.Instant) {
+	for ; len(m.retired) > 0 && m.retired[0].expiry <= now; m.retired = m.retired[1:] {
+		delete(m.device.loop.modems, m.retired[0].address)
+	}
+}
+
+// releaseAddresses stops receiving on every address.
 func (m *modem) releaseAddresses() {
-	delete(m.device.loop.modems, m.previous)
-	delete(m.device.loop.modems, m.current)
-	m.previous, m.current = sourceAddress{}, sourceAddress{}
+	m.rebind(0)
+	m.releaseExpiredAddresses(media.Never)
 }
