@@ -42,6 +42,8 @@ type ImportResult struct {
 	Added          []CameraKey `json:"added"`
 	UpdatedCount   int         `json:"updated_count"`
 	UnchangedCount int         `json:"unchanged_count"`
+	// NewGroups are the groups that had no camera before, among which a misspelled one shows.
+	NewGroups []string `json:"new_groups,omitempty"`
 	// IgnoredColumns are the headings of a CSV file that are neither the name nor the group.
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 	// Interrupted is the failure that stopped the operation after the changes listed here.

@@ -93,6 +93,9 @@ func newCameraImportCommand() *cobra.Command {
 			table.addRow("New cameras:", len(result.Added))
 			table.addRow("Moved to another group:", result.UpdatedCount)
 			table.addRow("Unchanged:", result.UnchangedCount)
+			if len(result.NewGroups) > 0 {
+				table.addRow("New groups:", fmt.Sprintf("%q", result.NewGroups))
+			}
 			if len(result.IgnoredColumns) > 0 {
 				table.addRow("Ignored columns:", fmt.Sprintf("%q", result.IgnoredColumns))
 			}

@@ -40,6 +40,7 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 	if len(sheet.Entries) == 0 {
 		return client.ImportResult{}, apierror.Errorf(apierror.Invalid, "the list has no cameras")
 	}
+	cameraCounts := s.Fleet.CountByGroup()
 	changes, err := s.Fleet.Import(c.ctx, sheet.Entries, options)
 	result := client.ImportResult{Added: []client.CameraKey{}, IgnoredColumns: sheet.IgnoredColumns}
 	switch {
@@ -58,6 +59,9 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		} else {
 			result.UpdatedCount++
 			action, detail = "camera.update", formatOldCamera(change.Name, change.OldGroup)
+		}
+		if cameraCounts[change.Group]++; cameraCounts[change.Group] == 1 {
+			result.NewGroups = append(result.NewGroups, change.Group)
 		}
 		if !options.DryRun {
 			c.auditChange(action, &change.Camera, detail)

@@ -18,15 +18,15 @@ const maxRetentionSeconds = 100 * 365 * 24 * 60 * 60
 
 // listGroups returns the groups that have a camera or a retention period.
 func (s *Server) listGroups(c *call) (client.GroupList, error) {
-	cameraCounts, periods := map[string]int{}, map[string]time.Duration{}
-	for _, rule := range s.Recording.ListRetention() {
-		cameraCounts[rule.Group], periods[rule.Group] = 0, rule.Period
+	cameraCounts, periods := s.Fleet.CountByGroup(), map[string]time.Duration{}
+	for name := range cameraCounts {
+		periods[name] = 0
 	}
-	for _, camera := range s.Fleet.ListCameras() {
-		cameraCounts[camera.Group]++
+	for _, rule := range s.Recording.ListRetention() {
+		periods[rule.Group] = rule.Period
 	}
 	list := client.GroupList{Groups: []client.Group{}}
-	for _, name := range slices.Sorted(maps.Keys(cameraCounts)) {
+	for _, name := range slices.Sorted(maps.Keys(periods)) {
 		if c.principal.CoversGroup(name) {
 			list.Groups = append(list.Groups, client.Group{Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second)})
 		}

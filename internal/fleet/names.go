@@ -22,6 +22,9 @@ const (
 // ParseGroup returns the canonical, lower-case form of a group name.
 func ParseGroup(text string) (string, error) {
 	group, err := parseName("group", text)
+	if strings.Contains(group, ",") {
+		return "", apierror.Errorf(apierror.Invalid, "group %q contains a comma; a camera belongs to one group", group)
+	}
 	return foldName(group), err
 }
 
@@ -35,15 +38,20 @@ func parseName(field, text string) (string, error) {
 		return "", apierror.Errorf(apierror.Invalid, "%s has %d characters, more than the limit of %d", field, length, maxNameLength)
 	case strings.ContainsAny(name[:1], reservedFirstCharacters):
 		return "", apierror.Errorf(apierror.Invalid, "%s %q must not start with any of %q", field, name, reservedFirstCharacters)
-	case strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsGraphic(r) || r == utf8.RuneError }):
+	case strings.ContainsFunc(name, isForbiddenCharacter):
 		return "", apierror.Errorf(apierror.Invalid, "%s %+q contains a control, invisible or undecodable character", field, name)
 	}
 	return name, nil
 }
 
-// normalizeText composes accents and collapses white space, so that names that look equal are.
+// isForbiddenCharacter allows the joiners that emoji and some scripts need.
+func isForbiddenCharacter(r rune) bool {
+	return r == utf8.RuneError || (!unicode.IsGraphic(r) && !unicode.Is(unicode.Join_Control, r))
+}
+
+// normalizeText unifies accents, letter widths and white space, so that names that look equal are.
 func normalizeText(text string) string {
-	return strings.Join(strings.Fields(norm.NFC.String(text)), " ")
+	return strings.Join(strings.Fields(norm.NFKC.String(text)), " ")
 }
 
 func foldName(name string) string { return strings.ToLower(name) }

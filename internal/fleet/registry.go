@@ -50,9 +50,10 @@ type Registry struct {
 	config    Config
 	stopWatch func()
 
-	mutex  sync.RWMutex
-	byID   map[media.CameraID]*Camera
-	byName map[string]*Camera
+	mutex        sync.RWMutex
+	byID         map[media.CameraID]*Camera
+	byName       map[string]*Camera
+	countByGroup map[string]int
 	// sorted is nil after a change, until ListCameras rebuilds it.
 	sorted []*Camera
 }
@@ -60,7 +61,7 @@ type Registry struct {
 // New returns a Registry that follows the control state until Close.
 func New(config Config) *Registry {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}}
+	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }
@@ -88,13 +89,19 @@ func (r *Registry) applyUpdate(update control.Update) {
 func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// An update that merges several commits may have given the old name to another camera already.
-	if old := r.byID[id]; old != nil && r.byName[foldName(old.Name)] == old {
-		delete(r.byName, foldName(old.Name))
+	if old := r.byID[id]; old != nil {
+		delete(r.byID, id)
+		// An update that merges several commits may have given the old name to another camera already.
+		if r.byName[foldName(old.Name)] == old {
+			delete(r.byName, foldName(old.Name))
+		}
+		if r.countByGroup[old.Group]--; r.countByGroup[old.Group] == 0 {
+			delete(r.countByGroup, old.Group)
+		}
 	}
-	delete(r.byID, id)
 	if camera != nil {
 		r.byID[id], r.byName[foldName(camera.Name)] = camera, camera
+		r.countByGroup[camera.Group]++
 	}
 	r.sorted = nil
 }
@@ -125,6 +132,13 @@ func (r *Registry) ListCameras() []*Camera {
 		})
 	}
 	return r.sorted
+}
+
+// CountByGroup returns a new map with the number of cameras in each group.
+func (r *Registry) CountByGroup() map[string]int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return maps.Clone(r.countByGroup)
 }
 
 // NewStreamKey draws a key for a camera. The caller stores its public half in the ownership record.

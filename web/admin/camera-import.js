@@ -8,6 +8,7 @@ import { createErrorReport, createField, openForm, showSecret } from "./forms.js
  * @property {{id: number, name: string, group: string, stream_key: string}[]} added
  * @property {number} updated_count
  * @property {number} unchanged_count
+ * @property {string[]} [new_groups]
  * @property {string[]} [ignored_columns]
  * @property {string} [interrupted]
  */
@@ -46,9 +47,10 @@ export function openImportForm(onChange) {
 }
 
 /** @param {ImportResult} result */
-function createSummary({ added, updated_count: updatedCount, unchanged_count: unchangedCount, ignored_columns: ignoredColumns }) {
+function createSummary({ added, updated_count: updatedCount, unchanged_count: unchangedCount, new_groups: newGroups, ignored_columns: ignoredColumns }) {
   return createElement("p", { role: "status" },
     `${formatCount(added.length, "new camera")}, ${updatedCount.toLocaleString()} to move to another group, ${unchangedCount.toLocaleString()} unchanged.`,
+    newGroups && ` New groups: ${newGroups.join(", ")}.`,
     ignoredColumns && ` Ignored columns: ${ignoredColumns.join(", ")}.`);
 }
 

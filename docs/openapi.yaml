@@ -1,0 +1,1896 @@
+openapi: 3.1.0
+info:
+  description: Every node serves every route. x-role is the least role that a route requires. api.md gives the conventions and limits.
+  title: fieldcam HTTP API
+  version: "1"
+security:
+  - bearer: []
+paths:
+  /api/v1/alarms:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AlarmList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the active alarms.
+      x-role: viewer
+  /api/v1/audit:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.since"
+        - $ref: "#/components/parameters/query.until"
+        - $ref: "#/components/parameters/query.actor"
+        - $ref: "#/components/parameters/query.action"
+        - $ref: "#/components/parameters/query.camera_id"
+        - $ref: "#/components/parameters/query.text"
+        - $ref: "#/components/parameters/query.before"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AuditPage"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Search the audit log, newest first.
+      x-role: administrator
+  /api/v1/audit.csv:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.since"
+        - $ref: "#/components/parameters/query.until"
+        - $ref: "#/components/parameters/query.actor"
+        - $ref: "#/components/parameters/query.action"
+        - $ref: "#/components/parameters/query.camera_id"
+        - $ref: "#/components/parameters/query.text"
+      responses:
+        "200":
+          content:
+            text/csv: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Stream all matching audit events as CSV.
+      x-role: administrator
+  /api/v1/cameras:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.name"
+        - $ref: "#/components/parameters/query.search"
+        - $ref: "#/components/parameters/query.group"
+        - $ref: "#/components/parameters/query.state"
+        - $ref: "#/components/parameters/query.silent_for"
+        - $ref: "#/components/parameters/query.min_backlog_bytes"
+        - $ref: "#/components/parameters/query.spool_full"
+        - $ref: "#/components/parameters/query.needs_approval"
+        - $ref: "#/components/parameters/query.sort"
+        - $ref: "#/components/parameters/query.offset"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List cameras with their state.
+      x-role: viewer
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/AddCamerasRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ImportResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Register cameras and return their stream keys.
+      x-role: administrator
+  /api/v1/cameras/import:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/query.dry_run"
+      requestBody:
+        content:
+          text/csv:
+            schema:
+              type: string
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ImportResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add and regroup the cameras of a CSV file.
+      x-role: administrator
+  /api/v1/cameras/revoke:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/RevokeRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RevokeResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Revoke stream keys. Repeat the call until no camera is pending.
+      x-role: supervisor
+  /api/v1/cameras/{id}:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraDetail"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Describe a camera with its modems and its owner.
+      x-role: viewer
+    patch:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/CameraUpdate"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Camera"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Rename a camera or move it to another group.
+      x-role: administrator
+  /api/v1/cameras/{id}/approve-device:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.device"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Enroll a provisional device.
+      x-role: supervisor
+  /api/v1/cameras/{id}/approve-footage:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Accept the footage that a camera captured while its key was revoked.
+      x-role: supervisor
+  /api/v1/cameras/{id}/positions:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FeatureCollection"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return a camera's recorded positions as GeoJSON.
+      x-role: viewer
+  /api/v1/cameras/{id}/replay:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+      responses:
+        "200":
+          content:
+            application/vnd.fieldcam.replay.v1: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Stream frames and gaps from the keyframe at or before the start, as api.md describes.
+      x-role: viewer
+  /api/v1/cameras/{id}/rotate:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraKey"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Replace a camera's stream key, revoked or not.
+      x-role: administrator
+  /api/v1/cameras/{id}/timeline:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Timeline"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List the saved and the missing ranges of a period.
+      x-role: viewer
+  /api/v1/download-links:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/DownloadLinkRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Link"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Create a link to one GET route that needs no header for one minute.
+      x-role: viewer
+  /api/v1/export:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.camera"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+        - $ref: "#/components/parameters/query.case_number"
+      responses:
+        "200":
+          content:
+            application/zip: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Stream a ZIP archive with one MP4 file per camera and a signed manifest.
+      x-role: supervisor
+  /api/v1/export-key:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ExportKey"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return the public key that verifies exports.
+      x-role: viewer
+  /api/v1/groups:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/GroupList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List camera groups with their retention periods.
+      x-role: viewer
+  /api/v1/groups/{group}/retention:
+    put:
+      parameters:
+        - $ref: "#/components/parameters/path.group"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/RetentionRequest"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Set the retention period of a camera group.
+      x-role: administrator
+  /api/v1/holds:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/HoldList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List legal holds.
+      x-role: supervisor
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewHold"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Hold"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a legal hold.
+      x-role: supervisor
+  /api/v1/holds/{hold}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.hold"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Release a legal hold.
+      x-role: supervisor
+  /api/v1/live:
+    get:
+      responses:
+        "101":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Upgrade to the live WebSocket, which viewer-protocol.md describes.
+      x-role: viewer
+  /api/v1/nodes/{node}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.node"
+        - $ref: "#/components/parameters/query.force"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Remove a drained node. Requires all camera groups.
+      x-role: administrator
+  /api/v1/nodes/{node}/draining:
+    put:
+      parameters:
+        - $ref: "#/components/parameters/path.node"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/DrainRequest"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Start or cancel the draining of a node. Requires all camera groups.
+      x-role: administrator
+  /api/v1/oidc/callback:
+    get:
+      responses:
+        "303":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Finish single sign-on and redirect to the console.
+  /api/v1/oidc/start:
+    get:
+      responses:
+        "303":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Redirect a browser to the single sign-on provider.
+  /api/v1/positions:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FeatureCollection"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return each camera's latest position as GeoJSON.
+      x-role: viewer
+  /api/v1/positions/search:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.bbox"
+        - $ref: "#/components/parameters/query.latitude"
+        - $ref: "#/components/parameters/query.longitude"
+        - $ref: "#/components/parameters/query.radius_m"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/FeatureCollection"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Find the cameras that were in an area during a period, as GeoJSON.
+      x-role: viewer
+  /api/v1/session:
+    delete:
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: End the caller's session on every node.
+      x-role: viewer
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Session"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Describe the caller.
+      x-role: viewer
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SignInRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Session"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Sign in with a password or the code of a sign-in link.
+  /api/v1/session/password:
+    put:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/PasswordChange"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Session"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Change the caller's password and start a new session.
+      x-role: viewer
+  /api/v1/sign-in-links:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/SignInLinkRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Link"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Create a console link that signs in as the calling API token.
+      x-role: viewer
+  /api/v1/sign-in-methods:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/SignInMethods"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: List the ways to sign in.
+  /api/v1/status:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Status"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Describe the nodes, the cameras and the storage.
+      x-role: viewer
+  /api/v1/tokens:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TokenList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List API tokens.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewToken"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Token"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Create an API token and return its secret.
+      x-role: administrator
+  /api/v1/tokens/{account}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.account"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Revoke an API token.
+      x-role: administrator
+  /api/v1/users:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/UserList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: List users.
+      x-role: administrator
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewUser"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/User"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a local user.
+      x-role: administrator
+  /api/v1/users/{account}:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.account"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Delete a user.
+      x-role: administrator
+    patch:
+      parameters:
+        - $ref: "#/components/parameters/path.account"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/UserUpdate"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/User"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Change, disable or enable a user.
+      x-role: administrator
+  /debug/pprof/{profile}:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.profile"
+        - $ref: "#/components/parameters/query.seconds"
+        - $ref: "#/components/parameters/query.debug"
+        - $ref: "#/components/parameters/query.gc"
+      responses:
+        "200":
+          content:
+            application/octet-stream: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return a Go profile of this node. Requires all camera groups.
+      x-role: administrator
+  /livez:
+    get:
+      responses:
+        "200":
+          content:
+            text/plain: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Answer 200 while the process runs.
+  /metrics:
+    get:
+      responses:
+        "200":
+          content:
+            text/plain: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Return this node's Prometheus metrics.
+      x-role: viewer
+  /readyz:
+    get:
+      responses:
+        "200":
+          content:
+            text/plain: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      security: []
+      summary: Answer 200 unless the node is isolated, draining or stopping.
+components:
+  parameters:
+    path.account:
+      description: The name of a user or an API token.
+      in: path
+      name: account
+      required: true
+      schema:
+        type: string
+    path.group:
+      description: A camera group.
+      in: path
+      name: group
+      required: true
+      schema:
+        type: string
+    path.hold:
+      description: A hold ID.
+      in: path
+      name: hold
+      required: true
+      schema:
+        type: string
+    path.id:
+      description: A camera ID.
+      in: path
+      name: id
+      required: true
+      schema:
+        type: integer
+    path.node:
+      description: A node name.
+      in: path
+      name: node
+      required: true
+      schema:
+        type: string
+    path.profile:
+      description: profile (CPU), trace, heap, allocs, goroutine, mutex or block.
+      in: path
+      name: profile
+      required: true
+      schema:
+        type: string
+    query.action:
+      description: Only this action, such as footage.export.
+      in: query
+      name: action
+      schema:
+        type: string
+    query.actor:
+      description: Only this user name, or token:NAME.
+      in: query
+      name: actor
+      schema:
+        type: string
+    query.bbox:
+      description: west,south,east,north in degrees. The alternative is latitude, longitude and radius_m.
+      in: query
+      name: bbox
+      schema:
+        type: string
+    query.before:
+      description: The next field of the preceding page.
+      in: query
+      name: before
+      schema:
+        type: string
+    query.camera:
+      description: A camera ID. Repeat the parameter for each camera.
+      in: query
+      name: camera
+      required: true
+      schema:
+        items:
+          type: integer
+        type: array
+    query.camera_id:
+      description: Only this camera.
+      in: query
+      name: camera_id
+      schema:
+        type: integer
+    query.case_number:
+      description: A case number for the manifest and the audit log.
+      in: query
+      name: case_number
+      schema:
+        type: string
+    query.debug:
+      description: 1 or 2 selects a text format.
+      in: query
+      name: debug
+      schema:
+        type: integer
+    query.device:
+      description: The provisional device. Optional if the camera has only one.
+      in: query
+      name: device
+      schema:
+        type: string
+    query.dry_run:
+      description: Check the file and change nothing.
+      in: query
+      name: dry_run
+      schema:
+        type: boolean
+    query.end:
+      description: The end of the period, exclusive.
+      in: query
+      name: end
+      required: true
+      schema:
+        format: date-time
+        type: string
+    query.force:
+      description: Remove the node even if its footage lacks two copies on other nodes.
+      in: query
+      name: force
+      schema:
+        type: boolean
+    query.gc:
+      description: 1 collects garbage before a heap profile.
+      in: query
+      name: gc
+      schema:
+        type: integer
+    query.group:
+      description: Only this camera group.
+      in: query
+      name: group
+      schema:
+        type: string
+    query.latitude:
+      description: The center of the area in degrees north.
+      in: query
+      name: latitude
+      schema:
+        type: number
+    query.limit:
+      description: The largest number of results. The default is all cameras, or 100 audit events (at most 10,000).
+      in: query
+      name: limit
+      schema:
+        type: integer
+    query.longitude:
+      description: The center of the area in degrees east.
+      in: query
+      name: longitude
+      schema:
+        type: number
+    query.min_backlog_bytes:
+      description: Only cameras with at least this backlog.
+      in: query
+      name: min_backlog_bytes
+      schema:
+        type: integer
+    query.name:
+      description: The whole camera name, in any letter case.
+      in: query
+      name: name
+      schema:
+        type: string
+    query.needs_approval:
+      description: Only cameras with a provisional device or withheld footage.
+      in: query
+      name: needs_approval
+      schema:
+        type: boolean
+    query.offset:
+      description: The number of cameras to skip.
+      in: query
+      name: offset
+      schema:
+        type: integer
+    query.radius_m:
+      description: The distance in meters from the center to each side of a square area.
+      in: query
+      name: radius_m
+      schema:
+        type: number
+    query.search:
+      description: A part of the name or group, in any letter case.
+      in: query
+      name: search
+      schema:
+        type: string
+    query.seconds:
+      description: The duration of the profile.
+      in: query
+      name: seconds
+      schema:
+        type: integer
+    query.silent_for:
+      description: Only cameras with no contact for this duration, such as 90s or 24h.
+      in: query
+      name: silent_for
+      schema:
+        type: string
+    query.since:
+      description: Only events from this time.
+      in: query
+      name: since
+      schema:
+        format: date-time
+        type: string
+    query.sort:
+      description: name (the default), id, last_contact (oldest first) or backlog (largest first).
+      in: query
+      name: sort
+      schema:
+        type: string
+    query.spool_full:
+      description: Only cameras whose spool is full.
+      in: query
+      name: spool_full
+      schema:
+        type: boolean
+    query.start:
+      description: The start of the period.
+      in: query
+      name: start
+      required: true
+      schema:
+        format: date-time
+        type: string
+    query.state:
+      description: live, no_video, offline, never_connected or revoked.
+      in: query
+      name: state
+      schema:
+        type: string
+    query.text:
+      description: Only events that contain this text, in any letter case.
+      in: query
+      name: text
+      schema:
+        type: string
+    query.until:
+      description: Only events before this time.
+      in: query
+      name: until
+      schema:
+        format: date-time
+        type: string
+  responses:
+    Error:
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/Error"
+      description: The request failed.
+  schemas:
+    AddCamerasRequest:
+      properties:
+        cameras:
+          items:
+            $ref: "#/components/schemas/NewCamera"
+          type: array
+      required:
+        - cameras
+      type: object
+    Alarm:
+      properties:
+        kind:
+          enum:
+            - node_down
+            - quorum_lost
+            - not_saving
+            - disk_fault
+            - disk_low
+          type: string
+        message:
+          type: string
+      required:
+        - kind
+        - message
+      type: object
+    AlarmList:
+      properties:
+        addresses:
+          items:
+            type: string
+          type: array
+        alarms:
+          items:
+            $ref: "#/components/schemas/Alarm"
+          type: array
+        time:
+          format: date-time
+          type: string
+      required:
+        - alarms
+        - addresses
+        - time
+      type: object
+    AuditEvent:
+      properties:
+        action:
+          type: string
+        actor:
+          type: string
+        camera:
+          type: integer
+        camera_name:
+          type: string
+        detail:
+          type: string
+        group:
+          type: string
+        node:
+          type: string
+        source:
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - time
+        - node
+        - actor
+        - source
+        - action
+      type: object
+    AuditPage:
+      properties:
+        events:
+          items:
+            $ref: "#/components/schemas/AuditEvent"
+          type: array
+        next:
+          type: string
+      required:
+        - events
+      type: object
+    Camera:
+      properties:
+        backlog_bytes:
+          type: integer
+        group:
+          type: string
+        id:
+          type: integer
+        last_contact:
+          format: date-time
+          type: string
+        last_video:
+          format: date-time
+          type: string
+        name:
+          type: string
+        position:
+          $ref: "#/components/schemas/Position"
+        position_time:
+          format: date-time
+          type: string
+        provisional:
+          type: boolean
+        provisional_devices:
+          items:
+            type: string
+          type: array
+        spool_full:
+          type: boolean
+        state:
+          enum:
+            - live
+            - no_video
+            - offline
+            - never_connected
+            - revoked
+          type: string
+        withheld:
+          items:
+            $ref: "#/components/schemas/TimeRange"
+          type: array
+      required:
+        - id
+        - name
+        - group
+        - state
+      type: object
+    CameraDetail:
+      properties:
+        backlog_bytes:
+          type: integer
+        backlog_frames:
+          type: integer
+        bitrate_target_kbps:
+          type: integer
+        epoch:
+          type: integer
+        group:
+          type: string
+        id:
+          type: integer
+        last_contact:
+          format: date-time
+          type: string
+        last_video:
+          format: date-time
+          type: string
+        lost_frames:
+          type: integer
+        modems:
+          items:
+            $ref: "#/components/schemas/Modem"
+          type: array
+        name:
+          type: string
+        owner_node:
+          type: integer
+        position:
+          $ref: "#/components/schemas/Position"
+        position_time:
+          format: date-time
+          type: string
+        provisional:
+          type: boolean
+        provisional_devices:
+          items:
+            type: string
+          type: array
+        replica_node:
+          type: integer
+        spool_full:
+          type: boolean
+        state:
+          enum:
+            - live
+            - no_video
+            - offline
+            - never_connected
+            - revoked
+          type: string
+        withheld:
+          items:
+            $ref: "#/components/schemas/TimeRange"
+          type: array
+      required:
+        - id
+        - name
+        - group
+        - state
+        - modems
+        - bitrate_target_kbps
+        - backlog_frames
+        - lost_frames
+        - epoch
+        - owner_node
+        - replica_node
+      type: object
+    CameraKey:
+      properties:
+        group:
+          type: string
+        id:
+          type: integer
+        name:
+          type: string
+        pending:
+          type: boolean
+        stream_key:
+          type: string
+      required:
+        - id
+        - name
+        - group
+        - stream_key
+      type: object
+    CameraList:
+      properties:
+        cameras:
+          items:
+            $ref: "#/components/schemas/Camera"
+          type: array
+        total_count:
+          type: integer
+      required:
+        - cameras
+        - total_count
+      type: object
+    CameraUpdate:
+      properties:
+        group:
+          type: string
+        name:
+          type: string
+      type: object
+    DownloadLinkRequest:
+      properties:
+        path:
+          type: string
+      required:
+        - path
+      type: object
+    DrainRequest:
+      properties:
+        draining:
+          type: boolean
+      required:
+        - draining
+      type: object
+    Error:
+      properties:
+        code:
+          type: string
+        message:
+          type: string
+        rows:
+          items:
+            $ref: "#/components/schemas/RowError"
+          type: array
+      required:
+        - code
+        - message
+      type: object
+    ExportKey:
+      properties:
+        public_key:
+          type: string
+      required:
+        - public_key
+      type: object
+    Feature:
+      properties:
+        geometry:
+          $ref: "#/components/schemas/Point"
+        properties:
+          $ref: "#/components/schemas/FeatureProperties"
+        type:
+          type: string
+      required:
+        - type
+        - geometry
+        - properties
+      type: object
+    FeatureCollection:
+      properties:
+        features:
+          items:
+            $ref: "#/components/schemas/Feature"
+          type: array
+        type:
+          type: string
+      required:
+        - type
+        - features
+      type: object
+    FeatureProperties:
+      properties:
+        camera:
+          type: integer
+        first_time:
+          format: date-time
+          type: string
+        group:
+          type: string
+        heading_degrees:
+          type: number
+        name:
+          type: string
+        speed_mps:
+          type: number
+        state:
+          enum:
+            - live
+            - no_video
+            - offline
+            - never_connected
+            - revoked
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - camera
+        - name
+        - group
+        - time
+        - speed_mps
+        - heading_degrees
+      type: object
+    Group:
+      properties:
+        camera_count:
+          type: integer
+        name:
+          type: string
+        retention_s:
+          type: integer
+      required:
+        - name
+        - camera_count
+        - retention_s
+      type: object
+    GroupList:
+      properties:
+        groups:
+          items:
+            $ref: "#/components/schemas/Group"
+          type: array
+      required:
+        - groups
+      type: object
+    Hold:
+      properties:
+        camera_names:
+          items:
+            type: string
+          type: array
+        cameras:
+          items:
+            type: integer
+          type: array
+        case_number:
+          type: string
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        end:
+          format: date-time
+          type: string
+        id:
+          type: string
+        note:
+          type: string
+        start:
+          format: date-time
+          type: string
+      required:
+        - id
+        - case_number
+        - cameras
+        - start
+        - end
+        - camera_names
+        - created_by
+        - created_at
+      type: object
+    HoldList:
+      properties:
+        holds:
+          items:
+            $ref: "#/components/schemas/Hold"
+          type: array
+      required:
+        - holds
+      type: object
+    Identity:
+      properties:
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+      required:
+        - name
+        - role
+        - groups
+      type: object
+    ImportResult:
+      properties:
+        added:
+          items:
+            $ref: "#/components/schemas/CameraKey"
+          type: array
+        ignored_columns:
+          items:
+            type: string
+          type: array
+        interrupted:
+          type: string
+        new_groups:
+          items:
+            type: string
+          type: array
+        unchanged_count:
+          type: integer
+        updated_count:
+          type: integer
+      required:
+        - added
+        - updated_count
+        - unchanged_count
+      type: object
+    Link:
+      properties:
+        estimated_bytes:
+          type: integer
+        url:
+          type: string
+      required:
+        - url
+        - estimated_bytes
+      type: object
+    Modem:
+      properties:
+        estimate_kbps:
+          type: integer
+        loss:
+          type: number
+        name:
+          type: string
+        rate_kbps:
+          type: integer
+        rtt_ms:
+          type: integer
+        state:
+          type: string
+      required:
+        - name
+        - state
+        - rate_kbps
+        - estimate_kbps
+        - rtt_ms
+        - loss
+      type: object
+    NewCamera:
+      properties:
+        group:
+          type: string
+        name:
+          type: string
+      required:
+        - name
+      type: object
+    NewHold:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+        case_number:
+          type: string
+        end:
+          format: date-time
+          type: string
+        note:
+          type: string
+        start:
+          format: date-time
+          type: string
+      required:
+        - case_number
+        - cameras
+        - start
+        - end
+      type: object
+    NewToken:
+      properties:
+        expires_at:
+          format: date-time
+          type: string
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+      required:
+        - name
+        - role
+        - groups
+      type: object
+    NewUser:
+      properties:
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        password:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+      required:
+        - name
+        - role
+        - groups
+        - password
+      type: object
+    NodeStatus:
+      properties:
+        address:
+          type: string
+        disk_full:
+          type: boolean
+        disk_stalled:
+          type: boolean
+        draining:
+          type: boolean
+        evacuated:
+          type: boolean
+        failed_disk_count:
+          type: integer
+        failure_domain:
+          type: string
+        free_bytes:
+          type: integer
+        id:
+          type: integer
+        name:
+          type: string
+        owned_camera_count:
+          type: integer
+        reachable:
+          type: boolean
+        used_bytes:
+          type: integer
+        voter:
+          type: boolean
+        voter_only:
+          type: boolean
+      required:
+        - id
+        - name
+        - address
+        - reachable
+        - voter
+        - owned_camera_count
+        - used_bytes
+        - free_bytes
+      type: object
+    PasswordChange:
+      properties:
+        current_password:
+          type: string
+        new_password:
+          type: string
+      required:
+        - current_password
+        - new_password
+      type: object
+    Point:
+      properties:
+        coordinates:
+          items:
+            type: number
+          type: array
+        type:
+          type: string
+      required:
+        - type
+        - coordinates
+      type: object
+    Position:
+      properties:
+        heading_degrees:
+          type: number
+        latitude:
+          type: number
+        longitude:
+          type: number
+        speed_mps:
+          type: number
+      required:
+        - latitude
+        - longitude
+        - speed_mps
+        - heading_degrees
+      type: object
+    RetentionRequest:
+      properties:
+        retention_s:
+          type: integer
+      required:
+        - retention_s
+      type: object
+    RevokeRequest:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+      required:
+        - cameras
+      type: object
+    RevokeResult:
+      properties:
+        pending:
+          items:
+            type: integer
+          type: array
+      required:
+        - pending
+      type: object
+    RowError:
+      properties:
+        message:
+          type: string
+        row:
+          type: integer
+      required:
+        - row
+        - message
+      type: object
+    Session:
+      properties:
+        addresses:
+          items:
+            type: string
+          type: array
+        expires_at:
+          format: date-time
+          type: string
+        has_password:
+          type: boolean
+        token:
+          type: string
+        user:
+          $ref: "#/components/schemas/Identity"
+      required:
+        - user
+        - has_password
+        - addresses
+      type: object
+    SignInLinkRequest:
+      properties:
+        lifetime_s:
+          type: integer
+      required:
+        - lifetime_s
+      type: object
+    SignInMethods:
+      properties:
+        oidc:
+          type: boolean
+      required:
+        - oidc
+      type: object
+    SignInRequest:
+      properties:
+        code:
+          type: string
+        password:
+          type: string
+        username:
+          type: string
+      type: object
+    Status:
+      properties:
+        alarms:
+          items:
+            $ref: "#/components/schemas/Alarm"
+          type: array
+        backlog_bytes:
+          type: integer
+        camera_counts:
+          additionalProperties:
+            type: integer
+          type: object
+        full_spool_count:
+          type: integer
+        has_quorum:
+          type: boolean
+        largest_backlogs:
+          items:
+            $ref: "#/components/schemas/Camera"
+          type: array
+        nodes:
+          items:
+            $ref: "#/components/schemas/NodeStatus"
+          type: array
+        storage:
+          $ref: "#/components/schemas/StorageStatus"
+        time:
+          format: date-time
+          type: string
+        version:
+          type: string
+      required:
+        - version
+        - time
+        - has_quorum
+        - alarms
+        - nodes
+        - camera_counts
+        - full_spool_count
+        - backlog_bytes
+        - largest_backlogs
+        - storage
+      type: object
+    StorageStatus:
+      properties:
+        checked_at:
+          format: date-time
+          type: string
+        days_left:
+          type: number
+        free_bytes:
+          type: integer
+        repair_complete:
+          type: boolean
+        repair_progress:
+          type: number
+        unavailable_bytes:
+          type: integer
+        under_replicated_bytes:
+          type: integer
+        used_bytes:
+          type: integer
+      required:
+        - used_bytes
+        - free_bytes
+        - under_replicated_bytes
+        - unavailable_bytes
+        - repair_progress
+        - repair_complete
+      type: object
+    TimeRange:
+      properties:
+        end:
+          format: date-time
+          type: string
+        start:
+          format: date-time
+          type: string
+      required:
+        - start
+        - end
+      type: object
+    Timeline:
+      properties:
+        ranges:
+          items:
+            $ref: "#/components/schemas/TimelineRange"
+          type: array
+      required:
+        - ranges
+      type: object
+    TimelineRange:
+      properties:
+        end:
+          format: date-time
+          type: string
+        start:
+          format: date-time
+          type: string
+        state:
+          type: string
+      required:
+        - start
+        - end
+        - state
+      type: object
+    Token:
+      properties:
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        expires_at:
+          format: date-time
+          type: string
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+        secret:
+          type: string
+      required:
+        - name
+        - role
+        - groups
+        - created_by
+        - created_at
+      type: object
+    TokenList:
+      properties:
+        tokens:
+          items:
+            $ref: "#/components/schemas/Token"
+          type: array
+      required:
+        - tokens
+      type: object
+    User:
+      properties:
+        created_at:
+          format: date-time
+          type: string
+        disabled:
+          type: boolean
+        groups:
+          items:
+            type: string
+          type: array
+        name:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+        single_sign_on:
+          type: boolean
+      required:
+        - name
+        - role
+        - groups
+        - disabled
+        - single_sign_on
+        - created_at
+      type: object
+    UserList:
+      properties:
+        users:
+          items:
+            $ref: "#/components/schemas/User"
+          type: array
+      required:
+        - users
+      type: object
+    UserUpdate:
+      properties:
+        disabled:
+          type: boolean
+        groups:
+          items:
+            type: string
+          type: array
+        password:
+          type: string
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
+      type: object
+  securitySchemes:
+    bearer:
+      scheme: bearer
+      type: http
