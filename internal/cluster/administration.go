@@ -58,7 +58,7 @@ func useCurrentState(ctx context.Context, node config.Node, use func(*store) err
 		return err
 	}
 	defer s.endpoints.client.CloseIdleConnections()
-	s.endpoints.dialSelf = true
+	s.endpoints.selfAddress = node.Cluster.Advertise
 	var group sync.WaitGroup
 	defer group.Wait()
 	following, cancel := context.WithCancel(ctx)

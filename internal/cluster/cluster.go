@@ -165,7 +165,7 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 			return ErrRemoved
 		}
 	}
-	if !c.HasQuorum() || c.store.Sync(ctx) != nil {
+	if !c.HasQuorum() || c.publishSelf(ctx) != nil {
 		c.config.Logger.Warn("etcd has no quorum; starting with the last known control state")
 	}
 	return ctx.Err()

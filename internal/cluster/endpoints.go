@@ -61,8 +61,8 @@ type endpoints struct {
 	self   control.NodeID
 	nodes  *control.NodeTable
 	client *http.Client
-	// dialSelf is set in a command that runs beside the node's own process.
-	dialSelf bool
+	// selfAddress is set in a command that runs beside the node's own process.
+	selfAddress string
 	// local is this node's running member, or nil.
 	local atomic.Pointer[member.Member]
 
@@ -108,7 +108,7 @@ func (e *endpoints) listByPreference() []endpoint {
 	defer e.mutex.Unlock()
 	var list []endpoint
 	for _, node := range e.nodes.List() {
-		if (node.ID != e.self || e.dialSelf) && (node.Voter || e.running[node.ID]) {
+		if node.ID != e.self && (node.Voter || e.running[node.ID]) {
 			list = append(list, endpoint{node.ID, remoteMember{e.client, node.ControlAddress}})
 		}
 	}
@@ -116,6 +116,8 @@ func (e *endpoints) listByPreference() []endpoint {
 	list = slices.Concat(list[rotation:], list[:rotation])
 	if local := e.local.Load(); local != nil {
 		list = slices.Insert(list, 0, endpoint{e.self, local})
+	} else if e.selfAddress != "" {
+		list = slices.Insert(list, 0, endpoint{e.self, remoteMember{e.client, e.selfAddress}})
 	}
 	now := time.Now()
 	getFailureAge := func(p endpoint) time.Duration { return min(now.Sub(e.failedAt[p.node]), failurePenalty) }

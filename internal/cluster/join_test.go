@@ -111,6 +111,20 @@ func TestChangedConfigurationReachesOtherNodes(t *testing.T) {
 	assert.Equal(t, moved.Self(), row)
 }
 
+func TestFounderWithAMistypedHostCanCorrectIt(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, "")
+	founder := c.nodes[0]
+	founder.config.Cluster.Listen = c.subnet + "200:17401"
+	founder.config.Cluster.Advertise = founder.config.Cluster.Listen
+	founder.start()
+	var err error
+	c.token, err = GetJoinToken(t.Context(), founder.config, false)
+	require.NoError(t, err)
+	startTogether(c.joinNode(""), c.joinNode(""))
+	c.waitUntilSettled()
+}
+
 func FuzzParseJoinToken(f *testing.F) {
 	record, err := newClusterRecord()
 	require.NoError(f, err)

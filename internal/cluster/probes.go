@@ -31,11 +31,13 @@ type prober struct {
 	// received holds the statuses in the requests since the last round.
 	received map[control.NodeID]voters.Status
 	heardAt  map[control.NodeID]time.Time
+	// probedAt is the last round in which a peer had probed this node, or no peer answered.
+	probedAt time.Time
 }
 
 func newProber(store *store, local *localMember) *prober {
 	return &prober{
-		store: store, local: local, startedAt: time.Now(), wake: make(chan struct{}, 1),
+		store: store, local: local, startedAt: time.Now(), probedAt: time.Now(), wake: make(chan struct{}, 1),
 		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
 	}
 }
@@ -91,6 +93,9 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 	group.Wait()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if len(p.received) > 0 || len(answers) == 0 {
+		p.probedAt = time.Now()
+	}
 	heard = maps.Clone(p.received)
 	maps.Copy(heard, answers)
 	clear(p.received)
@@ -108,6 +113,16 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 		err = fmt.Errorf("node %d answered at %s instead of node %d", status.Node, target.ControlAddress, target.ID)
 	}
 	return status, err
+}
+
+// checkInbound reports a node that reaches its peers while they do not reach it.
+func (p *prober) checkInbound() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Since(p.probedAt) < warningInterval {
+		return nil
+	}
+	return fmt.Errorf("other nodes do not reach this one at %s; check `host` and the firewall", p.local.template.Address)
 }
 
 // measureSilences returns the time since each node was last heard, or since this process started.

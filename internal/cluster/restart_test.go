@@ -50,6 +50,7 @@ func TestWholeClusterRestartKeepsEveryCommit(t *testing.T) {
 	startTogether(c.nodes...)
 	for _, n := range c.nodes {
 		assert.Equal(t, "before", n.getValue("key"))
+		assert.Equal(t, "seeded", n.getValue("seed"))
 	}
 }
 

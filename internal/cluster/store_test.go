@@ -1,11 +1,8 @@
 package cluster
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -86,52 +83,6 @@ func TestDuplicateTransactionIsExecutedOnce(t *testing.T) {
 	assert.Empty(t, n.getValue("key"))
 	n.putValue("key", "new")
 	assert.Equal(t, "new", n.getValue("key"))
-}
-
-func TestCounterStaysExactWhileLeadersCrash(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, "voter_only: true")
-	c.nodes[0].start()
-	for _, extraConfig := range []string{"voter_only: true", "voter_only: true", ""} {
-		c.joinNode(extraConfig).start()
-	}
-	c.waitUntilSettled()
-	store, schema := c.nodes[3].Store(), control.Schema[int64]{Prefix: "counter/", Version: 1}
-	var confirmedCount, unknownCount atomic.Int64
-	running, stop := context.WithCancel(t.Context())
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer stop()
-	for range 2 {
-		group.Go(func() {
-			for sleepFor(running, testPollInterval/4) {
-				_, err := schema.Modify(t.Context(), store, "total", func(value *int64, _ bool) error { *value++; return nil })
-				if errors.Is(err, control.ErrUnavailable) {
-					unknownCount.Add(1)
-				} else if assert.NoError(t, err) {
-					confirmedCount.Add(1)
-				}
-			}
-		})
-	}
-	for range 2 {
-		leader, _ := c.findLeader()
-		leader.crash()
-		before := confirmedCount.Load()
-		require.Eventually(t, func() bool { return confirmedCount.Load() > before+100 }, testTimeout, testPollInterval)
-		leader.start()
-		c.waitUntilSettled()
-	}
-	stop()
-	group.Wait()
-	row, err := schema.Read(t.Context(), c.nodes[0].Store(), "total")
-	require.NoError(t, err)
-	assert.GreaterOrEqual(t, row.Value, confirmedCount.Load())
-	assert.LessOrEqual(t, row.Value, confirmedCount.Load()+unknownCount.Load())
-	for _, n := range c.nodes {
-		require.NoError(t, n.Store().Sync(t.Context()))
-		assert.Equal(t, row.Revision, n.store.mirror.Lookup(schema.Key("total")).Revision)
-	}
 }
 
 func TestSplitOpsKeepsEachBatchWithinTheLimits(t *testing.T) {

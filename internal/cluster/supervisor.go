@@ -43,7 +43,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	for {
 		changed, err := s.runRound(ctx)
 		if err != nil && ctx.Err() == nil {
-			warnings.Do(func() { s.logger.Warn("cannot update the etcd membership yet", "error", err) })
+			warnings.Do(func() { s.logger.Warn("cluster membership problem; retrying", "error", err) })
 		}
 		status := s.prober.getOwnStatus()
 		// A voter keeps voting until the leader has taken it out of the quorum.
@@ -84,7 +84,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 		changed = changed || stepped
 	}
 	s.settled.Store(own.State != voters.MemberStored && isSettled(s.store.nodes.List(), answers))
-	return changed, errors.Join(copyErr, memberErr, leaderErr)
+	return changed, errors.Join(copyErr, memberErr, leaderErr, s.prober.checkInbound())
 }
 
 // isSettled reports whether a leader has a complete set of voters, and the node table shows them.
