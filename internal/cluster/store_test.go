@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -97,4 +99,16 @@ func TestSplitOpsKeepsEachBatchWithinTheLimits(t *testing.T) {
 		lengths = append(lengths, len(batch))
 	}
 	assert.Equal(t, []int{control.MaxCommitOps, 9, 1}, lengths)
+}
+
+func TestVoterWithoutAQuorumAnswersNoRead(t *testing.T) {
+	t.Parallel()
+	leader, others := startTestCluster(t, 3).findLeader()
+	for _, n := range others {
+		n.crash()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := leader.Store().Get(ctx, "seed")
+	require.ErrorIs(t, err, control.ErrUnavailable)
 }

@@ -36,7 +36,8 @@ type Outcome struct {
 // Read reads keys linearizably. With no keys it returns the current revision.
 func (m *Member) Read(ctx context.Context, keys []string) (Outcome, error) {
 	return runAttached(ctx, m, func(ctx context.Context) (Outcome, error) {
-		response, err := m.submitRequest(ctx, &pb.TxnRequest{})
+		// The range only makes etcd ask the quorum: it answers an empty transaction locally.
+		response, err := m.submitRequest(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{newRangeRequest([]byte{spaceState})}})
 		if err != nil {
 			return Outcome{}, err
 		}
@@ -133,7 +134,7 @@ func encodeTransaction(transaction Transaction) *pb.TxnRequest {
 			newComparison(newRevisionKey(spaceHorizon, transaction.Base+1, ""), []byte{spaceHorizon + 1}, 0),
 		},
 		Success: []*pb.RequestOp{newPutRequest(marker, nil)},
-		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: marker}}}},
+		Failure: []*pb.RequestOp{newRangeRequest(marker)},
 	}
 	var group *pb.TxnRequest
 	for _, op := range transaction.Ops {
@@ -166,6 +167,10 @@ func newComparison(key, rangeEnd []byte, etcdRevision int64) *pb.Compare {
 		Key: key, RangeEnd: rangeEnd, Result: pb.Compare_EQUAL,
 		Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: etcdRevision},
 	}
+}
+
+func newRangeRequest(key []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
 }
 
 func newPutRequest(key, value []byte) *pb.RequestOp {
