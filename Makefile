@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test lint test-go test-browser
+.PHONY: build test lint test-go test-browser dist release-check
 
 build:
 	CGO_ENABLED=0 go build -o bin/fieldcam ./cmd/fieldcam
@@ -20,6 +20,12 @@ test-go:
 
 test-browser: node_modules/.package-lock.json
 	npm test
+
+dist:
+	packaging/build.sh
+
+release-check: dist
+	packaging/check.sh
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -68,8 +68,8 @@ func (n *node) applyAddresses(nodes []control.NodeInfo) {
 func (n *node) buildStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		Directories: n.settings.Storage.DataDirectories, ClusterID: fmt.Sprintf("%x", n.getClusterKey().Public()),
-		OnCommit:    func(commits []store.Commit, err error) { n.ownership.HandleCommit(commits, err) },
-		BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
+		OnCommit:       func(commits []store.Commit, err error) { n.ownership.HandleCommit(commits, err) },
+		CommitInterval: n.settings.Storage.CommitInterval, BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return err
@@ -132,7 +132,8 @@ func (n *node) buildRecording() (err error) {
 	n.recording, err = recording.New(recording.Config{
 		Store: n.store, Mesh: n.mesh, Control: n.cluster.Store(), ExportKey: n.cluster.Secrets().ExportKey,
 		GetGroup: n.getGroup, GetBacklog: n.getBacklog, RepairDelay: n.settings.Storage.RepairDelay,
-		MaxExports: max(1, n.budget.exports/exportBytes), Logger: n.logger, Registerer: n.registry,
+		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
+		MaxExports:           max(1, n.budget.exports/exportBytes), Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return err

@@ -8,9 +8,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -25,7 +27,11 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-const handOverTimeout = 15 * time.Second
+const (
+	handOverTimeout   = 15 * time.Second
+	readyTimeout      = 5 * time.Second
+	readyPollInterval = 50 * time.Millisecond
+)
 
 // node holds the components. All are built before any runs, so their callbacks may refer to each other.
 type node struct {
@@ -68,6 +74,7 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		}
 	}
 
+	n.addComponent("systemd notification", n.notifyReady)
 	failed := n.startAll()
 	defer n.stopAll()
 	logger.Info("node started", "name", settings.Name, "id", n.mesh.Self().Node, "version", version, "url", settings.API.PublicURL)
@@ -80,6 +87,21 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		n.handOver()
 		return nil
 	}
+}
+
+// notifyReady tells systemd that the node has started, once it reaches every peer or after
+// readyTimeout. `systemctl restart` waits for this, which paces a rolling restart.
+func (n *node) notifyReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		time.Sleep(readyPollInterval)
+		if !slices.ContainsFunc(n.mesh.Peers(), func(peer mesh.PeerState) bool { return !peer.Reachable }) {
+			break
+		}
+	}
+	_, err := daemon.SdNotify(false, daemon.SdNotifyReady)
+	return err
 }
 
 func (n *node) handOver() {
