@@ -28,11 +28,10 @@ const (
 
 // Service is one process's ownership and replication.
 type Service struct {
-	config    Config
-	nodes     *control.NodeTable
-	stopWatch func()
-	// records maps media.CameraID to *Record.
-	records         sync.Map
+	config          Config
+	nodes           *control.NodeTable
+	stopWatch       func()
+	records         recordTable
 	isViewStale     atomic.Bool
 	overloadedUntil atomic.Int64
 	// wakeup makes Run start queued requests and apply a changed view without waiting for its tick.
@@ -126,12 +125,10 @@ func (s *Service) wakeRun() {
 }
 
 func (s *Service) publishRecord(camera media.CameraID, committed *Record) {
-	if committed == nil {
-		s.records.Delete(camera)
-		return
+	s.records.storeRecord(camera, committed)
+	if committed != nil {
+		s.config.OnRecord(committed)
 	}
-	s.records.Store(camera, committed)
-	s.config.OnRecord(committed)
 }
 
 func (s *Service) handleCoordinatorMessage(from mesh.Member, message []byte) {
@@ -151,9 +148,8 @@ func (s *Service) handleReplicationMessage(from mesh.Member, message []byte) {
 
 // Lookup returns the newest known record of camera. It takes no lock and needs no quorum.
 func (s *Service) Lookup(camera media.CameraID) (*Record, bool) {
-	value, _ := s.records.Load(camera)
-	committed, exists := value.(*Record)
-	return committed, exists
+	committed := s.records.loadRecord(camera)
+	return committed, committed != nil
 }
 
 // Claim asks for an unassigned camera to be assigned, after spool has authenticated with its key. It

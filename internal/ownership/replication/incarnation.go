@@ -28,6 +28,7 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 	if err != nil {
 		return Grant{}, err
 	}
+	s.lastGranted = incarnation
 	held := s.ledger.unsettled
 	return Grant{
 		Epoch: s.record.Epoch, Incarnation: incarnation, Provisional: hello.Spool != s.record.EnrolledSpool,
@@ -51,9 +52,13 @@ func (s *stream) chooseIncarnation(hello wire.Hello) (media.Incarnation, error) 
 	return incarnation, nil
 }
 
-// continuesLive reports whether new frames of incarnation are above every frame that a viewer has.
-// If the earlier epochs are unknown, only an incarnation of this epoch is certain to be.
+// continuesLive reports whether new frames of incarnation are above every frame that a viewer has,
+// and every frame that the session of an earlier grant can still send. If the earlier epochs are
+// unknown, only an incarnation of this epoch is certain to be.
 func (s *stream) continuesLive(incarnation media.Incarnation) bool {
+	if incarnation < s.lastGranted {
+		return false
+	}
 	if lastLive := s.getLastLive(); lastLive != 0 {
 		return incarnation >= lastLive.Incarnation()
 	}

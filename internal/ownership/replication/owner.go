@@ -25,6 +25,8 @@ type ownerState struct {
 
 	issuedCount   int
 	lastIssuedRun media.RunID
+	// lastGranted is the incarnation of the latest grant of this epoch.
+	lastGranted media.Incarnation
 }
 
 func (s *stream) getLastLive() media.Sequence {

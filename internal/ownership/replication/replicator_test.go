@@ -1,0 +1,170 @@
+package replication
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+func TestOwnerStoresAndPublishesOnlyWhatTheReplicaAccepted(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitLive(t, 10, 12)
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 9, false)))
+	assert.Empty(t, c.first.published)
+	assert.Empty(t, c.first.appended)
+
+	c.deliverMessages()
+	assert.Equal(t, []uint32{10, 11}, c.first.published)
+	c.second.commitAppended(nil)
+	c.deliverMessages()
+	assert.Empty(t, c.first.durable)
+	c.first.commitAppended(nil)
+	assert.Equal(t, media.SequenceSet{newRange(9, 12)}, c.first.durable)
+}
+
+func TestSealOnTheReplicaStopsTheOwner(t *testing.T) {
+	c := newTestCluster(t)
+	c.second.Seal(watchedCamera)
+	c.submitLive(t, 0, 2)
+	c.runFor(time.Second)
+	assert.Empty(t, c.first.published)
+	assert.Empty(t, slices.Concat(c.first.appended, c.second.appended))
+	assert.Equal(t, []media.Epoch{1}, c.first.endedEpochs)
+	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 2, true)), ErrStaleEpoch)
+}
+
+func TestLostLiveFrameIsSentAgain(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitLive(t, 0, 3)
+	c.inFlight = slices.Delete(c.inFlight, 1, 2)
+	c.runFor(2 * probeTimeout)
+	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+	assert.Equal(t, 5, c.sentFrameCount)
+}
+
+func TestSlowReplicaCausesNoRetransmission(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitLive(t, 0, 3)
+	for range 5 {
+		c.now = c.now.Add(probeTimeout)
+		c.first.Tick(c.now)
+	}
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+	assert.Equal(t, 3, c.sentFrameCount)
+}
+
+func TestFrameThatAMemberDoesNotStoreIsPublishedAndDropped(t *testing.T) {
+	for name, fail := range map[string]func(*testCluster){
+		"owner is full":        func(c *testCluster) { c.first.appendErr = store.ErrFull },
+		"replica is full":      func(c *testCluster) { c.second.appendErr = store.ErrFull },
+		"owner's sync fails":   func(c *testCluster) { c.deliverMessages(); c.first.commitAppended(syscall.EIO) },
+		"replica's sync fails": func(c *testCluster) { c.deliverMessages(); c.second.commitAppended(syscall.EIO) },
+		"report is lost":       func(c *testCluster) { c.deliverMessages(); c.second.commitAppended(nil); c.inFlight = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.submitLive(t, 0, 2)
+			fail(c)
+			c.deliverMessages()
+			c.first.commitAppended(nil)
+			c.second.commitAppended(nil)
+			c.runFor(2 * settleInterval)
+			assert.Equal(t, []uint32{0, 1}, c.first.published)
+			assert.Empty(t, c.first.durable)
+			assert.Equal(t, media.SequenceSet{newRange(0, 2)}, c.first.dropped)
+		})
+	}
+}
+
+func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
+	c := newTestCluster(t)
+	for counter := range uint32(12) {
+		c.submitLive(t, counter, counter+1)
+		c.runFor(100 * time.Millisecond)
+	}
+	c.applyPair(2, c.second, c.third)
+	assert.False(t, c.third.GetStatus(watchedCamera).IsSynchronized)
+	c.deliverMessages()
+	assert.True(t, c.third.GetStatus(watchedCamera).IsSynchronized)
+	assert.Equal(t, []uint32{8, 9, 10, 11}, c.second.published)
+
+	c.second.commitAppended(nil)
+	assert.Empty(t, c.second.durable, "the copy on the former owner does not count")
+	c.third.commitAppended(nil)
+	c.deliverMessages()
+	assert.Equal(t, media.SequenceSet{newRange(8, 12)}, c.second.durable)
+}
+
+func TestOwnerKeepsUnacceptedFramesForItsNextReplica(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitLive(t, 0, 3)
+	c.inFlight = nil
+	c.applyPair(2, c.first, c.third)
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+}
+
+func TestSheddingOrderIsBackfillThenUnwatchedThenWatched(t *testing.T) {
+	c := newTestCluster(t)
+	var order []string
+	counter := uint32(1000)
+	for ; len(order) < 3; counter++ {
+		for name, delivery := range map[string]media.Delivery{
+			"backfill":  newDelivery(watchedCamera, counter-1000, false),
+			"unwatched": newDelivery(unwatchedCamera, counter, true),
+			"watched":   newDelivery(watchedCamera, counter, true),
+		} {
+			if err := c.first.Submit(c.now, 1, delivery); err != nil && !slices.Contains(order, name) {
+				require.ErrorIs(t, err, ErrOverloaded)
+				order = append(order, name)
+			}
+		}
+		require.LessOrEqual(t, c.first.GetStatistics().MemoryBytes, int64(testMemoryBytes))
+	}
+	assert.Equal(t, []string{"backfill", "unwatched", "watched"}, order)
+
+	c.deliverMessages()
+	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 1999, true)), ErrOverloaded, "a delta frame after a gap is undecodable")
+	c.submitLive(t, 2000, 2002)
+}
+
+func TestFillingQueueHoldsBackUnwatchedCamerasFirst(t *testing.T) {
+	c := newTestCluster(t)
+	c.queueUsage = 0.6
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, 20, true)))
+	c.submitLive(t, 10, 11)
+	c.runFor(time.Second)
+	assert.Equal(t, []uint32{10}, c.first.published)
+	assert.False(t, c.first.AcceptsBackfill(watchedCamera))
+
+	c.queueUsage = 0
+	c.runFor(50 * time.Millisecond)
+	assert.Equal(t, []uint32{10, 20}, c.first.published)
+}
+
+// BenchmarkLiveFrame measures both members' work for one frame, including the test network's copy.
+func BenchmarkLiveFrame(b *testing.B) {
+	c := newTestCluster(b)
+	for counter := uint32(0); b.Loop(); counter++ {
+		c.now = c.now.Add(33 * time.Millisecond)
+		if err := c.first.Submit(c.now, 1, newDelivery(watchedCamera, counter, true)); err != nil {
+			b.Fatal(err)
+		}
+		c.deliverMessages()
+		if counter%15 == 14 {
+			commits := []store.Commit{{Camera: watchedCamera, Epoch: 1, Range: newRange(counter-14, counter+1)}}
+			for _, p := range c.listProcesses() {
+				p.HandleCommit(commits, nil)
+				p.appended, p.published = p.appended[:0], p.published[:0]
+			}
+		}
+	}
+}
