@@ -14,9 +14,10 @@ import (
 
 // Server runs an Owner on a UDP socket until its test ends.
 type Server struct {
-	mutex   sync.Mutex
-	owner   *Owner
-	sources [wire.MaxPaths]netip.AddrPort
+	mutex     sync.Mutex
+	owner     *Owner
+	isOffline bool
+	sources   [wire.MaxPaths]netip.AddrPort
 }
 
 // Serve starts a Server, which closes connection when the test ends.
@@ -46,7 +47,7 @@ func Serve(t testing.TB, owner *Owner, connection *net.UDPConn) *Server {
 func (s *Server) exchangeDatagrams(connection *net.UDPConn, received []byte, source netip.AddrPort) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if header, err := wire.ParseHeader(received); err == nil {
+	if header, err := wire.ParseHeader(received); err == nil && !s.isOffline {
 		s.sources[header.Path] = source
 		if answer := s.owner.HandleDatagram(media.Now(), received); answer != nil {
 			_, _ = connection.WriteToUDPAddrPort(answer, source)
@@ -55,6 +56,13 @@ func (s *Server) exchangeDatagrams(connection *net.UDPConn, received []byte, sou
 	for path, datagram := s.owner.NextDatagram(media.Now()); datagram != nil; path, datagram = s.owner.NextDatagram(media.Now()) {
 		_, _ = connection.WriteToUDPAddrPort(datagram, s.sources[path])
 	}
+}
+
+// SetOffline makes the Server drop, or again handle, what the agent sends.
+func (s *Server) SetOffline(isOffline bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isOffline = isOffline
 }
 
 // Source returns the address from which path last sent.

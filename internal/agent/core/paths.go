@@ -88,7 +88,7 @@ func (c *Core) takeHelloPath() (path int, ok bool) {
 }
 
 // NextRebind returns a path that must send from a new source port from now on, because its edge
-// node may be dead. The driver keeps receiving on the path's previous port until the next rebind.
+// node may be dead. The driver keeps receiving on the path's previous port for bond.OldPortLifetime.
 func (c *Core) NextRebind(now media.Instant) (path int, ok bool) {
 	for i := range c.paths {
 		p := &c.paths[i]

@@ -2,7 +2,7 @@
 // vanishes and changes address.
 //
 // Run owns the sockets and one reading goroutine for each. Send and Rebind never block, so a modem
-// that hangs does not delay the others. The package imports only wire.
+// that hangs does not delay the others. The package imports bond and wire.
 package modem
 
 import (
@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -46,18 +47,13 @@ type Modem struct {
 	config   Config
 	requests chan request
 
-	link              link
-	current, previous *socket
-	resolver          resolver
+	link     link
+	current  *net.UDPConn // nil until the next send
+	resolver resolver
 	// addressIndex selects among the IP addresses of one host name.
 	addressIndex  int
 	errorLoggedAt time.Time
 	goroutines    sync.WaitGroup
-}
-
-type socket struct {
-	*net.UDPConn
-	release context.CancelFunc
 }
 
 // New returns a Modem whose link is down until Run reports otherwise.
@@ -76,7 +72,7 @@ func (m *Modem) Send(address string, payload []byte) {
 	}
 }
 
-// Rebind makes later datagrams leave from a new port. The old port receives until the next Rebind.
+// Rebind makes later datagrams leave from a new port. The old one receives for a while.
 func (m *Modem) Rebind() { m.Send("", nil) }
 
 // Run serves the path until ctx ends.
@@ -124,10 +120,9 @@ func (m *Modem) retireSocket() {
 	if m.addressIndex++; m.current == nil {
 		return
 	}
-	if m.previous != nil {
-		m.previous.release()
-	}
-	m.previous, m.current = m.current, nil
+	// The reader closes the socket at the deadline. Setting one fails only if it is closed already.
+	_ = m.current.SetReadDeadline(time.Now().Add(bond.OldPortLifetime))
+	m.current = nil
 }
 
 func (m *Modem) sendDatagram(ctx context.Context, next request) error {
@@ -146,17 +141,17 @@ func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 	return err
 }
 
-func (m *Modem) openSocket(ctx context.Context) (*socket, error) {
+func (m *Modem) openSocket(ctx context.Context) (*net.UDPConn, error) {
 	connection, err := listenOnInterface(ctx, m.config.Interface)
 	if err != nil {
 		return nil, err
 	}
-	ctx, release := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { connection.Close() })
 	m.goroutines.Go(func() {
+		defer connection.Close()
+		defer context.AfterFunc(ctx, func() { connection.Close() })()
 		buffer := make([]byte, wire.MaxDatagramSize)
 		for {
-			// An unconnected socket reports no ICMP error, so a read fails only after Close.
+			// An unconnected socket reports no ICMP error, so a read fails only at its end.
 			size, err := connection.Read(buffer)
 			if err != nil {
 				return
@@ -164,5 +159,5 @@ func (m *Modem) openSocket(ctx context.Context) (*socket, error) {
 			m.config.OnDatagram(bytes.Clone(buffer[:size]))
 		}
 	})
-	return &socket{connection, release}, nil
+	return connection, nil
 }

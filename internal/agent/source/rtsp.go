@@ -117,11 +117,7 @@ func (a *rtpAssembler) addPacket(ctx context.Context, packet *rtp.Packet) {
 		a.flushAccessUnit(ctx)
 		a.presentationTicks += int64(step)
 	}
-	// With the marker set the decoder returns each NAL unit at once, and its limit of 50 units per
-	// access unit does not apply.
-	marked := *packet
-	marked.Marker = true
-	units, err := a.decoder.Decode(&marked)
+	units, err := a.extractUnits(*packet)
 	if err != nil && !errors.Is(err, rtph264.ErrMorePacketsNeeded) && !errors.Is(err, rtph264.ErrNonStartingPacketAndNoPrevious) {
 		a.stream.reportDamage(err)
 	}
@@ -129,6 +125,18 @@ func (a *rtpAssembler) addPacket(ctx context.Context, packet *rtp.Packet) {
 	if packet.Marker || a.unitBytes > media.MaxPayloadSize {
 		a.flushAccessUnit(ctx)
 	}
+}
+
+// extractUnits returns the NAL units that packet completes. The decoder refuses more than 50 in an
+// access unit, so it gets no aggregation packet, and a marker that makes it return each unit at once.
+func (a *rtpAssembler) extractUnits(packet rtp.Packet) ([][]byte, error) {
+	if len(packet.Payload) > 0 && codec.NALUType(packet.Payload[0]&0x1f) == codec.NALUTypeSTAPA {
+		if units, err := h264.SplitLengthPrefixed(packet.Payload[1:], 2); err == nil {
+			return units, nil
+		}
+	}
+	packet.Marker = true
+	return a.decoder.Decode(&packet)
 }
 
 func (a *rtpAssembler) flushAccessUnit(ctx context.Context) {

@@ -65,7 +65,9 @@ func TestCaptureTimesFollowTheAgentsClock(t *testing.T) {
 	jumpBy := func(step time.Duration) func(time.Duration) time.Duration {
 		return func(nominal time.Duration) time.Duration { return nominal + step*min(nominal/eventAt, 1) }
 	}
-	for name, test := range map[string]struct{ timestamp, arrival func(time.Duration) time.Duration }{
+	for name, test := range map[string]struct {
+		timestamp, arrival func(time.Duration) time.Duration
+	}{
 		"fast source clock":    {func(nominal time.Duration) time.Duration { return nominal + nominal/100 }, jumpBy(0)},
 		"slow source clock":    {func(nominal time.Duration) time.Duration { return nominal - nominal/100 }, jumpBy(0)},
 		"timestamps jump on":   {jumpBy(time.Hour), jumpBy(0)},
