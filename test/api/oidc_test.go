@@ -1,0 +1,105 @@
+package api_test
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/oauth2"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/sim/localcluster"
+)
+
+type claims = map[string]any
+
+// startProvider runs a provider whose authorization code is a PKCE challenge, a space, and the
+// claims of the ID token to issue.
+func startProvider(t *testing.T) *httptest.Server {
+	key, err := rsa.GenerateKey(rand.Reader, 2048)
+	require.NoError(t, err)
+	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
+	mux := http.NewServeMux()
+	mux.Handle("/", discovery)
+	mux.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) {
+		challenge, payload, _ := strings.Cut(r.FormValue("code"), " ")
+		if _, secret, _ := r.BasicAuth(); secret != "secret" || challenge != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
+			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(claims{"access_token": "unused", "id_token": oidctest.SignIDToken(key, "1", oidc.RS256, payload)})
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	discovery.SetIssuer(server.URL)
+	return server
+}
+
+// runSingleSignOn acts as the browser and returns the fragment of the final console URL. overrides
+// replace claims, and the callback's "state".
+func (f fixture) runSingleSignOn(t *testing.T, overrides claims) url.Values {
+	response := f.sendRequest(t, "", "GET /api/v1/oidc/start")
+	location, err := url.Parse(response.header.Get("Location"))
+	require.NoError(t, err)
+	if request := location.Query(); location.IsAbs() {
+		idToken := claims{
+			"iss": "http://" + location.Host, "aud": "fieldcam", "exp": time.Now().Add(time.Hour).Unix(), "nonce": request.Get("nonce"),
+			"sub": "1", "preferred_username": "Desk1@example.org", "groups": []string{"command"}, "state": request.Get("state"),
+		}
+		maps.Copy(idToken, overrides)
+		payload, err := json.Marshal(idToken)
+		require.NoError(t, err)
+		callback := url.Values{"state": {idToken["state"].(string)}, "code": {request.Get("code_challenge") + " " + string(payload)}}
+		cookie, _, _ := strings.Cut(response.header.Get("Set-Cookie"), ";")
+		response = f.sendRequest(t, "", "GET /api/v1/oidc/callback?"+callback.Encode(), "Cookie", cookie)
+	}
+	fragment, err := url.ParseQuery(strings.TrimPrefix(response.header.Get("Location"), "/#"))
+	require.NoError(t, err)
+	return fragment
+}
+
+func TestSingleSignOn(t *testing.T) {
+	provider := startProvider(t)
+	f, ctx := newFixture(t, localcluster.Options{Configure: func(_ int, node *config.Node) {
+		node.OIDC.Issuer, node.OIDC.ClientID, node.OIDC.ClientSecret = provider.URL, "fieldcam", "secret"
+		node.OIDC.Roles = []config.OIDCRole{{ClaimValue: "command", Role: "supervisor", CameraGroups: []string{"Patrol"}}}
+	}}), t.Context()
+
+	session, err := f.newClient(t, 1, "").SignIn(ctx, client.SignInRequest{Code: f.runSingleSignOn(t, nil).Get("code")})
+	require.NoError(t, err)
+	require.Equal(t, client.Identity{Name: "desk1@example.org", Role: supervisor, Groups: []string{"patrol"}}, session.User)
+
+	for expected, overrides := range map[string]claims{
+		"parameter state": {"state": "other"},
+		"nonce":           {"nonce": "other"},
+		"audience":        {"aud": "other"},
+		"expired":         {"exp": 1},
+		"matches no role": {"groups": "payroll"},
+		"already in use":  {"sub": "2", "preferred_username": "admin"},
+	} {
+		require.Contains(t, f.runSingleSignOn(t, overrides).Get("error"), expected)
+	}
+
+	_, err = f.admin.UpdateUser(ctx, session.User.Name, client.UserUpdate{Disabled: new(true)})
+	require.NoError(t, err)
+	require.Contains(t, f.runSingleSignOn(t, claims{"preferred_username": "renamed"}).Get("error"), "is disabled")
+	_, err = f.newClient(t, 0, session.Token).GetSession(ctx)
+	requireCode(t, apierror.Unauthenticated, err)
+
+	provider.Close()
+	require.Contains(t, f.runSingleSignOn(t, nil).Get("error"), "exchange the authorization code")
+	require.NotEmpty(t, f.addUser(t, "local", viewer, "*"))
+}

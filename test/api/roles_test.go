@@ -1,0 +1,150 @@
+package api_test
+
+import (
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/goccy/go-yaml"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/localcluster"
+)
+
+const (
+	anonymous     client.Role = ""
+	viewer                    = client.RoleViewer
+	supervisor                = client.RoleSupervisor
+	administrator             = client.RoleAdministrator
+)
+
+// routeCases states each route's access rule independently of the server's route table.
+var routeCases = []struct {
+	pattern string
+	// input is a query, or a space and a body.
+	input string
+	role  client.Role
+	// allowedStatus is the answer to that role and above on all groups, and outsiderStatus the answer
+	// to an administrator of a group that has no camera.
+	allowedStatus, outsiderStatus int
+}{
+	{"GET /livez", "", anonymous, 200, 200},
+	{"GET /readyz", "", anonymous, 200, 200},
+	{"GET /api/v1/sign-in-methods", "", anonymous, 200, 200},
+	{"POST /api/v1/session", ` {"username":"viewer","password":"PASSWORD"}`, anonymous, 200, 200},
+	{"GET /api/v1/oidc/start", "", anonymous, 303, 303},
+	{"GET /api/v1/oidc/callback", "?code=a&state=b", anonymous, 303, 303},
+
+	{"GET /metrics", "", viewer, 200, 200},
+	{"GET /api/v1/alarms", "", viewer, 200, 200},
+	{"GET /api/v1/status", "", viewer, 200, 200},
+	{"GET /api/v1/session", "", viewer, 200, 200},
+	{"PUT /api/v1/session/password", ` {"current_password":"PASSWORD","new_password":"PASSWORD"}`, viewer, 200, 200},
+	{"DELETE /api/v1/session", "", viewer, 204, 204},
+	{"POST /api/v1/sign-in-links", ` {"lifetime_s":60}`, viewer, 400, 400}, // A session is not an API token.
+	{"POST /api/v1/download-links", ` {"path":"/api/v1/audit.csv"}`, viewer, 200, 200},
+	{"GET /api/v1/cameras", "", viewer, 200, 200},
+	{"GET /api/v1/groups", "", viewer, 200, 200},
+	{"GET /api/v1/live", "", viewer, 426, 426}, // The request is not a WebSocket upgrade.
+	{"GET /api/v1/cameras/{id}", "", viewer, 200, 404},
+	{"GET /api/v1/cameras/{id}/timeline", "?PERIOD", viewer, 200, 404},
+	{"GET /api/v1/cameras/{id}/replay", "?PERIOD", viewer, 200, 404},
+	{"GET /api/v1/cameras/{id}/positions", "?PERIOD", viewer, 200, 404},
+	{"GET /api/v1/positions", "", viewer, 200, 200},
+	{"GET /api/v1/positions/search", "?bbox=0,0,1,1&PERIOD", viewer, 200, 200},
+	{"GET /api/v1/export-key", "", viewer, 200, 200},
+
+	{"GET /api/v1/export", "?camera=1&PERIOD", supervisor, 200, 404},
+	{"POST /api/v1/holds", ` {"case_number":"1","cameras":[1],"start":"2027-01-01T00:00:00Z","end":"2027-01-02T00:00:00Z"}`, supervisor, 200, 404},
+	{"GET /api/v1/holds", "", supervisor, 200, 200},
+	{"DELETE /api/v1/holds/{hold}", "", supervisor, 204, 404},
+	{"POST /api/v1/cameras/revoke", ` {"cameras":[2]}`, supervisor, 200, 404},
+	{"POST /api/v1/cameras/{id}/approve-device", "", supervisor, 409, 404},  // There is none to approve.
+	{"POST /api/v1/cameras/{id}/approve-footage", "", supervisor, 409, 404}, // There is none to approve.
+
+	{"POST /api/v1/cameras", ` {"cameras":[{"name":"Added"}]}`, administrator, 200, 400},
+	{"POST /api/v1/cameras/import", " name\nImported", administrator, 200, 400},
+	{"PATCH /api/v1/cameras/{id}", ` {"name":"Unit 1 front"}`, administrator, 200, 404},
+	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
+	{"PUT /api/v1/groups/{group}/retention", ` {"retention_s":86400}`, administrator, 204, 404},
+	{"POST /api/v1/users", ` {"name":"new","role":"viewer","groups":["*"],"password":"PASSWORD"}`, administrator, 200, 403},
+	{"GET /api/v1/users", "", administrator, 200, 200},
+	{"PATCH /api/v1/users/{account}", ` {"disabled":true}`, administrator, 200, 404},
+	{"DELETE /api/v1/users/{account}", "", administrator, 204, 404},
+	{"POST /api/v1/tokens", ` {"name":"new","role":"viewer","groups":["*"]}`, administrator, 200, 403},
+	{"GET /api/v1/tokens", "", administrator, 200, 200},
+	{"DELETE /api/v1/tokens/{account}", "", administrator, 204, 404},
+	{"GET /api/v1/audit", "?limit=10000", administrator, 200, 200},
+	{"GET /api/v1/audit.csv", "", administrator, 200, 200},
+	{"GET /debug/pprof/{profile}", "", administrator, 200, 403},
+	{"PUT /api/v1/nodes/{node}/draining", ` {"draining":false}`, administrator, 204, 403},
+	{"DELETE /api/v1/nodes/{node}", "", administrator, 409, 403}, // The node is not drained.
+}
+
+func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {
+	text, err := os.ReadFile("../../docs/openapi.yaml")
+	require.NoError(t, err)
+	var document struct{ Paths map[string]map[string]any }
+	require.NoError(t, yaml.Unmarshal(text, &document))
+	var documented, tested []string
+	for path, operations := range document.Paths {
+		for method := range operations {
+			documented = append(documented, strings.ToUpper(method)+" "+path)
+		}
+	}
+	for _, route := range routeCases {
+		tested = append(tested, route.pattern)
+	}
+	require.ElementsMatch(t, documented, tested)
+}
+
+func TestEveryRouteWithEveryRole(t *testing.T) {
+	f := newFixture(t, localcluster.Options{})
+	startAgent(t, f.addCamera(t, "Unit 1", "patrol").StreamKey, t.TempDir())
+	f.addCamera(t, "Unit 2", "patrol")
+	f.addUser(t, "target", viewer, "patrol")
+	_, err := f.admin.CreateToken(t.Context(), client.NewToken{Identity: client.Identity{Name: "target", Role: viewer, Groups: []string{"patrol"}}})
+	require.NoError(t, err)
+	period := f.waitForFootage(t, 1)
+
+	ranks := []client.Role{anonymous, viewer, supervisor, administrator}
+	for _, caller := range []struct {
+		name  string
+		role  client.Role
+		group string
+	}{{"viewer", viewer, "*"}, {"", anonymous, ""}, {"supervisor", supervisor, "*"}, {"outsider", administrator, "fire"}, {"administrator", administrator, "*"}} {
+		token := ""
+		if caller.role != anonymous {
+			token = f.addUser(t, caller.name, caller.role, caller.group)
+		}
+		hold, err := f.admin.AddHold(t.Context(), client.NewHold{CaseNumber: "1", Cameras: []client.CameraID{1}, TimeRange: period})
+		require.NoError(t, err)
+		values := strings.NewReplacer("{id}", "1", "{hold}", hold.ID, "{group}", "patrol", "{account}", "target", "{profile}", "heap",
+			"{node}", f.Nodes()[2].Name, "PASSWORD", testPassword, "PERIOD", "start="+period.Start.String()+"&end="+period.End.String())
+
+		for _, route := range routeCases {
+			expected := route.allowedStatus
+			switch {
+			case caller.role == anonymous && route.role != anonymous:
+				expected = http.StatusUnauthorized
+			case slices.Index(ranks, caller.role) < slices.Index(ranks, route.role):
+				expected = http.StatusForbidden
+			case caller.name == "outsider":
+				expected = route.outsiderStatus
+			}
+			response := f.sendRequest(t, token, values.Replace(route.pattern+route.input))
+			assert.Equal(t, expected, response.status, "%s as %q: %.200s", route.pattern, caller.name, response.body)
+			if caller.name == "outsider" && response.status == http.StatusOK {
+				assert.NotRegexp(t, "Unit 1|patrol", response.body, "%s shows another group", route.pattern)
+			}
+			if token != "" && f.sendRequest(t, token, "GET /api/v1/session").status == http.StatusUnauthorized {
+				assert.Contains(t, []string{"PUT /api/v1/session/password", "DELETE /api/v1/session"}, route.pattern)
+				token = f.signIn(t, caller.name)
+			}
+		}
+	}
+}
