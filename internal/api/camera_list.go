@@ -20,6 +20,7 @@ var cameraOrders = map[string]func(a, b *client.Camera) int{
 }
 
 func (s *Server) listCameras(c *call) (client.CameraList, error) {
+	candidates := s.listCandidates(c.query.readString("name"))
 	matchesFilter := s.readCameraFilter(&c.query)
 	compare := cameraOrders[readChoice(&c.query, "sort", slices.Sorted(maps.Keys(cameraOrders)))]
 	offset := int(c.query.readInteger("offset", fleet.MaxCameraCount))
@@ -30,7 +31,7 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 
 	var matches []*client.Camera
 	totalCount := 0
-	for camera := range s.describeCameras(c.ctx, c.principal.CoversGroup) {
+	for camera := range s.describeCameras(c.ctx, candidates, c.principal.CoversGroup) {
 		if !matchesFilter(camera) {
 			continue
 		}
@@ -45,9 +46,18 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	return client.CameraList{Cameras: convertSlice(page, func(camera *client.Camera) client.Camera { return *camera }), TotalCount: totalCount}, nil
 }
 
+// listCandidates returns the camera called name, or all cameras if name is empty.
+func (s *Server) listCandidates(name string) []*fleet.Camera {
+	if name == "" {
+		return s.Fleet.ListCameras()
+	}
+	if camera := s.Fleet.FindCamera(name); camera != nil {
+		return []*fleet.Camera{camera}
+	}
+	return nil
+}
+
 func (s *Server) readCameraFilter(query *queryParser) func(client.Camera) bool {
-	name := query.readString("name")
-	named := cmp.Or(s.Fleet.FindCamera(name), &fleet.Camera{})
 	search := strings.ToLower(query.readString("search"))
 	group := strings.ToLower(query.readString("group"))
 	state := readChoice(query, "state", cameraStates)
@@ -58,8 +68,7 @@ func (s *Server) readCameraFilter(query *queryParser) func(client.Camera) bool {
 	needsApproval := query.readBool("needs_approval")
 
 	return func(camera client.Camera) bool {
-		return (name == "" || camera.ID == named.ID) &&
-			(group == "" || camera.Group == group) &&
+		return (group == "" || camera.Group == group) &&
 			(state == "" || camera.State == state) &&
 			(silentFor == 0 || camera.LastContact <= silentSince) &&
 			camera.BacklogBytes >= minBacklogBytes &&

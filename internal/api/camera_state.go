@@ -83,11 +83,11 @@ func parseCameraID(text string) (media.CameraID, error) {
 
 func getCameraID(camera *fleet.Camera) media.CameraID { return camera.ID }
 
-// describeCameras returns the state of each camera in the covered groups, by name.
-func (s *Server) describeCameras(ctx context.Context, coversGroup func(string) bool) iter.Seq[client.Camera] {
+// describeCameras returns the state of each of cameras that is in a covered group.
+func (s *Server) describeCameras(ctx context.Context, cameras []*fleet.Camera, coversGroup func(string) bool) iter.Seq[client.Camera] {
 	statuses := s.Directory.Statuses(ctx)
 	return func(yield func(client.Camera) bool) {
-		for _, camera := range s.Fleet.ListCameras() {
+		for _, camera := range cameras {
 			if coversGroup(camera.Group) && !yield(s.describeCamera(camera, statuses[camera.ID])) {
 				return
 			}

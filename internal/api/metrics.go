@@ -76,7 +76,7 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), collectTimeout)
 	defer cancel()
-	totals := summarizeCameras(c.server.describeCameras(ctx, func(string) bool { return true }))
+	totals := summarizeCameras(c.server.describeCameras(ctx, c.server.Fleet.ListCameras(), func(string) bool { return true }))
 	for state, count := range totals.CameraCounts {
 		sendGauge(cameraMetric, float64(count), string(state))
 	}

@@ -10,7 +10,6 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 )
 
@@ -29,7 +28,7 @@ func (s *Server) checkLiveness(c *call) error {
 
 // checkReadiness does not require a quorum, since streams go on without one.
 func (s *Server) checkReadiness(c *call) error {
-	self, _ := s.Nodes.Get(control.NodeID(s.Mesh.Self().Node))
+	self, _ := s.Nodes.Get(s.Mesh.Self().Node)
 	reachesPeer := slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
 	switch {
 	case s.Health().Stopping:
@@ -84,7 +83,7 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 	storage := s.Recording.Status()
 	status := client.Status{
 		Version: s.Version, Time: s.getClusterTime(), HasQuorum: s.HasQuorum(), Alarms: s.listAlarms(), Nodes: s.describeNodes(storage),
-		CameraTotals: summarizeCameras(s.describeCameras(c.ctx, c.principal.CoversGroup)),
+		CameraTotals: summarizeCameras(s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup)),
 		Storage: client.StorageStatus{
 			DaysLeft: storage.DaysLeft, CheckedAt: storage.CheckedAt, RepairComplete: storage.RepairComplete, RepairProgress: storage.RepairProgress,
 			UnderReplicatedBytes: storage.UnderReplicatedBytes, UnavailableBytes: storage.UnavailableBytes,

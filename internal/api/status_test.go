@@ -49,7 +49,7 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 		state := &clusterState{hasQuorum: true}
 		nodes := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, VoterOnly: true}}
 		for _, node := range nodes[1:] {
-			state.peers = append(state.peers, mesh.PeerState{Member: mesh.Member{Node: mesh.NodeID(node.ID)}, Reachable: true})
+			state.peers = append(state.peers, mesh.PeerState{Member: mesh.Member{Node: node.ID}, Reachable: true})
 		}
 		test.changeState(state)
 		server := Server{Config: Config{

@@ -98,7 +98,7 @@ func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change,
 		rowErrors    []apierror.RowError
 		invalidCount int
 	)
-	cameraCount := len(r.ListCameras())
+	cameraCount := r.countCameras()
 	rowByName := make(map[string]int, len(entries))
 	for _, entry := range entries {
 		change, err := r.planEntry(entry, rowByName, options)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
@@ -54,8 +55,11 @@ type Registry struct {
 	byID         map[media.CameraID]*Camera
 	byName       map[string]*Camera
 	countByGroup map[string]int
-	// sorted is nil after a change, until ListCameras rebuilds it.
-	sorted []*Camera
+
+	// sortMutex is taken before mutex. It is separate so that a sort delays no viewer's lookup.
+	sortMutex  sync.Mutex
+	sorted     []*Camera
+	hasChanged atomic.Bool
 }
 
 // New returns a Registry that follows the control state until Close.
@@ -103,7 +107,7 @@ func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
 		r.byID[id], r.byName[foldName(camera.Name)] = camera, camera
 		r.countByGroup[camera.Group]++
 	}
-	r.sorted = nil
+	r.hasChanged.Store(true)
 }
 
 // GetCamera returns the camera with the given ID, or nil.
@@ -124,14 +128,23 @@ func (r *Registry) FindCamera(name string) *Camera {
 // ListCameras returns all cameras by name, with numbers in numeric order. The slice is shared and
 // must not be modified.
 func (r *Registry) ListCameras() []*Camera {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.sorted == nil {
-		r.sorted = slices.SortedFunc(maps.Values(r.byID), func(a, b *Camera) int {
+	r.sortMutex.Lock()
+	defer r.sortMutex.Unlock()
+	if r.hasChanged.Swap(false) {
+		r.mutex.RLock()
+		r.sorted = slices.Collect(maps.Values(r.byID))
+		r.mutex.RUnlock()
+		slices.SortFunc(r.sorted, func(a, b *Camera) int {
 			return cmp.Or(cmp.Compare(a.sortKey, b.sortKey), cmp.Compare(a.ID, b.ID))
 		})
 	}
 	return r.sorted
+}
+
+func (r *Registry) countCameras() int {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return len(r.byID)
 }
 
 // CountByGroup returns a new map with the number of cameras in each group.

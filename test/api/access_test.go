@@ -27,7 +27,7 @@ func waitForAuditEvent(t *testing.T, apiClient *client.Client, filter client.Aud
 
 func TestOpenFeedsEndWhenAccessIsWithdrawn(t *testing.T) {
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
-	camera := f.addCamera(t, "Unit 1", "patrol")
+	camera := f.addPatrolCamera(t, "Unit 1")
 	startAgent(t, camera.StreamKey, t.TempDir())
 	disabledViewer, _ := watchCamera(t, f.newClient(t, 1, f.addUser(t, "disabled", viewer, "Patrol")), camera.ID)
 	_, restrictedFeed := watchCamera(t, f.newClient(t, 2, f.addUser(t, "restricted", viewer, "*")), camera.ID)
@@ -49,7 +49,7 @@ func TestOpenFeedsEndWhenAccessIsWithdrawn(t *testing.T) {
 
 func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
-	camera := f.addCamera(t, "Unit 1", "patrol")
+	camera := f.addPatrolCamera(t, "Unit 1")
 	require.NoError(t, f.newClient(t, 2, f.addUser(t, "desk1", supervisor, "*")).RevokeCameras(ctx, camera.ID))
 	survivor := f.newClient(t, 0, f.Administrator.APIToken)
 	require.NoError(t, f.Kill(2))
@@ -72,7 +72,7 @@ func TestViewingWithoutQuorumIsAudited(t *testing.T) {
 	f, ctx := newFixture(t, localcluster.Options{NodeCount: 4, Configure: func(index int, node *config.Node) {
 		node.VoterOnly = index == 1 || index == 2
 	}}), t.Context()
-	camera := f.addCamera(t, "Unit 1", "patrol")
+	camera := f.addPatrolCamera(t, "Unit 1")
 	startAgent(t, camera.StreamKey, t.TempDir())
 	f.addUser(t, "desk1", viewer, "*")
 	f.waitForFootage(t, camera.ID)
@@ -90,7 +90,7 @@ func TestViewingWithoutQuorumIsAudited(t *testing.T) {
 
 func TestRequestGuards(t *testing.T) {
 	f := newFixture(t, localcluster.Options{Configure: func(_ int, node *config.Node) { node.Log.Level = "debug" }})
-	token, camera := f.addUser(t, "operator", administrator, "*"), f.addCamera(t, "Unit 1", "patrol")
+	token, camera := f.addUser(t, "operator", administrator, "*"), f.addPatrolCamera(t, "Unit 1")
 	secrets := []string{token, camera.StreamKey, testPassword, f.Administrator.APIToken}
 
 	t.Run("only the nodes' origins are accepted", func(t *testing.T) {

@@ -24,7 +24,7 @@ import (
 
 const (
 	testPassword = "correct horse battery"
-	waitTimeout  = time.Minute
+	waitTimeout  = 30 * time.Second
 	pollInterval = 20 * time.Millisecond
 )
 
@@ -68,8 +68,8 @@ func (f fixture) signIn(t testing.TB, name string) string {
 	return session.Token
 }
 
-func (f fixture) addCamera(t testing.TB, name, group string) client.CameraKey {
-	keys, err := f.admin.AddCameras(t.Context(), client.NewCamera{Name: name, Group: group})
+func (f fixture) addPatrolCamera(t testing.TB, name string) client.CameraKey {
+	keys, err := f.admin.AddCameras(t.Context(), client.NewCamera{Name: name, Group: "patrol"})
 	require.NoError(t, err)
 	return keys[0]
 }
@@ -81,11 +81,15 @@ func startAgent(t testing.TB, streamKey, spoolDirectory string) (stop func()) {
 	require.NoError(t, err, "ffmpeg: %s", output)
 	require.NoError(t, os.WriteFile(keyPath, []byte(streamKey), 0o600))
 	agent := exec.Command(clustertest.BuildBinary(t), "agent", "--key-file", keyPath, "--spool-dir", spoolDirectory, "--source", clipPath, "--loop")
-	agent.Stderr = t.Output()
+	var log strings.Builder
+	agent.Stderr = &log
 	require.NoError(t, agent.Start())
 	stop = sync.OnceFunc(func() {
 		_ = agent.Process.Kill()
 		_ = agent.Wait()
+		if t.Failed() {
+			t.Logf("log of the agent:\n%s", &log)
+		}
 	})
 	t.Cleanup(stop)
 	return stop

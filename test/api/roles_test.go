@@ -104,8 +104,8 @@ func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {
 
 func TestEveryRouteWithEveryRole(t *testing.T) {
 	f := newFixture(t, localcluster.Options{})
-	startAgent(t, f.addCamera(t, "Unit 1", "patrol").StreamKey, t.TempDir())
-	f.addCamera(t, "Unit 2", "patrol")
+	startAgent(t, f.addPatrolCamera(t, "Unit 1").StreamKey, t.TempDir())
+	f.addPatrolCamera(t, "Unit 2")
 	f.addUser(t, "target", viewer, "patrol")
 	_, err := f.admin.CreateToken(t.Context(), client.NewToken{Identity: client.Identity{Name: "target", Role: viewer, Groups: []string{"patrol"}}})
 	require.NoError(t, err)
