@@ -36,20 +36,22 @@ type Observer struct {
 
 // Device is one camera: a source, an agent with its spool in memory, and modems.
 type Device struct {
+	schedule
 	config       DeviceConfig
 	loop         *loop
 	spool        *spoolFS
 	modems       []modem
 	runs         []plan.Interval // The current or next run, and those after it.
 	agent        *core.Core      // Nil between runs.
-	wakeup       media.Instant
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
 }
 
-func newDevice(config DeviceConfig) *Device {
-	device := &Device{config: config, spool: newSpoolFS(), runs: config.Plan.Runs, wakeup: media.Never}
+func newDevice(config DeviceConfig, spoolMemory *blockPool) *Device {
+	device := &Device{config: config, spool: newSpoolFS(spoolMemory), runs: config.Plan.Runs}
+	device.wakeup, device.batchDelay = media.Never, maxBatchDelay
 	for i, profile := range config.Plan.Paths {
+		device.batchDelay = min(device.batchDelay, profile.MinDelay())
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
 		device.modems = append(device.modems, modem{device: device, index: i, path: link.NewPath(profile), random: random})
 	}

@@ -8,6 +8,7 @@ package emulator
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -40,6 +41,7 @@ type Config struct {
 type Emulator struct {
 	config        Config
 	devices       []*Device
+	spoolMemory   blockPool
 	isUnavailable []atomic.Bool // By node index.
 }
 
@@ -50,7 +52,7 @@ func New(config Config) *Emulator {
 
 // AddDevice adds a device. It must be called before Run.
 func (e *Emulator) AddDevice(config DeviceConfig) *Device {
-	device := newDevice(config)
+	device := newDevice(config, &e.spoolMemory)
 	e.devices = append(e.devices, device)
 	return device
 }
@@ -83,7 +85,7 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 			return l.run(ctx, devices)
 		})
 	}
-	return group.Wait()
+	return errors.Join(group.Wait(), e.spoolMemory.close())
 }
 
 // chooseNode returns the node that a new source address reaches, or the zero value for none.

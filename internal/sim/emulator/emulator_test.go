@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -144,22 +145,43 @@ func TestRepliesReachOnlyCurrentAndPreviousAddressAfterDelay(t *testing.T) {
 		_, err := f.nodes[0].WriteToUDPAddrPort([]byte{byte(index)}, datagram.source)
 		require.NoError(t, err)
 	}
-	var delivered []byte
 	require.Eventually(t, func() bool {
 		f.loop.receiveFromNodes(0)
-		for tick, latest := media.Instant(0), f.loop.readClock(); tick <= latest+301*millisecond; tick += tickInterval {
-			for _, p := range f.loop.downlink.expire(tick, nil) {
-				assert.GreaterOrEqual(t, tick, earliest+299*millisecond)
-				delivered = append(delivered, p.data[:p.size]...)
-			}
-		}
-		return len(delivered) >= 2
+		return len(f.modem.device.downlink) >= 2
 	}, testTimeout, time.Millisecond)
+	var delivered []byte
+	for _, p := range f.modem.device.downlink {
+		assert.GreaterOrEqual(t, p.arrival, earliest+299*millisecond)
+		assert.LessOrEqual(t, p.arrival, f.loop.readClock()+300*millisecond)
+		delivered = append(delivered, p.data[:p.size]...)
+	}
 	assert.ElementsMatch(t, []byte{1, 2}, delivered)
 }
 
+func TestBatchedAgentSendsAtTheSameTicks(t *testing.T) {
+	listSendTicks := func(batchDelay time.Duration) (ticks []media.Instant) {
+		f := newFixture(t, false, `, "delay_ms": 20.5`, `{"at_s": 1, "type": "camera_restart", "duration_s": 0.5}`)
+		device := f.modem.device
+		key := wire.NewStreamKey(1, wire.NewPrivateKey().Public(), []string{f.nodes[0].LocalAddr().String()})
+		device.config.StreamKey, device.config.Source = key.Encode(), NewModelSource(device.config.Plan.Encoder, media.Never)
+		device.batchDelay = min(device.batchDelay, batchDelay)
+		f.loop.scheduleWakeup(device, 0, 0)
+		for tick := media.Instant(0); tick < 3000*millisecond; tick += tickInterval {
+			require.NoError(t, f.loop.runTick(tick))
+			for range f.loop.duePackets {
+				ticks = append(ticks, tick)
+			}
+		}
+		return ticks
+	}
+	unbatched := listSendTicks(0)
+	require.Greater(t, len(unbatched), 3)
+	assert.Equal(t, unbatched, listSendTicks(time.Hour))
+}
+
 func TestSpoolFSKeepsBytesAcrossBlocksRenameAndReuse(t *testing.T) {
-	disk := newSpoolFS()
+	disk := newSpoolFS(&blockPool{})
+	defer disk.pool.close()
 	for _, text := range []string{"first file", "second"} {
 		data := bytes.Repeat([]byte(text), blockSize/2)
 		file, err := disk.Create("open", vfs.WriteCategoryUnspecified)

@@ -24,7 +24,6 @@ type sourceAddress [4]byte
 // packet is a datagram on a modelled link, in either direction.
 type packet struct {
 	route  udpsocket.Endpoint // Set on the uplink.
-	source sourceAddress      // Set on the downlink.
 	size   int
 	copies int
 	data   [core.MaxDatagramSize]byte
@@ -40,11 +39,11 @@ type loop struct {
 	modems       map[sourceAddress]*modem
 	addressCount int
 
-	uplink, downlink timingWheel[*packet]
-	wakeups          timingWheel[*Device]
-	freePackets      []*packet
-	duePackets       []*packet
-	dueDevices       []*Device
+	uplink      timingWheel[*packet]
+	wakeups     timingWheel[*Device]
+	freePackets []*packet
+	duePackets  []*packet
+	dueDevices  []*Device
 }
 
 func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
@@ -61,7 +60,7 @@ func (l *loop) run(ctx context.Context, devices []*Device) error {
 	defer l.socket.Close()
 	for _, device := range devices {
 		device.loop = l
-		l.scheduleWakeup(device, 0)
+		l.scheduleWakeup(device, 0, 0)
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
 		l.sleepUntil(tick)
@@ -86,17 +85,16 @@ func (l *loop) sleepUntil(tick media.Instant) {
 
 func (l *loop) runTick(tick media.Instant) error {
 	l.receiveFromNodes(tick)
-	l.deliverToAgents(tick)
 	l.dueDevices = l.wakeups.expire(tick, l.dueDevices[:0])
 	for _, device := range l.dueDevices {
 		if device.wakeup != tick {
 			continue // An earlier wakeup replaced this one.
 		}
 		device.wakeup = media.Never
-		if err := device.advance(tick); err != nil {
+		if err := device.runUntil(tick); err != nil {
 			return err
 		}
-		l.scheduleWakeup(device, max(device.findDeadline(), tick+tickInterval))
+		l.scheduleWakeup(device, device.findNextEvent(), tick+tickInterval)
 	}
 	return l.sendToNodes(tick)
 }
@@ -108,15 +106,16 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 		datagrams := l.socket.Receive()
 		for i := range datagrams {
 			datagram := &datagrams[i]
-			source := sourceAddress(datagram.From.LocalAddress().As4())
-			modem := l.modems[source]
+			address := sourceAddress(datagram.From.LocalAddress().As4())
+			modem := l.modems[address]
 			if modem == nil {
 				continue
 			}
 			if transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data)); transit.Copies > 0 {
 				p := l.allocatePacket()
-				p.source, p.size, p.copies = source, copy(p.data[:], datagram.Data), transit.Copies
-				l.downlink.add(max(roundUpToTick(transit.Arrival), tick), p)
+				p.size, p.copies = copy(p.data[:], datagram.Data), transit.Copies
+				modem.device.queueDownlink(downlinkPacket{transit.Arrival, address, p})
+				l.scheduleWakeup(modem.device, transit.Arrival, tick)
 			}
 		}
 		if len(datagrams) < udpsocket.BatchSize {
@@ -139,22 +138,12 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 	return nil
 }
 
-func (l *loop) deliverToAgents(tick media.Instant) {
-	l.duePackets = l.downlink.expire(tick, l.duePackets[:0])
-	for _, p := range l.duePackets {
-		if modem := l.modems[p.source]; modem != nil {
-			modem.device.handlePacket(tick, modem.index, p)
-			l.scheduleWakeup(modem.device, tick)
-		}
-	}
-	l.freePackets = append(l.freePackets, l.duePackets...)
-}
-
-func (l *loop) scheduleWakeup(device *Device, deadline media.Instant) {
-	if deadline == media.Never {
+// scheduleWakeup wakes device as late as it may be for an event at eventTime, and not before earliestTick.
+func (l *loop) scheduleWakeup(device *Device, eventTime, earliestTick media.Instant) {
+	if eventTime == media.Never {
 		return
 	}
-	if tick := roundUpToTick(deadline); tick < device.wakeup {
+	if tick := max(roundUpToTick(eventTime.Add(device.batchDelay)), earliestTick); tick < device.wakeup {
 		device.wakeup = tick
 		l.wakeups.add(tick, device)
 	}

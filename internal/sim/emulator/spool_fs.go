@@ -2,29 +2,27 @@ package emulator
 
 import (
 	"io"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const blockSize = 32 << 10
-
-var blockPool = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
 // spoolFS is a device's disk. It is vfs.MemFS, except that files made by Create keep their bytes in
 // recycled blocks: MemFS reallocates a file as it grows, which copies each spooled byte several
 // times. Such files support sequential reads and appends, and must be closed before they are removed.
 type spoolFS struct {
 	vfs.FS
+	pool     *blockPool
 	contents map[string]*fileContent // By path.
 }
 
 type fileContent struct {
-	blocks []*[blockSize]byte
+	blocks [][]byte
 	size   int
 }
 
-func newSpoolFS() *spoolFS { return &spoolFS{vfs.NewMem(), map[string]*fileContent{}} }
+func newSpoolFS(pool *blockPool) *spoolFS {
+	return &spoolFS{vfs.NewMem(), pool, map[string]*fileContent{}}
+}
 
 func (s *spoolFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(path, category)
@@ -32,7 +30,7 @@ func (s *spoolFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File,
 		return nil, err
 	}
 	s.contents[path] = &fileContent{}
-	return &blockFile{File: file, content: s.contents[path]}, nil
+	return &blockFile{File: file, pool: s.pool, content: s.contents[path]}, nil
 }
 
 func (s *spoolFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -64,9 +62,7 @@ func (s *spoolFS) Rename(oldPath, newPath string) error {
 
 func (s *spoolFS) Remove(path string) error {
 	if content := s.contents[path]; content != nil {
-		for _, block := range content.blocks {
-			blockPool.Put(block)
-		}
+		s.pool.freeBlocks(content.blocks)
 		*content = fileContent{}
 	}
 	delete(s.contents, path)
@@ -76,6 +72,7 @@ func (s *spoolFS) Remove(path string) error {
 // blockFile is an open file. The embedded file is empty and supplies the metadata.
 type blockFile struct {
 	vfs.File
+	pool       *blockPool
 	content    *fileContent
 	readOffset int
 }
@@ -84,7 +81,11 @@ func (f *blockFile) Write(data []byte) (int, error) {
 	content := f.content
 	for remaining := data; len(remaining) > 0; {
 		if content.size%blockSize == 0 {
-			content.blocks = append(content.blocks, blockPool.Get().(*[blockSize]byte))
+			block, err := f.pool.allocateBlock()
+			if err != nil {
+				return len(data) - len(remaining), err
+			}
+			content.blocks = append(content.blocks, block)
 		}
 		count := copy(content.blocks[content.size/blockSize][content.size%blockSize:], remaining)
 		content.size, remaining = content.size+count, remaining[count:]

@@ -78,6 +78,9 @@ func (p *Profile) AddChange(change Change) { p.changes = append(p.changes, chang
 // Outages returns the merged outages in order. The caller must not modify them.
 func (p *Profile) Outages() []Outage { return p.outages }
 
+// MinDelay returns the lowest one-way delay that a packet can have.
+func (p *Profile) MinDelay() time.Duration { return p.delay }
+
 // Conditions are a path's parameters from some instant until Until.
 type Conditions struct {
 	Delay          time.Duration
