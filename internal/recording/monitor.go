@@ -23,7 +23,7 @@ type nodeState struct {
 	absentSince               time.Time
 }
 
-func (n *nodeState) id() mesh.NodeID { return mesh.NodeID(n.info.ID) }
+func (n *nodeState) id() mesh.NodeID { return n.info.ID }
 
 // isPermanent reports whether the node's copies count toward the required two.
 func (n *nodeState) isPermanent() bool { return n.isPresent && !n.info.Draining }
@@ -42,7 +42,7 @@ func (s *Service) listParticipants(nodes []control.NodeInfo) (participants []par
 		}
 	}
 	for _, node := range nodes {
-		if member, isReachable := members[mesh.NodeID(node.ID)]; isReachable {
+		if member, isReachable := members[node.ID]; isReachable {
 			participants = append(participants, participant{member, node.Draining})
 		}
 	}
@@ -166,9 +166,9 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 	for _, node := range m.nodes {
 		isEvacuated := isStable && !node.isPermanent() && !result.isNeeded[node.id()]
 		if !node.isPresent {
-			// An absent node may hold more than its last inventory, and two that were never seen may share
-			// the only copies of a frame.
-			isEvacuated = isEvacuated && status.RepairComplete && (node.current != nil || unknownCount == 1)
+			// An absent node may hold more than its last inventory, and one that was never seen may hold the
+			// only copy of a frame.
+			isEvacuated = isEvacuated && status.RepairComplete && node.current != nil
 		}
 		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks, Evacuated: isEvacuated})
 	}

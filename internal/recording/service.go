@@ -128,7 +128,7 @@ func (s *Service) listStorageNodes() []control.NodeInfo {
 func listNodeIDs(nodes []control.NodeInfo) []mesh.NodeID {
 	ids := make([]mesh.NodeID, len(nodes))
 	for i, node := range nodes {
-		ids[i] = mesh.NodeID(node.ID)
+		ids[i] = node.ID
 	}
 	return ids
 }

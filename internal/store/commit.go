@@ -13,6 +13,9 @@ const (
 	maxSegmentExtents = 1 << 16
 	// probeInterval is how often a disk without commits is tested.
 	probeInterval = 5 * time.Second
+	// commitsPerReopen is the number of commit intervals between attempts to reopen a failed disk. The
+	// pause lets the other nodes see the failure and take over the cameras.
+	commitsPerReopen = 10
 )
 
 // runWriter commits until ctx ends, and once more after that.
@@ -27,8 +30,10 @@ func (d *disk) runWriter(ctx context.Context) {
 		case <-d.commitRequests:
 		}
 		timer.Reset(d.store.config.CommitInterval)
+		d.busySince.Store(new(time.Now()))
 		d.commitQueue()
 		d.probeIfIdle()
+		d.busySince.Store(nil)
 	}
 }
 
@@ -42,15 +47,16 @@ func (d *disk) commitQueue() {
 		case <-d.commitRequests:
 		default:
 		}
+		start := time.Now()
 		b.sortFrames()
 		err := d.writeFrames(d.selectNewFrames(b))
-		d.store.metrics.commitSeconds.Observe(time.Since(b.startedAt).Seconds())
+		d.store.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		d.store.finishBatch(b, err)
 		d.inFlight.Store(nil)
 	}
 	if !d.isFailed.Load() {
 		d.refreshUsage()
-	} else if d.directory.probeWrite() == nil && d.open() == nil {
+	} else if d.commitsSinceFailure++; d.commitsSinceFailure%commitsPerReopen == 0 && d.directory.probeWrite() == nil && d.open() == nil {
 		d.logger.Info("data directory works again")
 	}
 }
@@ -142,8 +148,8 @@ func (d *disk) sealActiveSegment() {
 // detectStall marks a disk whose commit exceeds the stall timeout, and fails the frames that wait for
 // it, so that they are sent again and reach another disk or node.
 func (d *disk) detectStall() {
-	inFlight, timeout := d.inFlight.Load(), d.store.config.StallTimeout
-	if inFlight == nil || time.Since(inFlight.startedAt) < timeout {
+	timeout := d.store.config.StallTimeout
+	if d.getBusyDuration() < timeout {
 		d.isStalled.Store(false)
 		return
 	}
@@ -151,8 +157,16 @@ func (d *disk) detectStall() {
 	if !d.isStalled.Swap(true) {
 		d.logger.Error("data directory is stalled", "error", err)
 	}
-	d.store.finishBatch(inFlight, err)
-	if queued := d.store.takeQueue(d, false); queued != nil {
-		d.store.finishBatch(queued, err)
+	for _, b := range []*batch{d.inFlight.Load(), d.store.takeQueue(d, false)} {
+		if b != nil {
+			d.store.finishBatch(b, err)
+		}
 	}
+}
+
+func (d *disk) getBusyDuration() time.Duration {
+	if since := d.busySince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }

@@ -34,13 +34,14 @@ type disk struct {
 	readSlots     [priorityCount]*semaphore.Weighted
 
 	// commitMutex serializes commits and guards the fields below.
-	commitMutex       sync.Mutex
-	directoryLock     io.Closer
-	writer            *segmentWriter
-	active            *unindexedSegment
-	staging           stagingBuffer
-	consecutiveErrors int
-	lastWrite         time.Time
+	commitMutex         sync.Mutex
+	directoryLock       io.Closer
+	writer              *segmentWriter
+	active              *unindexedSegment
+	staging             stagingBuffer
+	consecutiveErrors   int
+	commitsSinceFailure int
+	lastWrite           time.Time
 
 	// maintenanceMutex serializes all changes to table files and the index.
 	maintenanceMutex sync.Mutex
@@ -56,6 +57,8 @@ type disk struct {
 
 	// queue is guarded by Store.queueMutex.
 	queue *batch
+	// busySince is when the writer goroutine began its current I/O, or nil.
+	busySince atomic.Pointer[time.Time]
 	// inFlight is the batch being written.
 	inFlight                            atomic.Pointer[batch]
 	commitRequests, maintenanceRequests chan struct{}

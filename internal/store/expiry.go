@@ -104,7 +104,8 @@ func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Contex
 	// A failure to index, as on a full disk, must not prevent the deletions that would cure it.
 	errs := d.sealAndIndex(func(active *unindexedSegment) bool {
 		for camera, extents := range active.extents {
-			if policy(camera).Covers(extents[0].Time) {
+			expiry := policy(camera)
+			if slices.ContainsFunc(extents, func(e extent) bool { return expiry.Covers(e.Time) }) {
 				return true
 			}
 		}

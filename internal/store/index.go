@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -33,53 +33,6 @@ type index struct {
 	readOnly bool
 }
 
-// indexMonitor receives the errors on which Pebble would otherwise end the process, since one failed
-// disk must not stop a node.
-type indexMonitor struct {
-	vfs.FS
-	logger  *slog.Logger
-	once    sync.Once
-	invalid chan struct{}
-}
-
-func (m *indexMonitor) invalidate(cause error) {
-	m.once.Do(func() {
-		m.logger.Error("recording index will be rebuilt", "error", cause)
-		close(m.invalid)
-	})
-}
-
-func (m *indexMonitor) Infof(string, ...any) {}
-
-func (m *indexMonitor) Errorf(format string, arguments ...any) {
-	m.logger.Warn("recording index error", "error", fmt.Sprintf(format, arguments...))
-}
-
-func (m *indexMonitor) Fatalf(format string, arguments ...any) {
-	m.invalidate(fmt.Errorf(format, arguments...))
-}
-
-// OpenDir intercepts directory syncs, on whose failure Pebble panics.
-func (m *indexMonitor) OpenDir(name string) (vfs.File, error) {
-	file, err := m.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return monitoredDirectory{file, m}, nil
-}
-
-type monitoredDirectory struct {
-	vfs.File
-	monitor *indexMonitor
-}
-
-func (d monitoredDirectory) Sync() error {
-	if err := d.File.Sync(); err != nil {
-		d.monitor.invalidate(err)
-	}
-	return nil
-}
-
 func (x *index) path() string { return x.directory.joinPath("index") }
 
 // openExisting opens the database if there is one. Until the first update it is read-only, which
@@ -99,15 +52,20 @@ func (x *index) openDatabase(readOnly bool) error {
 	options := &pebble.Options{
 		FS: monitor, Logger: monitor, EventListener: &pebble.EventListener{BackgroundError: monitor.invalidate},
 		ReadOnly: readOnly, DisableWAL: true, DisableTableStats: true,
+		// A write stall would never end on a disk whose compactions fail.
+		L0StopWritesThreshold: math.MaxInt32,
 		CacheSize: indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
 	}
 	options.Levels[0].BlockSize = indexBlockBytes
+	scheduler := newGatedScheduler()
+	options.Experimental.CompactionScheduler = scheduler
 	database, err := pebble.Open(x.path(), options)
 	x.database, x.monitor, x.readOnly = database, monitor, readOnly
 	if err != nil {
 		monitor.invalidate(err)
 		return fmt.Errorf("open index %q: %w", x.path(), err)
 	}
+	scheduler.allowCompactions()
 	return nil
 }
 
@@ -141,17 +99,7 @@ func (x *index) invalidate(cause error) {
 	}
 }
 
-func (x *index) isInvalid() bool {
-	if x.monitor == nil {
-		return false
-	}
-	select {
-	case <-x.monitor.invalid:
-		return true
-	default:
-		return false
-	}
-}
+func (x *index) isInvalid() bool { return x.monitor != nil && x.monitor.isInvalid() }
 
 // view calls visit for each key in [start, end) until it returns false. The arguments of visit are
 // valid only during the call, and it must not use the index.
@@ -210,8 +158,10 @@ func (x *index) applyUpdate(update indexUpdate) error {
 	// Pebble retries a failed flush for ever.
 	select {
 	case <-flushed:
-		return nil
 	case <-x.monitor.invalid:
+	}
+	if x.isInvalid() {
 		return errIndexInvalid
 	}
+	return nil
 }

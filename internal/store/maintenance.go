@@ -101,6 +101,9 @@ func (d *disk) sealAndIndex(isSelected func(*unindexedSegment) bool) error {
 func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 	if len(next.extents) > 0 {
 		if err := d.directory.writeTableFile(next); err != nil {
+			if isCompaction := len(previous.extents) > 0 && next.segment != previous.segment; isCompaction {
+				err = errors.Join(err, d.directory.fs.Remove(d.directory.segmentPath(next.segment)))
+			}
 			return err
 		}
 	}

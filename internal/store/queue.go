@@ -30,14 +30,12 @@ type queuedFrame struct {
 
 // A batch is the frames of one group commit on one disk.
 type batch struct {
-	frames []queuedFrame
-	bytes  int64
-	// commits is set when the batch leaves the queue, and so is startedAt.
-	commits   []Commit
-	startedAt time.Time
-	sorted    sync.Once
-	finished  sync.Once
-	done      chan struct{}
+	frames   []queuedFrame
+	bytes    int64
+	commits  []Commit // set by sortFrames
+	sorted   sync.Once
+	finished sync.Once
+	done     chan struct{}
 }
 
 // Append queues frame for the next group commit, whose result goes to Config.OnCommit. It does not
@@ -122,7 +120,7 @@ func (s *Store) takeQueue(d *disk, isWritten bool) *batch {
 	defer s.queueMutex.Unlock()
 	taken := d.queue
 	if taken != nil {
-		d.queue, taken.startedAt, s.lastBatchLength = nil, time.Now(), len(taken.frames)
+		d.queue, s.lastBatchLength = nil, len(taken.frames)
 		if isWritten {
 			d.inFlight.Store(taken)
 		}

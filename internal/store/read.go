@@ -64,7 +64,7 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 	}
 	return readExtents(file, extents, func(e extent, frames []media.Frame, corruption error) error {
 		if corruption != nil {
-			d.reportCorruption(id, e, corruption)
+			d.reportCorruption(id, e)
 		}
 		return visit(e, frames, corruption)
 	})

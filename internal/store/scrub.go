@@ -79,12 +79,12 @@ func (d *disk) scrubSegment(ctx context.Context, id segmentID) error {
 	})
 }
 
-// reportCorruption has an extent removed from the inventory, after which repair replaces it.
-func (d *disk) reportCorruption(id segmentID, e extent, cause error) {
+// reportCorruption has an extent removed from the inventory, after which repair replaces it. A report
+// of an extent that retention deleted during the read has no effect.
+func (d *disk) reportCorruption(id segmentID, e extent) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.corruptOffsets[id] == nil {
-		d.logger.Error("stored frames are corrupt", "segment", d.directory.segmentPath(id), "error", cause)
 		d.corruptOffsets[id] = map[int64]bool{}
 	}
 	d.corruptOffsets[id][e.offset] = true
@@ -112,6 +112,8 @@ func (d *disk) removeCorruptExtents() error {
 			return err
 		}
 		if next, corrupt := previous.partition(func(e *extent) bool { return offsets[e.offset] }); len(corrupt) > 0 {
+			d.logger.Error("stored frames are corrupt", "segment", d.directory.segmentPath(id), "extent_count", len(corrupt),
+				"first_camera", corrupt[0].camera, "first_time", corrupt[0].Time.Start)
 			d.store.metrics.corruptExtents.Add(float64(len(corrupt)))
 			if err := d.replaceTable(previous, next, deletion{extents: corrupt}); err != nil {
 				return err

@@ -13,8 +13,9 @@ const (
 	// MaxFrameInterval is the longest step in capture time between two frames of one Span.
 	MaxFrameInterval = 2 * time.Second
 	// maxSpansSplitByTime bounds the SpanSet of a camera whose frames are all far apart in time. A
-	// larger set merges consecutive sequences whatever their capture times.
+	// larger set merges consecutive sequences across pauses of up to maxMergedPause.
 	maxSpansSplitByTime = 4096
+	maxMergedPause      = time.Minute
 	spanSize            = 56
 )
 
@@ -114,18 +115,20 @@ type Inventory map[media.CameraID]SpanSet
 
 // Add returns the union of s and spans.
 func (s SpanSet) Add(spans ...Span) SpanSet {
-	canMerge := func(left, right Span) bool {
-		return left.isContinuedBy(right) || len(s) >= maxSpansSplitByTime && left.Sequences.End == right.Sequences.Start
-	}
 	for _, span := range spans {
 		first, last := s.findOverlap(span.Sequences)
 		for _, member := range s[first:last] {
 			span = span.merge(member)
 		}
-		for ; first > 0 && canMerge(s[first-1], span); first-- {
+		if first == last && first > 0 && len(s) >= maxSpansSplitByTime && s[first-1].Sequences.End == span.Sequences.Start &&
+			span.Time.Start.Sub(s[first-1].Time.End).Abs() <= maxMergedPause {
+			first--
+			span = s[first].merge(span)
+		}
+		for ; first > 0 && s[first-1].isContinuedBy(span); first-- {
 			span = s[first-1].merge(span)
 		}
-		for ; last < len(s) && canMerge(span, s[last]); last++ {
+		for ; last < len(s) && span.isContinuedBy(s[last]); last++ {
 			span = span.merge(s[last])
 		}
 		s = slices.Replace(s, first, last, span)

@@ -130,7 +130,7 @@ func (s *Store) listWorkingDisks() iter.Seq[*disk] {
 func (s *Store) Inventory(maxStall time.Duration) Inventory {
 	inventory := Inventory{}
 	for _, d := range s.disks {
-		if b := d.inFlight.Load(); d.isFailed.Load() || d.isStalled.Load() && b != nil && time.Since(b.startedAt) > maxStall {
+		if d.isFailed.Load() || d.isStalled.Load() && d.getBusyDuration() > maxStall {
 			continue
 		}
 		d.addToInventory(inventory)

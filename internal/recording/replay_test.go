@@ -1,0 +1,121 @@
+package recording
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
+	c := startCluster(t, 4, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 23), 0, 1)
+	c.storeFrames(stream.Frames(22, 50), 2, 3)
+	c.storeFrames(stream.Frames(63, 90), 1, 2)
+	for index := range c.nodes {
+		frames, gaps := c.collectReplay(index, stream.Times(27, 85))
+		require.Equal(t, slices.Concat(stream.Frames(20, 50), stream.Frames(63, 85)), frames)
+		require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(49) + 1, End: stream.Time(63)}, StateNotUploaded}}, gaps)
+	}
+	frames, _ := c.collectReplay(0, stream.Times(65, 72))
+	require.Equal(t, stream.Frames(65, 72), frames, "the keyframe is not uploaded")
+
+	c.storeFrames(stream.Frames(50, 63), 0, 3)
+	frames, gaps := c.collectReplay(0, stream.Times(65, 72))
+	require.Equal(t, stream.Frames(60, 72), frames)
+	require.Empty(t, gaps)
+}
+
+func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
+	c := startCluster(t, 2, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(5, 30), 0, 1)
+	readFirst := func(times media.TimeRange) (Item, error) {
+		for item, err := range c.nodes[0].Replay(t.Context(), 1, times) {
+			return item, err
+		}
+		return Item{}, nil
+	}
+	_, err := readFirst(stream.Times(5, 5))
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	item, err := readFirst(stream.Times(0, 30))
+	require.NoError(t, err)
+	require.Equal(t, &Interval{stream.Times(0, 5), StateNotUploaded}, item.Gap)
+}
+
+func TestReplayContinuesWhenItsHolderStops(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	stream := storetest.NewStream(1)
+	stream.PayloadSize = 400_000 // more in total than the socket buffers hold
+	expected := stream.Frames(0, 60)
+	c.storeFrames(expected, 1, 2)
+	// The first extent is readable on node 1 only, so the replay starts there.
+	storetest.CorruptPayload(t, c.nodes[2].storeConfig.FS, "/data", expected[0].Payload)
+	count := 0
+	for item, err := range c.nodes[0].Replay(t.Context(), 1, stream.Times(0, 58)) {
+		require.NoError(t, err)
+		require.Equal(t, expected[count].Payload, item.Frame.Payload)
+		if count++; count == 3 {
+			c.stopNode(1)
+		}
+	}
+	require.Equal(t, 58, count)
+}
+
+func TestFramesCorruptOnEveryHolderAreAnUnavailableGap(t *testing.T) {
+	c := startCluster(t, 2, Config{}, disableCommitTimer)
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 40), 0, 1)
+	for _, node := range c.nodes {
+		storetest.CorruptPayload(t, node.storeConfig.FS, "/data", stream.Frame(15).Payload)
+	}
+	frames, gaps := c.collectReplay(0, stream.Times(0, 35))
+	require.Equal(t, slices.Concat(stream.Frames(0, 10), stream.Frames(20, 35)), frames)
+	require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(9) + 1, End: stream.Time(19) + 1}, StateUnavailable}}, gaps)
+}
+
+func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
+	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
+	stream := storetest.NewStream(1)
+	times := stream.Times(0, 100)
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	c.waitForRepair()
+	c.stopNode(0)
+	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(2, times), "one absent node hides nothing")
+	c.stopNode(1)
+	require.Equal(t, []State{StateUnavailable}, c.listStates(2, times))
+	_, err := c.nodes[2].ListFixes(t.Context(), 1, times)
+	require.ErrorIs(t, err, ErrUnavailable)
+
+	// Now no running process has ever seen the footage, and its only copy is on the absent node.
+	c.stopNode(2)
+	c.restartNode(1, vfs.NewMem())
+	c.restartNode(2, c.nodes[2].storeConfig.FS)
+	c.waitForRepair()
+	for index := 1; index <= 2; index++ {
+		require.Equal(t, []State{StateUnavailable}, c.listStates(index, times))
+	}
+	c.restartNode(0, c.nodes[0].storeConfig.FS)
+	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(1, times))
+}
+
+func TestPositionsAreMergedAcrossNodes(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	first, second := storetest.NewStream(1), storetest.NewStream(2)
+	c.storeFrames(slices.Concat(first.Frames(0, 20), second.Frames(0, 40)), 0, 1)
+	c.storeFrames(first.Frames(20, 40), 1, 2)
+	fixes, err := c.nodes[0].ListFixes(t.Context(), 1, first.Times(0, 35))
+	require.NoError(t, err)
+	require.Len(t, fixes, 3)
+	require.Equal(t, Fix{Camera: 1, Time: first.Time(29), Position: media.Position{Latitude: 0.029, Longitude: 1}}, fixes[2])
+	sightings, err := c.nodes[2].FindCameras(t.Context(), Area{West: 0.5, East: 1.5, North: 1}, first.Times(0, 35))
+	require.NoError(t, err)
+	require.Equal(t, []Sighting{{First: fixes[0], Last: fixes[2]}}, sightings)
+	_, err = c.nodes[2].FindCameras(t.Context(), Area{North: 91}, first.Times(0, 35))
+	require.ErrorIs(t, err, ErrInvalidArgument)
+}

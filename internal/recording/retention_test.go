@@ -1,0 +1,77 @@
+package recording
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestHeldFootageSurvivesRetentionAndALostDisk(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	held, otherGroup := storetest.NewStream(1), storetest.NewStream(2)
+	c.storeFrames(slices.Concat(held.Frames(0, 43), otherGroup.Frames(0, 150)), 0, 1)
+	c.storeFrames(held.Frames(43, 150), 1, 2) // the keyframe of the hold is not on node 2
+	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: " 25-0042 ", Cameras: []media.CameraID{1, 1}, TimeRange: held.Times(47, 85)})
+	require.NoError(t, err)
+	require.Equal(t, "25-0042", hold.CaseNumber)
+	require.Equal(t, []Hold{hold}, c.nodes[2].ListHolds())
+	require.NoError(t, c.nodes[1].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.waitUntil("footage around the hold is deleted", func() bool { return c.countCopies(held, 0, 40)[1]+c.countCopies(held, 90, 150)[1] == 0 })
+
+	for index := range c.nodes {
+		c.stopNode(index)
+		c.restartNode(index, vfs.NewMem())
+		c.waitForRepair()
+		require.Equal(t, 2, c.countCopies(held, 40, 85)[0])
+	}
+	frames, gaps := c.collectReplay(0, hold.TimeRange)
+	require.Equal(t, held.Frames(40, 85), frames)
+	require.Empty(t, gaps)
+	require.Equal(t, []State{StateExpired, StateSaved, StateExpired}, c.listStates(0, held.Times(0, 150)))
+
+	require.NoError(t, c.nodes[2].ReleaseHold(t.Context(), hold.ID))
+	require.ErrorIs(t, c.nodes[2].ReleaseHold(t.Context(), hold.ID), ErrNotFound)
+	c.waitUntil("the released footage is deleted", func() bool { return c.countCopies(held, 0, 150)[1] == 0 })
+	c.waitForStatus(func(status Status) bool { return status.RepairComplete && status.UnavailableBytes == 0 })
+	require.Equal(t, 2, c.countCopies(otherGroup, 0, 150)[0])
+}
+
+func TestNothingIsDeletedUnlessAllHoldsAreKnown(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	_, err := c.nodes[0].loadDeletionPolicy(t.Context())
+	require.NoError(t, err)
+	c.control.SetQuorum(false)
+	require.ErrorIs(t, c.nodes[0].config.Store.DeleteExpired(t.Context(), c.nodes[0].loadDeletionPolicy), control.ErrUnavailable)
+	c.control.SetQuorum(true)
+	_, err = c.control.Commit(t.Context(), control.Schema[Hold]{Prefix: holdSchema.Prefix, Version: 2}.PutOp("newer", Hold{}))
+	require.NoError(t, err)
+	require.ErrorContains(t, c.nodes[0].config.Store.DeleteExpired(t.Context(), c.nodes[0].loadDeletionPolicy), "version")
+}
+
+func TestInvalidHoldsAndRulesAreRefused(t *testing.T) {
+	service := startCluster(t, 1, Config{}).nodes[0]
+	cameras, times := []media.CameraID{1}, media.TimeRange{Start: 1, End: 2}
+	for expected, hold := range map[string]Hold{
+		"case_number": {CaseNumber: " ", Cameras: cameras, TimeRange: times},
+		"one line":    {CaseNumber: "a\nb", Cameras: cameras, TimeRange: times},
+		"cameras":     {CaseNumber: "1", TimeRange: times},
+		"not before":  {CaseNumber: "1", Cameras: cameras},
+	} {
+		_, err := service.AddHold(t.Context(), hold)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, expected)
+	}
+	require.Empty(t, service.ListHolds())
+	require.ErrorIs(t, service.SetRetention(t.Context(), RetentionRule{"odd", -time.Hour}), ErrInvalidArgument)
+	require.NoError(t, service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	require.Equal(t, []RetentionRule{{"odd", time.Hour}}, service.ListRetention())
+	require.NoError(t, service.SetRetention(t.Context(), RetentionRule{Group: "odd"}))
+	require.Empty(t, service.ListRetention())
+}
