@@ -32,7 +32,7 @@ func (s *Sender) sumGoodput() float64 {
 	total := 0.0
 	for _, p := range s.paths {
 		if !p.isStalled && !s.isTooSlowForLive(p) {
-			total += p.goodput()
+			total += p.goodput
 		}
 	}
 	return total

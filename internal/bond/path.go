@@ -64,18 +64,24 @@ type path struct {
 	// delay is the time from a packet's departure to its arrival in mapped time (see sessionClock):
 	// the round-trip time out on this path and back on the fastest.
 	delay time.Duration
+	// goodput is the frame bytes per second that the path can deliver.
+	goodput float64
+	// packetTime is the service time of a full packet, and lossPenalty the expected delay of repairs.
+	packetTime, lossPenalty time.Duration
+	// worstDelay is how long a packet sent into an empty queue may take to be acked or found lost.
+	worstDelay time.Duration
 	// busyUntil is when the modem queue is predicted to be empty.
 	busyUntil media.Instant
 	// oldestDeparture is the predicted departure of the first packet in flight, or media.Never.
 	oldestDeparture media.Instant
 
 	// A stalled path carries only probes. isDown marks a stall that has lasted until a rebind.
-	isStalled, isDown bool
-	wasAcked          bool
-	stalledAt         media.Instant
-	nextRebind        media.Instant
-	rebindCount       int
-	handshakeAt       media.Instant
+	isStalled, isDown     bool
+	wasAcked              bool
+	stalledAt             media.Instant
+	reboundAt, nextRebind media.Instant
+	rebindCount           int
+	handshakeAt           media.Instant
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
 	// pendingPaddingCount is the rest of a capacity probe.
@@ -83,8 +89,9 @@ type path struct {
 }
 
 func newPath(now media.Instant, id wire.PathID, tuning *Tuning) *path {
-	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast}
+	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast, reboundAt: distantPast}
 	p.meter.periodStart = now
+	p.updateCosts()
 	p.startSession(now)
 	return p
 }
@@ -107,28 +114,23 @@ func (p *path) packetsInFlight() []sentPacket {
 	return p.sent.items()[max(p.ackedEnd, p.firstNumber)-p.firstNumber:]
 }
 
-// goodput returns the frame bytes per second that the path can deliver.
-func (p *path) goodput() float64 {
+// updateCosts recomputes the figures that the scheduler reads for every packet.
+func (p *path) updateCosts() {
 	size := p.mtu.packetSize()
-	return p.rate * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+	p.goodput = p.rate * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+	p.packetTime = p.predictServiceTime(size + linkOverhead)
+	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-backgroundLoss, 0) / max(1-p.lossRatio, 0.1))
+	p.worstDelay = p.delay + 2*(p.jitter+p.packetTime+p.lossPenalty)
 }
 
 // forecastBytes returns the frame bytes beyond those in flight that can arrive by deadline.
 func (p *path) forecastBytes(now, deadline media.Instant) float64 {
-	return p.goodput() * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
-}
-
-// lossPenalty returns the expected cost of repairs as a delay.
-func (p *path) lossPenalty() time.Duration {
-	if p.lossRatio <= backgroundLoss {
-		return 0
-	}
-	return time.Duration(float64(p.tuning.LossPenalty) * (p.lossRatio - backgroundLoss) / max(1-p.lossRatio, 0.1))
+	return p.goodput * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
 }
 
 // predictArrival returns when a full packet sent now would arrive, with the loss penalty.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	return max(now, p.busyUntil).Add(p.predictServiceTime(p.mtu.packetSize()+linkOverhead) + p.delay + p.lossPenalty() + p.predictServiceTime(int(p.tuning.X2*1260*float64(len(p.packetsInFlight())))))
+	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty)
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the

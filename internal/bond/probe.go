@@ -64,5 +64,5 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 // needsMoreCapacity reports whether the paths other than idle have little headroom over the video.
 func (s *Sender) needsMoreCapacity(idle *path) bool {
 	const headroomFactor = 2.5
-	return s.sumGoodput()-idle.goodput() < headroomFactor*s.live.stream.deltaRate()
+	return s.sumGoodput()-idle.goodput < headroomFactor*s.live.stream.deltaRate()
 }

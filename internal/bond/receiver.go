@@ -178,5 +178,6 @@ func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused 
 // Close returns the receiver's memory to the budget. A closed receiver ignores packets.
 func (r *Receiver) Close() {
 	r.frames.discardAll()
+	r.parity.discardBlocks(media.Never)
 	r.isClosed = true
 }

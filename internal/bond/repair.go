@@ -67,19 +67,18 @@ func (p *path) dropRecords(count int) {
 
 // reinjectPackets queues the unacknowledged bytes of this path for the others. The records stay,
 // so an ack that comes after all still cancels what has not been resent.
-func (p *path) reinjectPackets(includeBackfill bool) {
+func (p *path) reinjectPackets() {
 	packets := p.sent.items()
 	for index := range packets {
-		packet := &packets[index]
-		if !packet.isAcked && (includeBackfill || packet.isLive) {
+		if packet := &packets[index]; !packet.isAcked {
 			packet.requeueFragments()
 		}
 	}
 }
 
-// reinjectSlowPackets queues the live packets at the end of a modem queue again, if the path has
+// reinjectSlowPackets queues the packets at the end of a modem queue again, if the path has
 // slowed down so much that another one would deliver them far sooner. A higher base delay does not
-// count, since the scheduler knew it.
+// count, since the scheduler knew it. Backfill is worth a copy only when no other backfill waits.
 func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
@@ -93,7 +92,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative = alternative.Add(time.Duration(float64(s.live.countPendingBytes()) / s.sumGoodput() * float64(time.Second)))
 	packets := slow.packetsInFlight()
 	for index := len(packets) - 1; index >= 0 && packets[index].departure.Add(slow.delay) > alternative; index-- {
-		if packets[index].isLive {
+		if packets[index].isLive || len(s.backfill.backlog) == 0 {
 			packets[index].requeueFragments()
 		}
 	}
@@ -136,13 +135,12 @@ func (s *Sender) checkPathTimers(now media.Instant, p *path) {
 			return
 		}
 		p.markStalled(now, now.Add(-p.rebindInterval()/3))
-		p.reinjectPackets(false)
+		p.reinjectPackets()
 	}
 	if now >= p.nextRebind {
 		p.isDown = true
 		p.rebindCount++
-		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), distantPast
-		p.reinjectPackets(true)
+		p.reboundAt, p.nextRebind, p.lastProbeAt = now, now.Add(p.rebindInterval()), distantPast
 		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
 		if s.config.OnRebind != nil {
 			s.config.OnRebind(p.id)

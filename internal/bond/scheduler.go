@@ -69,11 +69,14 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	}
 	for _, p := range s.paths {
 		if fullPaths.contains(p.id) {
-			skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty())), maxLiveQueueSize))
+			skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty)), maxLiveQueueSize))
 		}
 	}
-	if skipBytes > 0 {
-		frame = s.live.findPending(skipBytes, s.feedback.liveCredit)
+	if skipBytes == 0 {
+		return selected, frame, 0
+	}
+	if frame = s.live.findPending(skipBytes, s.feedback.liveCredit); frame == nil || s.isTooRisky(now, selected, frame) {
+		return nil, nil, 0
 	}
 	return selected, frame, skipBytes
 }
@@ -94,16 +97,26 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 	return nil, nil
 }
 
-// isTooSlowForLive reports whether p would make any frame late, and a faster path exists.
+// isTooSlowForLive reports whether p would put frames at risk that a far better path can carry.
 func (s *Sender) isTooSlowForLive(p *path) bool {
-	return p.delay > LiveDeadline-s.tuning.QueueTarget && p.delay > s.findFastestPath().delay+LiveDeadline/3
+	const maxLiveDelay = LiveDeadline * 4 / 5
+	const negligibleRateDivisor = 5
+	fastest := s.findFastestPath()
+	return p.worstDelay > 2*fastest.worstDelay &&
+		(p.worstDelay > maxLiveDelay || p.worstDelay > maxLiveDelay/2 && p.goodput < fastest.goodput/negligibleRateDivisor)
+}
+
+// isTooRisky reports whether p is much worse than the fastest path, and could make frame late.
+func (s *Sender) isTooRisky(now media.Instant, p *path, frame *outgoingFrame) bool {
+	fastest := s.findFastestPath()
+	return p.worstDelay > 3*fastest.worstDelay && max(now, p.busyUntil).Add(p.worstDelay+fastest.delay) > frame.CapturedAt.Add(LiveDeadline)
 }
 
 // findFastestPath returns the usable path with the lowest delay, or nil.
 func (s *Sender) findFastestPath() *path {
 	var fastest *path
 	for _, p := range s.paths {
-		if !p.isStalled && (fastest == nil || p.delay+p.lossPenalty() < fastest.delay+fastest.lossPenalty()) {
+		if !p.isStalled && (fastest == nil || p.worstDelay < fastest.worstDelay) {
 			fastest = p
 		}
 	}

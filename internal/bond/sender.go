@@ -81,7 +81,7 @@ func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
 // RemovePath stops using a modem, and sends what it had in flight on the others.
 func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
 	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
-		s.paths[index].reinjectPackets(true)
+		s.paths[index].reinjectPackets()
 		s.paths = slices.Delete(s.paths, index, index+1)
 	}
 }
@@ -89,7 +89,8 @@ func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
 // NotePathAlive reports a handshake packet from a path. It postpones the path's rebind, and lets a
 // session that starts soon after use the path without probing it first.
 func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID) {
-	if p := s.pathsByID[id]; p != nil {
+	// A packet within a round trip of a rebind answers the old port, and says nothing of the new one.
+	if p := s.pathsByID[id]; p != nil && now.Sub(p.reboundAt) > p.delay+p.jitter+fastProbeInterval {
 		p.handshakeAt = now
 		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))
 	}

@@ -130,6 +130,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0)
 	}
 	p.detectLosses(s.feedback.sentAt)
+	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)
 	if p.hasProgress {
 		p.hasProgress, p.wasAcked, p.isDown = false, true, false

@@ -21,7 +21,6 @@ type Tuning struct {
 	ParityMargin time.Duration
 	// ParityRatio is the number of parity packets per data packet, beyond twice the loss ratio.
 	ParityRatio float64
-	X1, X2      float64
 	// AckDelay is how long the receiver may hold back an ack.
 	AckDelay time.Duration
 	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer and no live backlog.
@@ -48,7 +47,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		QueueTarget:           100 * time.Millisecond,
-		BackfillQueueTarget:   30 * time.Millisecond,
+		BackfillQueueTarget:   15 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,
@@ -61,7 +60,7 @@ func DefaultTuning() Tuning {
 		LossPenalty:           600 * time.Millisecond,
 		DeadlineMargin:        50 * time.Millisecond,
 		SkipCapacityFactor:    0.85,
-		BitrateFactor:         0.75,
-		BitrateDrainTime:      time.Second,
+		BitrateFactor:         0.88,
+		BitrateDrainTime:      700 * time.Millisecond,
 	}
 }

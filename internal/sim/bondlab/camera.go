@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	helloInterval = 200 * time.Millisecond
+	helloInterval = 50 * time.Millisecond
 	// controlMessageSize stands for a Hello and for the status message of each second.
 	controlMessageSize = 160
 )

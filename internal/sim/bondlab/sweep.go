@@ -36,11 +36,12 @@ func ListSweepCases() []SweepCase {
 	change := func(fields string) string {
 		return `{"at_s":10,"type":"link_change","duration_s":10,` + fields + `},{"at_s":35,"type":"link_change","duration_s":10,` + fields + `}`
 	}
-	return []SweepCase{
+	cases := []SweepCase{
 		{Name: "reference", Paths: pair(modem)},
 		{Name: "coarse-walk", Paths: pair(`"walk":{}`)},
 		{Name: "fast-walk", Paths: pair(`"walk":{"step_ms":50,"step_kbps":600}`)},
 		{Name: "tight-constant", Paths: pair(`"kbps":[830,900]`)},
+		{Name: "below-video-rate", Paths: []string{`"kbps":700`, `"kbps":500`}},
 		{Name: "one-modem", Paths: []string{modem}},
 		{Name: "one-modem-adaptive", Encoder: adaptive, Paths: []string{modem}},
 		{Name: "six-narrow-modems", Paths: append(triple(`"kbps":[200,450]`), triple(`"kbps":[200,450]`)...)},
@@ -89,4 +90,18 @@ func ListSweepCases() []SweepCase {
 		{Name: "keyframe-30", Encoder: `"keyframe_ratio":30`, Paths: pair(modem)},
 		{Name: "size-jitter-1", Encoder: `"size_jitter":1`, Paths: pair(modem)},
 	}
+	for index := range 30 {
+		cases = append(cases, SweepCase{Name: fmt.Sprint("random-third-", index), Paths: append(pair(modem), DrawBadModem(scenario.Seed(index)))})
+	}
+	return cases
+}
+
+// DrawBadModem returns the fields of a modem with a random mix of defects.
+func DrawBadModem(seed scenario.Seed) string {
+	random := seed.NewRandom("bad modem")
+	choose := func(options ...string) string { return options[random.IntN(len(options))] }
+	return fmt.Sprintf(`%s,"delay_ms":%s,"jitter_ms":%s,"loss":%s,"loss_burst":%s,"queue_kb":%s`,
+		choose(swingingCapacity, `"kbps":20`, `"kbps":100`, `"kbps":5000`, `"walk":{"min_kbps":1,"max_kbps":600}`),
+		choose("5", "40", "400", "1100", "2500"), choose("5", "5", "300"), choose("0.01", "0.1", "0.3", "0.7"),
+		choose("1", "3", "30"), choose("3", "150", "2000"))
 }

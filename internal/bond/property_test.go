@@ -1,0 +1,83 @@
+package bond
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// TestEveryFrameBecomesDurableAfterRandomFaults also has testPair check each delivery and durable ack.
+func TestEveryFrameBecomesDurableAfterRandomFaults(t *testing.T) {
+	const seedCount = 100
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			budgetBytes := int64(128<<10) << random.IntN(6)
+			p := newTestPair(t, budgetBytes)
+			p.startSession(Session{})
+			p.isReadReady = func() bool { return random.IntN(3) > 0 }
+			p.onDeliver = func(sequences media.SequenceRange) {
+				switch random.IntN(20) {
+				case 0: // The owner loses the frame without a report.
+				case 1:
+					p.receiver.MarkDropped(p.now, sequences)
+				default:
+					p.storeFrames(sequences)
+				}
+			}
+			for range 150 {
+				applyRandomAction(p, random)
+			}
+
+			p.route, p.onDeliver = routeAll, p.storeFrames
+			p.sender.AddPath(p.now, 0)
+			p.receiver.SetBackfillPaused(false)
+			p.advanceUntilDurable(4 * durableTimeout)
+			p.receiver.Close()
+			assert.Zero(t, p.budget.Used())
+			assert.LessOrEqual(t, p.budget.Peak(), budgetBytes)
+		})
+	}
+}
+
+func applyRandomAction(p *testPair, random *rand.Rand) {
+	switch random.IntN(40) {
+	case 0:
+		p.startSession(Session{})
+	case 1:
+		p.sender.RemovePath(p.now, wire.PathID(random.IntN(3)))
+	case 2, 3:
+		p.sender.AddPath(p.now, wire.PathID(random.IntN(wire.MaxPaths)))
+	case 4:
+		p.receiver.SetWatched(random.IntN(2) == 0)
+		p.receiver.SetBackfillPaused(random.IntN(2) == 0)
+	case 5, 6:
+		p.route = drawRoute(random)
+	case 7:
+		p.advance(time.Duration(random.IntN(5000)) * time.Millisecond)
+	case 8, 9, 10:
+		p.submitFrame(random.IntN(30_000), media.FlagKeyframe)
+	default:
+		p.submitFrame(random.IntN(1<<random.IntN(15)), 0)
+		p.advance(30 * time.Millisecond)
+	}
+}
+
+// drawRoute returns a network that loses, duplicates and reorders packets in both directions.
+func drawRoute(random *rand.Rand) func(wire.Packet, bool) []time.Duration {
+	loss := []float64{0, 0.05, 0.3, 0.7, 1}[random.IntN(5)]
+	baseDelay := []time.Duration{0, testDelay, 700 * time.Millisecond}[random.IntN(3)]
+	maxJitterMs := 1 << random.IntN(10)
+	return func(wire.Packet, bool) (delays []time.Duration) {
+		for chance := 1 - loss; random.Float64() < chance; chance = 0.05 {
+			delays = append(delays, baseDelay+time.Duration(random.IntN(maxJitterMs))*time.Millisecond)
+		}
+		return delays
+	}
+}

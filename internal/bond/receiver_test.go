@@ -1,0 +1,121 @@
+package bond
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func encodeFragment(header fragmentHeader, data []byte) []byte {
+	return slices.Concat(header.append(uplinkHeader{}.append(nil)), []byte{byte(len(data) >> 8), byte(len(data))}, data)
+}
+
+func TestReceiverRejectsMalformedPackets(t *testing.T) {
+	otherFrame := (&media.Frame{Sequence: firstSequence + 1}).Append(nil)
+	valid := fragmentHeader{sequence: firstSequence, frameSize: len(otherFrame)}
+	for name, payload := range map[string][]byte{
+		"empty":                     nil,
+		"truncated data":            encodeFragment(valid, otherFrame)[:20],
+		"data beyond the frame":     encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: 50, offset: 20}, otherFrame),
+		"frame above the limit":     encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: maxFrameSize + 1}, otherFrame),
+		"frame shorter than header": encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: 1}, []byte{1}),
+		"two sequences":             encodeFragment(valid, otherFrame),
+		"shard index out of range":  append(shardHeader{index: 200}.append(uplinkHeader{isShard: true}.append(nil)), 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newConnectedPair(t)
+			require.Error(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: 100, Payload: payload}))
+			assert.Empty(t, p.deliveries)
+			assert.Zero(t, p.budget.Used())
+		})
+	}
+}
+
+func TestPausedBackfillLeavesLiveFramesAlone(t *testing.T) {
+	p := newTestPair(t, 1<<20)
+	p.spoolFrame(100, 0)
+	p.startSession(Session{})
+	p.receiver.SetBackfillPaused(true)
+	p.streamGOP(25)
+	assert.Equal(t, listRange(1, 26), p.listCounters(true))
+	assert.Empty(t, p.listCounters(false))
+	p.receiver.SetBackfillPaused(false)
+	p.advanceUntilDurable(time.Second)
+}
+
+func TestFrameLargerThanTheBudgetIsUploaded(t *testing.T) {
+	p := newTestPair(t, 100_000)
+	p.spoolFrame(500_000, 0)
+	p.startSession(Session{})
+	p.advanceUntilDurable(5 * time.Second)
+}
+
+func TestWatchedCameraGetsMemoryThatOthersAreRefused(t *testing.T) {
+	for _, isWatched := range []bool{true, false} {
+		p := newTestPair(t, 1_000_000)
+		p.budget.used.Store(900_000)
+		p.startSession(Session{})
+		p.receiver.SetWatched(isWatched)
+		p.streamGOP(25)
+		assert.Equal(t, isWatched, len(p.deliveries) > 0)
+		p.budget.release(900_000)
+		p.advanceUntilDurable(2 * time.Second)
+	}
+}
+
+func TestIncompleteFramesOfAnOfflineCameraExpire(t *testing.T) {
+	p := newConnectedPair(t)
+	p.submitFrame(500_000, media.FlagKeyframe)
+	p.advance(testStep)
+	p.route = routeNone
+	p.advance(time.Second)
+	require.Greater(t, p.budget.Used(), int64(500_000))
+	p.advance(2 * expiryInterval)
+	assert.Zero(t, p.budget.Used())
+	p.route = routeAll
+	p.advanceUntilDurable(5 * time.Second)
+}
+
+func TestNewestMessageArrivesOnceInEachDirection(t *testing.T) {
+	p := newConnectedPair(t)
+	largest := make([]byte, MaxMessageSize)
+	for _, message := range [][]byte{[]byte("old"), largest} {
+		p.sender.SendMessage(message)
+		p.receiver.SendMessage(message)
+	}
+	p.advance(2 * testDelay)
+	assert.Equal(t, [][]byte{largest, nil}, [][]byte{p.sender.Message(), p.sender.Message()})
+	assert.Equal(t, [][]byte{largest, nil}, [][]byte{p.receiver.Message(), p.receiver.Message()})
+}
+
+func TestParityRecoversALossBurst(t *testing.T) {
+	var encoder parityEncoder
+	recovery := parityDecoder{budget: NewBudget(1 << 20)}
+	var lost, recovered [][]byte
+	for index := range 20 {
+		shard := []byte{byte(index + 1), 2, 3}
+		encoder.addDataShard(0, shard, 0)
+		if index >= 5 && index < 5+minParityShards {
+			lost = append(lost, shard)
+			continue
+		}
+		_, err := recovery.addShard(0, shardHeader{index: index}, shard)
+		require.NoError(t, err)
+	}
+	encoder.closeBlockIfDue(media.Instant(parityBlockDuration), 0)
+	for _, shard := range encoder.ready.items() {
+		input := decoder{data: shard.encoded}
+		header := input.readShardHeader()
+		shards, err := recovery.addShard(0, header, input.data)
+		require.NoError(t, err)
+		recovered = append(recovered, shards...)
+	}
+	assert.Equal(t, lost, recovered)
+	assert.Zero(t, recovery.budget.Used())
+}
