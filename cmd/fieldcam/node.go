@@ -15,6 +15,7 @@ const exitCodeRemoved = 78
 
 var nodeCommand = runWithConfig(&cobra.Command{
 	Use: "node", Short: "Run a node, or drain or remove one", Args: cobra.NoArgs,
+	PreRunE: func(*cobra.Command, []string) error { return node.RaiseTimerSlack() },
 }, func(command *cobra.Command, settings config.Node, _ []string) error {
 	err := node.Run(command.Context(), settings, version, settings.Log.NewLogger(command.ErrOrStderr()))
 	if errors.Is(err, cluster.ErrRemoved) {

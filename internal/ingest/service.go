@@ -115,6 +115,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		startedAt := media.Now()
 		s.pollShards(meanWork > pollInterval/2)
+		s.config.Mesh.Flush()
 
 		interval := idlePollInterval
 		var work, queueDelay time.Duration

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // MaxMessageSize is the largest message in bytes. It holds one frame of the largest size.
@@ -109,6 +111,16 @@ func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
 	return false
 }
 
+// Flush starts the writes of the coalesced lanes that are due. Ingest calls it after each poll, so that
+// the writes share that wake-up.
+func (m *Mesh) Flush() {
+	now := media.Now()
+	for _, p := range *m.peers.Load() {
+		p.queues[laneLive].flush(now)
+		p.queues[laneBulk].flush(now)
+	}
+}
+
 // GetQueueUsage returns the filled share, from 0 to 1, of the queue that Send would use. Senders of
 // lower priority use it to leave room for others.
 func (m *Mesh) GetQueueUsage(to NodeID, kind Kind) float64 {
@@ -156,7 +168,7 @@ func (m *Mesh) reconcilePeers(ctx context.Context, group *sync.WaitGroup) {
 	for _, p := range peers {
 		for l := range laneCount {
 			// The live and bulk lanes each have a filling buffer and one that is being written.
-			p.queues[l].setLimit(int(m.config.QueueBytes) / (4 * len(peers)))
+			p.queues[l].configure(int(m.config.QueueBytes)/(4*len(peers)), getWriteInterval(l, len(peers)))
 		}
 	}
 	m.peers.Store(&peers)

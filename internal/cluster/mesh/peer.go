@@ -24,7 +24,7 @@ type peer struct {
 	// ctx ends when the node leaves the cluster.
 	ctx           context.Context
 	cancel        context.CancelFunc
-	queues        [laneCount]sendQueue
+	queues        [laneCount]*sendQueue
 	readerMutexes [laneCount]sync.Mutex
 	reachable     atomic.Bool
 	clock         atomic.Pointer[peerClock]
@@ -44,7 +44,7 @@ func newPeer(ctx context.Context, node NodeID) *peer {
 	p := &peer{node: node, silentTicks: suspectAfterTicks + 1}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	for l := range laneCount {
-		p.queues[l] = sendQueue{ready: make(chan struct{}, 1), limit: MaxMessageSize}
+		p.queues[l] = newSendQueue()
 	}
 	return p
 }

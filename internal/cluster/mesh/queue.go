@@ -2,7 +2,11 @@ package mesh
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // A message on a connection is:
@@ -11,15 +15,29 @@ import (
 //	| kind | size, big-endian | body |
 const messageHeaderSize = 4
 
+// flushTimeout is how long past its lane's interval a message waits for a call of Mesh.Flush.
+const flushTimeout = 6 * time.Millisecond
+
 // sendQueue holds the encoded messages of one lane until its writer takes them.
 type sendQueue struct {
-	// ready is signaled when the queue stops being empty.
+	// ready wakes the writer.
 	ready chan struct{}
+	// timer signals ready if no flush does.
+	timer *time.Timer
 
 	mutex  sync.Mutex // A leaf lock.
 	buffer []byte
 	limit  int
 	isOpen bool
+	// interval is the least time between two flushes. With 0, every message is written at once.
+	interval  time.Duration
+	flushedAt media.Instant
+}
+
+func newSendQueue() *sendQueue {
+	q := &sendQueue{ready: make(chan struct{}, 1), limit: MaxMessageSize}
+	q.timer = time.AfterFunc(math.MaxInt64, func() { signal(q.ready) })
+	return q
 }
 
 func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
@@ -32,8 +50,10 @@ func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
 	if !q.isOpen || size > MaxMessageSize || len(q.buffer)+size > q.limit {
 		return false
 	}
-	if len(q.buffer) == 0 {
+	if q.interval == 0 {
 		signal(q.ready)
+	} else if len(q.buffer) == 0 {
+		q.timer.Reset(q.interval + flushTimeout)
 	}
 	q.buffer = binary.BigEndian.AppendUint32(q.buffer, uint32(kind)<<24|uint32(size))
 	for _, part := range parts {
@@ -42,10 +62,21 @@ func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
 	return true
 }
 
+// flush wakes the writer if messages are queued and the interval has passed.
+func (q *sendQueue) flush(now media.Instant) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.buffer) > 0 && now.Sub(q.flushedAt) >= q.interval {
+		q.flushedAt = now
+		signal(q.ready)
+	}
+}
+
 // swap returns the queued bytes and continues in spare.
 func (q *sendQueue) swap(spare []byte) []byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.timer.Stop()
 	queued := q.buffer
 	q.buffer = spare[:0]
 	return queued
@@ -55,13 +86,14 @@ func (q *sendQueue) swap(spare []byte) []byte {
 func (q *sendQueue) setOpen(isOpen bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.timer.Stop()
 	q.buffer, q.isOpen = nil, isOpen
 }
 
-func (q *sendQueue) setLimit(limit int) {
+func (q *sendQueue) configure(limit int, interval time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.limit = max(limit, MaxMessageSize)
+	q.limit, q.interval = max(limit, MaxMessageSize), interval
 }
 
 func (q *sendQueue) getUsage() float64 {

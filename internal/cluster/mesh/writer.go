@@ -25,7 +25,7 @@ func getWriteInterval(l lane, peerCount int) time.Duration {
 	case laneControl:
 		return 0
 	case laneLive:
-		return min(max(time.Duration(peerCount)*time.Millisecond, 3*time.Millisecond), 12*time.Millisecond)
+		return min(time.Duration(peerCount)*time.Millisecond, 14*time.Millisecond)
 	default:
 		return 20 * time.Millisecond
 	}
@@ -80,7 +80,6 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 			return net.ErrClosed
 		case <-p.queues[l].ready:
 		}
-		started := time.Now()
 		buffer = p.queues[l].swap(buffer)
 		// The failure detector closes the connection of a peer that stops reading.
 		if _, err := conn.Write(buffer); err != nil {
@@ -93,7 +92,6 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 		if cap(buffer) > maxRetainedBuffer && len(buffer) < cap(buffer)/4 {
 			buffer = nil
 		}
-		time.Sleep(getWriteInterval(l, len(*m.peers.Load())) - time.Since(started))
 	}
 }
 
