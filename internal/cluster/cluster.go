@@ -189,9 +189,11 @@ func (c *Cluster) Close() error {
 			c.config.Logger.Info("stopping as the etcd leader", "error", err)
 		}
 	}
-	c.supervisor.local.stopMember()
+	// The port closes first. A node that answered with its member stopped would look restarted, and
+	// the leader would remove a voter that is about to be absent.
 	err := c.server.Close()
 	c.serving.Wait()
+	c.supervisor.local.stopMember()
 	c.store.endpoints.client.CloseIdleConnections()
 	if c.isRemoved() {
 		return errors.Join(err, c.eraseSecrets(), c.directory.Close())

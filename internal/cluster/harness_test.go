@@ -153,6 +153,7 @@ func (n *testNode) stop() {
 func (n *testNode) crash() {
 	n.cancel()
 	n.tasks.Wait()
+	assert.NoError(n.t, n.server.Close())
 	n.supervisor.local.stopMember()
 	n.stop()
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -121,7 +122,9 @@ func (m *Member) submitRequest(ctx context.Context, request *pb.TxnRequest) (*pb
 		select {
 		case <-leaderChanged:
 		default:
-			return nil, err
+			if !errors.Is(err, etcderrors.ErrLeaderChanged) {
+				return nil, err
+			}
 		}
 	}
 }
