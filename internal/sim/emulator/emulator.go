@@ -21,9 +21,14 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// packetsPerLoop is the packet rate, per second, that occupies about a sixth of a core. A loop
-// with that much slack catches up quickly after other processes have preempted it.
-const packetsPerLoop = 12_000
+const (
+	// packetsPerLoop is the packet rate, per second, that occupies about a third of a core. A loop
+	// with that much slack catches up quickly after other processes have preempted it.
+	packetsPerLoop = 25_000
+	// maxTicksPerWakeup applies to a fleet that needs several loops. It halves their context switches,
+	// and makes every other tick 1 ms late, which counts as lag.
+	maxTicksPerWakeup = 2
+)
 
 // Config configures an Emulator.
 type Config struct {
@@ -82,7 +87,7 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 			if err != nil {
 				return err
 			}
-			return l.run(ctx, devices)
+			return l.run(ctx, devices, min(loopCount, maxTicksPerWakeup))
 		})
 	}
 	return errors.Join(group.Wait(), e.spoolMemory.close())

@@ -56,14 +56,14 @@ func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
 }
 
 // run drives devices until ctx ends, and then closes the socket.
-func (l *loop) run(ctx context.Context, devices []*Device) error {
+func (l *loop) run(ctx context.Context, devices []*Device, ticksPerWakeup int) error {
 	defer l.socket.Close()
 	for _, device := range devices {
 		device.loop = l
 		l.scheduleWakeup(device, 0, 0)
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
-		l.sleepUntil(tick)
+		l.sleepUntil(roundUp(tick, tickInterval*media.Instant(ticksPerWakeup)))
 		if err := l.runTick(tick); err != nil {
 			return err
 		}

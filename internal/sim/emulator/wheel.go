@@ -13,8 +13,10 @@ const (
 )
 
 // roundUpToTick returns the first tick at or after instant.
-func roundUpToTick(instant media.Instant) media.Instant {
-	return (instant + tickInterval - 1) / tickInterval * tickInterval
+func roundUpToTick(instant media.Instant) media.Instant { return roundUp(instant, tickInterval) }
+
+func roundUp(instant, interval media.Instant) media.Instant {
+	return (instant + interval - 1) / interval * interval
 }
 
 // timingWheel holds values until their tick. Values of one tick keep the order of their insertion.
