@@ -27,6 +27,8 @@ type controlStore struct {
 	// outages stop all requests. ambiguousPeriods fail commits that are then applied late, and
 	// slowPeriods delay requests and responses.
 	outages, ambiguousPeriods, slowPeriods int
+	// announcementLosses lose the messages that a node sends on the response to a commit.
+	announcementLosses int
 }
 
 func newControlStore(s *Simulation) *controlStore {
@@ -77,7 +79,11 @@ func (c *controlStore) startRequest(p *process, request *coordinator.Request) {
 	deadline := s.now.Add(requestTimeout)
 	respond := func(results []coordinator.Result, err error) {
 		s.scheduleAfter(c.drawLatency(), func() {
-			p.deliverInput(func() { p.coordinator.HandleResponse(p.getNow(), request, results, err) })
+			p.deliverInput(func() {
+				p.losesAnnouncements = c.announcementLosses > 0 && request.Proposals != nil
+				p.coordinator.HandleResponse(p.getNow(), request, results, err)
+				p.losesAnnouncements = false
+			})
 		})
 	}
 	var attempt func()

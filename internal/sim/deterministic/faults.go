@@ -7,9 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// spoolSyncWindow bounds the age of the frames that a spool loses in a power loss.
-const spoolSyncWindow = time.Second
-
 // fault starts a fault near target and returns the function that ends it.
 type fault struct {
 	name   string
@@ -41,6 +38,7 @@ var faults = []fault{
 	{"ambiguous commits", 2, func(s *Simulation, _ *node) func() { return raiseCounters(&s.control.ambiguousPeriods) }},
 	{"slow control store", 2, func(s *Simulation, _ *node) func() { return raiseCounters(&s.control.slowPeriods) }},
 	{"control outage", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.controlOutages) }},
+	{"change key unannounced", 3, (*Simulation).changeKeyUnannounced},
 	{"stall watch", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.watchStalls) }},
 
 	{"stall disk", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.disk.stalls) }},
@@ -112,126 +110,5 @@ func (s *Simulation) loseDisk(n *node) func() {
 			n.disk.fileSystem, n.disk.hasLostData = replacement, true
 			n.startProcess()
 		}
-	}
-}
-
-// cutLinks holds back links. When they heal, each connection either delivers its backlog or is reset.
-func (s *Simulation) cutLinks(links ...*link) (heal func()) {
-	for _, l := range links {
-		l.cuts++
-	}
-	return func() {
-		for _, l := range links {
-			if l.cuts--; s.drawBool(0.5) {
-				l.resetLanes()
-			}
-			l.flushLanes()
-		}
-	}
-}
-
-// isolateNodes cuts the given nodes off from all others, but not from each other.
-func (s *Simulation) isolateNodes(isolated ...*node) (heal func()) {
-	var links []*link
-	for _, inside := range isolated {
-		s.writeTrace("node %d is isolated", inside.info.ID)
-		for _, outside := range s.nodes {
-			if !slices.Contains(isolated, outside) {
-				links = append(links, inside.getLink(outside), outside.getLink(inside))
-			}
-		}
-	}
-	return s.cutLinks(links...)
-}
-
-// stallLane holds back one connection while the heartbeats go on.
-func (s *Simulation) stallLane(n *node) func() {
-	l := n.getLink(s.drawOtherNode(n))
-	lower := raiseCounters(&l.lanes[s.random.IntN(laneCount)].stalls)
-	return func() {
-		lower()
-		s.cutLinks(l)()
-	}
-}
-
-// loseHeartbeats makes every other node suspect n, which keeps working.
-func (s *Simulation) loseHeartbeats(n *node) func() {
-	var counters []*int
-	for index := range n.links {
-		counters = append(counters, &n.links[index].heartbeatLosses)
-	}
-	return raiseCounters(counters...)
-}
-
-func (c *camera) getMemberNodes() []*node {
-	if current := c.getRecord(); current.IsAssigned() {
-		return []*node{c.sim.getNode(current.Owner.Node), c.sim.getNode(current.Replica.Node)}
-	}
-	return nil
-}
-
-// hideRecordsFromPair delays every record and seal request for the camera's members, which otherwise
-// keep working. Only a completed seal can then stop their epoch.
-func (c *camera) hideRecordsFromPair() func() {
-	var counters []*int
-	var links []*link
-	for _, member := range c.getMemberNodes() {
-		counters = append(counters, &member.watchStalls)
-		for _, sender := range c.sim.nodes {
-			links, counters = append(links, sender.getLink(member)), append(counters, &sender.getLink(member).lanes[0].stalls)
-		}
-	}
-	lower := raiseCounters(counters...)
-	return func() {
-		lower()
-		for _, l := range links {
-			l.flushLanes()
-		}
-	}
-}
-
-func (c *camera) killAgent(isPowerLoss bool) (restart func()) {
-	if isPowerLoss {
-		c.excuseCaptures(c.sim.now.Add(-spoolSyncWindow))
-	}
-	c.agent.killRun(isPowerLoss)
-	return c.agent.startRun
-}
-
-// rollBackSpool restarts the agent, when the fault ends, on an empty spool or on the spool as it is now.
-func (c *camera) rollBackSpool() func() {
-	replacement := vfs.NewCrashableMem()
-	if c.sim.drawBool(0.5) {
-		replacement = cloneAfterCrash(c.agent.fileSystem, false)
-	}
-	return func() {
-		c.agent.killRun(true)
-		c.excuseCaptures(0)
-		c.agent.fileSystem = replacement
-		c.agent.startRun()
-	}
-}
-
-// startClone runs a second device with the camera's key, half of the time while the first is offline.
-func (c *camera) startClone() func() {
-	clone, reconnect := newAgent(c), func() {}
-	if c.sim.drawBool(0.5) {
-		reconnect = raiseCounters(&c.agent.outages)
-	}
-	clone.startRun()
-	return func() {
-		reconnect()
-		c.sim.scheduleAfter(c.sim.drawDuration(0, time.Second), func() { clone.killRun(false) })
-	}
-}
-
-// changeKey rotates the key, most often after a revocation.
-func (c *camera) changeKey() {
-	switch {
-	case c.isChangingKey:
-	case c.sim.drawBool(0.25):
-		c.rotateKey()
-	default:
-		c.revokeKey(func() { c.sim.scheduleAfter(c.sim.drawDuration(500*time.Millisecond, 2*time.Second), c.rotateKey) })
 	}
 }

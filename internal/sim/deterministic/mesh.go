@@ -85,6 +85,9 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 
 // Send models mesh.Mesh.Send.
 func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+	if kind == mesh.KindOwnership && p.losesAnnouncements {
+		return true
+	}
 	data := slices.Concat(parts...)
 	return p.sendInput(to, kind, len(data), func(receiver *process) { receiver.handlers[kind](p.self, data) })
 }

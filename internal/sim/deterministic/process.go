@@ -43,8 +43,9 @@ type process struct {
 	ingest      *ingest
 	handlers    map[mesh.Kind]mesh.Handler
 	detector
-	records       map[media.CameraID]*record.Record
-	watchRevision control.Revision
+	records            map[media.CameraID]*record.Record
+	watchRevision      control.Revision
+	losesAnnouncements bool
 
 	health       mesh.Health
 	isStopping   bool

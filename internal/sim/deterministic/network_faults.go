@@ -1,0 +1,78 @@
+package deterministic
+
+import "slices"
+
+// cutLinks holds back links. When they heal, each connection either delivers its backlog or is reset.
+func (s *Simulation) cutLinks(links ...*link) (heal func()) {
+	for _, l := range links {
+		l.cuts++
+	}
+	return func() {
+		for _, l := range links {
+			if l.cuts--; s.drawBool(0.5) {
+				l.resetLanes()
+			}
+			l.flushLanes()
+		}
+	}
+}
+
+// isolateNodes cuts the given nodes off from all others, but not from each other.
+func (s *Simulation) isolateNodes(isolated ...*node) (heal func()) {
+	var links []*link
+	for _, inside := range isolated {
+		s.writeTrace("node %d is isolated", inside.info.ID)
+		for _, outside := range s.nodes {
+			if !slices.Contains(isolated, outside) {
+				links = append(links, inside.getLink(outside), outside.getLink(inside))
+			}
+		}
+	}
+	return s.cutLinks(links...)
+}
+
+// stallLane holds back one connection while the heartbeats go on.
+func (s *Simulation) stallLane(n *node) func() {
+	l := n.getLink(s.drawOtherNode(n))
+	lower := raiseCounters(&l.lanes[s.random.IntN(laneCount)].stalls)
+	return func() {
+		lower()
+		s.cutLinks(l)()
+	}
+}
+
+// loseHeartbeats makes every other node suspect n, which keeps working.
+func (s *Simulation) loseHeartbeats(n *node) func() {
+	var counters []*int
+	for index := range n.links {
+		counters = append(counters, &n.links[index].heartbeatLosses)
+	}
+	return raiseCounters(counters...)
+}
+
+func (c *camera) getMemberNodes() []*node {
+	if current := c.getRecord(); current.IsAssigned() {
+		return []*node{c.sim.getNode(current.Owner.Node), c.sim.getNode(current.Replica.Node)}
+	}
+	return nil
+}
+
+// hideRecordsFromPair delays every record and seal request for the camera's members, which otherwise
+// keep working. Only a completed seal can then stop their epoch.
+func (c *camera) hideRecordsFromPair() func() {
+	var counters []*int
+	var links []*link
+	for _, member := range c.getMemberNodes() {
+		counters = append(counters, &member.watchStalls)
+		for _, sender := range c.sim.nodes {
+			links, counters = append(links, sender.getLink(member)), append(counters, &sender.getLink(member).lanes[0].stalls)
+		}
+	}
+	lower := raiseCounters(counters...)
+	return func() {
+		lower()
+		for _, l := range links {
+			l.flushLanes()
+		}
+	}
+}
