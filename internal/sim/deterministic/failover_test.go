@@ -13,6 +13,9 @@ import (
 // startLiveCluster returns a simulation in which every camera has been live for a few seconds.
 func startLiveCluster(t *testing.T, config Config) *Simulation {
 	t.Helper()
+	if *seedCount == 1 {
+		config.Trace = t.Output()
+	}
 	s := newSimulation(config)
 	s.runUntil(5*time.Second, func() error { return s.findDegradedCamera(0) })
 	s.runFor(s.drawDuration(2*time.Second, 3*time.Second))

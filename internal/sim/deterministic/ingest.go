@@ -16,7 +16,9 @@ import (
 const (
 	// connectedTimeout is the silence after which another spool may replace a camera's session.
 	connectedTimeout = 3 * time.Second
-	maxHandshakes    = 4
+	// helloTimeout is how long a Hello waits for a running epoch. It stands in for ingest's tokens.
+	helloTimeout  = time.Second
+	maxHandshakes = 4
 )
 
 // route is the way back to an agent.
@@ -116,7 +118,7 @@ func (i *ingest) handleHello(from route, header wire.Header, data []byte) {
 		oldest := sessions[1]
 		i.closeSessions(header.Camera, func(s *session) bool { return s == oldest })
 	}
-	s := &session{ingest: i, camera: header.Camera, handshake: handshake, timerAt: media.Never}
+	s := &session{ingest: i, camera: header.Camera, handshake: handshake, lastPacketAt: i.process.getNow(), timerAt: media.Never}
 	s.routes[header.Path] = from
 	i.sessions[header.Camera], i.unanswered = append(i.sessions[header.Camera], s), append(i.unanswered, s)
 	i.answerHellos()
@@ -126,9 +128,13 @@ func (i *ingest) answerHellos() {
 	i.unanswered = slices.DeleteFunc(i.unanswered, func(s *session) bool { return s.isClosed || i.answerHello(s) })
 }
 
-// answerHello reports whether it granted or refused the handshake.
+// answerHello reports whether it granted, refused or discarded the handshake.
 func (i *ingest) answerHello(s *session) bool {
 	p, hello := i.process, s.handshake.Hello
+	if p.getNow().Sub(s.lastPacketAt) > helloTimeout {
+		i.closeSessions(s.camera, func(other *session) bool { return other == s })
+		return true
+	}
 	isOtherConnected := slices.ContainsFunc(i.sessions[s.camera], func(other *session) bool {
 		return other.isConfirmed && other.handshake.Hello.Spool != hello.Spool && p.getNow().Sub(other.lastPacketAt) < connectedTimeout
 	})
