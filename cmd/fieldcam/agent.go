@@ -43,6 +43,9 @@ func newAgentCommand() *cobra.Command {
 			}
 			config.Key, config.Stdin = string(key), command.InOrStdin()
 			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+			if err := agent.ReduceMemory(); err != nil {
+				config.Logger.Warn("cannot release unused pages of the executable", "error", err)
+			}
 			return agent.Run(command.Context(), config)
 		},
 	}

@@ -19,7 +19,7 @@ const (
 	// A segment is sealed at a fixed share of the bytes on disk: small segments return space promptly
 	// while the camera is connected, and large ones bound the file count of a long backlog.
 	minSegmentSize      = 256 << 10
-	maxSegmentSize      = 2 << 20
+	maxSegmentSize      = 1 << 20
 	segmentShareDivisor = 16
 	// recordAllowance is at least what a record's prefix, its encryption and a segment header add.
 	recordAllowance = 512
