@@ -57,6 +57,7 @@ func (l *eventLoop) processEvents(ctx context.Context) error {
 	for l.err == nil {
 		select {
 		case <-ctx.Done():
+			l.config.Logger.Info("stopping; unacknowledged frames stay in the spool", "frames", l.core.PendingFrames())
 			return nil
 		case event := <-l.events:
 			event(readClock())

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,15 +37,17 @@ func (c *Core) openSpool(newID media.SpoolID) error {
 	if err != nil {
 		return err
 	}
+	keyDigest := sha256.Sum256(c.key.Private[:])
 	c.spool, err = spool.Open(spool.Config{
-		FS:        c.config.FS,
-		Directory: c.config.Directory,
-		Limit:     c.config.SpoolLimit,
-		Camera:    fmt.Sprintf("camera %d of cluster %x", c.key.Camera, c.key.Cluster[:8]),
-		NewID:     newID,
-		Run:       c.run,
-		Cipher:    &spoolCipher{*cipher, *cipher},
-		StartJob:  c.config.StartDiskJob,
+		FS:          c.config.FS,
+		Directory:   c.config.Directory,
+		Limit:       c.config.SpoolLimit,
+		Camera:      fmt.Sprintf("camera %d of cluster %x", c.key.Camera, c.key.Cluster[:8]),
+		StreamKeyID: binary.BigEndian.Uint64(keyDigest[:]),
+		NewID:       newID,
+		Run:         c.run,
+		Cipher:      &spoolCipher{*cipher, *cipher},
+		StartJob:    c.config.StartDiskJob,
 	})
 	return err
 }

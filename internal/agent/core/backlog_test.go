@@ -156,10 +156,32 @@ func TestFootageOfUnknownTimeIsWithheld(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 
 	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: f.owner.ToClusterTime(f.now)}}
-	f.isOffline, f.isCapturing = false, false
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.config.Key, f.isOffline, f.isCapturing = f.owner.Key.Encode(), false, false
 	f.startRun()
 	f.advanceTime(5 * time.Second)
 	assert.Len(t, f.listMissing(), len(f.frames)-framesBefore)
+}
+
+func TestFootageIsWithheldUntilTheNewKeyIsInstalled(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
+	first, end := f.captureRun(true, 0)
+	f.config.Key = f.owner.Key.Encode()
+	f.captureRun(true, 0)
+	f.captureRun(false, 0)
+	// A later rotation without a revocation withholds nothing.
+	f.captureRun(true, 0)
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
+	f.captureRun(false, 0)
+	f.advanceTime(5 * time.Second)
+
+	require.Len(t, f.listMissing(), end-first)
+	assert.Equal(t, first, f.listMissing()[0])
 }
 
 func requireNoPlaintext(t *testing.T, disk vfs.FS, directory string) {

@@ -140,8 +140,7 @@ func (a *rtpAssembler) extractUnits(packet rtp.Packet) ([][]byte, error) {
 }
 
 func (a *rtpAssembler) flushAccessUnit(ctx context.Context) {
-	a.stream.resetWatchdog()
-	payload, isKeyframe := a.stream.normalizer.Normalize(a.units)
+	payload, isKeyframe := a.stream.buildPayload(a.units)
 	if a.units, a.unitBytes = nil, 0; payload == nil {
 		return
 	}

@@ -100,6 +100,7 @@ func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"rtmp://user:secret@127.0.0.1/live", "", `scheme "rtmp" is not supported`},
 		{"rtsp://user:secret%@127.0.0.1/live", "", "percent-encode"},
 		{"srt://127.0.0.1:1?mode=rendezvous&passphrase=secretsecret", "", `mode "rendezvous" is not supported`},
+		{"srt://127.0.0.1:1?latency=200000", "", "give it in milliseconds"},
 		{"udp://127.0.0.1", "", "port"},
 		{"-", "", "no data arrived"},
 	} {

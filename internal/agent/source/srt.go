@@ -18,6 +18,9 @@ func newSRTReader(location *url.URL) (readFunc, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	if config.Latency >= readTimeout {
+		return nil, fmt.Errorf("latency %v is not below %v; give it in milliseconds, unlike in ffmpeg", config.Latency, readTimeout)
+	}
 	switch mode := location.Query().Get("mode"); {
 	case mode == "listener", mode == "" && location.Hostname() == "":
 		return func(ctx context.Context, s *stream) error { return acceptSRT(ctx, location.Host, config, s) }, nil

@@ -13,6 +13,9 @@ import (
 // videoClockRate is the frequency of MPEG-TS and RTP video timestamps.
 const videoClockRate = 90_000
 
+// keyframeWarningCount is 10 s of video at 30 frames a second.
+const keyframeWarningCount = 300
+
 // timedFrame is a frame that has the source's timestamp and no capture time yet.
 type timedFrame struct {
 	Frame
@@ -31,16 +34,16 @@ type stream struct {
 	logger              *slog.Logger
 	isRecorded, isPiped bool
 
-	normalizer     h264.Normalizer
-	frameCount     int
-	damageLoggedAt time.Time
-	watchdog       *time.Timer
+	normalizer      h264.Normalizer
+	accessUnitCount int
+	frameCount      int
+	damageLoggedAt  time.Time
+	watchdog        *time.Timer
 }
 
 // writeAccessUnit queues the frame that units make, if they make one.
 func (s *stream) writeAccessUnit(ctx context.Context, units [][]byte, decodeTime, presentationTime time.Duration) error {
-	s.resetWatchdog()
-	payload, isKeyframe := s.normalizer.Normalize(units)
+	payload, isKeyframe := s.buildPayload(units)
 	if payload == nil {
 		return nil
 	}
@@ -87,8 +90,16 @@ func (s *stream) watchFrames(ctx context.Context) (context.Context, func()) {
 	}
 }
 
-func (s *stream) resetWatchdog() {
+// buildPayload normalizes an access unit, and notes that the source is alive.
+func (s *stream) buildPayload(units [][]byte) (payload []byte, isKeyframe bool) {
+	if len(units) == 0 {
+		return nil, false
+	}
 	if s.watchdog != nil {
 		s.watchdog.Reset(readTimeout)
 	}
+	if s.accessUnitCount++; s.frameCount == 0 && s.accessUnitCount == keyframeWarningCount {
+		s.logger.Warn("the video has had no keyframe with an SPS and a PPS; set the encoder's keyframe interval to 2 s")
+	}
+	return s.normalizer.Normalize(units)
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// A stream has reached its live edge once probeWindow passes in which its timestamps gain less
-	// than probeTolerance on the clock.
+	// A stream has reached its live edge once its timestamps have gained less than probeTolerance on
+	// the clock for probeWindow, and for probeWaitCount waits, so that one stall does not decide it.
+	probeWaitCount = 4
 	probeWindow    = 200 * time.Millisecond
 	probeTolerance = 40 * time.Millisecond
 	// A stream that starts with a longer or larger burst is a recording that is being piped in.
@@ -46,6 +47,7 @@ type timeline struct {
 	burstBytes int
 	gainedAt   media.Instant
 	gainOrigin media.Instant
+	waitCount  int
 
 	windowEnd   media.Instant
 	minLateness time.Duration
@@ -63,12 +65,15 @@ func (t *timeline) addFrame(frame timedFrame) []Frame {
 	if t.isRecorded || !frame.isFirst && t.burst == nil {
 		return append(dated, t.dateFrame(frame))
 	}
+	if count := len(t.burst); count > 0 && frame.arrived.Sub(t.burst[count-1].arrived) > (frame.decodeTime-t.burst[count-1].decodeTime)/2 {
+		t.waitCount++
+	}
 	t.burst, t.burstBytes = append(t.burst, frame), t.burstBytes+len(frame.Payload)
 	if t.origin = min(t.origin, frameOrigin); t.gainOrigin.Sub(t.origin) > probeTolerance {
-		t.gainOrigin, t.gainedAt = t.origin, frame.arrived
+		t.gainOrigin, t.gainedAt, t.waitCount = t.origin, frame.arrived, 0
 	}
 	isTooLong := frame.decodeTime-t.burst[0].decodeTime > maxBurstDuration || t.burstBytes > maxBurstBytes
-	if isTooLong || frame.arrived.Sub(t.gainedAt) >= probeWindow {
+	if isTooLong || frame.arrived.Sub(t.gainedAt) >= probeWindow && t.waitCount >= probeWaitCount {
 		dated = append(dated, t.endBurst(isTooLong && frame.isPiped)...)
 	}
 	return dated
@@ -90,7 +95,7 @@ func (t *timeline) endBurst(isRecorded bool) []Frame {
 	for i, frame := range t.burst {
 		dated[i] = t.dateFrame(frame)
 	}
-	t.burst, t.burstBytes = nil, 0
+	t.burst, t.burstBytes, t.waitCount = nil, 0, 0
 	return dated
 }
 

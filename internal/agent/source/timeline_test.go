@@ -60,6 +60,13 @@ func TestRecordingOnAPipeIsPlayedInRealTime(t *testing.T) {
 	}
 }
 
+func TestOneStallDoesNotMakeARecordingLookLive(t *testing.T) {
+	times := dateFrames(t, timedFrame{isPiped: true}, 1000, func(nominal time.Duration) (time.Duration, time.Duration) {
+		return nominal, min(nominal/time.Second, 1) * time.Second
+	})
+	assert.Equal(t, 999*testInterval, times[999]-times[0])
+}
+
 func TestCaptureTimesFollowTheAgentsClock(t *testing.T) {
 	const eventAt = time.Minute
 	jumpBy := func(step time.Duration) func(time.Duration) time.Duration {

@@ -110,29 +110,3 @@ func (s *Spool) findTimeBounds(r *run, index uint32) (start, end spooledTime) {
 	record, _ := findRecord(s.queued, index)
 	return newSpooledTime(&record.Frame), newSpooledTime(&record.Frame)
 }
-
-// SetWithheld names the capture times whose frames stay in the spool until a supervisor approves
-// their upload. Read finds those frames and takes them out of Sendable.
-func (s *Spool) SetWithheld(ranges []media.TimeRange) {
-	if slices.Equal(ranges, s.withheld) {
-		return
-	}
-	s.withheld, s.sendableStale = ranges, true
-	for _, r := range s.state.Runs {
-		r.withheld = nil
-	}
-}
-
-// checkWithheld reports whether record may have been captured in a withheld range, and notes it.
-func (s *Spool) checkWithheld(r *run, record Record) bool {
-	r.Correction.apply(&record.Frame)
-	isWithheld := slices.ContainsFunc(s.withheld, func(times media.TimeRange) bool {
-		return times.Contains(record.CaptureTime) ||
-			record.TimeUncertainty >= UnboundedUncertainty && record.CaptureTime < times.End
-	})
-	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
-		r.withheld.AddSequence(media.Sequence(record.Index))
-		s.sendableStale = true
-	}
-	return isWithheld
-}

@@ -20,6 +20,10 @@ type run struct {
 	StartTime  spooledTime     `cbor:"6,keyasint"`
 	EndTime    spooledTime     `cbor:"7,keyasint"`
 	Correction *TimeCorrection `cbor:"8,keyasint"`
+	// StreamKeyID identifies the stream key that the run had, and LastContact is the latest known
+	// cluster time at which it, or a run before it, had a session.
+	StreamKeyID uint64          `cbor:"9,keyasint"`
+	LastContact media.Timestamp `cbor:"10,keyasint"`
 
 	frameCount uint32
 	// pending and withheld are sets of indexes, not of sequences.

@@ -38,6 +38,8 @@ type Config struct {
 	Limit int64
 	// Camera identifies the camera and its cluster. A spool with a backlog opens for no other.
 	Camera string
+	// StreamKeyID tells the camera's successive stream keys apart.
+	StreamKeyID uint64
 	// NewID becomes the spool's ID if it has none.
 	NewID  media.SpoolID
 	Run    media.RunID
@@ -104,7 +106,7 @@ func (s *Spool) Metadata() Metadata { return s.state.Metadata }
 
 // SetMetadata replaces the metadata. The next job saves it.
 func (s *Spool) SetMetadata(metadata Metadata) {
-	s.state.Metadata = metadata
+	s.state.Metadata, s.current.LastContact = metadata, metadata.ClusterTime
 	s.stateDirty = true
 }
 

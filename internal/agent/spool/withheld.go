@@ -1,0 +1,36 @@
+package spool
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// SetWithheld names the periods from a revocation to the next key. Their frames stay in the spool
+// until a supervisor approves them. Read finds those frames and takes them out of Sendable.
+func (s *Spool) SetWithheld(ranges []media.TimeRange) {
+	if slices.Equal(ranges, s.withheld) {
+		return
+	}
+	s.withheld, s.sendableStale = ranges, true
+	for _, r := range s.state.Runs {
+		r.withheld = nil
+	}
+}
+
+// checkWithheld reports whether record may have been captured under a revoked key, and notes it.
+func (s *Spool) checkWithheld(r *run, record Record) bool {
+	r.Correction.apply(&record.Frame)
+	isWithheld := slices.ContainsFunc(s.withheld, func(period media.TimeRange) bool {
+		// The revoked key stays on the device until someone installs the next, which may be long after
+		// the period's end.
+		hadRevokedKey := r.StreamKeyID != s.config.StreamKeyID && r.LastContact < period.End
+		mayFollowRevocation := record.CaptureTime >= period.Start || record.TimeUncertainty >= UnboundedUncertainty
+		return period.Contains(record.CaptureTime) || hadRevokedKey && mayFollowRevocation
+	})
+	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
+		r.withheld.AddSequence(media.Sequence(record.Index))
+		s.sendableStale = true
+	}
+	return isWithheld
+}
