@@ -81,7 +81,7 @@ func (c *Cluster) findReplacedNode(ctx context.Context, joining control.NodeInfo
 	if replaced.ID == 0 {
 		return none, nil
 	}
-	if _, err := c.supervisor.prober.probeNode(ctx, replaced, false); err == nil {
+	if c.supervisor.prober.isRunningElsewhere(ctx, replaced, joining.ControlAddress) {
 		return none, rpc.Refuse(http.StatusConflict, "a node named %q is running at %s; give this node another `name`", replaced.Name, replaced.ControlAddress)
 	}
 	return control.NodeSchema.Read(ctx, c.store, replaced.ID.String())

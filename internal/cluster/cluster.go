@@ -138,25 +138,6 @@ func (c *Cluster) startTasks(listener net.Listener) {
 	})
 }
 
-// publishSelf catches up with the control state and writes the node's configuration to its row.
-func (c *Cluster) publishSelf(ctx context.Context) error {
-	if err := c.store.Sync(ctx); err != nil {
-		return err
-	}
-	self := c.Self()
-	if row, listed := c.store.nodes.Get(self.ID); !listed || row == self {
-		return nil
-	}
-	_, err := control.NodeSchema.Modify(ctx, c.store, self.ID.String(), func(row *control.NodeInfo, exists bool) error {
-		if !exists {
-			return ErrRemoved
-		}
-		*row = applyConfig(*row, c.config.Node)
-		return nil
-	})
-	return err
-}
-
 func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -165,7 +146,14 @@ func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 			return ErrRemoved
 		}
 	}
-	if !c.HasQuorum() || c.publishSelf(ctx) != nil {
+	err := control.ErrUnavailable
+	if c.HasQuorum() {
+		err = c.publishSelf(ctx)
+	}
+	if errors.Is(err, errDuplicateNode) {
+		return err
+	}
+	if err != nil {
 		c.config.Logger.Warn("etcd has no quorum; starting with the last known control state")
 	}
 	return ctx.Err()

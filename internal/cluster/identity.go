@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
@@ -17,6 +20,31 @@ func applyConfig(row control.NodeInfo, node config.Node) control.NodeInfo {
 	row.ControlAddress, row.MeshAddress = node.Cluster.Advertise, node.Mesh.Advertise
 	row.IngestAddress, row.APIURL = node.Ingest.Advertise, node.API.PublicURL
 	return row
+}
+
+var errDuplicateNode = errors.New("another host is running as this node")
+
+// publishSelf catches up with the control state and writes the node's configuration to its row.
+func (c *Cluster) publishSelf(ctx context.Context) error {
+	if err := c.store.Sync(ctx); err != nil {
+		return err
+	}
+	self := c.Self()
+	row, listed := c.store.nodes.Get(self.ID)
+	if !listed || row == self {
+		return nil
+	}
+	if row.ControlAddress != self.ControlAddress && c.supervisor.prober.isRunningElsewhere(ctx, row, self.ControlAddress) {
+		return fmt.Errorf("%w at %s; delete %q and join under another name", errDuplicateNode, row.ControlAddress, c.directory.Path())
+	}
+	_, err := control.NodeSchema.Modify(ctx, c.store, self.ID.String(), func(row *control.NodeInfo, exists bool) error {
+		if !exists {
+			return ErrRemoved
+		}
+		*row = applyConfig(*row, c.config.Node)
+		return nil
+	})
+	return err
 }
 
 // getSourceIP returns the address that the control port is bound to, or nil for a wildcard.

@@ -125,6 +125,18 @@ func TestFounderWithAMistypedHostCanCorrectIt(t *testing.T) {
 	c.waitUntilSettled()
 }
 
+func TestClonedHostCannotTakeOverARunningNode(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	original := c.joinNode("")
+	clone := c.configureNode("")
+	clone.config.Name = original.config.Name
+	require.NoError(t, os.CopyFS(clone.config.ControlDirectory(), os.DirFS(original.config.ControlDirectory())))
+	original.start()
+	c.waitUntilSettled()
+	require.ErrorIs(t, clone.open(), errDuplicateNode)
+}
+
 func FuzzParseJoinToken(f *testing.F) {
 	record, err := newClusterRecord()
 	require.NoError(f, err)

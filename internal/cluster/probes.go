@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,6 +83,8 @@ func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]
 // probeNodes sends this node's status to targets. It returns their answers, and also those answers
 // together with the statuses that peers have sent since the last call.
 func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isUrgent func(control.NodeInfo) bool) (answers, heard map[control.NodeID]voters.Status) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	answers = map[control.NodeID]voters.Status{}
 	var group sync.WaitGroup
 	for _, target := range targets {
@@ -103,8 +107,6 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 }
 
 func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent bool) (voters.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, statusRequest{p.getOwnStatus(), urgent})
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
@@ -113,6 +115,22 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 		err = fmt.Errorf("node %d answered at %s instead of node %d", status.Node, target.ControlAddress, target.ID)
 	}
 	return status, err
+}
+
+// isRunningElsewhere reports whether another process has the identity in row, which a process at
+// address is about to take. A host that accepts the connection and does not answer may be paused,
+// so it counts as running.
+func (p *prober) isRunningElsewhere(ctx context.Context, row control.NodeInfo, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	status, err := p.probeNode(ctx, row, false)
+	if err == nil {
+		return status.Address != address || row.ControlAddress == address
+	}
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return false
+	}
+	return os.IsTimeout(err) && row.ControlAddress != address
 }
 
 // checkInbound reports a node that reaches its peers while they do not reach it.

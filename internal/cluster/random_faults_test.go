@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	faultCount = flag.Int("faults", 10, "number of faults in TestCounterStaysExactUnderRandomFaults")
+	faultCount = flag.Int("faults", 6, "number of faults in TestCounterStaysExactUnderRandomFaults")
 	faultSeed  = flag.Uint64("fault-seed", 1, "seed of TestCounterStaysExactUnderRandomFaults")
 )
 

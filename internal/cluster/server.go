@@ -22,6 +22,7 @@ const (
 	requestReadTimeout = 10 * time.Second
 	idleTimeout        = 2 * time.Minute
 	maxHeaderBytes     = 16 << 10
+	maxRequestsPerPeer = 4096
 	// unacknowledgedTimeout drops a connection across a partition. TCP's own backoff would keep
 	// etcd's streams silent for about as long again after the partition has ended.
 	unacknowledgedTimeout = 3 * time.Second
@@ -42,6 +43,7 @@ func listenOnControlPort(ctx context.Context, address string, credentials *pki.C
 	}
 	tlsConfig := credentials.NewServerTLS()
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // A joining node has no certificate.
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
 	return tls.NewListener(listener, tlsConfig), nil
 }
 
@@ -56,10 +58,11 @@ func (c *Cluster) newServer() *http.Server {
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
 	return &http.Server{
 		ReadHeaderTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxRequestsPerPeer},
 		ErrorLog: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			peer := pki.PeerNodeID(*r.TLS)
-			if peer == 0 { // HTTP/1 connections support deadlines.
+			if peer == 0 { // Both HTTP versions support deadlines.
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestReadTimeout))
 			}
 			switch {

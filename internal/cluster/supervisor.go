@@ -89,8 +89,9 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 
 // isSettled reports whether a leader has a complete set of voters, and the node table shows them.
 func isSettled(nodes []control.NodeInfo, statuses map[control.NodeID]voters.Status) bool {
+	isAbandoned := func(m voters.Member) bool { return m.IsAbandoned(statuses) }
 	for _, status := range statuses {
-		if status.View.IsLeader && voters.IsSettled(nodes, status.View.Members) {
+		if status.View.IsLeader && voters.IsSettled(nodes, status.View.Members) && !slices.ContainsFunc(status.View.Members, isAbandoned) {
 			return !slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.Voter != isVoter(status.View, node.ID) })
 		}
 	}

@@ -1,4 +1,4 @@
-// Package rpc makes typed calls between nodes: CBOR bodies in HTTP POST requests over TLS. It
+// Package rpc makes typed calls between nodes: CBOR bodies in HTTP/2 POST requests over TLS. It
 // imports no other fieldcam package and starts no goroutine.
 package rpc
 
@@ -21,7 +21,7 @@ import (
 const (
 	connectTimeout        = 2 * time.Second
 	idleConnectionTimeout = time.Minute
-	maxIdleConnections    = 16
+	pingTimeout           = 2 * time.Second
 	maxErrorBytes         = 4096
 )
 
@@ -43,7 +43,8 @@ func Refuse(statusCode int, format string, arguments ...any) error {
 	return &Refusal{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// NewClient returns a client for Method.Call. sourceIP may be nil.
+// NewClient returns a client for Method.Call. sourceIP may be nil. It uses HTTP/2 because callers
+// cancel requests routinely, which over HTTP/1 costs a TLS handshake just when a node is overloaded.
 func NewClient(tlsConfig *tls.Config, sourceIP net.IP) *http.Client {
 	dialer := &net.Dialer{Timeout: connectTimeout}
 	if sourceIP != nil {
@@ -51,7 +52,8 @@ func NewClient(tlsConfig *tls.Config, sourceIP net.IP) *http.Client {
 	}
 	return &http.Client{Transport: &http.Transport{
 		DialContext: dialer.DialContext, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout: idleConnectionTimeout, MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout: idleConnectionTimeout, MaxConnsPerHost: 1,
+		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}}
 }
 

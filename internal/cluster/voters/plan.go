@@ -11,6 +11,8 @@ const (
 	smallVoterCount  = 3
 	largeVoterCount  = 5
 	largeClusterSize = 7
+	// learnerTimeout is how long a learner may be unreachable before another node is tried.
+	learnerTimeout = 5 * time.Second
 	// ReplacementDelay is how long a voter may be unreachable before another node takes its vote.
 	ReplacementDelay = 30 * time.Second
 )
@@ -101,10 +103,8 @@ func Plan(s Situation) Step {
 // planRepair removes a member that can never vote again, or promotes a learner.
 func (s Situation) planRepair(chosen map[control.NodeID]bool) Step {
 	for _, member := range s.Members {
-		status, answered := s.Statuses[member.Node()]
-		abandoned := answered && status.MemberName != member.Name
 		orphaned := !slices.ContainsFunc(s.Nodes, func(n control.NodeInfo) bool { return n.ID == member.Node() })
-		if (abandoned || orphaned || member.Learner && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
+		if (member.IsAbandoned(s.Statuses) || orphaned || member.Learner && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
 			return s.planRemoval(member)
 		}
 	}
@@ -182,7 +182,7 @@ func (s Situation) rankNode(node control.NodeInfo, domainCounts map[string]int) 
 	member, isMember := s.findMember(node.ID)
 	_, answered := s.Statuses[node.ID]
 	isVoter := isMember && !member.Learner
-	available := answered || isVoter && s.Silences[node.ID] < ReplacementDelay
+	available := answered || s.Silences[node.ID] < learnerTimeout || isVoter && s.Silences[node.ID] < ReplacementDelay
 	return []int{
 		rankTrueFirst(available), domainCounts[node.FailureDomain], rankTrueFirst(node.VoterOnly),
 		rankTrueFirst(isVoter), rankTrueFirst(isMember), rankTrueFirst(answered), int(node.ID),

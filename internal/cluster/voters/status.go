@@ -36,6 +36,12 @@ func (m Member) Node() control.NodeID {
 	return control.NodeID(id)
 }
 
+// IsAbandoned reports whether the member's node has answered that it no longer runs the member.
+func (m Member) IsAbandoned(statuses map[control.NodeID]Status) bool {
+	status, answered := statuses[m.Node()]
+	return answered && status.MemberName != m.Name
+}
+
 // View is what a running member knows of etcd. Members includes every change up to MinIndex of
 // the log, and none after MaxIndex.
 type View struct {
