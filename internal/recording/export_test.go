@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"encoding/binary"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,10 +15,9 @@ import (
 
 // addParameterSets overwrites the start of each keyframe with the headers of an SPS, a PPS and a slice.
 func addParameterSets(frames []media.Frame) []media.Frame {
-	prefix := []byte{0, 0, 0, 4, 0x67, 66, 0, 30, 0, 0, 0, 1, 0x68}
 	for _, frame := range frames {
 		if frame.IsKeyframe() {
-			binary.BigEndian.PutUint32(frame.Payload[copy(frame.Payload, prefix):], uint32(len(frame.Payload)-len(prefix)-4))
+			storetest.WriteKeyframeHeaders(frame.Payload)
 		}
 	}
 	return frames

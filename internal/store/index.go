@@ -54,7 +54,7 @@ func (x *index) openDatabase(readOnly bool) error {
 		ReadOnly: readOnly, DisableWAL: true, DisableTableStats: true,
 		// A write stall would never end on a disk whose compactions fail.
 		L0StopWritesThreshold: math.MaxInt32,
-		CacheSize: indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
+		CacheSize:             indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
 	}
 	options.Levels[0].BlockSize = indexBlockBytes
 	scheduler := newGatedScheduler()

@@ -1,0 +1,86 @@
+package recording
+
+import (
+	"fmt"
+	"runtime"
+	runtimemetrics "runtime/metrics"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+// heapSampler discards what is written to it and records the peak of the live heap.
+type heapSampler struct{ writtenBytes, peakBytes int64 }
+
+func (h *heapSampler) Write(data []byte) (int, error) {
+	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(sample)
+	h.writtenBytes, h.peakBytes = h.writtenBytes+int64(len(data)), max(h.peakBytes, int64(sample[0].Value.Uint64()))
+	return len(data), nil
+}
+
+// BenchmarkExportHour exports an hour of a full-rate camera that another node holds in 500 ms commits,
+// interleaved with a second camera.
+func BenchmarkExportHour(b *testing.B) {
+	const frameCount = 3600 * storetest.FullRateFramesPerSecond
+	c := startCluster(b, 2, Config{}, disableCommitTimer, func(config *store.Config) {
+		config.FS, config.Directories, config.SegmentBytes = vfs.Default, []string{b.TempDir()}, 22<<20
+	})
+	c.control.PutNode(control.NodeInfo{ID: 1, VoterOnly: true}) // so that repair has no target
+	for index := range frameCount {
+		for camera := range media.CameraID(2) {
+			require.NoError(b, c.nodes[1].config.Store.Append(storetest.NewFullRateFrame(camera+1, index), 1))
+		}
+		if index%15 == 14 {
+			c.nodes[1].config.Store.Commit()
+		}
+	}
+	start := storetest.NewStream(1).Start
+	for _, length := range []time.Duration{time.Minute, 10 * time.Minute, time.Hour} {
+		b.Run(length.String(), func(b *testing.B) {
+			var output, baseline heapSampler
+			runtime.GC()
+			_, _ = baseline.Write(nil)
+			for b.Loop() {
+				output.writtenBytes = 0
+				require.NoError(b, c.nodes[0].Export(b.Context(), &output, export.Request{
+					Cameras: []export.Camera{{ID: 1}}, Range: media.TimeRange{Start: start, End: start.Add(length)},
+				}))
+			}
+			require.InEpsilon(b, length.Seconds()*storetest.FullRateFramesPerSecond*storetest.FullRateFrameBytes, output.writtenBytes, 0.01)
+			b.SetBytes(output.writtenBytes)
+			b.ReportMetric(float64(output.peakBytes-baseline.peakBytes)/(1<<20), "peak-heap-MiB")
+		})
+	}
+}
+
+// BenchmarkCompareInventories is one round for 4,000 cameras on 8 nodes. Each agent restart adds a span.
+func BenchmarkCompareInventories(b *testing.B) {
+	for _, spanCount := range []int{1, 20} {
+		b.Run(fmt.Sprint(spanCount, "spans"), func(b *testing.B) {
+			var nodes []*nodeState
+			for id := range control.NodeID(8) {
+				inventory := store.Inventory{}
+				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, current: inventory, previous: inventory})
+			}
+			for camera := range media.CameraID(4000) {
+				var spans store.SpanSet
+				for stream := storetest.NewStream(camera); len(spans) < spanCount; stream.Incarnation++ {
+					spans = spans.Add(collectSpans(stream.Frames(0, 1))...)
+				}
+				nodes[camera%8].current[camera], nodes[(camera+1)%8].current[camera] = spans, spans
+			}
+			for b.Loop() {
+				require.Zero(b, compareInventories(nodes, 1, nil, func(media.CameraID) store.Expiry { return store.Expiry{} }).underReplicatedBytes)
+			}
+		})
+	}
+}
