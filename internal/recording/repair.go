@@ -27,6 +27,9 @@ const (
 	// leaves a round every maxInventoryInterval.
 	inventoryIntervalFactor = 50
 	maxInventoryInterval    = 10 * time.Second
+	// The first rounds are more frequent, since gaps have no definite state until a node has caught up.
+	startupRoundCount  = 20
+	startupSpeedFactor = 4
 )
 
 // runRepair alternates between comparing inventories and copying what this node is responsible for.
@@ -36,9 +39,12 @@ func (s *Service) runRepair(ctx context.Context) {
 		service: s, failedTargets: map[mesh.NodeID]bool{},
 		limiter: rate.NewLimiter(rate.Limit(s.config.RepairBytesPerSecond), maxRepairChunkBytes),
 	}
-	for {
-		toCopy := m.runRound(ctx)
-		nextRound := time.After(max(s.config.InventoryInterval, min(inventoryIntervalFactor*m.comparisonTime, maxInventoryInterval)))
+	for round := 0; ; round++ {
+		toCopy, interval := m.runRound(ctx), s.config.InventoryInterval
+		if round < startupRoundCount && !s.latest.Load().isCaughtUp {
+			interval /= startupSpeedFactor
+		}
+		nextRound := time.After(max(interval, min(inventoryIntervalFactor*m.comparisonTime, maxInventoryInterval)))
 		if len(toCopy) > 0 {
 			r.runPass(ctx, r.planTasks(ctx, toCopy, m.nodes))
 		}

@@ -19,13 +19,24 @@ const (
 	// The pause before each retry doubles from firstRetryPause, and lets a holder remove a corrupt extent.
 	maxReadRetries  = 6
 	firstRetryPause = 50 * time.Millisecond
+	// replaySlotTimeout is how long a replay waits for one of Config.MaxReplays to end.
+	replaySlotTimeout = 2 * time.Second
 )
 
 // Replay yields the frames of camera within times in sequence order, starting at the keyframe at or
 // before times.Start, and a gap for every part of times that has no saved video. Frames that follow
 // a gap are yielded even if the keyframe that they depend on is missing. An error ends the iteration.
 func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange) iter.Seq2[Item, error] {
-	return s.replayWithPriority(ctx, camera, times, store.PriorityReplay)
+	return func(yield func(Item, error) bool) {
+		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
+		defer cancel()
+		if s.replaySlots.Acquire(waitCtx, 1) != nil {
+			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node runs its limit of %d replays", ErrBusy, s.config.MaxReplays)))
+			return
+		}
+		defer s.replaySlots.Release(1)
+		s.replayWithPriority(ctx, camera, times, store.PriorityReplay)(yield)
+	}
 }
 
 func (s *Service) replayWithPriority(ctx context.Context, camera media.CameraID, times media.TimeRange, priority store.Priority) iter.Seq2[Item, error] {

@@ -48,6 +48,21 @@ func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
 	require.Equal(t, &Interval{stream.Times(0, 5), StateNotUploaded}, item.Gap)
 }
 
+func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
+	c := startCluster(t, 1, Config{MaxReplays: 1})
+	times := storetest.NewStream(1).Times(0, 10)
+	var errs []error
+	for range c.nodes[0].Replay(t.Context(), 1, times) {
+		for _, err := range c.nodes[0].Replay(t.Context(), 1, times) {
+			errs = append(errs, err)
+		}
+	}
+	require.Len(t, errs, 1)
+	require.ErrorIs(t, errs[0], ErrBusy)
+	_, gaps := c.collectReplay(0, times)
+	require.Len(t, gaps, 1)
+}
+
 func TestReplayContinuesWhenItsHolderStops(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	stream := storetest.NewStream(1)

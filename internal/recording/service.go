@@ -32,6 +32,7 @@ const (
 	DefaultRepairBytesPerSecond = 64 << 20
 	DefaultInventoryInterval    = 2 * time.Second
 	DefaultRetentionInterval    = 10 * time.Second
+	DefaultMaxReplays           = 200
 	DefaultMaxExports           = 4
 )
 
@@ -55,6 +56,9 @@ type Config struct {
 	InventoryInterval time.Duration
 	// RetentionInterval is the time between two searches for expired footage.
 	RetentionInterval time.Duration
+	// MaxReplays limits the concurrent replays of this node. Each takes under 1 MiB at ordinary frame
+	// sizes, most of it on the holder.
+	MaxReplays int64
 	// MaxExports limits the concurrent exports of this node. Each takes up to about 25 MiB.
 	MaxExports int64
 
@@ -77,6 +81,7 @@ type Service struct {
 	rules       *control.Table[RetentionRule]
 	holds       *holdTable
 	endpoints   endpoints
+	replaySlots *semaphore.Weighted
 	exportSlots *semaphore.Weighted
 	metrics     *metrics
 	// latest is the result of the last comparison of inventories. It is never nil.
@@ -92,6 +97,7 @@ func New(config Config) (*Service, error) {
 	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
 	config.InventoryInterval = cmp.Or(config.InventoryInterval, DefaultInventoryInterval)
 	config.RetentionInterval = cmp.Or(config.RetentionInterval, DefaultRetentionInterval)
+	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
 	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{
@@ -100,6 +106,7 @@ func New(config Config) (*Service, error) {
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
 		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
 		holds:       newHoldTable(config.Control),
+		replaySlots: semaphore.NewWeighted(config.MaxReplays),
 		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}
 	s.latest.Store(&clusterView{})

@@ -26,13 +26,21 @@ func (e Expiry) Covers(times media.TimeRange) bool {
 // mayCoverPart reports whether times can contain a whole extent that is to be deleted. It is false
 // for what remains of a hold, so held footage costs nothing in later passes.
 func (e Expiry) mayCoverPart(times media.TimeRange) bool {
-	return e.Before != 0 && times.Start < e.Before && !slices.ContainsFunc(e.Holds, func(hold media.TimeRange) bool {
-		return hold.Start.Add(-holdTolerance) <= times.Start && times.End <= hold.End.Add(holdTolerance)
-	})
+	if e.Before == 0 {
+		return false
+	}
+	for times.Start < min(times.End, e.Before) {
+		// An extent that overlaps a hold is kept whole.
+		index := slices.IndexFunc(e.Holds, func(hold media.TimeRange) bool {
+			return hold.Start <= times.Start.Add(maxExtentDuration) && times.Start.Add(-maxExtentDuration) < hold.End
+		})
+		if index < 0 {
+			return true
+		}
+		times.Start = min(e.Holds[index].End, times.End).Add(maxExtentDuration)
+	}
+	return false
 }
-
-// holdTolerance is how far footage may extend past a hold without being examined for deletion.
-const holdTolerance = maxExtentDuration / 2
 
 // Policy returns the Expiry of each camera.
 type Policy func(media.CameraID) Expiry

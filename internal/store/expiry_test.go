@@ -86,3 +86,18 @@ func TestHoldPlacedDuringAPassTakesEffect(t *testing.T) {
 	}))
 	f.requireFrames(stream, 0, 20)
 }
+
+func TestHeldFootageIsNotExaminedAgain(t *testing.T) {
+	f := openFixture(t, Config{})
+	stream := storetest.NewStream(1)
+	f.recordStreams(0, 300, stream)
+	f.indexAll()
+	expiry := Expiry{stream.Time(300), []media.TimeRange{stream.Times(101, 202), stream.Times(52, 103)}}
+	for _, expectedCount := range []int{1, 0} {
+		segments, err := f.disks[0].findExpiredSegments(f.extendPolicy(t.Context(), func(media.CameraID) Expiry { return expiry }))
+		require.NoError(t, err)
+		require.Len(t, segments, expectedCount)
+		require.NoError(t, f.expire(map[media.CameraID]Expiry{1: expiry}))
+	}
+	require.Equal(t, media.SequenceSet{stream.Sequences(50, 205)}, f.Sequences(1))
+}

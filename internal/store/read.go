@@ -58,11 +58,13 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 		return err
 	}
 	defer file.Close()
+	var readSize int64 = maxReplayReadSize
 	// Several dispatchers often replay the same incident, so only replay uses the page cache.
 	if priority != PriorityReplay {
 		enableDirectIO(file)
+		readSize = maxReadSize
 	}
-	return readExtents(file, extents, func(e extent, frames []media.Frame, corruption error) error {
+	return readExtents(file, extents, readSize, func(e extent, frames []media.Frame, corruption error) error {
 		if corruption != nil {
 			d.reportCorruption(id, e)
 		}

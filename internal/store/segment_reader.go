@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// maxReadSize limits how many adjacent extents one read covers.
-	maxReadSize = 2 << 20
+	// These sizes limit how many adjacent extents one read covers. A replay keeps its buffer for as long
+	// as its client takes, and there are many replays.
+	maxReadSize       = 2 << 20
+	maxReplayReadSize = 512 << 10
 	// maxReadGap is the largest distance between two extents that is read instead of skipped.
 	maxReadGap = 64 << 10
 )
@@ -21,12 +23,12 @@ type extentVisitor func(e extent, frames []media.Frame, corruption error) error
 
 // readExtents reads and verifies extents in the given order, with one aligned read for each series
 // that is adjacent in the file. Every read has its own buffer, so visit may keep the frames.
-func readExtents(file io.ReaderAt, extents []extent, visit extentVisitor) error {
+func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit extentVisitor) error {
 	for len(extents) > 0 {
 		count := 1
 		for ; count < len(extents); count++ {
 			gap := extents[count].offset - extents[count-1].endOffset()
-			if gap < 0 || gap > maxReadGap || extents[count].endOffset()-extents[0].offset > maxReadSize {
+			if gap < 0 || gap > maxReadGap || extents[count].endOffset()-extents[0].offset > readSize {
 				break
 			}
 		}
@@ -103,7 +105,7 @@ func (d directory) recoverSegment(id segmentID, verifyAll bool) (table, error) {
 		trustedCount = 0
 	}
 	result := table{segment: id, endOffset: alignUp(size), extents: slices.Clone(extents[:trustedCount])}
-	err = readExtents(file, extents[trustedCount:], func(e extent, _ []media.Frame, corruption error) error {
+	err = readExtents(file, extents[trustedCount:], maxReadSize, func(e extent, _ []media.Frame, corruption error) error {
 		if corruption == nil {
 			result.extents = append(result.extents, e)
 		}
