@@ -1,13 +1,17 @@
 package recording
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	runtimemetrics "runtime/metrics"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -83,4 +87,41 @@ func BenchmarkCompareInventories(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkConcurrentReplays starts 20 replays of a minute at once on four nodes, from a cold cache, and
+// reports the times to their first frames.
+func BenchmarkConcurrentReplays(b *testing.B) {
+	const replayCount, nodeCount, frameCount = 20, 4, 60 * storetest.FullRateFramesPerSecond
+	c := startCluster(b, nodeCount, Config{}, disableCommitTimer, func(config *store.Config) {
+		config.FS, config.Directories = vfs.Default, []string{b.TempDir()}
+	})
+	for index := range frameCount {
+		for camera := range media.CameraID(replayCount) {
+			for _, node := range []*testNode{c.nodes[camera%nodeCount], c.nodes[(camera+1)%nodeCount]} {
+				require.NoError(b, node.config.Store.Append(storetest.NewFullRateFrame(camera, index), 1))
+			}
+		}
+		for _, node := range c.nodes {
+			if index%15 == 14 {
+				node.config.Store.Commit()
+			}
+		}
+	}
+	c.waitForRepair()
+	delays, start := make([]time.Duration, replayCount), time.Now()
+	b.ResetTimer()
+	var group sync.WaitGroup
+	for i := range replayCount {
+		group.Go(func() {
+			for _, err := range c.nodes[i*nodeCount/replayCount].Replay(b.Context(), media.CameraID(i), storetest.NewStream(1).Times(25, 590)) {
+				assert.NoError(b, err)
+				delays[i] = cmp.Or(delays[i], time.Since(start))
+			}
+		})
+	}
+	group.Wait()
+	slices.Sort(delays)
+	b.ReportMetric(1000*delays[replayCount/2].Seconds(), "first-frame-p50-ms")
+	b.ReportMetric(1000*delays[replayCount-1].Seconds(), "first-frame-max-ms")
 }

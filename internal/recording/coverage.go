@@ -2,15 +2,11 @@ package recording
 
 import (
 	"context"
-	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
-
-// backlogTimeout limits the wait for a camera's backlog, which only refines the states of gaps.
-const backlogTimeout = 100 * time.Millisecond
 
 // coverage is what the cluster holds of one camera at one moment.
 type coverage struct {
@@ -37,12 +33,6 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 // fetchCoverage asks every node for its frames of camera.
 func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
 	c := &coverage{byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.getPolicy()(camera)}
-	// The backlog is read first, so that a frame that has left it is already in the summaries.
-	if s.config.GetBacklog != nil {
-		backlogCtx, cancel := context.WithTimeout(ctx, backlogTimeout)
-		c.backlog = s.config.GetBacklog(backlogCtx, camera)
-		cancel()
-	}
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
 	caughtUpCount := 0

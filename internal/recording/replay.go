@@ -65,13 +65,10 @@ type replay struct {
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
-	if err := validateTimes(r.times); err != nil {
+	if r.coverage, r.gaps, err = r.service.fetchTimeline(ctx, r.camera, r.times); err != nil {
 		return err
 	}
-	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err != nil {
-		return err
-	}
-	r.gaps = slices.DeleteFunc(r.coverage.buildTimeline(r.times), func(interval Interval) bool { return interval.State == StateSaved })
+	r.gaps = slices.DeleteFunc(r.gaps, func(interval Interval) bool { return interval.State == StateSaved })
 	for _, span := range r.coverage.readable {
 		if span.Time.Overlaps(r.times) && !r.isStopped {
 			if err := r.readSpan(ctx, span); err != nil {

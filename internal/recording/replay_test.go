@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -46,6 +47,14 @@ func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
 	item, err := readFirst(stream.Times(0, 30))
 	require.NoError(t, err)
 	require.Equal(t, &Interval{stream.Times(0, 5), StateNotUploaded}, item.Gap)
+}
+
+func TestBacklogReportSeparatesNeverCapturedFromNotUploaded(t *testing.T) {
+	stream := storetest.NewStream(1)
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog {
+		return Backlog{ReportedAt: stream.Time(500), Pending: []media.TimeRange{stream.Times(100, 200)}}
+	}})
+	require.Equal(t, []State{StateNeverCaptured, StateNotUploaded, StateNeverCaptured, StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
 }
 
 func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {

@@ -3,7 +3,6 @@ package recording
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -16,14 +15,26 @@ const backlogReportDelay = 5 * time.Second
 
 // Timeline divides times into consecutive intervals of differing State. It reads no disk.
 func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times media.TimeRange) ([]Interval, error) {
+	_, timeline, err := s.fetchTimeline(ctx, camera, times)
+	return timeline, err
+}
+
+// fetchTimeline asks for the camera's backlog only if that can change the state of a gap.
+func (s *Service) fetchTimeline(ctx context.Context, camera media.CameraID, times media.TimeRange) (*coverage, []Interval, error) {
 	if err := validateTimes(times); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c, err := s.fetchCoverage(ctx, camera)
-	if err != nil {
-		return nil, err
+	timeline, reportedBefore := c.buildTimeline(times), s.getClusterTime().Add(-backlogReportDelay)
+	dependsOnBacklog := func(gap Interval) bool { return gap.State == StateNotUploaded && gap.Start < reportedBefore }
+	if err != nil || s.config.GetBacklog == nil || !slices.ContainsFunc(timeline, dependsOnBacklog) {
+		return c, timeline, err
 	}
-	return c.buildTimeline(times), nil
+	// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
+	backlog := s.config.GetBacklog(ctx, camera)
+	c, err = s.fetchCoverage(ctx, camera)
+	c.backlog = backlog
+	return c, c.buildTimeline(times), err
 }
 
 // A timelineRule gives its state to the times in its ranges that no earlier rule covers.
@@ -53,19 +64,17 @@ func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
 	if !c.isComplete {
 		unavailable = append(unavailable, times)
 	}
-	selectBefore := func(end media.Timestamp) []media.TimeRange {
-		return []media.TimeRange{{Start: math.MinInt64, End: end}}
-	}
+	unreported := media.TimeRange{Start: c.backlog.ReportedAt.Add(-backlogReportDelay), End: times.End}
 	return applyRules(times, []timelineRule{
 		{StateSaved, video},
 		{StateSaved, c.listShortMargins()},
 		{StateNeverCaptured, withoutVideo},
 		{StateUnavailable, unavailable},
-		{StateExpired, selectBefore(c.deletedBefore)},
+		{StateExpired, []media.TimeRange{{End: c.deletedBefore}}},
 		{StateNotUploaded, slices.Concat(missingSequences, c.backlog.Pending)},
-		{StateExpired, selectBefore(c.expiry.Before)},
-		{StateNeverCaptured, selectBefore(c.backlog.ReportedAt.Add(-backlogReportDelay))},
-		{StateNotUploaded, []media.TimeRange{times}},
+		{StateExpired, []media.TimeRange{{End: c.expiry.Before}}},
+		{StateNotUploaded, []media.TimeRange{unreported}},
+		{StateNeverCaptured, []media.TimeRange{times}},
 	})
 }
 

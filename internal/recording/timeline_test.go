@@ -36,6 +36,7 @@ func TestGapStates(t *testing.T) {
 		"restart with empty backlog": {afterRestart, coverage{isComplete: true, backlog: uploaded}, StateNeverCaptured},
 		"restart with backlog":       {afterRestart, coverage{isComplete: true, backlog: Backlog{stream.Time(1000), []media.TimeRange{stream.Times(0, 100)}}}, StateNotUploaded},
 		"deleted":                    {afterHole, coverage{isComplete: true, deletedBefore: stream.Time(100)}, StateExpired},
+		"held past retention":        {afterHole, coverage{isComplete: true, expiry: store.Expiry{Before: stream.Time(200), Holds: []media.TimeRange{stream.Times(0, 200)}}}, StateNotUploaded},
 		"holders unknown":            {afterRestart, coverage{backlog: uploaded}, StateUnavailable},
 		"holder known to be absent":  {afterHole, coverage{isComplete: true, unavailable: collectSpans(stream.Frames(10, 110))}, StateUnavailable},
 	} {

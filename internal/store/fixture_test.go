@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -107,6 +108,7 @@ func (f *fixture) indexAll() {
 
 func (f *fixture) readFrames(camera media.CameraID, sequences media.SequenceRange) (frames []media.Frame, err error) {
 	err = f.ReadFrames(context.Background(), camera, sequences, PriorityExport, func(frame media.Frame) error {
+		frame.Payload = slices.Clone(frame.Payload)
 		frames = append(frames, frame)
 		return nil
 	})

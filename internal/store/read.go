@@ -58,10 +58,9 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 		return err
 	}
 	defer file.Close()
+	enableDirectIO(file)
 	var readSize int64 = maxReplayReadSize
-	// Several dispatchers often replay the same incident, so only replay uses the page cache.
 	if priority != PriorityReplay {
-		enableDirectIO(file)
 		readSize = maxReadSize
 	}
 	return readExtents(file, extents, readSize, func(e extent, frames []media.Frame, corruption error) error {
@@ -73,8 +72,8 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 }
 
 // ReadFrames calls visit for each frame of camera in sequences, in order, until visit returns an
-// error. It stops with ErrNotStored or ErrCorrupt at the first frame that it cannot deliver. visit
-// may keep the frames.
+// error. It stops with ErrNotStored or ErrCorrupt at the first frame that it cannot deliver. A payload
+// is valid only during its call.
 func (s *Store) ReadFrames(ctx context.Context, camera media.CameraID, sequences media.SequenceRange, priority Priority, visit func(media.Frame) error) error {
 	deliver := func(_ extent, frames []media.Frame, corruption error) error {
 		for _, frame := range frames {

@@ -101,7 +101,6 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 	sortByOffset(source.extents)
 	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground, func(e extent, frames []media.Frame, corruption error) error {
 		for i := range frames {
-			// A payload would otherwise keep its whole read buffer in memory.
 			frames[i].Payload = slices.Clone(frames[i].Payload)
 			pending = append(pending, &frames[i])
 		}

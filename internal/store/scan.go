@@ -13,7 +13,8 @@ import (
 )
 
 // ScanFrames calls visit for every frame with a valid checksum in the given data directories. It
-// writes nothing, takes no lock and does not use the index, so the node may be running.
+// writes nothing, takes no lock and does not use the index, so the node may be running. A payload is
+// valid only during its call.
 func ScanFrames(fileSystem vfs.FS, dataDirectories []string, visit func(media.Frame)) error {
 	for _, dataDirectory := range dataDirectories {
 		directory := newDirectory(fileSystem, dataDirectory)

@@ -22,8 +22,9 @@ const (
 type extentVisitor func(e extent, frames []media.Frame, corruption error) error
 
 // readExtents reads and verifies extents in the given order, with one aligned read for each series
-// that is adjacent in the file. Every read has its own buffer, so visit may keep the frames.
+// that is adjacent in the file. The payloads are valid only during the call of visit.
 func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit extentVisitor) error {
+	var buffer []byte
 	for len(extents) > 0 {
 		count := 1
 		for ; count < len(extents); count++ {
@@ -32,7 +33,10 @@ func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit exten
 				break
 			}
 		}
-		if err := readAdjacentExtents(file, extents[:count], visit); err != nil {
+		if size := int(alignUp(extents[count-1].endOffset()) - alignDown(extents[0].offset)); size > len(buffer) {
+			buffer = allocateAligned(size, blockSize)
+		}
+		if err := readAdjacentExtents(file, extents[:count], buffer, visit); err != nil {
 			return err
 		}
 		extents = extents[count:]
@@ -40,20 +44,19 @@ func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit exten
 	return nil
 }
 
-func readAdjacentExtents(file io.ReaderAt, extents []extent, visit extentVisitor) error {
+func readAdjacentExtents(file io.ReaderAt, extents []extent, buffer []byte, visit extentVisitor) error {
 	start := alignDown(extents[0].offset)
 	requiredSize := extents[len(extents)-1].endOffset() - start
-	buffer := allocateAligned(int(alignUp(requiredSize)), blockSize)
-	if size, err := file.ReadAt(buffer, start); int64(size) < requiredSize {
+	if size, err := file.ReadAt(buffer[:alignUp(requiredSize)], start); int64(size) < requiredSize {
 		if !isMediaError(err) {
 			return err
 		}
 		// Bisection confines an unreadable sector to the extents that it belongs to.
 		if half := len(extents) / 2; half > 0 {
-			if err := readAdjacentExtents(file, extents[:half], visit); err != nil {
+			if err := readAdjacentExtents(file, extents[:half], buffer, visit); err != nil {
 				return err
 			}
-			return readAdjacentExtents(file, extents[half:], visit)
+			return readAdjacentExtents(file, extents[half:], buffer, visit)
 		}
 		return visit(extents[0], nil, errors.Join(err, ErrCorrupt))
 	}

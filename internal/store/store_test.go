@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,7 +76,10 @@ func TestDuplicatesAreReportedUnderEachEpochAndStoredOnce(t *testing.T) {
 	first := stream.Sequences(0, 1)
 	require.ElementsMatch(t, []Commit{{1, 1, first}, {1, 2, first}, {1, 3, first}, {1, 3, stream.Sequences(2, 3)}}, commits)
 	var scanned []media.Frame
-	require.NoError(t, ScanFrames(config.FS, config.Directories, func(frame media.Frame) { scanned = append(scanned, frame) }))
+	require.NoError(t, ScanFrames(config.FS, config.Directories, func(frame media.Frame) {
+		frame.Payload = slices.Clone(frame.Payload)
+		scanned = append(scanned, frame)
+	}))
 	require.Equal(t, stream.Frames(0, 3), scanned)
 }
 

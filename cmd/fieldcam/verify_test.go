@@ -1,0 +1,50 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/export"
+)
+
+func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	var archive bytes.Buffer
+	exporter := export.Exporter{Key: privateKey, ReadCamera: func(_ media.CameraID, sink export.Sink) error {
+		sink.AddGap(export.Gap{TimeRange: media.TimeRange{End: 2e6}, State: export.StateNotUploaded})
+		return nil
+	}}
+	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}}))
+	path := filepath.Join(t.TempDir(), "export.zip")
+	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))
+	runVerify := func(key string) (string, error) {
+		var output bytes.Buffer
+		command := newVerifyCommand()
+		command.SetOut(&output)
+		command.SetErr(&output)
+		command.SetArgs([]string{path, "--public-key", key})
+		err := command.Execute()
+		return output.String(), err
+	}
+
+	output, err := runVerify(export.FormatKey(publicKey) + "\r\n")
+	require.NoError(t, err)
+	require.Contains(t, output, "gap of 2s")
+	require.Contains(t, output, "Verified")
+	output, err = runVerify("")
+	exit, _ := errors.AsType[exitError](err)
+	require.Equal(t, exitCodeSignerUnknown, exit.code)
+	require.NotContains(t, output, "Verified")
+	_, err = runVerify(export.FormatKey(make([]byte, ed25519.PublicKeySize)))
+	require.ErrorContains(t, err, "not by the trusted key")
+	_, err = runVerify("key.txt")
+	require.ErrorContains(t, err, "base64")
+}
