@@ -158,24 +158,23 @@ func (d *Device) captureFrames(now media.Instant) error {
 }
 
 func (d *Device) sendDatagrams(now media.Instant) {
-	p := d.loop.allocatePacket()
+	buffer := d.loop.allocateBuffer()
 	for {
-		datagram, ok := d.agent.NextDatagram(now, p.data[:])
+		datagram, ok := d.agent.NextDatagram(now, buffer[:])
 		if !ok {
-			d.loop.freePackets = append(d.loop.freePackets, p)
+			d.loop.freeBuffer(buffer)
 			return
 		}
-		p.size = len(datagram.Payload)
 		if onUplink := d.config.Observer.OnUplink; onUplink != nil {
-			onUplink(now, p.size+link.HeaderSize)
+			onUplink(now, len(datagram.Payload)+link.HeaderSize)
 		}
-		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, p, datagram.Address) {
-			p = d.loop.allocatePacket()
+		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, buffer, len(datagram.Payload), datagram.Address) {
+			buffer = d.loop.allocateBuffer()
 		}
 	}
 }
 
-func (d *Device) handlePacket(now media.Instant, path int, p *packet) {
+func (d *Device) handlePacket(now media.Instant, path int, p packet) {
 	if d.linksCut.Load() {
 		return
 	}

@@ -72,7 +72,7 @@ func newFixture(t *testing.T, isDirect bool, pathFields, events string) *fixture
 
 // sendPacket gives the modem 1,000 bytes addressed to node 1.
 func (f *fixture) sendPacket(now media.Instant) bool {
-	return f.modem.send(now, &packet{size: 972}, f.nodes[1].LocalAddr().String())
+	return f.modem.send(now, f.loop.allocateBuffer(), 972, f.nodes[1].LocalAddr().String())
 }
 
 // runUplink runs the ticks [start, start+400 ms), and returns the tick at which each packet left.

@@ -21,12 +21,17 @@ const (
 // sourceAddress is the IPv4 address of a camera's end of a path.
 type sourceAddress [4]byte
 
-// packet is a datagram on a modelled link, in either direction.
+type packetBuffer [core.MaxDatagramSize]byte
+
+// packet is a datagram on a modelled link.
 type packet struct {
-	route  udpsocket.Endpoint // Set on the uplink.
-	size   int
-	copies int
-	data   [core.MaxDatagramSize]byte
+	data         *packetBuffer
+	size, copies int
+}
+
+type uplinkPacket struct {
+	packet
+	route udpsocket.Endpoint
 }
 
 // loop runs its devices at scheduled ticks. Agents see the scheduled time, so a loop that runs late
@@ -39,10 +44,10 @@ type loop struct {
 	modems       map[sourceAddress]*modem
 	addressCount int
 
-	uplink      timingWheel[*packet]
+	uplink      timingWheel[uplinkPacket]
 	wakeups     timingWheel[*Device]
-	freePackets []*packet
-	duePackets  []*packet
+	freeBuffers []*packetBuffer
+	duePackets  []uplinkPacket
 	dueDevices  []*Device
 }
 
@@ -112,8 +117,8 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 				continue
 			}
 			if transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data)); transit.Copies > 0 {
-				p := l.allocatePacket()
-				p.size, p.copies = copy(p.data[:], datagram.Data), transit.Copies
+				buffer := l.allocateBuffer()
+				p := packet{buffer, copy(buffer[:], datagram.Data), transit.Copies}
 				modem.device.queueDownlink(downlinkPacket{transit.Arrival, address, p})
 				l.scheduleWakeup(modem.device, transit.Arrival, tick)
 			}
@@ -130,8 +135,8 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 		for range p.copies {
 			l.socket.Send(&p.route, p.data[:p.size])
 		}
+		l.freeBuffer(p.data)
 	}
-	l.freePackets = append(l.freePackets, l.duePackets...)
 	if errorCount := l.socket.Flush(); errorCount > 0 {
 		return fmt.Errorf("the kernel refused to send %d datagrams to the nodes", errorCount)
 	}
@@ -149,15 +154,17 @@ func (l *loop) scheduleWakeup(device *Device, eventTime, earliestTick media.Inst
 	}
 }
 
-func (l *loop) allocatePacket() *packet {
-	last := len(l.freePackets) - 1
+func (l *loop) allocateBuffer() *packetBuffer {
+	last := len(l.freeBuffers) - 1
 	if last < 0 {
-		return new(packet)
+		return new(packetBuffer)
 	}
-	p := l.freePackets[last]
-	l.freePackets = l.freePackets[:last]
-	return p
+	buffer := l.freeBuffers[last]
+	l.freeBuffers = l.freeBuffers[:last]
+	return buffer
 }
+
+func (l *loop) freeBuffer(buffer *packetBuffer) { l.freeBuffers = append(l.freeBuffers, buffer) }
 
 // allocateAddress returns an unused source address and routes its downlink to m.
 func (l *loop) allocateAddress(m *modem) sourceAddress {

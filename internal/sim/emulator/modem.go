@@ -30,9 +30,9 @@ type retiredAddress struct {
 	expiry  media.Instant
 }
 
-// send puts p, which the agent addressed to namedAddress, on the uplink. It reports whether p will
-// reach a node.
-func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
+// send puts size bytes of buffer, which the agent addressed to namedAddress, on the uplink. It
+// reports whether they will reach a node, in which case it keeps buffer.
+func (m *modem) send(now media.Instant, buffer *packetBuffer, size int, namedAddress string) bool {
 	loop := m.device.loop
 	if count := m.path.AddressCount(now); count != m.addressCount {
 		m.addressCount = count
@@ -44,12 +44,11 @@ func (m *modem) send(now media.Instant, p *packet, namedAddress string) bool {
 		node := loop.emulator.chooseNode(namedAddress, m.random)
 		m.route, m.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(m.current)), node.IsValid()
 	}
-	transit := m.path.SendUplink(now, p.size)
+	transit := m.path.SendUplink(now, size)
 	if transit.Copies == 0 || !m.hasRoute {
 		return false
 	}
-	p.route, p.copies = m.route, transit.Copies
-	loop.uplink.add(roundUpToTick(transit.Arrival), p)
+	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, m.route})
 	return true
 }
 

@@ -27,7 +27,7 @@ type schedule struct {
 type downlinkPacket struct {
 	arrival media.Instant
 	address sourceAddress
-	*packet
+	packet
 }
 
 func (s *schedule) queueDownlink(p downlinkPacket) {
@@ -66,7 +66,7 @@ func (d *Device) deliverDownlink(tick media.Instant) {
 		if modem := d.loop.modems[p.address]; modem != nil {
 			d.handlePacket(tick, modem.index, p.packet)
 		}
-		d.loop.freePackets = append(d.loop.freePackets, p.packet)
+		d.loop.freeBuffer(p.data)
 	}
 	d.downlink = slices.Delete(d.downlink, 0, count)
 }
