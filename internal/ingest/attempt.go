@@ -66,7 +66,7 @@ func (c *camera) advanceAttempts() media.Instant {
 
 // decideAttempt grants or refuses a, or leaves it waiting.
 func (c *camera) decideAttempt(a *attempt) {
-	owners, hello := c.shard.config.Ownership, a.handshake.Hello
+	owners, hello := c.shard.ownership, a.handshake.Hello
 	switch record, exists := owners.Lookup(c.id); {
 	case !exists:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})

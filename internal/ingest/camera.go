@@ -47,6 +47,7 @@ func (s *shard) getOrAddCamera(id media.CameraID) *camera {
 	if c == nil {
 		c = &camera{shard: s, id: id, helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond)}
 		s.cameras[id], s.cameraList = c, append(s.cameraList, c)
+		s.locateRouteEntry(id).isValid = false
 	}
 	return c
 }
@@ -154,12 +155,12 @@ func (c *camera) applyPolicy() {
 		return
 	}
 	s := c.shard
-	if record, _ := s.config.Ownership.Lookup(c.id); !c.session.matchesRecord(record) {
+	if record, _ := s.ownership.Lookup(c.id); !c.session.matchesRecord(record) {
 		c.endSession()
 		return
 	}
 	isWatched := s.config.Viewers.IsWatched(c.id)
 	c.isShed = !isWatched && s.shedder.shedsCamera(c.id)
 	c.session.receiver.SetWatched(isWatched)
-	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill() || !s.config.Ownership.AcceptsBackfill(c.id))
+	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill() || !s.ownership.AcceptsBackfill(c.id))
 }

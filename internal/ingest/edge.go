@@ -76,23 +76,24 @@ func (s *shard) handleDatagram(d *datagram) {
 		s.metrics.countDrops(dropMalformed, 1)
 		return
 	}
-	record, _ := s.config.Ownership.Lookup(d.header.Camera)
-	switch handler, self := s.peers.chooseHandler(record), s.peers.self.Node; {
+	entry := s.getRouteEntry(d.header.Camera)
+	switch handler, self := entry.handler, s.peers.self.Node; {
 	case handler == 0 || handler != self && d.route.edge != self:
 		s.metrics.countDrops(dropNoOwner, 1)
 	case handler != self:
 		s.relay(handler, mesh.KindUplink, d)
 	case d.header.Type == wire.TypeData:
-		s.handleData(d, record)
+		s.handleData(d, entry.camera)
 	case d.header.Type == wire.TypeHello:
-		s.handleHello(d, record)
+		s.handleHello(d)
 	default:
 		s.metrics.countDrops(dropMalformed, 1)
 	}
 }
 
-func (s *shard) handleData(d *datagram, record *ownership.Record) {
-	if c := s.cameras[d.header.Camera]; c == nil || !c.handleData(d) {
+func (s *shard) handleData(d *datagram, c *camera) {
+	if c == nil || !c.handleData(d) {
+		record, _ := s.ownership.Lookup(d.header.Camera)
 		s.metrics.countDrops(dropUnknownSession, 1)
 		s.sendReset(d, wire.ResetUnknownSession, s.getToken(record))
 	}

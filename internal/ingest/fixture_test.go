@@ -80,13 +80,13 @@ func newFixture(t *testing.T) *fixture {
 	f.assignPair(ownerIndex, replicaIndex)
 	for index, m := range f.meshes.Meshes {
 		service, err := New(Config{
-			ListenAddress: "127.0.0.1:0", ClusterKey: clusterKey, Mesh: m, Ownership: fakeNode{f, index}, Viewers: fakeNode{f, index},
+			ListenAddress: "127.0.0.1:0", ClusterKey: clusterKey, Mesh: m, Viewers: fakeNode{f, index},
 			GetAddresses: func() []string { return nil }, ReorderBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var group sync.WaitGroup
-		group.Go(func() { assert.NoError(t, service.Run(ctx)) })
+		group.Go(func() { assert.NoError(t, service.Run(ctx, fakeNode{f, index})) })
 		t.Cleanup(func() {
 			cancel()
 			group.Wait()
@@ -101,6 +101,9 @@ func (f *fixture) editRecord(edit func(*ownership.Record)) {
 	record := *f.record.Load()
 	edit(&record)
 	f.record.Store(&record)
+	for _, service := range f.services {
+		service.HandleRecord(testCamera)
+	}
 }
 
 func (f *fixture) assignPair(owner, replica int) {

@@ -44,7 +44,8 @@ func (s *shard) getToken(record *ownership.Record) wire.Token {
 }
 
 // handleHello does the checks that need no public-key operation, and queues the Hello for the rest.
-func (s *shard) handleHello(d *datagram, record *ownership.Record) {
+func (s *shard) handleHello(d *datagram) {
+	record, _ := s.ownership.Lookup(d.header.Camera)
 	if record == nil || !wire.VerifyHelloMAC(d.data, record.PublicKey) {
 		s.queueHello(d, nil, s.strangerLimit.Allow())
 		return
@@ -100,7 +101,7 @@ func (s *shard) readQueuedHellos() {
 // refuseStranger tells an agent with another key than the camera's why it is refused. It keeps no state.
 func (s *shard) refuseStranger(hello *datagram, handshake *wire.Handshake) {
 	refusal := wire.RefusalWrongKey
-	if record, exists := s.config.Ownership.Lookup(hello.header.Camera); !exists {
+	if record, exists := s.ownership.Lookup(hello.header.Camera); !exists {
 		refusal = wire.RefusalUnknownCamera
 	} else if record.PublicKey == handshake.PublicKey {
 		s.metrics.countDrops(dropUnauthenticated, 1)

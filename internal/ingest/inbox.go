@@ -17,6 +17,7 @@ const (
 	eventDurable eventKind = iota
 	eventDropped
 	eventEpochEnd
+	eventRecord
 )
 
 // event is a callback from ownership.

@@ -48,7 +48,6 @@ type Config struct {
 	ListenAddress string
 	ClusterKey    wire.PrivateKey
 	Mesh          *mesh.Mesh
-	Ownership     Ownership
 	Viewers       Viewers
 	// GetAddresses returns the ingest addresses that agents should know.
 	GetAddresses func() []string
@@ -61,6 +60,7 @@ type Config struct {
 // Service is one node's edge, and the sessions of the cameras that it owns.
 type Service struct {
 	config    Config
+	ownership Ownership
 	responder *wire.Responder
 	budget    *bond.Budget
 	metrics   *metrics
@@ -107,10 +107,17 @@ func (s *Service) HandleEpochEnd(camera media.CameraID, epoch media.Epoch) {
 	s.getShard(camera).inbox.pushEvent(event{kind: eventEpochEnd, camera: camera, epoch: epoch})
 }
 
+// HandleRecord reports that the camera's ownership record has changed. It does not block.
+func (s *Service) HandleRecord(camera media.CameraID) {
+	s.getShard(camera).inbox.pushEvent(event{kind: eventRecord, camera: camera})
+}
+
 func (s *Service) getShard(camera media.CameraID) *shard { return s.shards[camera%shardCount] }
 
-// Run polls the shards until ctx ends.
-func (s *Service) Run(ctx context.Context) error {
+// Run polls the shards until ctx ends. owners is not part of Config because it is built with this
+// Service's Handle methods as its callbacks.
+func (s *Service) Run(ctx context.Context, owners Ownership) error {
+	s.ownership = owners
 	var meanWork time.Duration
 	for ctx.Err() == nil {
 		startedAt := media.Now()

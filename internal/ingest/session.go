@@ -76,7 +76,7 @@ func (s *session) submitFrame(delivery media.Delivery) {
 	c := s.camera
 	err := s.prepareFrame(&delivery)
 	if err == nil {
-		err = c.shard.config.Ownership.Submit(s.grant.Epoch, delivery)
+		err = c.shard.ownership.Submit(s.grant.Epoch, delivery)
 	}
 	switch {
 	case err == nil:

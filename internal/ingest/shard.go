@@ -30,6 +30,7 @@ type shard struct {
 	cameras  map[media.CameraID]*camera
 	// cameraList holds the values of cameras, for a fast scan of their deadlines.
 	cameraList []*camera
+	routeCache [routeCacheSize]routeEntry
 
 	tokenKey      [32]byte
 	queuedHellos  []queuedHello
@@ -59,11 +60,13 @@ func (s *shard) poll() {
 	defer s.mutex.Unlock()
 	startedAt := media.Now()
 	s.now, s.queueDelay = startedAt, 0
-	s.peers = peerView{s.config.Mesh.Self(), s.config.Mesh.Peers()}
+	s.refreshPeers()
 
 	input := s.inbox.swap()
 	for _, e := range input.events {
-		if c := s.cameras[e.camera]; c != nil {
+		if e.kind == eventRecord {
+			s.locateRouteEntry(e.camera).isValid = false
+		} else if c := s.cameras[e.camera]; c != nil {
 			c.handleEvent(e)
 		}
 	}

@@ -87,30 +87,9 @@ func (n *node) buildFanout() (err error) {
 	return nil
 }
 
-// buildOwnership can refer to ingest before it exists: no record names this new process yet.
-func (n *node) buildOwnership() (err error) {
-	n.ownership, err = ownership.New(ownership.Config{
-		Control: n.cluster.Store(), Mesh: n.mesh, Store: n.store, MemoryLimitBytes: n.budget.replication, GetHealth: n.getHealth,
-		OnRecord: func(record *ownership.Record) { n.hub.SetRoute(record.Camera, record.Epoch, record.Owner.Node) },
-		OnDurable: func(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
-			n.ingest.HandleDurable(camera, epoch, frames)
-		},
-		OnDropped: func(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
-			n.ingest.HandleDropped(camera, epoch, frames)
-		},
-		OnEpochEnd: func(camera media.CameraID, epoch media.Epoch) { n.ingest.HandleEpochEnd(camera, epoch) },
-		Publish:    n.hub.Publish, IsWatched: n.hub.IsWatched, Logger: n.logger, Registerer: n.registry,
-	})
-	if err != nil {
-		return err
-	}
-	n.addComponent("ownership", n.ownership.Run)
-	return nil
-}
-
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
-		ListenAddress: n.settings.Ingest.Listen, ClusterKey: n.getClusterKey(), Mesh: n.mesh, Ownership: n.ownership, Viewers: n.hub,
+		ListenAddress: n.settings.Ingest.Listen, ClusterKey: n.getClusterKey(), Mesh: n.mesh, Viewers: n.hub,
 		GetAddresses: n.getIngestAddresses, ReorderBytes: n.budget.reorder, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -118,8 +97,25 @@ func (n *node) buildIngest() (err error) {
 	}
 	n.directory = ingest.NewDirectory(n.ingest, n.settings.StateDirectory)
 	n.addCleanup(n.ingest.Close)
-	n.addComponent("ingest", n.ingest.Run)
 	n.addComponent("camera directory", n.directory.Run)
+	return nil
+}
+
+func (n *node) buildOwnership() (err error) {
+	n.ownership, err = ownership.New(ownership.Config{
+		Control: n.cluster.Store(), Mesh: n.mesh, Store: n.store, MemoryLimitBytes: n.budget.replication, GetHealth: n.getHealth,
+		OnRecord: func(record *ownership.Record) {
+			n.hub.SetRoute(record.Camera, record.Epoch, record.Owner.Node)
+			n.ingest.HandleRecord(record.Camera)
+		},
+		OnDurable: n.ingest.HandleDurable, OnDropped: n.ingest.HandleDropped, OnEpochEnd: n.ingest.HandleEpochEnd,
+		Publish: n.hub.Publish, IsWatched: n.hub.IsWatched, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addComponent("ownership", n.ownership.Run)
+	n.addComponent("ingest", func(ctx context.Context) error { return n.ingest.Run(ctx, n.ownership) })
 	return nil
 }
 

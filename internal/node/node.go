@@ -68,7 +68,7 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	n.addCloser(n.cluster.Close)
-	for _, build := range []func() error{n.buildMesh, n.buildStore, n.buildFanout, n.buildOwnership, n.buildIngest, n.buildRecording, n.buildAPI} {
+	for _, build := range []func() error{n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildRecording, n.buildAPI} {
 		if err := build(); err != nil {
 			return err
 		}
