@@ -1,12 +1,9 @@
 package ingest
 
 import (
-	"context"
 	"crypto/rand"
 	"log/slog"
 	"net/netip"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,15 +15,8 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-const (
-	// shardCount is part of the relay format: a batch goes to the shard with the sender's index.
-	shardCount = 4
-	// pollInterval trades delay against wake-ups and system calls. See journal/ingest-cost.md.
-	pollInterval = 4 * time.Millisecond
-	// idlePollInterval applies after idleTimeout without a datagram.
-	idlePollInterval = 20 * time.Millisecond
-	idleTimeout      = 5 * time.Second
-)
+// shardCount is part of the relay format: a batch goes to the shard with the sender's index.
+const shardCount = 4
 
 // Ownership is the part of ownership.Service that ingest uses.
 type Ownership interface {
@@ -113,43 +103,6 @@ func (s *Service) HandleRecord(camera media.CameraID) {
 }
 
 func (s *Service) getShard(camera media.CameraID) *shard { return s.shards[camera%shardCount] }
-
-// Run polls the shards until ctx ends. owners is not part of Config because it is built with this
-// Service's Handle methods as its callbacks.
-func (s *Service) Run(ctx context.Context, owners Ownership) error {
-	s.ownership = owners
-	var meanWork time.Duration
-	for ctx.Err() == nil {
-		startedAt := media.Now()
-		s.pollShards(meanWork > pollInterval/2)
-		s.config.Mesh.Flush()
-
-		interval := idlePollInterval
-		var work, queueDelay time.Duration
-		for _, sh := range s.shards {
-			work, queueDelay = work+sh.pollDuration, max(queueDelay, sh.queueDelay)
-			if startedAt.Sub(sh.lastDatagramAt) < idleTimeout {
-				interval = pollInterval
-			}
-		}
-		meanWork += (work - meanWork) / 8
-		s.shedder.observe(startedAt, queueDelay)
-		time.Sleep(startedAt.Add(interval).Sub(media.Now()))
-	}
-	return nil
-}
-
-func (s *Service) pollShards(inParallel bool) {
-	var group sync.WaitGroup
-	for index, sh := range s.shards {
-		if inParallel && index < shardCount-1 {
-			group.Go(sh.poll)
-		} else {
-			sh.poll()
-		}
-	}
-	group.Wait()
-}
 
 // Close releases the ingest port. Run must have returned.
 func (s *Service) Close() {

@@ -113,8 +113,8 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 	var s shedder
 	var now media.Instant
 	observeFor := func(duration time.Duration, delays ...time.Duration) (shedCount int) {
-		for index := range int(duration / pollInterval) {
-			now = now.Add(pollInterval)
+		for index := range int(duration / minPollInterval) {
+			now = now.Add(minPollInterval)
 			s.observe(now, delays[index%len(delays)])
 		}
 		for camera := range media.CameraID(100) {

@@ -39,8 +39,8 @@ type shard struct {
 	datagram      [wire.MaxDatagramSize]byte
 
 	// Run reads these between polls.
-	lastDatagramAt media.Instant
-	pollDuration   time.Duration
+	datagramCount int
+	pollDuration  time.Duration
 	// queueDelay is the longest time that a datagram of the last poll waited in the cluster.
 	queueDelay time.Duration
 }
@@ -59,7 +59,7 @@ func (s *shard) poll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	startedAt := media.Now()
-	s.now, s.queueDelay = startedAt, 0
+	s.now, s.datagramCount, s.queueDelay = startedAt, 0, 0
 	s.refreshPeers()
 
 	input := s.inbox.swap()

@@ -10,7 +10,7 @@ import (
 const (
 	shedWindow = 200 * time.Millisecond
 	// overloadDelay is the queue delay that, if no poll of a window stays below it, means overload.
-	overloadDelay = 30 * time.Millisecond
+	overloadDelay = 60 * time.Millisecond
 	// Levels up to backfillLevels pause backfill. Each further level sheds 1% of unwatched cameras.
 	backfillLevels = 16
 	maxShedLevel   = backfillLevels + 100
