@@ -98,6 +98,7 @@ func TestParseTraceAcceptsSpreadsheetForms(t *testing.T) {
 	expected := &TraceSeries{Ends: []time.Duration{time.Second, 3 * time.Second, 5 * time.Second}, Kbps: []float64{100, 0, 200}, MeanKbps: 100}
 	for _, text := range []string{
 		"time_ms,uplink_kbps\n0,100\n1000,0\n3000,200\n",
+		"Time ms,Uplink kbps\r0,100\r1000,0\r3000,200",
 		"Drive 7\r\n\r\nTime_ms; Uplink_kbps;\r\n500;100;\r\n;;\r\n1500;0;\r\n3500;200;",
 		"uplink_kbps\ttime_ms\n\"100\"\t0\n0\t1000\n200.0\t3000\n\n",
 	} {

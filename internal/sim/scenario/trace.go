@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -74,8 +73,9 @@ func LoadTrace(path string) (*TraceSeries, error) {
 // ParseTrace decodes CSV text with the columns time_ms and uplink_kbps. Each rate holds until the
 // next row, and the last for as long as the one before it.
 func ParseTrace(text []byte) (*TraceSeries, error) {
+	lines := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
 	for _, separator := range ",;\t" {
-		reader := csv.NewReader(bytes.NewReader(text))
+		reader := csv.NewReader(strings.NewReader(lines))
 		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = separator, -1, true
 		for record, err := reader.Read(); err == nil; record, err = reader.Read() {
 			timeColumn, rateColumn := findColumn(record, timeColumnName), findColumn(record, rateColumnName)
@@ -88,7 +88,9 @@ func ParseTrace(text []byte) (*TraceSeries, error) {
 }
 
 func findColumn(header []string, name string) int {
-	return slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
+	return slices.IndexFunc(header, func(cell string) bool {
+		return strings.EqualFold(strings.Join(strings.Fields(cell), "_"), name)
+	})
 }
 
 func isBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells, "")) == "" }

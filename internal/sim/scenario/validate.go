@@ -147,7 +147,7 @@ func (v *validator) checkPath(prefix string, path Path) {
 }
 
 func (v *validator) checkViewerGroup(prefix string, group ViewerGroup) {
-	v.checkBetween(prefix+"count", float64(group.Count), 1, maxViewers)
+	v.checkBetween(prefix+"count", float64(group.Count), 0, maxViewers)
 	v.checkBetween(prefix+"feeds", float64(group.Feeds), 1, maxFeeds)
 	v.checkBetween(prefix+"zipf_s", group.ZipfS, 0, 50)
 	if group.SwitchInterval != 0 {
@@ -159,7 +159,7 @@ func (v *validator) checkViewerGroup(prefix string, group ViewerGroup) {
 }
 
 func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
-	v.checkBetween(prefix+"at_s", float64(event.At), 0, float64(s.Duration))
+	v.checkBetween(prefix+"at_s", float64(event.At), 0, float64(s.Duration+s.Drain))
 	v.checkBetween(prefix+"count", float64(event.Count), 0, maxViewers)
 	pathCount := 0
 	var groupNames []string
