@@ -76,6 +76,7 @@ export class Tile {
     const timeText = picture ? (mark === "live" ? formatTime : formatDateTime)(picture.time) : "";
     if (this.element.dataset.mark !== mark) this.element.dataset.mark = mark;
     this.element.classList.toggle("has-warning", warning !== "");
+    this.element.classList.toggle("has-picture", picture !== undefined);
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
     setText(this.#mark, mark);
     setText(this.#name, this.#model.directory.getName(this.#cameraId));

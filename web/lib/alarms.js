@@ -1,5 +1,5 @@
 import { pollRepeatedly } from "./async.js";
-import { setClusterTime } from "./clock.js";
+import { adjustClusterTime, readClock } from "./clock.js";
 import { createElement } from "./dom.js";
 import { createIcon } from "./icons.js";
 import { learnAddresses, requestJSON } from "./request.js";
@@ -16,10 +16,11 @@ export function createAlarmBanner() {
     banner.replaceChildren(...messages.map((message) => createElement("p", {}, createIcon("warning"), createElement("span", {}, message))));
   };
   pollRepeatedly(async () => {
+    const requestedAt = readClock();
     /** @type {{alarms: {message: string}[] | null, addresses: string[], time: string}} */
     const { alarms, addresses, time } = await requestJSON("GET", "/alarms");
     learnAddresses(addresses);
-    setClusterTime(Date.parse(time));
+    adjustClusterTime(Date.parse(time), requestedAt);
     showMessages((alarms ?? []).map((alarm) => alarm.message));
   }, { getIntervalMs: () => POLL_INTERVAL_MS, onError: () => showMessages([UNREACHABLE_MESSAGE]) });
   return banner;

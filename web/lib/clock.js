@@ -23,7 +23,11 @@ export function getClusterTime() {
   return readClock() + clusterOffset;
 }
 
-/** @param {number} time The cluster's current time in Unix milliseconds. */
-export function setClusterTime(time) {
-  clusterOffset = time - readClock();
+/**
+ * Moves the estimate of cluster time as little as a response requires, so a slow one does no harm.
+ * @param {number} time The cluster time in the response that has just arrived, in Unix milliseconds.
+ * @param {number} requestedAt The value of readClock() when its request was sent.
+ */
+export function adjustClusterTime(time, requestedAt) {
+  clusterOffset = Math.min(Math.max(clusterOffset, time - readClock()), time - requestedAt);
 }

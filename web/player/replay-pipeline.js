@@ -5,6 +5,8 @@ const DECODE_AHEAD_COUNT = 2;
 const MAX_DECODER_QUEUE_SIZE = 3;
 /** Decoding that lags the position by more than this skips to the last keyframe that is due. */
 const MAX_LAG_MS = 500;
+/** A due picture is shown after this time even if the footage ends with it or the decoder lags. */
+const SUCCESSOR_TIMEOUT_MS = 300;
 
 /** Shows the last recorded picture at or before a position that only moves forward. */
 export class ReplayPipeline {
@@ -15,6 +17,7 @@ export class ReplayPipeline {
   #encoded = [];
   /** @type {import("./decoder.js").DecodedPicture[]} In presentation order. */
   #decoded = [];
+  #successorTimer = 0;
 
   /**
    * @param {import("./renderer.js").Renderer} renderer
@@ -44,14 +47,27 @@ export class ReplayPipeline {
   setPosition(position) {
     this.#position = position;
     const dueCount = this.#decoded.findLastIndex(({ picture }) => picture.time <= position) + 1;
-    for (const decoded of this.#decoded.splice(0, dueCount)) this.#renderer.showPicture(decoded);
+    if (dueCount > 0) {
+      for (const { image } of this.#decoded.splice(0, dueCount - 1)) image.close();
+      // Only its successor proves a picture to be the one at the position, and not one on the way there.
+      if (this.#decoded.length > 1) this.#showFirstPicture();
+      else this.#successorTimer ||= setTimeout(() => this.#showFirstPicture(), SUCCESSOR_TIMEOUT_MS);
+    }
     this.#decodeAhead();
   }
 
   close() {
+    clearTimeout(this.#successorTimer);
     this.#encoded = [];
     this.#decoder.reset();
     for (const { image } of this.#decoded.splice(0)) image.close();
+  }
+
+  #showFirstPicture() {
+    clearTimeout(this.#successorTimer);
+    this.#successorTimer = 0;
+    const [first] = this.#decoded.splice(0, 1);
+    this.#renderer.showPicture(first);
   }
 
   #decodeAhead() {

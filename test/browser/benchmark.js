@@ -1,0 +1,120 @@
+// Measures the console in Chromium against a local cluster and prints one JSON line per result.
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [--minutes 10]
+import { readFile } from "node:fs/promises";
+import { setTimeout } from "node:timers/promises";
+import { parseArgs } from "node:util";
+import { encodeVideo, watchBarcodes, writeFrames } from "./harness/barcode-video.js";
+import { launchBrowser, openPage, signInWithLink } from "./harness/browser.js";
+import { Cluster } from "./harness/cluster.js";
+import { Tile } from "./harness/tile.js";
+
+const CLICK_COUNT = 100;
+const WALL_FEED_COUNT = 9;
+const MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
+
+function printResult(name, samplesMs, details) {
+  const sorted = samplesMs.toSorted((first, second) => first - second);
+  const getPercentile = (share) => Math.round(sorted[Math.ceil(share * sorted.length) - 1]);
+  console.log(JSON.stringify({ name, count: sorted.length, p50_ms: getPercentile(0.5), p99_ms: getPercentile(0.99), max_ms: getPercentile(1), ...details }));
+}
+
+/** Returns the time from the mouse release of a click to the display refresh after the next picture. */
+async function timeClick(page, click) {
+  const timer = await page.evaluateHandle(() => ({
+    duration: new Promise((resolve) => document.addEventListener("click", ({ timeStamp }) => {
+      document.addEventListener("picture", () => requestAnimationFrame(() => resolve(performance.now() - timeStamp)), { once: true });
+    }, { once: true })),
+  }));
+  await click();
+  return timer.evaluate(({ duration }) => duration);
+}
+
+/** Returns the console's upper bound on the age of each picture that is drawn within durationMs. */
+function collectAgeBounds(page, durationMs) {
+  return page.evaluate(async (duration) => {
+    const { readClock } = await import("/lib/clock.js");
+    const ages = [];
+    const signal = AbortSignal.timeout(duration);
+    document.addEventListener("picture", ({ detail }) => ages.push(readClock() - detail.earliestCapture), { signal });
+    await new Promise((resolve) => window.setTimeout(resolve, duration));
+    return ages;
+  }, durationMs);
+}
+
+/** Returns the proportional set size of all of the browser's processes. */
+async function readMemoryMiB(browser) {
+  const session = await browser.newBrowserCDPSession();
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  await session.detach();
+  const summaries = await Promise.all(processInfo.map(({ id }) => readFile(`/proc/${id}/smaps_rollup`, "utf8")));
+  return Math.round(summaries.reduce((total, summary) => total + Number(/^Pss:\s+(\d+)/m.exec(summary)[1]), 0) / 1024);
+}
+
+async function measureJoin({ cluster, page }) {
+  await signInWithLink(page, cluster);
+  const samples = [];
+  for (let index = 0; index < CLICK_COUNT; index++) {
+    const row = page.getByRole("option", { name: `720p ${index % WALL_FEED_COUNT} Live` });
+    samples.push(await timeClick(page, () => row.click()));
+    await row.click();
+    // Each camera then stays unwatched for over 3 s, so its node must subscribe to the owner again.
+    await setTimeout(300);
+  }
+  printResult("click to first picture, 720p", samples);
+}
+
+async function measureDelay({ cluster, page, video }) {
+  const { cameraId, agent } = await cluster.startAgent("encoder", "--source", "-");
+  await signInWithLink(page, cluster, `/?cameras=${cameraId}`);
+  const tile = new Tile(page, cameraId);
+  const [outputTimes, appearances] = await Promise.all([writeFrames(video, agent.stdin), tile.waitForMark("live").then(() => watchBarcodes(tile, 25_000))]);
+  printResult("encoder output to screen, 720p, loopback link", appearances.map(({ index, time }) => time - outputTimes[index]));
+
+  await page.goto(`${cluster.addresses[0]}/?cameras=1`);
+  await new Tile(page, 1).waitForMotion();
+  printResult("upper bound on capture to draw, 360p, three emulated modems", await collectAgeBounds(page, 15_000));
+}
+
+async function measureSeek({ cluster, page, cameraIds }) {
+  await signInWithLink(page, cluster, `/?cameras=${cameraIds[0]}`);
+  await new Tile(page, cameraIds[0]).waitForMark("live");
+  await setTimeout(10_000);
+  await page.keyboard.press("Space");
+  const { x, y, width } = await page.locator(".timeline-ranges > [data-recording=saved]").first().boundingBox();
+  const samples = [];
+  for (let index = 0; index < CLICK_COUNT; index++) {
+    const share = 0.05 + 0.9 * (index * Math.SQRT2 % 1);
+    samples.push(await timeClick(page, () => page.mouse.click(x + share * width, y + 5)));
+  }
+  printResult("seek, 720p", samples);
+}
+
+async function measureWall({ cluster, browser, page, cameraIds, minuteCount }) {
+  await signInWithLink(page, cluster, `/?cameras=${cameraIds}`);
+  for (const cameraId of cameraIds) await new Tile(page, cameraId).waitForMotion();
+  for (let minute = 1; minute <= minuteCount; minute++) {
+    const ages = await collectAgeBounds(page, 60_000);
+    const details = { minute, pictures_per_feed_second: Math.round(ages.length / 60 / cameraIds.length), memory_mib: await readMemoryMiB(browser) };
+    printResult("upper bound on capture to draw, nine 720p feeds", ages, details);
+  }
+}
+
+const { positionals, values } = parseArgs({ allowPositionals: true, options: { minutes: { type: "string", default: "10" } } });
+const names = positionals.length > 0 ? positionals : ["join", "delay", "seek"];
+const unknownName = names.find((name) => !(name in MEASUREMENTS));
+if (unknownName) throw new Error(`measurement "${unknownName}" is not one of ${Object.keys(MEASUREMENTS).join(", ")}`);
+
+const cluster = await Cluster.start();
+const browser = await launchBrowser();
+try {
+  const video = await encodeVideo(cluster.directory);
+  const cameraIds = [];
+  for (let index = 0; index < WALL_FEED_COUNT; index++) cameraIds.push((await cluster.startAgent(`720p ${index}`, "--source", video, "--loop")).cameraId);
+  for (const name of names) {
+    const page = await openPage(browser, { viewport: { width: 1920, height: 1080 } });
+    await MEASUREMENTS[name]({ cluster, browser, page, video, cameraIds, minuteCount: Number(values.minutes) });
+    await page.context().close();
+  }
+} finally {
+  await Promise.all([browser.close(), cluster.stop()]);
+}

@@ -1,0 +1,53 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { setTimeout } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+const TIMEOUT_MS = 60_000;
+const POLL_INTERVAL_MS = 50;
+
+/** Starts the browser that $CHROMIUM names, or else the one on PATH. */
+export function launchBrowser(flags = []) {
+  const candidates = process.env.PATH.split(delimiter).flatMap((directory) =>
+    ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)));
+  const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
+  assert.ok(executablePath, "chromium is not on PATH; install it or set CHROMIUM");
+  return chromium.launch({ executablePath, args: ["--disable-gpu", ...flags] });
+}
+
+/** Opens a page in a new profile. page.errors collects its uncaught exceptions. */
+export async function openPage(browser, options = {}) {
+  const context = await browser.newContext({ viewport: { width: 1600, height: 900 }, locale: "en-US", timezoneId: "America/Chicago", ...options });
+  context.setDefaultTimeout(TIMEOUT_MS);
+  const page = await context.newPage();
+  page.errors = [];
+  page.on("pageerror", (error) => page.errors.push(error));
+  return page;
+}
+
+/** Like openPage, but the page closes with the test, which fails if a script threw. */
+export async function openTestPage(testContext, browser, options) {
+  const page = await openPage(browser, options);
+  testContext.after(async () => {
+    await page.context().close();
+    assert.deepEqual(page.errors, []);
+  });
+  return page;
+}
+
+/** Opens path on the first node, signed in as the administrator through a link. */
+export async function signInWithLink(page, cluster, path = "/") {
+  const { url } = await cluster.requestJSON("POST", "/sign-in-links", { lifetime_s: 600 });
+  await page.goto(cluster.addresses[0] + path + url.slice(url.indexOf("#")));
+  await page.getByRole("main").waitFor();
+}
+
+/** Polls until getValue returns a truthy value, and returns it. */
+export async function waitUntil(description, getValue) {
+  for (const deadline = performance.now() + TIMEOUT_MS; performance.now() < deadline; await setTimeout(POLL_INTERVAL_MS)) {
+    const value = await getValue();
+    if (value) return value;
+  }
+  assert.fail(`timed out waiting until ${description}`);
+}

@@ -1,0 +1,65 @@
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+
+const REPOSITORY_ROOT = new URL("../../..", import.meta.url);
+
+export const runCommand = promisify(execFile);
+
+/** Three node processes and six emulated cameras, "Unit 211" to "Unit 216", with IDs 1 to 6. */
+export class Cluster {
+  #child;
+  #lines;
+  #agents = [];
+
+  static async start() {
+    const cluster = new Cluster();
+    cluster.directory = await mkdtemp(join(tmpdir(), "fieldcam-browser-"));
+    cluster.binary = join(cluster.directory, "fieldcam");
+    await runCommand("go", ["build", "-o", cluster.directory, "./cmd/fieldcam", "./test/browser/testcluster"], { cwd: REPOSITORY_ROOT });
+    cluster.#child = spawn(join(cluster.directory, "testcluster"), [cluster.binary, cluster.directory], { stdio: ["pipe", "pipe", "inherit"] });
+    cluster.#lines = createInterface({ input: cluster.#child.stdout })[Symbol.asyncIterator]();
+    return Object.assign(cluster, await cluster.callMethod("getAccess"));
+  }
+
+  /** Calls a method of the testcluster command on the node or camera at index. */
+  async callMethod(method, index) {
+    this.#child.stdin.write(`${JSON.stringify({ method, index })}\n`);
+    const { value: line } = await this.#lines.next();
+    assert.ok(line, `testcluster exited during ${method}`);
+    const { result, error } = JSON.parse(line);
+    assert.equal(error, "");
+    return result;
+  }
+
+  /** Calls the HTTP API as the administrator. */
+  async requestJSON(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" };
+    const response = await fetch(`${this.addresses[0]}/api/v1${path}`, { method, headers, body: JSON.stringify(body) });
+    const text = await response.text();
+    assert.ok(response.ok, `${method} ${path}: ${text}`);
+    return text && JSON.parse(text);
+  }
+
+  /** Registers a camera and runs `fieldcam agent` for it. Returns the camera's ID and the process. */
+  async startAgent(name, ...flags) {
+    const { added: [camera] } = await this.requestJSON("POST", "/cameras", { cameras: [{ name, group: "agents" }] });
+    const keyFile = join(this.directory, `camera-${camera.id}.key`);
+    await writeFile(keyFile, camera.stream_key, { mode: 0o600 });
+    const agent = spawn(this.binary, ["agent", "--key-file", keyFile, "--spool-dir", join(this.directory, `spool-${camera.id}`), ...flags], { stdio: ["pipe", "ignore", "ignore"] });
+    this.#agents.push({ agent, exited: once(agent, "exit") });
+    return { cameraId: camera.id, agent };
+  }
+
+  async stop() {
+    for (const { agent } of this.#agents) agent.kill("SIGKILL");
+    this.#child.stdin.end();
+    await Promise.all([this.#child.exitCode ?? once(this.#child, "exit"), ...this.#agents.map(({ exited }) => exited)]);
+    await rm(this.directory, { recursive: true });
+  }
+}

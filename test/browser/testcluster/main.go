@@ -1,0 +1,140 @@
+// Command testcluster runs a local cluster with the demo's cameras for the browser tests. Its
+// arguments are the fieldcam binary and a temporary directory. It answers each JSON request on
+// standard input with one JSON line, and stops the cluster when standard input ends.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/demo"
+	"example.com/fieldcam/internal/sim/emulator"
+	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/test/agent/h264forms"
+)
+
+const requestTimeout = 2 * time.Minute
+
+type request struct {
+	Method string
+	// Index names a node or a camera.
+	Index int
+}
+
+type response struct {
+	Result any    `json:"result"`
+	Error  string `json:"error"`
+}
+
+type fixture struct {
+	directory string
+	cluster   *localcluster.Cluster
+	cameras   *emulator.Emulator
+	devices   []*emulator.Device
+}
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: testcluster BINARY DIRECTORY")
+	}
+	if err := runCluster(os.Args[1], os.Args[2]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func runCluster(binary, directory string) (err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	f := fixture{directory: directory}
+	f.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Directory: directory, PlainHTTP: true, Partitionable: true})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.cluster.Close()) }()
+	if f.cameras, f.devices, err = demo.AddCameras(ctx, f.cluster); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return f.cameras.Run(ctx, media.Now()) })
+	err = f.serveRequests(ctx)
+	cancel()
+	return errors.Join(err, group.Wait())
+}
+
+func (f *fixture) serveRequests(ctx context.Context) error {
+	for decoder := json.NewDecoder(os.Stdin); ; {
+		var next request
+		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		result, err := f.handleRequest(ctx, next)
+		answer := response{Result: result}
+		if err != nil {
+			answer.Error = err.Error()
+		}
+		if err := json.NewEncoder(os.Stdout).Encode(answer); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	switch r.Method {
+	case "getAccess":
+		config := f.cluster.ClientConfig()
+		return map[string]any{"addresses": config.Addresses, "token": config.Token}, nil
+	case "killNode":
+		f.cameras.SetNodeAvailable(r.Index, false)
+		return nil, f.cluster.Kill(r.Index)
+	case "pauseNode":
+		f.cameras.SetNodeAvailable(r.Index, false)
+		return nil, f.cluster.Pause(r.Index)
+	case "partitionNode":
+		return nil, f.cluster.Partition(r.Index)
+	case "restoreNode":
+		return nil, f.restoreNode(ctx, r.Index)
+	case "cutLinks", "restoreLinks":
+		f.devices[r.Index].SetLinksCut(r.Method == "cutLinks")
+		return nil, nil
+	case "generateForms":
+		return f.generateForms(ctx)
+	default:
+		return nil, fmt.Errorf("method %q is unknown", r.Method)
+	}
+}
+
+// generateForms returns the path of each H.264 form's clip, by name.
+func (f *fixture) generateForms(ctx context.Context) (paths map[string]string, err error) {
+	paths = map[string]string{}
+	for _, form := range h264forms.Forms {
+		if paths[form.Name], err = form.Generate(ctx, f.directory); err != nil {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+func (f *fixture) restoreNode(ctx context.Context, index int) error {
+	err := errors.Join(f.cluster.Heal(index), f.cluster.Resume(index))
+	if err == nil && f.cluster.PID(index) == 0 {
+		err = f.cluster.Restart(index, localcluster.DiskKeep)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.cameras.SetNodeAvailable(index, true)
+	return f.cluster.WaitUntilReady(ctx)
+}
