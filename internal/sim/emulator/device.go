@@ -68,7 +68,7 @@ func (d *Device) HasCaptureEnded() bool { return d.captureEnded.Load() }
 
 func (d *Device) estimatePacketRate() float64 {
 	settings := d.config.Plan.Encoder
-	return settings.FPS + settings.Kbps*1000/8/core.MaxDatagramSize
+	return float64(len(d.modems)*idlePacketsPerPath) + settings.FPS + settings.Kbps*1000/8/core.MaxDatagramSize
 }
 
 // advance does everything that is due at now.

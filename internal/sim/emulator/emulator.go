@@ -25,6 +25,8 @@ const (
 	// packetsPerLoop is the packet rate, per second, that occupies about a third of a core. A loop
 	// with that much slack catches up quickly after other processes have preempted it.
 	packetsPerLoop = 25_000
+	// idlePacketsPerPath is the packet rate that costs as much as a path's probes and timers.
+	idlePacketsPerPath = 15
 	// maxTicksPerWakeup applies to a fleet that needs several loops. It halves their context switches,
 	// and makes every other tick 1 ms late, which counts as lag.
 	maxTicksPerWakeup = 2
