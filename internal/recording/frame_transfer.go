@@ -87,17 +87,19 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readFromHolder calls visit for the requested frames until it returns false, and advances
-// request.Sequences past each. This node is read like any other: the connection is the read-ahead
-// buffer, and its timeout ends a read from a hung disk.
-func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, request *readRequest, visit func(media.Frame) bool) error {
+// readFromHolder calls visit for the first frameCount requested frames until it returns false, and
+// advances request.Sequences past each. This node is read like any other: the connection is the
+// read-ahead buffer, and its timeout ends a read from a hung disk.
+func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, request *readRequest, frameCount uint64, visit func(media.Frame) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	idleTimer := time.AfterFunc(diskQueryTimeout, cancel)
 	defer idleTimer.Stop()
-	return postToNode(ctx, s.config.Mesh, holder, readFramesName, encodeRequest(request), func(body io.Reader) error {
+	sent := *request
+	sent.Sequences.End = sent.Sequences.Start + media.Sequence(frameCount)
+	return postToNode(ctx, s.config.Mesh, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, transferBufferSize)
-		for request.Sequences.Len() > 0 {
+		for request.Sequences.Start < min(request.Sequences.End, sent.Sequences.End) {
 			frame, err := readFrame(reader)
 			if err != nil {
 				return fmt.Errorf("read sequence %d from node %d: %w", request.Sequences.Start, holder, err)

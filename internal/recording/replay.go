@@ -21,6 +21,11 @@ const (
 	firstRetryPause = 50 * time.Millisecond
 	// replaySlotTimeout is how long a replay waits for one of Config.MaxReplays to end.
 	replaySlotTimeout = 2 * time.Second
+	// A replay first reads startupFrameCount frames. It then waits up to maxStartupWait for other replays
+	// to get theirs, since reading at full speed would take the CPU that they need.
+	startupFrameCount   = 4
+	maxStartupWait      = 100 * time.Millisecond
+	startupPollInterval = 5 * time.Millisecond
 )
 
 // Replay yields the frames of camera within times in sequence order, starting at the keyframe at or
@@ -60,11 +65,13 @@ type replay struct {
 	// gaps are those not yet yielded, sorted by time.
 	gaps []Interval
 	// position is the time up to which the current span has been yielded.
-	position  media.Timestamp
-	isStopped bool
+	position              media.Timestamp
+	hasStarted, isStopped bool
 }
 
 func (r *replay) run(ctx context.Context) (err error) {
+	r.service.startingReplays.Add(1)
+	defer r.markStarted()
 	if r.coverage, r.gaps, err = r.service.fetchTimeline(ctx, r.camera, r.times); err != nil {
 		return err
 	}
@@ -78,6 +85,19 @@ func (r *replay) run(ctx context.Context) (err error) {
 	}
 	r.yieldGapsBefore(r.times.End)
 	return nil
+}
+
+func (r *replay) markStarted() {
+	if !r.hasStarted {
+		r.hasStarted = true
+		r.service.startingReplays.Add(-1)
+	}
+}
+
+func (r *replay) waitForStartingReplays() {
+	for start := time.Now(); r.service.startingReplays.Load() > 0 && time.Since(start) < maxStartupWait; {
+		time.Sleep(startupPollInterval)
+	}
 }
 
 func (r *replay) yieldItem(item Item) { r.isStopped = r.isStopped || !r.yield(item, nil) }
@@ -129,6 +149,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 	r.position = max(span.Time.Start, r.times.Start)
 	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
 	visit := func(frame media.Frame) bool {
+		r.markStarted() // before yield, which a slow client blocks
 		if start.IsKeyframe || frame.CaptureTime >= r.times.Start {
 			r.yieldGapsBefore(frame.CaptureTime)
 			r.yieldItem(Item{Frame: frame})
@@ -164,9 +185,14 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 
 // readFromAny tries holders in turn, and returns nil once one of them has delivered a frame.
 func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request *readRequest, visit func(media.Frame) bool) (err error) {
-	first := request.Sequences.Start
+	first, frameLimit := request.Sequences.Start, request.Sequences.Len()
+	if !r.hasStarted {
+		frameLimit = min(frameLimit, startupFrameCount)
+		defer r.waitForStartingReplays()
+		defer r.markStarted()
+	}
 	for _, holder := range holders {
-		if err = r.service.readFromHolder(ctx, holder, request, visit); err != nil && ctx.Err() == nil {
+		if err = r.service.readFromHolder(ctx, holder, request, frameLimit, visit); err != nil && ctx.Err() == nil {
 			r.service.metrics.holderErrors.Inc()
 		}
 		if request.Sequences.Start > first {

@@ -84,6 +84,8 @@ type Service struct {
 	replaySlots *semaphore.Weighted
 	exportSlots *semaphore.Weighted
 	metrics     *metrics
+	// startingReplays counts the replays that have not yet read their first frames.
+	startingReplays atomic.Int64
 	// latest is the result of the last comparison of inventories. It is never nil.
 	latest atomic.Pointer[clusterView]
 }

@@ -228,3 +228,22 @@ func TestDamagedMetadataIsRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestReadErrorDiscardsDataOnlyIfItIsAMediaError(t *testing.T) {
+	var readErr error
+	f := openFixture(t, Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") && op.Offset == 0 {
+			return readErr
+		}
+		return nil
+	}))})
+	stream := storetest.NewStream(1)
+	f.recordStreams(0, 20, stream)
+	for i, injected := range []error{syscall.ENOMEM, syscall.EIO} {
+		readErr = injected
+		_, err := f.readFrames(1, stream.Sequences(0, 20))
+		require.ErrorIs(t, err, injected)
+		require.NoError(t, f.disks[0].removeCorruptExtents())
+		require.Equal(t, media.SequenceSet{stream.Sequences(5*i, 20)}, f.Sequences(1))
+	}
+}

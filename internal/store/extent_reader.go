@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// maxReadGap is the largest distance between two extents that is read instead of skipped.
+const maxReadGap = 64 << 10
+
+// readPattern says how a reader trades memory for throughput.
+type readPattern struct {
+	// maxBytes limits how many adjacent extents one read covers.
+	maxBytes int64
+	// concurrency is the number of reads that are issued together.
+	concurrency int
+}
+
+// sequentialReads suits reading whole segments in file order.
+var sequentialReads = readPattern{maxBytes: 2 << 20, concurrency: 1}
+
+// extentVisitor receives the frames of one extent, or an error that wraps ErrCorrupt. An error that
+// it returns ends the iteration.
+type extentVisitor func(e extent, frames []media.Frame, corruption error) error
+
+// extentRead is one aligned read of extents that are adjacent in a file. Its buffer is reused.
+type extentRead struct {
+	extents []extent
+	buffer  []byte
+	err     error
+}
+
+// readExtents reads and verifies extents in the given order. The payloads are valid only during the
+// call of visit.
+func readExtents(file io.ReaderAt, extents []extent, pattern readPattern, visit extentVisitor) error {
+	reads := make([]extentRead, pattern.concurrency)
+	for len(extents) > 0 {
+		var group sync.WaitGroup
+		count := 0
+		for ; count < len(reads) && len(extents) > 0; count++ {
+			read := &reads[count]
+			read.extents, extents = splitAdjacent(extents, pattern.maxBytes)
+			if count > 0 {
+				group.Go(func() { read.fillBuffer(file) })
+			}
+		}
+		reads[0].fillBuffer(file)
+		group.Wait()
+		for i := range count {
+			if err := reads[i].visitExtents(file, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func splitAdjacent(extents []extent, maxBytes int64) (adjacent, rest []extent) {
+	count := 1
+	for ; count < len(extents); count++ {
+		gap := extents[count].offset - extents[count-1].endOffset()
+		if gap < 0 || gap > maxReadGap || extents[count].endOffset()-extents[0].offset > maxBytes {
+			break
+		}
+	}
+	return extents[:count], extents[count:]
+}
+
+func (r *extentRead) fillBuffer(file io.ReaderAt) {
+	start := alignDown(r.extents[0].offset)
+	requiredSize := r.extents[len(r.extents)-1].endOffset() - start
+	if alignUp(requiredSize) > int64(len(r.buffer)) {
+		r.buffer = allocateAligned(int(alignUp(requiredSize)), blockSize)
+	}
+	var size int
+	if size, r.err = file.ReadAt(r.buffer[:alignUp(requiredSize)], start); int64(size) >= requiredSize {
+		r.err = nil
+	}
+}
+
+func (r *extentRead) visitExtents(file io.ReaderAt, visit extentVisitor) error {
+	switch {
+	case r.err == nil:
+	case !isMediaError(r.err):
+		return r.err
+	case len(r.extents) == 1:
+		return visit(r.extents[0], nil, errors.Join(r.err, ErrCorrupt))
+	default:
+		// Reading each extent alone confines an unreadable sector to those that it belongs to.
+		return readExtents(file, r.extents, readPattern{concurrency: 1}, visit)
+	}
+	start := alignDown(r.extents[0].offset)
+	for _, e := range r.extents {
+		frames, corruption := e.parseFrames(r.buffer[e.offset-start : e.endOffset()-start])
+		if err := visit(e, frames, corruption); err != nil {
+			return err
+		}
+	}
+	return nil
+}
