@@ -141,7 +141,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for !c.IsSettled() && sleepFor(waiting, minRoundInterval) {
+	for !c.supervisor.converged.Load() && sleepFor(waiting, minRoundInterval) {
 		if c.isRemoved() {
 			return ErrRemoved
 		}

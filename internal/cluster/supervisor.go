@@ -34,6 +34,8 @@ type supervisor struct {
 	logger *slog.Logger
 	// settled is true while etcd has a leader and a complete set of voters.
 	settled atomic.Bool
+	// converged is also true if only nodes that are down could complete the set.
+	converged atomic.Bool
 }
 
 // run returns when ctx ends, or with ErrRemoved.
@@ -83,7 +85,10 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 		stepped, leaderErr = s.leader.performDuties(ctx, running, answers)
 		changed = changed || stepped
 	}
-	s.settled.Store(own.State != voters.MemberStored && isSettled(s.store.nodes.List(), answers))
+	nodes := slices.Clone(s.store.nodes.List())
+	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, answers))
+	nodes = slices.DeleteFunc(nodes, func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
+	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, answers))
 	return changed, errors.Join(copyErr, memberErr, leaderErr, s.prober.checkInbound())
 }
 

@@ -5,10 +5,12 @@ package deployment
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -83,8 +85,9 @@ func (g *guide) signIn() *client.Client {
 }
 
 // hashPictures returns the hash of each decoded picture of a file in the exchange directory.
-func (g *guide) hashPictures(name string) []string {
-	output := runCommand(g.t, exec.Command("ffmpeg", "-loglevel", "error", "-i", filepath.Join(g.exchange, name), "-f", "framemd5", "-"))
+func (g *guide) hashPictures(name string, maxCount int) []string {
+	output := runCommand(g.t, exec.Command("ffmpeg", "-loglevel", "error", "-i", filepath.Join(g.exchange, name),
+		"-frames:v", strconv.Itoa(maxCount), "-f", "framemd5", "-"))
 	return regexp.MustCompile(`[0-9a-f]{32}`).FindAllString(output, -1)
 }
 
@@ -92,9 +95,9 @@ func (g *guide) hashPictures(name string) []string {
 // at least frameCount long.
 func (g *guide) checkReplay(frameCount int) {
 	g.hosts["node2"].runScript(g.t, `fieldcam replay "Unit 214" --start 1h > replay.h264`)
-	replayed := g.hashPictures("replay.h264")
+	replayed := g.hashPictures("replay.h264", math.MaxInt32)
 	require.GreaterOrEqual(g.t, len(replayed), frameCount)
-	for index, expected := range g.hashPictures("camera.mp4")[:len(replayed)] {
+	for index, expected := range g.hashPictures("camera.mp4", len(replayed)) {
 		require.Equal(g.t, expected, replayed[index], "picture %d of %d", index, len(replayed))
 	}
 }

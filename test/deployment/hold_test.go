@@ -44,7 +44,10 @@ func checkHoldSurvivesRetentionAndALostDisk(g *guide, administrator *client.Clie
 	_, err = administrator.AddHold(t.Context(), client.NewHold{CaseNumber: "27-0114", Cameras: []client.CameraID{camera.ID}, TimeRange: held})
 	require.NoError(t, err)
 	require.NoError(t, administrator.SetRetention(t.Context(), camera.Group, time.Second))
-	require.Eventually(t, func() bool { return len(replayPayloads(t, administrator, camera.ID, earlier)) == 0 }, testTimeout, time.Second)
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		timeline, _ := administrator.GetTimeline(t.Context(), camera.ID, earlier) // It only explains a failure.
+		assert.Zero(collect, len(replayPayloads(t, administrator, camera.ID, earlier)), "frames before the hold %v: %v", held, timeline)
+	}, testTimeout/2, time.Second)
 
 	// Each node loses its disk in turn, so the held footage survives only if repair copies it.
 	waitForRepair(t, administrator)
