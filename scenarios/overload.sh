@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# Runs quarter-county with the nodes confined to too few CPUs for 20 s of the measured time.
+# Usage: scenarios/overload.sh FIELDCAM_BINARY NODE_CPU_COUNT [SIM_FLAG...]
+set -euo pipefail
+binary=$1 cpu_count=$2
+other_cpus=$cpu_count-$(($(nproc) - 1))
+taskset -c "$other_cpus" "$binary" sim "$(dirname "$0")/quarter-county.json" "${@:3}" &
+simulator=$!
+
+set_node_cpus() {
+  for node in $(pgrep -P "$simulator"); do taskset -a -p -c "$1" "$node" >/dev/null; done
+}
+sleep 12
+set_node_cpus "0-$((cpu_count - 1))"
+sleep 20
+set_node_cpus "$other_cpus"
+wait "$simulator"
