@@ -75,7 +75,6 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 	}
 
 	n.addComponent("systemd notification", n.notifyReady)
-	n.addComponent("h", n.adviseHugePages)
 	failed := n.startAll()
 	defer n.stopAll()
 	logger.Info("node started", "name", settings.Name, "id", n.mesh.Self().Node, "version", version, "url", settings.API.PublicURL)
