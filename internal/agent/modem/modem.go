@@ -126,6 +126,9 @@ func (m *Modem) retireSocket() {
 }
 
 func (m *Modem) sendDatagram(ctx context.Context, next request) error {
+	if m.link.problem != "" {
+		return nil
+	}
 	candidates, err := m.resolver.resolveAddress(ctx, next.address, &m.goroutines)
 	if len(candidates) == 0 {
 		return err

@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -151,5 +153,19 @@ func FuzzReadMPEGTS(f *testing.F) {
 	f.Add(clip)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzReader(t, func(ctx context.Context, s *stream) error { return readMPEGTS(ctx, bytes.NewReader(data), s) })
+	})
+}
+
+func FuzzAssembleRTP(f *testing.F) {
+	f.Add([]byte("\x18\x00\x05\x67\x42\x00\x1e\x80\x00\x02\x68\x80"), []byte("\x7c\x85\x01"), []byte("\x7c\x45\x02"), uint32(3000))
+	f.Fuzz(func(t *testing.T, first, second, third []byte, timestamp uint32) {
+		fuzzReader(t, func(ctx context.Context, s *stream) error {
+			assembler := rtpAssembler{stream: s, decoder: &rtph264.Decoder{PacketizationMode: 1}}
+			assembler.extractor.Initialize()
+			for i, payload := range [][]byte{first, second, third} {
+				assembler.addPacket(ctx, &rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}, Payload: payload})
+			}
+			return nil
+		})
 	})
 }
