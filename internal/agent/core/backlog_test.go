@@ -68,6 +68,21 @@ func TestRestoredOrLostSpoolReusesNoSequence(t *testing.T) {
 	}
 }
 
+func TestSessionWaitsForItsBindingToBeSaved(t *testing.T) {
+	f := newFixture(t)
+	var jobs []*spool.Job
+	f.config.StartDiskJob = func(job *spool.Job) { jobs = append(jobs, job) }
+	f.startRun()
+	f.advanceTime(4*f.delays[0] + stateSaveTimeout/2)
+	require.Empty(t, f.sessions)
+	for ; len(jobs) > 0; jobs = jobs[1:] {
+		jobs[0].Execute()
+		f.core.CompleteDiskJob(f.now, jobs[0])
+		f.pollCore(make([]byte, MaxDatagramSize))
+	}
+	assert.Len(t, f.sessions, 1)
+}
+
 func TestStalledDiskDoesNotDelayLiveVideo(t *testing.T) {
 	f := newFixture(t)
 	f.config.StartDiskJob = func(*spool.Job) {}

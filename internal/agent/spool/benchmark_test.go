@@ -4,12 +4,9 @@ import (
 	"os"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/media"
 )
 
 // BenchmarkOpen times a start with a backlog of that many full segments on a real file system. They
@@ -34,24 +31,5 @@ func BenchmarkOpen(b *testing.B) {
 				require.NoError(b, reopened.job.disk.directory.Close())
 			}
 		})
-	}
-}
-
-// BenchmarkAppendAndAcknowledge times a 6 kB frame's whole stay in a spool in memory, without
-// encryption, when its acknowledgement comes within 15 frames.
-func BenchmarkAppendAndAcknowledge(b *testing.B) {
-	s, err := Open(Config{FS: vfs.NewMem(), Directory: testDirectory, Camera: "camera 1", Cipher: plainCipher{}})
-	require.NoError(b, err)
-	s.Bind(1, 0)
-	frame, now := media.Frame{Payload: make([]byte, 6250)}, media.Instant(0)
-	for b.Loop() {
-		index, err := s.Append(frame)
-		if err != nil {
-			b.Fatal(err)
-		}
-		if now = now.Add(time.Second / 30); index%15 == 0 {
-			s.Acknowledge(media.SequenceRange{End: s.FindSequence(index)}, func(media.RunID, uint32, media.Sequence) {})
-		}
-		s.Poll(now)
 	}
 }

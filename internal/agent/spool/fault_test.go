@@ -89,6 +89,21 @@ func TestFramesAreWrittenAgainAfterAFailure(t *testing.T) {
 	}
 }
 
+// Linux may drop the dirty pages of a failed fsync, and report success for the next one.
+func TestFailedFsyncIsNotTrustedToKeepItsPages(t *testing.T) {
+	f := newOpenFixture(t)
+	f.appendFrames(3)
+	f.advanceTime(SyncInterval)
+	syncedSize := f.Status().DiskBytes
+	f.injectError = failOperation(errorfs.OpFileSyncData, syscall.EIO)
+	f.appendFrames(10)
+	f.editFile(f.listSegments()[0], func(data []byte) []byte { return data[:syncedSize] })
+	f.injectError = nil
+	require.NoError(t, f.Close())
+	f.startRun()
+	assert.Equal(t, listNumbers(0, 13), f.uploadAll())
+}
+
 func TestUnreadableSegmentIsKeptAndDoesNotBlockOthers(t *testing.T) {
 	f := newOpenFixture(t)
 	f.appendFrames(100)
