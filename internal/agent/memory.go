@@ -1,11 +1,10 @@
 package agent
 
 import (
-	"fmt"
 	"os"
 	"runtime/debug"
-	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -14,36 +13,27 @@ const gcPercent = 25
 
 // ReduceMemory prepares a process that runs only an agent for a small device. Package initialization
 // maps nearly all of the executable, most of which only nodes use, so it unmaps those pages. The ones
-// that the agent needs return from the page cache. journal/spool.md has the gain of each step.
+// that the agent needs return from the page cache. See journal/spool.md for the gain.
 func ReduceMemory() error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	executable, err := os.Executable()
+	self, err := procfs.Self()
 	if err != nil {
 		return err
 	}
-	mappings, err := os.ReadFile("/proc/self/smaps")
+	executable, err := self.Executable()
 	if err != nil {
 		return err
 	}
-	var start, end uintptr
-	isReadOnlyImage := false
-	for line := range strings.Lines(string(mappings)) {
-		fields := strings.Fields(line)
-		if strings.Contains(fields[0], "-") {
-			_, err := fmt.Sscanf(fields[0], "%x-%x", &start, &end)
-			isReadOnlyImage = err == nil && strings.HasPrefix(fields[1], "r-") && strings.HasSuffix(line, " "+executable+"\n")
-		}
-		// A mapping with anonymous or swapped pages differs from the file, as relocated data does.
-		if (fields[0] == "Anonymous:" || fields[0] == "Swap:") && fields[1] != "0" {
-			isReadOnlyImage = false
-		}
-		if isReadOnlyImage && fields[0] == "VmFlags:" { // the last line of a mapping
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_DONTNEED); errno != 0 {
+	mappings, err := self.ProcMaps()
+	for _, mapping := range mappings {
+		// Only code is sure to equal the file: a loader may have relocated read-only data.
+		if mapping.Pathname == executable && mapping.Perms.Execute && !mapping.Perms.Write {
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_DONTNEED); errno != 0 {
 				return errno
 			}
 		}
 	}
-	return nil
+	return err
 }

@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,8 @@ type segmentLoad struct {
 	segment *segment // nil for no operation; not dereferenced by Execute
 	name    string
 	run     media.RunID
+	// buffer receives the file if it is large enough.
+	buffer []byte
 }
 
 // Execute performs the job's I/O. Errors are reported through Spool.Status.
@@ -60,7 +63,7 @@ func (j *Job) Execute() {
 		}
 	}
 	if j.load.segment != nil {
-		j.loaded, j.loadError = j.disk.readSegment(j.load.name, j.load.run)
+		j.loaded, j.loadError = j.disk.readSegment(j.load.buffer, j.load.name, j.load.run)
 	}
 }
 
@@ -149,15 +152,15 @@ func (d *disk) closeSegment() error {
 	return file.Close()
 }
 
-func (d *disk) readSegment(name string, id media.RunID) (segmentContents, error) {
-	data, err := d.readFile(name)
+func (d *disk) readSegment(buffer []byte, name string, id media.RunID) (segmentContents, error) {
+	data, err := d.readFile(buffer, name)
 	if err != nil {
 		return segmentContents{}, err
 	}
 	return parseSegment(data, id), nil
 }
 
-func (d *disk) readFile(name string) ([]byte, error) {
+func (d *disk) readFile(buffer []byte, name string) ([]byte, error) {
 	file, err := d.fs.Open(d.joinPath(name))
 	if err != nil {
 		return nil, err
@@ -167,7 +170,7 @@ func (d *disk) readFile(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size())
+	data := slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(file, data)
 	return data, err
 }

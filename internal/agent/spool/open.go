@@ -95,7 +95,7 @@ func (s *Spool) recoverSpool() error {
 func (s *Spool) recoverState() error {
 	var readError error
 	for _, name := range stateFileNames {
-		data, err := s.job.disk.readFile(name)
+		data, err := s.job.disk.readFile(nil, name)
 		if err != nil {
 			if !errors.Is(err, fs.ErrNotExist) {
 				readError = err
@@ -174,7 +174,7 @@ func (s *Spool) recoverRun(r *run, isLatest bool) {
 // segment is left on disk for a later Open, and does not keep the camera from streaming.
 func (s *Spool) scanSegment(target *segment) {
 	r := target.run
-	contents, err := s.job.disk.readSegment(target.fileName(), r.ID)
+	contents, err := s.job.disk.readSegment(nil, target.fileName(), r.ID)
 	if err != nil {
 		s.openError, target.unscanned, r.unscanned = err, true, true
 		return

@@ -14,11 +14,11 @@ const cachedSegmentCount = 2
 
 type loadedSegment struct {
 	segment *segment
-	records []Record
+	segmentContents
 }
 
 // Read returns the pending frame that has sequence. For a frame of an earlier run, sealedKey is that
-// run's, and the payload is still encrypted and aliases a whole segment's data.
+// run's, and the payload is still encrypted and valid only until the next call of Read or Poll.
 //
 // It returns false while a job loads the frame's segment, and for a frame that is not, or is found
 // not to be, in Sendable.
@@ -95,6 +95,18 @@ func findRecord(records []Record, index uint32) (Record, bool) {
 	return records[i], true
 }
 
+// evictSegment makes room in the cache for target, and returns the evicted buffer, if any, for reuse.
+func (s *Spool) evictSegment(target *segment) []byte {
+	i := slices.IndexFunc(s.cache, func(l loadedSegment) bool { return l.segment == target })
+	if i < 0 && len(s.cache) < cachedSegmentCount {
+		return nil
+	}
+	i = max(i, 0)
+	buffer := s.cache[i].data
+	s.cache = slices.Delete(s.cache, i, i+1)
+	return buffer
+}
+
 func (s *Spool) completeLoad(now media.Instant, job *Job) {
 	target := job.load.segment
 	if target.run.findSegment(target.first) != target {
@@ -106,11 +118,7 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 		s.unreadable, s.sendableStale = append(s.unreadable, target), true
 		return
 	}
-	s.cache = slices.DeleteFunc(s.cache, func(l loadedSegment) bool { return l.segment == target })
-	if len(s.cache) == cachedSegmentCount {
-		s.cache = slices.Delete(s.cache, 0, 1)
-	}
-	s.cache = append(s.cache, loadedSegment{target, job.loaded.records})
+	s.cache = append(s.cache, loadedSegment{target, job.loaded})
 	missing := media.NewSequenceSet(target.indexes())
 	for _, record := range job.loaded.records {
 		missing.Remove(newIndexRange(record.Index, record.Index+1))

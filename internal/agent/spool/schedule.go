@@ -97,7 +97,7 @@ func (s *Spool) planJob() bool {
 		s.planWrite(&job.write)
 	}
 	if target := s.loadRequest; target != nil {
-		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.run.ID}, nil
+		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.run.ID, s.evictSegment(target)}, nil
 		if target == s.active && job.write.sealedName != "" {
 			job.load.name = job.write.sealedName
 		}

@@ -89,15 +89,16 @@ func encodeSegmentHeader(id media.SpoolID, r *run) []byte {
 
 // segmentContents is the intact part of a segment file.
 type segmentContents struct {
+	data      []byte
 	spoolID   media.SpoolID
 	sealedKey []byte   // nil if the header is damaged
-	records   []Record // in rising index order; payloads are encrypted and alias the file's data
+	records   []Record // in rising index order; payloads are encrypted and alias data
 }
 
 // parseSegment returns the intact records of the run id in data. After a damaged record it resumes
 // at the next record's magic, so damage costs only the frames that it touches.
 func parseSegment(data []byte, id media.RunID) segmentContents {
-	var contents segmentContents
+	contents := segmentContents{data: data}
 	for {
 		start := bytes.Index(data, recordMagic)
 		if start < 0 || len(data)-start < recordPrefixSize {
