@@ -31,7 +31,7 @@ function interceptDrawing() {
   };
 }
 
-test("each H.264 form gives the same pictures in the console as in ffmpeg", async (t) => {
+test("each H.264 form gives the same pictures as in ffmpeg, live and in replay", async (t) => {
   const page = await openTestPage(t, browser);
   const clips = [];
   for (const [name, path] of Object.entries(await cluster.callMethod("generateForms"))) {
@@ -52,8 +52,12 @@ test("each H.264 form gives the same pictures in the console as in ffmpeg", asyn
         const startTime = await tile.waitForPictureTime((time) => time > Date.now() - CLIP_DURATION_MS);
         await tile.waitForMotion();
         await tile.waitForPictureTime((time) => time > startTime + CLIP_DURATION_MS);
+        await page.keyboard.press("ArrowLeft");
+        await tile.startRecording();
+        const replayTime = await tile.waitForPictureTime(Boolean);
+        await tile.waitForPictureTime((time) => time > replayTime + CLIP_DURATION_MS / 4);
       } finally {
-        await page.keyboard.press("x");
+        for (const key of ["x", "l"]) await page.keyboard.press(key);
       }
       const hashes = await Promise.all(page.workers().map((worker) => worker.evaluate(() => Promise.all(self.drawnHashes.splice(0)))));
       const indexes = hashes.flat().map((hash) => expectedHashes.indexOf(hash));

@@ -41,6 +41,7 @@ export class Wall {
     };
     setInterval(renderStatuses, STATUS_INTERVAL_MS);
     document.addEventListener("visibilitychange", renderStatuses);
+    document.addEventListener("fullscreenchange", () => (document.fullscreenElement ?? this.element).append(cover));
   }
 
   getSelectedTile() {

@@ -81,11 +81,16 @@ export async function sendRequest(method, path, body, signal) {
 
 /**
  * Like sendRequest, but returns the decoded body, or undefined if there is none.
- * @param {Parameters<typeof sendRequest>} parameters
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @param {AbortSignal} [signal]
  * @returns {Promise<any>}
  */
-export async function requestJSON(...parameters) {
-  const response = await sendRequest(...parameters);
+export async function requestJSON(method, path, body, signal) {
+  // This timeout also covers a node that stops in the middle of the body.
+  const timeout = AbortSignal.timeout(2 * (method === "GET" ? READ_OPTIONS : WRITE_OPTIONS).timeoutMs);
+  const response = await sendRequest(method, path, body, AbortSignal.any([timeout, signal ?? timeout]));
   return response.status === 204 ? undefined : response.json();
 }
 

@@ -9,16 +9,20 @@ const RECORD_FRAME = 1;
 const RECORD_GAP = 2;
 const RECORD_END = 3;
 const RECORD_ERROR = 4;
-const REQUEST_DURATION_MS = 60_000;
-/** Frames are read this far ahead of the position; beyond it, TCP holds the node back. */
+/**
+ * Each response is short and is read to its end. Responses left open would use up the browser's six
+ * connections to a node and block the other feeds. The first is shorter, since a seek may follow.
+ */
+const RANGE_DURATION_MS = 20_000;
+const FIRST_RANGE_DURATION_MS = 5000;
+const REQUEST_TIMEOUT_MS = 15_000;
+/** The next range is requested when the position is this close to the end of the previous one. */
 const READ_AHEAD_MS = 4000;
 /** With B-frames, the picture at a time may belong to the GOP before the keyframe at that time. */
 const REORDER_MARGIN_MS = 250;
 /** Footage newer than this may still be on its way to the disks, so its absence is not final. */
 const COMMIT_MARGIN_MS = 10_000;
 const RETRY_DELAY_MS = 1000;
-/** A download that lags the position by more than this restarts there. */
-const MAX_LAG_MS = 30_000;
 
 /** Reads one camera's recording from a time on, just ahead of a position that only moves forward. */
 export class ReplayReader {
@@ -75,13 +79,14 @@ export class ReplayReader {
   }
 
   async #readRecording() {
-    while (!this.#controller.signal.aborted) {
+    for (let durationMs = FIRST_RANGE_DURATION_MS; !this.#controller.signal.aborted; durationMs = RANGE_DURATION_MS) {
       try {
         await this.#waitForDemand();
         const start = Math.max(this.#readUntil, this.#position - REORDER_MARGIN_MS);
-        const end = start + REQUEST_DURATION_MS;
+        const end = start + durationMs;
         const committedUntil = getClusterTime() - COMMIT_MARGIN_MS;
-        if (await this.#readRange({ start, end })) this.#readUntil = Math.max(this.#readUntil, Math.min(end, committedUntil));
+        await this.#readRange({ start, end });
+        this.#readUntil = Math.max(this.#readUntil, Math.min(end, committedUntil));
         if (end > committedUntil) await sleep(RETRY_DELAY_MS);
       } catch (error) {
         this.errorMessage = formatError(error);
@@ -99,30 +104,22 @@ export class ReplayReader {
     this.#controller.signal.throwIfAborted();
   }
 
-  /**
-   * Returns true after reading all of range, and false if the download lags too far.
-   * @param {import("../lib/time-range.js").TimeRange} range
-   */
+  /** @param {import("../lib/time-range.js").TimeRange} range */
   async #readRange(range) {
-    const response = await sendRequest("GET", `/cameras/${this.#cameraId}/replay?${encodeRange(range)}`, undefined, this.#controller.signal);
+    const signal = AbortSignal.any([this.#controller.signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]);
+    const response = await sendRequest("GET", `/cameras/${this.#cameraId}/replay?${encodeRange(range)}`, undefined, signal);
     const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
     const parser = new RecordParser();
     this.errorMessage = "";
     this.#gaps = this.#gaps.map((gap) => ({ ...gap, end: Math.min(gap.end, range.start) }));
-    try {
-      while (this.#position - Math.max(this.#readUntil, range.start) < MAX_LAG_MS) {
-        const { value: chunk } = await reader.read();
-        if (!chunk) throw new Error("The replay response was truncated.");
-        for (const { type, body } of parser.parseChunk(chunk)) {
-          if (type === RECORD_END) return true;
-          await this.#waitForDemand();
-          this.#handleRecord(type, body);
-        }
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      signal.throwIfAborted();
+      for (const { type, body } of parser.parseChunk(chunk.value)) {
+        if (type === RECORD_END) return;
+        this.#handleRecord(type, body);
       }
-      return false;
-    } finally {
-      await reader.cancel();
     }
+    throw new Error("The replay response was truncated.");
   }
 
   /**
