@@ -75,7 +75,8 @@ func New(config Config) (*Hub, error) {
 }
 
 // Publish releases a live frame of a camera that this node owns in epoch. It ignores backfill,
-// frames that it already has, and frames of an epoch that is known to have ended.
+// frames that it already has, and frames of an epoch that is known to have ended. A replica that is
+// being promoted also publishes the frames that it accepted in epoch, just before the new route.
 func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	if !delivery.Live {
 		return
@@ -87,6 +88,9 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	if epoch < s.epoch {
 		h.metrics.staleFrames.Inc()
 		return
+	}
+	if !s.isOwned() {
+		s.lingerUntil = now.Add(lingerDuration)
 	}
 	s.appendEntry(entry{Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, arrivedAt: now})
 }

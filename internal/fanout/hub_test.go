@@ -50,6 +50,19 @@ func TestStaleOwnerReachesNoViewer(t *testing.T) {
 	})
 }
 
+func TestPromotedReplicaServesFramesThatOwnerDidNotSend(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		viewer := openViewer(c.Hubs[3], fanout.Position{})
+		time.Sleep(time.Minute)
+		c.PublishFrames(camera, 1, 1, 0, 58)
+		requireFrames(t, viewer, 0, 0, 58)
+		c.PublishFrames(camera, 1, 2, 52, 62)
+		c.SetRoute(camera, 2, 2)
+		requireFrames(t, viewer, 58, 58, 62)
+	})
+}
+
 func TestFramesThatMeshLosesOrRefusesAreSentAgain(t *testing.T) {
 	for name, state := range map[string]fanouttest.LinkState{"lost": fanouttest.LinkDown, "refused": fanouttest.LinkFull} {
 		t.Run(name, func(t *testing.T) {

@@ -80,7 +80,7 @@ async function measureSeek({ cluster, page, cameraIds }) {
   await new Tile(page, cameraIds[0]).waitForMark("live");
   await setTimeout(10_000);
   await page.keyboard.press("Space");
-  const { x, y, width } = await page.locator(".timeline-ranges > [data-recording=saved]").first().boundingBox();
+  const { x, y, width } = await page.evaluate(() => document.querySelector(".timeline-ranges > [data-recording=saved]").getBoundingClientRect().toJSON());
   const samples = [];
   for (let index = 0; index < CLICK_COUNT; index++) {
     const share = 0.05 + 0.9 * (index * Math.SQRT2 % 1);
