@@ -15,6 +15,8 @@ const (
 	moveInterval             = 100 * time.Millisecond
 	maxHandOversPerInterval  = 64
 	maxRebalancesPerInterval = 8
+	// minHandOverEpochAge lets viewers fetch the history that a promoted replica has just published.
+	minHandOverEpochAge = 500 * time.Millisecond
 )
 
 // balancer paces the changes that no failure forces.
@@ -41,7 +43,7 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	if successor == nil || successor.GetPartnerPenalty(own) >= penalty {
 		return record.Pair{}
 	}
-	if !partner.Health.Stopping && !c.isDue(successor.GetStableAt()) {
+	if !c.isDue(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.isDue(successor.GetStableAt())) {
 		return record.Pair{}
 	}
 	if !c.replicator.GetStatus(camera.id).IsSynchronized {

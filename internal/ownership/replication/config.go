@@ -69,8 +69,8 @@ type Config struct {
 	OnDropped func(media.CameraID, media.Epoch, media.SequenceRange)
 	// OnEpochEnd reports, once, that an epoch that this process owned takes no more frames.
 	OnEpochEnd func(media.CameraID, media.Epoch)
-	// Publish receives each accepted live frame on the owner, in rising order within an epoch. A new
-	// epoch starts with the inherited history.
+	// Publish receives each accepted live frame on the owner, in rising order. A replica that is
+	// promoted first passes it the history of the epoch that has ended.
 	Publish func(media.Epoch, media.Delivery)
 	// IsWatched reports whether a camera that this process owns has a viewer.
 	IsWatched func(media.CameraID) bool

@@ -25,7 +25,7 @@ type liveFrame struct {
 
 func getFrameBytes(frame *media.Frame) int64 { return int64(len(frame.Payload)) + frameOverheadBytes }
 
-// history holds the consecutive accepted live frames that a promoted member publishes again: the
+// history holds the consecutive accepted live frames that a promoted replica publishes: the
 // current GOP, and earlier frames for tailDuration.
 type history struct {
 	frames []liveFrame
@@ -66,9 +66,8 @@ func (h *history) getLastSequence() media.Sequence {
 	return h.frames[len(h.frames)-1].Sequence
 }
 
-// retainFrame records that a live frame was accepted, within the memory limit.
+// retainFrame adds an accepted frame to the history, within the memory limit.
 func (r *Replicator) retainFrame(s *stream, frame liveFrame) {
-	s.lastAccepted = max(s.lastAccepted, frame.Sequence)
 	if !r.memory.fitsTail(getFrameBytes(&frame.Frame)) {
 		r.releaseHistory(s)
 		return

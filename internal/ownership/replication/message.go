@@ -14,7 +14,7 @@ import (
 //
 //	live:     | previous (8) | earliest capture (8) | watched (1) | frame |
 //	backfill: | frame |
-//	probe:    | attempt (4) | previous (8) | last accepted (8) | has history (1) |
+//	probe:    | attempt (4) | previous (8) | last accepted (8) |
 //	resume:   | attempt (4) | previous (8) |
 //	reports:  | start (8) | end (8) |
 //	ready, sealed: no body
@@ -44,7 +44,7 @@ const (
 
 // bodySizes excludes the frame.
 var bodySizes = [messageTypeCount]int{
-	typeLive: 17, typeProbe: 21, typeResume: 12,
+	typeLive: 17, typeProbe: 20, typeResume: 12,
 	typeLiveAccepted: 16, typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
 }
 
@@ -56,10 +56,8 @@ type message struct {
 	// (replica) before this message, or zero.
 	previous media.Sequence
 	// attempt matches a resume to its probe.
-	attempt      uint32
-	lastAccepted media.Sequence
-	// hasHistory says that the owner has inherited frames, up to lastAccepted, still to send.
-	hasHistory      bool
+	attempt         uint32
+	lastAccepted    media.Sequence
 	isWatched       bool
 	earliestCapture media.Instant
 	sequences       media.SequenceRange
@@ -87,7 +85,7 @@ func (m *message) appendHeader(buffer []byte) []byte {
 		buffer = binary.BigEndian.AppendUint32(buffer, m.attempt)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.previous))
 		if m.kind == typeProbe {
-			buffer = appendBool(binary.BigEndian.AppendUint64(buffer, uint64(m.lastAccepted)), m.hasHistory)
+			buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.lastAccepted))
 		}
 		return buffer
 	case typeReady, typeSealed:
@@ -130,7 +128,7 @@ func parseMessage(data []byte) (m message, rest []byte, err error) {
 		m.attempt = binary.BigEndian.Uint32(body)
 		m.previous = media.Sequence(binary.BigEndian.Uint64(body[4:]))
 		if m.kind == typeProbe {
-			m.lastAccepted, m.hasHistory = media.Sequence(binary.BigEndian.Uint64(body[12:])), body[20] != 0
+			m.lastAccepted = media.Sequence(binary.BigEndian.Uint64(body[12:]))
 		}
 	case typeBackfill, typeReady, typeSealed:
 	default:

@@ -8,7 +8,7 @@ import (
 
 func FuzzHandleMessage(f *testing.F) {
 	for kind := range messageTypeCount {
-		m := message{kind: kind, camera: watchedCamera, epoch: 1, attempt: 1, sequences: newRange(0, 1), isWatched: true, hasHistory: true}
+		m := message{kind: kind, camera: watchedCamera, epoch: 1, attempt: 1, sequences: newRange(0, 1), isWatched: true}
 		if kind.hasFrame() {
 			m.frame.Payload = []byte{1, 2, 3}
 		}

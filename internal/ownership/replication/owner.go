@@ -33,11 +33,7 @@ func (s *stream) getLastLive() media.Sequence {
 	if len(s.pending) == 0 {
 		return s.lastAccepted
 	}
-	return max(s.lastAccepted, s.pending[len(s.pending)-1].Sequence)
-}
-
-func (s *stream) hasPendingHistory() bool {
-	return len(s.pending) > 0 && s.pending[0].Sequence <= s.lastAccepted
+	return s.pending[len(s.pending)-1].Sequence
 }
 
 // Submit replicates a frame that arrived in a session of epoch. After a nil result, OnDurable or
@@ -63,13 +59,13 @@ func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Del
 	}
 	s.isWatched = r.config.IsWatched(delivery.Camera)
 	isUndecodable := s.needsKeyframe && !delivery.IsKeyframe()
-	isStalled := len(s.pending) > 0 && !s.hasPendingHistory() && now.Sub(s.pending[0].receivedAt) > pendingTimeout
+	isStalled := len(s.pending) > 0 && now.Sub(s.pending[0].receivedAt) > pendingTimeout
 	s.needsKeyframe = isUndecodable || isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched)
 	if s.needsKeyframe {
 		r.statistics.ShedLiveFrames++
 		return ErrOverloaded
 	}
-	s.lastFrameAt = now
+	s.lastFrameAt, s.isActive = now, true
 	r.enqueueLive(s, liveFrame{delivery, now})
 	r.sendPending(now, s)
 	return nil
@@ -122,10 +118,7 @@ func (r *Replicator) sendBlocked(now media.Instant) {
 // replica is told apart from lost frames and causes no retransmission.
 func (r *Replicator) sendProbe(now media.Instant, s *stream) {
 	s.progressAt = now
-	r.sendMessage(s, &message{
-		kind: typeProbe, attempt: s.attempt, previous: s.lastTransferred,
-		lastAccepted: s.lastAccepted, hasHistory: s.hasPendingHistory(),
-	})
+	r.sendMessage(s, &message{kind: typeProbe, attempt: s.attempt, previous: s.lastTransferred, lastAccepted: s.lastAccepted})
 }
 
 func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *message) {
@@ -172,8 +165,7 @@ func (r *Replicator) releaseAccepted(now media.Instant, s *stream, last media.Se
 		r.config.Publish(s.record.Epoch, frame.Delivery)
 		r.storeOnOwner(s, frame.Frame)
 		r.memory.liveBytes -= getFrameBytes(&frame.Frame)
-		r.retainFrame(s, frame)
-		s.progressAt = now
+		s.lastAccepted, s.progressAt = frame.Sequence, now
 	}
 	s.pending = slices.Delete(s.pending, 0, count)
 	s.sentCount = max(0, s.sentCount-count)

@@ -33,7 +33,8 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 	if !isMapped {
 		earliestCapture = now.Add(-unknownAge)
 	}
-	s.lastTransferred, s.lastFrameAt, s.isWatched = m.frame.Sequence, now, m.isWatched
+	s.lastTransferred, s.lastAccepted = m.frame.Sequence, m.frame.Sequence
+	s.lastFrameAt, s.isActive, s.isWatched = now, true, m.isWatched
 	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture}, now})
 	r.acceptFrame(s, typeLiveAccepted, m.frame)
 }
@@ -48,9 +49,6 @@ func (r *Replicator) acceptFrame(s *stream, answer messageType, frame media.Fram
 
 func (r *Replicator) answerProbe(s *stream, probe *message) {
 	s.isLinked, s.lastAccepted = true, max(s.lastAccepted, probe.lastAccepted)
-	if probe.hasHistory {
-		s.historyEnd = probe.lastAccepted
-	}
 	if probe.previous != 0 && probe.previous <= s.lastTransferred {
 		r.sendMessage(s, &message{kind: typeLiveAccepted, sequences: newSingleRange(s.lastTransferred)})
 	} else {

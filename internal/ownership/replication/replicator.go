@@ -80,7 +80,8 @@ func (r *Replicator) Tick(now media.Instant) {
 	}
 	r.orderedStreams = slices.DeleteFunc(r.orderedStreams, func(s *stream) bool { return s.isRemoved })
 	for _, s := range r.orderedStreams {
-		if s.history.bytes > 0 && now.Sub(s.lastFrameAt) > idleTimeout {
+		if s.isActive && now.Sub(s.lastFrameAt) > idleTimeout {
+			s.isActive = false
 			r.releaseHistory(s)
 		}
 		if s.role != roleOwner || s.isSealed {

@@ -98,9 +98,12 @@ func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 
 	c.second.commitAppended(nil)
 	assert.Empty(t, c.second.durable, "the copy on the former owner does not count")
+	require.NoError(t, c.second.Submit(c.now, 2, newDelivery(watchedCamera, 11, false)))
+	c.deliverMessages()
+	c.second.commitAppended(nil)
 	c.third.commitAppended(nil)
 	c.deliverMessages()
-	assert.Equal(t, media.SequenceSet{newRange(8, 12)}, c.second.durable)
+	assert.Equal(t, media.SequenceSet{newRange(11, 12)}, c.second.durable)
 }
 
 func TestOwnerKeepsUnacceptedFramesForItsNextReplica(t *testing.T) {

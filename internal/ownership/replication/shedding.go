@@ -43,7 +43,7 @@ func (b *memoryBudget) fitsLive(frameBytes int64, isWatched bool) bool {
 const backfillQueueLimit = 0.5
 
 // getLiveQueueLimit returns the filled share of the mesh's live queue up to which a frame is sent.
-// Relayed packets and fan-out share that queue, so the burst of histories after a takeover leaves
+// Relayed packets and fan-out share that queue, so the burst of unaccepted frames after a takeover leaves
 // room for them and for the cameras that are up to date.
 func getLiveQueueLimit(isWatched, isNewestFrame bool) float64 {
 	limit := 0.2

@@ -12,7 +12,7 @@ type stream struct {
 	role    role
 	partner mesh.Member
 
-	isSealed, isRemoved, isWatched bool
+	isSealed, isRemoved, isWatched, isActive bool
 	// isLinked is set once a probe has been answered (owner) or received (replica).
 	isLinked bool
 	// lastAccepted is the newest live frame that a replica accepted in this or an inherited epoch, so
@@ -21,11 +21,10 @@ type stream struct {
 	// lastTransferred is the newest live frame sent (owner) or accepted (replica) in this epoch.
 	lastTransferred media.Sequence
 	lastFrameAt     media.Instant
-	history         history
+	// history is empty on the owner, whose fan-out has the frames.
+	history history
 
 	ownerState
-	// historyEnd is, on the replica, the last inherited frame that the owner sends, or zero.
-	historyEnd media.Sequence
 }
 
 // Status is what takeover and hand-over need to know about a camera of this process.
@@ -33,8 +32,7 @@ type Status struct {
 	IsWatched bool
 	// IsActive is set while the camera sends live frames.
 	IsActive bool
-	// IsSynchronized is set once the replica has all that the owner inherited, so that either member
-	// can be promoted with no gap.
+	// IsSynchronized is set once the replica knows where the live sequence continues.
 	IsSynchronized bool
 }
 
@@ -44,11 +42,7 @@ func (r *Replicator) GetStatus(camera media.CameraID) Status {
 	if s == nil {
 		return Status{}
 	}
-	return Status{
-		IsWatched:      s.isWatched,
-		IsActive:       len(s.history.frames)+len(s.pending) > 0,
-		IsSynchronized: s.isLinked && !s.hasPendingHistory() && s.lastTransferred >= s.historyEnd,
-	}
+	return Status{IsWatched: s.isWatched, IsActive: s.isActive, IsSynchronized: s.isLinked}
 }
 
 // ApplyRecord starts and ends epochs according to a committed record. A camera's records must be
@@ -82,18 +76,17 @@ func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
 	}
 }
 
-// inheritFrames continues the live sequence of the preceding epoch. An owner submits the inherited
-// frames again, so they are replicated, stored, published and acknowledged like new ones.
+// inheritFrames continues the live sequence of the preceding epoch. A promoted replica publishes the
+// frames that it accepted, under the epoch in which it accepted them, and an owner sends its unaccepted
+// frames to its new replica. The camera resends the accepted frames that have no acknowledgement;
+// journal/failover.md has the cost of copying them between the nodes instead.
 func (r *Replicator) inheritFrames(s, previous *stream) {
-	s.lastAccepted, s.isWatched = previous.lastAccepted, previous.isWatched
+	s.lastAccepted, s.isWatched, s.isActive = previous.lastAccepted, previous.isWatched, previous.isActive
 	if s.role != roleOwner {
 		return
 	}
-	// A replica that received only part of the owner's history cannot continue from it.
-	if previous.role == roleOwner || previous.history.getLastSequence() == previous.lastAccepted {
-		for _, frame := range previous.history.frames {
-			r.enqueueLive(s, frame)
-		}
+	for _, frame := range previous.history.frames {
+		r.config.Publish(previous.record.Epoch, frame.Delivery)
 	}
 	for _, frame := range previous.pending {
 		r.enqueueLive(s, frame)
