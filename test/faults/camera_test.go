@@ -1,0 +1,119 @@
+package faults
+
+import (
+	"context"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	frameInterval = 100 * time.Millisecond
+	gopLength     = 5
+)
+
+// testCamera is a real agent core on one loopback socket, and what one viewer has received of it.
+// Each payload is the frame's index among all of the camera's captures.
+type testCamera struct {
+	id    client.CameraID
+	key   string
+	spool vfs.FS
+	// stopAgent ends the current run and waits for it.
+	stopAgent func()
+
+	mutex sync.Mutex
+	state cameraState
+}
+
+type cameraState struct {
+	isCaptureStopped bool
+	capturedCount    uint32
+	pendingCount     int
+	refusal          error
+	// viewedCount is one more than the index of the newest frame that the viewer has.
+	viewedCount  uint32
+	lastSequence media.Sequence
+	epoch        media.Epoch
+}
+
+func (c *testCamera) updateState(update func(*cameraState)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.state)
+}
+
+func (c *testCamera) getState() (state cameraState) {
+	c.updateState(func(current *cameraState) { state = *current })
+	return state
+}
+
+// startAgent ends the current run, if any, and starts one with key on the same spool.
+func (c *testCamera) startAgent(t *testing.T, key string) {
+	c.stopAgent()
+	c.key = key
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	agent, err := core.New(media.Now(), core.Config{
+		Key: key, FS: c.spool, Directory: "/spool", SpoolLimit: 1 << 30, PathCount: 1, MaxBitrate: 100_000, WallClock: media.NewTimestamp(time.Now()),
+		Observer: core.Observer{OnRefusal: func(_ media.Instant, reason error) { c.updateState(func(s *cameraState) { s.refusal = reason }) }},
+	})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	group.Go(func() {
+		c.runAgent(ctx, t, agent, socket)
+		assert.NoError(t, agent.Close())
+		assert.NoError(t, socket.Close())
+	})
+	c.stopAgent = func() { cancel(); group.Wait() }
+	t.Cleanup(c.stopAgent)
+}
+
+func (c *testCamera) runAgent(ctx context.Context, t *testing.T, agent *core.Core, socket *net.UDPConn) {
+	buffer := make([]byte, core.MaxDatagramSize)
+	for captureAt := media.Now(); ctx.Err() == nil; {
+		now := media.Now()
+		if now >= captureAt {
+			captureAt = now.Add(frameInterval)
+			c.updateState(func(s *cameraState) {
+				if !s.isCaptureStopped {
+					_, err := agent.Capture(now, core.Sample{Keyframe: s.capturedCount%gopLength == 0, Captured: now, Payload: binary.BigEndian.AppendUint32(nil, s.capturedCount)})
+					assert.NoError(t, err)
+					s.capturedCount++
+				}
+				s.pendingCount = agent.PendingFrames()
+			})
+		}
+		for datagram, isDue := agent.NextDatagram(now, buffer); isDue; datagram, isDue = agent.NextDatagram(now, buffer) {
+			_, err := socket.WriteToUDPAddrPort(datagram.Payload, netip.MustParseAddrPort(datagram.Address))
+			assert.NoError(t, err)
+		}
+		// Without a load balancer, a rebind needs only the change of address that it makes.
+		agent.NextRebind(now)
+		assert.NoError(t, socket.SetReadDeadline(time.Now().Add(max(min(agent.Deadline(), captureAt).Sub(now), time.Millisecond))))
+		if size, err := socket.Read(buffer); err == nil {
+			agent.HandleDatagram(media.Now(), 0, buffer[:size])
+		}
+	}
+}
+
+func (c *testCamera) checkLiveFrame(t *testing.T, frame *client.LiveFrame) {
+	c.updateState(func(s *cameraState) {
+		if s.lastSequence != 0 {
+			assert.Equal(t, s.lastSequence+1+media.Sequence(frame.Gap.Len()), frame.Sequence, "camera %d: order or reported gap", c.id)
+		}
+		assert.GreaterOrEqual(t, frame.Epoch, s.epoch, "camera %d", c.id)
+		s.lastSequence, s.epoch, s.viewedCount = frame.Sequence, frame.Epoch, binary.BigEndian.Uint32(frame.Payload)+1
+	})
+}

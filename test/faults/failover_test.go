@@ -1,0 +1,73 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/sim/localcluster"
+)
+
+func TestOneWayCutBetweenOwnerAndReplica(t *testing.T) {
+	c := startTestCluster(t, 3, 3)
+	members := c.getMemberIndexes(c.cameras[0])
+	epoch := c.cameras[0].getState().epoch
+	require.NoError(t, c.CutLink(members[1], members[0]))
+
+	c.waitUntil("the viewer has a newer epoch", func() bool { return c.cameras[0].getState().epoch > epoch })
+	c.waitUntilLive(c.cameras...)
+	require.NoError(t, c.Heal())
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	c.checkRecordings()
+}
+
+func TestWholeClusterIsKilledAndRestarted(t *testing.T) {
+	c := startTestCluster(t, 3, 6)
+	for index := range c.Nodes() {
+		require.NoError(t, c.Kill(index))
+	}
+	for index := range c.Nodes() {
+		require.NoError(t, c.Restart(index, localcluster.DiskKeep))
+	}
+	c.waitUntilLive(c.cameras...)
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	c.checkRecordings()
+}
+
+// With two of its three voters down, a cluster of four nodes has one working pair and no quorum.
+func TestWorkingPairStreamsAndAdmitsWithoutQuorum(t *testing.T) {
+	c := startTestCluster(t, 4, 16)
+	status, err := c.Client().GetStatus(t.Context())
+	require.NoError(t, err)
+	var voters []int
+	for _, node := range status.Nodes {
+		if node.Voter {
+			voters = append(voters, c.getNodeIndex(node.ID))
+		}
+	}
+	var camera *testCamera
+	var otherVoters []int
+	for _, camera = range c.cameras {
+		members := c.getMemberIndexes(camera)
+		if otherVoters = slices.DeleteFunc(slices.Clone(voters), func(index int) bool { return slices.Contains(members, index) }); len(otherVoters) == 2 {
+			break
+		}
+	}
+	require.Len(t, otherVoters, 2)
+	for _, index := range otherVoters {
+		require.NoError(t, c.Pause(index))
+	}
+
+	camera.startAgent(t, camera.key)
+	c.waitUntilLive(camera)
+	camera.updateState(func(s *cameraState) { s.isCaptureStopped = true })
+	c.waitUntil("every frame is acknowledged", func() bool { return camera.getState().pendingCount == 0 })
+
+	for _, index := range otherVoters {
+		assert.NoError(t, c.Resume(index))
+	}
+	require.NoError(t, c.WaitUntilReady(t.Context()))
+	c.checkRecordings()
+}
