@@ -40,10 +40,19 @@ type agent struct {
 
 func newAgent(c *camera) *agent {
 	a := &agent{sim: c.sim, camera: c, fileSystem: vfs.NewCrashableMem(), key: c.key, keyGeneration: c.keyGeneration, timerAt: media.Never}
+	edge := a.sim.drawNode()
 	for path := range pathCount {
-		a.edges[path], a.delays[path] = a.sim.drawNode(), a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
+		edge = a.sim.chooseNextEdge(edge)
+		a.edges[path], a.delays[path] = edge, a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
 	}
 	return a
+}
+
+func (s *Simulation) chooseNextEdge(previous *node) *node {
+	if s.config.IsLoadBalanced {
+		return s.drawNode()
+	}
+	return s.nodes[int(previous.info.ID)%len(s.nodes)]
 }
 
 // startRun starts the agent unless it is running.
@@ -107,7 +116,7 @@ func (a *agent) sendDatagrams() {
 		})
 	}
 	for path, isDue := a.core.NextRebind(s.now); isDue; path, isDue = a.core.NextRebind(s.now) {
-		a.edges[path] = s.drawNode()
+		a.edges[path] = s.chooseNextEdge(a.edges[path])
 	}
 	if deadline := max(a.core.Deadline(), s.now.Add(pollInterval)); deadline < a.timerAt {
 		a.timerAt = deadline

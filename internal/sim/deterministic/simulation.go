@@ -28,6 +28,9 @@ type Config struct {
 	NodeCount, CameraCount int
 	// DomainCount, if not zero, spreads the nodes over that many failure domains.
 	DomainCount int
+	// IsLoadBalanced lands each new source port on a random node, failed ones included, so the time to
+	// reach a working node has no bound. Otherwise a path moves on to the next node.
+	IsLoadBalanced bool
 	// MemoryLimitBytes and QueueBytes limit each node's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.
 	MemoryLimitBytes, QueueBytes int64
