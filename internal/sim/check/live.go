@@ -103,6 +103,9 @@ func (l *cameraLive) finishCamera(countBound func(getWeight func(media.Instant) 
 	slices.Sort(l.starts)
 	slices.Sort(l.ends)
 	boundCount := countBound(func(captureTime media.Instant) int {
+		if captureTime > l.frames[len(l.frames)-1].Captured {
+			return 0 // The run ended before a late event loop reached this frame.
+		}
 		startedCount, _ := slices.BinarySearch(l.starts, captureTime+1)
 		endedCount, _ := slices.BinarySearch(l.ends, captureTime+1)
 		return startedCount - endedCount
