@@ -20,6 +20,24 @@ func (s *Service) getStatistics() statistics {
 	return statistics{s.coordinator.GetStatistics(), s.replicator.GetStatistics(), s.coordinator.View().GetLoads()[s.config.Mesh.Self().Node]}
 }
 
+// logChanges writes one line for the record changes since previous, and returns the current counters.
+func (s *Service) logChanges(previous coordinator.Statistics) coordinator.Statistics {
+	current := s.getStatistics().control
+	var attributes []any
+	for reason := range coordinator.ReasonCount {
+		if count := current.Changes[reason] - previous.Changes[reason]; count > 0 {
+			attributes = append(attributes, reason.String(), count)
+		}
+	}
+	if len(attributes) > 0 {
+		s.config.Logger.Info("changed the ownership of cameras", attributes...)
+	}
+	if count := current.FailedRequests - previous.FailedRequests; count > 0 {
+		s.config.Logger.Warn("ownership changes are waiting for the control store", "failed_requests", count)
+	}
+	return current
+}
+
 // registerMetrics exposes the state machines' plain counters, which are read only when scraped.
 func (s *Service) registerMetrics() {
 	factory := promauto.With(s.config.Registerer)

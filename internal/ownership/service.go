@@ -22,6 +22,7 @@ import (
 const (
 	tickInterval        = 10 * time.Millisecond
 	observationInterval = 5 * time.Second
+	logInterval         = time.Second
 	// overloadDuration is how long IsOverloaded stays true after a live frame was shed.
 	overloadDuration = 2 * time.Second
 )
@@ -83,6 +84,9 @@ func (s *Service) Run(ctx context.Context) error {
 	defer requests.Wait()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	logTicker := time.NewTicker(logInterval)
+	defer logTicker.Stop()
+	var logged coordinator.Statistics
 	for {
 		for _, request := range s.runTick() {
 			requests.Go(func() { s.executeRequest(ctx, request) })
@@ -92,6 +96,8 @@ func (s *Service) Run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		case <-s.wakeup:
+		case <-logTicker.C:
+			logged = s.logChanges(logged)
 		}
 	}
 }
