@@ -17,6 +17,9 @@ const (
 	minBusyTime = 3 * time.Millisecond
 
 	initialJitter = 5 * time.Millisecond
+	// toleratedJitter is the jitter above which the rate averages over proportionally more samples.
+	toleratedJitter = 15 * time.Millisecond
+	maxJitter       = 400 * time.Millisecond
 	// minIdleGap is the arrival gap before a probe which shows that it did not wait in the queue.
 	minIdleGap = 10 * time.Millisecond
 	// baseProbeCount is the number of such probes after which the base delay may rise.
@@ -44,6 +47,7 @@ type estimator struct {
 	departureOrigin media.Instant
 	hasBase         bool
 	lastArrival     time.Duration
+	lastProbeOrigin media.Instant
 	lastSentAt      media.Instant
 	jitter          time.Duration
 
@@ -59,6 +63,9 @@ func newEstimator(tuning *Tuning) estimator {
 func (e *estimator) predictServiceTime(size int) time.Duration {
 	return time.Duration(float64(size) * float64(time.Second) / e.rate)
 }
+
+// restartRate replaces the estimate, and lets the next sample replace it in turn.
+func (e *estimator) restartRate(rate float64) { e.rate, e.sampledBytes, e.busySeconds = rate, 0, 0 }
 
 func (e *estimator) lastDeparture() media.Instant {
 	if !e.hasBase {
@@ -79,6 +86,9 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 		e.departureOrigin, e.hasBase, e.idleProbeCount, isConsecutive = origin, true, 0, false
 	}
 	e.departureOrigin, e.candidateOrigin = max(e.departureOrigin, origin), max(e.candidateOrigin, origin)
+	if packet.isProbe && packet.queuedBytes == 0 {
+		e.sampleJitter(origin)
+	}
 	switch {
 	case !isConsecutive:
 	case !packet.isProbe:
@@ -89,11 +99,18 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	e.lastArrival, e.lastSentAt = arrivedAt, packet.sentAt
 }
 
+// sampleJitter estimates the width of the delay's distribution, which for a uniform one is three
+// times the mean difference between two probes. The cap keeps one step in delay from counting much.
+func (e *estimator) sampleJitter(origin media.Instant) {
+	difference := min(origin.Sub(e.lastProbeOrigin).Abs(), e.jitter+initialJitter)
+	e.jitter = min(e.jitter+(3*difference+timeUnit-e.jitter)/8, maxJitter)
+	e.lastProbeOrigin = origin
+}
+
 // observeIdleProbe lets the base delay rise. Only a probe that found the queue empty can tell a
 // longer path from a longer queue.
 func (e *estimator) observeIdleProbe(origin media.Instant) {
 	stepThreshold := e.jitter + minDelayStep
-	e.jitter += (2*min(e.departureOrigin.Sub(origin), stepThreshold) + time.Millisecond - e.jitter) / 16
 	if e.idleProbeCount == 0 || e.candidateOrigin.Sub(origin) > stepThreshold {
 		e.candidateOrigin, e.idleProbeCount = origin, 0
 	}
@@ -102,7 +119,7 @@ func (e *estimator) observeIdleProbe(origin media.Instant) {
 	}
 	if e.suspectsDelayStep() {
 		// The samples since the step mistook the extra delay for service time.
-		e.rate, e.sampledBytes, e.busySeconds = max(e.rate, e.meanRate), 0, 0
+		e.restartRate(max(e.rate, e.meanRate))
 	}
 	e.departureOrigin, e.idleProbeCount = e.candidateOrigin, 0
 }
@@ -120,7 +137,8 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 	}
 	serviceTime = min(max(serviceTime, 0), max(maxServiceTime, 2*predicted))
 	elapsed := max(departure.Sub(e.sampledAt), 0)
-	decay := 1 / (1 + float64(elapsed)/float64(e.tuning.RateWindow) + float64(serviceTime)/float64(e.tuning.RateBusyWindow))
+	windowShare := float64(elapsed)/float64(e.tuning.RateWindow) + float64(serviceTime)/float64(e.tuning.RateBusyWindow)
+	decay := 1 / (1 + windowShare*min(float64(toleratedJitter)/float64(e.jitter), 1))
 	e.sampledAt = departure
 	e.sampledBytes = e.sampledBytes*decay + float64(packet.size)
 	e.busySeconds = e.busySeconds*decay + toSeconds(serviceTime)

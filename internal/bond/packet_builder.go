@@ -29,9 +29,9 @@ func (s *Sender) buildHeader(p *path) uplinkHeader {
 		header.ackDelay = s.maxAckDelay()
 	}
 	if fastest := s.findFastestPath(); fastest != nil {
-		delayLimit := fastest.delay + fastest.lossPenalty + ackPathTolerance
+		delayLimit := fastest.delay + fastest.jitter + fastest.lossPenalty + ackPathTolerance
 		for _, candidate := range s.paths {
-			if !candidate.isStalled && candidate.delay+candidate.lossPenalty <= delayLimit {
+			if !candidate.isStalled && candidate.delay+candidate.jitter+candidate.lossPenalty <= delayLimit {
 				header.ackPaths |= 1 << candidate.id
 			}
 		}

@@ -58,6 +58,8 @@ type path struct {
 	ackedEnd wire.PacketNumber
 	// sampledEnd is one more than the number of the last packet that the estimator took.
 	sampledEnd wire.PacketNumber
+	// hasLivePackets says that live data was sent since the last reinjection.
+	hasLivePackets bool
 	// hasProgress says that the ack being processed raised ackedEnd.
 	hasProgress bool
 
@@ -153,7 +155,7 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	packet.departure = p.busyUntil
 	p.sent.push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
-	p.lastPacketAt = now
+	p.lastPacketAt, p.hasLivePackets = now, p.hasLivePackets || packet.isLive
 	p.meter.addBytes(now, int(packet.size))
 }
 

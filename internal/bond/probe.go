@@ -16,8 +16,8 @@ const (
 	probeShareDivisor = 8
 	probeSize         = uplinkHeaderSize + linkOverhead
 	// outageProbeInterval applies until a stall has lasted outageProbeDuration.
-	outageProbeInterval = 100 * time.Millisecond
-	outageProbeDuration = time.Minute
+	outageProbeInterval = 55 * time.Millisecond
+	outageProbeDuration = 30 * time.Second
 	// probeTimerSlack lets a probe wait for a poll that a frame or an ack causes anyway.
 	probeTimerSlack = 35 * time.Millisecond
 	// capacityProbeLength is the number of back-to-back packets that measure an idle path.

@@ -23,6 +23,8 @@ const (
 	fastRebindCount   = 5
 	// firstRebindTimeout applies to a path whose round-trip time is unknown.
 	firstRebindTimeout = 2 * time.Second
+	// staleEstimateAge is the silence after which the old capacity says little about the new.
+	staleEstimateAge = 2 * time.Second
 	// maxStalledPackets bounds the records of a silent path's probes.
 	maxStalledPackets = 128
 )
@@ -68,6 +70,7 @@ func (p *path) dropRecords(count int) {
 // reinjectPackets queues the unacknowledged bytes of this path for the others. The records stay,
 // so an ack that comes after all still cancels what has not been resent.
 func (p *path) reinjectPackets() {
+	p.hasLivePackets = false
 	packets := p.sent.items()
 	for index := range packets {
 		if packet := &packets[index]; !packet.isAcked {
@@ -80,10 +83,16 @@ func (p *path) reinjectPackets() {
 // slowed down so much that another one would deliver them far sooner. A higher base delay does not
 // count, since the scheduler knew it. Backfill is worth a copy only when no other backfill waits.
 func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
+	if slow.isStalled || slow.oldestDeparture == media.Never {
+		return
+	}
+	if slow.hasLivePackets && s.isTooSlowForLive(slow) {
+		slow.reinjectPackets()
+	}
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+max(slow.delay-p.delay, 0)))
+			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
 		}
 	}
 	if slow.busyUntil.Add(slow.delay) <= alternative {
@@ -140,6 +149,10 @@ func (s *Sender) checkPathTimers(now media.Instant, p *path) {
 	if now >= p.nextRebind {
 		p.isDown = true
 		p.rebindCount++
+		if now.Sub(p.stalledAt) > staleEstimateAge {
+			p.restartRate(initialRate)
+			p.updateCosts()
+		}
 		p.reboundAt, p.nextRebind, p.lastProbeAt = now, now.Add(p.rebindInterval()), distantPast
 		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
 		if s.config.OnRebind != nil {

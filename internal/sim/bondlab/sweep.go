@@ -67,6 +67,8 @@ func ListSweepCases() []SweepCase {
 		{Name: "mtu-1200", Paths: pair(modem + `,"mtu":1200`)},
 		{Name: "mtu-576", Paths: pair(modem + `,"mtu":576`)},
 		{Name: "outage-short", Paths: triple(modem + `,"outage":{"mean_interval_s":3,"duration_s":[0.1,0.6]}`)},
+		{Name: "outage-total", Paths: triple(modem), Events: `{"at_s":1,"type":"link_outage","duration_s":10,"recover_within_s":5},
+			{"at_s":21,"type":"link_outage","duration_s":10,"recover_within_s":5},{"at_s":41,"type":"link_outage","duration_s":10,"recover_within_s":5}`},
 		{Name: "outage-long", Encoder: adaptive, Paths: pair(modem + `,"outage":{"mean_interval_s":20,"duration_s":[3,10],"new_address":false}`)},
 		{Name: "third-lossy", Paths: append(pair(modem), modem+`,"loss":0.4`)},
 		{Name: "third-slow", Paths: append(pair(modem), swingingCapacity+`,"delay_ms":2000`)},
