@@ -31,7 +31,7 @@ func (s *Sender) BitrateTarget() int { return s.bitrate.target }
 func (s *Sender) sumGoodput() float64 {
 	total := 0.0
 	for _, p := range s.paths {
-		if !p.isStalled && !s.isTooSlowForLive(p) {
+		if !p.isStalled && !s.isUnfitForLive(p) {
 			total += p.goodput
 		}
 	}

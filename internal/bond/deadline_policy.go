@@ -74,6 +74,7 @@ func (s *Sender) applyDeadlinePolicy(now media.Instant) {
 		if start == end {
 			return
 		}
+		s.live.hasSkipped = true
 		s.live.removeFrames(start, end, s.backfill.adoptFrame)
 	}
 }
@@ -124,7 +125,7 @@ func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
 	deadline = s.toMappedDeadline(deadline)
 	total := 0.0
 	for _, p := range s.paths {
-		if !p.isDown || !hasUsablePath {
+		if !hasUsablePath || !p.isDown && !s.isUnfitForLive(p) {
 			total += p.forecastBytes(now, deadline)
 		}
 	}
@@ -132,15 +133,16 @@ func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
 }
 
 // forecastGOPBytes is forecastBytes for a deadline in the next GOP. It leaves a margin for falling
-// capacity, and counts on half of a path that is probably in a handover.
+// capacity, which costs nothing in a lasting shortage and therefore grows in one. It counts on
+// half of a path that is probably in a handover.
 func (s *Sender) forecastGOPBytes(now, deadline media.Instant) float64 {
 	total := s.forecastBytes(now, deadline)
 	for _, p := range s.paths {
-		if p.isDown && p.wasAcked && now.Sub(p.stalledAt) < maxHandoverDuration {
+		if p.isDown && p.wasAcked && now.Sub(p.stalledAt) < min(maxHandoverDuration, p.stalledAt.Sub(p.upSince)) {
 			total += p.forecastBytes(now, deadline) / 2
 		}
 	}
-	return total * s.tuning.SkipCapacityFactor
+	return total * (s.tuning.SkipCapacityFactor - s.tuning.RepeatedSkipDiscount*s.live.skipRatio)
 }
 
 // toMappedDeadline converts the time by which a viewer needs a frame to the mapped time (see

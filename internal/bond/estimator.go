@@ -93,7 +93,7 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	case !isConsecutive:
 	case !packet.isProbe:
 		e.sampleServiceTime(packet, e.departureOrigin.Add(arrivedAt))
-	case arrivedAt-e.lastArrival >= max(minIdleGap, 3*e.predictServiceTime(probeSize)):
+	case arrivedAt-e.lastArrival >= max(minIdleGap, e.jitter, 3*e.predictServiceTime(probeSize)):
 		e.observeIdleProbe(origin)
 	}
 	e.lastArrival, e.lastSentAt = arrivedAt, packet.sentAt
@@ -143,7 +143,7 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 	e.sampledBytes = e.sampledBytes*decay + float64(packet.size)
 	e.busySeconds = e.busySeconds*decay + toSeconds(serviceTime)
 	e.rate = min(max(e.sampledBytes/max(e.busySeconds, toSeconds(minBusyTime)), minRate), maxRate)
-	e.meanRate += (e.rate - e.meanRate) * min(toSeconds(elapsed), 0.02)
+	e.meanRate += (e.rate - e.meanRate) * min(toSeconds(max(min(elapsed, 50*time.Millisecond), serviceTime)), 0.5)
 }
 
 // toSeconds is Duration.Seconds without its integer divisions.

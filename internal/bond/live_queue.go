@@ -21,12 +21,20 @@ type liveQueue struct {
 	recent queue[*outgoingFrame]
 	// isDecodable says whether the receiver could decode the next delta frame.
 	isDecodable bool
-	stream      streamModel
+	// skipRatio is the recent share of GOPs with a skip, and hasSkipped is its next sample.
+	skipRatio  float64
+	hasSkipped bool
+	stream     streamModel
 }
 
 func (q *liveQueue) push(source LiveFrame) {
 	frame := newOutgoingFrame(source, frameLive)
-	q.isDecodable = q.isDecodable || frame.IsKeyframe()
+	if frame.IsKeyframe() {
+		if q.skipRatio *= 0.75; q.hasSkipped {
+			q.skipRatio += 0.25
+		}
+		q.isDecodable, q.hasSkipped = true, false
+	}
 	frame.isDecodable = q.isDecodable
 	q.frames.push(frame)
 	q.recent.push(frame)
@@ -95,17 +103,25 @@ func (q *liveQueue) resumeAfter(lastLive media.Sequence, stamp func(uint64, *med
 	}
 }
 
-// findPending returns the frame that holds the pending byte after skipBytes others, or nil. The
-// first frame needs no credit, since it releases memory at the receiver.
-func (q *liveQueue) findPending(skipBytes, credit int) *outgoingFrame {
+// pendingQuery selects the live frame from which a path sends.
+type pendingQuery struct {
+	// skipBytes is the number of pending bytes to leave to other paths.
+	skipBytes     int
+	capturedAfter media.Instant
+	// credit does not apply to the first frame, since that one releases memory at the receiver.
+	credit int
+}
+
+// findPending returns the first frame with pending bytes that matches query, or nil.
+func (q *liveQueue) findPending(query pendingQuery) *outgoingFrame {
 	for index, frame := range q.frames.items() {
 		if frame.pending.isEmpty() {
 			continue
 		}
-		if index > 0 && !frame.fitsCredit(credit) {
+		if index > 0 && !frame.fitsCredit(query.credit) {
 			return nil
 		}
-		if skipBytes -= frame.pending.size(); skipBytes < 0 {
+		if query.skipBytes -= frame.pending.size(); query.skipBytes < 0 && frame.CapturedAt > query.capturedAfter {
 			return frame
 		}
 	}

@@ -46,10 +46,11 @@ type path struct {
 	id wire.PathID
 	estimator
 	reorderTracker
-	mtu        mtuDetector
-	queueLimit queueLimiter
-	lossRatio  float64
-	meter      rateMeter
+	mtu             mtuDetector
+	queueLimit      queueLimiter
+	lossRatio       float64
+	lossSampleCount int
+	meter           rateMeter
 
 	// sent describes consecutive packet numbers from firstNumber on.
 	sent        queue[sentPacket]
@@ -80,7 +81,7 @@ type path struct {
 	// A stalled path carries only probes. isDown marks a stall that has lasted until a rebind.
 	isStalled, isDown     bool
 	wasAcked              bool
-	stalledAt             media.Instant
+	upSince, stalledAt    media.Instant
 	reboundAt, nextRebind media.Instant
 	rebindCount           int
 	handshakeAt           media.Instant
@@ -92,6 +93,7 @@ type path struct {
 
 func newPath(now media.Instant, id wire.PathID, tuning *Tuning) *path {
 	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast, reboundAt: distantPast}
+	p.upSince = now
 	p.meter.periodStart = now
 	p.updateCosts()
 	p.startSession(now)

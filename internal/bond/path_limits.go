@@ -40,7 +40,11 @@ func (d *mtuDetector) isLarge(packet *sentPacket) bool {
 }
 
 func (d *mtuDetector) observeLoss(packet *sentPacket) {
-	d.hasLargeLoss = d.hasLargeLoss || d.isLarge(packet)
+	if d.isLarge(packet) {
+		d.hasLargeLoss = true
+	} else if int(packet.size)-linkOverhead <= d.packetSize() {
+		d.episodeCount = 0
+	}
 }
 
 // observeDelivery reports whether it lowered the packet size.

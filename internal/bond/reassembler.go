@@ -109,18 +109,28 @@ func (r *reassembler) findFrame(sequence media.Sequence) (index int, isFound boo
 	})
 }
 
-// skipTo gives up the live frames before liveFloor, which the sender has moved to backfill.
+// skipTo stops waiting for the frames before liveFloor, which the sender has moved to backfill. The
+// floor may already be past the keyframe to which the sender skipped, so complete frames stay live.
 func (r *reassembler) skipTo(liveFloor media.Sequence) error {
 	index, _ := r.findFrame(r.nextLive)
-	r.nextLive, r.needsKeyframe = liveFloor, true
 	for index < len(r.frames) && r.frames[index].sequence < liveFloor {
 		if !r.frames[index].isComplete() {
 			index++
-		} else if err := r.deliverFrame(index, false); err != nil {
+			continue
+		}
+		r.jumpTo(r.frames[index].sequence)
+		if err := r.releaseLiveFrames(index); err != nil {
 			return err
 		}
 	}
+	r.jumpTo(liveFloor)
 	return r.releaseLiveFrames(index)
+}
+
+func (r *reassembler) jumpTo(sequence media.Sequence) {
+	if sequence > r.nextLive {
+		r.nextLive, r.needsKeyframe = sequence, true
+	}
 }
 
 // releaseLiveFrames delivers the complete frames from index on that continue the live order.

@@ -119,3 +119,18 @@ func TestParityRecoversALossBurst(t *testing.T) {
 	assert.Equal(t, lost, recovered)
 	assert.Zero(t, recovery.budget.Used())
 }
+
+func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
+	p := newConnectedPair(t)
+	for _, flags := range []media.Flags{media.FlagKeyframe, 0, 0, media.FlagKeyframe, 0, 0} {
+		p.spoolFrame(10, flags)
+	}
+	// Frame 1 is skipped, and the ack for frame 0 reaches the sender only after it has sent frame 4.
+	for _, step := range []struct{ counter, floor media.Sequence }{{0, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 5}} {
+		encoded := p.frames[step.counter].Append(nil)
+		header := fragmentHeader{sequence: firstSequence + step.counter, isLive: true, liveFloor: firstSequence + step.floor, frameSize: len(encoded)}
+		require.NoError(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: wire.PacketNumber(100 + step.counter), Payload: encodeFragment(header, encoded)}))
+	}
+	assert.Equal(t, []int{0, 3, 4, 5}, p.listCounters(true))
+	assert.Equal(t, []int{2}, p.listCounters(false))
+}

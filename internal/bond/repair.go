@@ -50,16 +50,28 @@ func (p *path) detectLosses(ackTime time.Duration) {
 		if !packet.isAcked && !packet.isLost && ackTime-packet.overtakenAt >= p.reorderWindow()-reorderMargin/2 {
 			packet.isLost = true
 			packet.requeueFragments()
-			if !p.isDown && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
-				p.lossRatio += (1 - p.lossRatio) / lossWindowPackets
-				p.queueLimit.observeLoss(packet)
-			}
+			p.observeLoss(packet)
 		}
 		if index == resolvedCount && (packet.isAcked || packet.isLost && ackTime-packet.overtakenAt > maxReorderWindow) {
 			resolvedCount++
 		}
 	}
 	p.dropRecords(resolvedCount)
+}
+
+// observeLoss ignores the losses of an outage and of MTU probes.
+func (p *path) observeLoss(packet *sentPacket) {
+	if !p.isDown && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
+		p.sampleLoss(1)
+		p.queueLimit.observeLoss(packet)
+	}
+}
+
+// sampleLoss averages over a window that starts short, so that a lossy path is recognized early.
+func (p *path) sampleLoss(sample float64) {
+	const minWindowPackets, maxWindowPackets = 30, 200
+	p.lossSampleCount = min(max(p.lossSampleCount+1, minWindowPackets), maxWindowPackets)
+	p.lossRatio += (sample - p.lossRatio) / float64(p.lossSampleCount)
 }
 
 func (p *path) dropRecords(count int) {
@@ -86,7 +98,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	if slow.isStalled || slow.oldestDeparture == media.Never {
 		return
 	}
-	if slow.hasLivePackets && s.isTooSlowForLive(slow) {
+	if slow.hasLivePackets && s.isUnfitForLive(slow) {
 		slow.reinjectPackets()
 	}
 	alternative := media.Never
@@ -150,7 +162,7 @@ func (s *Sender) checkPathTimers(now media.Instant, p *path) {
 		p.isDown = true
 		p.rebindCount++
 		if now.Sub(p.stalledAt) > staleEstimateAge {
-			p.restartRate(initialRate)
+			p.restartRate(min(initialRate, p.meanRate))
 			p.updateCosts()
 		}
 		p.reboundAt, p.nextRebind, p.lastProbeAt = now, now.Add(p.rebindInterval()), distantPast

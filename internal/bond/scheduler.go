@@ -19,9 +19,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 		}
 	}
 	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
-	if p, frame, skipBytes := s.scheduleLive(now); frame != nil {
+	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
-			return s.live.findPending(skipBytes, s.feedback.liveCredit)
+			return s.live.findPending(query)
 		}), true
 	}
 	if len(s.outgoing) > 0 {
@@ -48,14 +48,15 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 // scheduleLive picks the path with the earliest predicted arrival among those with room in their
 // queue. That path skips the bytes that the other paths will deliver sooner once they have room, so
 // a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
-func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, skipBytes int) {
-	if frame = s.live.findPending(0, s.feedback.liveCredit); frame == nil {
-		return nil, nil, 0
+func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
+	query = pendingQuery{credit: s.feedback.liveCredit, capturedAfter: distantPast}
+	if s.live.findPending(query) == nil {
+		return nil, nil, query
 	}
 	earliestArrival := media.Never
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never || s.isTooSlowForLive(p) {
+		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never || s.isUnfitForLive(p) {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id
@@ -65,20 +66,17 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 		}
 	}
 	if selected == nil {
-		return nil, nil, 0
+		return nil, nil, query
 	}
 	for _, p := range s.paths {
 		if fullPaths.contains(p.id) {
-			skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty)), maxLiveQueueSize))
+			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty)), maxLiveQueueSize))
 		}
 	}
-	if skipBytes == 0 {
-		return selected, frame, 0
+	if margin := s.computeSafetyMargin(selected); margin > 0 && fullPaths != 0 {
+		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-LiveDeadline), now.Add(-minSkipAge))
 	}
-	if frame = s.live.findPending(skipBytes, s.feedback.liveCredit); frame == nil || s.isTooRisky(now, selected, frame) {
-		return nil, nil, 0
-	}
-	return selected, frame, skipBytes
+	return selected, s.live.findPending(query), query
 }
 
 // scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the
@@ -90,35 +88,11 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 	for _, p := range s.paths {
 		if sendTime := p.findSendTime(now, s.tuning.BackfillQueueTarget); sendTime > now {
 			s.lowerDeadline(sendTime)
+		} else if s.isUnfitForBackfill(p) {
+			continue
 		} else if frame := s.backfill.findPending(now, p, s.feedback.backfillCredit); frame != nil {
 			return p, frame
 		}
 	}
 	return nil, nil
-}
-
-// isTooSlowForLive reports whether p would put frames at risk that a far better path can carry.
-func (s *Sender) isTooSlowForLive(p *path) bool {
-	const maxLiveDelay = LiveDeadline * 4 / 5
-	const negligibleRateDivisor = 5
-	fastest := s.findFastestPath()
-	return p.worstDelay > 2*fastest.worstDelay &&
-		(p.worstDelay > maxLiveDelay || p.worstDelay > maxLiveDelay/2 && p.goodput < fastest.goodput/negligibleRateDivisor)
-}
-
-// isTooRisky reports whether p is much worse than the fastest path, and could make frame late.
-func (s *Sender) isTooRisky(now media.Instant, p *path, frame *outgoingFrame) bool {
-	fastest := s.findFastestPath()
-	return p.worstDelay > 3*fastest.worstDelay && max(now, p.busyUntil).Add(p.worstDelay+fastest.delay) > frame.CapturedAt.Add(LiveDeadline)
-}
-
-// findFastestPath returns the usable path with the lowest delay, or nil.
-func (s *Sender) findFastestPath() *path {
-	var fastest *path
-	for _, p := range s.paths {
-		if !p.isStalled && (fastest == nil || p.worstDelay < fastest.worstDelay) {
-			fastest = p
-		}
-	}
-	return fastest
 }

@@ -8,9 +8,6 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// lossWindowPackets is the time constant of the loss ratio, in packets.
-const lossWindowPackets = 200
-
 // HandlePacket processes an authenticated packet of the current session. It keeps no reference to
 // the payload. now must not be earlier than the packet's arrival.
 func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
@@ -110,10 +107,10 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		packets[skipped-p.firstNumber].overtakenAt = arrivedAt
 		p.mtu.observeLoss(&packets[skipped-p.firstNumber])
 	}
-	p.lossRatio -= p.lossRatio / lossWindowPackets
+	p.sampleLoss(0)
 	if isLowered := p.mtu.observeDelivery(packet); isLowered {
 		// The packet size explains the losses so far.
-		p.lossRatio, p.queueLimit = 0, newQueueLimiter()
+		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, newQueueLimiter()
 	}
 	if status != statusReordered {
 		p.observeInOrder()
@@ -133,6 +130,9 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)
 	if p.hasProgress {
+		if p.isDown {
+			p.upSince = now
+		}
 		p.hasProgress, p.wasAcked, p.isDown = false, true, false
 		if p.isStalled = p.isStalled && s.findStallTime(p) <= now; p.isStalled {
 			p.markStalled(now, now)

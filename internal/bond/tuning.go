@@ -37,6 +37,8 @@ type Tuning struct {
 	DeadlineMargin time.Duration
 	// SkipCapacityFactor scales the capacity that the deadline policy expects during the next GOP.
 	SkipCapacityFactor float64
+	// RepeatedSkipDiscount lowers SkipCapacityFactor in proportion to the share of GOPs with a skip.
+	RepeatedSkipDiscount float64
 	// BitrateFactor is the share of the estimated capacity that the bitrate target offers.
 	BitrateFactor float64
 	// BitrateDrainTime is the time in which the bitrate target lets a live backlog drain.
@@ -60,6 +62,7 @@ func DefaultTuning() Tuning {
 		LossPenalty:           600 * time.Millisecond,
 		DeadlineMargin:        50 * time.Millisecond,
 		SkipCapacityFactor:    0.85,
+		RepeatedSkipDiscount:  0.3,
 		BitrateFactor:         0.88,
 		BitrateDrainTime:      700 * time.Millisecond,
 	}

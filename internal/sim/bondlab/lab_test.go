@@ -59,17 +59,23 @@ func TestLinksWithLittleHeadroomCarryEveryFrameOnTime(t *testing.T) {
 }
 
 func TestBadModemIsNoWorseThanLeavingItOut(t *testing.T) {
-	good := []string{SwingingModem, SwingingModem}
-	const cameraCount, duration = 4, 30
-	without := runToDrain(t, buildCase(t, SweepCase{Paths: good}, cameraCount, duration), Options{})
+	runBoth := func(t *testing.T, third ...string) (shortage, headroom *Result) {
+		spec := buildCase(t, SweepCase{Paths: append([]string{`"kbps":900`, `"kbps":600`}, third...)}, 4, 30)
+		// The backlog must be at its steady size, or its growth counts as capacity.
+		spec.Warmup = 20
+		ample := buildCase(t, SweepCase{Paths: append([]string{`"kbps":1500`, `"kbps":1500`}, third...)}, 1, 15)
+		return runToDrain(t, spec, Options{}), runToDrain(t, ample, Options{})
+	}
+	shortage, headroom := runBoth(t)
 	for index := range 12 {
-		bad := DrawBadModem(scenario.Seed(index))
+		bad := drawBadModem(scenario.Seed(index))
 		t.Run(bad, func(t *testing.T) {
 			t.Parallel()
-			with := runToDrain(t, buildCase(t, SweepCase{Paths: append(good[:2:2], bad)}, cameraCount, duration), Options{})
+			shortageWithBad, headroomWithBad := runBoth(t, bad)
 			// Another packet order draws other losses, which moves a result by this much either way.
-			assert.GreaterOrEqual(t, with.OnTimeRatio(), without.OnTimeRatio()-0.005)
-			assert.LessOrEqual(t, with.Delay.Milliseconds(50), without.Delay.Milliseconds(50)+10)
+			assert.GreaterOrEqual(t, shortageWithBad.OnTimeRatio(), shortage.OnTimeRatio()-0.005)
+			assert.Equal(t, headroom.OnTimeCount, headroomWithBad.OnTimeCount)
+			assert.LessOrEqual(t, headroomWithBad.Delay.Milliseconds(50), headroom.Delay.Milliseconds(50)+10)
 		})
 	}
 }
@@ -86,7 +92,7 @@ func TestParitySavesFramesThatAResendCannot(t *testing.T) {
 func TestSkippingKeepsMostFramesOnTimeBelowTheVideoRate(t *testing.T) {
 	result := runToDrain(t, buildCase(t, SweepCase{Paths: []string{`"kbps":700`, `"kbps":500`}}, 4, 60), Options{})
 	// After 8.8% of overhead, 2 s of these links carry a keyframe and 41.2 of its 59 delta frames.
-	assert.InDelta(t, 42.2/60, result.OnTimeRatio(), 0.025)
+	assert.InDelta(t, 42.2/60, result.OnTimeRatio(), 0.015)
 }
 
 func TestBitrateFallsBeforeFramesAreLateAndRecoversWithinFiveSeconds(t *testing.T) {

@@ -92,10 +92,10 @@ func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 		} else {
 			clone = &datagram{}
 		}
-		payload := append(clone.Payload[:0], message.Payload...)
+		buffer := clone.Payload[:0]
 		*clone = message
 		n.sentCount++
-		clone.Payload, clone.arrivesAt, clone.order = payload, transit.Arrival, n.sentCount
+		clone.Payload, clone.arrivesAt, clone.order = append(buffer, message.Payload...), transit.Arrival, n.sentCount
 		heap.Push(&n.inTransit, clone)
 	}
 	return size + link.HeaderSize

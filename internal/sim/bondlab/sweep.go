@@ -36,12 +36,13 @@ func ListSweepCases() []SweepCase {
 	change := func(fields string) string {
 		return `{"at_s":10,"type":"link_change","duration_s":10,` + fields + `},{"at_s":35,"type":"link_change","duration_s":10,` + fields + `}`
 	}
-	cases := []SweepCase{
+	return []SweepCase{
 		{Name: "reference", Paths: pair(modem)},
 		{Name: "coarse-walk", Paths: pair(`"walk":{}`)},
 		{Name: "fast-walk", Paths: pair(`"walk":{"step_ms":50,"step_kbps":600}`)},
 		{Name: "tight-constant", Paths: pair(`"kbps":[830,900]`)},
 		{Name: "below-video-rate", Paths: []string{`"kbps":700`, `"kbps":500`}},
+		{Name: "at-video-rate", Paths: []string{`"kbps":900`, `"kbps":600`}},
 		{Name: "one-modem", Paths: []string{modem}},
 		{Name: "one-modem-adaptive", Encoder: adaptive, Paths: []string{modem}},
 		{Name: "six-narrow-modems", Paths: append(triple(`"kbps":[200,450]`), triple(`"kbps":[200,450]`)...)},
@@ -92,14 +93,21 @@ func ListSweepCases() []SweepCase {
 		{Name: "keyframe-30", Encoder: `"keyframe_ratio":30`, Paths: pair(modem)},
 		{Name: "size-jitter-1", Encoder: `"size_jitter":1`, Paths: pair(modem)},
 	}
+}
+
+// ListBadModemCases returns the cases "reference" and "below-video-rate" with a random third modem.
+func ListBadModemCases() (cases []SweepCase) {
 	for index := range 30 {
-		cases = append(cases, SweepCase{Name: fmt.Sprint("random-third-", index), Paths: append(pair(modem), DrawBadModem(scenario.Seed(index)))})
+		bad := drawBadModem(scenario.Seed(index))
+		cases = append(cases,
+			SweepCase{Name: fmt.Sprint("random-third-", index), Paths: []string{SwingingModem, SwingingModem, bad}},
+			SweepCase{Name: fmt.Sprint("below-video-rate-third-", index), Paths: []string{`"kbps":700`, `"kbps":500`, bad}})
 	}
 	return cases
 }
 
-// DrawBadModem returns the fields of a modem with a random mix of defects.
-func DrawBadModem(seed scenario.Seed) string {
+// drawBadModem returns the fields of a modem with a random mix of defects.
+func drawBadModem(seed scenario.Seed) string {
 	random := seed.NewRandom("bad modem")
 	choose := func(options ...string) string { return options[random.IntN(len(options))] }
 	return fmt.Sprintf(`%s,"delay_ms":%s,"jitter_ms":%s,"loss":%s,"loss_burst":%s,"queue_kb":%s`,

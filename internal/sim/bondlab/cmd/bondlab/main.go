@@ -25,6 +25,7 @@ const seedStride = 1000
 
 type options struct {
 	seedCount, firstSeed int
+	plotCamera           int
 	scale                float64
 	tunings              []string
 	sweepPattern         *regexp.Regexp
@@ -49,8 +50,9 @@ func main() {
 		config.sweepPattern, err = regexp.Compile(value)
 		return err
 	})
+	flag.IntVar(&config.plotCamera, "plot", -1, "print an SVG plot of the camera with this index in the first scenario, not a table")
 	flag.Parse()
-	if err := printTable(config, flag.Args()); err != nil {
+	if err := printResults(config, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "bondlab:", err)
 		os.Exit(1)
 	}
@@ -65,7 +67,7 @@ func loadScenarios(config options, paths []string) ([]*scenario.Scenario, error)
 		}
 		specs = append(specs, spec)
 	}
-	for _, sweepCase := range bondlab.ListSweepCases() {
+	for _, sweepCase := range append(bondlab.ListSweepCases(), bondlab.ListBadModemCases()...) {
 		if config.sweepPattern == nil || !config.sweepPattern.MatchString(sweepCase.Name) {
 			continue
 		}
@@ -81,11 +83,18 @@ func loadScenarios(config options, paths []string) ([]*scenario.Scenario, error)
 	return specs, nil
 }
 
-func printTable(config options, paths []string) error {
+func printResults(config options, paths []string) error {
 	specs, err := loadScenarios(config, paths)
 	if err != nil {
 		return err
 	}
+	if config.plotCamera >= 0 {
+		return printPlot(specs[0], config.plotCamera)
+	}
+	return printTable(config, specs)
+}
+
+func printTable(config options, specs []*scenario.Scenario) error {
 	if len(config.tunings) == 0 {
 		config.tunings = []string{""}
 	}

@@ -1,0 +1,48 @@
+package bond
+
+import "time"
+
+const (
+	// maxLiveDelay is the worst-case delay above which a path cannot be trusted with live frames.
+	maxLiveDelay = LiveDeadline * 4 / 5
+	// A path is negligible below 1/negligibleRateDivisor of the fastest path's goodput.
+	negligibleRateDivisor = 5
+	// narrowRate is the rate, in bytes per second, below which one lost packet takes long to detect.
+	narrowRate = 20_000
+	// maxBackfillLoss is the loss ratio above which backfill wastes too many bytes.
+	maxBackfillLoss = 0.3
+)
+
+// isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
+func (s *Sender) isUnfitForLive(p *path) bool {
+	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= narrowRate {
+		return false
+	}
+	fastest := s.findFastestPath()
+	return p.worstDelay > max(maxLiveDelay, 2*fastest.worstDelay) || p.goodput < fastest.goodput/negligibleRateDivisor
+}
+
+func (s *Sender) isUnfitForBackfill(p *path) bool {
+	return p.lossRatio > maxBackfillLoss && p.lossRatio > 2*s.findFastestPath().lossRatio
+}
+
+// computeSafetyMargin returns how long before the live deadline p must deliver. A path that is much
+// worse than the fastest gets only frames that the fastest could still repair.
+func (s *Sender) computeSafetyMargin(p *path) time.Duration {
+	fastest := s.findFastestPath()
+	if fastest == nil || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
+		return 0
+	}
+	return p.worstDelay - p.delay + fastest.delay + s.tuning.QueueTarget
+}
+
+// findFastestPath returns the usable path with the lowest delay, or nil.
+func (s *Sender) findFastestPath() *path {
+	var fastest *path
+	for _, p := range s.paths {
+		if !p.isStalled && (fastest == nil || p.worstDelay < fastest.worstDelay) {
+			fastest = p
+		}
+	}
+	return fastest
+}
