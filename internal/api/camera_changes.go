@@ -13,6 +13,9 @@ import (
 )
 
 func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.ImportResult, error) {
+	if len(request.Cameras) > fleet.MaxCameraCount {
+		return client.ImportResult{}, apierror.Errorf(apierror.TooLarge, "cameras has %d entries, more than the limit of %d", len(request.Cameras), fleet.MaxCameraCount)
+	}
 	entries := make([]fleet.Entry, len(request.Cameras))
 	for index, camera := range request.Cameras {
 		entries[index] = fleet.Entry{Row: index + 1, Name: camera.Name, Group: camera.Group}

@@ -15,9 +15,10 @@ import (
 
 const (
 	requestTimeout = 50 * time.Second
-	// Request bodies are limited by the route's role; the largest is an import of 100,000 cameras.
+	// Routes that anyone or a viewer may call take only small bodies.
 	maxViewerBodySize = 16 << 10
-	maxBodySize       = 16 << 20
+	maxJSONBodySize   = 4 << 20
+	maxFileBodySize   = 16 << 20
 
 	// bearerProtocolPrefix carries the token of a browser's WebSocket, which cannot set headers.
 	bearerProtocolPrefix = "fieldcam.bearer."
@@ -88,10 +89,6 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 			return err
 		}
 	}
-	bodyLimit := int64(maxViewerBodySize)
-	if route.role.Includes(supervisor) {
-		bodyLimit = maxBodySize
-	}
 
 	var release context.CancelFunc
 	if route.isStream {
@@ -101,7 +98,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 	}
 	defer release()
 	c.request = c.request.WithContext(c.ctx)
-	c.request.Body = http.MaxBytesReader(c.response, c.request.Body, bodyLimit)
+	c.request.Body = http.MaxBytesReader(c.response, c.request.Body, route.getBodyLimit())
 	if route.contentType != "" {
 		c.response.Header().Set("Content-Type", route.contentType)
 	}
@@ -109,6 +106,17 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 		return context.Cause(c.ctx)
 	}
 	return route.handle(c)
+}
+
+func (r route) getBodyLimit() int64 {
+	switch {
+	case !r.role.Includes(supervisor):
+		return maxViewerBodySize
+	case r.requestType != nil:
+		return maxJSONBodySize
+	default:
+		return maxFileBodySize
+	}
 }
 
 func (s *Server) authenticateCall(c *call) (auth.Principal, error) {

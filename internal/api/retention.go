@@ -52,7 +52,7 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	rule := recording.RetentionRule{Group: name, Period: time.Duration(request.RetentionSeconds) * time.Second}
 	detail := "never delete footage"
 	if rule.Period > 0 {
-		detail = "delete footage after " + rule.Period.String()
+		detail = fmt.Sprintf("delete footage after %.4g days (%d s)", rule.Period.Hours()/24, request.RetentionSeconds)
 	}
 	return c.auditSuccess(s.Recording.SetRetention(c.ctx, rule), "retention.set", &fleet.Camera{Group: name}, detail)
 }

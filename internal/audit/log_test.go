@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,4 +137,37 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	require.NoError(t, database.close())
 	_, err = openDatabase("/", disk, logger)
 	require.ErrorContains(t, err, "format version 2")
+}
+
+// BenchmarkRecord times what one of 300 concurrent callers waits for on a cluster of three nodes.
+func BenchmarkRecord(b *testing.B) {
+	const callerCount = 300
+	var log *Log
+	for _, mesh := range meshtest.New(b, 3).Meshes {
+		var err error
+		log, err = Open(Config{Directory: b.TempDir(), Mesh: mesh, Logger: slog.Default()})
+		require.NoError(b, err)
+		runLog(b, log)
+	}
+	for _, isDurable := range []bool{false, true} {
+		b.Run(fmt.Sprint("durable=", isDurable), func(b *testing.B) {
+			var totalWait atomic.Int64
+			for b.Loop() {
+				var callers sync.WaitGroup
+				for range callerCount {
+					callers.Go(func() {
+						start := time.Now()
+						log.Record(Event{Time: media.NewTimestamp(start), Actor: "desk1", Action: "footage.view", Camera: 1})
+						if isDurable {
+							log.WaitUntilDurable(b.Context())
+						}
+						totalWait.Add(int64(time.Since(start)))
+					})
+				}
+				callers.Wait()
+				log.WaitUntilDurable(b.Context())
+			}
+			b.ReportMetric(float64(totalWait.Load())/float64(b.N*callerCount), "ns/caller")
+		})
+	}
 }

@@ -80,7 +80,8 @@ export function createAuditPage() {
       createButton("Export CSV", () => buildQuery().then(downloadEvents).catch((error) => showToast(formatError(error))))),
     createElement("form", { className: "row filters", onsubmit },
       createField("Text", text), createField("User", actor), createField("Camera", camera), createField("Action", action),
-      createField("From", since), createField("To", until), createElement("button", { className: "primary" }, "Search")),
+      createElement("div", { className: "row" }, createField("From", since), createField("To", until)),
+      createElement("button", { className: "primary" }, "Search")),
     element,
   ];
 }

@@ -60,7 +60,7 @@ function createFigures(status) {
 
 /** @param {number | undefined} daysLeft */
 function formatDaysLeft(daysLeft) {
-  if (daysLeft === undefined) return "No growth";
+  if (daysLeft === undefined) return "No estimate";
   return daysLeft < 3 ? formatDuration(daysLeft * MS_PER_DAY) : formatCount(Math.floor(daysLeft), "day");
 }
 
