@@ -28,7 +28,7 @@ const (
 
 // Config configures a Client.
 type Config struct {
-	// Addresses are base URLs of nodes or load balancers, such as "https://node1.example.org:8443".
+	// Addresses are base URLs of nodes or load balancers, such as "https://a.example:8443".
 	// Plain HTTP is accepted for loopback hosts only.
 	Addresses []string
 	// Token is an API token or a session token.

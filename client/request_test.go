@@ -47,7 +47,7 @@ func stallRequest(_ http.ResponseWriter, r *http.Request) {
 }
 
 func TestNewRefusesUnsafeAddresses(t *testing.T) {
-	for address, expectedMessage := range map[string]string{"http://node1.example.org": "unencrypted", "node1:8443": "is not a URL"} {
+	for address, expectedMessage := range map[string]string{"http://a.example": "unencrypted", "a.example:8443": "is not a URL"} {
 		_, err := client.New(client.Config{Addresses: []string{address}})
 		require.ErrorContains(t, err, expectedMessage)
 	}

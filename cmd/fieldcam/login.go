@@ -21,7 +21,7 @@ func init() {
 	login := &cobra.Command{
 		Use:               "login [USER]",
 		Short:             "Save a connection for later commands: a user's session, or the API token of --token-file",
-		Example:           "  fieldcam login admin --server https://node1.example.org:8443 --ca-file ca.pem",
+		Example:           "  fieldcam login admin --server https://a.example:8443 --ca-file ca.pem",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              logIn,

@@ -38,7 +38,6 @@ var codeByCause = map[error]apierror.Code{
 	ownership.ErrUnknownSpool:    apierror.NotFound,
 	ownership.ErrRevoked:         apierror.Conflict,
 	recording.ErrInvalidArgument: apierror.Invalid,
-	recording.ErrBusy:            apierror.RateLimited,
 	recording.ErrNotFound:        apierror.NotFound,
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/net/netutil"
+
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/media"
 )
@@ -22,6 +24,8 @@ const (
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 2 * time.Second
 	maxHeaderSize   = 32 << 10
+	// connectionsPerMiB limits open connections by the memory budget. Others wait in the kernel.
+	connectionsPerMiB = 8
 )
 
 // Server is the HTTP server of one node.
@@ -102,11 +106,12 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.streams.handlers.Wait()
 	})
+	listener := netutil.LimitListener(s.Listener, connectionsPerMiB*s.Settings.MemoryMiB)
 	var err error
 	if s.Settings.API.PlainHTTP {
-		err = s.httpServer.Serve(s.Listener)
+		err = s.httpServer.Serve(listener)
 	} else {
-		err = s.httpServer.ServeTLS(s.Listener, "", "")
+		err = s.httpServer.ServeTLS(listener, "", "")
 	}
 	stop()
 	supervisor.Wait()

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -86,10 +85,8 @@ var routeCases = []struct {
 }
 
 func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {
-	text, err := os.ReadFile("../../docs/openapi.yaml")
-	require.NoError(t, err)
 	var document struct{ Paths map[string]map[string]any }
-	require.NoError(t, yaml.Unmarshal(text, &document))
+	require.NoError(t, yaml.Unmarshal([]byte(readDocument(t, "openapi.yaml")), &document))
 	var documented, tested []string
 	for path, operations := range document.Paths {
 		for method := range operations {

@@ -1,6 +1,6 @@
 import { getClusterTime } from "../lib/clock.js";
 import { createElement } from "../lib/dom.js";
-import { formatInputTime } from "../lib/format.js";
+import { formatCount, formatInputTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { findCameraId } from "./cameras.js";
 import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
@@ -8,6 +8,7 @@ import { createField, openForm, readTime, splitList, TIME_ZONE } from "./forms.j
 
 /** @typedef {{id: string, case_number: string, camera_names: string[], start: string, end: string, note?: string, created_by: string}} Hold */
 
+const MAX_ROWS = 200;
 const DEFAULT_LENGTH_MS = 3_600_000;
 
 export function createHoldsPage() {
@@ -16,7 +17,7 @@ export function createHoldsPage() {
     /** @type {{holds: Hold[]}} */
     const { holds } = await requestJSON("GET", "/holds", undefined, signal);
     const matches = holds.filter((hold) => hold.case_number.toLowerCase().includes(search.value.trim().toLowerCase()));
-    return [createTable(matches, "No legal holds.", {
+    return [createTable(matches.slice(0, MAX_ROWS), "No legal holds.", {
       Case: (hold) => createElement("span", { className: "nowrap" }, hold.case_number),
       Cameras: (hold) => hold.camera_names.join(", "),
       Start: (hold) => createTime(hold.start),
@@ -24,7 +25,7 @@ export function createHoldsPage() {
       Note: (hold) => hold.note,
       By: (hold) => hold.created_by,
       "": (hold) => createActions(createButton("Release", () => openReleaseForm(hold, refresh), "danger")),
-    })];
+    }), createActions(createElement("span", { className: "muted" }, `Showing ${Math.min(matches.length, MAX_ROWS)} of ${formatCount(matches.length, "hold")}`))];
   });
   return [
     createHeading("Legal holds", "Held footage outlasts retention until its hold is released.", createButton("Add hold", () => openAddForm(refresh), "primary")),

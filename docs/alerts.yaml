@@ -1,0 +1,58 @@
+# Example Prometheus alert rules. See monitoring.md.
+groups:
+  - name: fieldcam
+    rules:
+      - alert: FieldcamNodeDown
+        expr: up{job="fieldcam"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.instance }} does not answer."}
+      - alert: FieldcamNotSaving
+        expr: max(fieldcam_api_alarm{kind="not_saving"}) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "A node finds fewer than two nodes that can save frames."}
+      - alert: FieldcamQuorumLost
+        expr: max(fieldcam_cluster_has_quorum) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "The quorum is lost, so failover and changes do not work."}
+      - alert: FieldcamDiskUnwritable
+        expr: fieldcam_store_unwritable_disks > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A disk of {{ $labels.instance }} is full, stalled or failed."}
+      - alert: FieldcamDiskLow
+        expr: min(fieldcam_recording_disk_left_seconds) < 24 * 3600
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "The disks will be full in {{ $value | humanizeDuration }}."}
+      - alert: FieldcamFootageUnavailable
+        expr: max(fieldcam_recording_unavailable_bytes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Some footage is on no running node."}
+      - alert: FieldcamRepairSlow
+        expr: max(fieldcam_recording_under_replicated_bytes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Some footage has had one copy for an hour."}
+      - alert: FieldcamOverloaded
+        expr: fieldcam_ingest_shed_level > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.instance }} is shedding load."}
+      - alert: FieldcamSpoolFull
+        expr: max(fieldcam_api_full_spools) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Cameras with a full spool: {{ $value }}."}
+      - alert: FieldcamCamerasWithoutVideo
+        expr: max(fieldcam_api_cameras{state="no_video"}) > 0
+        for: 15m
+        labels: {severity: info}
+        annotations: {summary: "Cameras connected without video: {{ $value }}."}
+      - alert: FieldcamAuditEventsDropped
+        expr: increase(fieldcam_audit_dropped_events_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Audit events of {{ $labels.instance }} are only in its process log."}
