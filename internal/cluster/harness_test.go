@@ -160,11 +160,13 @@ func (n *testNode) crash() {
 
 func (n *testNode) getStatus() voters.Status { return n.supervisor.prober.getOwnStatus() }
 
-// copyDisk copies the stopped node's control directory, and returns the function that restores it.
+// copyDisk copies the node's control directory, and returns the function that restores it.
 func (n *testNode) copyDisk() (rollBack func()) {
 	saved := filepath.Join(n.t.TempDir(), "control")
 	require.NoError(n.t, os.RemoveAll(filepath.Join(n.config.ControlDirectory(), "reserve")))
-	require.NoError(n.t, os.CopyFS(saved, os.DirFS(n.config.ControlDirectory())))
+	require.Eventually(n.t, func() bool { // A running node may rename a file during the copy.
+		return os.RemoveAll(saved) == nil && os.CopyFS(saved, os.DirFS(n.config.ControlDirectory())) == nil
+	}, testTimeout, testPollInterval)
 	return func() {
 		n.eraseDisk()
 		require.NoError(n.t, os.Rename(saved, n.config.ControlDirectory()))

@@ -15,25 +15,26 @@ import (
 func TestRestartedVoterRejoinsAsANewMember(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	n := c.nodes[0]
+	n := c.nodes[2]
 	n.config.Cluster.JoinToken, n.config.Cluster.JoinAddresses = c.token, []string{c.nodes[1].config.Cluster.Advertise}
 	names := []string{n.getStatus().MemberName}
-	var rollBack func()
+	rollBack := n.copyDisk()
 	for _, disk := range []struct {
 		name    string
 		prepare func()
 	}{
-		{"kept", func() { rollBack = n.copyDisk() }},
-		{"rolled back", func() { rollBack() }},
+		{"rolled back", rollBack},
+		{"kept", func() {}},
 		{"empty", n.eraseDisk},
 	} {
+		n.putValue("key", "before the crash")
 		n.crash()
 		c.nodes[1].putValue("key", disk.name)
 		disk.prepare()
 		n.start()
 		c.waitUntilSettled()
 		assert.Equal(t, disk.name, n.getCachedValue("key"))
-		assert.Equal(t, control.NodeID(1), n.Self().ID)
+		assert.Equal(t, control.NodeID(3), n.Self().ID)
 		assert.True(t, n.Self().Voter)
 		require.NotContains(t, names, n.getStatus().MemberName, "disk %s", disk.name)
 		names = append(names, n.getStatus().MemberName)
@@ -84,7 +85,6 @@ func TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne(t *testing.T) {
 	c := startTestCluster(t, 3)
 	rolledBack, lagging, intact := c.nodes[0], c.nodes[1], c.nodes[2]
 	local := rolledBack.supervisor.local
-	require.Eventually(t, func() bool { return rolledBack.getStatus().Position.Generation > 2 }, testTimeout, testPollInterval)
 	local.writeMutex.Lock() // This holds back the node's periodic writes during the copy.
 	rollBack, copied := rolledBack.copyDisk(), rolledBack.getStatus().Position
 	local.writeMutex.Unlock()

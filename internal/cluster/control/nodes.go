@@ -27,7 +27,7 @@ type NodeInfo struct {
 	MeshAddress    string `json:"mesh_address"`
 	// IngestAddress is the UDP host:port that cameras send to.
 	IngestAddress string `json:"ingest_address"`
-	// APIURL is the base URL that browsers and clients use, such as "https://node1:8443".
+	// APIURL is the base URL that browsers and clients use, such as "https://a.example:8443".
 	APIURL string `json:"api_url"`
 	// Voter reports whether the node is a voting member of etcd.
 	Voter bool `json:"voter,omitempty"`
