@@ -56,8 +56,7 @@ func (m *streamModel) deltaRate() float64 {
 func (s *Sender) applyDeadlinePolicy(now media.Instant) {
 	for s.live.frames.len() > 0 {
 		frames := s.live.frames.items()
-		isOverLimit := s.live.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength ||
-			!s.feedback.isWatched && s.hasSession && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
+		isOverLimit := s.isOverMemoryLimit()
 		if frames[0].isDecodable && now.Sub(frames[0].CapturedAt) < minSkipAge && !isOverLimit {
 			return
 		}
@@ -77,6 +76,14 @@ func (s *Sender) applyDeadlinePolicy(now media.Instant) {
 		s.live.hasSkipped = true
 		s.live.removeFrames(start, end, s.backfill.adoptFrame)
 	}
+}
+
+// isOverMemoryLimit reports whether live frames need more memory than the sender has, or than the
+// receiver grants an unwatched camera. As backfill they need none here and little there.
+func (s *Sender) isOverMemoryLimit() bool {
+	frames := s.live.frames.items()
+	lacksCredit := s.hasSession && !s.feedback.isWatched && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
+	return lacksCredit || s.live.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
 }
 
 // findSkipStart returns the index from which to skip the frames before keyframeIndex, or

@@ -107,7 +107,7 @@ func (p *testPair) checkDelivery(delivery media.Delivery) {
 	require.Equal(p.t, expected, delivery.Frame)
 	if delivery.Live {
 		require.Greater(p.t, delivery.Sequence, p.lastLive)
-		require.True(p.t, delivery.Sequence == p.lastLive+1 || delivery.IsKeyframe() || delivery.Track != media.TrackVideo)
+		require.True(p.t, delivery.Sequence == p.lastLive+1 || delivery.IsKeyframe())
 		require.LessOrEqual(p.t, delivery.EarliestCapture, media.Instant(expected.CaptureTime))
 		p.lastLive = delivery.Sequence
 	}

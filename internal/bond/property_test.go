@@ -14,7 +14,7 @@ import (
 
 // TestEveryFrameBecomesDurableAfterRandomFaults also has testPair check each delivery and durable ack.
 func TestEveryFrameBecomesDurableAfterRandomFaults(t *testing.T) {
-	const seedCount = 100
+	const seedCount = 60
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

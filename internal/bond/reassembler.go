@@ -157,11 +157,10 @@ func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
 	}
 	frame.Camera = r.config.Camera
 	delivery := media.Delivery{Frame: frame}
-	if isInLiveOrder {
-		r.needsKeyframe = r.needsKeyframe && !frame.IsKeyframe()
-		if !r.needsKeyframe || frame.Track != media.TrackVideo {
-			delivery.Live, delivery.EarliestCapture = true, incoming.earliestCapture
-		}
+	// After a gap even positions wait for a keyframe, so any live frame is a safe LastLive.
+	if isInLiveOrder && (!r.needsKeyframe || frame.IsKeyframe()) {
+		r.needsKeyframe = false
+		delivery.Live, delivery.EarliestCapture = true, incoming.earliestCapture
 	}
 	r.delivered[0].AddSequence(frame.Sequence)
 	r.config.Deliver(delivery)

@@ -2,6 +2,7 @@ package bond
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -50,6 +51,8 @@ func (r *reassembler) newFrame(fragment *fragmentHeader) *incomingFrame {
 	} else {
 		frame = &incomingFrame{}
 	}
+	// A frame whose first fragment comes as backfill has no capture time, and must not look recent.
+	frame.earliestCapture = r.sessionStart.Add(-time.Hour)
 	frame.sequence, frame.isLive, frame.encoded = fragment.sequence, fragment.isLive, make([]byte, fragment.frameSize)
 	return frame
 }

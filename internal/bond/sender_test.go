@@ -108,7 +108,7 @@ func TestStreamWithoutKeyframeIsRecordedAndRequestsOne(t *testing.T) {
 	p.sender.Submit(p.now, LiveFrame{Frame: *position, CapturedAt: p.now})
 	p.submitFrame(100, 0)
 	p.advanceUntilDurable(time.Second)
-	assert.Equal(t, []int{1}, p.listCounters(true))
+	assert.Equal(t, listRange(0, 3), p.listCounters(false))
 	assert.Equal(t, 1, p.keyframeRequestCount)
 }
 

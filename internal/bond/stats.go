@@ -21,13 +21,12 @@ const (
 
 // PathStats are one modem's current figures. Rates are in bits per second, with all packet headers.
 type PathStats struct {
-	Path     wire.PathID
-	State    PathState
-	SendRate int
-	// Capacity and RTT are zero while the path is down. RTT has no queueing delay, and is measured
+	Path  wire.PathID
+	State PathState
+	// SendRate, Capacity and RTT are zero while the path is down. RTT has no queueing delay, and is measured
 	// out on this path and back on the fastest one.
-	Capacity int
-	RTT      time.Duration
+	SendRate, Capacity int
+	RTT                time.Duration
 	// Loss is the recent ratio of lost packets, outages aside.
 	Loss      float64
 	SentBytes uint64
@@ -36,9 +35,9 @@ type PathStats struct {
 // AppendPathStats appends the figures of every path to stats.
 func (s *Sender) AppendPathStats(stats []PathStats) []PathStats {
 	for _, p := range s.paths {
-		entry := PathStats{Path: p.id, State: PathDown, SendRate: int(8 * p.meter.rate), Loss: p.lossRatio, SentBytes: p.meter.totalBytes}
+		entry := PathStats{Path: p.id, State: PathDown, Loss: p.lossRatio, SentBytes: p.meter.totalBytes}
 		if s.hasSession && !p.isDown {
-			entry.State, entry.Capacity, entry.RTT = PathActive, int(8*p.rate), p.delay
+			entry.State, entry.SendRate, entry.Capacity, entry.RTT = PathActive, int(8*p.meter.rate), int(8*p.rate), p.delay
 			if p.isStalled {
 				entry.State = PathStalled
 			}

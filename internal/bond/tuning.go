@@ -6,7 +6,7 @@ import "time"
 const LiveDeadline = 1500 * time.Millisecond
 
 // Tuning holds the sender's parameters that trade delay against bytes or CPU time.
-// journal/transport-tuning.md has the measurements behind each default.
+// The journal/transport*.md entries have the measurements behind each default.
 type Tuning struct {
 	// QueueTarget is the modem queue delay up to which a path accepts live data.
 	QueueTarget time.Duration
@@ -23,7 +23,7 @@ type Tuning struct {
 	ParityRatio float64
 	// AckDelay is how long the receiver may hold back an ack.
 	AckDelay time.Duration
-	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer and no live backlog.
+	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer.
 	UnwatchedAckDelay time.Duration
 	// RateBusyWindow is the time constant of the capacity estimate, in link busy time.
 	RateBusyWindow time.Duration
