@@ -37,12 +37,12 @@ func (s *Service) Run(ctx context.Context, owners Ownership) error {
 		var datagramCount int
 		var work, queueDelay time.Duration
 		for _, sh := range s.shards {
-			datagramCount, work, queueDelay = datagramCount+sh.datagramCount, work+sh.pollDuration, max(queueDelay, sh.queueDelay)
+			datagramCount, work, queueDelay = datagramCount+sh.datagramCount, work+sh.pollDuration, queueDelay+sh.queueDelay
 		}
 		elapsed := media.Now().Sub(startedAt).Seconds()
 		datagramRate += (float64(datagramCount)/elapsed - datagramRate) * loadSmoothing
 		load += (work.Seconds()/elapsed - load) * loadSmoothing
-		s.shedder.observe(startedAt, queueDelay)
+		s.shedder.observe(startedAt, datagramCount, queueDelay)
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Address() netip.AddrPort { return s.shards[0].socket.Address() }
 
 // IsOverloaded reports whether the node is shedding ingest load.
-func (s *Service) IsOverloaded() bool { return s.shedder.shedsBackfill() }
+func (s *Service) IsOverloaded() bool { return s.shedder.isActive() }
 
 // HandleDurable acknowledges frames that are on two disks. It does not block.
 func (s *Service) HandleDurable(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {

@@ -112,10 +112,10 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 	var s shedder
 	var now media.Instant
-	observeFor := func(duration time.Duration, delays ...time.Duration) (shedCount int) {
-		for index := range int(duration / minPollInterval) {
+	observeFor := func(duration time.Duration, delay time.Duration) (shedCount int) {
+		for range int(duration / minPollInterval) {
 			now = now.Add(minPollInterval)
-			s.observe(now, delays[index%len(delays)])
+			s.observe(now, 1, delay)
 		}
 		for camera := range media.CameraID(100) {
 			if s.shedsCamera(camera) {
@@ -124,13 +124,14 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 		}
 		return shedCount
 	}
-	require.Zero(t, observeFor(time.Second, 0, time.Second, time.Second))
-	require.False(t, s.shedsBackfill(), "delay spikes without a standing queue")
-	require.Zero(t, observeFor(3*shedWindow, time.Second))
-	require.True(t, s.shedsBackfill())
+	observeFor(minPollInterval, time.Second)
+	observeFor(shedWindow, 0)
+	require.False(t, s.isActive(), "a single pause")
+	require.Zero(t, observeFor(4*shedWindow, overloadDelay+1))
+	require.True(t, s.shedsBackfill(0))
 	require.Equal(t, 100, observeFor(time.Minute, time.Second))
 	require.Zero(t, observeFor(time.Minute, 0))
-	require.False(t, s.shedsBackfill())
+	require.False(t, s.isActive())
 }
 
 func FuzzParseEntry(f *testing.F) {

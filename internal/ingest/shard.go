@@ -41,7 +41,7 @@ type shard struct {
 	// Run reads these between polls.
 	datagramCount int
 	pollDuration  time.Duration
-	// queueDelay is the longest time that a datagram of the last poll waited in the cluster.
+	// queueDelay is the total time that the datagrams of the last poll waited in the cluster.
 	queueDelay time.Duration
 }
 

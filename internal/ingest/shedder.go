@@ -8,42 +8,58 @@ import (
 )
 
 const (
-	shedWindow = 200 * time.Millisecond
-	// overloadDelay is the queue delay that, if no poll of a window stays below it, means overload.
-	overloadDelay = 60 * time.Millisecond
-	// Levels up to backfillLevels pause backfill. Each further level sheds 1% of unwatched cameras.
-	backfillLevels = 16
+	shedWindow = 100 * time.Millisecond
+	// The level rises while the mean queue delay of two windows in a row is above overloadDelay, so
+	// that a single pause sheds nothing. It falls while the delay is below recoveryDelay.
+	overloadDelay = 50 * time.Millisecond
+	recoveryDelay = 30 * time.Millisecond
+	// Levels up to backfillLevels pause the backfill of a growing share of cameras. Each further level
+	// sheds 1% of unwatched cameras.
+	backfillLevels = 20
 	maxShedLevel   = backfillLevels + 100
-	shedLevelRise  = 8
-	shedLevelFall  = 2
+	// shedLevelRise is added per window for each overloadDelay of delay, up to maxShedLevelRise.
+	shedLevelRise    = 5
+	maxShedLevelRise = 25
 )
 
 // shedder turns the time that datagrams wait into the share of load to refuse. A shed camera gets no
 // acknowledgements, so its agent stops sending, which also relieves the edges, and spools.
 type shedder struct {
-	level      atomic.Int32
-	windowEnd  media.Instant
-	leastDelay time.Duration
+	level         atomic.Int32
+	windowEnd     media.Instant
+	datagramCount int
+	totalDelay    time.Duration
+	previousDelay time.Duration
 }
 
-func (s *shedder) observe(now media.Instant, queueDelay time.Duration) {
+// observe adds the datagrams of one poll and the sum of their queue delays.
+func (s *shedder) observe(now media.Instant, datagramCount int, totalDelay time.Duration) {
+	s.datagramCount, s.totalDelay = s.datagramCount+datagramCount, s.totalDelay+totalDelay
 	if now < s.windowEnd {
-		s.leastDelay = min(s.leastDelay, queueDelay)
 		return
 	}
-	if s.leastDelay > overloadDelay {
-		s.level.Store(min(s.level.Load()+shedLevelRise, maxShedLevel))
-	} else {
-		s.level.Store(max(s.level.Load()-shedLevelFall, 0))
+	meanDelay := s.totalDelay / time.Duration(max(s.datagramCount, 1))
+	if lastingDelay := min(meanDelay, s.previousDelay); lastingDelay > overloadDelay {
+		s.level.Store(min(s.level.Load()+int32(min(shedLevelRise*lastingDelay/overloadDelay, maxShedLevelRise)), maxShedLevel))
+	} else if meanDelay < recoveryDelay {
+		s.level.Store(max(s.level.Load()-1, 0))
 	}
-	s.windowEnd, s.leastDelay = now.Add(shedWindow), queueDelay
+	s.windowEnd, s.datagramCount, s.totalDelay, s.previousDelay = now.Add(shedWindow), 0, 0, meanDelay
 }
 
-func (s *shedder) shedsBackfill() bool { return s.level.Load() > 0 }
+func (s *shedder) isActive() bool { return s.level.Load() > 0 }
 
-// shedsCamera picks the same cameras at the same level, so that the others stream without a break.
+func (s *shedder) shedsBackfill(camera media.CameraID) bool {
+	return getPercentile(camera) < s.level.Load()*100/backfillLevels
+}
+
 func (s *shedder) shedsCamera(camera media.CameraID) bool {
+	return getPercentile(camera) < s.level.Load()-backfillLevels
+}
+
+// getPercentile spreads cameras evenly over 0 to 99. The same level always picks the same cameras, so
+// the others stream without a break.
+func getPercentile(camera media.CameraID) int32 {
 	const fibonacciMultiplier = 2654435769
-	percentile := uint64(uint32(camera)*fibonacciMultiplier) * 100 >> 32
-	return int32(percentile) < s.level.Load()-backfillLevels
+	return int32(uint64(uint32(camera)*fibonacciMultiplier) * 100 >> 32)
 }
