@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
@@ -60,4 +61,29 @@ func countRequiredNodes[Response any](view *clusterView, nodes []mesh.NodeID, re
 		}
 	}
 	return count
+}
+
+// listHolders returns the nodes that have any of sequences, in random order to spread the reads.
+func (c *coverage) listHolders(sequences media.SequenceRange) (holders []mesh.NodeID) {
+	for node, spans := range c.byNode {
+		if len(spans.Overlapping(sequences)) > 0 {
+			holders = append(holders, node)
+		}
+	}
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	return holders
+}
+
+// findSeekPoint is store.FindSeekPoint across the holders, among which a GOP may be divided. It returns
+// the newest keyframe or, if there is none, the newest other point, and whether every holder answered.
+func (s *Service) findSeekPoint(ctx context.Context, c *coverage, request seekRequest) (best store.SeekPoint, isComplete bool) {
+	holders := c.listHolders(request.Sequences)
+	points := s.endpoints.seek.callNodes(ctx, holders, request)
+	for _, point := range points {
+		isBetter := point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence
+		if isBetter && request.Sequences.Contains(point.Sequence) {
+			best = point
+		}
+	}
+	return best, len(points) == len(holders)
 }

@@ -94,8 +94,12 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 	source := nodes[slices.IndexFunc(nodes, func(node *nodeState) bool { return node.id() == s.self })]
 	policy := s.getPolicy()
 	for camera, spans := range toCopy {
-		// After an error the expiry is zero, and everything is copied.
-		expiry, _ := s.config.Store.ExtendHolds(ctx, camera, policy(camera))
+		expiry := policy(camera)
+		if spans = removeExpired(spans, s.extendHolds(ctx, camera, expiry, false)); len(spans) == 0 {
+			continue
+		}
+		// With a stale bound, this node would keep sending frames that the other node keeps deleting.
+		expiry = s.extendHolds(ctx, camera, expiry, true)
 		spans, expiry = removeExpired(spans, expiry), addDeletionMargin(expiry)
 		for _, span := range spans {
 			if target := selectTarget(nodes, source, avoided, camera, span.Sequences); target != 0 {

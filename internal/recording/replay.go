@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -110,35 +109,17 @@ func (r *replay) yieldGapsBefore(end media.Timestamp) {
 	}
 }
 
-// listHolders returns the nodes that have any of sequences, in random order to spread the reads.
-func (r *replay) listHolders(sequences media.SequenceRange) (holders []mesh.NodeID) {
-	for node, spans := range r.coverage.byNode {
-		if len(spans.Overlapping(sequences)) > 0 {
-			holders = append(holders, node)
-		}
-	}
-	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	return holders
-}
-
-// findStart returns the frame of span at which to start reading. A GOP may be divided among nodes, so
-// it asks every holder and takes the newest keyframe.
+// findStart returns the frame of span at which to start reading.
 func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoint, error) {
 	if span.Time.Start >= r.times.Start {
 		return store.SeekPoint{Sequence: span.Sequences.Start}, nil
 	}
-	points := r.service.endpoints.seek.callNodes(ctx, r.listHolders(span.Sequences), seekRequest{r.camera, span.Sequences, r.times.Start})
-	if len(points) == 0 {
-		return store.SeekPoint{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
+	point, isComplete := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, r.times.Start})
+	if point.Sequence == 0 && !isComplete {
+		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
 	}
-	best := store.SeekPoint{Sequence: span.Sequences.Start}
-	for _, point := range points {
-		point.IsKeyframe = point.IsKeyframe && span.Video.End > r.times.Start
-		if span.Sequences.Contains(point.Sequence) && (point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence) {
-			best = point
-		}
-	}
-	return best, nil
+	// If only positions follow, no picture needs the keyframe.
+	return store.SeekPoint{Sequence: max(point.Sequence, span.Sequences.Start), IsKeyframe: point.IsKeyframe && span.Video.End > r.times.Start}, nil
 }
 
 func (r *replay) readSpan(ctx context.Context, span store.Span) error {
@@ -159,7 +140,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 	}
 	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
 		next := request.Sequences.Start
-		holders := r.listHolders(media.SequenceRange{Start: next, End: next + 1})
+		holders := r.coverage.listHolders(media.SequenceRange{Start: next, End: next + 1})
 		if len(holders) == 0 {
 			r.skipUnavailable(span, &request)
 			continue

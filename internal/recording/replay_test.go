@@ -61,7 +61,8 @@ func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
 	c := startCluster(t, 1, Config{MaxReplays: 1})
 	times := storetest.NewStream(1).Times(0, 10)
 	var errs []error
-	for range c.nodes[0].Replay(t.Context(), 1, times) {
+	for _, err := range c.nodes[0].Replay(t.Context(), 1, times) {
+		require.NoError(t, err)
 		for _, err := range c.nodes[0].Replay(t.Context(), 1, times) {
 			errs = append(errs, err)
 		}

@@ -80,7 +80,9 @@ func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) 
 		return nil, err
 	}
 	policy := s.getPolicy()
-	return func(camera media.CameraID) store.Expiry { return addDeletionMargin(policy(camera)) }, s.holds.getDecodeError()
+	return func(camera media.CameraID) store.Expiry {
+		return addDeletionMargin(s.extendHolds(ctx, camera, policy(camera), false))
+	}, s.holds.getDecodeError()
 }
 
 func (s *Service) runRetention(ctx context.Context) {

@@ -43,6 +43,21 @@ func TestHeldFootageSurvivesRetentionAndALostDisk(t *testing.T) {
 	require.Equal(t, 2, c.countCopies(otherGroup, 0, 150)[0])
 }
 
+func TestHoldKeepsNothingBeforeItsKeyframe(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 43), 0, 1)
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(205, 245)})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.waitUntil("all but the last GOP is deleted", func() bool { return c.countCopies(stream, 0, 40)[1] == 0 })
+	require.Equal(t, 2, c.countCopies(stream, 40, 43)[0], "the backlog may depend on this keyframe")
+
+	c.storeFrames(stream.Frames(43, 250), 1, 2)
+	c.waitUntil("everything before the hold's keyframe is deleted", func() bool { return c.countCopies(stream, 0, 200)[1] == 0 })
+	require.Equal(t, 2, c.countCopies(stream, 200, 245)[0])
+}
+
 func TestNothingIsDeletedUnlessAllHoldsAreKnown(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	_, err := c.nodes[0].loadDeletionPolicy(t.Context())

@@ -80,6 +80,7 @@ type Service struct {
 	nodes       *control.NodeTable
 	rules       *control.Table[RetentionRule]
 	holds       *holdTable
+	keyframes   keyframeCache
 	endpoints   endpoints
 	replaySlots *semaphore.Weighted
 	exportSlots *semaphore.Weighted
@@ -108,6 +109,7 @@ func New(config Config) (*Service, error) {
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
 		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
 		holds:       newHoldTable(config.Control),
+		keyframes:   keyframeCache{bounds: map[media.CameraID]map[media.Timestamp]keyframeBound{}},
 		replaySlots: semaphore.NewWeighted(config.MaxReplays),
 		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}

@@ -14,7 +14,7 @@ import (
 type Expiry struct {
 	// Before is the capture time before which footage has expired.
 	Before media.Timestamp
-	// Holds are kept nevertheless.
+	// Holds are kept nevertheless. To be decodable, each must start at a keyframe.
 	Holds []media.TimeRange
 }
 
@@ -42,52 +42,8 @@ func (e Expiry) mayCoverPart(times media.TimeRange) bool {
 	return false
 }
 
-// Policy returns the Expiry of each camera.
+// Policy returns the Expiry of each camera. It may block.
 type Policy func(media.CameraID) Expiry
-
-// ExtendHolds returns expiry with each hold starting at the keyframe that decoding it needs.
-func (s *Store) ExtendHolds(ctx context.Context, camera media.CameraID, expiry Expiry) (Expiry, error) {
-	if expiry.Before == 0 || len(expiry.Holds) == 0 {
-		return expiry, nil
-	}
-	extended := Expiry{Before: expiry.Before, Holds: slices.Clone(expiry.Holds)}
-	summary := s.SummarizeCamera(camera)
-	for i, hold := range expiry.Holds {
-		lookback := media.TimeRange{Start: hold.Start.Add(-MaxGOPDuration), End: hold.Start + 1}
-		if slices.ContainsFunc(summary.UnreadableSpans, func(span Span) bool { return span.Video.Overlaps(lookback) }) {
-			extended.Holds[i].Start = lookback.Start
-		}
-		for _, span := range summary.Spans {
-			if !span.Video.Overlaps(lookback) {
-				continue
-			}
-			point, err := s.FindSeekPoint(ctx, camera, span.Sequences, hold.Start)
-			if err != nil {
-				return Expiry{}, err
-			} else if point.Sequence != 0 {
-				extended.Holds[i].Start = min(extended.Holds[i].Start, point.Time)
-			}
-		}
-	}
-	return extended, nil
-}
-
-// extendPolicy applies ExtendHolds to policy, once per camera. A camera for which that fails expires
-// nothing in this pass.
-func (s *Store) extendPolicy(ctx context.Context, policy Policy) Policy {
-	cache := map[media.CameraID]Expiry{}
-	return func(camera media.CameraID) Expiry {
-		expiry, isCached := cache[camera]
-		if !isCached {
-			var err error
-			if expiry, err = s.ExtendHolds(ctx, camera, policy(camera)); err != nil && ctx.Err() == nil {
-				s.config.Logger.Warn("skipping retention of a held camera", "camera", camera, "error", err)
-			}
-			cache[camera] = expiry
-		}
-		return expiry
-	}
-}
 
 // DeleteExpired deletes expired footage and frees its space. It calls loadPolicy, concurrently, before
 // every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once all
@@ -109,34 +65,37 @@ func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Contex
 	if err != nil {
 		return err
 	}
+	inventory, expiries := Inventory{}, map[media.CameraID]Expiry{}
+	d.addToInventory(inventory)
+	for camera := range inventory {
+		expiries[camera] = policy(camera)
+	}
 	// A failure to index, as on a full disk, must not prevent the deletions that would cure it.
 	errs := d.sealAndIndex(func(active *unindexedSegment) bool {
 		for camera, extents := range active.extents {
-			expiry := policy(camera)
+			expiry := expiries[camera]
 			if slices.ContainsFunc(extents, func(e extent) bool { return expiry.Covers(e.Time) }) {
 				return true
 			}
 		}
 		return false
 	})
-	segments, err := d.findExpiredSegments(d.store.extendPolicy(ctx, policy))
+	segments, err := d.findExpiredSegments(inventory, expiries)
 	errs = errors.Join(errs, err)
 	for _, id := range segments {
 		if policy, err = loadPolicy(ctx); err != nil {
 			return err
 		}
-		errs = errors.Join(errs, d.expireSegment(ctx, id, d.store.extendPolicy(ctx, policy)))
+		errs = errors.Join(errs, d.expireSegment(ctx, id, policy))
 	}
 	return errs
 }
 
 // findExpiredSegments returns the segments that have an expired run, oldest first.
-func (d *disk) findExpiredSegments(policy Policy) ([]segmentID, error) {
-	inventory := Inventory{}
-	d.addToInventory(inventory)
+func (d *disk) findExpiredSegments(inventory Inventory, expiries map[media.CameraID]Expiry) ([]segmentID, error) {
 	segments := map[segmentID]bool{}
 	for camera, spans := range inventory {
-		expiry := policy(camera)
+		expiry := expiries[camera]
 		for _, span := range spans {
 			if !expiry.mayCoverPart(span.Time) {
 				continue
@@ -162,7 +121,13 @@ func (d *disk) expireSegment(ctx context.Context, id segmentID, policy Policy) e
 	if err != nil {
 		return err
 	}
-	next, expired := previous.partition(func(e *extent) bool { return policy(e.camera).Covers(e.Time) })
+	expiries := map[media.CameraID]Expiry{}
+	next, expired := previous.partition(func(e *extent) bool {
+		if _, isKnown := expiries[e.camera]; !isKnown {
+			expiries[e.camera] = policy(e.camera)
+		}
+		return expiries[e.camera].Covers(e.Time)
+	})
 	if len(expired) == 0 {
 		return nil
 	}

@@ -36,14 +36,14 @@ func TestHoldKeepsItsGOPsInAtMostTwiceTheirBytes(t *testing.T) {
 				f.recordStreams(start, start+120, held, other)
 			}
 			segments := storetest.ListFiles(t, vfs.Default, f.config.Directories[0], ".segment")
-			expiries := map[media.CameraID]Expiry{1: {held.Time(240), []media.TimeRange{held.Times(147, 200)}}, 2: {Before: held.Time(240)}}
+			expiries := map[media.CameraID]Expiry{1: {held.Time(240), []media.TimeRange{held.Times(140, 200)}}, 2: {Before: held.Time(240)}}
 			for range 2 {
 				require.NoError(t, f.expire(expiries))
 				f = f.reopen()
 				require.Equal(t, media.SequenceSet{held.Sequences(140, 200)}, f.Sequences(1))
 				f.requireFrames(held, 140, 200)
 				require.Equal(t, CameraSummary{ExpiredBefore: other.Time(239) + 1}, f.SummarizeCamera(2))
-				require.LessOrEqual(t, f.measureAllocatedBytes(), 2*collectSpans(held.Frames(147, 200)).Bytes())
+				require.LessOrEqual(t, f.measureAllocatedBytes(), 2*collectSpans(held.Frames(140, 200)).Bytes())
 			}
 			_, err := os.Stat(segments[1])
 			require.Equal(t, name == "hole punching", err == nil, "only compaction replaces the segment file")
@@ -94,7 +94,7 @@ func TestHeldFootageIsNotExaminedAgain(t *testing.T) {
 	f.indexAll()
 	expiry := Expiry{stream.Time(300), []media.TimeRange{stream.Times(101, 202), stream.Times(52, 103)}}
 	for _, expectedCount := range []int{1, 0} {
-		segments, err := f.disks[0].findExpiredSegments(f.extendPolicy(t.Context(), func(media.CameraID) Expiry { return expiry }))
+		segments, err := f.disks[0].findExpiredSegments(f.Inventory(0), map[media.CameraID]Expiry{1: expiry})
 		require.NoError(t, err)
 		require.Len(t, segments, expectedCount)
 		require.NoError(t, f.expire(map[media.CameraID]Expiry{1: expiry}))
