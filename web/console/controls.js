@@ -69,7 +69,8 @@ function createTimeForm(playback) {
     button.blur();
   };
   setInterval(() => {
-    if (!form.matches(":focus-within, :active")) input.value = formatInputTime(playback.getTime());
+    const value = formatInputTime(playback.getTime());
+    if (input.value !== value && !form.matches(":focus-within, :active")) input.value = value;
   }, TIME_INPUT_INTERVAL_MS);
   return form;
 }

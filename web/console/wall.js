@@ -35,10 +35,8 @@ export class Wall {
 
     // The compositor runs this animation, so it ends even if a blocked main thread freezes the marks.
     const watchdog = cover.animate({ opacity: [0, 1] }, { duration: WATCHDOG_TIMEOUT_MS, easing: "step-end", fill: "forwards" });
-    const renderStatuses = () => {
-      this.#tiles.forEach((tile) => tile.renderStatus());
-      watchdog.currentTime = 0;
-    };
+    setInterval(() => (watchdog.currentTime = 0), WATCHDOG_TIMEOUT_MS / 4);
+    const renderStatuses = () => this.#tiles.forEach((tile) => tile.renderStatus());
     setInterval(renderStatuses, STATUS_INTERVAL_MS);
     document.addEventListener("visibilitychange", renderStatuses);
     document.addEventListener("fullscreenchange", () => (document.fullscreenElement ?? this.element).append(cover));

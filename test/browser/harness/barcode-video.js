@@ -15,7 +15,7 @@ const FRAME_START = 0x4100;
 export async function encodeVideo(directory) {
   const { bitCount, cellSize } = BARCODE;
   const path = join(directory, "barcode.ts");
-  const barcode = `color=size=${bitCount * cellSize}x${cellSize}:rate=${FRAME_RATE},geq=lum='255*mod(floor(N/pow(2,floor(X/${cellSize}))),2)':cb=128:cr=128`;
+  const barcode = `color=size=${bitCount * cellSize}x${cellSize}:rate=${FRAME_RATE},format=yuv420p,geq=lum='255*mod(floor(N/pow(2,floor(X/${cellSize}))),2)':cb=128:cr=128`;
   await runCommand("ffmpeg", [
     "-filter_complex", `testsrc2=size=1280x720:rate=${FRAME_RATE}[scene];${barcode}[code];[scene][code]overlay`, "-frames:v", FRAME_COUNT,
     "-c:v", "libx264", "-preset", "veryfast", "-tune", "zerolatency", "-threads", 1, "-g", 2 * FRAME_RATE, "-b:v", "1500k", path,
