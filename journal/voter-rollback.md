@@ -48,3 +48,13 @@ and sign-in, so a signing service would have protected little, and renewal would
   absent. The port closes first now.
 
 ## Checks
+
+| break, not committed | caught by |
+| --- | --- |
+| ignore the witnesses | `TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne`: the acknowledged key reads as absent |
+| resume the old member beside a leader | `TestRestartedVoterRejoinsAsANewMember`. Its first version passed, because it rolled back to a member that had already been removed; it now rolls back the current one. |
+
+`go test ./internal/cluster -run RandomFaults -faults 150 -fault-seed N` pauses voters, restarts them on kept,
+old and empty disks, and restarts all of them, while two clients increment a counter. Seeds 4 and 5, at a load
+average of up to 140 on 8 cores, ended at 3,528 (3,527 confirmed, 6 with an unknown outcome) and 3,429 (3,429
+confirmed).
