@@ -1,0 +1,166 @@
+package emulator
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/sim/scenario"
+	"example.com/fieldcam/internal/wire"
+)
+
+// fleet runs real agents on one loop, in lock step with an owner that stores nothing.
+type fleet struct {
+	testing.TB
+	loop      *loop
+	tick      media.Instant
+	loopTime  time.Duration // CPU time of the loop alone.
+	socket    *udpsocket.Socket
+	responder *wire.Responder
+	sessions  []ownerSession // By camera index.
+	onFrame   func(media.Delivery)
+}
+
+type ownerSession struct {
+	handshake *wire.Handshake
+	session   *wire.Session
+	receiver  *bond.Receiver
+	endpoints [wire.MaxPaths]udpsocket.Endpoint
+	received  media.SequenceSet
+}
+
+func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *fleet {
+	spec, err := scenario.Parse(fmt.Appendf(nil, `{"warmup_s": 2, "duration_s": 1, "cameras": [{"group": "g", "count": %d, "paths": [%s]}]}`, cameraCount, paths))
+	require.NoError(t, err)
+	sockets, err := udpsocket.Listen(udpsocket.Config{Network: "udp4", Address: "127.0.0.1:0", Count: 1, MaxDatagramSize: wire.MaxDatagramSize})
+	require.NoError(t, err)
+	clusterKey := wire.NewPrivateKey()
+	f := &fleet{TB: t, socket: sockets[0], responder: wire.NewResponder(clusterKey, rand.Reader), sessions: make([]ownerSession, cameraCount), onFrame: func(media.Delivery) {}}
+	emulator := New(Config{Nodes: []netip.AddrPort{f.socket.Address()}})
+	f.loop, err = newLoop(emulator, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		f.socket.Close()
+		f.loop.socket.Close()
+		assert.NoError(t, emulator.spoolMemory.close())
+	})
+	for index, camera := range plan.Build(spec).Cameras {
+		key := wire.NewStreamKey(media.CameraID(index+1), clusterKey.Public(), []string{f.socket.Address().String()})
+		device := emulator.AddDevice(DeviceConfig{StreamKey: key.Encode(), Plan: camera, Source: NewModelSource(camera.Encoder, media.Never), Observer: observer})
+		device.loop = f.loop
+		f.loop.scheduleWakeup(device, 0, 0)
+	}
+	return f
+}
+
+func readThreadTime() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &reading)
+	return time.Duration(reading.Nano())
+}
+
+func (f *fleet) runFor(duration time.Duration) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for end := f.tick.Add(duration); f.tick < end; f.tick += tickInterval {
+		start := readThreadTime()
+		err := f.loop.runTick(f.tick)
+		f.loopTime += readThreadTime() - start
+		require.NoError(f, err)
+		f.loop.origin = media.Now() - f.tick
+		f.receivePackets()
+		if f.tick%(4*tickInterval) == 0 {
+			f.sendAcks()
+		}
+	}
+}
+
+func (f *fleet) receivePackets() {
+	buffer := make([]byte, wire.MaxDatagramSize)
+	for datagrams := f.socket.Receive(); len(datagrams) > 0; datagrams = f.socket.Receive() {
+		for _, datagram := range datagrams {
+			header, _ := wire.ParseHeader(datagram.Data)
+			s := &f.sessions[header.Camera-1]
+			s.endpoints[header.Path] = datagram.From
+			if header.Type == wire.TypeHello {
+				if s.handshake == nil || !s.handshake.Matches(datagram.Data) {
+					f.acceptHello(s, datagram.Data)
+				}
+				f.socket.Send(&datagram.From, s.handshake.AppendWelcome(nil, header.Path))
+			} else if packet, err := s.session.Open(buffer, datagram.Data); err != nil || s.receiver.HandlePacket(f.tick, packet) != nil {
+				f.Fatalf("camera %d sent an invalid packet: %v", header.Camera, err)
+			}
+		}
+	}
+}
+
+func (f *fleet) acceptHello(s *ownerSession, datagram []byte) {
+	var err error
+	s.handshake, err = f.responder.ReadHello(datagram)
+	require.NoError(f, err)
+	s.session, err = s.handshake.Answer(wire.Welcome{Epoch: 1, Incarnation: media.NewIncarnation(1, 0), ClusterTime: media.NewTimestamp(time.Now())})
+	require.NoError(f, err)
+	s.receiver = bond.NewReceiver(f.tick, bond.ReceiverConfig{Budget: bond.NewBudget(1 << 30), Deliver: func(delivery media.Delivery) {
+		s.received.AddSequence(delivery.Sequence)
+		f.onFrame(delivery)
+	}})
+}
+
+// sendAcks sends transport acks, and durable acks twice a second.
+func (f *fleet) sendAcks() {
+	plaintext, sealed := make([]byte, wire.MaxPlaintextSize), make([]byte, 0, wire.MaxDatagramSize)
+	for index := range f.sessions {
+		s := &f.sessions[index]
+		if f.tick%(500*tickInterval) == 0 {
+			for _, sequences := range s.received {
+				s.receiver.MarkDurable(f.tick, sequences)
+			}
+			s.received = nil
+		}
+		for s.receiver != nil && s.receiver.Deadline() <= f.tick {
+			packet, ok := s.receiver.NextPacket(f.tick, plaintext)
+			if !ok {
+				break
+			}
+			datagram, _ := s.session.Seal(sealed, packet)
+			f.socket.Send(&s.endpoints[packet.Path], datagram)
+		}
+	}
+	f.socket.Flush()
+}
+
+func TestAgentsAreLimitedByLinkCapacity(t *testing.T) {
+	var durableCount, deliveredBytes int
+	observer := Observer{Observer: core.Observer{OnDurable: func(media.Instant, core.FrameID, media.Sequence, media.Epoch) { durableCount++ }}}
+	f := newFleet(t, 2, `{"kbps": 300, "loss": 0}, {"kbps": 500, "loss": 0}`, observer)
+	f.runFor(5 * time.Second)
+	f.onFrame = func(delivery media.Delivery) { deliveredBytes += len(delivery.Payload) }
+	f.runFor(20 * time.Second)
+	kbpsPerCamera := deliveredBytes * 8 / 1000 / 20 / 2
+	assert.Less(t, kbpsPerCamera, 800)
+	assert.Greater(t, kbpsPerCamera, 400)
+	assert.Positive(t, durableCount)
+}
+
+func BenchmarkLoop(b *testing.B) {
+	const cameraCount, path = 250, `{"walk": {"step_ms": 100, "step_kbps": 150}, "delay_ms": [30, 60]}`
+	f := newFleet(b, cameraCount, path+","+path+","+path, Observer{})
+	f.runFor(4 * time.Second)
+	f.loopTime = 0
+	for b.Loop() {
+		f.runFor(time.Second)
+	}
+	b.ReportMetric(float64(f.loopTime.Microseconds())/float64(b.N*cameraCount), "loop-µs/camera-second")
+}
