@@ -3,24 +3,18 @@ package store
 import (
 	"errors"
 	"io"
-	"sync"
 
 	"example.com/fieldcam/internal/media"
 )
 
-// maxReadGap is the largest distance between two extents that is read instead of skipped.
-const maxReadGap = 64 << 10
-
-// readPattern says how a reader trades memory for throughput.
-type readPattern struct {
-	// maxBytes limits how many adjacent extents one read covers.
-	maxBytes int64
-	// concurrency is the number of reads that are issued together.
-	concurrency int
-}
-
-// sequentialReads suits reading whole segments in file order.
-var sequentialReads = readPattern{maxBytes: 2 << 20, concurrency: 1}
+const (
+	// These sizes limit how many adjacent extents one read covers. Replays are many, and each keeps its
+	// buffer for as long as its client takes.
+	maxReadSize       = 2 << 20
+	maxReplayReadSize = 512 << 10
+	// maxReadGap is the largest distance between two extents that is read instead of skipped.
+	maxReadGap = 64 << 10
+)
 
 // extentVisitor receives the frames of one extent, or an error that wraps ErrCorrupt. An error that
 // it returns ends the iteration.
@@ -35,24 +29,13 @@ type extentRead struct {
 
 // readExtents reads and verifies extents in the given order. The payloads are valid only during the
 // call of visit.
-func readExtents(file io.ReaderAt, extents []extent, pattern readPattern, visit extentVisitor) error {
-	reads := make([]extentRead, pattern.concurrency)
+func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit extentVisitor) error {
+	var read extentRead
 	for len(extents) > 0 {
-		var group sync.WaitGroup
-		count := 0
-		for ; count < len(reads) && len(extents) > 0; count++ {
-			read := &reads[count]
-			read.extents, extents = splitAdjacent(extents, pattern.maxBytes)
-			if count > 0 {
-				group.Go(func() { read.fillBuffer(file) })
-			}
-		}
-		reads[0].fillBuffer(file)
-		group.Wait()
-		for i := range count {
-			if err := reads[i].visitExtents(file, visit); err != nil {
-				return err
-			}
+		read.extents, extents = splitAdjacent(extents, readSize)
+		read.fillBuffer(file)
+		if err := read.visitExtents(file, visit); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -90,7 +73,7 @@ func (r *extentRead) visitExtents(file io.ReaderAt, visit extentVisitor) error {
 		return visit(r.extents[0], nil, errors.Join(r.err, ErrCorrupt))
 	default:
 		// Reading each extent alone confines an unreadable sector to those that it belongs to.
-		return readExtents(file, r.extents, readPattern{concurrency: 1}, visit)
+		return readExtents(file, r.extents, 0, visit)
 	}
 	start := alignDown(r.extents[0].offset)
 	for _, e := range r.extents {

@@ -25,12 +25,10 @@ const (
 )
 
 // readSlotCounts limits the concurrent reads of each priority on one disk. A commit therefore queues
-// behind at most twelve reads, and a saturated disk divides its seeks in these proportions.
-var readSlotCounts = [priorityCount]int64{6, 4, 2}
+// behind at most seven reads, and a saturated disk divides its seeks in these proportions.
+var readSlotCounts = [priorityCount]int64{4, 2, 1}
 
-// readPatterns has small buffers for replays, which are many and keep theirs for as long as a client
-// takes. An export hides the latency of a busy disk with concurrent reads.
-var readPatterns = [priorityCount]readPattern{{512 << 10, 1}, {512 << 10, 4}, sequentialReads}
+var readSizes = [priorityCount]int64{maxReplayReadSize, maxReadSize, maxReadSize}
 
 // scheduledFile is a file whose reads each take a read slot.
 type scheduledFile struct {
@@ -63,7 +61,7 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 	}
 	defer file.Close()
 	enableDirectIO(file)
-	return readExtents(file, extents, readPatterns[file.priority], func(e extent, frames []media.Frame, corruption error) error {
+	return readExtents(file, extents, readSizes[file.priority], func(e extent, frames []media.Frame, corruption error) error {
 		if corruption != nil {
 			d.reportCorruption(id, e)
 		}

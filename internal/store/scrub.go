@@ -70,7 +70,7 @@ func (d *disk) scrubSegment(ctx context.Context, id segmentID) error {
 	var unthrottledBytes int64
 	return d.readSegment(ctx, id, contents.extents, PriorityBackground, func(e extent, _ []media.Frame, _ error) error {
 		d.store.metrics.scrubbedBytes.Add(float64(e.Bytes))
-		if unthrottledBytes += e.Bytes; unthrottledBytes < sequentialReads.maxBytes {
+		if unthrottledBytes += e.Bytes; unthrottledBytes < maxReadSize {
 			return nil
 		}
 		pause := time.Duration(unthrottledBytes) * time.Second / time.Duration(d.store.config.ScrubBytesPerSecond)
