@@ -47,6 +47,7 @@ func newMetrics(registerer prometheus.Registerer, budget *bond.Budget, shedder *
 	addGauge("reorder_bytes", "Memory in reorder buffers.", budget.Used)
 	addGauge("reorder_peak_bytes", "Highest memory in reorder buffers since the node started.", budget.Peak)
 	addGauge("shed_level", "0 without overload; up to 20 pauses backfill; each level above sheds 1% of unwatched cameras.", func() int64 { return int64(shedder.level.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "reorder_refusals_total", Help: "Requests for reorder memory that the budget refused."}, func() float64 { return float64(budget.Refusals()) })
 	m := &metrics{
 		receivedDatagrams: newCounter("received_datagrams_total", "Datagrams read from the ingest port."),
 		startedSessions:   newCounter("started_sessions_total", "Handshakes that led to a session."),
