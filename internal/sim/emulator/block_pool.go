@@ -3,15 +3,18 @@ package emulator
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
 const (
-	blockSize   = 32 << 10
-	mappingSize = 32 * blockSize
+	blockSize = 32 << 10
+	// mappingSize is large because mmap locks the address space of the whole process.
+	mappingSize = 512 * blockSize
 )
 
 // blockPool is the memory of all spools. It lies outside the Go heap, where the garbage collector
@@ -21,36 +24,48 @@ type blockPool struct {
 	free, mappings [][]byte
 }
 
-// addMapping adds free blocks. MAP_POPULATE saves a page fault for each page.
+// addMapping requires the mutex.
 func (p *blockPool) addMapping() error {
-	mapping, err := unix.Mmap(-1, 0, mappingSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE)
+	mapping, err := unix.Mmap(-1, 0, mappingSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return fmt.Errorf("allocate %d bytes for spools: %w", mappingSize, err)
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.mappings, p.free = append(p.mappings, mapping), slices.AppendSeq(p.free, slices.Chunk(mapping, blockSize))
 	return nil
 }
 
-func (p *blockPool) allocateBlock() ([]byte, error) {
-	for {
-		if block := p.takeFreeBlock(); block != nil {
-			return block, nil
+// prefault makes at least size bytes free and resident.
+func (p *blockPool) prefault(size int) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.free)*blockSize < size {
+		if err := p.addMapping(); err != nil {
+			return err
 		}
+	}
+	var group errgroup.Group
+	for blocks := range slices.Chunk(p.free, len(p.free)/runtime.GOMAXPROCS(0)+1) {
+		group.Go(func() error {
+			for _, block := range blocks {
+				clear(block)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (p *blockPool) allocateBlock() ([]byte, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.free) == 0 {
 		if err := p.addMapping(); err != nil {
 			return nil, err
 		}
 	}
-}
-
-func (p *blockPool) takeFreeBlock() (block []byte) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if last := len(p.free) - 1; last >= 0 {
-		block, p.free = p.free[last], p.free[:last]
-	}
-	return block
+	block := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	return block, nil
 }
 
 func (p *blockPool) freeBlocks(blocks [][]byte) {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/scenario"
 )
 
 const (
@@ -27,9 +28,11 @@ const (
 	packetsPerLoop = 25_000
 	// idlePacketsPerPath is the packet rate that costs as much as a path's probes and timers.
 	idlePacketsPerPath = 15
-	// maxTicksPerWakeup applies to a fleet that needs several loops. It halves their context switches,
-	// and makes every other tick 1 ms late, which counts as lag.
-	maxTicksPerWakeup = 2
+	// maxTicksPerWakeup applies to a fleet that needs several loops. It saves context switches, and
+	// makes ticks up to 3 ms late, which counts as lag.
+	maxTicksPerWakeup = 4
+	// spooledSeconds is about the video that a connected camera keeps in its spool.
+	spooledSeconds = 2
 )
 
 // Config configures an Emulator.
@@ -62,6 +65,16 @@ func (e *Emulator) AddDevice(config DeviceConfig) *Device {
 	device := newDevice(config, &e.spoolMemory)
 	e.devices = append(e.devices, device)
 	return device
+}
+
+// PrefaultSpools makes resident the memory that the spools of connected cameras need. Call it
+// before Run, which releases it. Otherwise the loops take those page faults while all cameras start.
+func (e *Emulator) PrefaultSpools() error {
+	var size float64
+	for _, device := range e.devices {
+		size += spooledSeconds * scenario.BytesPerSecond(device.config.Plan.Encoder.Kbps)
+	}
+	return e.spoolMemory.prefault(int(size))
 }
 
 // SetNodeAvailable adds a node to, or removes it from, the draw for new source addresses. Addresses

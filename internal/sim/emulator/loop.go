@@ -18,6 +18,8 @@ const (
 	sourceAddressCount = 254 << 16
 )
 
+const cacheLineSize = 64
+
 // sourceAddress is the IPv4 address of a camera's end of a path.
 type sourceAddress [4]byte
 
@@ -43,6 +45,7 @@ type loop struct {
 
 	modems       map[sourceAddress]*modem
 	addressCount int
+	prefetchSum  byte // Keeps the compiler from removing the loads.
 
 	uplink      timingWheel[uplinkPacket]
 	wakeups     timingWheel[*Device]
@@ -131,6 +134,14 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 
 func (l *loop) sendToNodes(tick media.Instant) error {
 	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
+	// The packets left the CPU cache during their delay. Loading them in one pass overlaps the misses.
+	var sum byte
+	for _, p := range l.duePackets {
+		for offset := 0; offset < p.size; offset += cacheLineSize {
+			sum += p.data[offset]
+		}
+	}
+	l.prefetchSum = sum
 	for _, p := range l.duePackets {
 		for range p.copies {
 			l.socket.Send(&p.route, p.data[:p.size])
