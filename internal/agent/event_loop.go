@@ -19,8 +19,8 @@ const (
 	statusInterval        = 100 * time.Millisecond
 	videoTimeout          = 3 * time.Second
 	maxPositionBackdating = 500 * time.Millisecond
-	// A node may refuse a key that it has not yet learned, so a single refusal is not final.
-	finalRefusalCount = 2
+	// A node may refuse a key that it has not yet learned, so refusals are final only after a second.
+	finalRefusalCount = 4
 )
 
 // eventLoop owns the Core. Other goroutines use only its channels and its config.

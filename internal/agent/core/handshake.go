@@ -16,7 +16,8 @@ const (
 	maxHelloInterval     = 500 * time.Millisecond
 	helloIntervalDivisor = 10
 
-	minRefusalDelay = time.Second
+	// The first retry after a refusal is quick, because a node may not yet have learned a new key.
+	minRefusalDelay = 125 * time.Millisecond
 	maxRefusalDelay = 8 * time.Second
 
 	// stateSaveTimeout is how long a granted session waits for its epoch and its binding to reach the

@@ -122,7 +122,7 @@ func TestRefusalIsReportedAndTheSpoolIsKept(t *testing.T) {
 			f.startRun()
 			f.advanceTime(5 * time.Second)
 
-			require.Len(t, f.refusals, 3, "retries follow after 1 s and 2 s")
+			require.Len(t, f.refusals, 6, "the delay between retries doubles from 125 ms")
 			assert.EqualError(t, f.refusals[0], expected)
 			assert.EqualError(t, f.core.Status(f.now).Refusal, expected)
 			assert.Equal(t, len(f.frames), f.core.PendingFrames())
