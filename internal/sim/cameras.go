@@ -28,7 +28,7 @@ func (r *run) addCameras(ctx context.Context) error {
 			r.addDevice(camera, clone, keys[i].StreamKey)
 		}
 	}
-	return r.emulator.PrefaultSpools()
+	return nil
 }
 
 func (r *run) addDevice(camera *history.Camera, devicePlan *plan.Camera, streamKey string) *deviceRecorder {

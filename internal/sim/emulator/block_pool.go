@@ -3,11 +3,9 @@ package emulator
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -32,27 +30,6 @@ func (p *blockPool) addMapping() error {
 	}
 	p.mappings, p.free = append(p.mappings, mapping), slices.AppendSeq(p.free, slices.Chunk(mapping, blockSize))
 	return nil
-}
-
-// prefault makes at least size bytes free and resident.
-func (p *blockPool) prefault(size int) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for len(p.free)*blockSize < size {
-		if err := p.addMapping(); err != nil {
-			return err
-		}
-	}
-	var group errgroup.Group
-	for blocks := range slices.Chunk(p.free, len(p.free)/runtime.GOMAXPROCS(0)+1) {
-		group.Go(func() error {
-			for _, block := range blocks {
-				clear(block)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }
 
 func (p *blockPool) allocateBlock() ([]byte, error) {

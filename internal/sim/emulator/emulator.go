@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/sim/scenario"
 )
 
 const (
@@ -31,8 +30,6 @@ const (
 	// maxTicksPerWakeup applies to a fleet that needs several loops. It saves context switches, and
 	// makes ticks up to 3 ms late, which counts as lag.
 	maxTicksPerWakeup = 4
-	// spooledSeconds is about the video that a connected camera keeps in its spool.
-	spooledSeconds = 2
 )
 
 // Config configures an Emulator.
@@ -65,16 +62,6 @@ func (e *Emulator) AddDevice(config DeviceConfig) *Device {
 	device := newDevice(config, &e.spoolMemory)
 	e.devices = append(e.devices, device)
 	return device
-}
-
-// PrefaultSpools makes resident the memory that the spools of connected cameras need. Call it
-// before Run, which releases it. Otherwise the loops take those page faults while all cameras start.
-func (e *Emulator) PrefaultSpools() error {
-	var size float64
-	for _, device := range e.devices {
-		size += spooledSeconds * scenario.BytesPerSecond(device.config.Plan.Encoder.Kbps)
-	}
-	return e.spoolMemory.prefault(int(size))
 }
 
 // SetNodeAvailable adds a node to, or removes it from, the draw for new source addresses. Addresses

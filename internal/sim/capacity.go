@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+const (
+	// bufferedSeconds is about the video that spools, queues and caches hold in memory, in all processes.
+	bufferedSeconds   = 20
+	prefaultChunkSize = 16 << 20
+)
+
+// prepareCapacity checks that the recordings fit in dataDirectory, and prefaults about the memory
+// that the run will use.
+func prepareCapacity(p *plan.Plan, dataDirectory, filesystemType string) error {
+	var bytesPerSecond float64
+	for _, camera := range p.Cameras {
+		bytesPerSecond += scenario.BytesPerSecond(camera.Encoder.Kbps)
+	}
+	memoryBytes, dataBytes := bytesPerSecond*bufferedSeconds, 2*bytesPerSecond*p.Scenario.CaptureEnd().Seconds()
+	if err := checkFreeSpace(dataDirectory, dataBytes); err != nil {
+		return err
+	}
+	if filesystemType == "tmpfs" {
+		memoryBytes += dataBytes
+	}
+	return prefaultMemory(memoryBytes)
+}
+
+func checkFreeSpace(directory string, requiredBytes float64) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return fmt.Errorf("read the free space of %q: %w", directory, err)
+	}
+	if freeBytes := float64(status.Bavail) * float64(status.Bsize); freeBytes < requiredBytes {
+		return fmt.Errorf("the run records %.1f GB and the data directory %q has %.1f GB free", requiredBytes/1e9, directory, freeBytes/1e9)
+	}
+	return nil
+}
+
+// prefaultMemory touches and frees up to size bytes. A hypervisor maps a virtual machine's pages on
+// their first use, at several times the cost of an ordinary page fault; a server that has been
+// running for a while does not pay that. See journal/simulator.md.
+func prefaultMemory(size float64) error {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	memory, err := proc.Meminfo()
+	if err != nil {
+		return err
+	}
+	size = min(size, float64(*memory.MemAvailableBytes)*3/4)
+	mapping, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return fmt.Errorf("prefault %.0f bytes of memory: %w", size, err)
+	}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for chunk := range slices.Chunk(mapping, prefaultChunkSize) {
+		group.Go(func() error {
+			clear(chunk)
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), unix.Munmap(mapping))
+}
