@@ -13,6 +13,9 @@ const (
 	maxRate     = 50_000_000
 	// maxServiceTime caps one sample, so that a pause of the link does not dominate the estimate.
 	maxServiceTime = 150 * time.Millisecond
+	// maxRateRise caps the rate at that multiple of its slow average, because packets that waited
+	// for a paused node arrive together.
+	maxRateRise = 2.5
 	// minBusyTime keeps a few packets that jitter compressed from implying a huge rate.
 	minBusyTime = 3 * time.Millisecond
 
@@ -142,7 +145,7 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 	e.sampledAt = departure
 	e.sampledBytes = e.sampledBytes*decay + float64(packet.size)
 	e.busySeconds = e.busySeconds*decay + toSeconds(serviceTime)
-	e.rate = min(max(e.sampledBytes/max(e.busySeconds, toSeconds(minBusyTime)), minRate), maxRate)
+	e.rate = min(max(e.sampledBytes/max(e.busySeconds, toSeconds(minBusyTime)), minRate), maxRateRise*max(e.meanRate, initialRate), maxRate)
 	e.meanRate += (e.rate - e.meanRate) * min(toSeconds(max(min(elapsed, 50*time.Millisecond), serviceTime)), 0.5)
 }
 

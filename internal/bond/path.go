@@ -61,6 +61,10 @@ type path struct {
 	sampledEnd wire.PacketNumber
 	// hasLivePackets says that live data was sent since the last reinjection.
 	hasLivePackets bool
+	// isStallSpurious says that the ack being processed showed the overdue packets late, not lost.
+	isStallSpurious bool
+	// lateAllowance delays stalls and reinjection after spurious stalls.
+	lateAllowance time.Duration
 	// hasProgress says that the ack being processed raised ackedEnd.
 	hasProgress bool
 
@@ -170,7 +174,7 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
 		if index == 0 {
 			p.oldestDeparture = p.busyUntil
-			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter))
+			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.lateAllowance))
 		}
 		packets[index].departure = p.busyUntil
 	}

@@ -15,7 +15,9 @@ const (
 	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
 	// lossBurstSize is the length of an ordinary loss burst, in link bytes.
-	lossBurstSize = 4 * (wire.MaxPlaintextSize + linkOverhead)
+	lossBurstSize             = 4 * (wire.MaxPlaintextSize + linkOverhead)
+	maxLateAllowance          = 800 * time.Millisecond
+	lateAllowanceDecayPackets = 200
 	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
 	// reach the same dead edge, and then backs off.
 	minRebindInterval = 200 * time.Millisecond
@@ -104,7 +106,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
+			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.lateAllowance+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
 		}
 	}
 	if slow.busyUntil.Add(slow.delay) <= alternative {
@@ -127,11 +129,17 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
-	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime)
+	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime + p.lateAllowance)
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}
 	return overdueAt.Add(s.clock.ackLag + s.maxAckDelay() + ackLossAllowance)
+}
+
+// raiseLateAllowance keeps an overloaded node, which reads packets late, from getting them twice.
+func (p *path) raiseLateAllowance(now media.Instant) {
+	step := min(now.Sub(p.stalledAt)+p.tuning.OverdueThreshold, maxLateAllowance/2) / 2
+	p.lateAllowance, p.isStallSpurious = min(p.lateAllowance+step, maxLateAllowance), false
 }
 
 func (p *path) markStalled(now, silentSince media.Instant) {

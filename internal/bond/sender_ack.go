@@ -108,6 +108,8 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		p.mtu.observeLoss(&packets[skipped-p.firstNumber])
 	}
 	p.sampleLoss(0)
+	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
+	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
 	if isLowered := p.mtu.observeDelivery(packet); isLowered {
 		// The packet size explains the losses so far.
 		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, newQueueLimiter()
@@ -134,6 +136,9 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 			p.upSince = now
 		}
 		p.hasProgress, p.wasAcked, p.isDown = false, true, false
+		if p.isStallSpurious {
+			p.raiseLateAllowance(now)
+		}
 		if p.isStalled = p.isStalled && s.findStallTime(p) <= now; p.isStalled {
 			p.markStalled(now, now)
 		}

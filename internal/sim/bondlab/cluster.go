@@ -27,8 +27,9 @@ type nodeFault struct {
 }
 
 type cluster struct {
-	budgets []*bond.Budget
-	faults  []nodeFault
+	budgets                  []*bond.Budget
+	faults                   []nodeFault
+	hostPause, pauseInterval time.Duration
 }
 
 func newCluster(schedule *plan.Plan) (*cluster, error) {
@@ -53,6 +54,16 @@ func newCluster(schedule *plan.Plan) (*cluster, error) {
 		c.faults = append(c.faults, fault)
 	}
 	return c, nil
+}
+
+// findReadTime returns when node reads a packet that arrives at arrival. The pauses of
+// different nodes overlap in part.
+func (c *cluster) findReadTime(arrival media.Instant, node int) media.Instant {
+	if c.pauseInterval <= 0 {
+		return arrival
+	}
+	offset := time.Duration(node) * c.hostPause / 3
+	return arrival.Add(max(c.hostPause-(time.Duration(arrival)+offset)%c.pauseInterval, 0))
 }
 
 // findDowntime returns how long node has been down at now.

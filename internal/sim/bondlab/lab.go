@@ -23,6 +23,8 @@ const stepDuration = 20 * time.Millisecond
 type Options struct {
 	// Tuning replaces the senders' default if it is not nil.
 	Tuning *bond.Tuning
+	// HostPause is how long every node freezes, once per PauseInterval, while packets wait for it.
+	HostPause, PauseInterval time.Duration
 	// OnSample gets the state of each camera every 100 ms of the measured time.
 	OnSample func(Sample)
 }
@@ -35,6 +37,7 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	if err != nil {
 		return err
 	}
+	cluster.hostPause, cluster.pauseInterval = options.HostPause, options.PauseInterval
 	cameras := make([]*camera, len(schedule.Cameras))
 	for index := range cameras {
 		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)

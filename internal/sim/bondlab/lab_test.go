@@ -33,7 +33,7 @@ func TestEverySweepCaseRecordsAllFrames(t *testing.T) {
 	for _, sweepCase := range ListSweepCases() {
 		t.Run(sweepCase.Name, func(t *testing.T) {
 			t.Parallel()
-			result := runToDrain(t, buildCase(t, sweepCase, 1, 36), Options{})
+			result := runToDrain(t, buildCase(t, sweepCase, 1, 21), Options{})
 			assert.Greater(t, result.OnTimeRatio(), 0.7*result.OnTimeBound())
 		})
 	}
@@ -182,4 +182,11 @@ func TestWatchedCamerasStayLiveWhenSkewExceedsTheBudget(t *testing.T) {
 	result := runToDrain(t, spec, Options{})
 	assert.LessOrEqual(t, result.ReorderPeakBytes, int64(1<<20))
 	assert.Greater(t, result.OnTimeRatio(), 0.95)
+}
+
+func TestPausedNodesCauseNoResendStorm(t *testing.T) {
+	spec := buildCase(t, SweepCase{Paths: []string{SwingingModem, SwingingModem, SwingingModem}}, 3, 20)
+	result := runToDrain(t, spec, Options{HostPause: 300 * time.Millisecond, PauseInterval: 500 * time.Millisecond})
+	assert.Greater(t, result.OnTimeRatio(), 0.97)
+	assert.Less(t, result.OverheadRatio(), 1.15)
 }

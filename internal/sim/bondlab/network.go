@@ -82,6 +82,7 @@ func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 	var transit link.Transit
 	if path := n.modems[message.Path].link; message.kind.isUplink() {
 		message.address, transit = n.getAddress(now, message.Path), path.SendUplink(now, size)
+		transit.Arrival = n.cluster.findReadTime(transit.Arrival, message.address.edge)
 	} else {
 		transit = path.SendDownlink(now, size)
 	}

@@ -52,6 +52,7 @@ func ListSweepCases() []SweepCase {
 		{Name: "delay-mixed", Paths: triple(swingingCapacity + `,"delay_ms":[10,500]`)},
 		{Name: "jitter-30", Paths: pair(modem + `,"jitter_ms":30`)},
 		{Name: "jitter-120", Paths: pair(modem + `,"jitter_ms":120`)},
+		{Name: "jitter-600", Paths: triple(modem + `,"jitter_ms":600`)},
 		{Name: "loss-0", Paths: pair(modem + `,"loss":0`)},
 		{Name: "loss-5", Paths: pair(modem + `,"loss":0.05`)},
 		{Name: "loss-20", Paths: triple(modem + `,"loss":0.2`)},

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/goccy/go-yaml"
 	"golang.org/x/sync/errgroup"
@@ -24,11 +25,12 @@ import (
 const seedStride = 1000
 
 type options struct {
-	seedCount, firstSeed int
-	plotCamera           int
-	scale                float64
-	tunings              []string
-	sweepPattern         *regexp.Regexp
+	seedCount, firstSeed     int
+	plotCamera               int
+	hostPause, pauseInterval time.Duration
+	scale                    float64
+	tunings                  []string
+	sweepPattern             *regexp.Regexp
 }
 
 type row struct {
@@ -42,6 +44,8 @@ func main() {
 	flag.IntVar(&config.seedCount, "seeds", 1, "number of seeds to pool in each row")
 	flag.IntVar(&config.firstSeed, "first-seed", 0, "index of the first seed; seed i is the scenario's plus 1000*i")
 	flag.Float64Var(&config.scale, "scale", 1, "factor for every count")
+	flag.DurationVar(&config.hostPause, "host-pause", 0, "how long every node freezes, once per -pause-interval")
+	flag.DurationVar(&config.pauseInterval, "pause-interval", 10*time.Second, "period of -host-pause")
 	flag.Func("tuning", "changes to bond.Tuning for one row, such as ackdelay=10ms,bitratefactor=0.7; repeatable", func(value string) error {
 		config.tunings = append(config.tunings, value)
 		return nil
@@ -131,7 +135,7 @@ func (r *row) runSeeds(config options) error {
 	for index := range config.seedCount {
 		spec := *r.spec
 		spec.Seed += scenario.Seed(seedStride * (config.firstSeed + index))
-		if err := bondlab.Run(&spec, bondlab.Options{Tuning: &tuning}, &r.result); err != nil {
+		if err := bondlab.Run(&spec, bondlab.Options{Tuning: &tuning, HostPause: config.hostPause, PauseInterval: config.pauseInterval}, &r.result); err != nil {
 			return fmt.Errorf("run %s: %w", spec.Name, err)
 		}
 	}
