@@ -95,6 +95,12 @@ func (m *Mesh) OnPeerChange(observer func(PeerState)) {
 // Peers returns the state of every other node, by rising NodeID. The caller must not modify it.
 func (m *Mesh) Peers() []PeerState { return *m.states.Load() }
 
+// IsLate reports whether node has missed its latest heartbeats. It is set before the node is suspected.
+func (m *Mesh) IsLate(node NodeID) bool {
+	p := m.getPeer(node)
+	return p != nil && p.isLate.Load()
+}
+
 // IsReachable reports whether node is this node or a reachable peer.
 func (m *Mesh) IsReachable(node NodeID) bool {
 	p := m.getPeer(node)

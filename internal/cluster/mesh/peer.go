@@ -12,6 +12,7 @@ import (
 // Silence is counted in heartbeat ticks, not in elapsed time, so that a node that was itself paused
 // does not suspect its peers when it resumes.
 const (
+	lateAfterTicks    = 2
 	suspectAfterTicks = 6
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
@@ -27,6 +28,7 @@ type peer struct {
 	queues        [laneCount]*sendQueue
 	readerMutexes [laneCount]sync.Mutex
 	reachable     atomic.Bool
+	isLate        atomic.Bool
 	clock         atomic.Pointer[peerClock]
 
 	mutex sync.Mutex // Taken after a reader mutex and before a queue's.
@@ -85,6 +87,7 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	hasChanged := p.silentTicks > suspectAfterTicks || received.Health != p.latest.Health || !slices.Equal(received.Reaches, p.latest.Reaches)
 	if received.EchoProcess == self && received.EchoSentAt != p.latest.EchoSentAt {
 		p.silentTicks = 0
+		p.isLate.Store(false)
 		p.clock.Store(p.clock.Load().addSample(now, received))
 	}
 	p.latest, p.receivedAt = received, now
@@ -96,7 +99,9 @@ func (p *peer) advanceTick(next *heartbeat) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	next.EchoProcess, next.EchoSentAt, next.EchoReceivedAt = p.process, p.latest.SentAt, p.receivedAt
-	if p.silentTicks++; p.silentTicks%reconnectAfterTicks != 0 {
+	p.silentTicks++
+	p.isLate.Store(p.silentTicks > lateAfterTicks)
+	if p.silentTicks%reconnectAfterTicks != 0 {
 		return
 	}
 	for _, closeConnection := range p.outbound {
