@@ -26,7 +26,7 @@ type Transport interface {
 	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
 	Handle(kind mesh.Kind, handler mesh.Handler)
 	Peers() []mesh.PeerState
-	EarliestLocal(node mesh.NodeID, instant media.Instant) (media.Instant, bool)
+	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }
 
 // Config configures a Hub.

@@ -84,7 +84,7 @@ func (h *Hub) handleMessage(from mesh.Member, message []byte) {
 		if received.recordType == recordSubscribe {
 			s.handleSubscribe(now, from.Node, &received)
 		} else {
-			s.handleUpstreamRecord(now, from.Node, &received)
+			s.handleUpstreamRecord(now, from, &received)
 		}
 		s.mutex.Unlock()
 		message = rest

@@ -36,11 +36,11 @@ func (s *stream) appendSubscribe(buffer []byte) []byte {
 	return request.appendHeader(buffer)
 }
 
-func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.NodeID, received *record) {
+func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, received *record) {
 	switch {
 	case received.epoch < s.epoch && received.recordType == recordFrame:
 		s.hub.metrics.staleFrames.Inc()
-	case s.upstream == nil || s.upstream.id != received.subscriptionID || from != s.owner:
+	case s.upstream == nil || s.upstream.id != received.subscriptionID || from.Node != s.owner:
 		// The subscription has ended or been replaced.
 	case received.after > s.cache.lastSequence:
 		s.hub.metrics.resubscriptions.Inc()

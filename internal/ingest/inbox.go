@@ -30,7 +30,7 @@ type event struct {
 
 // inboundBatch locates one relay message in inboxContents.data.
 type inboundBatch struct {
-	from       mesh.NodeID
+	from       mesh.Member
 	kind       mesh.Kind
 	start, end int
 }
@@ -54,7 +54,7 @@ func (i *inbox) pushEvent(e event) {
 }
 
 // pushBatch copies entries, or returns false if the inbox is full.
-func (i *inbox) pushBatch(from mesh.NodeID, kind mesh.Kind, entries []byte) bool {
+func (i *inbox) pushBatch(from mesh.Member, kind mesh.Kind, entries []byte) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	start := len(i.filling.data)

@@ -84,7 +84,7 @@ func (s *shard) flushOutbox(key outboxKey, box *outbox) {
 }
 
 // receiveBatch runs on a mesh reader.
-func (s *Service) receiveBatch(from mesh.NodeID, kind mesh.Kind, message []byte) {
+func (s *Service) receiveBatch(from mesh.Member, kind mesh.Kind, message []byte) {
 	if len(message) == 0 || message[0] >= shardCount {
 		s.metrics.countDrops(dropMalformed, 1)
 	} else if !s.shards[message[0]].inbox.pushBatch(from, kind, message[1:]) {
@@ -92,9 +92,9 @@ func (s *Service) receiveBatch(from mesh.NodeID, kind mesh.Kind, message []byte)
 	}
 }
 
-func (s *shard) handleBatch(from mesh.NodeID, kind mesh.Kind, entries []byte) {
+func (s *shard) handleBatch(from mesh.Member, kind mesh.Kind, entries []byte) {
 	clockOffset, hasClockOffset := s.config.Mesh.EarliestLocal(from, 0)
-	d := datagram{route: route{edge: from}}
+	d := datagram{route: route{edge: from.Node}}
 	for len(entries) > 0 {
 		var ok bool
 		switch entries, ok = parseEntry(entries, &d); {

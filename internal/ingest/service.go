@@ -71,8 +71,8 @@ func New(config Config) (*Service, error) {
 	for index, socket := range sockets {
 		s.shards[index] = newShard(s, byte(index), socket)
 	}
-	config.Mesh.Handle(mesh.KindUplink, func(from mesh.Member, message []byte) { s.receiveBatch(from.Node, mesh.KindUplink, message) })
-	config.Mesh.Handle(mesh.KindDownlink, func(from mesh.Member, message []byte) { s.receiveBatch(from.Node, mesh.KindDownlink, message) })
+	config.Mesh.Handle(mesh.KindUplink, func(from mesh.Member, message []byte) { s.receiveBatch(from, mesh.KindUplink, message) })
+	config.Mesh.Handle(mesh.KindDownlink, func(from mesh.Member, message []byte) { s.receiveBatch(from, mesh.KindDownlink, message) })
 	return s, nil
 }
 

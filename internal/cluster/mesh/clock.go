@@ -19,6 +19,7 @@ func readWallOffset() wallOffset { return wallOffset(time.Now().UnixNano() - int
 
 // peerClock relates a peer process's clocks to this process's monotonic clock. It is immutable.
 type peerClock struct {
+	process ProcessID
 	// leastOffset is a lower bound on the local monotonic time minus the peer's.
 	leastOffset time.Duration
 	wallOffset  wallOffset
@@ -27,22 +28,22 @@ type peerClock struct {
 
 // addSample returns c, which may be nil, updated with a completed round trip. The echoed heartbeat
 // was sent before the peer received it, which bounds the offset from below.
-func (c *peerClock) addSample(now media.Instant, received heartbeat) *peerClock {
+func (c *peerClock) addSample(now media.Instant, process ProcessID, received heartbeat) *peerClock {
 	offset := received.EchoSentAt.Sub(received.EchoReceivedAt)
 	if c != nil {
 		offset = max(offset, c.leastOffset-now.Sub(c.sampledAt)/maxDriftDivisor)
 	}
-	return &peerClock{leastOffset: offset, wallOffset: received.WallOffset - offset, sampledAt: now}
+	return &peerClock{process: process, leastOffset: offset, wallOffset: received.WallOffset - offset, sampledAt: now}
 }
 
 // EarliestLocal returns a lower bound, on this process's clock, for an instant on the clock of
-// node's current process. It returns false before the first round trip with that process.
-func (m *Mesh) EarliestLocal(node NodeID, instant media.Instant) (media.Instant, bool) {
-	if node == m.config.Self.Node {
+// member. It returns false before the first round trip with member, and once its node has restarted.
+func (m *Mesh) EarliestLocal(member Member, instant media.Instant) (media.Instant, bool) {
+	if member == m.config.Self {
 		return instant, true
 	}
-	if p := m.getPeer(node); p != nil {
-		if clock := p.clock.Load(); clock != nil {
+	if p := m.getPeer(member.Node); p != nil {
+		if clock := p.clock.Load(); clock != nil && clock.process == member.Process {
 			return instant.Add(clock.leastOffset), true
 		}
 	}

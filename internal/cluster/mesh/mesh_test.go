@@ -93,10 +93,20 @@ func TestPeerHTTPRequiresAClientCertificate(t *testing.T) {
 	require.Error(t, err)
 }
 
+// A process's messages can still be read after its successor's first heartbeat.
+func TestInstantOfARestartedProcessIsNotMapped(t *testing.T) {
+	cluster := meshtest.New(t, 2)
+	previous := cluster.Meshes[1].Self()
+	cluster.Restart(1)
+	_, ok := cluster.Meshes[0].EarliestLocal(previous, media.Now())
+	require.False(t, ok)
+}
+
 func TestEarliestLocalIsALowerBound(t *testing.T) {
 	// Both meshes share this process's clock, so the true offset is zero.
 	now := media.Now()
-	earliest, ok := meshtest.New(t, 2).Meshes[0].EarliestLocal(2, now)
+	meshes := meshtest.New(t, 2).Meshes
+	earliest, ok := meshes[0].EarliestLocal(meshes[1].Self(), now)
 	require.True(t, ok)
 	require.LessOrEqual(t, earliest, now)
 	require.Greater(t, earliest, now.Add(-timeout))

@@ -88,7 +88,7 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	if received.EchoProcess == self && received.EchoSentAt != p.latest.EchoSentAt {
 		p.silentTicks = 0
 		p.isLate.Store(false)
-		p.clock.Store(p.clock.Load().addSample(now, received))
+		p.clock.Store(p.clock.Load().addSample(now, process, received))
 	}
 	p.latest, p.receivedAt = received, now
 	return hasChanged

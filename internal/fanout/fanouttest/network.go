@@ -104,7 +104,7 @@ func (t transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
 
 func (t transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
 
-func (t transport) EarliestLocal(_ mesh.NodeID, instant media.Instant) (media.Instant, bool) {
+func (t transport) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 

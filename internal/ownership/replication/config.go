@@ -48,7 +48,7 @@ var (
 type Network interface {
 	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
 	GetQueueUsage(to mesh.NodeID, kind mesh.Kind) float64
-	EarliestLocal(node mesh.NodeID, instant media.Instant) (media.Instant, bool)
+	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }
 
 // Store is the part of store.Store that a Replicator uses. Its commits go to HandleCommit.

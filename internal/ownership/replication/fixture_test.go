@@ -88,7 +88,7 @@ func (p *testProcess) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
 
 func (p *testProcess) GetQueueUsage(mesh.NodeID, mesh.Kind) float64 { return p.cluster.queueUsage }
 
-func (p *testProcess) EarliestLocal(_ mesh.NodeID, instant media.Instant) (media.Instant, bool) {
+func (p *testProcess) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 

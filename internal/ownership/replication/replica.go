@@ -29,7 +29,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 	if m.previous != s.lastTransferred {
 		return
 	}
-	earliestCapture, isMapped := r.config.Network.EarliestLocal(s.partner.Node, m.earliestCapture)
+	earliestCapture, isMapped := r.config.Network.EarliestLocal(s.partner, m.earliestCapture)
 	if !isMapped {
 		earliestCapture = now.Add(-unknownAge)
 	}

@@ -69,7 +69,7 @@ func (p *process) isAlive(member mesh.Member) bool {
 func (p *process) Peers() []mesh.PeerState { return p.peers }
 
 // EarliestLocal models mesh.Mesh.EarliestLocal.
-func (p *process) EarliestLocal(id mesh.NodeID, instant media.Instant) (media.Instant, bool) {
-	index := slices.IndexFunc(p.peers, func(state mesh.PeerState) bool { return state.Member.Node == id })
-	return instant + p.peerStartedAt[index] - p.startedAt, p.peers[index].Member.Process != 0
+func (p *process) EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool) {
+	index := slices.IndexFunc(p.peers, func(state mesh.PeerState) bool { return state.Member.Node == member.Node })
+	return instant + p.peerStartedAt[index] - p.startedAt, p.peers[index].Member == member
 }
