@@ -51,7 +51,9 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	defer cancel()
 
 	address := m.getAddresses()[p.node]
-	tcpConn, err := newDialer(m.config.Listener).DialContext(ctx, "tcp", address)
+	dialer := newDialer(m.config.Listener)
+	dialer.Control = setLaneTimeout
+	tcpConn, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
