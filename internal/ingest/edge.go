@@ -1,8 +1,6 @@
 package ingest
 
 import (
-	"slices"
-
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -80,13 +78,10 @@ func (s *shard) handleDatagram(d *datagram) {
 	}
 	entry := s.getRouteEntry(d.header.Camera)
 	switch handler, self := entry.handler, s.peers.self.Node; {
-	case handler == 0 || s.latePeers.isCutOff || handler != self && d.route.edge != self:
+	case handler == 0 || s.isCutOff || handler != self && d.route.edge != self:
 		s.metrics.countDrops(dropNoOwner, 1)
 	case handler != self:
 		s.relay(handler, mesh.KindUplink, d)
-		if d.header.Type == wire.TypeData && slices.Contains(s.latePeers.nodes, handler) && !s.shedder.shedsBackfill(d.header.Camera) {
-			s.sendReset(d, wire.ResetOwnerSilent, 0)
-		}
 	case d.header.Type == wire.TypeData:
 		s.handleData(d, entry.camera)
 	case d.header.Type == wire.TypeHello:

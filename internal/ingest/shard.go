@@ -23,12 +23,12 @@ type shard struct {
 	inbox  inbox
 
 	// mutex is held during a poll. It is taken before the locks of the inbox, ownership and fanout.
-	mutex     sync.Mutex
-	now       media.Instant
-	peers     peerView
-	latePeers latePeers
-	outboxes  map[outboxKey]*outbox
-	cameras   map[media.CameraID]*camera
+	mutex    sync.Mutex
+	now      media.Instant
+	peers    peerView
+	isCutOff bool
+	outboxes map[outboxKey]*outbox
+	cameras  map[media.CameraID]*camera
 	// cameraList holds the values of cameras, for a fast scan of their deadlines.
 	cameraList []*camera
 	routeCache [routeCacheSize]routeEntry

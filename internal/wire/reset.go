@@ -15,9 +15,6 @@ const (
 	ResetStaleToken
 	// ResetUnknownKey answers a Hello that was not encrypted to this cluster's key.
 	ResetUnknownKey
-	// ResetOwnerSilent answers a data packet that was relayed to an owner that may have failed. The path
-	// and its edge work, so the agent does not rebind it.
-	ResetOwnerSilent
 )
 
 // Reset is an unauthenticated hint. An agent acts on it only if Session is that of its current

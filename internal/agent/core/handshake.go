@@ -127,14 +127,12 @@ func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
 	reset, err := wire.ParseReset(datagram)
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
 	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
-	answersData := c.session != nil && reset.Session == c.session.ID() &&
-		(reset.Reason == wire.ResetUnknownSession || reset.Reason == wire.ResetOwnerSilent)
+	answersData := c.session != nil && reset.Session == c.session.ID() && reset.Reason == wire.ResetUnknownSession
 	if err != nil || !answersHello && !answersData {
 		return
 	}
 	c.notePathAlive(now, path)
 	switch {
-	case reset.Reason == wire.ResetOwnerSilent:
 	case answersData:
 		h.token = reset.Token
 		c.requestHandshake(now)
