@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -18,14 +19,32 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-const (
-	frameInterval = 100 * time.Millisecond
-	gopLength     = 5
-)
+const gopLength = 5
+
+// workload describes what each camera of a test captures.
+type workload struct {
+	frameInterval time.Duration
+	payloadSize   int
+	// onDurable, if set, receives each acknowledgement, with the frame's index in its run.
+	onDurable func(camera client.CameraID, sequence media.Sequence, index uint32)
+}
+
+var lightWorkload = workload{frameInterval: 100 * time.Millisecond, payloadSize: 16}
+
+// newPayload returns index followed by bytes that depend only on camera and index.
+func (w workload) newPayload(camera client.CameraID, index uint32) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(camera)<<32|uint64(index))
+	payload := make([]byte, w.payloadSize)
+	_, _ = rand.NewChaCha8(seed).Read(payload) // ChaCha8 never fails.
+	binary.BigEndian.PutUint32(payload, index)
+	return payload
+}
 
 // testCamera is a real agent core on one loopback socket, and what one viewer has received of it.
-// Each payload is the frame's index among all of the camera's captures.
+// Each payload starts with the frame's index among all of the camera's captures.
 type testCamera struct {
+	workload
 	id    client.CameraID
 	key   string
 	spool vfs.FS
@@ -66,7 +85,14 @@ func (c *testCamera) startAgent(t *testing.T, key string) {
 	require.NoError(t, err)
 	agent, err := core.New(media.Now(), core.Config{
 		Key: key, FS: c.spool, Directory: "/spool", SpoolLimit: 1 << 30, PathCount: 1, MaxBitrate: 100_000, WallClock: media.NewTimestamp(time.Now()),
-		Observer: core.Observer{OnRefusal: func(_ media.Instant, reason error) { c.updateState(func(s *cameraState) { s.refusal = reason }) }},
+		Observer: core.Observer{
+			OnRefusal: func(_ media.Instant, reason error) { c.updateState(func(s *cameraState) { s.refusal = reason }) },
+			OnDurable: func(_ media.Instant, frame core.FrameID, sequence media.Sequence, _ media.Epoch) {
+				if c.onDurable != nil {
+					c.onDurable(c.id, sequence, frame.Index)
+				}
+			},
+		},
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -85,10 +111,10 @@ func (c *testCamera) runAgent(ctx context.Context, t *testing.T, agent *core.Cor
 	for captureAt := media.Now(); ctx.Err() == nil; {
 		now := media.Now()
 		if now >= captureAt {
-			captureAt = now.Add(frameInterval)
+			captureAt = now.Add(c.frameInterval)
 			c.updateState(func(s *cameraState) {
 				if !s.isCaptureStopped {
-					_, err := agent.Capture(now, core.Sample{Keyframe: s.capturedCount%gopLength == 0, Captured: now, Payload: binary.BigEndian.AppendUint32(nil, s.capturedCount)})
+					_, err := agent.Capture(now, core.Sample{Keyframe: s.capturedCount%gopLength == 0, Captured: now, Payload: c.newPayload(c.id, s.capturedCount)})
 					assert.NoError(t, err)
 					s.capturedCount++
 				}

@@ -31,7 +31,11 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T, nodeCount, cameraCount int) *testCluster {
-	c := &testCluster{t: t, startedAt: time.Now(), Cluster: clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Partitionable: true})}
+	return startCameras(t, clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Partitionable: true}), cameraCount, lightWorkload)
+}
+
+func startCameras(t *testing.T, cluster *localcluster.Cluster, cameraCount int, load workload) *testCluster {
+	c := &testCluster{t: t, startedAt: time.Now(), Cluster: cluster}
 	var requests []client.NewCamera
 	for index := range cameraCount {
 		requests = append(requests, client.NewCamera{Name: fmt.Sprintf("unit-%d", index)})
@@ -41,7 +45,7 @@ func startTestCluster(t *testing.T, nodeCount, cameraCount int) *testCluster {
 	viewer := c.Client().NewViewer(client.ViewerConfig{})
 	t.Cleanup(viewer.Close)
 	for _, key := range keys {
-		camera := &testCamera{id: key.ID, spool: vfs.NewMem(), stopAgent: func() {}}
+		camera := &testCamera{workload: load, id: key.ID, spool: vfs.NewMem(), stopAgent: func() {}}
 		camera.startAgent(t, key.StreamKey)
 		viewer.Subscribe(key.ID, func(frame *client.LiveFrame) { camera.checkLiveFrame(t, frame) })
 		c.cameras = append(c.cameras, camera)
