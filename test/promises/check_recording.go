@@ -1,0 +1,148 @@
+package promises
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	maxCaptureTimeError = time.Second
+	// maxReplayDuration bounds a read's duration, which a history does not record.
+	maxReplayDuration = 2 * time.Second
+	// replayRangeMargin excludes the ends of a requested range, where an allowed capture time error
+	// can move a frame out of it.
+	replayRangeMargin = maxCaptureTimeError
+)
+
+func checkAcknowledgedFramesReplay(h *History, report reportFunc) {
+	for f := range h.iterateFrames {
+		if f.ackedAt != never && !f.isInFinalReplay {
+			report("%v was acknowledged at %v in epoch %d and is not in the final replay", f, f.ackedAt, f.ackEpoch)
+		}
+	}
+}
+
+func checkCopyCounts(h *History, report reportFunc) {
+	for f := range h.iterateFrames {
+		if f.ackedAt != never && f.copyCount < 2 {
+			report("%v was acknowledged at %v in epoch %d and has %d copies, expected at least 2", f, f.ackedAt, f.ackEpoch, f.copyCount)
+		}
+	}
+}
+
+func checkAcknowledgementsFollowSends(h *History, report reportFunc) {
+	for f := range h.iterateFrames {
+		if f.ackedAt != never && (f.sentAt > f.ackedAt || f.ackSequence != f.sequence) {
+			report("%v was acknowledged at %v as sequence %d, under which it had not been sent", f, f.ackedAt, f.ackSequence)
+		}
+	}
+}
+
+func checkSequencesAreUnique(h *History, report reportFunc) {
+	for f := range h.iterateFrames {
+		if first := f.device.camera.bySequence[f.sequence]; f.sentAt != never && first != f {
+			report("%v has the sequence of %v", f, first)
+		}
+	}
+}
+
+func checkReceivedFramesMatch(h *History, report reportFunc) {
+	for _, s := range h.subscriptions {
+		for _, d := range s.deliveries {
+			if s.camera.findMatch(d.identity) == nil {
+				report("%v: sequence %d at %v matches no captured frame", s, d.sequence, d.time)
+			}
+		}
+	}
+	for _, p := range h.replays {
+		for _, replayed := range p.frames {
+			if p.camera.findMatch(replayed.identity) == nil {
+				report("%v: sequence %d matches no captured frame", p, replayed.sequence)
+			}
+		}
+	}
+}
+
+func checkRecordingsAreComplete(h *History, report reportFunc) {
+	for f := range h.iterateFrames {
+		if f.device.index == 0 && !f.device.camera.hasRevokeRequest && !f.isInFinalReplay {
+			report("%v is not in the final replay (sent: %t)", f, f.sentAt != never)
+		}
+	}
+}
+
+// isReplayPromised reports whether p had to succeed: two unreachable nodes can hide a frame.
+func (h *History) isReplayPromised(p *replay) bool {
+	return p.isFinal || h.countFaultyNodes(p.time, p.time+maxReplayDuration) < 2
+}
+
+func checkReplaysSucceed(h *History, report reportFunc) {
+	for _, p := range h.replays {
+		if p.errorText != "" && h.isReplayPromised(p) {
+			report("%v failed: %s", p, p.errorText)
+		}
+	}
+}
+
+// checkReplaysHaveAcknowledgedFrames checks the replays made during the run. Each must have every
+// frame of its range that was acknowledged before the request, and the acknowledged frames back to
+// that frame's keyframe.
+func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
+	for _, p := range h.replays {
+		if p.isFinal || p.errorText != "" || !h.isReplayPromised(p) {
+			continue
+		}
+		isReplayed := map[identity]bool{}
+		for _, replayed := range p.frames {
+			isReplayed[replayed.identity] = true
+		}
+		for _, d := range p.camera.devices {
+			for _, f := range listExpectedFrames(p, d) {
+				if !isReplayed[f.identity] {
+					report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
+				}
+			}
+		}
+	}
+}
+
+// listExpectedFrames returns the frames of d that p must contain.
+func listExpectedFrames(p *replay, d *device) []*frame {
+	var expected []*frame
+	for _, f := range d.frames {
+		if f.ackedAt < p.time && f.capturedAt >= p.start+replayRangeMargin && f.capturedAt < p.end-replayRangeMargin {
+			expected = append(expected, f)
+		}
+	}
+	// The GOPs of a camera and its clone overlap in time, and a replay starts at only one keyframe.
+	if len(expected) == 0 || len(d.camera.devices) > 1 {
+		return expected
+	}
+	for i := expected[0].index; i >= 0 && d.frames[i].ackedAt < p.time; i-- {
+		if d.frames[i].isKeyframe {
+			return slices.Concat(d.frames[i:expected[0].index], expected)
+		}
+	}
+	return expected
+}
+
+func checkReplayOrder(h *History, report reportFunc) {
+	for _, p := range h.replays {
+		for i := 1; i < len(p.frames); i++ {
+			if p.frames[i].sequence <= p.frames[i-1].sequence {
+				report("%v: sequence %d follows %d", p, p.frames[i].sequence, p.frames[i-1].sequence)
+			}
+		}
+	}
+}
+
+func checkCaptureTimes(h *History, report reportFunc) {
+	for _, p := range h.replays {
+		for _, replayed := range p.frames {
+			f := p.camera.findMatch(replayed.identity)
+			if f != nil && (replayed.captureTime-f.capturedAt).Abs() > maxCaptureTimeError {
+				report("%v: %v has the capture time %v", p, f, replayed.captureTime)
+			}
+		}
+	}
+}

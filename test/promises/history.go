@@ -1,0 +1,146 @@
+package promises
+
+import (
+	"math"
+	"time"
+)
+
+// never is the time of an event that did not happen. It is later than every other time.
+const never = time.Duration(math.MaxInt64)
+
+// History is what the clients of one run sent and received. Times count from the start of warm-up.
+type History struct {
+	run           line
+	nodes         []line
+	faults        []line
+	crashes       []line
+	revocations   []line
+	cameras       []*camera
+	subscriptions []*subscription
+	replays       []*replay
+}
+
+type camera struct {
+	id      int
+	group   string
+	devices []*device
+	// bySequence has the first frame that was sent under each sequence.
+	bySequence       map[uint64]*frame
+	hasRevokeRequest bool
+	revokedAt        time.Duration
+}
+
+// device is one spool. Index 0 is the camera itself, and the others are its clones.
+type device struct {
+	camera           *camera
+	index            int
+	frames           []*frame
+	sessions         []session
+	keyframeRequests []time.Duration
+}
+
+type session struct {
+	time  time.Duration
+	epoch uint32
+	owner uint64
+}
+
+// identity is what a received frame must share with a captured one to match it.
+type identity struct {
+	sequence   uint64
+	hash       uint64
+	isKeyframe bool
+}
+
+type frame struct {
+	identity
+	device                      *device
+	index                       int
+	capturedAt, sentAt, ackedAt time.Duration
+	ackSequence                 uint64
+	ackEpoch                    uint32
+	copyCount                   int
+	isInFinalReplay             bool
+}
+
+type subscription struct {
+	id         int
+	camera     *camera
+	isLimited  bool
+	start, end time.Duration
+	deliveries []delivery
+	// pendingGaps follow the last delivery.
+	pendingGaps []sequenceRange
+	liveSamples []time.Duration
+}
+
+type sequenceRange struct{ start, end uint64 }
+
+type delivery struct {
+	identity
+	time  time.Duration
+	epoch uint32
+	// gaps were reported between the previous delivery and this one.
+	gaps []sequenceRange
+}
+
+type replay struct {
+	id      int
+	camera  *camera
+	isFinal bool
+	time    time.Duration
+	// start and end are the requested range of capture times.
+	start, end time.Duration
+	errorText  string
+	frames     []replayedFrame
+}
+
+type replayedFrame struct {
+	identity
+	captureTime time.Duration
+}
+
+// findMatch returns the captured frame with the given identity, or nil.
+func (c *camera) findMatch(received identity) *frame {
+	if captured := c.bySequence[received.sequence]; captured != nil && captured.identity == received {
+		return captured
+	}
+	return nil
+}
+
+// iterateDevices yields every device of every camera.
+func (h *History) iterateDevices(yield func(*device) bool) {
+	for _, c := range h.cameras {
+		for _, d := range c.devices {
+			if !yield(d) {
+				return
+			}
+		}
+	}
+}
+
+// iterateFrames yields every captured frame of every device.
+func (h *History) iterateFrames(yield func(*frame) bool) {
+	for d := range h.iterateDevices {
+		for _, f := range d.frames {
+			if !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// nodeRecoveryTime is how long a node still counts as faulty after the end of its fault. A history
+// has the time at which a node was restarted, and not the time at which it was ready.
+const nodeRecoveryTime = 3 * time.Second
+
+// countFaultyNodes returns the number of nodes that had a fault in any part of [start, end].
+func (h *History) countFaultyNodes(start, end time.Duration) int {
+	faultyNodes := map[int]bool{}
+	for _, fault := range h.faults {
+		if fault.Time <= end && fault.End >= start-nodeRecoveryTime {
+			faultyNodes[fault.Node] = true
+		}
+	}
+	return len(faultyNodes)
+}

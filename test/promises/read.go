@@ -1,0 +1,228 @@
+package promises
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+)
+
+const (
+	supportedVersion = 1
+	maxDeviceIndex   = 1000
+)
+
+// line has the fields of every line type in docs/history.md.
+type line struct {
+	Type            string        `json:"type"`
+	Version         int           `json:"version"`
+	OriginUTC       int64         `json:"origin_utc_us"`
+	NodeMemoryBytes int64         `json:"node_memory_bytes"`
+	Time            time.Duration `json:"time_ns"`
+	End             time.Duration `json:"end_ns"`
+	Success         time.Duration `json:"success_ns"`
+	Camera          int           `json:"camera"`
+	Cameras         []int         `json:"cameras"`
+	Group           string        `json:"group"`
+	Node            int           `json:"node"`
+	PeakRSSBytes    int64         `json:"peak_rss_bytes"`
+	Reason          string        `json:"reason"`
+	Device          int           `json:"device"`
+	Frame           int           `json:"frame"`
+	Keyframe        bool          `json:"keyframe"`
+	Hash            uint64        `json:"hash,string"`
+	Sequence        uint64        `json:"sequence,string"`
+	Epoch           uint32        `json:"epoch"`
+	Owner           uint64        `json:"owner,string"`
+	Copies          int           `json:"copies"`
+	Subscription    int           `json:"subscription"`
+	Limited         bool          `json:"limited"`
+	GapStart        uint64        `json:"start,string"`
+	GapEnd          uint64        `json:"end,string"`
+	Live            bool          `json:"live"`
+	Replay          int           `json:"replay"`
+	Final           bool          `json:"final"`
+	StartUTC        int64         `json:"start_utc_us"`
+	EndUTC          int64         `json:"end_utc_us"`
+	CaptureUTC      int64         `json:"capture_utc_us"`
+	Error           string        `json:"error"`
+}
+
+func (l *line) getIdentity() identity { return identity{l.Sequence, l.Hash, l.Keyframe} }
+
+// reader builds a History from lines.
+type reader struct {
+	History
+	camerasByID       map[int]*camera
+	subscriptionsByID map[int]*subscription
+	replaysByID       map[int]*replay
+}
+
+// ReadHistory reads the directory that `fieldcam sim --history` wrote.
+func ReadHistory(directory fs.FS) (*History, error) {
+	r := reader{camerasByID: map[int]*camera{}, subscriptionsByID: map[int]*subscription{}, replaysByID: map[int]*replay{}}
+	if err := readLines(directory, "run.jsonl", r.addRunLine); err != nil {
+		return nil, err
+	}
+	if r.run.Version != supportedVersion {
+		return nil, fmt.Errorf("read run.jsonl: version is %d, expected %d", r.run.Version, supportedVersion)
+	}
+	err := errors.Join(
+		readLines(directory, "cameras.jsonl", r.addCameraLine),
+		readLines(directory, "viewers.jsonl", r.addViewerLine),
+		readLines(directory, "replays.jsonl", r.addReplayLine))
+	if err != nil {
+		return nil, err
+	}
+	return &r.History, nil
+}
+
+func readLines(directory fs.FS, name string, addLine func(*line) error) error {
+	file, err := directory.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	scanner := bufio.NewScanner(file)
+	scanner.Buffer(nil, 16<<20)
+	var parsed line
+	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+		// A JSON null leaves its field unchanged.
+		parsed = line{End: never, Success: never}
+		err := json.Unmarshal(scanner.Bytes(), &parsed)
+		if err == nil {
+			err = addLine(&parsed)
+		}
+		if err != nil {
+			return fmt.Errorf("read %s line %d: %w", name, lineNumber, err)
+		}
+	}
+	return scanner.Err()
+}
+
+// updateEntry calls update with the entry that an earlier line declared under id.
+func updateEntry[T any](entries map[int]*T, kind string, id int, update func(*T)) error {
+	entry := entries[id]
+	if entry == nil {
+		return fmt.Errorf("%s %d is not declared", kind, id)
+	}
+	update(entry)
+	return nil
+}
+
+func (r *reader) addRunLine(l *line) error {
+	switch l.Type {
+	case "run":
+		r.run = *l
+	case "camera":
+		c := &camera{id: l.Camera, group: l.Group, bySequence: map[uint64]*frame{}, revokedAt: never}
+		c.devices = []*device{{camera: c}}
+		r.camerasByID[c.id] = c
+		r.cameras = append(r.cameras, c)
+	case "revoke":
+		r.revocations = append(r.revocations, *l)
+		for _, id := range l.Cameras {
+			err := updateEntry(r.camerasByID, "camera", id, func(c *camera) {
+				c.hasRevokeRequest, c.revokedAt = true, min(c.revokedAt, l.Success)
+			})
+			if err != nil {
+				return err
+			}
+		}
+	case "node":
+		r.nodes = append(r.nodes, *l)
+	case "fault":
+		r.faults = append(r.faults, *l)
+	case "crash":
+		r.crashes = append(r.crashes, *l)
+	}
+	return nil
+}
+
+func (r *reader) addCameraLine(l *line) error {
+	c := r.camerasByID[l.Camera]
+	if c == nil || l.Device < 0 || l.Device > maxDeviceIndex {
+		return fmt.Errorf("device %d of camera %d is not declared", l.Device, l.Camera)
+	}
+	for len(c.devices) <= l.Device {
+		c.devices = append(c.devices, &device{camera: c, index: len(c.devices)})
+	}
+	d := c.devices[l.Device]
+	switch l.Type {
+	case "capture":
+		if l.Frame != len(d.frames) {
+			return fmt.Errorf("captured frame is %d, expected %d", l.Frame, len(d.frames))
+		}
+		d.frames = append(d.frames, &frame{
+			identity: l.getIdentity(), device: d, index: l.Frame, capturedAt: l.Time, sentAt: never, ackedAt: never,
+		})
+	case "send", "ack":
+		if l.Frame < 0 || l.Frame >= len(d.frames) {
+			return fmt.Errorf("frame %d was not captured", l.Frame)
+		}
+		f := d.frames[l.Frame]
+		if l.Type == "ack" {
+			f.ackedAt, f.ackSequence, f.ackEpoch, f.copyCount = l.Time, l.Sequence, l.Epoch, l.Copies
+			break
+		}
+		f.sentAt, f.sequence = l.Time, l.Sequence
+		if c.bySequence[f.sequence] == nil {
+			c.bySequence[f.sequence] = f
+		}
+	case "session":
+		d.sessions = append(d.sessions, session{l.Time, l.Epoch, l.Owner})
+	case "keyframe_request":
+		d.keyframeRequests = append(d.keyframeRequests, l.Time)
+	}
+	return nil
+}
+
+func (r *reader) addViewerLine(l *line) error {
+	if l.Type == "subscribe" {
+		return updateEntry(r.camerasByID, "camera", l.Camera, func(c *camera) {
+			s := &subscription{id: l.Subscription, camera: c, isLimited: l.Limited, start: l.Time, end: l.End}
+			r.subscriptionsByID[s.id] = s
+			r.subscriptions = append(r.subscriptions, s)
+		})
+	}
+	return updateEntry(r.subscriptionsByID, "subscription", l.Subscription, func(s *subscription) {
+		switch {
+		case l.Type == "gap":
+			s.pendingGaps = append(s.pendingGaps, sequenceRange{l.GapStart, l.GapEnd})
+		case l.Type == "deliver":
+			s.deliveries = append(s.deliveries, delivery{l.getIdentity(), l.Time, l.Epoch, s.pendingGaps})
+			s.pendingGaps = nil
+		case l.Type == "sample" && l.Live:
+			s.liveSamples = append(s.liveSamples, l.Time)
+		}
+	})
+}
+
+func (r *reader) addReplayLine(l *line) error {
+	switch l.Type {
+	case "replay":
+		return updateEntry(r.camerasByID, "camera", l.Camera, func(c *camera) {
+			p := &replay{
+				id: l.Replay, camera: c, isFinal: l.Final, time: l.Time,
+				start: r.convertUTC(l.StartUTC), end: r.convertUTC(l.EndUTC), errorText: l.Error,
+			}
+			r.replaysByID[p.id] = p
+			r.replays = append(r.replays, p)
+		})
+	case "replay_frame":
+		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
+			p.frames = append(p.frames, replayedFrame{l.getIdentity(), r.convertUTC(l.CaptureUTC)})
+			if f := p.camera.findMatch(l.getIdentity()); f != nil && p.isFinal {
+				f.isInFinalReplay = true
+			}
+		})
+	}
+	return nil
+}
+
+// convertUTC converts microseconds since the Unix epoch to the simulator's clock.
+func (r *reader) convertUTC(microseconds int64) time.Duration {
+	return time.Duration(microseconds-r.run.OriginUTC) * time.Microsecond
+}

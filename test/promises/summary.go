@@ -1,0 +1,59 @@
+package promises
+
+import (
+	"fmt"
+	"time"
+)
+
+// Summary says how much a history exercises, and what single node faults cost the viewers of
+// steadyGroup. Overload may cause gaps and delay, and a history does not show overload, so these are
+// figures and not violations.
+type Summary struct {
+	CameraCount, FaultCount, AckCount, DeliveryCount, LiveSampleCount int
+	// SteadyGapCount and SteadyPeakAge cover the unlimited subscriptions to steadyGroup, at the times
+	// with at most one faulty node.
+	SteadyGapCount int
+	SteadyPeakAge  time.Duration
+	SteadyPeakTime time.Duration
+}
+
+func (s Summary) String() string {
+	return fmt.Sprintf("%d cameras, %d node faults, %d acknowledgements, %d deliveries; "+
+		"steady cameras under single faults: %d gaps, peak picture age %d ms at %.1f s",
+		s.CameraCount, s.FaultCount, s.AckCount, s.DeliveryCount,
+		s.SteadyGapCount, s.SteadyPeakAge.Milliseconds(), s.SteadyPeakTime.Seconds())
+}
+
+// ComputeSummary returns the summary of h.
+func (h *History) ComputeSummary() Summary {
+	summary := Summary{CameraCount: len(h.cameras), FaultCount: len(h.faults)}
+	for f := range h.iterateFrames {
+		if f.ackedAt != never {
+			summary.AckCount++
+		}
+	}
+	for _, s := range h.subscriptions {
+		summary.DeliveryCount += len(s.deliveries)
+		summary.LiveSampleCount += len(s.liveSamples)
+		if s.camera.group == steadyGroup && !s.isLimited {
+			h.addSteadyFigures(&summary, s)
+		}
+	}
+	return summary
+}
+
+func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
+	for i := 1; i < len(s.deliveries); i++ {
+		if d := s.deliveries[i]; len(d.gaps) > 0 && h.countFaultyNodes(s.deliveries[i-1].time, d.time) < 2 {
+			summary.SteadyGapCount++
+		}
+	}
+	pictures := s.listPictures()
+	for i := 1; i < len(pictures); i++ {
+		capturedAt, replacedAt := pictures[i-1].capturedAt, pictures[i].decodableAt
+		// The cached GOP that a join receives is older than the request.
+		if capturedAt >= s.start && replacedAt-capturedAt > summary.SteadyPeakAge && h.countFaultyNodes(capturedAt, replacedAt) < 2 {
+			summary.SteadyPeakAge, summary.SteadyPeakTime = replacedAt-capturedAt, replacedAt
+		}
+	}
+}
