@@ -61,3 +61,18 @@ the profiler on, on a shared 8-core machine.
 
 The handler's own share is about 23 µs, of which 14 are the write system call. Holding frames back to batch them gained
 about 3% for up to 10 ms of delay, so the one-line change was not kept.
+
+## The browser
+
+The socket is on the main thread, so one clock serves the requests and the marks. Up to four workers decode and draw. They
+start with the page, because the node that serves their scripts may be dead by the time a feed opens.
+
+Mistakes on the way:
+
+- **Replay by back-pressure.** The reader first requested 60 s and stopped reading 4 s ahead of the position. A paused
+  wall would hold one response open per feed, and a browser opens only six HTTP/1.1 connections to a host. It now requests
+  20 s at a time and reads each response to its end.
+- **Drawing every due picture after a seek.** Stepping back one frame flashed the keyframe first, and a quick second step
+  started from there; the browser test caught it. A picture is now shown once its successor has been decoded.
+- **Taking cluster time from each response.** One slow response moved the console's clock back by seconds. The estimate now
+  moves only when it falls outside the bounds that a request and its response give.
