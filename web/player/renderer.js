@@ -38,6 +38,7 @@ export class Renderer {
     }
     this.#context.drawImage(image, 0, 0, canvas.width, canvas.height);
     this.discardPending();
-    this.onDrawn(picture);
+    // After a GPU reset, drawing does nothing and raises no error.
+    if (!this.#context.isContextLost?.()) this.onDrawn(picture);
   }
 }
