@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/pebblemonitor"
 )
 
 // The first byte of each key. Integers are big-endian. An event ID is its time, its origin and its
@@ -35,12 +37,6 @@ const (
 	keyCamera  = 'c'
 )
 
-const (
-	formatVersion = 1
-	memTableSize  = 1 << 20
-	cacheSize     = 4 << 20
-)
-
 var errClosed = errors.New("the audit log is closed")
 
 // originID names the process that recorded an event. It is random, so a node that restarts on an
@@ -56,46 +52,26 @@ type eventBatch struct {
 
 // database stores the events of all origins, with their indexes.
 type database struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+
 	// Lock order: closeMutex, which each operation holds for reading, then insertMutex.
 	closeMutex  sync.RWMutex
 	insertMutex sync.Mutex
-	// pebble is nil after close.
-	pebble *pebble.DB
+	// pebble is nil while the database is closed.
+	pebble  *pebble.DB
+	monitor *pebblemonitor.Monitor
 }
 
-func openDatabase(directory string, fs vfs.FS, logger *slog.Logger) (*database, error) {
-	db, err := pebble.Open(directory, &pebble.Options{FS: fs, MemTableSize: memTableSize, CacheSize: cacheSize, Logger: pebbleLogger{logger}})
-	if err != nil {
-		return nil, err
-	}
-	version, err := readInteger(db, []byte{keyVersion})
-	if err == nil && version == 0 {
-		err = db.Set([]byte{keyVersion}, encodeIntegers(nil, formatVersion), pebble.Sync)
-	} else if err == nil && version != formatVersion {
-		err = fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
-	}
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return &database{pebble: db}, nil
-}
-
-func (d *database) close() error {
-	d.closeMutex.Lock()
-	defer d.closeMutex.Unlock()
-	db := d.pebble
-	d.pebble = nil
-	return db.Close()
-}
-
-// runOperation calls operation unless the database is closed, in which state Pebble panics.
+// runOperation calls operation unless the database has failed or is closed, in which state Pebble panics.
 func (d *database) runOperation(operation func(*pebble.DB) error) error {
 	d.closeMutex.RLock()
 	defer d.closeMutex.RUnlock()
-	if d.pebble == nil {
-		return errClosed
+	if d.pebble == nil || d.monitor.Err() != nil {
+		return cmp.Or(d.monitor.Err(), errClosed)
 	}
-	return operation(d.pebble)
+	return cmp.Or(operation(d.pebble), d.monitor.Err())
 }
 
 func (d *database) sync() error {
@@ -218,17 +194,4 @@ func encodeIntegers(buffer []byte, values ...uint64) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, value)
 	}
 	return buffer
-}
-
-// pebbleLogger adapts slog to pebble.Logger, whose Fatalf must not return.
-type pebbleLogger struct{ *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.Debug(fmt.Sprintf(format, arguments...))
-}
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.Error(fmt.Sprintf(format, arguments...))
-}
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf(format, arguments...))
 }

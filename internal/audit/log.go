@@ -4,7 +4,7 @@
 // under a random origin ID and pushes them to all peers; peers also relay each other's events. The
 // log therefore needs no quorum, is searched locally, and survives as long as any node does.
 //
-// It imports media and mesh. Run owns one writer goroutine, one that syncs the disk, and one per
+// It imports media, mesh and pebblemonitor. Run owns one writer goroutine, one that syncs the disk, and one per
 // peer. The other methods of a Log are safe for concurrent use.
 package audit
 
@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 	maxQueuedEvents = 16384
 	// durabilityTimeout bounds how long a stalled disk or peer delays a request.
 	durabilityTimeout = 250 * time.Millisecond
+	reopenInterval    = time.Second
 )
 
 // Peers is the part of a mesh.Mesh that replication uses.
@@ -66,7 +68,8 @@ type Log struct {
 
 	recordedEvents, droppedEvents prometheus.Counter
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// queue holds the events that are not synced.
 	queue    []Event
 	progress progress
 	// advanced is closed and replaced when progress changes.
@@ -96,23 +99,76 @@ func Open(config Config) (*Log, error) {
 	return l, nil
 }
 
-// Run writes and replicates events until ctx ends. It then stores the queue and closes the log.
+// Run writes and replicates events until ctx ends. It then stores the queue and closes the log. After a
+// disk fault it opens the database again, while new events wait in the queue.
 func (l *Log) Run(ctx context.Context) error {
-	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	for {
+		err := errors.Join(l.writeEvents(ctx), l.database.close(), l.database.monitor.Err())
+		if err == nil {
+			return nil
+		}
+		for err != nil && ctx.Err() == nil {
+			sleepContext(ctx, reopenInterval)
+			err = l.database.open()
+		}
+		if err != nil {
+			l.mutex.Lock()
+			defer l.mutex.Unlock()
+			for _, event := range l.queue {
+				l.dropEvent(event)
+			}
+			return fmt.Errorf("store %d audit events: %w", len(l.queue), err)
+		}
+	}
+}
+
+// writeEvents returns nil when ctx has ended and the queue is written, and an error when the database fails.
+func (l *Log) writeEvents(ctx context.Context) error {
+	err := l.rewindQueue()
 	var workers sync.WaitGroup
+	defer workers.Wait()
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWorkers()
+	ctx, stopWriting := context.WithCancel(ctx)
+	defer stopWriting()
 	workers.Go(func() { l.syncEvents(workerContext) })
 	workers.Go(func() { l.replicateEvents(workerContext) })
-	var err error
-	for err == nil && l.waitForProgress(ctx, func(p progress) bool { return p.queued > p.written }) {
+	workers.Go(func() {
+		select {
+		case <-l.database.monitor.Failed():
+			stopWriting()
+		case <-ctx.Done():
+		}
+	})
+	for isRunning := true; isRunning && err == nil; {
+		isRunning = l.waitForProgress(ctx, func(p progress) bool { return p.queued > p.written })
 		err = l.writeQueue()
 	}
 	if err == nil {
-		err = l.writeQueue()
 		l.WaitUntilDurable(workerContext)
 	}
-	stopWorkers()
-	workers.Wait()
-	return errors.Join(err, l.database.close())
+	return err
+}
+
+// rewindQueue has the unsynced events written again. If the database has lost synced ones, the queue
+// continues under a new origin, since an origin's indexes have no gaps.
+func (l *Log) rewindQueue() error {
+	counts, err := l.database.readCounts()
+	if err != nil {
+		return err
+	}
+	l.updateProgress(func(p *progress) {
+		if p.written = p.synced; counts[l.origin] < p.synced {
+			l.origin, l.queue = originID(rand.Uint64()), l.queue[max(p.replicated, p.synced)-p.synced:]
+			*p = progress{queued: uint64(len(l.queue))}
+		}
+	})
+	return nil
+}
+
+func (l *Log) dropEvent(event Event) {
+	l.droppedEvents.Inc()
+	l.config.Logger.Error("the audit log cannot take an event", "event", event)
 }
 
 // Record queues an event without blocking. If the queue is full, the event goes to the process log.
@@ -120,14 +176,13 @@ func (l *Log) Record(event Event) {
 	event.Actor, event.Detail = truncateText(event.Actor), truncateText(event.Detail)
 	isQueued := false
 	l.updateProgress(func(p *progress) {
-		if isQueued = p.queued-p.written < maxQueuedEvents; isQueued {
+		if isQueued = p.queued-p.synced < maxQueuedEvents; isQueued {
 			l.queue = append(l.queue, event)
 			p.queued++
 		}
 	})
 	if !isQueued {
-		l.droppedEvents.Inc()
-		l.config.Logger.Error("audit queue is full", "event", event)
+		l.dropEvent(event)
 		return
 	}
 	l.recordedEvents.Inc()
@@ -138,7 +193,7 @@ func (l *Log) Record(event Event) {
 func (l *Log) RecordWithBackpressure(event Event) {
 	ctx, cancel := context.WithTimeout(context.Background(), durabilityTimeout)
 	defer cancel()
-	l.waitForProgress(ctx, func(p progress) bool { return p.queued-p.written < maxQueuedEvents/2 })
+	l.waitForProgress(ctx, func(p progress) bool { return p.queued-p.synced < maxQueuedEvents/2 })
 	l.Record(event)
 }
 
@@ -156,8 +211,7 @@ func (l *Log) WaitUntilDurable(ctx context.Context) {
 // the disk, so a stalled local disk does not keep them from the peers.
 func (l *Log) writeQueue() error {
 	l.mutex.Lock()
-	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue}
-	l.queue = nil
+	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue[l.progress.written-l.progress.synced:]}
 	l.mutex.Unlock()
 	count, err := l.database.insertBatch(batch)
 	if err != nil {
@@ -171,10 +225,10 @@ func (l *Log) syncEvents(ctx context.Context) {
 	for l.waitForProgress(ctx, func(p progress) bool { return p.written > p.synced }) {
 		start, _ := l.getProgress()
 		if err := l.database.sync(); err != nil {
-			l.config.Logger.Error("cannot sync the audit log", "error", err)
+			l.database.monitor.ReportFailure(err)
 			return
 		}
-		l.updateProgress(func(p *progress) { p.synced = start.written })
+		l.updateProgress(func(p *progress) { l.queue, p.synced = slices.Clone(l.queue[start.written-p.synced:]), start.written })
 		sleepContext(ctx, coalescingInterval)
 	}
 }

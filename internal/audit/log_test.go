@@ -19,12 +19,13 @@ import (
 )
 
 const (
-	waitTimeout  = 30 * time.Second
-	pollInterval = 5 * time.Millisecond
+	testDirectory = "/audit"
+	waitTimeout   = 30 * time.Second
+	pollInterval  = 5 * time.Millisecond
 )
 
 func openLog(t testing.TB, peers Peers, fs vfs.FS) *Log {
-	log, err := Open(Config{Directory: "/", FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
+	log, err := Open(Config{Directory: testDirectory, FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return log
 }
@@ -50,7 +51,10 @@ func searchDetails(t testing.TB, log *Log, query Query) (details []string) {
 }
 
 func waitForDetails(t *testing.T, log *Log, expected ...string) {
-	require.Eventually(t, func() bool { return slices.Equal(expected, searchDetails(t, log, Query{})) }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool {
+		page, err := log.SearchPage(t.Context(), Query{}, len(expected)+1, waitTimeout)
+		return err == nil && slices.EqualFunc(expected, page.Events, func(detail string, event Event) bool { return detail == event.Detail })
+	}, waitTimeout, pollInterval)
 }
 
 func requireProgress(t testing.TB, log *Log, isReached func(progress) bool) {

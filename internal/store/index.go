@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/fieldcam/internal/pebblemonitor"
 )
 
 const (
@@ -29,7 +30,7 @@ type index struct {
 
 	mutex    sync.RWMutex // held for writing only to replace the fields below
 	database *pebble.DB
-	monitor  *indexMonitor
+	monitor  *pebblemonitor.Monitor
 	readOnly bool
 }
 
@@ -48,24 +49,16 @@ func (x *index) openDatabase(readOnly bool) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.closeLocked()
-	monitor := &indexMonitor{FS: x.directory.fs, logger: x.logger, invalid: make(chan struct{})}
 	options := &pebble.Options{
-		FS: monitor, Logger: monitor, EventListener: &pebble.EventListener{BackgroundError: monitor.invalidate},
-		ReadOnly: readOnly, DisableWAL: true, DisableTableStats: true,
-		// A write stall would never end on a disk whose compactions fail.
-		L0StopWritesThreshold: math.MaxInt32,
-		CacheSize:             indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
+		ReadOnly: readOnly, DisableWAL: true,
+		CacheSize: indexCacheBytes + 2*indexMemTableBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
 	}
 	options.Levels[0].BlockSize = indexBlockBytes
-	scheduler := newGatedScheduler()
-	options.Experimental.CompactionScheduler = scheduler
-	database, err := pebble.Open(x.path(), options)
-	x.database, x.monitor, x.readOnly = database, monitor, readOnly
-	if err != nil {
-		monitor.invalidate(err)
+	x.monitor, x.readOnly = pebblemonitor.New(x.logger.With("database", "recording index")), readOnly
+	var err error
+	if x.database, err = x.monitor.OpenDatabase(x.directory.fs, x.path(), options); err != nil {
 		return fmt.Errorf("open index %q: %w", x.path(), err)
 	}
-	scheduler.allowCompactions()
 	return nil
 }
 
@@ -95,11 +88,11 @@ func (x *index) invalidate(cause error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.monitor != nil {
-		x.monitor.invalidate(cause)
+		x.monitor.ReportFailure(cause)
 	}
 }
 
-func (x *index) isInvalid() bool { return x.monitor != nil && x.monitor.isInvalid() }
+func (x *index) isInvalid() bool { return x.monitor != nil && x.monitor.Err() != nil }
 
 // view calls visit for each key in [start, end) until it returns false. The arguments of visit are
 // valid only during the call, and it must not use the index.
@@ -117,7 +110,7 @@ func (x *index) view(start, end []byte, visit func(key, value []byte) bool) erro
 		valid = iterator.Next()
 	}
 	if err = iterator.Close(); isMediaError(err) || pebble.IsCorruptionError(err) {
-		x.monitor.invalidate(err)
+		x.monitor.ReportFailure(err)
 	}
 	return err
 }
@@ -158,7 +151,7 @@ func (x *index) applyUpdate(update indexUpdate) error {
 	// Pebble retries a failed flush for ever.
 	select {
 	case <-flushed:
-	case <-x.monitor.invalid:
+	case <-x.monitor.Failed():
 	}
 	if x.isInvalid() {
 		return errIndexInvalid
