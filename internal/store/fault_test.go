@@ -230,20 +230,18 @@ func TestDamagedMetadataIsRebuilt(t *testing.T) {
 }
 
 func TestReadErrorDiscardsDataOnlyIfItIsAMediaError(t *testing.T) {
-	var readErr error
-	f := openFixture(t, Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") && op.Offset == 0 {
-			return readErr
-		}
-		return nil
-	}))})
-	stream := storetest.NewStream(1)
-	f.recordStreams(0, 20, stream)
-	for i, injected := range []error{syscall.ENOMEM, syscall.EIO} {
-		readErr = injected
+	for injected, discardedCount := range map[syscall.Errno]int{syscall.ENOMEM: 0, syscall.EIO: 5, syscall.ENODATA: 5, syscall.EILSEQ: 5} {
+		f := openFixture(t, Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") && op.Offset == 0 {
+				return injected
+			}
+			return nil
+		}))})
+		stream := storetest.NewStream(1)
+		f.recordStreams(0, 20, stream)
 		_, err := f.readFrames(1, stream.Sequences(0, 20))
 		require.ErrorIs(t, err, injected)
 		require.NoError(t, f.disks[0].removeCorruptExtents())
-		require.Equal(t, media.SequenceSet{stream.Sequences(5*i, 20)}, f.Sequences(1))
+		require.Equal(t, media.SequenceSet{stream.Sequences(discardedCount, 20)}, f.Sequences(1), injected.Error())
 	}
 }

@@ -24,8 +24,11 @@ func allocateAligned(size, alignment int) []byte {
 }
 
 // isMediaError reports whether a read failed because the bytes are gone: the file is truncated, or
-// a sector is unreadable.
-func isMediaError(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) }
+// a sector is unreadable. The page cache reports that as EIO. A direct read gets the block layer's own
+// code: ENODATA for a medium error, and EILSEQ for a failed integrity check.
+func isMediaError(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
+}
 
 // readExactly reads size bytes at offset. A media error wraps ErrCorrupt.
 func readExactly(file io.ReaderAt, offset int64, size int) ([]byte, error) {
