@@ -103,8 +103,9 @@ func (q *queryParser) readDuration(name string) time.Duration {
 
 func (q *queryParser) readTime(name string) media.Timestamp {
 	return readParameter(q, name, "an RFC 3339 time such as 2027-01-31T08:30:00Z, with + encoded as %2B", func(text string) (media.Timestamp, bool) {
-		value, err := time.Parse(time.RFC3339, text)
-		return media.NewTimestamp(value), err == nil
+		var value media.Timestamp
+		err := value.UnmarshalText([]byte(text))
+		return value, err == nil
 	})
 }
 

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -93,6 +94,9 @@ func (s *session) submitFrame(delivery media.Delivery) {
 // prepareFrame sets the fields that the cluster, not the agent, decides, and decrypts the payload.
 func (s *session) prepareFrame(delivery *media.Delivery) (err error) {
 	c := s.camera
+	if !delivery.CaptureTime.HasTextForm() {
+		return fmt.Errorf("capture time of %d microseconds is outside the years 0 to 9999", int64(delivery.CaptureTime))
+	}
 	// A session that replaces another within an epoch can repeat that one's last frames.
 	delivery.Live = delivery.Live && (c.lastLiveEpoch != s.grant.Epoch || delivery.Sequence > c.lastLive)
 	if delivery.Live {

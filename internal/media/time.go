@@ -1,6 +1,7 @@
 package media
 
 import (
+	"fmt"
 	"math"
 	"time"
 )
@@ -38,9 +39,19 @@ func (t Timestamp) Add(duration time.Duration) Timestamp {
 	return t + Timestamp(duration.Microseconds())
 }
 
-// Sub returns t-earlier.
+// Sub returns t-earlier, limited to the 292 years that a time.Duration holds.
 func (t Timestamp) Sub(earlier Timestamp) time.Duration {
-	return time.Duration(t-earlier) * time.Microsecond
+	magnitude := time.Duration(min(uint64(max(t, earlier)-min(t, earlier)), uint64(math.MaxInt64/time.Microsecond))) * time.Microsecond
+	if t < earlier {
+		return -magnitude
+	}
+	return magnitude
+}
+
+// HasTextForm reports whether t is in the years 0 to 9999, to which RFC 3339 is limited.
+func (t Timestamp) HasTextForm() bool {
+	const startOfYear0, startOfYear10000 = -62_167_219_200e6, 253_402_300_800e6
+	return startOfYear0 <= t && t < startOfYear10000
 }
 
 func (t Timestamp) String() string { return t.Time().Format(time.RFC3339Nano) }
@@ -53,6 +64,9 @@ func (t *Timestamp) UnmarshalText(text []byte) error {
 	var parsed time.Time
 	if err := parsed.UnmarshalText(text); err != nil {
 		return err
+	}
+	if !NewTimestamp(parsed).HasTextForm() {
+		return fmt.Errorf("time %q is outside the years 0 to 9999 in UTC", text)
 	}
 	*t = NewTimestamp(parsed)
 	return nil

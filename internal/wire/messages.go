@@ -116,7 +116,13 @@ func (s AgentStatus) Encode() []byte { return encodeCBOR(s) }
 func (n Notice) Encode() []byte { return encodeCBOR(n) }
 
 // ParseAgentStatus decodes the result of AgentStatus.Encode.
-func ParseAgentStatus(data []byte) (AgentStatus, error) { return decodeCBOR[AgentStatus](data) }
+func ParseAgentStatus(data []byte) (AgentStatus, error) {
+	// The limit of 64 TiB keeps the sum over all cameras within the API's signed integers.
+	const maxBacklogBytes = 1 << 46
+	status, err := decodeCBOR[AgentStatus](data)
+	status.BacklogBytes = min(status.BacklogBytes, maxBacklogBytes)
+	return status, err
+}
 
 // ParseNotice decodes the result of Notice.Encode.
 func ParseNotice(data []byte) (Notice, error) { return decodeCBOR[Notice](data) }

@@ -1,0 +1,36 @@
+package ingest
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func TestCaptureTimeWithoutATextFormIsRefused(t *testing.T) {
+	s := &session{camera: &camera{}}
+	for _, captureTime := range []media.Timestamp{math.MinInt64, 1 << 61, math.MaxInt64} {
+		require.ErrorContains(t, s.prepareFrame(&media.Delivery{Frame: media.Frame{CaptureTime: captureTime}}), "capture time")
+	}
+	require.NoError(t, s.prepareFrame(&media.Delivery{}))
+}
+
+func TestFutureFrameDoesNotHideLaterVideo(t *testing.T) {
+	now := time.Now()
+	var status CameraStatus
+	for _, captured := range []time.Time{now.AddDate(400, 0, 0), now} {
+		status.observeFrame(media.NewTimestamp(now), &media.Frame{CaptureTime: media.NewTimestamp(captured)})
+	}
+	require.Equal(t, media.NewTimestamp(now), status.LastVideo)
+}
+
+func TestReportedBacklogsOfAWholeFleetFitAnInt64(t *testing.T) {
+	status, err := wire.ParseAgentStatus(wire.AgentStatus{BacklogBytes: math.MaxUint64}.Encode())
+	require.NoError(t, err)
+	require.Positive(t, status.BacklogBytes)
+	require.Less(t, status.BacklogBytes, uint64(math.MaxInt64/100_000))
+}
