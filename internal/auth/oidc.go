@@ -104,7 +104,15 @@ func (o *OIDC) FinishSignIn(ctx context.Context, signedAttempt, state, authoriza
 	if idToken.Nonce != attempt.Nonce {
 		return "", apierror.Errorf(apierror.Unauthenticated, "the ID token's nonce belongs to another single sign-on attempt")
 	}
-	user, err := o.provisionUser(ctx, idToken)
+	// go-oidc accepts a token without a subject, and all such users would share one account.
+	if idToken.Subject == "" {
+		return "", apierror.Errorf(apierror.Unauthenticated, `the ID token has no claim "sub"`)
+	}
+	claims, err := o.readClaims(ctx, provider, tokens, idToken)
+	if err != nil {
+		return "", err
+	}
+	user, err := o.provisionUser(ctx, idToken, claims)
 	if err != nil {
 		return "", err
 	}

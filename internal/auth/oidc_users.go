@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -16,11 +15,7 @@ import (
 // provisionUser creates or updates the account of a verified ID token. Accounts are matched by
 // subject, never by name, so a rename at the provider neither takes over another account nor
 // escapes a disabled one. An unchanged account needs no quorum.
-func (o *OIDC) provisionUser(ctx context.Context, idToken *oidc.IDToken) (User, error) {
-	var claims map[string]any
-	if err := idToken.Claims(&claims); err != nil {
-		return User{}, apierror.Errorf(apierror.Unauthenticated, "decode the ID token's claims: %v", err)
-	}
+func (o *OIDC) provisionUser(ctx context.Context, idToken *oidc.IDToken, claims map[string]any) (User, error) {
 	subject := idToken.Issuer + " " + idToken.Subject
 	grant := o.mapGrant(claims[o.config.GroupsClaim])
 	if grant.Role == "" {
@@ -31,13 +26,7 @@ func (o *OIDC) provisionUser(ctx context.Context, idToken *oidc.IDToken) (User, 
 	rows := o.service.users.Rows()
 	index := slices.IndexFunc(rows, func(row control.Row[User]) bool { return row.Value.OIDCSubject == subject })
 	if index < 0 {
-		username, _ := claims["preferred_username"].(string)
-		email, _ := claims["email"].(string)
-		name, err := parseAccountName(cmp.Or(username, email, idToken.Subject))
-		if err != nil {
-			return User{}, err
-		}
-		user := User{Account: Account{Name: name, Grant: grant, CreatedBy: "single sign-on", CreatedAt: time.Now()}, OIDCSubject: subject, Generation: rand.Text()}
+		user := User{Account: Account{Name: chooseAccountName(claims, subject), Grant: grant, CreatedBy: "single sign-on", CreatedAt: time.Now()}, OIDCSubject: subject, Generation: rand.Text()}
 		return user, insertAccount(ctx, o.service.store, userSchema, user)
 	}
 

@@ -26,13 +26,24 @@ import (
 type claims = map[string]any
 
 // startProvider runs a provider whose authorization code is a PKCE challenge, a space, and the
-// claims of the ID token to issue.
+// claims of the ID token to issue. Its UserInfo endpoint answers with the claim "userinfo".
 func startProvider(t *testing.T) *httptest.Server {
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	require.NoError(t, err)
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
 	mux := http.NewServeMux()
 	mux.Handle("/", discovery)
+	mux.HandleFunc("/.well-known/openid-configuration", func(w http.ResponseWriter, r *http.Request) {
+		recorder, metadata := httptest.NewRecorder(), claims{"userinfo_endpoint": "http://" + r.Host + "/userinfo"}
+		discovery.ServeHTTP(recorder, r)
+		_ = json.NewDecoder(recorder.Body).Decode(&metadata)
+		_ = json.NewEncoder(w).Encode(metadata)
+	})
+	mux.HandleFunc("/userinfo", func(w http.ResponseWriter, r *http.Request) {
+		var accessToken claims
+		_ = json.Unmarshal([]byte(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")), &accessToken)
+		_ = json.NewEncoder(w).Encode(accessToken["userinfo"])
+	})
 	mux.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) {
 		challenge, payload, _ := strings.Cut(r.FormValue("code"), " ")
 		if _, secret, _ := r.BasicAuth(); secret != "secret" || challenge != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
@@ -40,7 +51,7 @@ func startProvider(t *testing.T) *httptest.Server {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(claims{"access_token": "unused", "id_token": oidctest.SignIDToken(key, "1", oidc.RS256, payload)})
+		_ = json.NewEncoder(w).Encode(claims{"access_token": payload, "id_token": oidctest.SignIDToken(key, "1", oidc.RS256, payload)})
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -60,6 +71,7 @@ func (f fixture) runSingleSignOn(t *testing.T, overrides claims) url.Values {
 			"sub": "1", "preferred_username": "Desk1@example.org", "groups": []string{"command"}, "state": request.Get("state"),
 		}
 		maps.Copy(idToken, overrides)
+		maps.DeleteFunc(idToken, func(_ string, value any) bool { return value == nil })
 		payload, err := json.Marshal(idToken)
 		require.NoError(t, err)
 		callback := url.Values{"state": {idToken["state"].(string)}, "code": {request.Get("code_challenge") + " " + string(payload)}}
@@ -88,9 +100,21 @@ func TestSingleSignOn(t *testing.T) {
 		"audience":        {"aud": "other"},
 		"expired":         {"exp": 1},
 		"matches no role": {"groups": "payroll"},
+		`no claim "sub"`:  {"sub": nil},
+		"subject differs": {"groups": nil, "userinfo": claims{"sub": "2", "groups": "command"}},
 		"already in use":  {"sub": "2", "preferred_username": "admin"},
 	} {
 		require.Contains(t, f.runSingleSignOn(t, overrides).Get("error"), expected)
+	}
+
+	for expectedName, overrides := range map[string]claims{
+		`^guest@example\.org$`: {"sub": "3", "preferred_username": "guest#EXT#@example.org", "email": "guest@example.org"},
+		`^sso-.{12}$`:          {"sub": "provider|4", "preferred_username": "Desk 4"},
+		`^desk5$`:              {"sub": "5", "preferred_username": "desk5", "groups": nil, "userinfo": claims{"sub": "5", "groups": "command"}},
+	} {
+		other, err := f.newClient(t, 0, "").SignIn(ctx, client.SignInRequest{Code: f.runSingleSignOn(t, overrides).Get("code")})
+		require.NoError(t, err)
+		require.Regexp(t, expectedName, other.User.Name)
 	}
 
 	_, err = f.admin.UpdateUser(ctx, session.User.Name, client.UserUpdate{Disabled: new(true)})
