@@ -119,11 +119,12 @@ func resolveLocation(config Config) (name string, read readFunc, isNetwork bool,
 		return config.Location, func(ctx context.Context, s *stream) error { return readFile(ctx, config.Location, s) }, false, nil
 	}
 	location, err := url.Parse(config.Location)
-	if err != nil || strings.Contains(location.Fragment, "@") {
+	if err != nil || strings.Contains(location.Fragment, "@") || location.User == nil && hasMisplacedHost(config.Location) {
 		// The parser's error would quote the password.
 		return scheme + "://", nil, true, errors.New("the URL is malformed; percent-encode special characters in the password")
 	}
-	name = (&url.URL{Scheme: location.Scheme, Host: location.Host, Path: location.Path}).String()
+	// Some cameras take their password in the path.
+	name = location.Scheme + "://" + location.Host
 	switch location.Scheme {
 	case "rtsp", "rtsps":
 		read, err = newRTSPReader(location)
@@ -135,6 +136,12 @@ func resolveLocation(config Config) (name string, read readFunc, isNetwork bool,
 		err = fmt.Errorf("scheme %q is not supported; use rtsp, rtsps, srt, udp, a file path or -", location.Scheme)
 	}
 	return name, read, true, err
+}
+
+// hasMisplacedHost reports whether an RTSP URL that parsed without credentials has an "@". A password
+// that starts with digits and contains "/" or "?" parses as a port and a path.
+func hasMisplacedHost(location string) bool {
+	return strings.HasPrefix(location, "rtsp") && strings.Contains(location, "@")
 }
 
 // readAndReopen calls readOnce until ctx ends or the source has the wrong codec.

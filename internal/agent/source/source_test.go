@@ -101,6 +101,8 @@ func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{filepath.Join(t.TempDir(), "absent.mp4"), "", "no such file"},
 		{"rtmp://user:secret@127.0.0.1/live", "", `scheme "rtmp" is not supported`},
 		{"rtsp://user:secret%@127.0.0.1/live", "", "percent-encode"},
+		{"rtsp://localhost:1/secret@127.0.0.1/live", "", "percent-encode"},
+		{"rtmp://127.0.0.1/user=admin&password=secret&channel=1", "", `scheme "rtmp" is not supported`},
 		{"srt://127.0.0.1:1?mode=rendezvous&passphrase=secretsecret", "", `mode "rendezvous" is not supported`},
 		{"srt://127.0.0.1:1?latency=200000", "", "give it in milliseconds"},
 		{"udp://127.0.0.1", "", "port"},
