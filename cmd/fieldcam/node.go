@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +17,6 @@ const exitCodeRemoved = 78
 
 var nodeCommand = runWithConfig(&cobra.Command{
 	Use: "node", Short: "Run a node, or drain or remove one", Args: cobra.NoArgs,
-	PreRunE: func(*cobra.Command, []string) error { return node.RaiseTimerSlack() },
 }, func(command *cobra.Command, settings config.Node, _ []string) error {
 	err := node.Run(command.Context(), settings, version, settings.Log.NewLogger(command.ErrOrStderr()))
 	if errors.Is(err, cluster.ErrRemoved) {
@@ -24,4 +25,11 @@ var nodeCommand = runWithConfig(&cobra.Command{
 	return err
 })
 
-func init() { rootCommand.AddCommand(nodeCommand) }
+func init() {
+	rootCommand.AddCommand(nodeCommand)
+	if len(os.Args) > 1 && os.Args[1] == nodeCommand.Name() {
+		if err := node.RaiseTimerSlack(); err != nil {
+			slog.Warn("continuing with the default timer slack", "error", err)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,10 +13,9 @@ import (
 const timerSlack = 500 * time.Microsecond
 
 // RaiseTimerSlack gives every thread of the process a slack of timerSlack. A thread inherits its slack
-// when it is created, so this replaces the process with itself, once. Call it first in a node process.
+// when it is created, so this replaces the process with itself, once. Call it from an init function,
+// which runs on the main thread: only that thread has the parent-death signal to pass on.
 func RaiseTimerSlack() error {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	isRaised := func() bool {
 		slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 		return err == nil && time.Duration(slack) >= timerSlack
