@@ -1,0 +1,151 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// checkCases change a valid history. Each names all the checks that must then fail.
+var checkCases = []struct {
+	name     string
+	expected []string
+	change   func(h *testHistory)
+}{
+	{"unchanged", nil, func(*testHistory) {}},
+	{"acknowledged frame is not replayed", []string{"acknowledged_lost", "recording_gap"}, func(h *testHistory) { h.removeLines(3, 4, "final") }},
+	{"frame is never uploaded", []string{"recording_gap"}, func(h *testHistory) { h.removeLines(3, 4, "final", "ack") }},
+	{"one copy", []string{"under_replicated"}, func(h *testHistory) { h.lines["ack 3"]["copies"] = 1 }},
+	{"ack precedes send", []string{"false_acknowledgement"}, func(h *testHistory) { h.lines["ack 3"]["time_ns"] = 0 }},
+	{"ack names another sequence", []string{"false_acknowledgement"}, func(h *testHistory) { h.lines["ack 3"]["sequence"] = "9" }},
+	{"clone reuses a sequence", []string{"sequence_reused"}, func(h *testHistory) {
+		h.appendLine("capture", 1, object{"device": 1})
+		h.appendLine("send", 1, object{"device": 1, "sequence": "100"})
+	}},
+	{"delivered payload differs", []string{"corrupt_frame"}, func(h *testHistory) { h.lines["deliver 3"]["hash"] = "99" }},
+	{"replayed keyframe flag differs", []string{"corrupt_frame"}, func(h *testHistory) { h.lines["recent 9"]["keyframe"] = true }},
+
+	{"replay fails with one faulty node", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("fault", 9, object{"node": 0, "end_ns": nil})
+	}},
+	{"replay fails with two faulty nodes", nil, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("fault", 9, object{"node": 0, "end_ns": nil})
+		h.appendLine("fault", 9, object{"node": 1, "end_ns": convertSeconds(11)})
+	}},
+	{"replay lacks a frame", []string{"replay_incomplete"}, func(h *testHistory) { h.removeLines(7, 8, "recent") }},
+	{"replay lacks its first keyframe", []string{"replay_incomplete"}, func(h *testHistory) { h.removeLines(4, 5, "recent") }},
+	{"replay repeats a frame", []string{"replay_order"}, func(h *testHistory) { h.labels = append(h.labels, "recent 9") }},
+	{"capture time is 1 s wrong", nil, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 2_000_000 }},
+	{"capture time is over 1 s wrong", []string{"capture_time_error"}, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 1_999_999 }},
+
+	{"two owners of an epoch", []string{"epoch_conflict"}, func(h *testHistory) { h.appendLine("session", 5, object{"epoch": 2, "owner": "8"}) }},
+	{"camera's epoch falls", []string{"epoch_conflict"}, func(h *testHistory) { h.appendLine("session", 5, object{"epoch": 1, "owner": "8"}) }},
+	{"viewer's epoch falls", []string{"epoch_conflict", "stale_epoch_frame"}, func(h *testHistory) { h.lines["deliver 3"]["epoch"] = 1 }},
+	{"ack under an old epoch", []string{"stale_epoch_frame"}, func(h *testHistory) { h.lines["ack 3"]["epoch"] = 1 }},
+	{"epoch changes after the last send", nil, func(h *testHistory) { h.appendLine("session", 19.15, object{"epoch": 3, "owner": "8"}) }},
+	{"revocation after the last send", nil, func(h *testHistory) { h.addRevocation(19.15) }},
+	{"revocation before the last send", []string{"revoked_frame"}, func(h *testHistory) { h.addRevocation(19.05) }},
+	{"revoked frame is only delivered", []string{"revoked_frame"}, func(h *testHistory) {
+		h.addRevocation(19.05)
+		h.removeLines(19, 20, "ack", "final")
+	}},
+	{"revoked frame is only replayed", []string{"revoked_frame"}, func(h *testHistory) {
+		h.addRevocation(19.05)
+		h.removeLines(19, 20, "ack", "deliver")
+	}},
+	{"session after a revocation", []string{"revoked_session"}, func(h *testHistory) {
+		h.addRevocation(20)
+		h.appendLine("session", 24, object{"epoch": 3, "owner": "8"})
+	}},
+	{"revocation never succeeds", []string{"revocation_incomplete"}, func(h *testHistory) {
+		h.appendLine("revoke", 5, object{"cameras": []int{1}, "success_ns": nil})
+	}},
+	{"clone of a connected camera", []string{"clone_admitted"}, func(h *testHistory) {
+		h.appendLine("session", 10, object{"device": 1, "epoch": 2, "owner": "7"})
+	}},
+	{"clone of a disconnected camera", nil, func(h *testHistory) {
+		h.appendLine("session", 10, object{"device": 1, "epoch": 2, "owner": "7"})
+		h.removeLines(8, 10, "ack")
+	}},
+
+	{"duplicate delivery", []string{"order"}, func(h *testHistory) { h.labels = append(h.labels, "deliver 19") }},
+	{"reported gap", nil, func(h *testHistory) { h.skipFrames(3, 6) }},
+	{"no gap message", []string{"unreported_gap"}, func(h *testHistory) { h.removeLines(3, 4, "deliver") }},
+	{"gap message is too short", []string{"unreported_gap"}, func(h *testHistory) { h.skipFrames(3, 6)["end"] = "105" }},
+	{"gap message is too long", []string{"unreported_gap"}, func(h *testHistory) { h.skipFrames(3, 6)["start"] = "102" }},
+	{"delta frame after a gap", []string{"undecodable_frame"}, func(h *testHistory) {
+		h.skipFrames(3, 5)
+		h.removeLines(5, 6, "sample")
+	}},
+	{"delta frame first", []string{"undecodable_frame", "unmarked_delay"}, func(h *testHistory) { h.removeLines(0, 1, "deliver", "sample") }},
+	{"old picture is marked live", []string{"unmarked_delay"}, func(h *testHistory) {
+		h.skipFrames(3, 6)
+		h.appendLine("sample", 3.501, object{"live": true})
+	}},
+	{"view stops for ever", []string{"stalled_view"}, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample") }},
+	{"view stops with its camera", nil, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample", "ack") }},
+	{"keyframe request", []string{"keyframe_request"}, func(h *testHistory) { h.appendLine("keyframe_request", 5, object{}) }},
+
+	{"RSS over the budget", []string{"memory_budget"}, func(h *testHistory) { h.lines["node"]["peak_rss_bytes"] = 101 }},
+	{"node exits", []string{"node_crash"}, func(h *testHistory) { h.appendLine("crash", 0, object{}) }},
+	{"view is never live", []string{"empty_history"}, func(h *testHistory) { h.removeLines(0, testFrameCount, "sample") }},
+}
+
+func TestChecksFindExactlyTheExpectedViolations(t *testing.T) {
+	for _, testCase := range checkCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			lines := newTestHistory()
+			testCase.change(lines)
+			history, err := ReadHistory(lines.encodeFiles(t))
+			require.NoError(t, err)
+			var failedChecks []string
+			for _, violation := range history.CheckPromises() {
+				failedChecks = append(failedChecks, violation.Check)
+			}
+			require.Equal(t, testCase.expected, failedChecks)
+		})
+	}
+}
+
+func TestEveryCheckHasAFailingCase(t *testing.T) {
+	var failedChecks []string
+	for _, testCase := range checkCases {
+		failedChecks = append(failedChecks, testCase.expected...)
+	}
+	for _, check := range checks {
+		require.Contains(t, failedChecks, check.name)
+	}
+}
+
+func TestInvalidHistoriesAreRefused(t *testing.T) {
+	for expectedMessage, change := range map[string]func(h *testHistory){
+		"version is 2, expected 1":        func(h *testHistory) { h.lines["run"]["version"] = 2 },
+		"captured frame is 4, expected 3": func(h *testHistory) { h.removeLines(3, 4, "capture", "send", "ack") },
+		"subscription 0 is not declared":  func(h *testHistory) { delete(h.lines, "subscribe") },
+	} {
+		lines := newTestHistory()
+		change(lines)
+		_, err := ReadHistory(lines.encodeFiles(t))
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+// FuzzReadHistory appends text to each file of a history that has a crash. No text may hide the crash.
+func FuzzReadHistory(f *testing.F) {
+	f.Add(`{"type":"send","camera":1,"frame":3,"sequence":"104"}`)
+	f.Add(`{"type":"session","camera":1,"device":3}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		lines := newTestHistory()
+		lines.appendLine("crash", 0, object{})
+		files := lines.encodeFiles(t)
+		for _, file := range files {
+			file.Data = append(file.Data, text...)
+		}
+		if history, err := ReadHistory(files); err == nil {
+			require.True(t, slices.ContainsFunc(history.CheckPromises(), func(v Violation) bool { return v.Check == "node_crash" }))
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package promises
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testHistory has one camera with one viewer. Frame i is captured at i s, has the sequence 100+i, and
+// is a keyframe if i is even. Tests address its lines by labels such as "ack 3".
+type testHistory struct {
+	labels []string
+	lines  map[string]object
+}
+
+const testFrameCount = 20
+
+var fileNames = map[string]string{
+	"run": "run", "camera": "run", "revoke": "run", "node": "run", "fault": "run", "crash": "run",
+	"capture": "cameras", "send": "cameras", "ack": "cameras", "session": "cameras", "keyframe_request": "cameras",
+	"subscribe": "viewers", "gap": "viewers", "deliver": "viewers", "sample": "viewers",
+	"replay": "replays", "replay_frame": "replays",
+}
+
+func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }
+
+func newTestHistory() *testHistory {
+	h := &testHistory{lines: map[string]object{}}
+	h.addLine("run", "run", 0, object{"version": 1, "origin_utc_us": 0, "end_ns": convertSeconds(21), "node_memory_bytes": 100})
+	h.addLine("camera", "camera", 0, object{})
+	h.addLine("node", "node", 0, object{"peak_rss_bytes": 100})
+	h.addLine("session", "session", 0, object{"epoch": 2, "owner": "7"})
+	h.addLine("subscribe", "subscribe", 0, object{"end_ns": convertSeconds(testFrameCount)})
+	h.addLine("final", "replay", 21, object{"replay": 0, "final": true})
+	h.addLine("recent", "replay", 10, object{"replay": 1, "start_utc_us": 4_000_000, "end_utc_us": 10_000_000})
+	for i := range testFrameCount {
+		addFrameLine := func(label, lineType string, delay float64, fields object) {
+			maps.Copy(fields, object{"frame": i, "sequence": fmt.Sprint(100 + i), "hash": fmt.Sprint(i), "keyframe": i%2 == 0})
+			h.addLine(fmt.Sprint(label, " ", i), lineType, float64(i)+delay, fields)
+		}
+		addFrameLine("capture", "capture", 0, object{})
+		addFrameLine("send", "send", 0.1, object{})
+		addFrameLine("ack", "ack", 0.5, object{"epoch": 2, "copies": 2})
+		addFrameLine("deliver", "deliver", 0.2, object{"epoch": 2})
+		addFrameLine("sample", "sample", 0.3, object{"live": true})
+		addFrameLine("final", "replay_frame", 0, object{"replay": 0, "capture_utc_us": i * 1e6})
+		if i >= 4 && i < 10 {
+			addFrameLine("recent", "replay_frame", 0, object{"replay": 1, "capture_utc_us": i * 1e6})
+		}
+	}
+	return h
+}
+
+func (h *testHistory) addLine(label, lineType string, seconds float64, fields object) {
+	maps.Copy(fields, object{"type": lineType, "camera": 1, "time_ns": convertSeconds(seconds)})
+	h.labels, h.lines[label] = append(h.labels, label), fields
+}
+
+// appendLine adds a line that no test addresses.
+func (h *testHistory) appendLine(lineType string, seconds float64, fields object) {
+	h.addLine(fmt.Sprint(len(h.labels)), lineType, seconds, fields)
+}
+
+// removeLines removes the lines with the given labels for the frames [start, end).
+func (h *testHistory) removeLines(start, end int, labels ...string) {
+	for i := start; i < end; i++ {
+		for _, label := range labels {
+			delete(h.lines, fmt.Sprint(label, " ", i))
+		}
+	}
+}
+
+// skipFrames replaces the deliveries of the frames [start, end) with a gap line, which it returns.
+func (h *testHistory) skipFrames(start, end int) object {
+	h.removeLines(start, end, "deliver", "sample")
+	gap := object{"type": "gap", "start": fmt.Sprint(100 + start), "end": fmt.Sprint(100 + end)}
+	h.lines[fmt.Sprint("deliver ", start)] = gap
+	return gap
+}
+
+func (h *testHistory) encodeFiles(t testing.TB) fstest.MapFS {
+	files := fstest.MapFS{"run.jsonl": {}, "cameras.jsonl": {}, "viewers.jsonl": {}, "replays.jsonl": {}}
+	for _, label := range h.labels {
+		if fields := h.lines[label]; fields != nil {
+			encoded, err := json.Marshal(fields)
+			require.NoError(t, err)
+			file := files[fileNames[fields["type"].(string)]+".jsonl"]
+			file.Data = fmt.Appendf(file.Data, "%s\n", encoded)
+		}
+	}
+	return files
+}
+
+func (h *testHistory) addRevocation(successSeconds float64) {
+	h.appendLine("revoke", 0, object{"cameras": []int{1}, "success_ns": convertSeconds(successSeconds)})
+}
