@@ -5,8 +5,13 @@ import (
 	"fmt"
 	"io"
 	"mime"
+	"net/http"
 	"strconv"
+	"time"
 )
+
+// readinessTimeout bounds the search for a ready node before a download.
+const readinessTimeout = 2 * time.Second
 
 // EstimatedSizeHeader is the response header with the approximate size of an export in bytes.
 const EstimatedSizeHeader = "Fieldcam-Estimated-Size"
@@ -50,7 +55,16 @@ func (c *Client) GetExportKey(ctx context.Context) (ExportKey, error) {
 	return fetchJSON[ExportKey](ctx, c, newQuery("/export-key", nil))
 }
 
+// preferReadyNode makes a ready node the first address, for a request that goes to one node only. If
+// none is ready, the order stays.
+func (c *Client) preferReadyNode(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	_ = c.sendCommand(ctx, request{method: http.MethodGet, path: "/readyz", idempotent: true})
+}
+
 func (c *Client) startDownload(ctx context.Context, r request) (*Download, error) {
+	c.preferReadyNode(ctx)                 // A node that is cut off has only part of the data.
 	r.idempotent = false                   // Each node that received it would record an export.
 	response, err := c.sendRequest(ctx, r) //nolint:bodyclose // The Download owns the body.
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"iter"
 	"net/url"
 
@@ -11,6 +12,9 @@ import (
 	"example.com/fieldcam/internal/api/replaystream"
 	"example.com/fieldcam/internal/media"
 )
+
+// maxReplayResumes is how many interrupted responses one replay continues.
+const maxReplayResumes = 3
 
 // ReplayGap is a range of a recording that has no footage.
 type ReplayGap struct {
@@ -42,30 +46,75 @@ func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRa
 	return fetchJSON[Timeline](ctx, c, newQuery(formatCameraPath(camera, "/timeline"), encodePeriod(period)))
 }
 
-// Replay streams the recording of period, from the keyframe at or before its start. An error,
-// including a truncated response, is the last value. The caller may keep the frames' payloads.
+// Replay streams the recording of period, from the keyframe at or before its start. If a node fails
+// during its response, another continues it. An error, including a truncated response, is the last
+// value. The caller may keep the frames' payloads.
 func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange) iter.Seq2[ReplayItem, error] {
 	return func(yield func(ReplayItem, error) bool) {
-		response, err := c.sendRequest(ctx, newQuery(formatCameraPath(camera, "/replay"), encodePeriod(period)))
-		if err != nil {
-			yield(ReplayItem{}, err)
-			return
-		}
-		defer response.Body.Close()
-		for {
-			recordType, body, err := replaystream.ReadRecord(response.Body)
+		var progress replayProgress
+		for resumeCount := 0; ; resumeCount++ {
+			response, err := c.sendRequest(ctx, newQuery(formatCameraPath(camera, "/replay"), encodePeriod(period))) //nolint:bodyclose // readReplayItems closes it.
 			if err != nil {
 				yield(ReplayItem{}, err)
 				return
 			}
-			if recordType == replaystream.TypeEnd {
-				_, _ = response.Body.Read(make([]byte, 1)) // Reaching EOF lets the connection be reused.
+			earlier := progress
+			err = readReplayItems(response.Body, func(item ReplayItem) bool {
+				if !earlier.trimItem(item) {
+					return true
+				}
+				progress.addItem(item)
+				return yield(item, nil)
+			})
+			if err == nil {
 				return
 			}
-			item, err := parseReplayItem(recordType, body)
-			if !yield(item, err) || err != nil {
+			if ctx.Err() != nil || resumeCount == maxReplayResumes {
+				yield(ReplayItem{}, err)
 				return
 			}
+		}
+	}
+}
+
+// replayProgress is what a replay has yielded. A resumed replay requests its whole period again and
+// skips that part, because a higher sequence can have an earlier capture time.
+type replayProgress struct {
+	nextSequence media.Sequence
+	end          media.Timestamp
+}
+
+func (p *replayProgress) addItem(item ReplayItem) {
+	if item.Gap != nil {
+		p.end = max(p.end, item.Gap.End)
+	} else {
+		p.nextSequence, p.end = item.Frame.Sequence+1, max(p.end, item.Frame.CaptureTime+1)
+	}
+}
+
+// trimItem removes from a gap the time that p covers, and reports whether any of item is new.
+func (p *replayProgress) trimItem(item ReplayItem) bool {
+	if item.Gap == nil {
+		return item.Frame.Sequence >= p.nextSequence
+	}
+	item.Gap.Start = max(item.Gap.Start, p.end)
+	return item.Gap.Start < item.Gap.End
+}
+
+// readReplayItems calls visit for each item of a response until it returns false, and closes stream.
+func readReplayItems(stream io.ReadCloser, visit func(ReplayItem) bool) error {
+	defer stream.Close()
+	for {
+		recordType, body, err := replaystream.ReadRecord(stream)
+		if err != nil {
+			return err
+		}
+		if recordType == replaystream.TypeEnd {
+			_, _ = stream.Read(make([]byte, 1)) // Reaching EOF lets the connection be reused.
+			return nil
+		}
+		if item, err := parseReplayItem(recordType, body); err != nil || !visit(item) {
+			return err
 		}
 	}
 }

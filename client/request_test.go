@@ -117,3 +117,44 @@ func TestReplayReportsEveryTruncation(t *testing.T) {
 		require.Equal(t, size.Load() < int64(len(body)), lastError != nil, "size %d: %v", size.Load(), lastError)
 	}
 }
+
+func TestReplayContinuesOnAnotherNodeWithoutDuplicates(t *testing.T) {
+	gap := `{"start":"1970-01-01T00:00:01Z","end":"1970-01-01T00:00:02Z","reason":"expired"}`
+	body := append(replaystream.AppendHeader(nil, replaystream.TypeGap, len(gap)), gap...)
+	expected := []client.ReplayItem{{Gap: &client.ReplayGap{TimeRange: client.TimeRange{Start: 1e6, End: 2e6}, Reason: "expired"}}}
+	for frame := (client.Frame{Camera: 1, Sequence: 7, CaptureTime: 2e6, Payload: make([]byte, 100)}); frame.Sequence < 12; frame.Sequence++ {
+		body = frame.Append(replaystream.AppendHeader(body, replaystream.TypeFrame, frame.EncodedSize()))
+		expected = append(expected, client.ReplayItem{Frame: frame})
+	}
+	body = replaystream.AppendHeader(body, replaystream.TypeEnd, 0)
+	var hasFailed atomic.Bool
+	failMidway := func(w http.ResponseWriter, _ *http.Request) {
+		if hasFailed.Swap(true) {
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = w.Write(body[:len(body)/2])
+	}
+	apiClient := newScriptedClient(t, failMidway, newFixedHandler(http.StatusOK, string(body), new(atomic.Int64)))
+	var items []client.ReplayItem
+	for item, err := range apiClient.Replay(t.Context(), 1, client.TimeRange{End: 3e6}) {
+		require.NoError(t, err)
+		items = append(items, item)
+	}
+	require.Equal(t, expected, items)
+}
+
+func TestExportAvoidsANodeThatIsNotReady(t *testing.T) {
+	serveCutOff := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, "partial")
+	}
+	apiClient := newScriptedClient(t, serveCutOff, newFixedHandler(http.StatusOK, "complete", new(atomic.Int64)))
+	download, err := apiClient.Export(t.Context(), client.ExportRequest{})
+	require.NoError(t, err)
+	defer download.Close()
+	archive, err := io.ReadAll(download)
+	require.NoError(t, err)
+	require.Equal(t, "complete", string(archive))
+}

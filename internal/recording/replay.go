@@ -157,11 +157,21 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 		case <-time.After(firstRetryPause << retryCount):
 		}
 		retryCount++
-		if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err != nil {
+		if err = r.refreshCoverage(ctx); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// refreshCoverage fails if this node has been cut off since the replay began, so that the client
+// continues on another node and does not take the rest for a gap.
+func (r *replay) refreshCoverage(ctx context.Context) (err error) {
+	wasCutOff := r.coverage.isCutOff
+	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err == nil && r.coverage.isCutOff && !wasCutOff {
+		return fmt.Errorf("%w: this node lost contact with the holders", ErrUnavailable)
+	}
+	return err
 }
 
 // readFromAny tries holders in turn, and returns nil once one of them has delivered a frame.

@@ -129,6 +129,33 @@ func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
 	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(1, times))
 }
 
+func TestCutOffNodeWithholdsAnIncompleteAnswer(t *testing.T) {
+	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	c.stopNode(0)
+	c.stopNode(1)
+	ctx, cancel := context.WithTimeout(t.Context(), maxCutOffWait/2)
+	defer cancel()
+	_, err := c.nodes[2].Timeline(ctx, 1, stream.Times(0, 45))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestReplayFailsWhenItsNodeIsCutOffMidway(t *testing.T) {
+	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	var lastError error
+	for item, err := range c.nodes[2].Replay(t.Context(), 1, stream.Times(0, 45)) {
+		require.Nil(t, item.Gap)
+		if lastError = err; c.nodes[0].stop != nil {
+			c.stopNode(0)
+			c.stopNode(1)
+		}
+	}
+	require.ErrorIs(t, lastError, ErrUnavailable)
+}
+
 func TestPositionsAreMergedAcrossNodes(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	first, second := storetest.NewStream(1), storetest.NewStream(2)

@@ -24,7 +24,7 @@ func (s *Service) fetchTimeline(ctx context.Context, camera media.CameraID, time
 	if err := validateTimes(times); err != nil {
 		return nil, nil, err
 	}
-	c, err := s.fetchCoverage(ctx, camera)
+	c, err := s.waitForCoverage(ctx, camera)
 	timeline, reportedBefore := c.buildTimeline(times), s.getClusterTime().Add(-backlogReportDelay)
 	dependsOnBacklog := func(gap Interval) bool { return gap.State == StateNotUploaded && gap.Start < reportedBefore }
 	if err != nil || s.config.GetBacklog == nil || !slices.ContainsFunc(timeline, dependsOnBacklog) {
@@ -32,7 +32,7 @@ func (s *Service) fetchTimeline(ctx context.Context, camera media.CameraID, time
 	}
 	// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
 	backlog := s.config.GetBacklog(ctx, camera)
-	c, err = s.fetchCoverage(ctx, camera)
+	c, err = s.waitForCoverage(ctx, camera)
 	c.backlog = backlog
 	return c, c.buildTimeline(times), err
 }
