@@ -76,3 +76,8 @@ Mistakes on the way:
   started from there; the browser test caught it. A picture is now shown once its successor has been decoded.
 - **Taking cluster time from each response.** One slow response moved the console's clock back by seconds. The estimate now
   moves only when it falls outside the bounds that a request and its response give.
+
+Click to first picture was first timed on a saturated 8-core machine with software rendering, where it follows the load:
+p50 172 ms at a load average of 40, and 265 ms at 95. Drawing the first picture without waiting for a refresh, and
+subscribing before the list is rendered, gave 216 ms at 95. Seeking, which neither change should affect, improved by the same
+factor in that run, so they showed no gain and were not kept.
