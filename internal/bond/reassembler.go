@@ -75,6 +75,9 @@ func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, d
 		if r.delivered[0].Contains(fragment.sequence) || r.delivered[1].Contains(fragment.sequence) {
 			return true, nil
 		}
+		if fragment.isLive {
+			index -= r.dropSkippedFrames(index)
+		}
 		if !r.reserveMemory(fragment) {
 			r.config.Budget.refusals.Add(1)
 			return false, nil

@@ -27,6 +27,15 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 	return budget.computeCredit(shareLiveCredit, used), backfill
 }
 
+// dropSkippedFrames makes room for a live frame at the camera's limit. It drops frames that are no
+// longer live from among the first maxCount, and returns their number.
+func (r *reassembler) dropSkippedFrames(maxCount int) (count int) {
+	for ; count < maxCount && r.isAtCameraLimit() && r.frames[0].sequence < r.nextLive; count++ {
+		r.dropFrame(0)
+	}
+	return count
+}
+
 // reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
 func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
 	isNext := fragment.isLive && fragment.sequence == r.nextLive

@@ -134,3 +134,13 @@ func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
 	assert.Equal(t, []int{0, 3, 4, 5}, p.listCounters(true))
 	assert.Equal(t, []int{2}, p.listCounters(false))
 }
+
+func TestSkippedFramesCannotTakeOneCameraPastItsLimit(t *testing.T) {
+	p := newConnectedPair(t)
+	for counter := range media.Sequence(40) {
+		header := fragmentHeader{sequence: firstSequence + counter, isLive: true, liveFloor: firstSequence + counter, frameSize: maxFrameSize}
+		require.NoError(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: wire.PacketNumber(100 + counter), Payload: encodeFragment(header, []byte{0})}))
+	}
+	assert.LessOrEqual(t, p.budget.Peak(), int64(maxCredit+maxFrameSize+frameOverhead))
+	assert.Zero(t, p.budget.Refusals())
+}

@@ -18,6 +18,8 @@ const (
 	lossBurstSize             = 4 * (wire.MaxPlaintextSize + linkOverhead)
 	maxLateAllowance          = 800 * time.Millisecond
 	lateAllowanceDecayPackets = 200
+	// maxQueueDelay is the measured queue delay that stalls a path whatever was predicted.
+	maxQueueDelay = time.Second
 	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
 	// reach the same dead edge, and then backs off.
 	minRebindInterval = 200 * time.Millisecond
@@ -126,6 +128,10 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 func (s *Sender) findStallTime(p *path) media.Instant {
 	if p.oldestDeparture == media.Never {
 		return media.Never
+	}
+	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
+	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter {
+		return distantPast
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
