@@ -43,6 +43,8 @@ on a shared 8-core VM. The stall runs from the signal until a non-voter's commit
 
 The stall follows the election timeout and the idle cost follows the tick, so the longest tick that fits won.
 A profile of idle voters shows scheduler wake-ups and socket calls, with no single large term.
+At a load average of about 30, 30 faults of each kind gave 269 / 779 ms (SIGKILL) and 286 / 411 ms (SIGSTOP),
+with a p90 of 345 and 348 ms. The 779 ms is about two election timeouts, as after a split vote; it was not traced.
 
 ## What went wrong
 

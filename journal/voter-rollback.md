@@ -46,6 +46,8 @@ and sign-in, so a signing service would have protected little, and renewal would
   Such a node now waits 2 s for a leader's probe, and changes to the node table are saved at once.
 - A stopping node ended its member before its port, looked restarted, and lost its vote just before it became
   absent. The port closes first now.
+- A learner holds no elections, so it reported a dead leader for ever, which would have kept the voters from
+  resuming. Only voters report a leader now.
 
 ## Checks
 

@@ -123,3 +123,20 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
 	assert.NotEqual(t, foundingName, first.getStatus().MemberName)
 	assert.Equal(t, "acknowledged", first.getValue("key"))
 }
+
+func TestLearnerOfADeadLeaderReportsNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	leader, learner := c.nodes[0], c.joinNode("")
+	leader.cancel() // With its supervisor stopped, the leader promotes no learner.
+	leader.tasks.Wait()
+	learner.start()
+	added := voters.Member{Name: learner.getStatus().MemberName, Address: learner.config.Cluster.Advertise, Learner: true}
+	require.NoError(t, leader.store.endpoints.local.Load().ApplyStep(t.Context(), voters.Step{Action: voters.ActionAddLearner, Member: added}))
+	require.Eventually(t, func() bool { return learner.getStatus().View.MinIndex >= leader.getStatus().View.MinIndex }, testTimeout, testPollInterval)
+
+	leader.crash()
+	require.Eventually(t, func() bool { return !learner.HasQuorum() }, testTimeout, testPollInterval)
+	leader.start()
+	assert.Equal(t, "seeded", learner.getValue("seed"), "the learner must not keep the voter from resuming")
+}

@@ -75,7 +75,8 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	copyErr := s.adoptNewerState(ctx, heard)
 	changed, memberErr := s.updateOwnMember(heard)
 	own := s.prober.getOwnStatus()
-	if own.View.HasLeader {
+	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
+	if own.View.HasLeader && (len(heard) > 0 || len(own.View.Members) == 1) {
 		s.store.endpoints.recordLeaderSeen()
 	}
 	answers[own.Node] = own

@@ -18,9 +18,12 @@ var ErrLearnerBehind = etcderrors.ErrLearnerNotReady
 // GetView returns what the member knows of etcd's leader and members.
 func (m *Member) GetView() voters.View {
 	leader := m.server.Leader()
-	view := voters.View{HasLeader: leader != 0, IsLeader: leader == m.server.MemberID()}
+	view := voters.View{IsLeader: leader == m.server.MemberID()}
 	view.MinIndex = m.lineage.FirstIndex() + m.server.AppliedIndex()
 	for _, member := range m.server.Cluster().Members() {
+		if member.ID == m.server.MemberID() && !member.IsLearner {
+			view.HasLeader = leader != 0
+		}
 		view.Members = append(view.Members, voters.Member{
 			ID: uint64(member.ID), Name: member.Name, Learner: member.IsLearner,
 			Address: strings.TrimPrefix(member.PeerURLs[0], "https://"),

@@ -139,7 +139,7 @@ func (s Situation) findMember(node control.NodeID) (Member, bool) {
 
 func (s Situation) isHealthy(member Member) bool {
 	status := s.Statuses[member.Node()]
-	return status.State == MemberRunning && status.MemberName == member.Name && status.View.HasLeader
+	return status.State == MemberRunning && status.MemberName == member.Name && (member.Learner || status.View.HasLeader)
 }
 
 func (s Situation) keepsQuorumWithout(removed Member) bool {

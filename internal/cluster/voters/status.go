@@ -45,6 +45,7 @@ func (m Member) IsAbandoned(statuses map[control.NodeID]Status) bool {
 // View is what a running member knows of etcd. Members includes every change up to MinIndex of
 // the log, and none after MaxIndex.
 type View struct {
+	// HasLeader is false on a learner, which holds no elections and so never forgets a dead leader.
 	HasLeader, IsLeader bool
 	Members             []Member
 	MinIndex, MaxIndex  uint64
