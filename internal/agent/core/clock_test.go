@@ -101,3 +101,22 @@ func TestChangeOfClusterTimeIsSlewedIn(t *testing.T) {
 	}
 	f.requireCaptureTimes(f.frames[len(f.frames)-1:], 50*time.Millisecond, false)
 }
+
+func TestOutageDuringTheFirstHandshakeDoesNotShiftCaptureTimes(t *testing.T) {
+	for _, onlineDuration := range []time.Duration{20 * time.Millisecond, 50 * time.Millisecond, 80 * time.Millisecond} {
+		t.Run(onlineDuration.String(), func(t *testing.T) {
+			f := newFixture(t)
+			_, end := f.captureRun(true, time.Hour)
+			f.isOffline = false
+			f.startRun()
+			f.advanceTime(onlineDuration)
+			f.isOffline = true
+			f.advanceTime(8 * time.Second)
+			f.isOffline = false
+			f.advanceTime(2 * time.Second)
+			f.drainSpool()
+			f.requireCaptureTimes(f.frames[:end/2], 50*time.Millisecond, true)
+			f.requireCaptureTimes(f.frames[end:], 50*time.Millisecond, false)
+		})
+	}
+}

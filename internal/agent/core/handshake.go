@@ -24,6 +24,10 @@ const (
 	// disk. After that live video goes first: a crash before the save ends can then record frames
 	// twice, but cannot lose one or reuse a sequence.
 	stateSaveTimeout = 150 * time.Millisecond
+
+	// maxLateWelcomes is how many first Welcomes a run discards for their round trip. After that the
+	// link itself is taken to be that slow.
+	maxLateWelcomes = 3
 )
 
 // RefusalError is the cluster's reason for granting no session.
@@ -52,6 +56,8 @@ type handshake struct {
 	nextHelloAt  media.Instant
 	refusal      error // of the latest answer
 	refusalDelay time.Duration
+
+	lateWelcomeCount int
 }
 
 type grant struct {
@@ -167,6 +173,12 @@ func (c *Core) handleWelcome(now media.Instant, path int, datagram []byte) {
 	case welcome.Epoch < metadata.HighestEpoch:
 		// This path's edge routes to a stale owner.
 		c.paths[path].rebindRequested, h.startAt = true, now.Add(minHelloInterval)
+		return
+	case !c.clock.isMeasured && now.Sub(h.firstHelloAt) > 2*settledUncertainty && h.lateWelcomeCount < maxLateWelcomes:
+		// The first measurement dates the whole backlog, and is wrong by up to half of its round trip,
+		// which includes any outage or wait at the owner. A new Hello is answered at once.
+		h.lateWelcomeCount++
+		h.startAt = now
 		return
 	}
 	c.endSession()
