@@ -178,6 +178,56 @@ func TestFootageOfUnknownTimeIsWithheld(t *testing.T) {
 	assert.Len(t, f.listMissing(), len(f.frames)-framesBefore)
 }
 
+func TestFootageDatedByALaggingClockIsWithheld(t *testing.T) {
+	for name, correctClock := range map[string]func(*fixture){
+		"the clock still lags at the next contact": func(*fixture) {},
+		"the clock steps forward during the run": func(f *fixture) {
+			f.wallClockError = 0
+			f.core.SetWallClock(f.now, f.owner.ToClusterTime(f.now))
+		},
+		"a later run has a GPS fix": func(f *fixture) {
+			f.startRun()
+			f.core.SetGPSTime(f.now, f.owner.ToClusterTime(f.now))
+			f.wallClockError = 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.startRun()
+			f.advanceTime(time.Second)
+			f.drainSpool()
+			framesBefore := len(f.frames)
+			// A day later, the clock shows a time between the last contact and the revocation.
+			revokedAt := f.owner.ToClusterTime(f.now.Add(2 * time.Hour))
+			f.now, f.wallClockError, f.isOffline, f.isCapturing = f.now.Add(24*time.Hour), -23*time.Hour, true, true
+			f.startRun()
+			f.advanceTime(2 * time.Second)
+			correctClock(f)
+			f.advanceTime(2 * time.Second)
+
+			f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: f.owner.ToClusterTime(f.now)}}
+			f.owner.Key.Private = wire.NewPrivateKey()
+			f.config.Key, f.isOffline, f.isCapturing = f.owner.Key.Encode(), false, false
+			f.startRun()
+			f.advanceTime(10 * time.Second)
+			assert.Len(t, f.listMissing(), len(f.frames)-framesBefore)
+		})
+	}
+}
+
+func TestOfflineRunBeforeTheRevocationNeedsNoApproval(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	f.captureRun(true, 0)
+	revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
+	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
+	f.captureRun(false, 0)
+	f.advanceTime(5 * time.Second)
+	assert.Empty(t, f.listMissing())
+}
+
 func TestFootageIsWithheldUntilTheNewKeyIsInstalled(t *testing.T) {
 	f := newFixture(t)
 	f.captureRun(false, 0)

@@ -52,8 +52,27 @@ func (r *run) correctTime(spooled spooledTime) media.Timestamp {
 	return spooled.Time
 }
 
-// CorrectTime sets the correction of the current run.
+// hasOnlyWallClock reports whether neither the cluster nor GPS has dated the run.
+func (r *run) hasOnlyWallClock() bool {
+	return r.Correction == nil || !r.Correction.Measured && r.Correction.Uncertainty == 0
+}
+
+// RecordClockLag notes that the current run's estimated times were found to be early by lag. The
+// runs before it that had only the same wall clock may be early by as much.
+func (s *Spool) RecordClockLag(lag time.Duration) {
+	for _, r := range slices.Backward(s.state.Runs) {
+		if !r.hasOnlyWallClock() {
+			return
+		}
+		if lag > r.ClockLag {
+			r.ClockLag, s.stateDirty = lag, true
+		}
+	}
+}
+
+// CorrectTime sets the correction of the current run, from cluster time or GPS time.
 func (s *Spool) CorrectTime(correction TimeCorrection) {
+	s.RecordClockLag(correction.Offset - correction.Uncertainty)
 	s.current.Correction = &correction
 	s.stateDirty = true
 }

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"sort"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -24,6 +25,9 @@ type run struct {
 	// cluster time at which it, or a run before it, had a session.
 	StreamKeyID uint64          `cbor:"9,keyasint"`
 	LastContact media.Timestamp `cbor:"10,keyasint"`
+	// ClockLag is how much later than their spooled times the frames may have been captured, if only
+	// the wall clock dated them.
+	ClockLag time.Duration `cbor:"11,keyasint"`
 
 	frameCount uint32
 	// pending and withheld are sets of indexes, not of sequences.

@@ -20,12 +20,17 @@ func (s *Spool) SetWithheld(ranges []media.TimeRange) {
 
 // checkWithheld reports whether record may have been captured under a revoked key, and notes it.
 func (s *Spool) checkWithheld(r *run, record Record) bool {
+	laggedTime := record.CaptureTime.Add(r.ClockLag)
 	r.Correction.apply(&record.Frame)
+	latestTime := record.CaptureTime
+	if r.hasOnlyWallClock() && r.ClockLag > 0 {
+		latestTime = max(latestTime, laggedTime)
+	}
 	isWithheld := slices.ContainsFunc(s.withheld, func(period media.TimeRange) bool {
 		// The revoked key stays on the device until someone installs the next, which may be long after
 		// the period's end.
 		hadRevokedKey := r.StreamKeyID != s.config.StreamKeyID && r.LastContact < period.End
-		mayFollowRevocation := record.CaptureTime >= period.Start || record.TimeUncertainty >= UnboundedUncertainty
+		mayFollowRevocation := latestTime >= period.Start || record.TimeUncertainty >= UnboundedUncertainty
 		return period.Contains(record.CaptureTime) || hadRevokedKey && mayFollowRevocation
 	})
 	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
