@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// firstContactTimeout is how long the agent tries to connect before it says that it cannot.
-	firstContactTimeout = 5 * time.Second
-	repeatLogInterval   = time.Minute
+	// contactTimeout is how long the agent tries to connect before it says that it cannot.
+	contactTimeout    = 5 * time.Second
+	repeatLogInterval = time.Minute
 )
 
 func (l *eventLoop) buildStatus(now media.Instant) control.Status {
@@ -46,7 +46,7 @@ type statusReporter struct {
 }
 
 func newStatusReporter(logger *slog.Logger, now media.Instant) *statusReporter {
-	return &statusReporter{logger: logger, nextOfflineLogAt: now.Add(firstContactTimeout)}
+	return &statusReporter{logger: logger, nextOfflineLogAt: now.Add(contactTimeout)}
 }
 
 func (r *statusReporter) logChanges(now media.Instant, status control.Status) {
@@ -58,7 +58,7 @@ func (r *statusReporter) logChanges(now media.Instant, status control.Status) {
 func (r *statusReporter) logConnection(now media.Instant, status control.Status) {
 	switch {
 	case status.Connected:
-		if r.nextOfflineLogAt = now; !r.previous.Connected || status.Epoch != r.previous.Epoch {
+		if r.nextOfflineLogAt = now.Add(contactTimeout); !r.previous.Connected || status.Epoch != r.previous.Epoch {
 			r.logger.Info("connected to the cluster", "camera", status.Camera, "epoch", status.Epoch, "backlog_frames", status.BacklogFrames)
 		}
 	case status.Refusal != "" && (status.Refusal != r.previous.Refusal || now >= r.nextOfflineLogAt):

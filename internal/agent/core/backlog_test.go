@@ -228,6 +228,22 @@ func TestOfflineRunBeforeTheRevocationNeedsNoApproval(t *testing.T) {
 	assert.Empty(t, f.listMissing())
 }
 
+func TestRunThatOutlastsTheRotationIsWithheldToItsEnd(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	f.isOffline = true
+	revokedAt, framesBefore := f.owner.ToClusterTime(f.now.Add(-frameInterval/2)), len(f.frames)
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Second)}}
+	f.advanceTime(3 * time.Second)
+	require.NoError(t, f.core.Close())
+
+	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
+	f.captureRun(false, 0)
+	f.advanceTime(10 * time.Second)
+	assert.Len(t, f.listMissing(), len(f.frames)-framesBefore)
+}
+
 func TestFootageIsWithheldUntilTheNewKeyIsInstalled(t *testing.T) {
 	f := newFixture(t)
 	f.captureRun(false, 0)

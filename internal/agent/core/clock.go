@@ -89,6 +89,7 @@ func (c *clock) getUncertainty(instant media.Instant) time.Duration {
 
 // addMeasurement takes a cluster time that was read between sentAt and now.
 func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Timestamp, clusterUncertainty time.Duration) {
+	isFirstContact := !c.isMeasured
 	halfRoundTrip := now.Sub(sentAt) / 2
 	origin, uncertainty := computeOrigin(sentAt.Add(halfRoundTrip), clusterTime), halfRoundTrip+clusterUncertainty
 	// A less certain measurement counts only if it contradicts the previous one.
@@ -97,7 +98,10 @@ func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Time
 		c.applyMeasurement(now)
 	}
 	saved := c.spool.Metadata()
-	if (c.measuredOrigin.Sub(c.wallOrigin)-saved.WallClockOffset).Abs() > savedOffsetTolerance || clusterTime.Sub(saved.ClusterTime).Abs() > savedOffsetLifetime {
+	hasOffsetChanged := (c.measuredOrigin.Sub(c.wallOrigin) - saved.WallClockOffset).Abs() > savedOffsetTolerance
+	if isFirstContact || hasOffsetChanged || clusterTime.Sub(saved.ClusterTime).Abs() > savedOffsetLifetime {
+		saved.LastContact = clusterTime
+		c.spool.SetMetadata(saved)
 		c.saveOffset(now)
 	}
 }

@@ -195,7 +195,7 @@ func (s *Spool) scanSegment(target *segment) {
 }
 
 func (s *Spool) startRun() {
-	s.current = &run{ID: s.config.Run, SealedKey: s.config.Cipher.SealedKey(), StreamKeyID: s.config.StreamKeyID, LastContact: s.state.Metadata.ClusterTime}
+	s.current = &run{ID: s.config.Run, SealedKey: s.config.Cipher.SealedKey(), StreamKeyID: s.config.StreamKeyID, LastContact: s.state.Metadata.LastContact}
 	if count := len(s.state.Runs); count > 0 {
 		s.current.Number = s.state.Runs[count-1].Number + 1
 	}

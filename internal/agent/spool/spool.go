@@ -106,7 +106,7 @@ func (s *Spool) Metadata() Metadata { return s.state.Metadata }
 
 // SetMetadata replaces the metadata. The next job saves it.
 func (s *Spool) SetMetadata(metadata Metadata) {
-	s.state.Metadata, s.current.LastContact = metadata, metadata.ClusterTime
+	s.state.Metadata, s.current.LastContact = metadata, metadata.LastContact
 	s.stateDirty = true
 }
 

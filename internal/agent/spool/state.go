@@ -43,6 +43,8 @@ type Metadata struct {
 	ClusterTime media.Timestamp `cbor:"3,keyasint"`
 	// WallClockOffset is cluster time minus the camera's wall clock.
 	WallClockOffset time.Duration `cbor:"4,keyasint"`
+	// LastContact is the latest known cluster time at which a run had a session.
+	LastContact media.Timestamp `cbor:"5,keyasint"`
 }
 
 type state struct {
