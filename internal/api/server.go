@@ -111,7 +111,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.Settings.API.PlainHTTP {
 		err = s.httpServer.Serve(listener)
 	} else {
-		err = s.httpServer.ServeTLS(listener, "", "")
+		err = s.httpServer.ServeTLS(redirectingListener{listener}, "", "")
 	}
 	stop()
 	supervisor.Wait()
