@@ -56,6 +56,11 @@ type CameraUpdate struct {
 	Group string `json:"group,omitempty"`
 }
 
+// DeleteCamerasRequest is the body of DeleteCameras.
+type DeleteCamerasRequest struct {
+	Cameras []CameraID `json:"cameras"`
+}
+
 // RevokeRequest is the body of a revocation.
 type RevokeRequest struct {
 	Cameras []CameraID `json:"cameras"`
@@ -92,6 +97,12 @@ func (c *Client) fetchImportResult(ctx context.Context, r request) (ImportResult
 // UpdateCamera renames a camera or moves it to another group.
 func (c *Client) UpdateCamera(ctx context.Context, camera CameraID, update CameraUpdate) (Camera, error) {
 	return fetchJSON[Camera](ctx, c, newRequest(http.MethodPatch, formatCameraPath(camera, ""), update))
+}
+
+// DeleteCameras deletes all of cameras or none. Each must be revoked or never connected, and have
+// neither saved footage nor a legal hold.
+func (c *Client) DeleteCameras(ctx context.Context, cameras ...CameraID) error {
+	return c.sendCommand(ctx, newRequest(http.MethodPost, "/cameras/delete", DeleteCamerasRequest{cameras}))
 }
 
 // RotateKey replaces a camera's stream key, whether or not it was revoked.

@@ -102,6 +102,21 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Register cameras and return their stream keys.
       x-role: administrator
+  /api/v1/cameras/delete:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/DeleteCamerasRequest"
+        required: true
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Delete cameras that are revoked or never connected and have no footage or hold.
+      x-role: administrator
   /api/v1/cameras/import:
     post:
       parameters:
@@ -1217,6 +1232,15 @@ components:
           type: string
         name:
           type: string
+      type: object
+    DeleteCamerasRequest:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+      required:
+        - cameras
       type: object
     DownloadLinkRequest:
       properties:

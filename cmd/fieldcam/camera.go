@@ -19,6 +19,9 @@ func init() {
 		newClientCommand("move CAMERA GROUP", "Move a camera to another group", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
 			return updateCamera(in, id, client.CameraUpdate{Group: in.arguments[1]})
 		})),
+		newClientCommand("delete CAMERA...", "Delete cameras that are revoked or never connected and have no footage", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+			return in.printConfirmation(in.client.DeleteCameras(in.ctx, ids...), "Deleted cameras: %d.", len(ids))
+		})),
 		newClientCommand("rotate CAMERA...", "Replace stream keys, revoked or not, and print the new ones", cobra.MinimumNArgs(1), runOnCameras(rotateKeys)),
 		newClientCommand("approve-footage CAMERA", "Accept what a camera captured while its key was revoked", cobra.ExactArgs(1), runOnCamera(func(in invocation, id client.CameraID) error {
 			return in.printConfirmation(in.client.ApproveFootage(in.ctx, id), "Approved the withheld footage of %s.", in.arguments[0])

@@ -47,6 +47,7 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/import", administrator, serveJSON(s.importCameras, "dry_run")},
 		{"PATCH /api/v1/cameras/{id}", administrator, exchangeJSON(s.updateCamera)},
 		{"POST /api/v1/cameras/{id}/rotate", administrator, serveJSON(s.rotateKey)},
+		{"POST /api/v1/cameras/delete", administrator, exchangeJSON(s.deleteCameras)},
 		{"POST /api/v1/cameras/revoke", supervisor, exchangeJSON(s.revokeCameras)},
 		{"POST /api/v1/cameras/{id}/approve-device", supervisor, serveJSON(s.approveDevice, "device")},
 		{"POST /api/v1/cameras/{id}/approve-footage", supervisor, serveJSON(s.approveFootage)},

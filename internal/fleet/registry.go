@@ -31,9 +31,9 @@ type Camera struct {
 
 var cameraSchema = control.Schema[Camera]{Prefix: "fleet/cameras/", Version: 1}
 
-func (c Camera) newPutOp() control.Op {
-	return cameraSchema.PutOp(strconv.FormatUint(uint64(c.ID), 10), c)
-}
+func formatRowName(id media.CameraID) string { return strconv.FormatUint(uint64(id), 10) }
+
+func (c Camera) newPutOp() control.Op { return cameraSchema.PutOp(formatRowName(c.ID), c) }
 
 // Config configures a Registry.
 type Config struct {

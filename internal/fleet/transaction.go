@@ -84,6 +84,21 @@ func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, gr
 	return updated, err
 }
 
+// DeleteCameras removes cameras from the registry and frees their names, but not their IDs. The
+// caller revokes their keys first.
+func (r *Registry) DeleteCameras(ctx context.Context, ids []media.CameraID, scope Scope) error {
+	return r.runTransaction(ctx, func(t *transaction) error {
+		var ops []control.Op
+		for _, id := range ids {
+			if camera := r.GetCamera(id); camera == nil || !scope.CoversGroup(camera.Group) {
+				return NewNotFoundError(id)
+			}
+			ops = append(ops, cameraSchema.DeleteOp(formatRowName(id)))
+		}
+		return t.commitOps(ctx, ops...)
+	})
+}
+
 // NewNotFoundError does not tell a missing camera from one outside the caller's groups.
 func NewNotFoundError(id media.CameraID) error {
 	return apierror.Errorf(apierror.NotFound, "camera %d does not exist or is outside your camera groups", id)

@@ -68,6 +68,7 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras", ` {"cameras":[{"name":"Added"}]}`, administrator, 200, 400},
 	{"POST /api/v1/cameras/import", " name\nImported", administrator, 200, 400},
 	{"PATCH /api/v1/cameras/{id}", ` {"name":"Unit 1 front"}`, administrator, 200, 404},
+	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
 	{"PUT /api/v1/groups/{group}/retention", ` {"retention_s":86400}`, administrator, 204, 404},
 	{"POST /api/v1/users", ` {"name":"new","role":"viewer","groups":["*"],"password":"PASSWORD"}`, administrator, 200, 403},

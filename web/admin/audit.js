@@ -18,6 +18,7 @@ const ACTION_LABELS = {
   "camera.update": "Changed camera",
   "camera.rotate": "Issued new key",
   "camera.revoke": "Revoked key",
+  "camera.delete": "Deleted camera",
   "device.approve": "Approved device",
   "hold.add": "Added hold",
   "hold.release": "Released hold",

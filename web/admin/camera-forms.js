@@ -77,6 +77,16 @@ export function openRevokeForm(camera, onChange) {
  * @param {Camera} camera
  * @param {() => void} onChange
  */
+export function openDeleteForm(camera, onChange) {
+  const submit = () => requestJSON("POST", "/cameras/delete", { cameras: [camera.id] }).then(onChange);
+  openForm({ title: `Delete ${camera.name}`, submitText: "Delete camera", isDestructive: true, submit },
+    "A camera can be deleted once it has no saved footage and no legal hold. Footage that it has not uploaded can then never be read.");
+}
+
+/**
+ * @param {Camera} camera
+ * @param {() => void} onChange
+ */
 export function openDeviceApproval(camera, onChange) {
   const device = createSelect(Object.fromEntries((camera.provisional_devices ?? []).map((id) => [id, id])));
   const submit = () => requestJSON("POST", `/cameras/${camera.id}/approve-device?device=${device.value}`).then(onChange);

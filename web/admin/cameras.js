@@ -1,7 +1,7 @@
 import { createElement } from "../lib/dom.js";
 import { formatBytes, formatCount } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { openAddForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm, openRotateForm } from "./camera-forms.js";
+import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm, openRotateForm } from "./camera-forms.js";
 import { openImportForm } from "./camera-import.js";
 import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
 import { createField, createSelect } from "./forms.js";
@@ -87,14 +87,13 @@ export function createCamerasPage({ isAdministrator }) {
    */
   function createCameraActions(camera) {
     const isRevoked = camera.state === "revoked";
-    const revokeButton = createButton("Revoke", () => openRevokeForm(camera, refresh), "danger");
-    revokeButton.disabled = isRevoked;
     return createActions(
       !isRevoked && camera.provisional_devices && createButton("Approve device", () => openDeviceApproval(camera, refresh), "primary"),
       !isRevoked && camera.withheld && createButton("Approve footage", () => openFootageApproval(camera, refresh), "primary"),
       isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
       isAdministrator && createButton("New key", () => openRotateForm(camera, refresh)),
-      revokeButton);
+      !isRevoked && createButton("Revoke", () => openRevokeForm(camera, refresh), "danger"),
+      isRevoked && isAdministrator && createButton("Delete", () => openDeleteForm(camera, refresh), "danger"));
   }
 
   return [
