@@ -14,6 +14,7 @@ import (
 
 	"example.com/fieldcam/internal/agent"
 	"example.com/fieldcam/internal/agent/control"
+	"example.com/fieldcam/internal/wire"
 )
 
 // minSpoolLimit catches a limit that was typed without its unit.
@@ -36,6 +37,9 @@ func newAgentCommand() *cobra.Command {
 				if config.Source = cmp.Or(config.Source, os.Getenv("FIELDCAM_SOURCE")); config.Source == "" {
 					return errors.New("give the video's location with --source or FIELDCAM_SOURCE, or use --upload-only")
 				}
+			}
+			if _, err := wire.ParseStreamKey(keyFile); err == nil { // The error of ReadFile would log the key.
+				return errors.New("--key-file is a stream key, not a path; save the key in a file and name that file")
 			}
 			key, err := os.ReadFile(keyFile)
 			if err != nil {

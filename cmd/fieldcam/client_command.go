@@ -17,6 +17,7 @@ import (
 const (
 	completionTimeout = 2 * time.Second
 	maxCompletions    = 200
+	maxSuggestions    = 3
 	// maxSingleLookups is the number of camera arguments above which one list is faster.
 	maxSingleLookups = 16
 )
@@ -122,9 +123,22 @@ func (in invocation) findCameraByName(name string) (client.CameraID, error) {
 		return 0, err
 	}
 	if len(list.Cameras) == 0 || strings.TrimSpace(name) == "" {
-		return 0, apierror.Errorf(apierror.NotFound, "no camera in your groups is named %q; write an ID as id:NUMBER", name)
+		return 0, apierror.Errorf(apierror.NotFound, "no camera in your groups is named %q%s; write an ID as id:NUMBER", name, in.suggestCameras(name))
 	}
 	return list.Cameras[0].ID, nil
+}
+
+// suggestCameras returns a parenthetical list of cameras that match text, or "".
+func (in invocation) suggestCameras(text string) string {
+	list, err := in.client.ListCameras(in.ctx, client.CameraFilter{Search: text, Limit: maxSuggestions})
+	if err != nil || len(list.Cameras) == 0 {
+		return ""
+	}
+	var names []string
+	for _, camera := range list.Cameras {
+		names = append(names, strconv.Quote(camera.Name))
+	}
+	return " (similar: " + strings.Join(names, ", ") + ")"
 }
 
 // runOnCamera adapts a command whose first argument is a camera.

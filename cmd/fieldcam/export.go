@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/recording/export"
 )
 
 const (
@@ -39,20 +41,37 @@ func newExportCommand() *cobra.Command {
 	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
 		runOnCameras(func(in invocation, ids []client.CameraID) error {
 			request.Cameras = ids
+			if strings.EqualFold(filepath.Ext(outputPath), ".mp4") {
+				return fmt.Errorf("--output %q: an export is a ZIP archive of MP4 files and their manifest; end the name in .zip", outputPath)
+			}
 			key, err := in.client.GetExportKey(in.ctx)
 			if err != nil {
 				return err
 			}
 			path, err := saveDownload(in, outputPath, func() (*client.Download, error) { return in.client.Export(in.ctx, request) })
-			if err == nil && path != "-" {
-				in.PrintErrf("Check it with: fieldcam verify %q --public-key %s\n", path, key.PublicKey)
+			if err != nil || path == "-" {
+				return err
 			}
-			return err
+			in.PrintErrf("Check it with: fieldcam verify %q --public-key %s\n", path, key.PublicKey)
+			return warnOfMissingVideo(in, path)
 		}))
 	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "new `file` to write, or - for standard output (default fieldcam-export-START.zip)")
 	return addPeriodFlags(command, &request.Period)
+}
+
+func warnOfMissingVideo(in invocation, path string) error {
+	manifest, err := export.ReadManifest(path)
+	for _, camera := range manifest.Cameras {
+		switch {
+		case len(camera.Files) == 0:
+			in.PrintErrf("Warning: the export has no video of %s.\n", camera.Name)
+		case len(camera.Gaps) > 0:
+			in.PrintErrf("Gaps in the video of %s: %d. `fieldcam verify` lists them.\n", camera.Name, len(camera.Gaps))
+		}
+	}
+	return err
 }
 
 // saveDownload writes a new file that appears only once it is complete, and returns its path.

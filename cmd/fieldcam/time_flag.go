@@ -17,9 +17,11 @@ const (
 	timeExamples = `"2027-01-31 08:30" or "08:30" (local), "2027-01-31T08:30:00-05:00", "10m" (ago), or "now"`
 )
 
-func addTimeFlag(command *cobra.Command, value *client.Timestamp, name, usage string) {
+var timeLayouts = []string{time.DateTime, "2006-01-02 15:04", "2006-01-02 3:04:05PM", "2006-01-02 3:04PM", time.DateOnly}
+
+func addTimeFlag(command *cobra.Command, value *client.Timestamp, parse func(string, time.Time) (time.Time, error), name, usage string) {
 	command.Flags().Func(name, usage, func(text string) error {
-		parsed, err := parseTimeArgument(text, time.Now())
+		parsed, err := parse(text, time.Now())
 		*value = client.NewTimestamp(parsed)
 		return err
 	})
@@ -28,10 +30,20 @@ func addTimeFlag(command *cobra.Command, value *client.Timestamp, name, usage st
 // addPeriodFlags declares --start, which is required, and --end.
 func addPeriodFlags(command *cobra.Command, period *client.TimeRange) *cobra.Command {
 	period.End = client.NewTimestamp(time.Now())
-	addTimeFlag(command, &period.Start, "start", "start `time`: "+timeExamples)
-	addTimeFlag(command, &period.End, "end", "end `time` (default now)")
+	addTimeFlag(command, &period.Start, parseStartTime, "start", "start `time`: "+timeExamples)
+	addTimeFlag(command, &period.End, parseTimeArgument, "end", "end `time` (default now)")
 	cobra.CheckErr(command.MarkFlagRequired("start"))
 	return command
+}
+
+// parseStartTime refuses a future time with no date. After midnight, "14:05" most likely means the
+// previous day, and a hold or an export of the wrong day would miss the footage.
+func parseStartTime(text string, now time.Time) (time.Time, error) {
+	parsed, err := parseTimeArgument(text, now)
+	if hasDate := strings.Contains(text, "-"); err == nil && !hasDate && parsed.After(now) {
+		err = fmt.Errorf("that time is in the future today; add the date, such as %q", now.AddDate(0, 0, -1).Format(time.DateOnly)+" "+text)
+	}
+	return parsed, err
 }
 
 // parseTimeArgument reads a time without an offset in the zone of now.
@@ -43,8 +55,8 @@ func parseTimeArgument(text string, now time.Time) (time.Time, error) {
 	if age, err := parseDurationArgument(strings.TrimPrefix(strings.TrimSuffix(text, " ago"), "-")); err == nil {
 		return now.Add(-age), nil
 	}
-	text = strings.Replace(strings.ToUpper(text), "T", " ", 1)
-	for _, layout := range []string{time.DateTime, "2006-01-02 15:04", time.DateOnly} {
+	text = strings.NewReplacer("T", " ", " AM", "AM", " PM", "PM").Replace(strings.ToUpper(text))
+	for _, layout := range timeLayouts {
 		if parsed, err := time.Parse(layout+"Z07:00", text); err == nil {
 			return parsed, nil
 		}

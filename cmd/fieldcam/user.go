@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -49,6 +50,16 @@ func addGrantFlags(command *cobra.Command, role *client.Role, groups *[]string) 
 	return command
 }
 
+// warnOfUnknownGroups is no error, because an account may be created before its cameras.
+func (in invocation) warnOfUnknownGroups(groups []string) {
+	known, err := in.client.ListGroups(in.ctx)
+	for _, name := range groups {
+		if err == nil && name != client.AllGroups && !slices.ContainsFunc(known, func(group client.Group) bool { return group.Name == name }) {
+			in.PrintErrf("Warning: group %q has no cameras.\n", name)
+		}
+	}
+}
+
 func newDefaultIdentity() client.Identity {
 	return client.Identity{Role: client.RoleViewer, Groups: []string{client.AllGroups}}
 }
@@ -81,6 +92,7 @@ func (in invocation) printUser(user client.User, err error) error {
 	if err != nil {
 		return err
 	}
+	in.warnOfUnknownGroups(user.Groups)
 	return in.printResult(user, func(table textTable) { addUserRows(table, user) })
 }
 

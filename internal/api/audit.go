@@ -23,6 +23,15 @@ const (
 	auditPageTimeLimit   = 3 * time.Second
 )
 
+// auditActions lists the actions that can be searched for, so that a misspelled one is an error and
+// not an empty result.
+var auditActions = []string{
+	"audit.export", "camera.add", "camera.delete", "camera.revoke", "camera.rotate", "camera.update", "device.approve",
+	"footage.approve", "footage.export", "footage.replay", "footage.view", "hold.add", "hold.release", "node.drain", "node.remove",
+	"positions.search", "request.deny", "request.fail", "retention.set", "session.end", "session.link", "session.refuse", "session.start",
+	"token.create", "token.revoke", "user.add", "user.delete", "user.update",
+}
+
 // newEvent describes an action of the caller. camera may be nil, or hold only a group.
 func (c *call) newEvent(action string, camera *fleet.Camera, detail string) audit.Event {
 	event := audit.Event{
@@ -83,7 +92,7 @@ func (c *call) readAuditQuery() audit.Query {
 	return audit.Query{
 		Period:      media.TimeRange{Start: c.query.readTime("since"), End: c.query.readTime("until")},
 		Actor:       strings.ToLower(c.query.readString("actor")),
-		Action:      strings.ToLower(c.query.readString("action")),
+		Action:      readChoice(&c.query, "action", auditActions),
 		Camera:      media.CameraID(c.query.readInteger("camera_id", math.MaxUint32)),
 		Text:        c.query.readString("text"),
 		CoversGroup: c.principal.CoversGroup,

@@ -147,6 +147,9 @@ func (s *Server) approveFootage(c *call) (noContent, error) {
 		return noContent{}, err
 	}
 	record, exists := s.Ownership.Lookup(camera.ID)
+	if exists && record.Revoked {
+		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q is revoked; issue a new key before approving its footage", camera.Name)
+	}
 	if !exists || len(record.Withheld) == 0 {
 		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no withheld footage", camera.Name)
 	}

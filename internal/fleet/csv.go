@@ -31,6 +31,9 @@ var (
 	groupHeadings = []string{"group", "cameragroup", "groupname"}
 )
 
+// summaryLabels start a spreadsheet's row of sums, which is not a camera.
+var summaryLabels = []string{"total", "totals", "subtotal", "grandtotal"}
+
 // Sheet is a parsed CSV file.
 type Sheet struct {
 	Entries []Entry
@@ -143,6 +146,9 @@ func (h header) parseEntry(row int, fields []string) Entry {
 		return Entry{Row: row, Problem: fmt.Sprintf("found %d fields separated by %q, but the header has %d", len(fields), h.separator, len(h.headings))}
 	}
 	entry := Entry{Row: row, Name: fields[h.nameColumns[0]]}
+	if slices.Contains(summaryLabels, normalizeHeading(entry.Name)) {
+		entry.Problem = fmt.Sprintf("name %q marks a summary row, not a camera; delete the row", entry.Name)
+	}
 	if len(h.groupColumns) > 0 {
 		entry.Group = fields[h.groupColumns[0]]
 	}

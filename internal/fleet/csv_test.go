@@ -55,6 +55,7 @@ func TestUnreadableSheetNamesTheCause(t *testing.T) {
 		{"PK\x03\x04\x14\x00", "not UTF-8"},
 		{"Name,Camera\nA,B\n", `headings "Name" and "Camera" name the same field`},
 		{"name,group\nUnit 1, front,patrol\n", "row 2: found 3 fields"},
+		{"name,cost\nA,5\nTotal:,5\n", `row 3: name "Total:" marks a summary row`},
 		{"name;group\nA;fire, air\n", "contains a comma"},
 		{"name,group\nA,x\nExported on Friday\n", "row 3: found 1 fields"},
 		{"name,group\n\"Unit 1,patrol\nUnit 2,patrol\n", `row 2: extraneous or missing "`},

@@ -48,6 +48,9 @@ func (k StreamKey) LogValue() slog.Value {
 func ParseStreamKey(text string) (StreamKey, error) {
 	text = strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'")
 	encoded, hasPrefix := strings.CutPrefix(text, streamKeyPrefix)
+	if !hasPrefix && strings.Contains(text, streamKeyPrefix) {
+		return StreamKey{}, errors.New("parse stream key: other text precedes the key; from a CSV file of keys, copy only this camera's stream_key value")
+	}
 	if !hasPrefix {
 		return StreamKey{}, fmt.Errorf("parse stream key: text does not start with %q", streamKeyPrefix)
 	}

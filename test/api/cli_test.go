@@ -36,11 +36,28 @@ func (w workstation) writeFile(name, content string) {
 	require.NoError(w.t, os.WriteFile(filepath.Join(w.directory, name), []byte(content), 0o600))
 }
 
+func (w workstation) newCommand(line string) *exec.Cmd {
+	command := exec.CommandContext(w.t.Context(), clustertest.BuildBinary(w.t), strings.Fields(line)...)
+	command.Dir, command.Env = w.directory, []string{"XDG_CONFIG_HOME=" + w.directory}
+	return command
+}
+
+// runRedirected writes the standard output to a file, as a shell does, and returns the standard error.
+func (w workstation) runRedirected(line, fileName string) string {
+	file, err := os.Create(filepath.Join(w.directory, fileName))
+	require.NoError(w.t, err)
+	defer file.Close()
+	var errorOutput strings.Builder
+	command := w.newCommand(line)
+	command.Stdout, command.Stderr = file, &errorOutput
+	require.NoError(w.t, command.Run(), "%s: %s", line, &errorOutput)
+	return errorOutput.String()
+}
+
 // tryCommand returns the standard output. The error includes the standard error.
 func (w workstation) tryCommand(input, line string) (string, error) {
 	var errorOutput strings.Builder
-	command := exec.CommandContext(w.t.Context(), clustertest.BuildBinary(w.t), strings.Fields(line)...)
-	command.Dir, command.Env = w.directory, []string{"XDG_CONFIG_HOME=" + w.directory}
+	command := w.newCommand(line)
 	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
 	output, err := command.Output()
 	if err != nil {
@@ -97,6 +114,10 @@ func TestCommands(t *testing.T) {
 		w.requireFailure("export 214 --start 1h -o incident.zip", "already exists")
 		w.requireFailure("export 214 --start 1h --end 2h -o reversed.zip", "is not after start")
 		require.NoFileExists(t, filepath.Join(w.directory, "reversed.zip"))
+		w.requireFailure("export 214 --start 1h -o incident.mp4", "end the name in .zip")
+		w.requireFailure("audit --action export", "footage.export")
+		w.requireFailure("camera show 21", `(similar: "214")`)
+		require.Contains(t, w.runRedirected("export 214 --start 2h --end 1h", "output.txt"), "no video of 214")
 		w.waitForOutput("audit 214 --text 27-1 --csv -", "admin,footage.export,1,214,patrol")
 
 		var hold client.Hold
@@ -117,6 +138,7 @@ func TestCommands(t *testing.T) {
 		w.requireFailure("camera revoke 2", "write an ID as id:NUMBER")
 		w.runCommand("camera revoke BODY-7")
 		w.waitForOutput("camera list --state revoked", "body-7")
+		w.requireFailure("camera approve-footage body-7", "issue a new key")
 		stopAgent()
 
 		newKey := w.runCommand("camera rotate body-7")
@@ -145,6 +167,14 @@ func TestCommands(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, 4000, strings.Count(string(keys), ",fieldcam1_"))
 
+		w.requireFailure("agent --upload-only --spool-dir spool --key-file stream-keys.csv", "this camera's stream_key")
+		w.requireFailure("agent --upload-only --spool-dir spool --key-file "+w.runCommand("camera rotate unit-1"), "not a path")
+		w.runRedirected("camera rotate unit-1", "unit-1.key")
+		info, err := os.Stat(filepath.Join(w.directory, "unit-1.key"))
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, info.Mode())
+
+		w.runCommand("camera delete unit-1 unit-2")
 		w.runCommand("camera rename unit-9 drone-9")
 		w.waitForOutput("camera move drone-9 air", "drone-9 air")
 		w.waitForOutput("__complete camera show dro", "drone-9 air")
@@ -156,7 +186,7 @@ func TestCommands(t *testing.T) {
 		require.Equal(t, "[]\n", w.runCommand("camera list --json --token-file scraper.token"))
 		w.runCommand("token revoke scraper")
 		w.runCommand("user add desk1 --role supervisor")
-		w.runCommand("user update desk1 --group patrol,fire")
+		require.Contains(t, w.runRedirected("user update desk1 --group patrol,fire", "output.txt"), `group "fire" has no cameras`)
 		w.runCommand("user disable desk1")
 		w.waitForOutput("user list", "desk1 supervisor patrol, fire")
 		w.runCommand("user enable desk1")

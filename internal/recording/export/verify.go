@@ -46,6 +46,16 @@ func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
 	return verifyFiles(archive, names, trustedKey)
 }
 
+// ReadManifest returns the manifest of the archive at path. It checks neither the signer nor the files.
+func ReadManifest(path string) (Manifest, error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return Manifest{}, fmt.Errorf("open archive %q: %w", path, err)
+	}
+	defer archive.Close()
+	return readManifest(archive, nil)
+}
+
 func verifyFiles(files fs.FS, names []string, trustedKey ed25519.PublicKey) (Manifest, error) {
 	manifest, err := readManifest(files, trustedKey)
 	if err != nil {
