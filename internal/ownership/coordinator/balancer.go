@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// Moves of working cameras are paced, because each costs a handshake and a copy of the GOP.
+// Moves of working cameras are paced, because each costs a handshake and a resend of unacknowledged frames.
 const (
 	moveInterval             = 100 * time.Millisecond
 	maxHandOversPerInterval  = 64
