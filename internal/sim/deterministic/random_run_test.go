@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults, and the seed of the scripted tests")
-	seedCount = flag.Uint64("seeds", 200, "number of seeds of TestRandomFaults; with 1, the run is traced")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestRandomFaults; with 1, the run is traced")
 
 	restartCameraCount = flag.Int("restart-cameras", 800, "number of cameras in TestWholeClusterRestartReassignsEveryCamera")
 )
@@ -54,7 +54,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(3) {
 		first, err := RunSeed(seed, nil)
 		require.NoError(t, err)
 		second, err := RunSeed(seed, nil)

@@ -1,0 +1,6 @@
+//go:build race
+
+package deterministic
+
+// The race detector makes a seed 13 times slower, and each simulation has only one goroutine.
+const defaultSeedCount = 20
