@@ -6,12 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-
-	"example.com/fieldcam/internal/media/h264"
 )
 
 // selectVideo chooses the first H.264 track of a program.
@@ -48,24 +44,35 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	if header[0] != tsSyncByte && isMP4Header(header) {
 		return errors.New("it is MP4, which can be read only from a file; pass the file's path, or send MPEG-TS")
 	}
-	demuxer := astits.NewDemuxer(ctx, packets, astits.DemuxerOptPacketSize(tsPacketSize))
+	if err := packets.findVideo(ctx); err != nil {
+		return err
+	}
 	assembler := pesAssembler{stream: s}
-	for ctx.Err() == nil {
-		data, err := demuxer.NextData()
-		switch {
-		case errors.Is(err, astits.ErrNoMorePackets):
-			return errors.Join(assembler.flushAccessUnit(ctx), packets.getEndError())
-		case err != nil:
-			s.reportDamage(err)
-			continue
-		case data.PMT != nil && packets.videoPID == 0:
-			err = packets.selectVideo(data.PMT)
-		case data.PES != nil && data.PID == packets.videoPID:
-			err = assembler.addPacket(ctx, data.PES)
-			packets.unparsedBytes = len(assembler.data)
+	for packet := new(tsPacket); ctx.Err() == nil; {
+		if _, err := packets.Read(packet[:]); err != nil {
+			return errors.Join(assembler.flushPES(ctx), assembler.flushAccessUnit(ctx), packets.getEndError())
 		}
-		if err != nil {
-			return err
+		if packet.getPID() == packets.videoPID {
+			if err := assembler.addPacket(ctx, packet); err != nil {
+				return err
+			}
+		}
+		packets.unparsedBytes = len(assembler.pes) + len(assembler.accessUnit)
+	}
+	return ctx.Err()
+}
+
+// findVideo reads up to the first program map.
+func (r *packetReader) findVideo(ctx context.Context) error {
+	demuxer := astits.NewDemuxer(ctx, r, astits.DemuxerOptPacketSize(tsPacketSize))
+	for ctx.Err() == nil {
+		switch data, err := demuxer.NextData(); {
+		case errors.Is(err, astits.ErrNoMorePackets):
+			return r.getEndError()
+		case err != nil:
+			r.stream.reportDamage(err)
+		case data.PMT != nil:
+			return r.selectVideo(data.PMT)
 		}
 	}
 	return ctx.Err()
@@ -81,39 +88,4 @@ func (r *packetReader) getEndError() error {
 	default:
 		return nil
 	}
-}
-
-// pesAssembler joins the PES packets of one access unit.
-type pesAssembler struct {
-	stream                       *stream
-	clock                        mpegts.TimeDecoder // unwraps 33-bit timestamps
-	data                         []byte
-	decodeTime, presentationTime time.Duration
-}
-
-func (a *pesAssembler) addPacket(ctx context.Context, packet *astits.PESData) error {
-	if header := packet.Header.OptionalHeader; header != nil && header.PTS != nil {
-		presentationTime := convertTicks(a.clock.Decode(header.PTS.Base), videoClockRate)
-		if presentationTime != a.presentationTime {
-			if err := a.flushAccessUnit(ctx); err != nil {
-				return err
-			}
-		}
-		a.decodeTime, a.presentationTime = presentationTime, presentationTime
-		if header.DTS != nil {
-			a.decodeTime = convertTicks(a.clock.Decode(header.DTS.Base), videoClockRate)
-		}
-	}
-	a.data = append(a.data, packet.Data...)
-	// A packet with a length holds at most 64 KiB, so the access unit may continue in the next one.
-	if packet.Header.PacketLength != 0 {
-		return nil
-	}
-	return a.flushAccessUnit(ctx)
-}
-
-func (a *pesAssembler) flushAccessUnit(ctx context.Context) error {
-	units := h264.SplitAnnexB(a.data)
-	a.data = nil
-	return a.stream.writeAccessUnit(ctx, units, a.decodeTime, a.presentationTime)
 }

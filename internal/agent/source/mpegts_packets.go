@@ -27,9 +27,16 @@ func (p *tsPacket) getCounter() uint8        { return p[3] & counterMask }
 func (p *tsPacket) startsPayloadUnit() bool  { return p[1]&0x40 != 0 }
 func (p *tsPacket) hasAdaptationField() bool { return p[3]&0x20 != 0 }
 func (p *tsPacket) hasPayload() bool         { return p[3]&0x10 != 0 }
+func (p *tsPacket) hasTransportError() bool  { return p[1]&0x80 != 0 }
 
-// packetReader gives the demultiplexer one aligned packet per Read. Once the video track is known it
-// leaves out all other packets, so that those cannot disturb the video.
+func (p *tsPacket) getPayload() []byte {
+	if p.hasAdaptationField() {
+		return p[min(5+int(p[4]), tsPacketSize):]
+	}
+	return p[4:]
+}
+
+// packetReader gives one aligned packet per Read.
 type packetReader struct {
 	stream   *stream
 	input    *bufio.Reader
@@ -37,21 +44,19 @@ type packetReader struct {
 	// unparsedBytes counts garbage and video since the last complete access unit.
 	unparsedBytes int
 	aligned       bool
-	previous      tsPacket // of the video track
-	counterShift  uint8
 	err           error
 }
 
-// Read reports every failure as io.EOF, so that the demultiplexer flushes its last picture.
+// Read reports every failure as io.EOF, which alone ends the demultiplexer. getEndError has the cause.
 func (r *packetReader) Read(buffer []byte) (int, error) {
-	packet := (*tsPacket)(buffer)
-	for r.err == nil {
-		if r.err = r.readAlignedPacket(packet); r.err == nil && (r.videoPID == 0 || packet.getPID() == r.videoPID && r.checkContinuity(packet)) {
-			r.unparsedBytes += tsPacketSize
-			return tsPacketSize, nil
-		}
+	if r.err == nil {
+		r.err = r.readAlignedPacket((*tsPacket)(buffer))
 	}
-	return 0, io.EOF
+	if r.err != nil {
+		return 0, io.EOF
+	}
+	r.unparsedBytes += tsPacketSize
+	return tsPacketSize, nil
 }
 
 func (r *packetReader) readAlignedPacket(packet *tsPacket) error {
@@ -73,23 +78,4 @@ func (r *packetReader) readAlignedPacket(packet *tsPacket) error {
 		}
 	}
 	return fmt.Errorf("%d bytes of input hold no complete MPEG-TS picture", r.unparsedBytes)
-}
-
-// checkContinuity returns false for a duplicate. At a jump of the continuity counter the
-// demultiplexer discards the picture before it. If that picture had ended, as its last packet's
-// stuffing shows, the jump is hidden: it comes from joined files or a restarted encoder.
-func (r *packetReader) checkContinuity(packet *tsPacket) bool {
-	if !packet.hasPayload() || *packet == r.previous {
-		return false
-	}
-	if jump := (packet.getCounter() - r.previous.getCounter() - 1) & counterMask; jump != 0 && r.previous.hasPayload() {
-		if packet.startsPayloadUnit() && r.previous.hasAdaptationField() {
-			r.counterShift -= jump
-		} else {
-			r.stream.reportDamage(errPacketLoss)
-		}
-	}
-	r.previous = *packet
-	packet[3] = packet[3]&^counterMask | (packet.getCounter()+r.counterShift)&counterMask
-	return true
 }
