@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -100,5 +102,36 @@ func TestEventsWaitForAFullDiskAndAreStoredOnce(t *testing.T) {
 			isFull.Store(false)
 			waitForDetails(t, log, "closed database", "failed commit", "before")
 		})
+	}
+}
+
+// Pebble continues after a hidden error, and must not remove the files that the manifest on disk names.
+func TestSyncedEventsSurviveAnErrorInAnyWriteOperation(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	for failingIndex, wasInjected := int32(1), true; wasInjected; failingIndex++ {
+		var operationCount atomic.Int32
+		disk := vfs.NewMem()
+		database, err := openDatabase(testDirectory, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && operationCount.Add(1) == failingIndex {
+				return syscall.EIO
+			}
+			return nil
+		})), logger)
+		var syncedCount uint64
+		for err == nil && syncedCount < 3 {
+			_, err = database.insertBatch(eventBatch{Origin: 1, FirstIndex: syncedCount, Events: []Event{{}}})
+			if err = errors.Join(err, database.sync()); err == nil {
+				syncedCount++
+				err = database.runOperation((*pebble.DB).Flush)
+			}
+		}
+		_ = database.close()
+		wasInjected = operationCount.Load() >= failingIndex
+
+		database, err = openDatabase(testDirectory, disk, logger)
+		require.NoError(t, err, "operation %d", failingIndex)
+		batch, err := database.readBatch(1, 0, syncedCount)
+		require.NoError(t, errors.Join(err, database.close()))
+		require.Len(t, batch.Events, int(syncedCount), "operation %d", failingIndex)
 	}
 }

@@ -62,7 +62,7 @@ type Welcome struct {
 	Held []media.SequenceRange `cbor:"6,keyasint,omitempty"`
 	// Withheld lists at most MaxRanges ranges of capture time that the agent keeps and does not send.
 	Withheld []media.TimeRange `cbor:"7,keyasint,omitempty"`
-	// ClusterTime was read when the first copy of the Hello arrived.
+	// ClusterTime was read when the owner granted the session.
 	ClusterTime     media.Timestamp `cbor:"8,keyasint,omitempty"`
 	TimeUncertainty time.Duration   `cbor:"9,keyasint,omitempty"`
 	// OwnerNode and OwnerProcess identify the process that announces Epoch.
