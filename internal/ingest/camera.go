@@ -162,5 +162,5 @@ func (c *camera) applyPolicy() {
 	isWatched := s.config.Viewers.IsWatched(c.id)
 	c.isShed = !isWatched && s.shedder.shedsCamera(c.id)
 	c.session.receiver.SetWatched(isWatched)
-	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill(c.id) || !s.ownership.AcceptsBackfill(c.id))
+	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill(s.now, c.id) || !s.ownership.AcceptsBackfill(c.id))
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"github.com/google/renameio/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
@@ -96,10 +97,7 @@ func (d *Directory) save(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(d.filePath+".tmp", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(d.filePath+".tmp", d.filePath)
+	return renameio.WriteFile(d.filePath, data, 0o600, renameio.WithTempDir(filepath.Dir(d.filePath)))
 }
 
 func (d *Directory) fetchAll(ctx context.Context) []CameraStatus {

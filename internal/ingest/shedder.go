@@ -13,10 +13,14 @@ const (
 	// that a single pause sheds nothing. It falls while the delay is below recoveryDelay.
 	overloadDelay = 50 * time.Millisecond
 	recoveryDelay = 30 * time.Millisecond
+	// Below idleDelay the level falls by idleShedLevelFall per window instead of 1.
+	idleDelay         = 8 * time.Millisecond
+	idleShedLevelFall = 4
 	// Levels up to backfillLevels pause the backfill of a growing share of cameras. Each further level
 	// sheds 1% of unwatched cameras.
-	backfillLevels = 20
-	maxShedLevel   = backfillLevels + 100
+	backfillLevels         = 20
+	maxShedLevel           = backfillLevels + 100
+	backfillRotationPeriod = 20 * time.Second
 	// shedLevelRise is added per window for each overloadDelay of delay, up to maxShedLevelRise.
 	shedLevelRise    = 5
 	maxShedLevelRise = 25
@@ -41,6 +45,8 @@ func (s *shedder) observe(now media.Instant, datagramCount int, totalDelay time.
 	meanDelay := s.totalDelay / time.Duration(max(s.datagramCount, 1))
 	if lastingDelay := min(meanDelay, s.previousDelay); lastingDelay > overloadDelay {
 		s.level.Store(min(s.level.Load()+int32(min(shedLevelRise*lastingDelay/overloadDelay, maxShedLevelRise)), maxShedLevel))
+	} else if meanDelay < idleDelay {
+		s.level.Store(max(s.level.Load()-idleShedLevelFall, 0))
 	} else if meanDelay < recoveryDelay {
 		s.level.Store(max(s.level.Load()-1, 0))
 	}
@@ -49,8 +55,10 @@ func (s *shedder) observe(now media.Instant, datagramCount int, totalDelay time.
 
 func (s *shedder) isActive() bool { return s.level.Load() > 0 }
 
-func (s *shedder) shedsBackfill(camera media.CameraID) bool {
-	return getPercentile(camera) < s.level.Load()*100/backfillLevels
+// shedsBackfill rotates through the cameras, so that none waits for the overload to end.
+func (s *shedder) shedsBackfill(now media.Instant, camera media.CameraID) bool {
+	rotation := int32(time.Duration(now) % backfillRotationPeriod * 100 / backfillRotationPeriod)
+	return (getPercentile(camera)+rotation)%100 < s.level.Load()*100/backfillLevels
 }
 
 func (s *shedder) shedsCamera(camera media.CameraID) bool {
