@@ -20,6 +20,7 @@ import (
 	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/wait"
 )
 
 // startTimeout is how long Open waits for a quorum before it goes on with the last known state.
@@ -127,7 +128,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 	c.tasks.Go(func() { c.store.followChanges(ctx) })
 	c.tasks.Go(func() { c.persistPeriodically(ctx) })
 	c.tasks.Go(func() {
-		for c.publishSelf(ctx) != nil && sleepFor(ctx, retryDelay) {
+		for c.publishSelf(ctx) != nil && wait.Sleep(ctx, retryDelay) == nil {
 			c.config.Logger.Debug("cannot update this node's row yet")
 		}
 	})
@@ -141,7 +142,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 func (c *Cluster) waitUntilStarted(ctx context.Context) error {
 	waiting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for !c.supervisor.converged.Load() && sleepFor(waiting, minRoundInterval) {
+	for !c.supervisor.converged.Load() && wait.Sleep(waiting, minRoundInterval) == nil {
 		if c.isRemoved() {
 			return ErrRemoved
 		}

@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -179,17 +180,8 @@ func repeatCall(ctx context.Context, target endpoint, call memberCall, results c
 		case results <- attemptResult{target.node, outcome, err}:
 		case <-ctx.Done():
 		}
-		if err == nil || !sleepFor(ctx, retryDelay) {
+		if err == nil || wait.Sleep(ctx, retryDelay) != nil {
 			return
 		}
 	}
-}
-
-// sleepFor waits for duration and reports whether ctx is still live.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -32,7 +33,7 @@ func (s *store) followChanges(ctx context.Context) {
 					timeout *= 2
 				}
 				if !succeeded {
-					sleepFor(ctx, retryDelay)
+					_ = wait.Sleep(ctx, retryDelay)
 				}
 			}
 		})

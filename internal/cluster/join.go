@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -103,7 +104,7 @@ func joinCluster(ctx context.Context, directory *statedir.Directory, node config
 		if delay == maxJoinRetryDelay {
 			warnings.Do(func() { logger.Warn("cannot join the cluster yet", "addresses", addresses, "error", lastError) })
 		}
-		if !sleepFor(ctx, delay) {
+		if wait.Sleep(ctx, delay) != nil {
 			return statedir.State{}, fmt.Errorf("join the cluster at %v; check that one of these nodes runs and that its control port is open: %w", addresses, lastError)
 		}
 	}

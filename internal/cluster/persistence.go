@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -24,7 +25,7 @@ func (c *Cluster) persistPeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	// A change to the nodes is saved at once, because a restart looks for its witnesses among them.
 	nodesChanged := make(chan struct{}, 1)
-	defer c.store.Watch(control.NodeSchema.Prefix, func(control.Update) { sendWakeUp(nodesChanged) })()
+	defer c.store.Watch(control.NodeSchema.Prefix, func(control.Update) { wait.Notify(nodesChanged) })()
 	var nextStateSave time.Time
 	for {
 		reserved, err := c.directory.AdjustReserve()

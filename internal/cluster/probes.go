@@ -15,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/wait"
 )
 
 const probeTimeout = 500 * time.Millisecond
@@ -55,17 +56,9 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 		p.recordStatus(request.Sender, p.received)
 	}
 	if request.Urgent {
-		sendWakeUp(p.wake)
+		wait.Notify(p.wake)
 	}
 	return p.getOwnStatus(), nil
-}
-
-// sendWakeUp fills a channel of capacity 1, unless it is full.
-func sendWakeUp(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 // recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/wait"
 )
 
 var (
@@ -35,7 +36,7 @@ func TestCounterStaysExactUnderRandomFaults(t *testing.T) {
 	defer stop()
 	for range 2 {
 		group.Go(func() {
-			for sleepFor(running, testPollInterval) {
+			for wait.Sleep(running, testPollInterval) == nil {
 				_, err := schema.Modify(t.Context(), store, "total", func(value *int64, _ bool) error { *value++; return nil })
 				if errors.Is(err, control.ErrUnavailable) {
 					unknownCount.Add(1)

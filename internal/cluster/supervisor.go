@@ -13,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		case <-s.prober.wake:
 		case <-ctx.Done():
 		}
-		if !sleepFor(ctx, minRoundInterval) {
+		if wait.Sleep(ctx, minRoundInterval) != nil {
 			return nil
 		}
 	}

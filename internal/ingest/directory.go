@@ -18,6 +18,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -80,16 +81,12 @@ func (d *Directory) Status(ctx context.Context, camera media.CameraID) (CameraSt
 
 // Run saves the statuses periodically until ctx ends.
 func (d *Directory) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(statusSaveInterval):
-		}
+	for wait.Sleep(ctx, statusSaveInterval) == nil {
 		if err := d.save(ctx); err != nil {
 			d.service.config.Logger.Warn("failed to save the camera statuses", "file", d.filePath, "error", err)
 		}
 	}
+	return nil
 }
 
 func (d *Directory) save(ctx context.Context) error {

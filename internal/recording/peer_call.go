@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -114,10 +115,8 @@ func postToNode(ctx context.Context, m *mesh.Mesh, node mesh.NodeID, name string
 	defer cancel(nil)
 	watcher.Go(func() {
 		for m.IsReachable(node) {
-			select {
-			case <-ctx.Done():
+			if wait.Sleep(ctx, reachabilityCheckInterval) != nil {
 				return
-			case <-time.After(reachabilityCheckInterval):
 			}
 		}
 		cancel(errUnreachable)

@@ -9,6 +9,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
 )
 
 // deletionMargin is how much deletion keeps after the end of a hold. Nodes cut their copies at
@@ -86,12 +87,7 @@ func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) 
 }
 
 func (s *Service) runRetention(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(s.config.RetentionInterval):
-		}
+	for wait.Sleep(ctx, s.config.RetentionInterval) == nil {
 		if s.rules.Len() == 0 {
 			continue
 		}

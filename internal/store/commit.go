@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -140,7 +141,7 @@ func (d *disk) sealActiveSegment() {
 		d.mutex.Lock()
 		d.active.isSealed = true
 		d.mutex.Unlock()
-		sendRequest(d.maintenanceRequests)
+		wait.Notify(d.maintenanceRequests)
 	}
 	d.writer, d.active = nil, nil
 }

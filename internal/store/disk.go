@@ -107,14 +107,6 @@ func newDisk(store *Store, dataDirectory string) *disk {
 	return d
 }
 
-// sendRequest wakes the goroutine that waits on requests, without blocking.
-func sendRequest(requests chan<- struct{}) {
-	select {
-	case requests <- struct{}{}:
-	default:
-	}
-}
-
 func (d *disk) isWorking() bool  { return !d.isFailed.Load() && !d.isStalled.Load() }
 func (d *disk) isWritable() bool { return d.isWorking() && !d.isFull.Load() }
 

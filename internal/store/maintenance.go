@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"example.com/fieldcam/internal/wait"
 )
 
 // maintenanceInterval is how often failed maintenance is tried again and the index's state is checked.
@@ -36,7 +38,7 @@ func (d *disk) runMaintenance(ctx context.Context) {
 
 func (d *disk) requestRebuild(cause error) {
 	d.index.invalidate(cause)
-	sendRequest(d.maintenanceRequests)
+	wait.Notify(d.maintenanceRequests)
 }
 
 // updateIndex rebuilds the index if it is invalid, and adds every sealed segment to it.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *Store) AppendCopy(ctx context.Context, frame media.Frame) error {
 		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
 			return err
 		}
-		if err := sleep(ctx, copyRetryInterval); err != nil {
+		if err := wait.Sleep(ctx, copyRetryInterval); err != nil {
 			return errors.Join(ErrBusy, err)
 		}
 	}
@@ -83,7 +84,7 @@ func (s *Store) enqueueFrame(frame queuedFrame, limitBytes int64) error {
 	d.queue.bytes += size
 	s.bufferedBytes += size
 	if d.queue.bytes*3*int64(len(s.disks)) >= s.config.BufferBytes {
-		sendRequest(d.commitRequests)
+		wait.Notify(d.commitRequests)
 	}
 	return nil
 }

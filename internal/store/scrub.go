@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 // scrubPositionFile holds the ID of the next segment to verify, so that restarts do not keep the
@@ -16,7 +17,7 @@ const scrubPositionFile = "scrub-position"
 
 // runScrubber verifies the indexed segments in turn, for ever.
 func (d *disk) runScrubber(ctx context.Context) {
-	for next := d.readScrubPosition(); sleep(ctx, d.store.config.ScrubPause) == nil; next = 0 {
+	for next := d.readScrubPosition(); wait.Sleep(ctx, d.store.config.ScrubPause) == nil; next = 0 {
 		if d.isWorking() {
 			// Only a commit seals a segment by age, and an idle disk has none.
 			_ = d.sealAndIndex(func(active *unindexedSegment) bool { // runMaintenance retries and reports an error
@@ -75,7 +76,7 @@ func (d *disk) scrubSegment(ctx context.Context, id segmentID) error {
 		}
 		pause := time.Duration(unthrottledBytes) * time.Second / time.Duration(d.store.config.ScrubBytesPerSecond)
 		unthrottledBytes = 0
-		return sleep(ctx, pause)
+		return wait.Sleep(ctx, pause)
 	})
 }
 
@@ -88,7 +89,7 @@ func (d *disk) reportCorruption(id segmentID, e extent) {
 		d.corruptOffsets[id] = map[int64]bool{}
 	}
 	d.corruptOffsets[id][e.offset] = true
-	sendRequest(d.maintenanceRequests)
+	wait.Notify(d.maintenanceRequests)
 }
 
 // removeCorruptExtents removes the reported extents from their tables. Their bytes stay in the

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 // stallChecksPerTimeout is how many times per Config.StallTimeout the disks are checked.
@@ -61,21 +62,12 @@ func (s *Store) Run(ctx context.Context) error {
 		group.Go(func() { d.runMaintenance(ctx) })
 		group.Go(func() { d.runScrubber(ctx) })
 	}
-	for sleep(ctx, s.config.StallTimeout/stallChecksPerTimeout) == nil {
+	for wait.Sleep(ctx, s.config.StallTimeout/stallChecksPerTimeout) == nil {
 		for _, d := range s.disks {
 			d.detectStall()
 		}
 	}
 	return nil
-}
-
-// sleep waits for duration, or returns the error of ctx if that ends first.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err()
 }
 
 // Commit writes all queued frames now and calls Config.OnCommit before it returns.

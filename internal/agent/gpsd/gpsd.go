@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -44,10 +45,8 @@ func Watch(ctx context.Context, address string, logger *slog.Logger, emit func(F
 			logger.Warn("gpsd is unavailable; no position is recorded until it returns", "address", address, "error", err)
 			shouldLog = false
 		}
-		select {
-		case <-ctx.Done():
+		if wait.Sleep(ctx, reconnectDelay) != nil {
 			return
-		case <-time.After(reconnectDelay):
 		}
 	}
 }

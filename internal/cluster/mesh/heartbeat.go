@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const heartbeatInterval = 50 * time.Millisecond
@@ -67,7 +68,7 @@ func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
 	if err := cbor.Unmarshal(message, &received); err != nil {
 		m.config.Logger.Warn("dropped a malformed heartbeat", "peer", p.node, "error", err)
 	} else if p.receiveHeartbeat(media.Now(), m.config.Self.Process, process, received) {
-		signal(m.changed)
+		wait.Notify(m.changed)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 // MaxMessageSize is the largest message in bytes. It holds one frame of the largest size.
@@ -72,7 +73,7 @@ func (m *Mesh) SetAddresses(addresses map[NodeID]string) {
 	m.mutex.Lock()
 	m.addresses = maps.Clone(addresses)
 	m.mutex.Unlock()
-	signal(m.changed)
+	wait.Notify(m.changed)
 }
 
 func (m *Mesh) getAddresses() map[NodeID]string {
@@ -178,12 +179,4 @@ func (m *Mesh) reconcilePeers(ctx context.Context, group *sync.WaitGroup) {
 		}
 	}
 	m.peers.Store(&peers)
-}
-
-// signal wakes the receiver of a channel with capacity 1.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 // A message on a connection is:
@@ -36,7 +37,7 @@ type sendQueue struct {
 
 func newSendQueue() *sendQueue {
 	q := &sendQueue{ready: make(chan struct{}, 1), limit: MaxMessageSize}
-	q.timer = time.AfterFunc(math.MaxInt64, func() { signal(q.ready) })
+	q.timer = time.AfterFunc(math.MaxInt64, func() { wait.Notify(q.ready) })
 	return q
 }
 
@@ -51,7 +52,7 @@ func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
 		return false
 	}
 	if q.interval == 0 {
-		signal(q.ready)
+		wait.Notify(q.ready)
 	} else if len(q.buffer) == 0 {
 		q.timer.Reset(q.interval + flushTimeout)
 	}
@@ -68,7 +69,7 @@ func (q *sendQueue) flush(now media.Instant) {
 	defer q.mutex.Unlock()
 	if len(q.buffer) > 0 && now.Sub(q.flushedAt) >= q.interval {
 		q.flushedAt = now
-		signal(q.ready)
+		wait.Notify(q.ready)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"example.com/fieldcam/internal/wait"
 )
 
 // readConnection accepts one inbound lane and dispatches its messages until it fails.
@@ -34,7 +36,7 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	p.replaceInbound(opening.Lane, cancel)
 	p.readerMutexes[opening.Lane].Lock()
 	defer p.readerMutexes[opening.Lane].Unlock()
-	defer signal(m.changed)
+	defer wait.Notify(m.changed)
 	defer p.countDisconnect()
 
 	if _, err := conn.Write([]byte{0}); err != nil {

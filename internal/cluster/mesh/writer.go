@@ -10,6 +10,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -36,10 +38,7 @@ func (m *Mesh) runWriter(p *peer, l lane) {
 	for p.ctx.Err() == nil {
 		err := m.writeConnection(p, l)
 		m.config.Logger.Debug("peer connection ended", "peer", p.node, "lane", l.String(), "error", err)
-		select {
-		case <-p.ctx.Done():
-		case <-time.After(redialInterval):
-		}
+		_ = wait.Sleep(p.ctx, redialInterval)
 	}
 }
 
@@ -71,8 +70,8 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	})
 
 	p.setOutbound(l, cancel)
-	signal(m.changed)
-	defer signal(m.changed)
+	wait.Notify(m.changed)
+	defer wait.Notify(m.changed)
 	defer p.setOutbound(l, nil)
 
 	var buffer []byte
