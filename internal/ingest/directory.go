@@ -3,7 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -67,7 +67,7 @@ func (d *Directory) Statuses(ctx context.Context) map[media.CameraID]CameraStatu
 	defer d.mutex.Unlock()
 	if media.Now() >= d.expiresAt {
 		now, _ := d.service.config.Mesh.ClusterTime()
-		d.statuses = mergeStatuses(now, d.statuses, d.fetchAll(ctx))
+		d.statuses = mergeStatuses(now, d.statuses, d.fetchAllStatuses(ctx))
 		d.expiresAt = media.Now().Add(statusMaxAge)
 	}
 	return d.statuses
@@ -82,14 +82,14 @@ func (d *Directory) Status(ctx context.Context, camera media.CameraID) (CameraSt
 // Run saves the statuses periodically until ctx ends.
 func (d *Directory) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, statusSaveInterval) == nil {
-		if err := d.save(ctx); err != nil {
+		if err := d.saveStatuses(ctx); err != nil {
 			d.service.config.Logger.Warn("failed to save the camera statuses", "file", d.filePath, "error", err)
 		}
 	}
 	return nil
 }
 
-func (d *Directory) save(ctx context.Context) error {
+func (d *Directory) saveStatuses(ctx context.Context) error {
 	data, err := cbor.Marshal(d.Statuses(ctx))
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func (d *Directory) save(ctx context.Context) error {
 	return renameio.WriteFile(d.filePath, data, 0o600, renameio.WithTempDir(filepath.Dir(d.filePath)))
 }
 
-func (d *Directory) fetchAll(ctx context.Context) []CameraStatus {
+func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
 	// The result is shared, so it must not depend on one caller's cancellation.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusFetchTimeout)
 	defer cancel()
@@ -107,7 +107,7 @@ func (d *Directory) fetchAll(ctx context.Context) []CameraStatus {
 	for index, peer := range peers {
 		if peer.Reachable {
 			group.Go(func() {
-				if err := d.fetch(ctx, peer.Member.Node, &results[index]); err != nil {
+				if err := d.fetchPeerStatuses(ctx, peer.Member.Node, &results[index]); err != nil {
 					d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
 				}
 			})
@@ -117,21 +117,10 @@ func (d *Directory) fetchAll(ctx context.Context) []CameraStatus {
 	return append(slices.Concat(results...), d.service.Statuses()...)
 }
 
-func (d *Directory) fetch(ctx context.Context, node mesh.NodeID, statuses *[]CameraStatus) error {
-	peers := d.service.config.Mesh
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peers.URL(node, statusPath), nil)
-	if err != nil {
-		return err
-	}
-	response, err := peers.HTTPClient().Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("get %s: status %s", request.URL, response.Status)
-	}
-	return cbor.NewDecoder(response.Body).Decode(statuses)
+func (d *Directory) fetchPeerStatuses(ctx context.Context, node mesh.NodeID, statuses *[]CameraStatus) error {
+	return d.service.config.Mesh.SendRequest(ctx, node, http.MethodGet, statusPath, nil, func(body io.Reader) error {
+		return cbor.NewDecoder(body).Decode(statuses)
+	})
 }
 
 // mergeStatuses returns known updated with reported, in which former owners may repeat a camera.

@@ -121,20 +121,5 @@ func postToNode(ctx context.Context, m *mesh.Mesh, node mesh.NodeID, name string
 		}
 		cancel(errUnreachable)
 	})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.URL(node, pathPrefix+name), body)
-	if err != nil {
-		return err
-	}
-	// net/http repeats a request with this key if a pooled connection turns out to be closed.
-	request.Header["Idempotency-Key"] = nil
-	response, err := m.HTTPClient().Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, maxRequestBytes))
-		return fmt.Errorf("request %s from node %d: %s: %s", name, node, response.Status, bytes.TrimSpace(message))
-	}
-	return readBody(response.Body)
+	return m.SendRequest(ctx, node, http.MethodPost, pathPrefix+name, body, readBody)
 }

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -11,7 +13,10 @@ import (
 	"time"
 )
 
-const httpIdleTimeout = 30 * time.Second
+const (
+	httpIdleTimeout = 30 * time.Second
+	maxErrorBytes   = 4 << 10
+)
 
 // Mux returns the routes that this node serves to its peers.
 func (m *Mesh) Mux() *http.ServeMux { return m.mux }
@@ -22,6 +27,27 @@ func (m *Mesh) HTTPClient() *http.Client { return m.httpClient }
 // URL returns the URL of path on node, which may be this node. path starts with a slash.
 func (m *Mesh) URL(node NodeID, path string) string {
 	return "https://" + m.getAddresses()[node] + path
+}
+
+// SendRequest sends an idempotent HTTP request to node, which may be this node, and passes the body of
+// a 200 response to readBody. Any other status is an error. Callers set timeouts through ctx.
+func (m *Mesh) SendRequest(ctx context.Context, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, method, m.URL(node, path), body)
+	if err != nil {
+		return err
+	}
+	// net/http repeats a request with this key if a pooled connection turns out to be closed.
+	request.Header["Idempotency-Key"] = nil
+	response, err := m.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone decides.
+		return fmt.Errorf("request %s from node %d: %s: %s", path, node, response.Status, bytes.TrimSpace(message))
+	}
+	return readBody(response.Body)
 }
 
 // newHTTPClient uses HTTP/1.1, so that each bulk stream has its own connection and flow control.

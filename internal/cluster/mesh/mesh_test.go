@@ -93,6 +93,15 @@ func TestPeerHTTPRequiresAClientCertificate(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestFailedPeerRequestReportsThePeersMessage(t *testing.T) {
+	meshes := meshtest.New(t, 2).Meshes
+	meshes[1].Mux().HandleFunc("POST /copy", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "disk is full", http.StatusServiceUnavailable)
+	})
+	err := meshes[0].SendRequest(t.Context(), 2, http.MethodPost, "/copy", nil, func(io.Reader) error { return nil })
+	require.EqualError(t, err, "request /copy from node 2: 503 Service Unavailable: disk is full")
+}
+
 // A process's messages can still be read after its successor's first heartbeat.
 func TestInstantOfARestartedProcessIsNotMapped(t *testing.T) {
 	cluster := meshtest.New(t, 2)
