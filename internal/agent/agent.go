@@ -1,7 +1,7 @@
 // Package agent is the camera's process: it connects a core.Core to a video source, gpsd, the
 // modems' sockets, the disk and the local control interface.
 //
-// One goroutine, the event loop, owns the Core and never blocks on I/O. Each of the other parts has
+// One goroutine, the event loop, owns the Core and never blocks on I/O. Each of the other components has
 // its own goroutine and reaches the loop through a channel.
 package agent
 
@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	var goroutines sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
-	if err = loop.startParts(ctx, &goroutines); err == nil {
+	if err = loop.startComponents(ctx, &goroutines); err == nil {
 		err = loop.processEvents(ctx)
 	}
 	cancel()
@@ -120,7 +120,7 @@ func (l *eventLoop) buildCoreConfig() core.Config {
 	}
 }
 
-func (l *eventLoop) startParts(ctx context.Context, goroutines *sync.WaitGroup) error {
+func (l *eventLoop) startComponents(ctx context.Context, goroutines *sync.WaitGroup) error {
 	logger := l.config.Logger
 	listener, err := control.Listen(l.config.ControlSocketPath())
 	if err != nil && l.config.ControlSocket != "" {

@@ -115,13 +115,13 @@ func (l *eventLoop) captureVideo(now media.Instant, frame source.Frame) {
 func (l *eventLoop) capturePosition(now media.Instant, fix gpsd.Fix) {
 	if !l.sourceEnded {
 		l.core.SetGPSTime(now, media.NewTimestamp(fix.Time))
-		l.captureSample(now, core.Sample{Track: media.TrackPosition, Captured: l.datePosition(now), Payload: fix.Append(nil)})
+		l.captureSample(now, core.Sample{Track: media.TrackPosition, Captured: l.getPositionTime(now), Payload: fix.Append(nil)})
 	}
 }
 
-// datePosition returns the capture time of a position. Video is dated slightly before it arrives, so
+// getPositionTime returns the capture time of a position. Video is dated slightly before it arrives, so
 // while it flows a position takes the latest frame's time, and capture times rise with sequences.
-func (l *eventLoop) datePosition(now media.Instant) media.Instant {
+func (l *eventLoop) getPositionTime(now media.Instant) media.Instant {
 	if now.Sub(l.lastCaptured) < maxPositionBackdating {
 		return l.lastCaptured
 	}

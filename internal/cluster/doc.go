@@ -6,7 +6,7 @@
 //	store.go, endpoints.go     control.Store on any voter, with retries
 //	follow.go                  keeps the copy of the control state current
 //	probes.go, supervisor.go   the once-a-second exchange of statuses, and what follows from it
-//	local_member.go, leader.go this node's etcd member, and the duties of the leader
+//	local_member.go, leader.go this node's etcd member, and the tasks of the leader
 //	found.go, join.go          init, restore and join
 //
 // Each periodic task has one goroutine, which Close stops and waits for. Video does not pass

@@ -75,7 +75,7 @@ func (f founder) foundEtcd(ctx context.Context, ops []control.Op) ([]byte, error
 	}
 	name := newMemberName(f.self.ID)
 	own := []control.Op{clusterSchema.PutOp(clusterRecordName, f.record), control.NodeSchema.PutOp(f.self.ID.String(), f.self)}
-	snapshot, err := f.fillMember(ctx, name, append(own, ops...))
+	snapshot, err := f.seedMember(ctx, name, append(own, ops...))
 	if err != nil {
 		return nil, fmt.Errorf("create the control state: %w", err)
 	}
@@ -86,7 +86,7 @@ func (f founder) foundEtcd(ctx context.Context, ops []control.Op) ([]byte, error
 	return authorityPEM, f.directory.WriteMembership(statedir.Membership{MemberName: name, Position: position})
 }
 
-func (f founder) fillMember(ctx context.Context, name string, ops []control.Op) (control.Update, error) {
+func (f founder) seedMember(ctx context.Context, name string, ops []control.Op) (control.Update, error) {
 	memberConfig := newMemberConfig(f.directory, f.node, f.logger)
 	memberConfig.Name, memberConfig.Lineage = name, f.lineage
 	if err := errors.Join(control.ValidateKeys(ops), os.RemoveAll(memberConfig.Directory)); err != nil {

@@ -31,8 +31,8 @@ type leaderDuties struct {
 	compactionMarkedAt time.Time
 }
 
-// performDuties makes at most one membership change, and reports whether it made one.
-func (d *leaderDuties) performDuties(ctx context.Context, leader *member.Member, statuses map[control.NodeID]voters.Status) (bool, error) {
+// runLeaderTasks makes at most one membership change, and reports whether it made one.
+func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member, statuses map[control.NodeID]voters.Status) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if d.planStep(leader, statuses).Action != voters.ActionNone {
@@ -58,7 +58,7 @@ func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.Node
 	if !view.IsLeader {
 		return voters.Step{}
 	}
-	return voters.Plan(voters.Situation{
+	return voters.Plan(voters.LeaderState{
 		Leader: d.store.endpoints.self, Nodes: nodes, Members: view.Members,
 		Statuses: statuses, Silences: d.prober.measureSilences(nodes),
 	})
@@ -98,7 +98,7 @@ func (d *leaderDuties) compactIfDue(ctx context.Context, leader *member.Member) 
 	return leader.Compact(ctx, revision)
 }
 
-// handOverLeadership spares the cluster an election when this node stops.
+// handOverLeadership avoids an election when this node stops.
 func handOverLeadership(running *member.Member, self control.NodeID, silences map[control.NodeID]time.Duration) error {
 	view := running.GetView()
 	successors := slices.DeleteFunc(view.Members, func(m voters.Member) bool { return m.Learner || m.Node() == self })

@@ -15,9 +15,9 @@ import (
 
 const (
 	saveInterval = time.Second
-	// A large state is saved less often, so that saving takes at most 1/saveDutyDivisor of the time.
-	saveDutyDivisor = 50
-	maxSaveInterval = 10 * time.Second
+	// A large state is saved less often, so that saving takes at most 1/saveIntervalFactor of the time.
+	saveIntervalFactor = 50
+	maxSaveInterval    = 10 * time.Second
 )
 
 // persistPeriodically keeps the control directory current until ctx ends.
@@ -33,7 +33,7 @@ func (c *Cluster) persistPeriodically(ctx context.Context) {
 		err = errors.Join(err, c.supervisor.local.saveProgress(), c.renewCertificates())
 		if start := time.Now(); start.After(nextStateSave) {
 			err = errors.Join(err, c.saveState())
-			nextStateSave = start.Add(min(time.Since(start)*saveDutyDivisor, maxSaveInterval))
+			nextStateSave = start.Add(min(time.Since(start)*saveIntervalFactor, maxSaveInterval))
 		}
 		if err != nil {
 			c.metrics.diskErrors.Inc()

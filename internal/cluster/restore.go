@@ -44,7 +44,7 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 		return time.Time{}, err
 	}
 	defer restored.endpoints.client.CloseIdleConnections()
-	newest, err := surveyNodes(ctx, restored, options)
+	newest, err := findNewestRevision(ctx, restored, options)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -94,9 +94,9 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 	return backup, nil
 }
 
-// surveyNodes returns the newest revision on any running node. It refuses a restore that would
+// findNewestRevision returns the newest revision on any running node. It refuses a restore that would
 // split a working cluster or lose a newer state unasked.
-func surveyNodes(ctx context.Context, restored *store, options RestoreOptions) (control.Revision, error) {
+func findNewestRevision(ctx context.Context, restored *store, options RestoreOptions) (control.Revision, error) {
 	newest := restored.mirror.Revision()
 	var newestNode string
 	for _, node := range restored.nodes.List() {

@@ -84,7 +84,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	var leaderErr error
 	if running := s.local.running.Load(); running != nil && own.View.IsLeader {
 		var stepped bool
-		stepped, leaderErr = s.leader.performDuties(ctx, running, answers)
+		stepped, leaderErr = s.leader.runLeaderTasks(ctx, running, answers)
 		changed = changed || stepped
 	}
 	nodes := slices.Clone(s.store.nodes.List())
@@ -152,23 +152,23 @@ func (s *supervisor) updateOwnMember(peers map[control.NodeID]voters.Status) (bo
 		return s.joinIfAdded(own.MemberName, peers)
 	}
 	running := s.local.running.Load()
-	fate := voters.DecideMemberFate(voters.OwnMember{
+	action := voters.DecideMemberAction(voters.OwnMember{
 		Node: own.Node, Name: storedName, Position: own.Position, Running: running != nil, Waited: time.Since(s.prober.startedAt),
 	}, s.store.nodes.List(), peers)
 	if running != nil && running.HasStopped() || member.GetLineage(own.Position.JoinIndex) < lineage {
-		fate = voters.FateDiscardRemoved
+		action = voters.ActionDiscardRemoved
 	}
 	var err error
-	switch fate {
-	case voters.FateKeep:
+	switch action {
+	case voters.ActionKeep:
 		return false, nil
-	case voters.FateResume:
+	case voters.ActionResume:
 		s.logger.Info("etcd has no leader; resuming the member on disk", "member", storedName)
 		err = s.local.resumeMember()
-	case voters.FateDiscardRemoved:
+	case voters.ActionDiscardRemoved:
 		s.logger.Info("deleting an etcd member that has been removed", "member", storedName)
 		err = s.local.discardMember()
-	case voters.FateDiscardRolledBack:
+	case voters.ActionDiscardRolledBack:
 		s.logger.Warn("the control directory was rolled back; its etcd member will not vote", "member", storedName)
 		err = s.local.discardMember()
 	}

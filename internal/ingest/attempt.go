@@ -13,9 +13,9 @@ import (
 const (
 	maxAttempts    = 4
 	attemptTimeout = 5 * time.Second
-	// restartSilence is how long a run must be silent before another run of its spool replaces it.
+	// restartTimeout is how long a run must be silent before another run of its spool replaces it.
 	// Two runs that both keep sending are copies of one disk.
-	restartSilence = time.Second
+	restartTimeout = time.Second
 )
 
 // attempt is a handshake from its first Hello to its session's first data packet.
@@ -86,7 +86,7 @@ func (c *camera) decideAttempt(a *attempt) {
 		if grant, err := owners.Admit(c.id, ownership.Request{PublicKey: a.handshake.PublicKey, Hello: hello}); err == nil {
 			c.grantAttempt(a, grant)
 		}
-	case c.session != nil && (c.session.hello.Spool != hello.Spool || c.lastContactAt.Sub(c.attemptsSince) > restartSilence):
+	case c.session != nil && (c.session.hello.Spool != hello.Spool || c.lastContactAt.Sub(c.attemptsSince) > restartTimeout):
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }
@@ -102,7 +102,7 @@ func (c *camera) mayReplaceSession(hello wire.Hello, record *ownership.Record) b
 	case c.session.hello.Run == hello.Run:
 		return true
 	case c.session.hello.Spool == hello.Spool:
-		return silence > restartSilence
+		return silence > restartTimeout
 	default:
 		return isEnrolled || silence > connectedTimeout
 	}

@@ -78,10 +78,10 @@ func (s *shard) handleDatagram(d *datagram) {
 	}
 	entry := s.getRouteEntry(d.header.Camera)
 	switch handler, self := entry.handler, s.peers.self.Node; {
-	case handler == 0 || s.isCutOff || handler != self && d.route.edge != self:
+	case handler == 0 || s.isPartitioned || handler != self && d.route.edge != self:
 		s.metrics.countDrops(dropNoOwner, 1)
 	case handler != self:
-		s.relay(handler, mesh.KindUplink, d)
+		s.relayDatagram(handler, mesh.KindUplink, d)
 	case d.header.Type == wire.TypeData:
 		s.handleData(d, entry.camera)
 	case d.header.Type == wire.TypeHello:
@@ -103,11 +103,11 @@ func (s *shard) sendReset(answered *datagram, reason wire.ResetReason, token wir
 	s.reply(&answered.route, wire.AppendReset(s.datagram[:0], answered.header, reason, token))
 }
 
-// reply sends data to a camera through the edge on which its path landed.
+// reply sends data to a camera through the edge that received its path.
 func (s *shard) reply(to *route, data []byte) {
 	if to.edge == s.peers.self.Node {
 		s.socket.Send(&to.endpoint, data)
 	} else {
-		s.relay(to.edge, mesh.KindDownlink, &datagram{data: data, route: *to})
+		s.relayDatagram(to.edge, mesh.KindDownlink, &datagram{data: data, route: *to})
 	}
 }

@@ -14,9 +14,9 @@ import (
 const (
 	maxQueuedHellos = 2048
 	// maxHellosPerPoll keeps a reconnect storm from delaying the cameras that are streaming.
-	maxHellosPerPoll        = 4
-	strangerHellosPerSecond = 50
-	cameraHellosPerSecond   = 8
+	maxHellosPerPoll          = 4
+	unknownKeyHellosPerSecond = 50
+	cameraHellosPerSecond     = 8
 )
 
 // queuedHello waits for its public-key operations.
@@ -47,7 +47,7 @@ func (s *shard) getToken(record *ownership.Record) wire.Token {
 func (s *shard) handleHello(d *datagram) {
 	record, _ := s.ownership.Lookup(d.header.Camera)
 	if record == nil || !wire.VerifyHelloMAC(d.data, record.PublicKey) {
-		s.queueHello(d, nil, s.strangerLimit.Allow())
+		s.queueHello(d, nil, s.unknownKeyLimit.Allow())
 		return
 	}
 	if token, _ := wire.ParseHelloToken(d.data); hasOwner(record) && token != s.getToken(record) {
@@ -92,14 +92,14 @@ func (s *shard) readQueuedHellos() {
 			hello.attempt.handshake = handshake
 			s.cameras[hello.header.Camera].deadline = s.now
 		default:
-			s.refuseStranger(&hello.datagram, handshake)
+			s.refuseUnknownKey(&hello.datagram, handshake)
 		}
 	}
 	s.queuedHellos = slices.Delete(s.queuedHellos, 0, count)
 }
 
-// refuseStranger tells an agent with another key than the camera's why it is refused. It keeps no state.
-func (s *shard) refuseStranger(hello *datagram, handshake *wire.Handshake) {
+// refuseUnknownKey tells an agent with another key than the camera's why it is refused. It keeps no state.
+func (s *shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 	refusal := wire.RefusalWrongKey
 	if record, exists := s.ownership.Lookup(hello.header.Camera); !exists {
 		refusal = wire.RefusalUnknownCamera

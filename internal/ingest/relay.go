@@ -53,7 +53,7 @@ func parseEntry(entries []byte, d *datagram) (rest []byte, ok bool) {
 	return entries[end:], true
 }
 
-func (s *shard) relay(to mesh.NodeID, kind mesh.Kind, d *datagram) {
+func (s *shard) relayDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
 	key := outboxKey{to, kind}
 	box := s.outboxes[key]
 	if box == nil {

@@ -34,7 +34,7 @@ func (s *shard) getRouteEntry(id media.CameraID) *routeEntry {
 // refreshPeers empties the route cache if the mesh has published another snapshot.
 func (s *shard) refreshPeers() {
 	peers := s.config.Mesh.Peers()
-	s.isCutOff = detectCutOff(s.isCutOff, peers, s.config.Mesh.IsLate)
+	s.isPartitioned = detectPartition(s.isPartitioned, peers, s.config.Mesh.IsLate)
 	if len(peers) != len(s.peers.peers) || len(peers) > 0 && &peers[0] != &s.peers.peers[0] {
 		clear(s.routeCache[:])
 	}

@@ -101,7 +101,7 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	f.dialPath(edgeIndex).completeHandshake(f.key, enrolledHello)
 	require.Eventually(t, func() bool { return len(directory.Statuses(t.Context())) == 1 }, testTimeout, retryInterval)
 	f.meshes.Stop(ownerIndex)
-	require.NoError(t, directory.save(t.Context()))
+	require.NoError(t, directory.saveStatuses(t.Context()))
 
 	status, exists := NewDirectory(f.services[replicaIndex], stateDirectory).Status(t.Context(), testCamera)
 	require.True(t, exists)

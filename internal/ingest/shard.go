@@ -23,21 +23,21 @@ type shard struct {
 	inbox  inbox
 
 	// mutex is held during a poll. It is taken before the locks of the inbox, ownership and fanout.
-	mutex    sync.Mutex
-	now      media.Instant
-	peers    peerView
-	isCutOff bool
-	outboxes map[outboxKey]*outbox
-	cameras  map[media.CameraID]*camera
+	mutex         sync.Mutex
+	now           media.Instant
+	peers         peerView
+	isPartitioned bool
+	outboxes      map[outboxKey]*outbox
+	cameras       map[media.CameraID]*camera
 	// cameraList holds the values of cameras, for a fast scan of their deadlines.
 	cameraList []*camera
 	routeCache [routeCacheSize]routeEntry
 
-	tokenKey      [32]byte
-	queuedHellos  []queuedHello
-	strangerLimit *rate.Limiter
-	plaintext     [wire.MaxPlaintextSize]byte
-	datagram      [wire.MaxDatagramSize]byte
+	tokenKey        [32]byte
+	queuedHellos    []queuedHello
+	unknownKeyLimit *rate.Limiter
+	plaintext       [wire.MaxPlaintextSize]byte
+	datagram        [wire.MaxDatagramSize]byte
 
 	// Run reads these between polls.
 	datagramCount int
@@ -49,7 +49,7 @@ type shard struct {
 func newShard(service *Service, index byte, socket *udpsocket.Socket) *shard {
 	s := &shard{
 		Service: service, index: index, socket: socket, outboxes: map[outboxKey]*outbox{}, cameras: map[media.CameraID]*camera{},
-		strangerLimit: rate.NewLimiter(strangerHellosPerSecond, strangerHellosPerSecond),
+		unknownKeyLimit: rate.NewLimiter(unknownKeyHellosPerSecond, unknownKeyHellosPerSecond),
 	}
 	rand.Read(s.tokenKey[:])
 	return s

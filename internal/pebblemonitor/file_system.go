@@ -58,7 +58,7 @@ type monitoredFile struct {
 	monitor *Monitor
 }
 
-func (f monitoredFile) divertError(operation func() error) error {
+func (f monitoredFile) interceptError(operation func() error) error {
 	if f.monitor.Err() == nil {
 		if err := operation(); err != nil {
 			f.monitor.ReportFailure(err)
@@ -68,16 +68,16 @@ func (f monitoredFile) divertError(operation func() error) error {
 }
 
 func (f monitoredFile) Write(data []byte) (int, error) {
-	return len(data), f.divertError(func() error {
+	return len(data), f.interceptError(func() error {
 		_, err := f.File.Write(data)
 		return err
 	})
 }
 
-func (f monitoredFile) Sync() error     { return f.divertError(f.File.Sync) }
-func (f monitoredFile) SyncData() error { return f.divertError(f.File.SyncData) }
+func (f monitoredFile) Sync() error     { return f.interceptError(f.File.Sync) }
+func (f monitoredFile) SyncData() error { return f.interceptError(f.File.SyncData) }
 
 func (f monitoredFile) Close() error {
 	err := f.File.Close()
-	return f.divertError(func() error { return err })
+	return f.interceptError(func() error { return err })
 }

@@ -99,7 +99,7 @@ func (d *disk) sealAndIndex(isSelected func(*unindexedSegment) bool) error {
 
 // replaceTable makes next the durable successor of previous. Either may be empty, and they may
 // describe different segments. Files are created before the index names them and removed after it has
-// stopped naming them, so a crash leaves at worst a spare file. It requires maintenanceMutex.
+// stopped naming them, so a crash leaves at worst an orphaned file. It requires maintenanceMutex.
 func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 	if len(next.extents) > 0 {
 		if err := d.directory.writeTableFile(next); err != nil {

@@ -44,7 +44,7 @@ func ParseHelloToken(datagram []byte) (Token, error) {
 }
 
 // VerifyHelloMAC reports, without any public-key operation, whether the sender of a Hello datagram
-// knew key. It lets a node give Hellos from strangers a rate limit of their own.
+// knew key. It lets a node give Hellos with unknown keys a rate limit of their own.
 func VerifyHelloMAC(datagram []byte, key PublicKey) bool {
 	const macOffset = HelloSize - helloMACSize
 	return len(datagram) == HelloSize && hmac.Equal(datagram[macOffset:], computeHelloMAC(key, datagram[HeaderSize:macOffset]))

@@ -47,7 +47,7 @@ func (n *testNetwork) runIP(format string, values ...any) {
 	require.NoError(n.t, err, "%s", output)
 }
 
-func (n *testNetwork) plugModem(name string, subnet int) {
+func (n *testNetwork) addModem(name string, subnet int) {
 	n.runIP("-n %s link add %s type veth peer name %[2]s netns %s", n.vehicle, name, n.county)
 	n.runIP("-n %s link set %s up", n.vehicle, name)
 	n.runIP("-n %s link set %s up", n.county, name)
@@ -62,7 +62,7 @@ func (n *testNetwork) setModemAddress(name string, subnet int) {
 	n.runIP("-n %s route add default via 10.0.%d.1 dev %s metric %[2]d", n.vehicle, subnet, name)
 }
 
-func (n *testNetwork) listenInCounty() (connection *net.UDPConn) {
+func (n *testNetwork) listenInClusterNamespace() (connection *net.UDPConn) {
 	var group errgroup.Group
 	group.Go(func() error {
 		// The thread stays locked, so it ends with this goroutine.
@@ -92,7 +92,7 @@ func TestPathsFollowModemsThatAppearVanishAndChangeAddress(t *testing.T) {
 		received.AddSequence(delivery.Sequence)
 	}
 	d := newDevice(t, owner.Key.Encode())
-	server := agenttest.Serve(t, owner, network.listenInCounty())
+	server := agenttest.Serve(t, owner, network.listenInClusterNamespace())
 	d.launcher = []string{"ip", "netns", "exec", network.vehicle}
 	agent := d.startAgent("--source", generateClip(t, "baseline"), "--loop", "--interface", "wwan0", "--interface", "wwan1")
 	waitForPath := func(path wire.PathID, source string) {
@@ -103,16 +103,16 @@ func TestPathsFollowModemsThatAppearVanishAndChangeAddress(t *testing.T) {
 	}
 	d.waitForStatus("frames are spooled without a modem", func(status control.Status) bool { return status.BacklogFrames > 10 })
 
-	network.plugModem("wwan0", 1)
+	network.addModem("wwan0", 1)
 	waitForPath(0, "10.0.1.2")
 	// wwan1's route has the worse metric, so only a socket that is bound to wwan1 uses it.
-	network.plugModem("wwan1", 2)
+	network.addModem("wwan1", 2)
 	waitForPath(1, "10.0.2.2")
 	network.runIP("-n %s link delete wwan0", network.vehicle)
 	d.waitForStatus("wwan0 is absent", func(status control.Status) bool { return status.Modems[0].State == "absent" })
 	network.setModemAddress("wwan1", 3)
 	waitForPath(1, "10.0.3.2")
-	network.plugModem("wwan0", 4)
+	network.addModem("wwan0", 4)
 	waitForPath(0, "10.0.4.2")
 
 	agent.stopAgent()

@@ -63,7 +63,7 @@ func (t *timeline) addFrame(frame timedFrame) []Frame {
 		t.origin, t.gainOrigin, t.gainedAt, t.isRecorded = frameOrigin, frameOrigin, frame.arrived, frame.isRecorded
 	}
 	if t.isRecorded || !frame.isFirst && t.burst == nil {
-		return append(dated, t.dateFrame(frame))
+		return append(dated, t.stampFrame(frame))
 	}
 	if count := len(t.burst); count > 0 && frame.arrived.Sub(t.burst[count-1].arrived) > (frame.decodeTime-t.burst[count-1].decodeTime)/2 {
 		t.waitCount++
@@ -93,13 +93,13 @@ func (t *timeline) endBurst(isRecorded bool) []Frame {
 	t.windowEnd, t.minLateness, t.pendingSlew = now.Add(driftWindow), 0, 0
 	dated := make([]Frame, len(t.burst))
 	for i, frame := range t.burst {
-		dated[i] = t.dateFrame(frame)
+		dated[i] = t.stampFrame(frame)
 	}
 	t.burst, t.burstBytes, t.waitCount = nil, 0, 0
 	return dated
 }
 
-func (t *timeline) dateFrame(frame timedFrame) Frame {
+func (t *timeline) stampFrame(frame timedFrame) Frame {
 	interval := frame.decodeTime - t.previous.decodeTime
 	captured := t.origin.Add(frame.decodeTime)
 	switch {

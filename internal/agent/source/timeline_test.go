@@ -13,9 +13,9 @@ import (
 
 const testInterval = 40 * time.Millisecond
 
-// dateFrames returns the capture times of count frames. describe gets each frame's nominal time and
+// stampFrames returns the capture times of count frames. describe gets each frame's nominal time and
 // returns its timestamp and its arrival time.
-func dateFrames(t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration)) []time.Duration {
+func stampFrames(t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration)) []time.Duration {
 	var line timeline
 	var frames []Frame
 	for index := range count {
@@ -34,7 +34,7 @@ func dateFrames(t *testing.T, template timedFrame, count int, describe func(nomi
 
 func TestArrivalJitterDoesNotReachCaptureTimes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	times := dateFrames(t, timedFrame{}, 500, func(nominal time.Duration) (time.Duration, time.Duration) {
+	times := stampFrames(t, timedFrame{}, 500, func(nominal time.Duration) (time.Duration, time.Duration) {
 		return nominal + time.Hour, nominal + time.Duration(random.Int64N(int64(testInterval)))
 	})
 	for index := 1; index < len(times); index++ {
@@ -43,7 +43,7 @@ func TestArrivalJitterDoesNotReachCaptureTimes(t *testing.T) {
 }
 
 func TestInitialBurstIsDatedBackAndAddsNoDelay(t *testing.T) {
-	times := dateFrames(t, timedFrame{isPiped: true}, 300, func(nominal time.Duration) (time.Duration, time.Duration) {
+	times := stampFrames(t, timedFrame{isPiped: true}, 300, func(nominal time.Duration) (time.Duration, time.Duration) {
 		return nominal, max(nominal, 5*time.Second)
 	})
 	for index, captured := range times {
@@ -53,7 +53,7 @@ func TestInitialBurstIsDatedBackAndAddsNoDelay(t *testing.T) {
 
 func TestRecordingOnAPipeIsPlayedInRealTime(t *testing.T) {
 	for _, count := range []int{50, 2000} {
-		times := dateFrames(t, timedFrame{isPiped: true}, count, func(nominal time.Duration) (time.Duration, time.Duration) { return nominal, 0 })
+		times := stampFrames(t, timedFrame{isPiped: true}, count, func(nominal time.Duration) (time.Duration, time.Duration) { return nominal, 0 })
 		for index, captured := range times {
 			require.Equal(t, time.Duration(index)*testInterval, captured)
 		}
@@ -61,7 +61,7 @@ func TestRecordingOnAPipeIsPlayedInRealTime(t *testing.T) {
 }
 
 func TestOneStallDoesNotMakeARecordingLookLive(t *testing.T) {
-	times := dateFrames(t, timedFrame{isPiped: true}, 1000, func(nominal time.Duration) (time.Duration, time.Duration) {
+	times := stampFrames(t, timedFrame{isPiped: true}, 1000, func(nominal time.Duration) (time.Duration, time.Duration) {
 		return nominal, min(nominal/time.Second, 1) * time.Second
 	})
 	assert.Equal(t, 999*testInterval, times[999]-times[0])
@@ -82,7 +82,7 @@ func TestCaptureTimesFollowTheAgentsClock(t *testing.T) {
 		"source clock paused":  {jumpBy(0), jumpBy(3 * time.Second)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			times := dateFrames(t, timedFrame{}, 10_000, func(nominal time.Duration) (time.Duration, time.Duration) {
+			times := stampFrames(t, timedFrame{}, 10_000, func(nominal time.Duration) (time.Duration, time.Duration) {
 				return test.timestamp(nominal), test.arrival(nominal)
 			})
 			for index, captured := range times {

@@ -21,8 +21,8 @@ const (
 	minSegmentSize      = 256 << 10
 	maxSegmentSize      = 1 << 20
 	segmentShareDivisor = 16
-	// recordAllowance is at least what a record's prefix, its encryption and a segment header add.
-	recordAllowance = 512
+	// maxRecordOverhead is at least what a record's prefix, its encryption and a segment header add.
+	maxRecordOverhead = 512
 )
 
 // schedule is the part of a Spool that decides what the next job does.
@@ -138,7 +138,7 @@ func (s *Spool) takeRecords() (records []Record, segmentFull bool) {
 		if record.Index != s.active.end || !s.hasRoom(takenBytes, record) {
 			break
 		}
-		takenBytes += int64(record.EncodedSize() + recordAllowance)
+		takenBytes += int64(record.EncodedSize() + maxRecordOverhead)
 		remaining -= int64(record.EncodedSize())
 		s.queuedBytes -= record.EncodedSize()
 		s.active.end, s.active.endTime = record.Index+1, newSpooledTime(&record.Frame)
@@ -149,7 +149,7 @@ func (s *Spool) takeRecords() (records []Record, segmentFull bool) {
 }
 
 func (s *Spool) hasRoom(plannedBytes int64, record *Record) bool {
-	return s.diskBytes+plannedBytes+int64(record.EncodedSize()+recordAllowance) <= s.config.Limit
+	return s.diskBytes+plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Limit
 }
 
 func (s *Spool) isFull() bool {

@@ -73,13 +73,13 @@ func (q *sendQueue) flush(now media.Instant) {
 	}
 }
 
-// swap returns the queued bytes and continues in spare.
-func (q *sendQueue) swap(spare []byte) []byte {
+// swap returns the queued bytes and continues in nextBuffer.
+func (q *sendQueue) swap(nextBuffer []byte) []byte {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.timer.Stop()
 	queued := q.buffer
-	q.buffer = spare[:0]
+	q.buffer = nextBuffer[:0]
 	return queued
 }
 

@@ -37,8 +37,8 @@ type Step struct {
 	Member Member
 }
 
-// Situation is what the leader knows.
-type Situation struct {
+// LeaderState is what the leader knows.
+type LeaderState struct {
 	Leader  control.NodeID
 	Nodes   []control.NodeInfo
 	Members []Member
@@ -73,7 +73,7 @@ func hasLearner(members []Member) bool {
 
 // Plan returns the next change toward the best set of voters. A working voter is removed only after
 // its successor has been promoted.
-func Plan(s Situation) Step {
+func Plan(s LeaderState) Step {
 	chosen := s.chooseVoters()
 	if step := s.planRepair(chosen); step.Action != ActionNone {
 		return step
@@ -101,7 +101,7 @@ func Plan(s Situation) Step {
 }
 
 // planRepair removes a member that can never vote again, or promotes a learner.
-func (s Situation) planRepair(chosen map[control.NodeID]bool) Step {
+func (s LeaderState) planRepair(chosen map[control.NodeID]bool) Step {
 	for _, member := range s.Members {
 		orphaned := !slices.ContainsFunc(s.Nodes, func(n control.NodeInfo) bool { return n.ID == member.Node() })
 		if (member.IsAbandoned(s.Statuses) || orphaned || member.Learner && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
@@ -116,7 +116,7 @@ func (s Situation) planRepair(chosen map[control.NodeID]bool) Step {
 	return Step{}
 }
 
-func (s Situation) planRemoval(removed Member) Step {
+func (s LeaderState) planRemoval(removed Member) Step {
 	if removed.Node() != s.Leader {
 		return Step{ActionRemove, removed}
 	}
@@ -128,7 +128,7 @@ func (s Situation) planRemoval(removed Member) Step {
 	return Step{}
 }
 
-func (s Situation) findMember(node control.NodeID) (Member, bool) {
+func (s LeaderState) findMember(node control.NodeID) (Member, bool) {
 	for _, member := range s.Members {
 		if member.Node() == node {
 			return member, true
@@ -137,12 +137,12 @@ func (s Situation) findMember(node control.NodeID) (Member, bool) {
 	return Member{}, false
 }
 
-func (s Situation) isHealthy(member Member) bool {
+func (s LeaderState) isHealthy(member Member) bool {
 	status := s.Statuses[member.Node()]
 	return status.State == MemberRunning && status.MemberName == member.Name && (member.Learner || status.View.HasLeader)
 }
 
-func (s Situation) keepsQuorumWithout(removed Member) bool {
+func (s LeaderState) keepsQuorumWithout(removed Member) bool {
 	voterCount, healthyCount := 0, 0
 	for _, member := range s.Members {
 		if member != removed && !member.Learner {
@@ -156,7 +156,7 @@ func (s Situation) keepsQuorumWithout(removed Member) bool {
 }
 
 // chooseVoters picks the best remaining node until there are enough.
-func (s Situation) chooseVoters() map[control.NodeID]bool {
+func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 	candidates := slices.DeleteFunc(slices.Clone(s.Nodes), func(node control.NodeInfo) bool {
 		status := s.Statuses[node.ID]
 		_, isMember := s.findMember(node.ID)
@@ -178,7 +178,7 @@ func (s Situation) chooseVoters() map[control.NodeID]bool {
 }
 
 // rankNode returns a sort key; the lowest key is the best voter.
-func (s Situation) rankNode(node control.NodeInfo, domainCounts map[string]int) []int {
+func (s LeaderState) rankNode(node control.NodeInfo, domainCounts map[string]int) []int {
 	member, isMember := s.findMember(node.ID)
 	_, answered := s.Statuses[node.ID]
 	isVoter := isMember && !member.Learner

@@ -13,9 +13,9 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// newSituation returns one node for each domain. Node 1 is the only member.
-func newSituation(domains ...string) *Situation {
-	s := &Situation{Leader: 1, Statuses: map[control.NodeID]Status{}, Silences: map[control.NodeID]time.Duration{}}
+// newLeaderState returns one node for each domain. Node 1 is the only member.
+func newLeaderState(domains ...string) *LeaderState {
+	s := &LeaderState{Leader: 1, Statuses: map[control.NodeID]Status{}, Silences: map[control.NodeID]time.Duration{}}
 	for index, domain := range domains {
 		id := control.NodeID(index + 1)
 		s.Nodes = append(s.Nodes, control.NodeInfo{ID: id, FailureDomain: domain})
@@ -25,19 +25,19 @@ func newSituation(domains ...string) *Situation {
 	return s
 }
 
-func (s *Situation) addMember(member Member) {
+func (s *LeaderState) addMember(member Member) {
 	s.Members = append(s.Members, member)
 	s.Statuses[member.Node()] = Status{Node: member.Node(), MemberName: member.Name, State: MemberRunning, View: View{HasLeader: true}}
 }
 
-func (s *Situation) restartNode(id control.NodeID) {
+func (s *LeaderState) restartNode(id control.NodeID) {
 	if status, answers := s.Statuses[id]; answers {
 		s.Statuses[id] = Status{Node: id, MemberName: status.MemberName + "x"}
 	}
 }
 
 // applyAllSteps applies steps until there is none, checks the quorum after each, and returns the voters.
-func (s *Situation) applyAllSteps(t *testing.T) []control.NodeID {
+func (s *LeaderState) applyAllSteps(t *testing.T) []control.NodeID {
 	for stepCount := 0; Plan(*s).Action != ActionNone; stepCount++ {
 		require.Less(t, stepCount, 30, "the plan does not converge")
 		step := Plan(*s)
@@ -67,19 +67,19 @@ func (s *Situation) applyAllSteps(t *testing.T) []control.NodeID {
 
 func TestVoterCountFollowsClusterSize(t *testing.T) {
 	for nodeCount, expected := range map[int]int{1: 1, 2: 2, 3: 3, 6: 3, 7: 5, 20: 5} {
-		assert.Len(t, newSituation(make([]string, nodeCount)...).applyAllSteps(t), expected, "%d nodes", nodeCount)
+		assert.Len(t, newLeaderState(make([]string, nodeCount)...).applyAllSteps(t), expected, "%d nodes", nodeCount)
 	}
 }
 
 func TestVotersSpanFailureDomainsAndPreferVoterOnlyNodes(t *testing.T) {
-	s := newSituation("a", "a", "a", "b", "b", "c")
+	s := newLeaderState("a", "a", "a", "b", "b", "c")
 	assert.Equal(t, []control.NodeID{1, 4, 6}, s.applyAllSteps(t))
 	s.Nodes[2].VoterOnly = true
 	assert.Equal(t, []control.NodeID{3, 4, 6}, s.applyAllSteps(t))
 }
 
 func TestSilentVoterIsReplacedAfterTheDelay(t *testing.T) {
-	s := newSituation("", "", "", "")
+	s := newLeaderState("", "", "", "")
 	s.applyAllSteps(t)
 	delete(s.Statuses, 2)
 	assert.Equal(t, []control.NodeID{1, 2, 3}, s.applyAllSteps(t))
@@ -88,7 +88,7 @@ func TestSilentVoterIsReplacedAfterTheDelay(t *testing.T) {
 }
 
 func TestRestartedVoterIsKeptWhileAnotherIsDown(t *testing.T) {
-	s := newSituation("", "", "")
+	s := newLeaderState("", "", "")
 	s.applyAllSteps(t)
 	delete(s.Statuses, 2)
 	s.restartNode(3)
@@ -102,7 +102,7 @@ func TestPlanConvergesAndKeepsTheQuorum(t *testing.T) {
 		for index := range domains {
 			domains[index] = fmt.Sprint(random.IntN(4))
 		}
-		s := newSituation(domains...)
+		s := newLeaderState(domains...)
 		s.applyAllSteps(t)
 		for range 10 {
 			node := &s.Nodes[random.IntN(len(s.Nodes))]

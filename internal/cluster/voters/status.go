@@ -1,5 +1,5 @@
 // Package voters decides which nodes vote in etcd: Plan gives the leader its next membership
-// change, and DecideMemberFate tells a node what to do with the member on its own disk.
+// change, and DecideMemberAction tells a node what to do with the member on its own disk.
 //
 // A member that has stopped is never trusted while the others have a quorum. They remove it, and
 // its node joins as a new learner, so a rolled-back disk need not even be detected. Only a cluster

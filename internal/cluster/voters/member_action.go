@@ -14,19 +14,19 @@ const (
 	soleVoterTimeout = 2 * time.Second
 )
 
-// Fate is what a node does with its member.
-type Fate uint8
+// MemberAction is what a node does with its member.
+type MemberAction uint8
 
-// The results of DecideMemberFate.
+// The results of DecideMemberAction.
 const (
-	// FateKeep leaves the member as it is, stored or running.
-	FateKeep Fate = iota
-	// FateResume starts the stored member.
-	FateResume
-	// FateDiscardRemoved deletes a member that is no longer part of etcd.
-	FateDiscardRemoved
-	// FateDiscardRolledBack deletes a member whose disk is older than a peer has seen it.
-	FateDiscardRolledBack
+	// ActionKeep leaves the member as it is, stored or running.
+	ActionKeep MemberAction = iota
+	// ActionResume starts the stored member.
+	ActionResume
+	// ActionDiscardRemoved deletes a member that is no longer part of etcd.
+	ActionDiscardRemoved
+	// ActionDiscardRolledBack deletes a member whose disk is older than a peer has seen it.
+	ActionDiscardRolledBack
 )
 
 // OwnMember describes the member of the deciding node.
@@ -39,27 +39,27 @@ type OwnMember struct {
 	Waited time.Duration
 }
 
-// DecideMemberFate decides from the node table and the current statuses of the other nodes.
-func DecideMemberFate(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) Fate {
+// DecideMemberAction decides from the node table and the current statuses of the other nodes.
+func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) MemberAction {
 	leaderExists := false
 	for _, peer := range peers {
 		if _, listed := peer.View.FindMember(own.Name); peer.View.IsLeader && !listed && peer.View.MinIndex >= own.Position.JoinIndex {
-			return FateDiscardRemoved
+			return ActionDiscardRemoved
 		}
 		leaderExists = leaderExists || peer.View.HasLeader
 	}
 	if own.Running {
-		return FateKeep
+		return ActionKeep
 	}
 	for _, peer := range peers {
 		if own.Position.IsBefore(peer.Witnessed[own.Node]) {
-			return FateDiscardRolledBack
+			return ActionDiscardRolledBack
 		}
 	}
 	if !leaderExists && hasEnoughWitnesses(own, nodes, peers) {
-		return FateResume
+		return ActionResume
 	}
-	return FateKeep
+	return ActionKeep
 }
 
 func hasEnoughWitnesses(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) bool {

@@ -2,10 +2,10 @@ package ingest
 
 import "example.com/fieldcam/internal/cluster/mesh"
 
-// detectCutOff reports whether this node is probably partitioned, about 200 ms before the failure
+// detectPartition reports whether this node is probably partitioned, about 200 ms before the failure
 // detector says so. Its acks would keep agents' paths on it for that long. The state starts only with
 // several late peers, since one says nothing about this node, and lasts until any peer is on time.
-func detectCutOff(wasCutOff bool, peers []mesh.PeerState, isLate func(mesh.NodeID) bool) bool {
+func detectPartition(wasPartitioned bool, peers []mesh.PeerState, isLate func(mesh.NodeID) bool) bool {
 	lateCount := 0
 	for index := range peers {
 		if peer := &peers[index]; peer.Reachable {
@@ -15,5 +15,5 @@ func detectCutOff(wasCutOff bool, peers []mesh.PeerState, isLate func(mesh.NodeI
 			lateCount++
 		}
 	}
-	return lateCount >= 2 || (wasCutOff && lateCount > 0)
+	return lateCount >= 2 || (wasPartitioned && lateCount > 0)
 }

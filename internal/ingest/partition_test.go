@@ -9,11 +9,11 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 )
 
-func TestNodeIsCutOffOnlyIfSeveralPeersAreAllLate(t *testing.T) {
+func TestNodeIsPartitionedOnlyIfSeveralPeersAreAllLate(t *testing.T) {
 	one, both := []mesh.NodeID{2}, []mesh.NodeID{2, 3}
 	for name, test := range map[string]struct {
-		reachable, late     []mesh.NodeID
-		wasCutOff, expected bool
+		reachable, late          []mesh.NodeID
+		wasPartitioned, expected bool
 	}{
 		"both are late":               {both, both, false, true},
 		"one is suspected first":      {one, both, true, true},
@@ -25,6 +25,6 @@ func TestNodeIsCutOffOnlyIfSeveralPeersAreAllLate(t *testing.T) {
 			peers = append(peers, mesh.PeerState{Member: mesh.Member{Node: node}, Reachable: slices.Contains(test.reachable, node)})
 		}
 		isLate := func(node mesh.NodeID) bool { return slices.Contains(test.late, node) }
-		assert.Equal(t, test.expected, detectCutOff(test.wasCutOff, peers, isLate), name)
+		assert.Equal(t, test.expected, detectPartition(test.wasPartitioned, peers, isLate), name)
 	}
 }
