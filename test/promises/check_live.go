@@ -143,7 +143,8 @@ func checkNoKeyframeRequests(h *History, report reportFunc) {
 	for d := range h.iterateDevices {
 		for _, requestedAt := range d.keyframeRequests {
 			isLate := func(f *frame) bool {
-				return (f.capturedAt-requestedAt).Abs() < maxStallDuration && f.ackedAt-f.capturedAt > maxUndelayedAckTime
+				wasPending := f.capturedAt <= requestedAt && f.ackedAt > requestedAt-maxStallDuration
+				return wasPending && f.ackedAt-f.capturedAt > maxUndelayedAckTime
 			}
 			if !slices.ContainsFunc(d.frames, isLate) {
 				report("the cluster caused a keyframe request at %v to %v, which was not behind", requestedAt, d)
