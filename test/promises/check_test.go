@@ -72,7 +72,7 @@ var checkCases = []struct {
 	}},
 
 	{"duplicate delivery", []string{"order"}, func(h *testHistory) { h.labels = append(h.labels, "deliver 19") }},
-	{"reported gap", nil, func(h *testHistory) { h.skipFrames(3, 6) }},
+	{"reported gap", nil, func(h *testHistory) { h.skipFrames(1, 4) }},
 	{"no gap message", []string{"unreported_gap"}, func(h *testHistory) { h.removeLines(3, 4, "deliver") }},
 	{"gap message is too short", []string{"unreported_gap"}, func(h *testHistory) { h.skipFrames(3, 6)["end"] = "105" }},
 	{"gap message is too long", []string{"unreported_gap"}, func(h *testHistory) { h.skipFrames(3, 6)["start"] = "102" }},
