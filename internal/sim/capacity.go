@@ -3,11 +3,12 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/sim/plan"
@@ -16,8 +17,9 @@ import (
 
 const (
 	// bufferedSeconds is about the video that spools, queues and caches hold in memory, in all processes.
-	bufferedSeconds   = 20
-	prefaultChunkSize = 16 << 20
+	bufferedSeconds = 20
+	// resetPeakRSSCommand is described in proc_pid_clear_refs(5).
+	resetPeakRSSCommand = "5"
 )
 
 // prepareCapacity checks that the recordings fit in dataDirectory, and prefaults about the memory
@@ -65,13 +67,16 @@ func prefaultMemory(size float64) error {
 	if err != nil {
 		return fmt.Errorf("prefault %.0f bytes of memory: %w", size, err)
 	}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for chunk := range slices.Chunk(mapping, prefaultChunkSize) {
-		group.Go(func() error {
-			clear(chunk)
-			return nil
-		})
+	runOnChunks(mapping, func(chunk []byte) { clear(chunk) })
+	// Munmap alone would free the pages on one core.
+	runOnChunks(mapping, func(chunk []byte) { _ = unix.Madvise(chunk, unix.MADV_DONTNEED) })
+	return errors.Join(unix.Munmap(mapping), os.WriteFile("/proc/self/clear_refs", []byte(resetPeakRSSCommand), 0))
+}
+
+func runOnChunks(mapping []byte, task func(chunk []byte)) {
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(mapping, (len(mapping)/runtime.GOMAXPROCS(0)/os.Getpagesize()+1)*os.Getpagesize()) {
+		group.Go(func() { task(chunk) })
 	}
-	return errors.Join(group.Wait(), unix.Munmap(mapping))
+	group.Wait()
 }

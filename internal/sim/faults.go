@@ -122,8 +122,12 @@ func (n *node) endFault(faultType scenario.EventType, faultIndex int, end media.
 	case scenario.NodeKill:
 		disk := n.restartDisk
 		n.restartDisk = localcluster.DiskKeep
-		if err := n.cluster.Restart(n.index, disk); err != nil || n.activeFaults[scenario.NodePause] == 0 {
+		if err := n.cluster.Restart(n.index, disk); err != nil {
 			return err
+		}
+		n.lowerPriority()
+		if n.activeFaults[scenario.NodePause] == 0 {
+			return nil
 		}
 		return n.cluster.Pause(n.index)
 	case scenario.NodePause:

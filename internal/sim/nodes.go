@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
@@ -14,14 +16,23 @@ import (
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
+// With a fleet large enough to fill the machine, nodes run at a lower priority than the simulator.
+// A shortage of CPU then shows as overloaded nodes. Otherwise it would delay the emulated links,
+// which makes the agents resend and deepens the shortage.
+const (
+	largeFleetSize    = 500
+	nodeNiceIncrement = 10
+)
+
 // node is the simulator's view of one node.
 type node struct {
 	localcluster.Node
-	cluster *localcluster.Cluster
-	index   int
-	record  *history.Node
-	usage   processUsage
-	samples []report.NodeSample
+	cluster       *localcluster.Cluster
+	index         int
+	record        *history.Node
+	usage         processUsage
+	niceIncrement int
+	samples       []report.NodeSample
 
 	// faultMutex guards the fields below and record.Faults. Calls to the cluster are made under it.
 	faultMutex sync.Mutex
@@ -52,6 +63,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			Node: properties, cluster: r.cluster, index: index, record: &history.Node{},
 			activeFaults: map[scenario.EventType]int{}, restartDisk: localcluster.DiskKeep,
 		}
+		if len(r.plan.Cameras) >= largeFleetSize {
+			n.niceIncrement = nodeNiceIncrement
+		}
+		n.lowerPriority()
 		r.nodes, r.history.Nodes = append(r.nodes, n), append(r.history.Nodes, n.record)
 		emulatorConfig.Nodes = append(emulatorConfig.Nodes, n.IngestAddress)
 	}
@@ -79,6 +94,16 @@ func (r *run) listRunningNodes() (indexes []int) {
 		n.faultMutex.Unlock()
 	}
 	return indexes
+}
+
+// lowerPriority applies niceIncrement to every thread of a process that has just started. The calls
+// fail only if the process has exited, which is reported as a crash.
+func (n *node) lowerPriority() {
+	pid := n.cluster.PID(n.index)
+	// The system call returns 20 minus the nice value. Each node leads its own process group.
+	if priority, err := unix.Getpriority(unix.PRIO_PGRP, pid); pid != 0 && err == nil {
+		_ = unix.Setpriority(unix.PRIO_PGRP, pid, 20-priority+n.niceIncrement)
+	}
 }
 
 // isStopped reports whether a kill or a pause is in effect. It requires faultMutex.

@@ -89,9 +89,6 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 		WarmupEnd: r.plan.Measured.Start, CaptureEnd: r.plan.Measured.End, NodeMemoryBytes: int64(spec.NodeMemoryMiB) << 20,
 	}
 	r.printProgress("set-up: %d nodes, %d cameras, %d viewers", spec.Nodes, len(r.plan.Cameras), len(r.plan.Viewers))
-	if err := prepareCapacity(r.plan, options.DataDirectory, filesystemType); err != nil {
-		return nil, err
-	}
 	if err := r.startCluster(ctx); err != nil {
 		return nil, err
 	}
@@ -100,6 +97,9 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 		return nil, err
 	}
 	r.addViewers()
+	if err := prepareCapacity(r.plan, options.DataDirectory, filesystemType); err != nil {
+		return nil, err
+	}
 	setupTime := time.Since(setupStart)
 
 	if err := r.runWorkload(ctx); err != nil {
