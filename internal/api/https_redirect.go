@@ -45,7 +45,7 @@ func (c *redirectingConnection) Read(buffer []byte) (int, error) {
 	input := io.MultiReader(bytes.NewReader(buffer[:size]), io.LimitReader(c.Conn, maxPlainRequestBytes))
 	request, err := http.ReadRequest(bufio.NewReader(input))
 	if err == nil {
-		err = newHTTPSRedirect(request).Write(c.Conn)
+		err = writeHTTPSRedirect(c.Conn, request)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("answer a connection without TLS: %w", err)
@@ -53,9 +53,9 @@ func (c *redirectingConnection) Read(buffer []byte) (int, error) {
 	return 0, io.EOF
 }
 
-// newHTTPSRedirect refuses a request that may hold a credential, which a client that follows
+// writeHTTPSRedirect refuses a request that may hold a credential, which a client that follows
 // redirects would otherwise go on sending unencrypted.
-func newHTTPSRedirect(request *http.Request) *http.Response {
+func writeHTTPSRedirect(output io.Writer, request *http.Request) error {
 	const message = "This port serves only HTTPS. Start the address with https://.\n"
 	response := &http.Response{
 		StatusCode: http.StatusBadRequest, ProtoMajor: 1, ProtoMinor: 1, Close: true,
@@ -66,5 +66,5 @@ func newHTTPSRedirect(request *http.Request) *http.Response {
 		response.StatusCode = http.StatusTemporaryRedirect
 		response.Header.Set("Location", request.URL.String())
 	}
-	return response
+	return response.Write(output)
 }

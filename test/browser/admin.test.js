@@ -36,7 +36,7 @@ async function readDownload(page, buttonName) {
   return readFile(await download.path(), "utf8");
 }
 
-test("a camera is added, changed, revoked and given a new key", async (t) => {
+test("a camera is added, changed, revoked, given a new key and deleted", async (t) => {
   const page = await openAdministration(t, "Cameras");
   const dialog = page.getByRole("dialog");
   await clickButton(page, "Add camera");
@@ -59,6 +59,14 @@ test("a camera is added, changed, revoked and given a new key", async (t) => {
   await page.getByLabel("Show").selectOption("Needs approval");
   await clickButton(getRow(page, "Drone 7"), "Approve footage");
   await clickButton(dialog, "Approve");
+  await page.getByText("No camera matches.").waitFor();
+
+  await page.getByLabel("Show").selectOption("All cameras");
+  await page.getByLabel("Search").fill("Drone 7");
+  await clickButton(getRow(page, "Drone 7"), "Revoke");
+  await clickButton(dialog, "Revoke key");
+  await clickButton(getRow(page, "Drone 7", "Revoked"), "Delete");
+  await clickButton(dialog, "Delete camera");
   await page.getByText("No camera matches.").waitFor();
 });
 
