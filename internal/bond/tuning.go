@@ -55,7 +55,7 @@ func DefaultTuning() Tuning {
 		ParityMargin:          200 * time.Millisecond,
 		ParityRatio:           0.2,
 		AckDelay:              30 * time.Millisecond,
-		UnwatchedAckDelay:     80 * time.Millisecond,
+		UnwatchedAckDelay:     120 * time.Millisecond,
 		RateBusyWindow:        70 * time.Millisecond,
 		RateWindow:            250 * time.Millisecond,
 		CapacityProbeInterval: time.Second,
