@@ -13,10 +13,12 @@ lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
 	npm run lint
 	npm run typecheck
 
-# Packages run one at a time, because several of them start whole clusters.
+# Packages run one at a time, because several of them start whole clusters. The deterministic
+# simulation runs again without the race detector, with hundreds of seeds.
 test-go:
 	.ci/install-packages
 	go test -race -p 1 ./...
+	go test ./internal/sim/deterministic
 
 test-browser: node_modules/.package-lock.json
 	npm test
