@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -24,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -38,8 +40,7 @@ const (
 type Peers interface {
 	Peers() []mesh.PeerState
 	Mux() *http.ServeMux
-	HTTPClient() *http.Client
-	URL(node mesh.NodeID, path string) string
+	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
 }
 
 // Config configures a Log.
@@ -108,7 +109,7 @@ func (l *Log) Run(ctx context.Context) error {
 			return nil
 		}
 		for err != nil && ctx.Err() == nil {
-			sleepContext(ctx, reopenInterval)
+			_ = wait.Sleep(ctx, reopenInterval)
 			err = l.database.open()
 		}
 		if err != nil {
@@ -203,8 +204,8 @@ func (l *Log) WaitUntilDurable(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, durabilityTimeout)
 	defer cancel()
 	start, _ := l.getProgress()
-	isAlone := len(l.listReachablePeers()) == 0
-	l.waitForProgress(ctx, func(p progress) bool { return p.replicated >= start.queued || (isAlone && p.synced >= start.queued) })
+	isIsolated := len(l.listReachablePeers()) == 0
+	l.waitForProgress(ctx, func(p progress) bool { return p.replicated >= start.queued || (isIsolated && p.synced >= start.queued) })
 }
 
 // writeQueue makes the queued events visible to searches and to replication without waiting for
@@ -229,7 +230,7 @@ func (l *Log) syncEvents(ctx context.Context) {
 			return
 		}
 		l.updateProgress(func(p *progress) { l.queue, p.synced = slices.Clone(l.queue[start.written-p.synced:]), start.written })
-		sleepContext(ctx, coalescingInterval)
+		_ = wait.Sleep(ctx, coalescingInterval)
 	}
 }
 
@@ -260,11 +261,4 @@ func (l *Log) waitForProgress(ctx context.Context, isReached func(progress) bool
 		}
 	}
 	return false
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -37,7 +38,7 @@ func (l *Log) replicateEvents(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	running := map[mesh.Member]context.CancelFunc{}
-	for ; ctx.Err() == nil; sleepContext(ctx, peerCheckInterval) {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, peerCheckInterval) {
 		peers := l.listReachablePeers()
 		for peer, stop := range running {
 			if !slices.Contains(peers, peer) {
@@ -69,7 +70,7 @@ func (l *Log) replicateToPeer(ctx context.Context, peer mesh.NodeID) {
 	for ctx.Err() == nil {
 		if err := l.runRelayRound(ctx, peer); err != nil {
 			l.config.Logger.Debug("cannot replicate the audit log", "peer", peer, "error", err)
-			sleepContext(ctx, peerCheckInterval)
+			_ = wait.Sleep(ctx, peerCheckInterval)
 		}
 	}
 }
@@ -106,7 +107,7 @@ func (l *Log) runRelayRound(ctx context.Context, peer mesh.NodeID) error {
 		peerCounts[origin] = counts[origin]
 		l.updateProgress(func(p *progress) { p.replicated = max(p.replicated, counts[l.origin]) })
 		if len(batch.Events) < maxEventsPerPush {
-			sleepContext(ctx, coalescingInterval)
+			_ = wait.Sleep(ctx, coalescingInterval)
 		}
 	}
 	return nil
@@ -131,20 +132,10 @@ func (l *Log) pushBatch(ctx context.Context, peer mesh.NodeID, batch eventBatch)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.config.Mesh.URL(peer, pushPath), bytes.NewReader(body))
-	if err != nil {
-		return nil, err
-	}
-	response, err := l.config.Mesh.HTTPClient().Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("push audit events to node %d: HTTP status %s", peer, response.Status)
-	}
 	decoded := pushResponse{Counts: map[originID]uint64{}}
-	err = json.NewDecoder(response.Body).Decode(&decoded)
+	err = l.config.Mesh.SendRequest(ctx, peer, http.MethodPost, pushPath, bytes.NewReader(body), func(response io.Reader) error {
+		return json.NewDecoder(response).Decode(&decoded)
+	})
 	return decoded.Counts, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
@@ -23,10 +24,7 @@ type cursor struct {
 
 func (c *cursor) markPending() {
 	if !c.pending.Swap(true) {
-		select {
-		case c.ready <- struct{}{}:
-		default:
-		}
+		wait.Notify(c.ready)
 	}
 }
 

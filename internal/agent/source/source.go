@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -161,18 +162,8 @@ func readAndReopen(ctx context.Context, readOnce func() (int, error), logger *sl
 			delay = 0
 		}
 		delay = min(max(2*delay, minReopenDelay), maxReopenDelay)
-		if err := sleepContext(ctx, delay); err != nil {
+		if err := wait.Sleep(ctx, delay); err != nil {
 			return err
 		}
 	}
-}
-
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -146,7 +147,7 @@ func (t *timeline) correctDrift(now media.Instant, lateness, interval time.Durat
 func emitFrames(ctx context.Context, queue <-chan timedFrame, config Config) error {
 	emit := func(frames []Frame) error {
 		for _, frame := range frames {
-			if err := sleepContext(ctx, frame.Captured.Sub(config.Now())); err != nil {
+			if err := wait.Sleep(ctx, frame.Captured.Sub(config.Now())); err != nil {
 				return err
 			}
 			if err := config.Emit(frame); err != nil {

@@ -21,18 +21,15 @@ const (
 // Mux returns the routes that this node serves to its peers.
 func (m *Mesh) Mux() *http.ServeMux { return m.mux }
 
-// HTTPClient returns the client for URLs from URL. Callers set timeouts through the context.
-func (m *Mesh) HTTPClient() *http.Client { return m.httpClient }
-
-// URL returns the URL of path on node, which may be this node. path starts with a slash.
-func (m *Mesh) URL(node NodeID, path string) string {
+// formatURL returns the URL of path on node, which may be this node. path starts with a slash.
+func (m *Mesh) formatURL(node NodeID, path string) string {
 	return "https://" + m.getAddresses()[node] + path
 }
 
 // SendRequest sends an idempotent HTTP request to node, which may be this node, and passes the body of
 // a 200 response to readBody. Any other status is an error. Callers set timeouts through ctx.
 func (m *Mesh) SendRequest(ctx context.Context, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
-	request, err := http.NewRequestWithContext(ctx, method, m.URL(node, path), body)
+	request, err := http.NewRequestWithContext(ctx, method, m.formatURL(node, path), body)
 	if err != nil {
 		return err
 	}
