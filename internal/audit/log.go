@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -52,13 +51,6 @@ type Config struct {
 	Mesh       Peers
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-}
-
-// progress counts this process's events at each stage.
-type progress struct {
-	queued, written, synced uint64
-	// replicated events are on the disk of at least one peer.
-	replicated uint64
 }
 
 // Log is one node's copy of the audit log.
@@ -123,50 +115,6 @@ func (l *Log) Run(ctx context.Context) error {
 	}
 }
 
-// writeEvents returns nil when ctx has ended and the queue is written, and an error when the database fails.
-func (l *Log) writeEvents(ctx context.Context) error {
-	err := l.rewindQueue()
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopWorkers()
-	ctx, stopWriting := context.WithCancel(ctx)
-	defer stopWriting()
-	workers.Go(func() { l.syncEvents(workerContext) })
-	workers.Go(func() { l.replicateEvents(workerContext) })
-	workers.Go(func() {
-		select {
-		case <-l.database.monitor.Failed():
-			stopWriting()
-		case <-ctx.Done():
-		}
-	})
-	for isRunning := true; isRunning && err == nil; {
-		isRunning = l.waitForProgress(ctx, func(p progress) bool { return p.queued > p.written })
-		err = l.writeQueue()
-	}
-	if err == nil {
-		l.WaitUntilDurable(workerContext)
-	}
-	return err
-}
-
-// rewindQueue has the unsynced events written again. If the database has lost synced ones, the queue
-// continues under a new origin, since an origin's indexes have no gaps.
-func (l *Log) rewindQueue() error {
-	counts, err := l.database.readCounts()
-	if err != nil {
-		return err
-	}
-	l.updateProgress(func(p *progress) {
-		if p.written = p.synced; counts[l.origin] < p.synced {
-			l.origin, l.queue = originID(rand.Uint64()), l.queue[max(p.replicated, p.synced)-p.synced:]
-			*p = progress{queued: uint64(len(l.queue))}
-		}
-	})
-	return nil
-}
-
 func (l *Log) dropEvent(event Event) {
 	l.droppedEvents.Inc()
 	l.config.Logger.Error("the audit log cannot take an event", "event", event)
@@ -206,59 +154,4 @@ func (l *Log) WaitUntilDurable(ctx context.Context) {
 	start, _ := l.getProgress()
 	isIsolated := len(l.listReachablePeers()) == 0
 	l.waitForProgress(ctx, func(p progress) bool { return p.replicated >= start.queued || (isIsolated && p.synced >= start.queued) })
-}
-
-// writeQueue makes the queued events visible to searches and to replication without waiting for
-// the disk, so a stalled local disk does not keep them from the peers.
-func (l *Log) writeQueue() error {
-	l.mutex.Lock()
-	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue[l.progress.written-l.progress.synced:]}
-	l.mutex.Unlock()
-	count, err := l.database.insertBatch(batch)
-	if err != nil {
-		return fmt.Errorf("write %d audit events: %w", len(batch.Events), err)
-	}
-	l.updateProgress(func(p *progress) { p.written = count })
-	return nil
-}
-
-func (l *Log) syncEvents(ctx context.Context) {
-	for l.waitForProgress(ctx, func(p progress) bool { return p.written > p.synced }) {
-		start, _ := l.getProgress()
-		if err := l.database.sync(); err != nil {
-			l.database.monitor.ReportFailure(err)
-			return
-		}
-		l.updateProgress(func(p *progress) { l.queue, p.synced = slices.Clone(l.queue[start.written-p.synced:]), start.written })
-		_ = wait.Sleep(ctx, coalescingInterval)
-	}
-}
-
-func (l *Log) getProgress() (progress, <-chan struct{}) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.progress, l.advanced
-}
-
-func (l *Log) updateProgress(update func(*progress)) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	update(&l.progress)
-	close(l.advanced)
-	l.advanced = make(chan struct{})
-}
-
-// waitForProgress returns true when isReached holds, and false when ctx has ended.
-func (l *Log) waitForProgress(ctx context.Context, isReached func(progress) bool) bool {
-	for ctx.Err() == nil {
-		current, advanced := l.getProgress()
-		if isReached(current) {
-			return true
-		}
-		select {
-		case <-advanced:
-		case <-ctx.Done():
-		}
-	}
-	return false
 }

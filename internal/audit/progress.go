@@ -1,0 +1,39 @@
+package audit
+
+import "context"
+
+// progress counts this process's events at each stage.
+type progress struct {
+	queued, written, synced uint64
+	// replicated events are on the disk of at least one peer.
+	replicated uint64
+}
+
+func (l *Log) getProgress() (progress, <-chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.progress, l.advanced
+}
+
+func (l *Log) updateProgress(update func(*progress)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update(&l.progress)
+	close(l.advanced)
+	l.advanced = make(chan struct{})
+}
+
+// waitForProgress returns true when isReached holds, and false when ctx has ended.
+func (l *Log) waitForProgress(ctx context.Context, isReached func(progress) bool) bool {
+	for ctx.Err() == nil {
+		current, advanced := l.getProgress()
+		if isReached(current) {
+			return true
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

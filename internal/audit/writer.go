@@ -1,0 +1,81 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"example.com/fieldcam/internal/wait"
+)
+
+// writeEvents returns nil when ctx has ended and the queue is written, and an error when the database fails.
+func (l *Log) writeEvents(ctx context.Context) error {
+	err := l.rewindQueue()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWorkers()
+	ctx, stopWriting := context.WithCancel(ctx)
+	defer stopWriting()
+	workers.Go(func() { l.syncEvents(workerContext) })
+	workers.Go(func() { l.replicateEvents(workerContext) })
+	workers.Go(func() {
+		select {
+		case <-l.database.monitor.Failed():
+			stopWriting()
+		case <-ctx.Done():
+		}
+	})
+	for isRunning := true; isRunning && err == nil; {
+		isRunning = l.waitForProgress(ctx, func(p progress) bool { return p.queued > p.written })
+		err = l.writeQueue()
+	}
+	if err == nil {
+		l.WaitUntilDurable(workerContext)
+	}
+	return err
+}
+
+// rewindQueue has the unsynced events written again. If the database has lost synced ones, the queue
+// continues under a new origin, since an origin's indexes have no gaps.
+func (l *Log) rewindQueue() error {
+	counts, err := l.database.readCounts()
+	if err != nil {
+		return err
+	}
+	l.updateProgress(func(p *progress) {
+		if p.written = p.synced; counts[l.origin] < p.synced {
+			l.origin, l.queue = originID(rand.Uint64()), l.queue[max(p.replicated, p.synced)-p.synced:]
+			*p = progress{queued: uint64(len(l.queue))}
+		}
+	})
+	return nil
+}
+
+// writeQueue makes the queued events visible to searches and to replication without waiting for
+// the disk, so a stalled local disk does not keep them from the peers.
+func (l *Log) writeQueue() error {
+	l.mutex.Lock()
+	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue[l.progress.written-l.progress.synced:]}
+	l.mutex.Unlock()
+	count, err := l.database.insertBatch(batch)
+	if err != nil {
+		return fmt.Errorf("write %d audit events: %w", len(batch.Events), err)
+	}
+	l.updateProgress(func(p *progress) { p.written = count })
+	return nil
+}
+
+func (l *Log) syncEvents(ctx context.Context) {
+	for l.waitForProgress(ctx, func(p progress) bool { return p.written > p.synced }) {
+		start, _ := l.getProgress()
+		if err := l.database.sync(); err != nil {
+			l.database.monitor.ReportFailure(err)
+			return
+		}
+		l.updateProgress(func(p *progress) { l.queue, p.synced = slices.Clone(l.queue[start.written-p.synced:]), start.written })
+		_ = wait.Sleep(ctx, coalescingInterval)
+	}
+}
