@@ -118,10 +118,7 @@ func (h *Hub) IsWatched(camera media.CameraID) bool {
 }
 
 // IsIsolated reports whether this node has peers and reaches none of them.
-func (h *Hub) IsIsolated() bool {
-	peers := h.config.Mesh.Peers()
-	return len(peers) > 0 && !slices.ContainsFunc(peers, func(peer mesh.PeerState) bool { return peer.Reachable })
-}
+func (h *Hub) IsIsolated() bool { return mesh.IsIsolated(h.config.Mesh.Peers()) }
 
 // Run renews and expires subscriptions and cached frames until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
@@ -158,14 +155,9 @@ func (h *Hub) Tick(now media.Instant) {
 
 // isReachedOnlyByPeers reports whether this node cannot reach node while one of its peers can.
 func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
-	reachedByPeer := false
-	for _, peer := range h.config.Mesh.Peers() {
-		if peer.Reachable && peer.Member.Node == node {
-			return false
-		}
-		reachedByPeer = reachedByPeer || peer.Reachable && slices.Contains(peer.Reaches, node)
-	}
-	return reachedByPeer && node != h.self
+	peers := h.config.Mesh.Peers()
+	isReachable := slices.ContainsFunc(peers, func(peer mesh.PeerState) bool { return peer.Reachable && peer.Member.Node == node })
+	return node != h.self && !isReachable && mesh.IsReachedByPeer(peers, node)
 }
 
 func (h *Hub) findStream(camera media.CameraID) *stream {

@@ -140,7 +140,7 @@ func (c *camera) answerAttempt(a *attempt, welcome wire.Welcome) *wire.Session {
 	a.isAnswered, a.expiresAt = true, s.now.Add(attemptTimeout)
 	for path := range a.routes {
 		if a.routes[path].edge != 0 {
-			s.reply(&a.routes[path], a.handshake.AppendWelcome(s.datagram[:0], wire.PathID(path)))
+			s.sendReply(&a.routes[path], a.handshake.AppendWelcome(s.datagram[:0], wire.PathID(path)))
 		}
 	}
 	return keys

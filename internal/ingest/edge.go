@@ -37,20 +37,11 @@ func (v *peerView) isLive(member mesh.Member) bool {
 	return member == v.self
 }
 
-func (v *peerView) isIsolated() bool {
-	for index := range v.peers {
-		if v.peers[index].Reachable {
-			return false
-		}
-	}
-	return len(v.peers) > 0
-}
-
 // chooseHandler returns the node that answers a camera with the given record, which may be nil. It
 // returns zero if this node should stay silent, so that the agent moves the path to another edge.
 func (v *peerView) chooseHandler(record *ownership.Record) mesh.NodeID {
 	switch {
-	case v.isIsolated():
+	case mesh.IsIsolated(v.peers):
 		return 0
 	case !hasOwner(record):
 		return v.self.Node
@@ -100,11 +91,11 @@ func (s *shard) handleData(d *datagram, c *camera) {
 }
 
 func (s *shard) sendReset(answered *datagram, reason wire.ResetReason, token wire.Token) {
-	s.reply(&answered.route, wire.AppendReset(s.datagram[:0], answered.header, reason, token))
+	s.sendReply(&answered.route, wire.AppendReset(s.datagram[:0], answered.header, reason, token))
 }
 
-// reply sends data to a camera through the edge that received its path.
-func (s *shard) reply(to *route, data []byte) {
+// sendReply sends data to a camera through the edge that received its path.
+func (s *shard) sendReply(to *route, data []byte) {
 	if to.edge == s.peers.self.Node {
 		s.socket.Send(&to.endpoint, data)
 	} else {

@@ -66,7 +66,7 @@ func (s *shard) handleHello(d *datagram) {
 	}
 	a.routes[d.header.Path] = d.route
 	if a.isAnswered {
-		s.reply(&d.route, a.handshake.AppendWelcome(s.datagram[:0], d.header.Path))
+		s.sendReply(&d.route, a.handshake.AppendWelcome(s.datagram[:0], d.header.Path))
 	}
 }
 
@@ -109,6 +109,6 @@ func (s *shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 	}
 	if _, err := handshake.Answer(wire.Welcome{Refusal: refusal}); err == nil {
 		s.metrics.refusedHandshakes.Inc()
-		s.reply(&hello.route, handshake.AppendWelcome(s.datagram[:0], hello.header.Path))
+		s.sendReply(&hello.route, handshake.AppendWelcome(s.datagram[:0], hello.header.Path))
 	}
 }

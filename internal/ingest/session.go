@@ -87,7 +87,7 @@ func (s *session) submitFrame(delivery media.Delivery) {
 		c.shard.HandleEpochEnd(c.id, s.grant.Epoch)
 	default:
 		c.shard.metrics.refusedFrames.Inc()
-		c.shard.HandleDropped(c.id, s.grant.Epoch, media.SequenceRange{Start: delivery.Sequence, End: delivery.Sequence + 1})
+		c.shard.HandleDropped(c.id, s.grant.Epoch, delivery.Sequence.ToRange())
 	}
 }
 
@@ -129,7 +129,7 @@ func (s *session) sendPackets() media.Instant {
 			return s.receiver.Deadline()
 		}
 		if data, err := s.keys.Seal(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
-			sh.reply(&s.routes[packet.Path], data)
+			sh.sendReply(&s.routes[packet.Path], data)
 		} else {
 			sh.metrics.countDrops(dropSendError, 1)
 		}

@@ -49,6 +49,9 @@ func (s Sequence) Incarnation() Incarnation { return Incarnation(s >> 32) }
 // Counter returns the low half of s.
 func (s Sequence) Counter() uint32 { return uint32(s) }
 
+// ToRange returns the range that contains only s.
+func (s Sequence) ToRange() SequenceRange { return SequenceRange{s, s + 1} }
+
 // SequenceRange is the half-open range [Start, End).
 type SequenceRange struct {
 	Start Sequence `json:"start,string" cbor:"1,keyasint"`

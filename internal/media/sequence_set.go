@@ -34,7 +34,7 @@ func (s *SequenceSet) Add(r SequenceRange) {
 }
 
 // AddSequence inserts one sequence.
-func (s *SequenceSet) AddSequence(sequence Sequence) { s.Add(SequenceRange{sequence, sequence + 1}) }
+func (s *SequenceSet) AddSequence(sequence Sequence) { s.Add(sequence.ToRange()) }
 
 // Remove deletes every sequence of r.
 func (s *SequenceSet) Remove(r SequenceRange) {
@@ -55,7 +55,7 @@ func (s *SequenceSet) Remove(r SequenceRange) {
 
 // Contains reports whether sequence is in s.
 func (s SequenceSet) Contains(sequence Sequence) bool {
-	first, last := s.findOverlap(SequenceRange{sequence, sequence + 1})
+	first, last := s.findOverlap(sequence.ToRange())
 	return first < last
 }
 

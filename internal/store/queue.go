@@ -141,7 +141,7 @@ func (b *batch) sortFrames() {
 			case last >= 0 && b.commits[last].Camera == frame.Camera && b.commits[last].Epoch == frame.epoch && b.commits[last].Range.End >= frame.Sequence:
 				b.commits[last].Range.End = frame.Sequence + 1
 			default:
-				b.commits = append(b.commits, Commit{frame.Camera, frame.epoch, media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1}})
+				b.commits = append(b.commits, Commit{frame.Camera, frame.epoch, frame.Sequence.ToRange()})
 			}
 		}
 	})

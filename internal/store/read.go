@@ -134,7 +134,7 @@ func (d *disk) findRun(ctx context.Context, camera media.CameraID, sequence medi
 	var damagedTable tableID
 	for {
 		var entry runEntry
-		err := d.index.visitRuns(camera, media.SequenceRange{Start: sequence, End: sequence + 1}, func(visited runEntry) bool {
+		err := d.index.visitRuns(camera, sequence.ToRange(), func(visited runEntry) bool {
 			entry = visited
 			return false
 		})

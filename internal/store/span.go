@@ -33,7 +33,7 @@ type Span struct {
 // NewSpan returns the span of one frame.
 func NewSpan(frame *media.Frame) Span {
 	span := Span{
-		Sequences: media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1},
+		Sequences: frame.Sequence.ToRange(),
 		Time:      media.TimeRange{Start: frame.CaptureTime, End: frame.CaptureTime + 1},
 		Bytes:     int64(frame.EncodedSize()),
 	}
@@ -168,7 +168,7 @@ func (s SpanSet) Overlapping(sequences media.SequenceRange) SpanSet {
 
 // Find returns the span that contains sequence.
 func (s SpanSet) Find(sequence media.Sequence) (Span, bool) {
-	if found := s.Overlapping(media.SequenceRange{Start: sequence, End: sequence + 1}); len(found) > 0 {
+	if found := s.Overlapping(sequence.ToRange()); len(found) > 0 {
 		return found[0], true
 	}
 	return Span{}, false

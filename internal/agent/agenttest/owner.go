@@ -112,7 +112,7 @@ func (o *Owner) handleData(datagram []byte) {
 		o.handshake, o.token = nil, o.token+1
 	}
 	for _, sequence := range o.delivered {
-		o.receiver.MarkDurable(o.now, media.SequenceRange{Start: sequence, End: sequence + 1})
+		o.receiver.MarkDurable(o.now, sequence.ToRange())
 	}
 	o.delivered = o.delivered[:0]
 	if message := o.receiver.Message(); message != nil {

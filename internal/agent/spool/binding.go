@@ -89,7 +89,7 @@ func (s *Spool) FindFrame(sequence media.Sequence) (id media.RunID, index uint32
 func (s *Spool) findRun(sequence media.Sequence) (*run, uint32) {
 	for _, r := range s.state.Runs {
 		for _, b := range r.Bindings {
-			if indexes := b.toIndexes(media.SequenceRange{Start: sequence, End: sequence + 1}); indexes.Len() > 0 {
+			if indexes := b.toIndexes(sequence.ToRange()); indexes.Len() > 0 {
 				return r, uint32(indexes.Start)
 			}
 		}

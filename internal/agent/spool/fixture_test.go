@@ -105,7 +105,7 @@ func (f *fixture) tryUploadFrame(numbers []int, sequence media.Sequence) []int {
 	}
 	number := int(binary.BigEndian.Uint32(frame.Payload))
 	require.True(f.t, bytes.Equal(f.buildPayload(number), frame.Payload), "frame %d is corrupt", number)
-	f.Acknowledge(media.SequenceRange{Start: sequence, End: sequence + 1}, func(media.RunID, uint32, media.Sequence) {})
+	f.Acknowledge(sequence.ToRange(), func(media.RunID, uint32, media.Sequence) {})
 	f.Poll(f.clock)
 	return append(numbers, number)
 }
