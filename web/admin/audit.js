@@ -1,6 +1,7 @@
 import { createElement, showToast } from "../lib/dom.js";
+import { startDownload } from "../lib/download.js";
 import { formatDateTime, formatError } from "../lib/format.js";
-import { API_PREFIX, requestJSON, sendRequest } from "../lib/request.js";
+import { requestJSON } from "../lib/request.js";
 import { findCameraId } from "./cameras.js";
 import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
 import { createField, createSelect, readTime } from "./forms.js";
@@ -106,7 +107,5 @@ function createEventTable(events, emptyText) {
 /** @param {URLSearchParams} query */
 async function downloadEvents(query) {
   const filters = new URLSearchParams([...query].filter(([, value]) => value));
-  const response = await sendRequest("POST", "/download-links", { path: `${API_PREFIX}/audit.csv?${filters}` });
-  const link = await response.json();
-  createElement("a", { href: new URL(link.url, response.url).href, download: "", target: "_blank" }).click();
+  await startDownload(`/audit.csv?${filters}`);
 }

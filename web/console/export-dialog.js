@@ -1,7 +1,7 @@
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, openDialog, showToast } from "../lib/dom.js";
+import { startDownload } from "../lib/download.js";
 import { formatBytes, formatError, formatInputTime } from "../lib/format.js";
-import { API_PREFIX, sendRequest } from "../lib/request.js";
 import { encodeRange } from "../lib/time-range.js";
 
 /** With no selection on the timeline, the range extends this far to both sides of the wall's time. */
@@ -68,13 +68,8 @@ function createTimeField(label, initialTime) {
   };
 }
 
-/**
- * Passes the export to the browser's download manager, which streams it to disk and shows progress.
- * @param {URLSearchParams} query
- */
+/** @param {URLSearchParams} query */
 async function downloadExport(query) {
-  const response = await sendRequest("POST", "/download-links", { path: `${API_PREFIX}/export?${query}` });
-  const link = await response.json();
-  createElement("a", { href: new URL(link.url, response.url).href, download: "", target: "_blank" }).click();
-  showToast(`Downloading about ${formatBytes(link.estimated_bytes)}. Your browser's download list shows the progress.`);
+  const estimatedBytes = await startDownload(`/export?${query}`);
+  showToast(`Downloading about ${formatBytes(estimatedBytes)}. Your browser's download list shows the progress.`);
 }

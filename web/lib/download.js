@@ -1,0 +1,14 @@
+import { createElement } from "./dom.js";
+import { API_PREFIX, sendRequest } from "./request.js";
+
+/**
+ * Passes an API resource to the browser's download manager, which streams it to disk and shows progress.
+ * @param {string} path The part after /api/v1, with any query.
+ * @returns {Promise<number>} The estimated size in bytes, if the resource is an export.
+ */
+export async function startDownload(path) {
+  const response = await sendRequest("POST", "/download-links", { path: API_PREFIX + path });
+  const link = await response.json();
+  createElement("a", { href: new URL(link.url, response.url).href, download: "", target: "_blank" }).click();
+  return link.estimated_bytes;
+}
