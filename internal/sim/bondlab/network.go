@@ -93,10 +93,10 @@ func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 		} else {
 			clone = &datagram{}
 		}
-		buffer := clone.Payload[:0]
-		*clone = message
+		clone.Payload = append(clone.Payload[:0], message.Payload...)
 		n.sentCount++
-		clone.Payload, clone.arrivesAt, clone.order = append(buffer, message.Payload...), transit.Arrival, n.sentCount
+		message.Payload, message.arrivesAt, message.order = clone.Payload, transit.Arrival, n.sentCount
+		*clone = message
 		heap.Push(&n.inTransit, clone)
 	}
 	return size + link.HeaderSize
