@@ -77,6 +77,8 @@ type Observer struct {
 	// OnRefusal reports that the cluster refused a handshake, as a RefusalError. The Core keeps its
 	// spool and retries.
 	OnRefusal func(now media.Instant, reason error)
+	// OnLiveGap reports that the sender found its own queue late or undecodable, and so asked for a keyframe.
+	OnLiveGap func(now media.Instant)
 }
 
 // SessionInfo is what the owner announced in a handshake.

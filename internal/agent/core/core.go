@@ -84,7 +84,7 @@ func New(now media.Instant, config Config) (*Core, error) {
 		OnDurable:         c.handleDurable,
 		OnFirstSend:       c.handleFirstSend,
 		OnRebind:          func(id wire.PathID) { c.paths[id].rebindRequested = true },
-		OnKeyframeRequest: func() { c.keyframeRequested = true },
+		OnKeyframeRequest: c.handleLiveGap,
 	})
 	c.addPaths(now, int(drawn.AddressIndex))
 	c.handshake = handshake{sessionID: drawn.Session, startAt: now}
@@ -194,6 +194,13 @@ func (c *Core) BitrateTarget() int {
 		return c.config.MaxBitrate
 	}
 	return min(max(target, c.config.MinBitrate), c.config.MaxBitrate)
+}
+
+func (c *Core) handleLiveGap() {
+	c.keyframeRequested = true
+	if onLiveGap := c.config.Observer.OnLiveGap; onLiveGap != nil {
+		onLiveGap(c.now)
+	}
 }
 
 // TakeKeyframeRequest reports, once per request, that the encoder should produce a keyframe.

@@ -29,8 +29,8 @@ type Observer struct {
 	OnCapture func(frame core.FrameID, sample core.Sample)
 	// OnUplink reports the size, with IP and UDP headers, of a packet that the agent gave to a modem.
 	OnUplink func(now media.Instant, size int)
-	// OnRemoteKeyframeRequest reports a keyframe request that a received datagram raised, as
-	// opposed to one that the agent raised while it scheduled its own frames.
+	// OnRemoteKeyframeRequest reports a keyframe request that reached the source with no live gap in
+	// the agent to explain it. The device uses OnLiveGap itself for this.
 	OnRemoteKeyframeRequest func(now media.Instant)
 }
 
@@ -43,6 +43,7 @@ type Device struct {
 	modems       []modem
 	runs         []plan.Interval // The current or next run, and those after it.
 	agent        *core.Core      // Nil between runs.
+	hasLiveGap   bool            // Since the last keyframe request.
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
 }
@@ -95,7 +96,7 @@ func (d *Device) advance(now media.Instant) error {
 	if d.config.Plan.Encoder.IsAdaptive {
 		d.config.Source.SetTarget(now, float64(d.agent.BitrateTarget())/1000)
 	}
-	d.forwardKeyframeRequest()
+	d.forwardKeyframeRequest(now)
 	return nil
 }
 
@@ -121,6 +122,7 @@ func (d *Device) startAgent() (err error) {
 		WallClock:  media.NewTimestamp(time.Now()).Add(start.Sub(d.loop.readClock()) + d.config.Plan.ClockOffset),
 		Observer:   d.config.Observer.Observer,
 	}
+	config.Observer.OnLiveGap = func(media.Instant) { d.hasLiveGap = true }
 	if settings.IsAdaptive {
 		config.MinBitrate = max(1, int(settings.MinKbps*1000))
 	}
@@ -182,17 +184,16 @@ func (d *Device) handlePacket(now media.Instant, path int, p packet) {
 		d.agent.HandleDatagram(now, path, slices.Clone(p.data[:p.size]))
 	}
 	d.agent.HandleDatagram(now, path, p.data[:p.size])
-	if onRequest := d.config.Observer.OnRemoteKeyframeRequest; d.forwardKeyframeRequest() && onRequest != nil {
-		onRequest(now)
-	}
 }
 
-// forwardKeyframeRequest passes the agent's keyframe request to the source, and reports whether
-// there was one.
-func (d *Device) forwardKeyframeRequest() bool {
-	isRequested := d.agent.TakeKeyframeRequest()
-	if isRequested {
-		d.config.Source.RequestKeyframe()
+// forwardKeyframeRequest passes the agent's keyframe request, if any, to the source.
+func (d *Device) forwardKeyframeRequest(now media.Instant) {
+	if !d.agent.TakeKeyframeRequest() {
+		return
 	}
-	return isRequested
+	d.config.Source.RequestKeyframe()
+	if onRequest := d.config.Observer.OnRemoteKeyframeRequest; !d.hasLiveGap && onRequest != nil {
+		onRequest(now)
+	}
+	d.hasLiveGap = false
 }

@@ -16,9 +16,10 @@ import (
 )
 
 // Ports lie below Linux's ephemeral range, so that no connection takes one while its node is down.
+// Some hosts start that range at 16384.
 const (
 	minPort         = 10240
-	maxPort         = 32768
+	maxPort         = 16384
 	maxDrawAttempts = 100
 )
 
