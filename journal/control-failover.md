@@ -4,7 +4,7 @@
 
 A camera's takeover needs one compare-and-swap, and the failed owner may also have been the etcd leader. A
 peer is suspected after 300 ms and pictures should be back by 800 ms, so writes must resume within about
-450 ms. The design prototype measured a median stall of 1,290 ms with etcd's defaults.
+450 ms. An early prototype measured a median stall of 1,290 ms with etcd's defaults.
 
 ## What etcd does (v3.7.4 sources)
 

@@ -23,7 +23,7 @@ is for one copy and includes allocating the payloads.
 ## Decision
 
 Direct I/O by itself cuts the cost by a factor of 3.4. This VM makes the first touch of a page expensive, so the gain
-may be smaller elsewhere. Writes are 4 MiB, the cheaper of the two sizes in the design prototype. The staging buffer
+may be smaller elsewhere. Writes are 4 MiB, the cheaper of the two sizes in an early prototype. The staging buffer
 asks for huge pages; that was not measured by itself.
 
 CPU is flat from 250 ms on, so above that the interval only trades memory against [seeks](storage.md). The default is

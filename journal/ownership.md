@@ -12,7 +12,7 @@ or cut off, and must then be unable to store, show or acknowledge a frame. A rev
   entry that it finds again. We took the central idea: the storage side refuses the old writer, so nothing
   depends on the old writer learning that it has lost. We need no recovery pass, because the camera still has
   every unacknowledged frame and replay is a union with no agreed last entry.
-- **Leases in etcd.** The design prototype measured 1-2 s for the shortest lease and up to 5 s when the leader
+- **Leases in etcd.** An early prototype measured 1-2 s for the shortest lease and up to 5 s when the leader
   dies, which alone exceeds the 1.5 s promise. Not built.
 
 ## Decisions
@@ -21,7 +21,7 @@ or cut off, and must then be unable to store, show or acknowledge a frame. A rev
 | --- | --- | --- |
 | Who takes over | The surviving member. Its seal is a local flag, so a takeover is two etcd round trips and no other message. | A controller node adds its own failover and a seal round trip. Other nodes act only if both members fail, or the survivor does nothing for 2 s. |
 | Order | Read, seal, compare-and-swap, announce, for every kind of change, in one pipeline. | The compare-and-swap alone would validate a cached record. The read stays because it shows a quorum before a working pair is sealed. For about 67 cameras it took 3-40 ms, and the commit 10-22 ms. |
-| A commit that times out | Nothing. A process serves an epoch when it sees a committed record that names it, from any source. Edits are idempotent. | The design had a claim ID. It is needed only if the proposer must know that its own proposal won. |
+| A commit that times out | Nothing. A process serves an epoch when it sees a committed record that names it, from any source. Edits are idempotent. | A claim ID in each proposal is needed only if the proposer must know that its own proposal won. |
 | Who removes an unsealed epoch | A node of the old pair, once it has applied the newer record or restarted. | Seal requests from the new owner need a retry loop and an owner, which a revoked camera lacks. |
 | Both members lost | The other nodes divide these cameras by ID and replace the pairs unasked. | Waiting for the next Hello makes a reconnect wait on etcd, and three edges race for each camera. |
 | Moving a working camera | Only two moves exist: replace the replica, and promote the replica. | A direct move to a third node needs its own transfer of state. The two moves reuse takeover, at three moves for each camera that a returned node should own. |

@@ -18,7 +18,7 @@ a piped file look live; it now also needs four separate waits.
 
 ## Libraries
 
-The design named mediacommon's readers. Their sources (v2.9.3) showed limits that real cameras exceed, so the agent uses the
+The first choice was mediacommon's readers. Their sources (v2.9.3) showed limits that real cameras exceed, so the agent uses the
 libraries beneath them, go-astits and go-mp4:
 
 - `h264.AnnexB`, `h264.AVCC` and gortsplib's RTP decoder refuse more than 50 NAL units in a frame. Passing the decoder one

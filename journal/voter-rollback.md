@@ -3,7 +3,7 @@
 ## Problem
 
 Raft assumes that a member never forgets. A rolled-back voter and a lagging one are a majority that lacks
-acknowledged keys; the design prototype lost keys that way. With a leader present, raft panics instead
+acknowledged keys; an early prototype lost keys that way. With a leader present, raft panics instead
 (`tocommit is out of range`). etcd's `bootstrap.go` resumes whatever log it finds.
 
 ## Options

@@ -57,7 +57,7 @@ func (f fixture) addAndSignIn(t testing.TB, name string, grant Grant) Session {
 
 func requireCode(t testing.TB, expected apierror.Code, err error) {
 	t.Helper()
-	require.True(t, apierror.HasCode(err, expected), "expected code %s, got error %v", expected, err)
+	require.True(t, apierror.HasCode(err, expected), "expected code %s, actual error: %v", expected, err)
 }
 
 func TestFirstAdministratorHasRandomSecretsThatAreNotStored(t *testing.T) {

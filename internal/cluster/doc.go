@@ -7,7 +7,8 @@
 //	follow.go                  keeps the copy of the control state current
 //	probes.go, supervisor.go   the once-a-second exchange of statuses, and what follows from it
 //	local_member.go, leader.go this node's etcd member, and the tasks of the leader
-//	found.go, join.go          init, restore and join
+//	found.go, restore.go       a new cluster, and one from a backup
+//	join.go, admission.go      the two sides of a join
 //
 // Each periodic task has one goroutine, which Close stops and waits for. Video does not pass
 // through this package; see package mesh.

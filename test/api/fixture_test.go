@@ -152,5 +152,5 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 func requireCode(t testing.TB, expected apierror.Code, err error) {
 	t.Helper()
-	require.True(t, apierror.HasCode(err, expected), "expected code %s, got error %v", expected, err)
+	require.True(t, apierror.HasCode(err, expected), "expected code %s, actual error: %v", expected, err)
 }
