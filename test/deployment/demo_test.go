@@ -55,7 +55,7 @@ func checkDemo(t *testing.T, binary, killedNode string) {
 		assert.Contains(t, output, "Ctrl-C")
 	}, testTimeout, testPollInterval)
 
-	response, err := http.Get(findSubmatch(t, `(http://\S+#\S+)`, output))
+	response, err := http.Get(findSubmatch(t, `(http://\S+/\?cameras=1,2,3,4,5,6#\S+)`, output))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)

@@ -58,7 +58,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	signInURL, err := cluster.Client().CreateSignInURL(ctx, cluster.Nodes()[0].BaseURL, signInLifetime)
+	signInURL, err := createWallURL(ctx, cluster)
 	if err != nil {
 		return err
 	}
@@ -94,6 +94,20 @@ func AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*emulator.E
 		devices[index] = cameras.AddDevice(emulator.DeviceConfig{StreamKey: key.StreamKey, Plan: plans[index], Source: &clipSource{frames: frames, cameraIndex: index}})
 	}
 	return cameras, devices, cluster.Client().SetRetention(ctx, group, retentionPeriod)
+}
+
+// createWallURL returns a link that signs the user in and shows every camera on the wall.
+func createWallURL(ctx context.Context, cluster *localcluster.Cluster) (string, error) {
+	list, err := cluster.Client().ListCameras(ctx, client.CameraFilter{Sort: "id"})
+	if err != nil {
+		return "", err
+	}
+	var ids []string
+	for _, camera := range list.Cameras {
+		ids = append(ids, fmt.Sprint(camera.ID))
+	}
+	signInURL, err := cluster.Client().CreateSignInURL(ctx, cluster.Nodes()[0].BaseURL, signInLifetime)
+	return strings.Replace(signInURL, "#", "?cameras="+strings.Join(ids, ",")+"#", 1), err
 }
 
 func printInstructions(output io.Writer, cluster *localcluster.Cluster, signInURL string) {
