@@ -91,9 +91,12 @@ func (r *run) readReplay(ctx context.Context, api *client.Client, camera media.C
 	defer idleTimer.Stop()
 	for item, err := range api.Replay(ctx, camera, replay.Range) {
 		idleTimer.Reset(replayIdleTimeout)
-		if err != nil {
+		switch frame := &item.Frame; {
+		case err != nil:
 			replay.Error = err.Error()
-		} else if frame := &item.Frame; item.Gap == nil {
+		case item.Gap != nil:
+			replay.Gaps = append(replay.Gaps, history.ReplayedGap(*item.Gap))
+		default:
 			if replay.FirstFrame == media.Never {
 				replay.FirstFrame = r.clock.now()
 			}

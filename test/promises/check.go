@@ -36,6 +36,7 @@ var checks = []struct {
 
 	{"replay_failed", checkReplaysSucceed},
 	{"replay_incomplete", checkReplaysHaveAcknowledgedFrames},
+	{"false_absence", checkMissingFramesAreUnavailable},
 	{"replay_order", checkReplayOrder},
 	{"capture_time_error", checkCaptureTimes},
 

@@ -124,7 +124,7 @@ func checkRevokedHandshakesAreRefused(h *History, report reportFunc) {
 	for d := range h.iterateDevices {
 		for _, s := range d.sessions {
 			if s.time-maxWelcomeDelay > d.camera.revokedAt {
-				report("%v got a session at %v, after the revocation at %v", d, s.time, d.camera.revokedAt)
+				report("%v received a session at %v, after the revocation at %v", d, s.time, d.camera.revokedAt)
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func checkClonesAreRefused(h *History, report reportFunc) {
 	for d := range h.iterateDevices {
 		for _, s := range d.sessions {
 			if d.index > 0 && d.camera.devices[0].wasConnected(s.time-maxWelcomeDelay, s.time) {
-				report("%v got a session at %v, while device 0 was connected", d, s.time)
+				report("%v received a session at %v, while device 0 was connected", d, s.time)
 			}
 		}
 	}

@@ -112,7 +112,7 @@ func checkViewsProgress(h *History, report reportFunc) {
 		for _, d := range append(slices.Clip(s.deliveries), delivery{time: s.end}) {
 			end := min(d.time, s.end)
 			if end-start > maxStallDuration && s.camera.devices[0].measureTimelyUpload(start, end) > maxStallDuration {
-				report("%v got no frame from %v to %v, while new frames were acknowledged", s, start, end)
+				report("%v received no frame from %v to %v, while new frames were acknowledged", s, start, end)
 			}
 			start = end
 		}

@@ -89,21 +89,44 @@ func checkReplaysSucceed(h *History, report reportFunc) {
 // that frame's keyframe.
 func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 	for _, p := range h.replays {
-		if p.isFinal || p.errorText != "" || !h.isReplayPromised(p) {
-			continue
-		}
-		isReplayed := map[identity]bool{}
-		for _, replayed := range p.frames {
-			isReplayed[replayed.identity] = true
-		}
-		for _, d := range p.camera.devices {
-			for _, f := range listExpectedFrames(p, d) {
-				if !isReplayed[f.identity] {
-					report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
-				}
+		if h.isReplayPromised(p) {
+			for _, f := range listMissingFrames(p) {
+				report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
 			}
 		}
 	}
+}
+
+// checkMissingFramesAreUnavailable applies under any number of faults: a replay may report an
+// acknowledged frame as unknown, but never as absent.
+func checkMissingFramesAreUnavailable(h *History, report reportFunc) {
+	for _, p := range h.replays {
+		for _, f := range listMissingFrames(p) {
+			containsFrame := func(gap timeRange) bool {
+				return gap.start-maxCaptureTimeError <= f.capturedAt && f.capturedAt < gap.end+maxCaptureTimeError
+			}
+			// A timeline has one state for each time, so a clone's video can cover the camera's gap.
+			if len(p.camera.devices) == 1 && f.capturedAt >= p.start && !slices.ContainsFunc(p.unavailable, containsFrame) {
+				report("%v lacks %v, acknowledged at %v, and reports only %v as unavailable", p, f, f.ackedAt, p.unavailable)
+			}
+		}
+	}
+}
+
+// listMissingFrames returns the expected frames that p lacks, if it is a successful replay during the run.
+func listMissingFrames(p *replay) []*frame {
+	if p.isFinal || p.errorText != "" {
+		return nil
+	}
+	isReplayed := map[identity]bool{}
+	for _, replayed := range p.frames {
+		isReplayed[replayed.identity] = true
+	}
+	var expected []*frame
+	for _, d := range p.camera.devices {
+		expected = append(expected, listExpectedFrames(p, d)...)
+	}
+	return slices.DeleteFunc(expected, func(f *frame) bool { return isReplayed[f.identity] })
 }
 
 // listExpectedFrames returns the frames of d that p must contain.

@@ -35,8 +35,15 @@ var checkCases = []struct {
 		h.appendLine("fault", 9, object{"node": 0, "end_ns": nil})
 		h.appendLine("fault", 9, object{"node": 1, "end_ns": convertSeconds(11)})
 	}},
-	{"replay lacks a frame", []string{"replay_incomplete"}, func(h *testHistory) { h.removeLines(7, 8, "recent") }},
-	{"replay lacks its first keyframe", []string{"replay_incomplete"}, func(h *testHistory) { h.removeLines(4, 5, "recent") }},
+	{"acknowledged frame is unavailable", []string{"replay_incomplete"}, func(h *testHistory) {
+		h.removeLines(7, 8, "recent")
+		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "unavailable"})
+	}},
+	{"acknowledged frame is called not uploaded", []string{"replay_incomplete", "false_absence"}, func(h *testHistory) {
+		h.removeLines(7, 8, "recent")
+		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "not_uploaded"})
+	}},
+	{"replay lacks its first keyframe", []string{"replay_incomplete", "false_absence"}, func(h *testHistory) { h.removeLines(4, 5, "recent") }},
 	{"replay repeats a frame", []string{"replay_order"}, func(h *testHistory) { h.labels = append(h.labels, "recent 9") }},
 	{"capture time is 1 s wrong", nil, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 2_000_000 }},
 	{"capture time is over 1 s wrong", []string{"capture_time_error"}, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 1_999_999 }},

@@ -24,7 +24,7 @@ var fileNames = map[string]string{
 	"run": "run", "camera": "run", "revoke": "run", "node": "run", "fault": "run", "crash": "run",
 	"capture": "cameras", "send": "cameras", "ack": "cameras", "session": "cameras", "keyframe_request": "cameras",
 	"subscribe": "viewers", "gap": "viewers", "deliver": "viewers", "sample": "viewers",
-	"replay": "replays", "replay_frame": "replays",
+	"replay": "replays", "replay_frame": "replays", "replay_gap": "replays",
 }
 
 func convertSeconds(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }

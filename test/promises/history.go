@@ -93,7 +93,11 @@ type replay struct {
 	start, end time.Duration
 	errorText  string
 	frames     []replayedFrame
+	// unavailable has the ranges that the node reported as unknown.
+	unavailable []timeRange
 }
+
+type timeRange struct{ start, end time.Duration }
 
 type replayedFrame struct {
 	identity

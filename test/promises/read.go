@@ -211,6 +211,12 @@ func (r *reader) addReplayLine(l *line) error {
 			r.replaysByID[p.id] = p
 			r.replays = append(r.replays, p)
 		})
+	case "replay_gap":
+		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
+			if l.Reason == "unavailable" {
+				p.unavailable = append(p.unavailable, timeRange{r.convertUTC(l.StartUTC), r.convertUTC(l.EndUTC)})
+			}
+		})
 	case "replay_frame":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
 			p.frames = append(p.frames, replayedFrame{l.getIdentity(), r.convertUTC(l.CaptureUTC)})

@@ -111,6 +111,10 @@ func (h *History) writeReplayEvents(w *lineWriter) {
 					addInteger("capture_utc_us", int64(frame.CaptureTime)).addBool("keyframe", frame.IsKeyframe).
 					addDecimalString("hash", uint64(frame.Hash)).endEvent()
 			}
+			for _, gap := range replay.Gaps {
+				w.beginEvent("replay_gap").addInteger("replay", id).addInteger("start_utc_us", int64(gap.Start)).
+					addInteger("end_utc_us", int64(gap.End)).addValue("reason", gap.Reason).endEvent()
+			}
 			id++
 		}
 	}

@@ -132,6 +132,7 @@ type Replay struct {
 	Requested, FirstFrame media.Instant
 	Range                 media.TimeRange
 	Frames                []ReplayedFrame
+	Gaps                  []ReplayedGap
 	// Error is empty unless the read failed.
 	Error string
 }
@@ -142,6 +143,12 @@ type ReplayedFrame struct {
 	Hash        Hash
 	CaptureTime media.Timestamp
 	IsKeyframe  bool
+}
+
+// ReplayedGap is a range for which a replay reported no footage.
+type ReplayedGap struct {
+	media.TimeRange
+	Reason string
 }
 
 // Revocation is one key_revoke event.
