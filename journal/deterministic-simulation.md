@@ -37,8 +37,8 @@ Three faults were in the simulation itself:
 - The model kept unanswered Hellos for ever, so a later owner granted a camera's very first Hello and caused a gap.
 - The scripted single-fault test asserted a picture age under 1.5 s behind a load balancer that keeps failed nodes
   in its draw, where the time to find a working node has no bound. It failed in 2 of 420 runs, with up to 1,747 ms.
-  It now uses direct landing (worst of 420: 1,130 ms). This makes that test easier; the balancer's tail is
-  measured by the `node-faults` scenario, and the random runs use both kinds of landing.
+  It was changed to direct landing (worst of 420: 1,130 ms). That made it easier, so the
+  [independent check](independent-check.md) restored the balancer: it now runs with both kinds of landing.
 
 ## The checks can fail
 

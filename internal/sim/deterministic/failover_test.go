@@ -58,21 +58,23 @@ func TestSingleFaultKeepsEveryViewerLiveWithNoGap(t *testing.T) {
 		"partial partition": func(s *Simulation, n *node) func() { return s.cutLinks(n.getLink(s.nodes[1]), s.nodes[1].getLink(n)) },
 		"false suspicion":   (*Simulation).loseHeartbeats,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6})
-			end := start(s, s.nodes[0])
-			s.runFor(3 * time.Second)
-			assert.NotZero(t, s.summary.EpochChanges)
-			end()
-			s.runFor(6 * time.Second)
-			peak := s.takePeakPictureAge()
-			t.Logf("peak picture age %d ms, %d gaps", peak.Milliseconds(), s.summary.Gaps)
-			assert.Less(t, peak, 1500*time.Millisecond)
-			assert.Zero(t, s.summary.Gaps)
-			assert.NotZero(t, s.countCamerasOn(s.nodes[0]), "load returns to the node")
-			requireRecovery(t, s)
-		})
+		for landing, isLoadBalanced := range map[string]bool{"direct": false, "load balanced": true} {
+			t.Run(name+"/"+landing, func(t *testing.T) {
+				t.Parallel()
+				s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6, IsLoadBalanced: isLoadBalanced})
+				end := start(s, s.nodes[0])
+				s.runFor(3 * time.Second)
+				assert.NotZero(t, s.summary.EpochChanges)
+				end()
+				s.runFor(6 * time.Second)
+				peak := s.takePeakPictureAge()
+				t.Logf("peak picture age %d ms, %d gaps", peak.Milliseconds(), s.summary.Gaps)
+				assert.Less(t, peak, 1500*time.Millisecond)
+				assert.Zero(t, s.summary.Gaps)
+				assert.NotZero(t, s.countCamerasOn(s.nodes[0]), "load returns to the node")
+				requireRecovery(t, s)
+			})
+		}
 	}
 }
 

@@ -1,0 +1,80 @@
+# Independent check of the promises
+
+The simulator's checker was written together with the system, so it could share its mistakes. `test/promises` is a
+second checker. A model that wrote no other part of fieldcam beforehand wrote it from the documents, without reading
+the first. It works from a [history](../docs/history.md) alone. A seeded generator gives it new scenarios.
+
+```sh
+go test ./test/promises                                   # each check can fail; one short real run
+go test ./test/promises -run RandomScenarios -v -timeout 0 -parallel 2 -seeds 1..30 -scale 0.1 -output /tmp/runs
+go test ./test/promises -run ExistingHistory -v -history /tmp/runs/seed-7/history
+```
+
+`FIELDCAM_TEST_BINARY` names a fieldcam binary to use instead of a new build. With it, a `go test -c` binary runs the
+random scenarios on a machine without Go.
+
+## Promises and checks
+
+Checks in bold have no counterpart in the simulator's checker.
+
+| promise | source | checks |
+| --- | --- | --- |
+| An acknowledged frame is on two nodes and can be replayed. | guarantees 1 | `acknowledged_lost`, `under_replicated`, **`false_acknowledgement`** |
+| One unreachable node hides nothing. A replay starts at a keyframe and is in sequence order. | storage | **`replay_failed`**, **`replay_incomplete`**, **`replay_order`** |
+| Unreachable footage is reported as unavailable, never as absent. | storage | **`false_absence`** |
+| A sequence names one frame for ever, even with clones and restarts. | protocol | **`sequence_reused`**, `corrupt_frame` |
+| Capture times are right to 1 s, whatever the camera's clock says. | simulator | `capture_time_error` |
+| One epoch at a time. Stale epochs are refused. | guarantees 2 | `epoch_conflict`, `stale_epoch_frame` |
+| A revocation succeeds, and nothing sent after it is accepted. | guarantees 2 | `revoked_frame`, **`revoked_session`**, **`revocation_incomplete`** |
+| A clone is refused while the enrolled spool is connected. | guarantees 2 | **`clone_admitted`** |
+| Sequences rise. Each jump is reported and is followed by a keyframe. | guarantees 3 | `order`, `unreported_gap`, **`undecodable_frame`** |
+| The view is live or marked, and moves to a working node. | guarantees 4 | `unmarked_delay`, **`stalled_view`** |
+| The recording fills in. | guarantees 4 | `recording_gap` |
+| A viewer never causes a keyframe request. | viewer protocol | **`keyframe_request`** |
+| A node keeps its memory budget and does not exit. | simulator | `memory_budget`, `node_crash` |
+
+**`empty_history`** rejects a run in which nothing happened. One node fault should also cause no gap and no picture
+older than 1.5 s. Overload may cause both, and a history does not show it, so the checker prints these as figures for a
+camera group with ample links.
+
+A history cannot show the other promises. Their tests were not written independently.
+
+| promise | tests |
+| --- | --- |
+| Both copies are synced before the acknowledgement; a power loss loses none. | `early_acknowledgement` in the deterministic simulation, `TestAcknowledgedFramesSurvivePowerLoss` |
+| One-way and partial partitions; full, stalled and corrupt disks; drains. | `internal/sim/deterministic`, `internal/store`, `test/faults` |
+| A stolen camera gives up no footage; rotation keeps its backlog. | `TestDeviceLifecycle`, `TestRecoveredCameraUploadsItsStolenTimeOnlyAfterApproval` |
+| Roles, audit log, retention, holds, signed exports, installation. | `test/api`, `internal/audit`, `internal/recording`, `test/deployment` |
+| The browser's mark and pictures. | `test/browser` |
+
+## Scenarios
+
+Each lasts 40 s, has about 200 cameras at scale 1, 3 to 5 nodes, either landing, and all ten event types. It has one
+kill, one pause and one partition, and one or two of: overlapping faults of two nodes, a restart of the whole cluster,
+and a node that fails repeatedly. At most one node loses its data, by an empty disk, an old disk or a permanent kill.
+Most camera events, revocations, joins and replays fall within 0.7 s of the start or end of a node fault.
+
+## Findings
+
+1. **A partitioned node hid saved footage** (8 of the first 12 seeds). A node that was cut off, or had just resumed,
+   answered a replay at once with an `unavailable` gap, and the client accepted it although every other node had the
+   frames. The simulator's checker does not examine the completeness of replays during a run. Refusing such requests
+   would stop a sole survivor from serving what it has. Instead the node waits 2 s, in which it reconnects or the
+   client's request to a second node wins. The Go client now also continues an interrupted replay on another node,
+   and exports from a ready one. Tests: `TestReplayContinuesOnAnotherNodeWithoutDuplicates`,
+   `TestExportAvoidsANodeThatIsNotReady` and two in `internal/recording/replay_test.go`.
+2. **A slow first handshake gave a backlog wrong capture times** (6 of 12 seeds, by up to 5 s). The agent took the
+   middle of the round trip as the time of the owner's reading, although the round trip included an outage or the
+   owner's wait before it admits a clone. An 8 s outage gave an error of 4 s in a unit test. The agent now repeats a
+   first handshake that took over 1.5 s, up to three times. Test:
+   `TestOutageDuringTheFirstHandshakeDoesNotShiftCaptureTimes`.
+3. **Backfill starved on a CPU-starved host** (3 of 12 seeds, at a load average of 80 on 8 cores). Some cameras uploaded
+   nothing for 100 s. The histories and the code suggested the overload shedder, whose level fell 25 times more
+   slowly than it rose and always held the same cameras. It now falls faster and rotates them.
+4. **A test had been made easier.** `TestSingleFaultKeepsEveryViewerLiveWithNoGap` had been moved from a load balancer
+   to direct landing after it failed on 2 of 420 runs. That is not as strict. It now runs both with the same limits.
+   The tail itself remains: behind a balancer that keeps a failed node in its draw, a picture can pass 1.5 s. It is
+   then marked degraded.
+
+One check was wrong at first. `keyframe_request` rejected every such line, but an agent that an acknowledgement shows to
+be behind asks for a keyframe by itself. It now rejects a request only if no frame was late.
