@@ -52,8 +52,11 @@ over the nodes concentrate the paths, so this is harsher than `node-faults`. Cou
 We expected the hint to cut the tail most. It did nothing for pauses and harmed partitions, where the cut-off node
 sent hints too. It is in commit e82725d and was removed in a362fd9.
 
+## Detection
+
+A peer was suspected 300-350 ms after its last echo, and now is after 250-300 ms. The 50 ms are computed, not measured.
+
 ## Not tried
 
 - Keeping the session, and its partly received frames, when only the replica changes.
 - Probing several source ports of a silent path at once.
-- Suspicion after five missed heartbeats instead of six, which would gain up to 50 ms and cause more false suspicions.

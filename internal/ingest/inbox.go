@@ -9,7 +9,7 @@ import (
 
 // maxInboxBytes limits the relayed datagrams that wait for one shard. More are dropped, and bond
 // repairs the loss. Events are limited by the frames that ownership holds.
-const maxInboxBytes = 2 << 20
+const maxInboxBytes = 4 << 20
 
 type eventKind uint8
 

@@ -11,8 +11,8 @@ const (
 	shedWindow = 100 * time.Millisecond
 	// The level rises while the mean queue delay of two windows in a row is above overloadDelay, so
 	// that a single pause sheds nothing. It falls while the delay is below recoveryDelay.
-	overloadDelay = 50 * time.Millisecond
-	recoveryDelay = 30 * time.Millisecond
+	overloadDelay = 100 * time.Millisecond
+	recoveryDelay = 70 * time.Millisecond
 	// Below idleDelay the level falls by idleShedLevelFall per window instead of 1.
 	idleDelay         = 8 * time.Millisecond
 	idleShedLevelFall = 4
@@ -22,7 +22,7 @@ const (
 	maxShedLevel           = backfillLevels + 100
 	backfillRotationPeriod = 20 * time.Second
 	// shedLevelRise is added per window for each overloadDelay of delay, up to maxShedLevelRise.
-	shedLevelRise    = 5
+	shedLevelRise    = 8
 	maxShedLevelRise = 25
 )
 

@@ -13,7 +13,7 @@ import (
 // does not suspect its peers when it resumes.
 const (
 	lateAfterTicks    = 2
-	suspectAfterTicks = 6
+	suspectAfterTicks = 5
 	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
 	// backoff would delay recovery from a partition by as long as the partition lasted.
 	reconnectAfterTicks = 40
