@@ -75,6 +75,8 @@ Most camera events, revocations, joins and replays fall within 0.7 s of the star
    to direct landing after it failed on 2 of 420 runs. That is not as strict. It now runs both with the same limits.
    The tail itself remains: behind a balancer that keeps a failed node in its draw, a picture can pass 1.5 s. It is
    then marked degraded.
-
-One check was wrong at first. `keyframe_request` rejected every such line, but an agent that an acknowledgement shows to
-be behind asks for a keyframe by itself. It now rejects a request only if no frame was late.
+5. **The simulator over-counted keyframe requests.** It took an agent's own request, made on reading an
+   acknowledgement, for one from the cluster. The simulator was corrected.
+6. **A slow first heartbeat could shift cluster time.** A node counted a peer's wall clock after one round trip of any
+   length, with an error of up to that length. This was found by reading the code after finding 2, and was not seen in
+   a run. A peer now counts only once its offset is known to 200 ms. Test: `TestPeerClockIsPreciseOnlyAfterAFastRoundTrip`.

@@ -11,8 +11,6 @@ const (
 	maxLivePictureAge = 1500 * time.Millisecond
 	// maxStallDuration is well above every documented failover time.
 	maxStallDuration = 5 * time.Second
-	// maxUndelayedAckTime covers one commit interval of 500 ms and a round trip.
-	maxUndelayedAckTime = 800 * time.Millisecond
 )
 
 func checkDeliveryOrder(h *History, report reportFunc) {
@@ -137,18 +135,10 @@ func (d *device) measureTimelyUpload(start, end time.Duration) time.Duration {
 	return longest
 }
 
-// checkNoKeyframeRequests finds requests that no delay explains. A datagram that shows the agent that
-// it is behind makes it ask for a keyframe by itself, which is allowed.
 func checkNoKeyframeRequests(h *History, report reportFunc) {
 	for d := range h.iterateDevices {
 		for _, requestedAt := range d.keyframeRequests {
-			isLate := func(f *frame) bool {
-				wasPending := f.capturedAt <= requestedAt && f.ackedAt > requestedAt-maxStallDuration
-				return wasPending && f.ackedAt-f.capturedAt > maxUndelayedAckTime
-			}
-			if !slices.ContainsFunc(d.frames, isLate) {
-				report("the cluster caused a keyframe request at %v to %v, which was not behind", requestedAt, d)
-			}
+			report("%v received a keyframe request at %v that no live gap explains", d, requestedAt)
 		}
 	}
 }

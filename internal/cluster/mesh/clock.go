@@ -12,6 +12,9 @@ import (
 // at most 500 ppm.
 const maxDriftDivisor = 1000
 
+// maxPeerClockError is the error bound above which a peer's clock does not count toward cluster time.
+const maxPeerClockError = 200 * time.Millisecond
+
 // wallOffset is Unix time minus one process's monotonic time.
 type wallOffset = time.Duration
 
@@ -20,21 +23,26 @@ func readWallOffset() wallOffset { return wallOffset(time.Now().UnixNano() - int
 // peerClock relates a peer process's clocks to this process's monotonic clock. It is immutable.
 type peerClock struct {
 	process ProcessID
-	// leastOffset is a lower bound on the local monotonic time minus the peer's.
-	leastOffset time.Duration
-	wallOffset  wallOffset
-	sampledAt   media.Instant
+	// leastOffset and greatestOffset bound the local monotonic time minus the peer's.
+	leastOffset, greatestOffset time.Duration
+	wallOffset                  wallOffset
+	sampledAt                   media.Instant
 }
 
 // addSample returns c, which may be nil, updated with a completed round trip. The echoed heartbeat
-// was sent before the peer received it, which bounds the offset from below.
+// was sent before the peer received it, which bounds the offset from below. This one was sent before
+// now, which bounds it from above.
 func (c *peerClock) addSample(now media.Instant, process ProcessID, received heartbeat) *peerClock {
-	offset := received.EchoSentAt.Sub(received.EchoReceivedAt)
+	least, greatest := received.EchoSentAt.Sub(received.EchoReceivedAt), now.Sub(received.SentAt)
 	if c != nil {
-		offset = max(offset, c.leastOffset-now.Sub(c.sampledAt)/maxDriftDivisor)
+		drift := now.Sub(c.sampledAt) / maxDriftDivisor
+		least, greatest = max(least, c.leastOffset-drift), min(greatest, c.greatestOffset+drift)
 	}
-	return &peerClock{process: process, leastOffset: offset, wallOffset: received.WallOffset - offset, sampledAt: now}
+	return &peerClock{process: process, leastOffset: least, greatestOffset: greatest, wallOffset: received.WallOffset - least, sampledAt: now}
 }
+
+// isPrecise is false while every round trip so far was slow, as when a node is paused at its start.
+func (c *peerClock) isPrecise() bool { return c.greatestOffset-c.leastOffset <= maxPeerClockError }
 
 // EarliestLocal returns a lower bound, on this process's clock, for an instant on the clock of
 // member. It returns false before the first round trip with member, and once its node has restarted.
@@ -61,7 +69,7 @@ func (m *Mesh) updateClock() {
 	peers := *m.peers.Load()
 	offsets := []wallOffset{readWallOffset()}
 	for _, p := range peers {
-		if clock := p.clock.Load(); clock != nil && p.getState().Reachable {
+		if clock := p.clock.Load(); clock != nil && clock.isPrecise() && p.getState().Reachable {
 			offsets = append(offsets, clock.wallOffset)
 		}
 	}
