@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wait"
 )
 
 const requestTimeout = 3 * time.Second
@@ -15,7 +16,7 @@ const requestTimeout = 3 * time.Second
 // queueRequest runs under s.mutex.
 func (s *Service) queueRequest(request *coordinator.Request) {
 	s.queuedRequests = append(s.queuedRequests, request)
-	s.wakeRun()
+	wait.Notify(s.wakeup)
 }
 
 func (s *Service) executeRequest(ctx context.Context, request *coordinator.Request) {

@@ -9,6 +9,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/wait"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...me
 		s.coordinator.SubmitEdit(media.Now(), camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
 	}
 	s.mutex.Unlock()
-	s.wakeRun()
+	wait.Notify(s.wakeup)
 
 	var unsealed []media.CameraID
 	var firstErr error

@@ -17,6 +17,7 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -120,14 +121,7 @@ func (s *Service) runTick() []*coordinator.Request {
 
 func (s *Service) invalidateView() {
 	s.isViewStale.Store(true)
-	s.wakeRun()
-}
-
-func (s *Service) wakeRun() {
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	wait.Notify(s.wakeup)
 }
 
 func (s *Service) publishRecord(camera media.CameraID, committed *Record) {

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// maxCutOffWait is how long a node that is cut off withholds an incomplete answer. A node that has
+	// maxPartitionWait is how long a node that is partitioned withholds an incomplete answer. A node that has
 	// just resumed or started reconnects in that time, and clients ask a second node well within it. A
 	// sole survivor then serves what it has.
-	maxCutOffWait      = 2 * time.Second
-	cutOffPollInterval = 100 * time.Millisecond
+	maxPartitionWait      = 2 * time.Second
+	partitionPollInterval = 100 * time.Millisecond
 )
 
 // coverage is what the cluster holds of one camera at one moment.
@@ -28,9 +28,9 @@ type coverage struct {
 	unavailable store.SpanSet
 	// isComplete is set when every acknowledged frame is in readable or unavailable.
 	isComplete bool
-	// isCutOff is set when the coverage is incomplete and another node may well have a better one.
-	isCutOff bool
-	expiry   store.Expiry
+	// isPartitioned is set when the coverage is incomplete and another node may well have a better one.
+	isPartitioned bool
+	expiry        store.Expiry
 	// deletedBefore is the end of the newest footage that any node has deleted.
 	deletedBefore media.Timestamp
 	backlog       Backlog
@@ -64,23 +64,17 @@ func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*co
 	c.isComplete = isAnswerComplete(requiredCount, len(responses), caughtUpCount)
 	isMissingOnlyHere := func(node mesh.NodeID) bool {
 		_, hasAnswered := responses[node]
-		return !hasAnswered && s.isReachedByPeer(node)
+		return !hasAnswered && mesh.IsReachedByPeer(s.config.Mesh.Peers(), node)
 	}
-	c.isCutOff = !c.isComplete && (2*len(responses) <= requiredCount || slices.ContainsFunc(nodes, isMissingOnlyHere))
+	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || slices.ContainsFunc(nodes, isMissingOnlyHere))
 	return c, ctx.Err()
 }
 
-func (s *Service) isReachedByPeer(node mesh.NodeID) bool {
-	return slices.ContainsFunc(s.config.Mesh.Peers(), func(peer mesh.PeerState) bool {
-		return peer.Reachable && slices.Contains(peer.Reaches, node)
-	})
-}
-
-// waitForCoverage is fetchCoverage, repeated for up to maxCutOffWait while this node is cut off.
+// waitForCoverage is fetchCoverage, repeated for up to maxPartitionWait while this node is partitioned.
 func (s *Service) waitForCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
 	c, err := s.fetchCoverage(ctx, camera)
-	for start := time.Now(); err == nil && c.isCutOff && time.Since(start) < maxCutOffWait; {
-		time.Sleep(cutOffPollInterval)
+	for start := time.Now(); err == nil && c.isPartitioned && time.Since(start) < maxPartitionWait; {
+		time.Sleep(partitionPollInterval)
 		c, err = s.fetchCoverage(ctx, camera)
 	}
 	return c, err

@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -140,7 +141,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 	}
 	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
 		next := request.Sequences.Start
-		holders := r.coverage.listHolders(media.SequenceRange{Start: next, End: next + 1})
+		holders := r.coverage.listHolders(next.ToRange())
 		if len(holders) == 0 {
 			r.skipUnavailable(span, &request)
 			continue
@@ -152,10 +153,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 		if retryCount == maxReadRetries {
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(firstRetryPause << retryCount):
-		}
+		_ = wait.Sleep(ctx, firstRetryPause<<retryCount) // refreshCoverage reports the end of ctx
 		retryCount++
 		if err = r.refreshCoverage(ctx); err != nil {
 			return err
@@ -164,11 +162,11 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 	return nil
 }
 
-// refreshCoverage fails if this node has been cut off since the replay began, so that the client
+// refreshCoverage fails if this node has been partitioned since the replay began, so that the client
 // continues on another node and does not take the rest for a gap.
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
-	wasCutOff := r.coverage.isCutOff
-	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err == nil && r.coverage.isCutOff && !wasCutOff {
+	wasPartitioned := r.coverage.isPartitioned
+	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned && !wasPartitioned {
 		return fmt.Errorf("%w: this node lost contact with the holders", ErrUnavailable)
 	}
 	return err

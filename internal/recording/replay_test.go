@@ -129,19 +129,19 @@ func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
 	require.Equal(t, []State{StateSaved, StateNotUploaded}, c.listStates(1, times))
 }
 
-func TestCutOffNodeWithholdsAnIncompleteAnswer(t *testing.T) {
+func TestPartitionedNodeWithholdsAnIncompleteAnswer(t *testing.T) {
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
 	c.stopNode(0)
 	c.stopNode(1)
-	ctx, cancel := context.WithTimeout(t.Context(), maxCutOffWait/2)
+	ctx, cancel := context.WithTimeout(t.Context(), maxPartitionWait/2)
 	defer cancel()
 	_, err := c.nodes[2].Timeline(ctx, 1, stream.Times(0, 45))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
 
-func TestReplayFailsWhenItsNodeIsCutOffMidway(t *testing.T) {
+func TestReplayFailsWhenItsNodeIsPartitionedMidway(t *testing.T) {
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)

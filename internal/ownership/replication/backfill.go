@@ -40,7 +40,7 @@ func (r *Replicator) storeBackfill(s *stream, accepted media.Sequence) {
 		return
 	}
 	for _, lost := range s.backfill[:index] {
-		r.dropFrames(s, newSingleRange(lost.Sequence))
+		r.dropFrames(s, lost.Sequence.ToRange())
 	}
 	r.storeOnOwner(s, s.backfill[index])
 	r.releaseBackfill(s, index+1)

@@ -94,7 +94,7 @@ func (p *testProcess) EarliestLocal(_ mesh.Member, instant media.Instant) (media
 
 func (p *testProcess) Append(frame media.Frame, epoch media.Epoch) error {
 	if p.appendErr == nil {
-		p.appended = append(p.appended, store.Commit{Camera: frame.Camera, Epoch: epoch, Range: newSingleRange(frame.Sequence)})
+		p.appended = append(p.appended, store.Commit{Camera: frame.Camera, Epoch: epoch, Range: frame.Sequence.ToRange()})
 	}
 	return p.appendErr
 }

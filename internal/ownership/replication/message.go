@@ -141,7 +141,3 @@ func parseMessage(data []byte) (m message, rest []byte, err error) {
 	}
 	return m, rest, err
 }
-
-func newSingleRange(sequence media.Sequence) media.SequenceRange {
-	return media.SequenceRange{Start: sequence, End: sequence + 1}
-}

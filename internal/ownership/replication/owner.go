@@ -174,6 +174,6 @@ func (r *Replicator) releaseAccepted(now media.Instant, s *stream, last media.Se
 func (r *Replicator) storeOnOwner(s *stream, frame media.Frame) {
 	r.statistics.AcceptedFrames++
 	if r.config.Store.Append(frame, s.record.Epoch) != nil {
-		r.dropFrames(s, newSingleRange(frame.Sequence))
+		r.dropFrames(s, frame.Sequence.ToRange())
 	}
 }

@@ -41,16 +41,16 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 
 // acceptFrame accepts frame even if the store refuses it, so that live video goes on with a full disk.
 func (r *Replicator) acceptFrame(s *stream, answer messageType, frame media.Frame) {
-	r.sendMessage(s, &message{kind: answer, sequences: newSingleRange(frame.Sequence)})
+	r.sendMessage(s, &message{kind: answer, sequences: frame.Sequence.ToRange()})
 	if r.config.Store.Append(frame, s.record.Epoch) != nil {
-		r.sendMessage(s, &message{kind: typeDropped, sequences: newSingleRange(frame.Sequence)})
+		r.sendMessage(s, &message{kind: typeDropped, sequences: frame.Sequence.ToRange()})
 	}
 }
 
 func (r *Replicator) answerProbe(s *stream, probe *message) {
 	s.isLinked, s.lastAccepted = true, max(s.lastAccepted, probe.lastAccepted)
 	if probe.previous != 0 && probe.previous <= s.lastTransferred {
-		r.sendMessage(s, &message{kind: typeLiveAccepted, sequences: newSingleRange(s.lastTransferred)})
+		r.sendMessage(s, &message{kind: typeLiveAccepted, sequences: s.lastTransferred.ToRange()})
 	} else {
 		r.sendMessage(s, &message{kind: typeResume, attempt: probe.attempt, previous: s.lastTransferred})
 	}

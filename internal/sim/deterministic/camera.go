@@ -75,9 +75,9 @@ func (c *camera) newPayload(a *agent, isKeyframe bool) []byte {
 	return payload
 }
 
-// excuseCaptures stops requiring the frames captured since the given time to reach the recording.
+// exemptCaptures stops requiring the frames captured since the given time to reach the recording.
 // Those that were acknowledged are still required.
-func (c *camera) excuseCaptures(since media.Instant) {
+func (c *camera) exemptCaptures(since media.Instant) {
 	for index := len(c.captures) - 1; index >= 0 && c.captures[index].at >= since; index-- {
 		c.captures[index].isRequired = false
 	}

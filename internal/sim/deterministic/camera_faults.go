@@ -11,7 +11,7 @@ const spoolSyncWindow = time.Second
 
 func (c *camera) killAgent(isPowerLoss bool) (restart func()) {
 	if isPowerLoss {
-		c.excuseCaptures(c.sim.now.Add(-spoolSyncWindow))
+		c.exemptCaptures(c.sim.now.Add(-spoolSyncWindow))
 	}
 	c.agent.killRun(isPowerLoss)
 	return c.agent.startRun
@@ -25,7 +25,7 @@ func (c *camera) rollBackSpool() func() {
 	}
 	return func() {
 		c.agent.killRun(true)
-		c.excuseCaptures(0)
+		c.exemptCaptures(0)
 		c.agent.fileSystem = replacement
 		c.agent.startRun()
 	}

@@ -76,7 +76,7 @@ func (v *viewer) checkItem(item *fanout.Item) {
 	case sequence <= v.position.Sequence:
 		s.reportViolation("order", "camera %d: sequence %#x follows %#x", c.id, sequence, v.position.Sequence)
 	case item.Epoch < v.position.Epoch:
-		s.reportViolation("epoch_conflict", "camera %d: viewer got epoch %d after %d", c.id, item.Epoch, v.position.Epoch)
+		s.reportViolation("epoch_conflict", "camera %d: viewer received epoch %d after %d", c.id, item.Epoch, v.position.Epoch)
 	case v.position.Sequence != 0 && item.Gap != missing && item.Gap.Len()+missing.Len() > 0:
 		s.reportViolation("unreported_gap", "camera %d: gap is %v, expected %v", c.id, item.Gap, missing)
 	case missing.Len() > 0 && !item.Frame.IsKeyframe():

@@ -94,16 +94,16 @@ func (s *Simulation) runFor(duration time.Duration) {
 	}
 }
 
-// runUntil advances the simulation until getObstacle returns nil. If timeout passes first, the last
-// obstacle becomes a liveness violation.
-func (s *Simulation) runUntil(timeout time.Duration, getObstacle func() error) {
+// runUntil advances the simulation until checkCondition returns nil. If timeout passes first, the last
+// error becomes a liveness violation.
+func (s *Simulation) runUntil(timeout time.Duration, checkCondition func() error) {
 	for deadline := s.now.Add(timeout); s.err == nil; s.runFor(50 * time.Millisecond) {
-		obstacle := getObstacle()
-		if obstacle == nil {
+		err := checkCondition()
+		if err == nil {
 			return
 		}
 		if s.now >= deadline {
-			s.reportViolation("liveness", "after %v: %v", timeout, obstacle)
+			s.reportViolation("liveness", "after %v: %v", timeout, err)
 		}
 	}
 }
