@@ -162,11 +162,14 @@ func (r *replay) readSpan(ctx context.Context, span store.Span) error {
 	return nil
 }
 
-// refreshCoverage fails if this node has been partitioned since the replay began, so that the client
-// continues on another node and does not take the rest for a gap.
+// refreshCoverage fails if a partition has begun since the replay did and outlasts maxPartitionWait, so
+// that the client continues on another node and does not take the rest for a gap.
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
-	wasPartitioned := r.coverage.isPartitioned
-	if r.coverage, err = r.service.fetchCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned && !wasPartitioned {
+	if r.coverage.isPartitioned {
+		r.coverage, err = r.service.fetchCoverage(ctx, r.camera)
+		return err
+	}
+	if r.coverage, err = r.service.waitForCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned {
 		return fmt.Errorf("%w: this node lost contact with the holders", ErrUnavailable)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -154,6 +155,24 @@ func TestReplayFailsWhenItsNodeIsPartitionedMidway(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, lastError, ErrUnavailable)
+}
+
+func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
+	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var lastError error
+	for item, err := range c.nodes[2].Replay(ctx, 1, stream.Times(0, 45)) {
+		require.Nil(t, item.Gap)
+		if lastError = err; c.nodes[0].stop != nil {
+			c.stopNode(0)
+			c.stopNode(1)
+			time.AfterFunc(maxPartitionWait/2, cancel)
+		}
+	}
+	require.ErrorIs(t, lastError, context.Canceled)
 }
 
 func TestPositionsAreMergedAcrossNodes(t *testing.T) {
