@@ -57,4 +57,4 @@ Each arrival is repeated in five acks, acks rotate over paths, and a gap is acke
 | 120 | 8 | 98.38 (1,248) | 99.48 (938) | 99.54 (729) | 1.111 |
 
 On three-modems the p99 was 325, 329 and 335 ms at 10, 30 and 50 ms. Watched cameras use 30 ms. Unwatched ones use 120 ms,
-since nobody sees their 0.2 point. The design had budgeted 75 acks a second.
+since nobody sees their 0.2 point. The first estimate had budgeted 75 acks a second.

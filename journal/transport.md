@@ -3,7 +3,7 @@
 ## Problem
 
 Two or three modems swing between 0.2 and 3 Mbit/s under a 1.5 Mbit/s stream. Their queues hold up to 6 s and cannot be
-seen, and 1% of packets are lost in bursts that say nothing about congestion. In the design prototype's measurements,
+seen, and 1% of packets are lost in bursts that say nothing about congestion. In an early prototype's measurements,
 SRT with SRTLA put 67-98% of frames on time on such links, at a constant 1.25 s of delay.
 
 All figures in the `transport*` entries are from `bondlab`, in virtual time, unless marked as real sockets. Each table was
