@@ -54,6 +54,23 @@ kill, one pause and one partition, and one or two of: overlapping faults of two 
 and a node that fails repeatedly. At most one node loses its data, by an empty disk, an old disk or a permanent kill.
 Most camera events, revocations, joins and replays fall within 0.7 s of the start or end of a node fault.
 
+## Runs
+
+These ran at scale 0.1 on 8 shared cores at a load average of 40 to 85. The simulator lagged by seconds in many, so
+they say nothing about timing.
+
+| seeds | code | passed |
+| --- | --- | --- |
+| 1-12 | before the fixes below | 0 of 12 |
+| 1-12 | with the fixes for findings 1 and 2 | 8 of 12 |
+| 13-24 | with all fixes | 12 of 12 |
+
+All four failures in the second row had over 3 s of simulator lag. Each had a replay that failed or was incomplete: in seed 1
+no node had finished restarting, in seed 7 the two live nodes suspected each other, and in seeds 2 and 10 a second
+node failed soon after a disk was lost. Seed 1 also did not finish its backfill in 120 s. The checker counts a node as
+faulty for only 3 s after its restart, and a history names no lost disk, so it can demand a replay that the documents
+do not promise. That limit was left as it is.
+
 ## Findings
 
 1. **A partitioned node hid saved footage** (8 of the first 12 seeds). A node that was cut off, or had just resumed,
