@@ -76,12 +76,14 @@ func (r *replay) run(ctx context.Context) (err error) {
 		return err
 	}
 	r.gaps = slices.DeleteFunc(r.gaps, func(interval Interval) bool { return interval.State == StateSaved })
+	var previous store.Span
 	for _, span := range r.coverage.readable {
 		if span.Time.Overlaps(r.times) && !r.isStopped {
-			if err := r.readSpan(ctx, span); err != nil {
+			if err := r.seekAndReadSpan(ctx, previous, span); err != nil {
 				return err
 			}
 		}
+		previous = span
 	}
 	r.yieldGapsBefore(r.times.End)
 	return nil
@@ -123,11 +125,26 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 	return store.SeekPoint{Sequence: max(point.Sequence, span.Sequences.Start), IsKeyframe: point.IsKeyframe && span.Video.End > r.times.Start}, nil
 }
 
-func (r *replay) readSpan(ctx context.Context, span store.Span) error {
+// seekAndReadSpan reads span from its seek point. A new incarnation can begin within a GOP, and the
+// keyframe is then in the previous span.
+func (r *replay) seekAndReadSpan(ctx context.Context, previous, span store.Span) error {
 	start, err := r.findStart(ctx, span)
 	if err != nil {
 		return err
 	}
+	continuesPrevious := span.Sequences.Start.Counter() == 0 && span.Time.Start.Sub(previous.Time.End).Abs() <= store.MaxFrameInterval
+	if !start.IsKeyframe && continuesPrevious && previous.Time.End <= r.times.Start && span.Video.Contains(r.times.Start-1) {
+		if point, _ := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, previous.Sequences, previous.Time.End}); point.IsKeyframe {
+			if err := r.readSpan(ctx, previous, point); err != nil {
+				return err
+			}
+			start = store.SeekPoint{Sequence: span.Sequences.Start, IsKeyframe: true}
+		}
+	}
+	return r.readSpan(ctx, span, start)
+}
+
+func (r *replay) readSpan(ctx context.Context, span store.Span, start store.SeekPoint) (err error) {
 	r.position = max(span.Time.Start, r.times.Start)
 	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
 	visit := func(frame media.Frame) bool {

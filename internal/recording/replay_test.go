@@ -33,6 +33,21 @@ func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
 	require.Empty(t, gaps)
 }
 
+func TestReplayFindsTheKeyframeInThePreviousIncarnation(t *testing.T) {
+	c := startCluster(t, 2, Config{})
+	stream := storetest.NewStream(1)
+	frames := stream.Frames(0, 30)
+	for index := range frames[13:] {
+		frames[13+index].Sequence = media.NewSequence(frames[0].Sequence.Incarnation()+1, uint32(index))
+	}
+	c.storeFrames(frames, 0, 1)
+	for start, keyframe := range map[int]int{12: 10, 17: 10, 22: 20} {
+		replayed, gaps := c.collectReplay(0, stream.Times(start, 25))
+		require.Equal(t, frames[keyframe:25], replayed, "start %d", start)
+		require.Empty(t, gaps)
+	}
+}
+
 func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
 	c := startCluster(t, 2, Config{})
 	stream := storetest.NewStream(1)
