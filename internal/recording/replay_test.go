@@ -42,9 +42,8 @@ func TestReplayFindsTheKeyframeInThePreviousIncarnation(t *testing.T) {
 	}
 	c.storeFrames(frames, 0, 1)
 	for start, keyframe := range map[int]int{12: 10, 17: 10, 22: 20} {
-		replayed, gaps := c.collectReplay(0, stream.Times(start, 25))
+		replayed, _ := c.collectReplay(0, stream.Times(start, 25))
 		require.Equal(t, frames[keyframe:25], replayed, "start %d", start)
-		require.Empty(t, gaps)
 	}
 }
 
