@@ -1,7 +1,11 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test lint test-go test-browser dist release-check
+# The tests of these packages start whole clusters.
+CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluster ./test/...
+UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+
+.PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
 build:
 	CGO_ENABLED=0 go build -o bin/fieldcam ./cmd/fieldcam
@@ -13,12 +17,21 @@ lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
 	npm run lint
 	npm run typecheck
 
-# Packages run one at a time, because several of them start whole clusters. The deterministic
-# simulation runs again without the race detector, with hundreds of seeds.
-test-go:
+test-go: test-unit test-simulation test-cluster
+
+test-unit:
 	.ci/install-packages
-	go test -race -p 1 ./...
-	go test ./internal/sim/deterministic
+	go test -race $(UNIT_PACKAGES)
+
+# Each of these simulations has one goroutine, so the race detector would only slow it down.
+test-simulation:
+	go test ./internal/sim/bondlab ./internal/sim/deterministic
+
+# One package runs at a time. Results are not cached, because the cache does not track the sources
+# of the fieldcam binary that the tests start.
+test-cluster:
+	.ci/install-packages
+	go test -race -p 1 -count 1 $(CLUSTER_PACKAGES)
 
 test-browser: node_modules/.package-lock.json
 	npm test

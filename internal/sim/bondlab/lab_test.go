@@ -1,3 +1,7 @@
+//go:build !race
+
+// A lab run has one goroutine, so the race detector would only slow these tests down.
+
 package bondlab
 
 import (

@@ -5,9 +5,12 @@ import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 const REPOSITORY_ROOT = new URL("../../..", import.meta.url);
+// The Go tests build into the same directory. `go build` does not link a binary that is up to date.
+const BINARY_DIRECTORY = fileURLToPath(new URL("bin/test/", REPOSITORY_ROOT));
 
 export const runCommand = promisify(execFile);
 
@@ -20,9 +23,9 @@ export class Cluster {
   static async start() {
     const cluster = new Cluster();
     cluster.directory = await mkdtemp(join(tmpdir(), "fieldcam-browser-"));
-    cluster.binary = join(cluster.directory, "fieldcam");
-    await runCommand("go", ["build", "-o", cluster.directory, "./cmd/fieldcam", "./test/browser/testcluster"], { cwd: REPOSITORY_ROOT });
-    cluster.#child = spawn(join(cluster.directory, "testcluster"), [cluster.binary, cluster.directory], { stdio: ["pipe", "pipe", "inherit"] });
+    cluster.binary = join(BINARY_DIRECTORY, "fieldcam");
+    await runCommand("go", ["build", "-buildvcs=false", "-o", BINARY_DIRECTORY, "./cmd/fieldcam", "./test/browser/testcluster"], { cwd: REPOSITORY_ROOT });
+    cluster.#child = spawn(join(BINARY_DIRECTORY, "testcluster"), [cluster.binary, cluster.directory], { stdio: ["pipe", "pipe", "inherit"] });
     cluster.#lines = createInterface({ input: cluster.#child.stdout })[Symbol.asyncIterator]();
     return Object.assign(cluster, await cluster.callMethod("getAccess"));
   }
