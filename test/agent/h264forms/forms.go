@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 )
 
@@ -90,8 +91,14 @@ func (f Form) Generate(ctx context.Context, directory string) (string, error) {
 	return path, os.WriteFile(path, clip, 0o600)
 }
 
+// ffmpegSemaphore allows one ffmpeg process for each CPU, so that concurrent tests do not starve the
+// nodes under test.
+var ffmpegSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0))
+
 // RunFFmpeg returns ffmpeg's standard output. Any error that ffmpeg logs is a failure.
 func RunFFmpeg(ctx context.Context, arguments ...string) ([]byte, error) {
+	ffmpegSemaphore <- struct{}{}
+	defer func() { <-ffmpegSemaphore }()
 	var log bytes.Buffer
 	command := exec.CommandContext(ctx, "ffmpeg", append([]string{"-nostdin", "-v", "error", "-y"}, arguments...)...)
 	command.Stderr = &log
