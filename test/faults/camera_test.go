@@ -64,6 +64,8 @@ type cameraState struct {
 	viewedCount  uint32
 	lastSequence media.Sequence
 	epoch        media.Epoch
+	// timeUncertainty bounds the error in the capture time of the newest frame that the viewer has.
+	timeUncertainty time.Duration
 }
 
 func (c *testCamera) updateState(update func(*cameraState)) {
@@ -141,5 +143,6 @@ func (c *testCamera) checkLiveFrame(t *testing.T, frame *client.LiveFrame) {
 		}
 		assert.GreaterOrEqual(t, frame.Epoch, s.epoch, "camera %d", c.id)
 		s.lastSequence, s.epoch, s.viewedCount = frame.Sequence, frame.Epoch, binary.BigEndian.Uint32(frame.Payload)+1
+		s.timeUncertainty = frame.TimeUncertainty
 	})
 }

@@ -3,6 +3,7 @@ package faults
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -11,12 +12,19 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+// maxTimeUncertainty is well below the failure detector's timeout, so that a revocation this long
+// after a partition still races the takeover.
+const maxTimeUncertainty = 50 * time.Millisecond
+
 func TestRecoveredCameraUploadsItsStolenTimeOnlyAfterApproval(t *testing.T) {
 	c := startTestCluster(t, 3, 1)
 	camera := c.cameras[0]
 	owner := c.getMemberIndexes(camera)[0]
+	c.waitUntil("the camera's clock is synchronized", func() bool { return camera.getState().timeUncertainty <= maxTimeUncertainty })
 	beforeRevocation := camera.getState().capturedCount - 1
 	require.NoError(t, c.Partition(owner))
+	// A frame precedes the revocation in cluster time only if it does so by more than the clock's error.
+	time.Sleep(maxTimeUncertainty)
 	require.NoError(t, c.Client().RevokeCameras(t.Context(), camera.id))
 	afterRevocation := camera.getState().capturedCount
 	require.NoError(t, c.Heal())
