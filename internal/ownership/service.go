@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,27 +204,4 @@ func (s *Service) Loads() map[mesh.NodeID]Load {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.coordinator.View().GetLoads()
-}
-
-// HandOver waits until no record names this process. The other nodes take its cameras once its
-// heartbeats carry Health.Stopping or the node table marks it as draining.
-func (s *Service) HandOver(ctx context.Context) error {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		s.mutex.Lock()
-		cameraCount, hasSuccessor := s.coordinator.GetStatistics().MemberCameras, s.coordinator.View().CanReplaceSelf()
-		s.mutex.Unlock()
-		if cameraCount == 0 {
-			return nil
-		}
-		if !hasSuccessor {
-			return fmt.Errorf("hand over %d cameras: %w", cameraCount, ErrNoSuccessor)
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("hand over %d cameras: %w", cameraCount, ctx.Err())
-		case <-ticker.C:
-		}
-	}
 }

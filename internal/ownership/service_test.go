@@ -1,7 +1,9 @@
 package ownership_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -72,6 +74,22 @@ func TestHandOverReturnsWhenNoRecordNamesTheProcess(t *testing.T) {
 			assert.Zero(t, c.nodes[1].Loads()[1])
 		})
 	}
+}
+
+func TestHandOverWaitsForABrieflyUnavailablePeer(t *testing.T) {
+	c := newTestCluster(t, 3, 3)
+	for camera := range media.CameraID(3) {
+		c.claimCamera(camera + 1)
+	}
+	c.setHealth(2, mesh.Health{DiskStalled: true})
+	c.waitUntil("node 2 has no camera", func() bool { return c.nodes[1].Loads()[2] == ownership.Load{} })
+	c.setHealth(1, mesh.Health{Stopping: true})
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, c.nodes[1].HandOver(ctx), context.DeadlineExceeded)
+
+	c.setHealth(2, mesh.Health{})
+	assert.NoError(t, c.nodes[1].HandOver(t.Context()))
 }
 
 func TestHandOverFailsAtOnceWithoutSuccessors(t *testing.T) {
