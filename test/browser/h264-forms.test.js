@@ -41,8 +41,9 @@ test("each H.264 form gives the same pictures as in ffmpeg, live and in replay",
   await page.getByLabel("Group").selectOption("agents");
   await Promise.all(page.workers().map((worker) => worker.evaluate(interceptDrawing)));
 
-  for (const { name, path, cameraId } of clips) {
+  for (const { name, path, cameraId, agent } of clips) {
     await t.test(name, async (formTest) => {
+      formTest.after(() => agent.kill());
       const expectedHashes = await hashReferencePictures(path);
       await page.getByRole("listbox").getByTitle(name, { exact: true }).click();
       const tile = new Tile(page, cameraId);
