@@ -3,7 +3,9 @@ GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
 # The tests of these packages start whole clusters.
 CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluster ./test/...
-UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES)),$(shell go list ./...))
+# Each of these simulations has one goroutine, so the race detector would only slow it down.
+SIMULATION_PACKAGES := ./internal/sim/bondlab ./internal/sim/deterministic
+UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 
 .PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
@@ -21,11 +23,10 @@ test-go: test-unit test-simulation test-cluster
 
 test-unit:
 	.ci/install-packages
-	go test -race $(UNIT_PACKAGES)
+	@go test -race $(UNIT_PACKAGES)
 
-# Each of these simulations has one goroutine, so the race detector would only slow it down.
 test-simulation:
-	go test ./internal/sim/bondlab ./internal/sim/deterministic
+	go test $(SIMULATION_PACKAGES)
 
 # One package runs at a time. Results are not cached, because the cache does not track the sources
 # of the fieldcam binary that the tests start.
