@@ -22,7 +22,7 @@ const (
 	maxShedLevel           = backfillLevels + 100
 	backfillRotationPeriod = 20 * time.Second
 	// shedLevelRise is added per window for each overloadDelay of delay, up to maxShedLevelRise.
-	shedLevelRise    = 8
+	shedLevelRise    = 6
 	maxShedLevelRise = 25
 )
 
