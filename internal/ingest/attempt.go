@@ -31,6 +31,20 @@ type attempt struct {
 	session *session
 }
 
+// waitPeriod is an unbroken period, within one epoch, in which Hellos have waited for a decision.
+type waitPeriod struct {
+	epoch      media.Epoch
+	start, end media.Instant
+}
+
+// extend starts a new period after an epoch change, or after a break such as a pause of this node.
+func (w *waitPeriod) extend(now media.Instant, epoch media.Epoch) {
+	if epoch != w.epoch || now.Sub(w.end) > restartTimeout {
+		w.epoch, w.start = epoch, now
+	}
+	w.end = now
+}
+
 func (c *camera) findAttempt(hello []byte) *attempt {
 	for _, a := range c.attempts {
 		if bytes.Equal(a.helloBody, hello[wire.HeaderSize:]) {
@@ -41,9 +55,7 @@ func (c *camera) findAttempt(hello []byte) *attempt {
 }
 
 func (c *camera) addAttempt(a *attempt) {
-	if len(c.attempts) == 0 {
-		c.attemptsSince = c.shard.now
-	} else if len(c.attempts) == maxAttempts {
+	if len(c.attempts) == maxAttempts {
 		c.attempts = slices.Delete(c.attempts, 0, 1)
 	}
 	c.attempts = append(c.attempts, a)
@@ -67,7 +79,11 @@ func (c *camera) advanceAttempts() media.Instant {
 // decideAttempt grants or refuses a, or leaves it waiting.
 func (c *camera) decideAttempt(a *attempt) {
 	owners, hello := c.shard.ownership, a.handshake.Hello
-	switch record, exists := owners.Lookup(c.id); {
+	record, exists := owners.Lookup(c.id)
+	if exists {
+		c.wait.extend(c.shard.now, record.Epoch)
+	}
+	switch {
 	case !exists:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})
 	case record.PublicKey != a.handshake.PublicKey:
@@ -86,7 +102,7 @@ func (c *camera) decideAttempt(a *attempt) {
 		if grant, err := owners.Admit(c.id, ownership.Request{PublicKey: a.handshake.PublicKey, Hello: hello}); err == nil {
 			c.grantAttempt(a, grant)
 		}
-	case c.session != nil && (c.session.hello.Spool != hello.Spool || c.lastContactAt.Sub(c.attemptsSince) > restartTimeout):
+	case c.isHeldAgainst(hello):
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }
@@ -95,16 +111,29 @@ func (c *camera) decideAttempt(a *attempt) {
 func (c *camera) mayReplaceSession(hello wire.Hello, record *ownership.Record) bool {
 	isEnrolled := hello.Spool == record.EnrolledSpool || record.EnrolledSpool == 0
 	silence := c.shard.now.Sub(c.lastContactAt)
+	// The silence may be this node's doing, so the enrolled agent gets time to return.
+	hasWaited := c.shard.now.Sub(c.wait.start) > connectedTimeout
 	switch {
 	case c.session == nil:
-		// After a failover, the agent that was connected gets time to return before a new one starts.
-		return isEnrolled || hello.Incarnation != 0 || c.shard.now.Sub(c.attemptsSince) > connectedTimeout
+		return isEnrolled || hello.Incarnation != 0 || hasWaited
 	case c.session.hello.Run == hello.Run:
 		return true
 	case c.session.hello.Spool == hello.Spool:
 		return silence > restartTimeout
 	default:
-		return isEnrolled || silence > connectedTimeout
+		return isEnrolled || silence > connectedTimeout && hasWaited
+	}
+}
+
+// isHeldAgainst reports whether the current session is active enough to refuse hello.
+func (c *camera) isHeldAgainst(hello wire.Hello) bool {
+	switch {
+	case c.session == nil:
+		return false
+	case c.session.hello.Spool == hello.Spool:
+		return c.lastContactAt.Sub(c.wait.start) > restartTimeout
+	default:
+		return c.shard.now.Sub(c.lastContactAt) <= connectedTimeout
 	}
 }
 

@@ -25,14 +25,14 @@ type camera struct {
 	shard    *shard
 	id       media.CameraID
 
-	helloLimit    *rate.Limiter
-	attempts      []*attempt
-	attemptsSince media.Instant
-	session       *session
-	sessionCount  uint64
-	nextPolicyAt  media.Instant
-	isConnected   bool
-	isShed        bool
+	helloLimit   *rate.Limiter
+	attempts     []*attempt
+	wait         waitPeriod
+	session      *session
+	sessionCount uint64
+	nextPolicyAt media.Instant
+	isConnected  bool
+	isShed       bool
 	// lastLive is the newest frame that any session submitted as live under lastLiveEpoch.
 	lastLive      media.Sequence
 	lastLiveEpoch media.Epoch

@@ -94,6 +94,21 @@ func TestEnrolledSpoolWinsOverClones(t *testing.T) {
 	}
 }
 
+func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
+	c := camera{shard: &shard{}, session: &session{hello: enrolledHello}}
+	isAdmittedAfter := func(duration, step time.Duration, epoch media.Epoch) bool {
+		for range duration / step {
+			c.shard.now = c.shard.now.Add(step)
+			c.wait.extend(c.shard.now, epoch)
+		}
+		return c.mayReplaceSession(wire.Hello{Spool: 8, Run: 2}, &ownership.Record{EnrolledSpool: enrolledSpool})
+	}
+	require.False(t, isAdmittedAfter(time.Second, minPollInterval, 1))
+	require.False(t, isAdmittedAfter(time.Minute, time.Minute, 1), "the node was paused")
+	require.True(t, isAdmittedAfter(2*connectedTimeout, minPollInterval, 1))
+	require.False(t, isAdmittedAfter(time.Second, minPollInterval, 2), "the epoch changed")
+}
+
 func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	f, stateDirectory := newFixture(t), t.TempDir()
 	NewDirectory(f.services[ownerIndex], t.TempDir())
