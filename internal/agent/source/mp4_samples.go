@@ -1,6 +1,7 @@
 package source
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -94,7 +95,12 @@ func (f *fragmentReader) readFragments(file io.ReadSeeker) error {
 			return handle.Expand()
 		case "moov", "mvex", "traf":
 			return handle.Expand()
-		case "trex", "tfhd", "tfdt", "trun":
+		case "trun":
+			if err := checkRunSampleCount(file, &handle.BoxInfo); err != nil {
+				return nil, err
+			}
+			fallthrough
+		case "trex", "tfhd", "tfdt":
 			box, _, err := handle.ReadPayload()
 			if err != nil {
 				return nil, err
@@ -104,6 +110,23 @@ func (f *fragmentReader) readFragments(file io.ReadSeeker) error {
 		return nil, nil
 	})
 	return err
+}
+
+// checkRunSampleCount limits a trun box. Its entries can take no bytes, so its size does not limit
+// how many of them go-mp4 allocates.
+func checkRunSampleCount(file io.ReadSeeker, box *mp4.BoxInfo) error {
+	const maxRunSampleCount = 1 << 18
+	if _, err := box.SeekToPayload(file); err != nil {
+		return err
+	}
+	var header struct{ VersionAndFlags, SampleCount uint32 }
+	if err := binary.Read(file, binary.BigEndian, &header); err != nil {
+		return err
+	}
+	if header.SampleCount > maxRunSampleCount {
+		return fmt.Errorf("the MP4 fragment at byte %d has %d samples, over the limit of %d", box.Offset, header.SampleCount, maxRunSampleCount)
+	}
+	return nil
 }
 
 func (f *fragmentReader) addBox(box mp4.IBox) error {
