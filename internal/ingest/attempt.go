@@ -115,7 +115,7 @@ func (c *camera) mayReplaceSession(hello wire.Hello, record *ownership.Record) b
 	hasWaited := c.shard.now.Sub(c.wait.start) > connectedTimeout
 	switch {
 	case c.session == nil:
-		return isEnrolled || hello.Incarnation != 0 || hasWaited
+		return isEnrolled || hasWaited
 	case c.session.hello.Run == hello.Run:
 		return true
 	case c.session.hello.Spool == hello.Spool:

@@ -83,6 +83,7 @@ func TestEnrolledSpoolWinsOverClones(t *testing.T) {
 		{"clone while the camera is connected", &session{hello: enrolledHello}, clone, 2 * time.Second, false},
 		{"clone while the camera is offline", &session{hello: enrolledHello}, clone, time.Minute, true},
 		{"clone just after a failover", nil, clone, 0, false},
+		{"displaced clone just after a failover", nil, wire.Hello{Spool: 8, Run: 2, Incarnation: 256}, 0, false},
 		{"camera just after a failover", nil, enrolledHello, 0, true},
 		{"camera while a clone is connected", &session{hello: clone}, enrolledHello, 0, true},
 		{"same run again", &session{hello: enrolledHello}, enrolledHello, 0, true},
