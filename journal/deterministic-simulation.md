@@ -60,3 +60,12 @@ first check that fired.
 
 The false confirmation was at first **not caught** by any of the 200 seeds: the announcement stopped the epoch a few
 milliseconds after the commit. A fault that loses announcements and stalls every watch during a key change closed that hole.
+
+## 100,000 seeds, and a real power cut
+
+At 56e9c41, 100,000 seeds passed in 376 s on 25 cores: 552 million steps, 785,730 faults, 863,547 epoch changes and
+50,278 revocations.
+
+The simulation assumes what `fdatasync` does. To check that, three nodes took 60 cameras on one 3-core virtual machine,
+whose power was cut after 25 s. An unsynced control file came back empty. All 41,650 acknowledged frames had two copies
+and replayed. The saved camera statuses came back empty too, and are now synced.
