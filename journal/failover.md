@@ -55,6 +55,7 @@ sent hints too. It is in commit e82725d and was removed in a362fd9.
 ## Detection
 
 A peer was suspected 300-350 ms after its last echo, and now is after 250-300 ms. The 50 ms are computed, not measured.
+With it, seeds 1001 and 1004 still miss the p99 on an idle machine, at 1,059 and 1,114 ms, so load is not the cause.
 
 ## Not tried
 

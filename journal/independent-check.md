@@ -54,7 +54,25 @@ kill, one pause and one partition, and one or two of: overlapping faults of two 
 and a node that fails repeatedly. At most one node loses its data, by an empty disk, an old disk or a permanent kill.
 Most camera events, revocations, joins and replays fall within 0.7 s of the start or end of a node fault.
 
-## Runs
+## Runs under load
+
+Six to eight at a time on a 32-core machine, with about 80 to 120 cameras each.
+
+| seeds | commit | passed | failures |
+| --- | --- | --- | --- |
+| 101-116 | 56e9c41, before findings 1 and 2 were fixed | 5 of 16 | Capture times, incomplete replays, and one node exit whose log was not kept. |
+| 101-116 | 805c4fe | 16 of 16 | |
+| 201-218 | 805c4fe, beside 36 fuzz tests | 13 of 18 | Four had wrong capture times, in invalid runs with 3.5-5 s of simulator lag, where agents follow the schedule's clock. One replay did not look for its keyframe in the previous incarnation: fixed in b40127a. |
+| 201-236 | 8091792 | 32 of 36 | Three admitted a clone just after a node resumed from a pause: fixed in 91e24f4. One restarted node found its port taken, probably by a concurrent run. |
+| 201-248 | 91e24f4 | 46 of 48 | A displaced clone got a session after a failover: fixed in 8d63a22. Seed 236 replayed 3 s after one holder's disk was rolled back, while another node was down; the replay said "unavailable", which the documents allow and the checker does not. |
+| 201-236 | 8d63a22, the last fix | 36 of 36 | |
+
+In 7 of those last 36, cameras on ample links had 1 to 7 reported live gaps under single faults. We did not trace them.
+
+The 30-minute soak at 56e9c41 had 13 frames with wrong capture times, one of them by 4 s, among 17.8 million. That fits finding 2, but the soak was
+not repeated after its fix.
+
+## Small runs
 
 These ran at scale 0.1 on 8 shared cores at a load average of 40 to 85. The simulator lagged by seconds in many, so
 they say nothing about timing.

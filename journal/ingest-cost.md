@@ -64,6 +64,10 @@ it rose from 190 to 250, since a saturated process batches by itself.
 - That version fell by one level per 100 ms and always released the same cameras last. The independent
   check saw cameras with no backfill for 100 s on a starved machine, and inferred this as the cause. The
   level now falls four times as fast on an idle node, and the paused share rotates.
+- The mean did not help: with thresholds of 50 ms to rise and 30 ms to fall, watched feeds were 84.4% on time on one core.
+  `county` seemed to shed with five cores idle, so the thresholds are now 100 and 70 ms. That left `county` where it was
+  (body cameras 91.2% before, 91.9% after), and gave 92.5% with two cores on a slower host. Watched feeds still suffer.
+  Not tried: serving watched cameras' datagrams first within a poll and on the relay, which needs no controller.
 
 ## More machines
 
