@@ -5,6 +5,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -40,9 +41,9 @@ const (
 
 const (
 	// etcd keeps retainedLogEntries in memory. One entry can hold a whole batch of takeovers.
-	retainedLogEntries = 100
-	snapshotInterval   = 1000
-	maxDatabaseBytes   = 4 << 30
+	retainedLogEntries      = 100
+	snapshotInterval        = 1000
+	defaultMaxDatabaseBytes = 4 << 30
 	// maxRequestBytes leaves room for the encoding of the largest commit, which names each
 	// conditional key twice.
 	maxRequestBytes = 3 * control.MaxCommitBytes
@@ -65,6 +66,8 @@ type Config struct {
 	// empty Directory and no Peers, the member founds a new etcd cluster.
 	Peers   []voters.Member
 	Lineage Lineage
+	// MaxDatabaseBytes is etcd's quota for its database file. The default is 4 GiB.
+	MaxDatabaseBytes int64
 	// KeyPairFile and AuthorityFile are PEM files. etcd reads KeyPairFile for each connection.
 	KeyPairFile, AuthorityFile string
 	ServerName                 string
@@ -95,6 +98,7 @@ func Start(c Config) (*Member, error) {
 		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())),
 	}
 	server.GoAttach(m.recordChanges)
+	server.GoAttach(func() { m.maintainSpace(c.Logger) })
 	return m, nil
 }
 
@@ -119,7 +123,7 @@ func newServerConfig(c Config) config.ServerConfig {
 		// voters.Plan checks the quorum itself. etcd's check refuses changes for 5 s after a connect.
 		StrictReconfigCheck: false, MaxLearners: maxLearners,
 		SnapshotCount: snapshotInterval, SnapshotCatchUpEntries: retainedLogEntries, MaxSnapFiles: 2, MaxWALFiles: 2,
-		QuotaBackendBytes: maxDatabaseBytes, MaxRequestBytes: maxRequestBytes, BackendFreelistType: bolt.FreelistMapType,
+		QuotaBackendBytes: cmp.Or(c.MaxDatabaseBytes, defaultMaxDatabaseBytes), MaxRequestBytes: maxRequestBytes, BackendFreelistType: bolt.FreelistMapType,
 		// The log makes commits durable, so the database may be written seldom.
 		BackendBatchInterval: time.Second,
 		WarningApplyDuration: time.Second, BcryptCost: uint(bcrypt.DefaultCost), V2Deprecation: config.V2DeprDefault,
