@@ -66,3 +66,8 @@ Breaking the code on purpose showed that the checks can fail:
 
 The first rule for stolen devices ended where the announced period ends, when the next key is issued. But the revoked key
 stays on the device until someone installs that key. Each run now records which key it had.
+
+The second rule trusted a run that had only the wall clock unless that clock was later seen to lag. A clock that is set back and
+corrected between runs leaves the same spool as an honest offline run, so no detection can work. Such a run is now taken to
+last until the next run that reaches the cluster. The cost: footage of a device that started offline with no GPS before the
+revocation needs approval too.

@@ -181,6 +181,7 @@ func TestFootageOfUnknownTimeIsWithheld(t *testing.T) {
 func TestFootageDatedByALaggingClockIsWithheld(t *testing.T) {
 	for name, correctClock := range map[string]func(*fixture){
 		"the clock still lags at the next contact": func(*fixture) {},
+		"the clock is corrected between two runs":  func(f *fixture) { f.wallClockError = 0 },
 		"the clock steps forward during the run": func(f *fixture) {
 			f.wallClockError = 0
 			f.core.SetWallClock(f.now, f.owner.ToClusterTime(f.now))
@@ -215,17 +216,37 @@ func TestFootageDatedByALaggingClockIsWithheld(t *testing.T) {
 	}
 }
 
-func TestOfflineRunBeforeTheRevocationNeedsNoApproval(t *testing.T) {
-	f := newFixture(t)
-	f.captureRun(false, 0)
-	f.captureRun(true, 0)
-	revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
-	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
-	f.owner.Key.Private = wire.NewPrivateKey()
-	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
-	f.captureRun(false, 0)
-	f.advanceTime(5 * time.Second)
-	assert.Empty(t, f.listMissing())
+func TestOfflineRunThatIsKnownToPrecedeTheRevocationNeedsNoApproval(t *testing.T) {
+	for name, proveTime := range map[string]func(*fixture){
+		"it has a GPS fix": func(f *fixture) { f.core.SetGPSTime(f.now, f.owner.ToClusterTime(f.now)) },
+		"a later run reaches the cluster too briefly to upload": func(f *fixture) {
+			require.NoError(f.t, f.core.Close())
+			f.isOffline, f.sessions = false, nil
+			for f.startRun(); len(f.sessions) == 0; {
+				f.advanceTime(stepInterval)
+			}
+			f.isOffline, f.flights = true, nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.captureRun(false, 0)
+			require.NoError(t, f.core.Close())
+			f.isOffline = true
+			f.startRun()
+			f.advanceTime(time.Second)
+			proveTime(f)
+			f.advanceTime(time.Second)
+			require.Greater(t, len(f.listMissing()), gopLength)
+			revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
+			f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
+			f.owner.Key.Private = wire.NewPrivateKey()
+			f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
+			f.captureRun(false, 0)
+			f.advanceTime(5 * time.Second)
+			assert.Empty(t, f.listMissing())
+		})
+	}
 }
 
 func TestRunThatOutlastsTheRotationIsWithheldToItsEnd(t *testing.T) {

@@ -137,7 +137,6 @@ func (c *Core) SetWallClock(now media.Instant, wallClock media.Timestamp) {
 	previous := c.clock.wallOrigin
 	if c.clock.wallOrigin = computeOrigin(now, wallClock); c.clock.wallOrigin.Sub(previous).Abs() > savedOffsetTolerance {
 		c.clock.saveOffset(now)
-		c.spool.RecordClockLag(c.clock.wallOrigin.Add(c.spool.Metadata().WallClockOffset).Sub(c.clock.estimatedOrigin))
 	}
 }
 

@@ -57,32 +57,23 @@ func (r *run) hasOnlyWallClock() bool {
 	return r.Correction == nil || !r.Correction.Measured && r.Correction.Uncertainty == 0
 }
 
-// RecordClockLag notes that the current run's estimated times were found to be early by lag. The
-// runs before it that had only the same wall clock may be early by as much.
-func (s *Spool) RecordClockLag(lag time.Duration) {
-	for _, r := range slices.Backward(s.state.Runs) {
-		if !r.hasOnlyWallClock() {
-			return
-		}
-		if lag > r.ClockLag {
-			r.ClockLag, s.stateDirty = lag, true
-		}
-	}
-}
-
 // CorrectTime sets the correction of the current run, from cluster time or GPS time.
 func (s *Spool) CorrectTime(correction TimeCorrection) {
-	s.RecordClockLag(correction.Offset - correction.Uncertainty)
 	s.current.Correction = &correction
 	s.stateDirty = true
 }
 
 // CorrectEarlierRuns fixes the estimated times of the preceding runs that had neither cluster time
 // nor GPS time. Each moves by offset, or by less where it would otherwise end after its successor
-// starts. currentStart is when the current run started, in cluster time.
+// starts. currentStart is when the current run started, in cluster time, and bounds the end of all earlier runs.
 func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Timestamp) {
-	limit := currentStart
-	for _, r := range slices.Backward(s.state.Runs[:len(s.state.Runs)-1]) {
+	earlierRuns, limit := s.state.Runs[:len(s.state.Runs)-1], currentStart
+	for _, r := range earlierRuns {
+		if r.EndedBefore == 0 {
+			r.EndedBefore, s.stateDirty = currentStart, true
+		}
+	}
+	for _, r := range slices.Backward(earlierRuns) {
 		if !r.EndTime.Estimated {
 			break
 		}

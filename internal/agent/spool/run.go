@@ -2,7 +2,6 @@ package spool
 
 import (
 	"sort"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -25,9 +24,9 @@ type run struct {
 	// cluster time at which it, or a run before it, had a session.
 	StreamKeyID uint64          `cbor:"9,keyasint"`
 	LastContact media.Timestamp `cbor:"10,keyasint"`
-	// ClockLag is how much later than their spooled times the frames may have been captured, if only
-	// the wall clock dated them.
-	ClockLag time.Duration `cbor:"11,keyasint"`
+	// EndedBefore is the start of the first later run that reached the cluster, in cluster time, or zero.
+	// Stored states may have a key 11 with another meaning.
+	EndedBefore media.Timestamp `cbor:"12,keyasint"`
 
 	frameCount uint32
 	// pending and withheld are sets of indexes, not of sequences.

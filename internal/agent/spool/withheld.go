@@ -20,18 +20,17 @@ func (s *Spool) SetWithheld(ranges []media.TimeRange) {
 
 // checkWithheld reports whether record may have been captured under a revoked key, and notes it.
 func (s *Spool) checkWithheld(r *run, record Record) bool {
-	laggedTime := record.CaptureTime.Add(r.ClockLag)
 	r.Correction.apply(&record.Frame)
 	latestTime := record.CaptureTime
-	if r.hasOnlyWallClock() && r.ClockLag > 0 {
-		latestTime = max(latestTime, laggedTime)
+	if r.hasOnlyWallClock() && record.Flags&media.FlagEstimatedTime != 0 {
+		// A clock that is set back and corrected again while the agent is stopped leaves no trace.
+		latestTime = max(latestTime, r.EndedBefore)
 	}
 	isWithheld := slices.ContainsFunc(s.withheld, func(period media.TimeRange) bool {
 		// The revoked key stays on the device until someone installs the next, which may be long after
 		// the period's end.
 		hadRevokedKey := r.StreamKeyID != s.config.StreamKeyID && r.LastContact < period.End
-		mayFollowRevocation := latestTime >= period.Start || record.TimeUncertainty >= UnboundedUncertainty
-		return period.Contains(record.CaptureTime) || hadRevokedKey && mayFollowRevocation
+		return period.Contains(record.CaptureTime) || hadRevokedKey && latestTime >= period.Start
 	})
 	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
 		r.withheld.AddSequence(media.Sequence(record.Index))
