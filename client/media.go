@@ -46,6 +46,9 @@ const (
 	FlagEstimatedTime = media.FlagEstimatedTime
 	// FlagProvisional marks a frame from a device that no operator had approved when it arrived.
 	FlagProvisional = media.FlagProvisional
+	// FlagContinuous marks a replayed video frame that can be decoded after the previous one although the
+	// sequence has jumped between them.
+	FlagContinuous = media.FlagContinuous
 )
 
 // NewTimestamp converts t.

@@ -28,3 +28,17 @@ and an hour alike. In the profile, the transfer between nodes and hashing domina
 Four concurrent reads per export (commit f3f8468) were expected to hide the latency of a busy disk. Beside 215 MB/s of
 ingest, an hour took 3.9 s and 4.4 s with them, and 4.2 s and 4.1 s without. On the emulated spinning disk they
 reduced replay from 4.0 to 2.5 MB/s. They were removed.
+
+## Jumps in sequence
+
+When a camera loses both members, its run continues under a new incarnation, usually within a GOP. Export and the console took
+every jump for a loss and omitted the rest of that GOP. Sequences cannot tell whether the old incarnation's last frames are stored.
+
+| option | outcome |
+| --- | --- |
+| Continue whenever the run ID is the same | Not built: corrupt pictures until the old incarnation is backfilled. |
+| The agent continues its counter in the new incarnation | Not built: exact, but no help for stored footage or released agents. |
+| Compare H.264's `frame_num` | Chosen. It also covers a missing position or non-reference picture. |
+
+`frame_num` alone accepts a gap of exactly one GOP, or of 16 reference pictures, so the step in capture time is limited too.
+A false match now needs a lost IDR picture within about 100 ms of the previous one, or of a wraparound.

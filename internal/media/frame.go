@@ -31,6 +31,9 @@ const (
 	// FlagEncrypted marks a payload that is still encrypted under an earlier agent run's key. The
 	// owner decrypts it, so the flag is set only between the agent and the owner.
 	FlagEncrypted
+	// FlagContinuous marks a video frame that can be decoded after the previous one of a replay although
+	// the sequence has jumped between them. It is set only in replays.
+	FlagContinuous
 )
 
 const (

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording/continuity"
 )
 
 const (
@@ -34,9 +35,9 @@ type cameraWriter struct {
 	movie  *movieWriter
 	digest hash.Hash
 
-	nextSequence media.Sequence
-	parameters   parameterSets
-	// isDecodable is set while no frame has been missing since firstKeyframe.
+	marker     continuity.Marker
+	parameters parameterSets
+	// isDecodable is set while no reference picture has been missing since firstKeyframe.
 	isDecodable   bool
 	firstKeyframe media.Frame
 	// omitted covers the undecodable frames since the last written one.
@@ -53,12 +54,13 @@ func (w *cameraWriter) AddGap(gap Gap) {
 }
 
 func (w *cameraWriter) AddFrame(frame media.Frame) error {
-	if frame.Sequence != w.nextSequence {
+	isContinuous := w.marker.MarkFrame(&frame)
+	if frame.Track != media.TrackVideo {
+		return nil
+	}
+	if !isContinuous {
 		w.isDecodable = false
 		w.reportOmitted()
-	}
-	if w.nextSequence = frame.Sequence + 1; frame.Track != media.TrackVideo {
-		return nil
 	}
 	if frame.IsKeyframe() && w.parameters.updateFromKeyframe(frame.Payload) {
 		if w.needsNewFile(&frame) {

@@ -1,7 +1,7 @@
 // Package export writes and verifies evidence exports: a ZIP archive of MP4 files, a manifest and the
 // manifest's signature.
 //
-// It imports only media and media/h264, and starts no goroutine.
+// It imports only media, media/h264 and continuity, and starts no goroutine.
 package export
 
 import (

@@ -140,3 +140,32 @@ func TestExportFromInsideAnOpenGOPOmitsLeadingPictures(t *testing.T) {
 	require.Equal(t, shiftPictures(pictures[10:], -400), actual)
 	require.Equal(t, 9, entry.UndecodableFrameCount)
 }
+
+func TestExportContinuesAcrossASequenceJumpUnlessAReferenceIsMissing(t *testing.T) {
+	// Each GOP is I P b b P b b P b b in decoding order, and no picture refers to a b.
+	frames, pictures := encodeClip(t, "96x64", "bframes=2:b-pyramid=none", 0)
+	for name, test := range map[string]struct {
+		// The first incarnation ends before endIndex, and the second starts at startIndex.
+		endIndex, startIndex     int
+		run                      media.RunID
+		expectedUndecodableCount int
+	}{
+		"nothing is missing":               {endIndex: 14, startIndex: 14},
+		"jump after the first frame":       {endIndex: 1, startIndex: 1},
+		"a non-reference frame is missing": {endIndex: 12, startIndex: 13},
+		"a reference frame is missing":     {endIndex: 14, startIndex: 15, expectedUndecodableCount: 5},
+		"exactly one GOP is missing":       {endIndex: 14, startIndex: 24, expectedUndecodableCount: 6},
+		"another agent run":                {endIndex: 14, startIndex: 14, run: 1, expectedUndecodableCount: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			second := slices.Concat([]media.Frame{{Track: media.TrackPosition}}, frames[test.startIndex:])
+			for index := range second {
+				second[index].Sequence, second[index].Run = media.NewSequence(2, uint32(index)), test.run
+			}
+			entry, actual := exportAndDecode(t, slices.Concat(frames[:test.endIndex], second))
+			require.Equal(t, test.expectedUndecodableCount, entry.UndecodableFrameCount)
+			require.Len(t, actual, len(frames)-(test.startIndex-test.endIndex)-test.expectedUndecodableCount)
+			require.Subset(t, pictures, actual)
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package h264
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// baselineSPS is from x264, and has a frame_num of 4 bits.
+var baselineSPS = []byte{0x67, 0x42, 0xc0, 0x28, 0xd9, 0x00, 0x78, 0x02, 0x27, 0xe5, 0x84, 0, 0, 3, 0, 4, 0, 0, 3, 0, 0xf0, 0x3c, 0x60, 0xc9, 0x20}
+
+func newSlice(nalHeader, frameNumber byte) []byte { return []byte{nalHeader, 0xe1 | frameNumber<<1} }
+
+func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
+	const idr, reference, nonReference = 0x65, 0x41, 0x01
+	var tracker ReferenceTracker
+	for _, step := range []struct {
+		name     string
+		units    [][]byte
+		expected bool
+	}{
+		{"no SPS", [][]byte{newSlice(reference, 0)}, false},
+		{"first picture", [][]byte{baselineSPS, newSlice(idr, 0)}, false},
+		{"non-reference picture", [][]byte{newSlice(nonReference, 1)}, true},
+		{"reference picture after it", [][]byte{userData, newSlice(reference, 1)}, true},
+		{"missing pictures", [][]byte{newSlice(reference, 15)}, false},
+		{"wraparound", [][]byte{newSlice(reference, 0)}, true},
+		{"truncated slice", [][]byte{{reference}}, false},
+		{"picture after it", [][]byte{newSlice(reference, 1)}, false},
+	} {
+		require.Equal(t, step.expected, tracker.AddPicture(joinLengthPrefixed(step.units)), step.name)
+	}
+}
+
+func FuzzReferenceTracker(f *testing.F) {
+	f.Add(joinLengthPrefixed([][]byte{baselineSPS, newSlice(0x65, 0)}), joinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var tracker ReferenceTracker
+		require.False(t, tracker.AddPicture(first))
+		if tracker.AddPicture(second) {
+			require.Less(t, tracker.expectedNumber, uint64(1<<16))
+		}
+	})
+}

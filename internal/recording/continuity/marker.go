@@ -1,0 +1,46 @@
+// Package continuity finds the jumps in sequence across which a recording stays decodable: those of a new
+// incarnation within a GOP, and those that omit only positions or pictures that no other refers to.
+//
+// It imports only media and media/h264, and starts no goroutine.
+package continuity
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
+)
+
+// frame_num wraps and restarts, so it can match by chance after a long gap. It is trusted only across a step
+// in capture time of up to minStepLimit, or 1.5 times the previous step. See journal/export.md.
+const minStepLimit = 100 * time.Millisecond
+
+// Marker follows the frames of one replay. The zero value has seen none.
+type Marker struct {
+	references   h264.ReferenceTracker
+	nextSequence media.Sequence
+	// hasJump is set if the sequence has jumped since the previous video frame, which the other fields describe.
+	hasJump     bool
+	run         media.RunID
+	captureTime media.Timestamp
+	step        time.Duration
+}
+
+// MarkFrame takes the next frame in sequence order and sets or clears its FlagContinuous. It reports whether
+// frame is a video frame that needs nothing from between the previous video frame and itself.
+func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
+	frame.Flags &^= media.FlagContinuous
+	m.hasJump, m.nextSequence = m.hasJump || frame.Sequence != m.nextSequence, frame.Sequence+1
+	if frame.Track != media.TrackVideo {
+		return false
+	}
+	isConsecutive, step := m.references.AddPicture(frame.Payload), frame.CaptureTime.Sub(m.captureTime)
+	if !m.hasJump {
+		isContinuous, m.step = true, step
+	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) {
+		isContinuous = true
+		frame.Flags |= media.FlagContinuous
+	}
+	m.hasJump, m.run, m.captureTime = false, frame.Run, frame.CaptureTime
+	return isContinuous
+}
