@@ -27,6 +27,8 @@ type AuditPage struct {
 	Events []AuditEvent `json:"events"`
 	// Next continues the search. It is empty on the last page; a slow search may end a page early.
 	Next string `json:"next,omitempty"`
+	// UnreachableNodes names the nodes that did not answer. Events that only they have are missing.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 }
 
 // AuditFilter selects events. Zero fields match every event.

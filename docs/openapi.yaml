@@ -1076,6 +1076,10 @@ components:
           type: array
         next:
           type: string
+        unreachable_nodes:
+          items:
+            type: string
+          type: array
       required:
         - events
       type: object

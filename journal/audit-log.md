@@ -44,3 +44,10 @@ loses view events.
 
 The first version scanned until a page was full. At 1.5 s per million events, a year would have passed the 50 s request
 timeout and returned nothing. A page now ends after 3 s with a cursor. A text index was not built.
+
+## Incomplete copies
+
+Searches first read the local copy alone, so a node on an empty or old disk answered with part of the log. A flag set after
+one catch-up was not built: a partition makes a copy stale again. Each search instead fetches the peers' counts with the empty
+push that replication already uses, so it works with nodes of the previous release. Refusing to answer while a node is
+unreachable was rejected, since the log is needed most after a failure. The answer names that node instead.

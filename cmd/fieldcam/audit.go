@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
@@ -29,6 +31,9 @@ func newAuditCommand() *cobra.Command {
 		page, err := in.client.SearchAudit(in.ctx, filter, "", limit)
 		if err != nil {
 			return err
+		}
+		if len(page.UnreachableNodes) > 0 {
+			defer in.PrintErrf("The result may be incomplete: no answer from %s.\n", strings.Join(page.UnreachableNodes, ", "))
 		}
 		if page.Next != "" {
 			defer in.PrintErrln("Older events may match too: raise --limit, set --until, or use --csv.")

@@ -109,9 +109,13 @@ func (s *Server) searchAudit(c *call) (client.AuditPage, error) {
 	if c.query.err != nil {
 		return client.AuditPage{}, c.query.err
 	}
+	unreachableNodes, err := s.catchUpAudit(c.ctx)
+	if err != nil {
+		return client.AuditPage{}, err
+	}
 	page, err := s.Audit.SearchPage(c.ctx, query, pageSize, auditPageTimeLimit)
 	events := convertSlice(page.Events, func(event audit.Event) client.AuditEvent { return client.AuditEvent(event) })
-	return client.AuditPage{Events: events, Next: hex.EncodeToString(page.Next)}, err
+	return client.AuditPage{Events: events, Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes}, err
 }
 
 func (s *Server) exportAudit(c *call) error {
@@ -119,8 +123,28 @@ func (s *Server) exportAudit(c *call) error {
 	if c.query.err != nil {
 		return c.query.err
 	}
+	unreachableNodes, err := s.catchUpAudit(c.ctx)
+	if err != nil {
+		return err
+	}
 	c.auditChange("audit.export", nil, c.query.values.Encode())
 	c.waitForAudit()
 	c.setFileName("fieldcam-audit-" + s.getClusterTime().Time().Format(fileTimeLayout) + ".csv")
-	return audit.WriteCSV(streamWriter{c}, s.Audit.Search(c.ctx, query))
+	return audit.WriteCSV(streamWriter{c}, func(yield func(audit.Event, error) bool) {
+		warning := c.newEvent("audit.incomplete", nil, "this file may be incomplete: no answer from "+strings.Join(unreachableNodes, ", "))
+		if len(unreachableNodes) == 0 || yield(warning, nil) {
+			s.Audit.Search(c.ctx, query)(yield)
+		}
+	})
+}
+
+// catchUpAudit is audit.Log.WaitUntilCaughtUp with node names.
+func (s *Server) catchUpAudit(ctx context.Context) (unreachableNodes []string, err error) {
+	ids, err := s.Audit.WaitUntilCaughtUp(ctx)
+	for _, id := range ids {
+		if node, isMember := s.Nodes.Get(id); isMember {
+			unreachableNodes = append(unreachableNodes, node.Name)
+		}
+	}
+	return unreachableNodes, err
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +63,8 @@ type database struct {
 	// pebble is nil while the database is closed.
 	pebble  *pebble.DB
 	monitor *pebblemonitor.Monitor
+	// openCount rises each time the database is opened, after which it may lack events that it had.
+	openCount atomic.Uint64
 }
 
 // runOperation calls operation unless the database has failed or is closed, in which state Pebble panics.

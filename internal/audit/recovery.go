@@ -69,6 +69,7 @@ func (d *database) open() error {
 		return d.monitor.Err()
 	}
 	d.pebble = db
+	d.openCount.Add(1)
 	return nil
 }
 

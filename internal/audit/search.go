@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -19,6 +20,8 @@ import (
 
 // keysPerScan bounds the time for which a search holds the database open.
 const keysPerScan = 256
+
+var errReopened = errors.New("the audit log was reopened after a disk fault during the search")
 
 // Query selects events. Zero fields match every event.
 type Query struct {
@@ -59,8 +62,12 @@ func (l *Log) SearchPage(ctx context.Context, query Query, limit int, timeLimit 
 // Search returns all matching events, newest first. An error is the last value.
 func (l *Log) Search(ctx context.Context, query Query) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
+		openCount := l.database.openCount.Load()
 		for remaining := query; ; {
 			page, err := l.SearchPage(ctx, remaining, keysPerScan, 0)
+			if l.database.openCount.Load() != openCount {
+				err = errReopened
+			}
 			if err != nil {
 				yield(Event{}, err)
 				return

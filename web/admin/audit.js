@@ -56,14 +56,15 @@ export function createAuditPage() {
     camera_id: camera.value.trim() && String(await findCameraId(camera.value)),
   });
   const { element, refresh } = createRegion(async (signal) => {
-    /** @type {{events: AuditEvent[], next?: string}} */
+    /** @type {{events: AuditEvent[], next?: string, unreachable_nodes?: string[]}} */
     const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursors.at(-1)}`, undefined, signal);
     const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
     const older = createButton("Older", () => showPage([...cursors, page.next ?? ""]));
     newer.disabled = cursors.length === 1;
     older.disabled = !page.next;
     const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
-    return [createEventTable(page.events, emptyText), createActions(newer, older)];
+    const warnings = page.unreachable_nodes ? [createElement("p", { className: "error", role: "status" }, `The result may be incomplete: no answer from ${page.unreachable_nodes.join(", ")}.`)] : [];
+    return [...warnings, createEventTable(page.events, emptyText), createActions(newer, older)];
   });
 
   /** @param {string[]} newCursors */

@@ -1,0 +1,64 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/wait"
+)
+
+// catchUpTimeout bounds the wait for the peers' event counts, and then the wait for their events.
+const catchUpTimeout = time.Second
+
+// WaitUntilCaughtUp precedes a search. It waits until this node's copy has every event that any peer had at
+// the call, and fails if that takes too long, as it does while an empty or old disk is refilled. It returns
+// the peers that did not answer: the copy may still lack events that only they have.
+func (l *Log) WaitUntilCaughtUp(ctx context.Context) (unreachable []mesh.NodeID, err error) {
+	requiredCounts, unreachable := l.fetchPeerCounts(ctx)
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for {
+		localCounts, err := l.database.readCounts()
+		if err != nil {
+			return nil, fmt.Errorf("search the audit log: %w", err)
+		}
+		var missingCount uint64
+		for origin, count := range requiredCounts {
+			missingCount += count - min(count, localCounts[origin])
+		}
+		if missingCount == 0 {
+			return unreachable, nil
+		}
+		if wait.Sleep(ctx, coalescingInterval/4) != nil {
+			return nil, fmt.Errorf("search the audit log: this node has yet to receive %d events from the other nodes", missingCount)
+		}
+	}
+}
+
+// fetchPeerCounts returns the highest event count of each origin among the peers.
+func (l *Log) fetchPeerCounts(ctx context.Context) (highestCounts map[originID]uint64, unreachable []mesh.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	peers := l.config.Mesh.Peers()
+	countsByPeer, errs := make([]map[originID]uint64, len(peers)), make([]error, len(peers))
+	var requests sync.WaitGroup
+	for index, peer := range peers {
+		if peer.Reachable {
+			requests.Go(func() { countsByPeer[index], errs[index] = l.pushBatch(ctx, peer.Member.Node, eventBatch{}) })
+		}
+	}
+	requests.Wait()
+	highestCounts = map[originID]uint64{}
+	for index, peer := range peers {
+		if !peer.Reachable || errs[index] != nil {
+			unreachable = append(unreachable, peer.Member.Node)
+		}
+		for origin, count := range countsByPeer[index] {
+			highestCounts[origin] = max(highestCounts[origin], count)
+		}
+	}
+	return highestCounts, unreachable
+}
