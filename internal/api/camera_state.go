@@ -38,6 +38,7 @@ func (c *call) findCamera(id media.CameraID) (*fleet.Camera, error) {
 	if camera == nil || !c.principal.CoversGroup(camera.Group) {
 		return nil, fleet.NewNotFoundError(id)
 	}
+	c.server.streams.addCamera(c, id)
 	return camera, nil
 }
 

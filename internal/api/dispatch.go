@@ -92,7 +92,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 
 	var release context.CancelFunc
 	if route.isStream {
-		c.ctx, release = s.streams.addStream(c.ctx, c.principal)
+		c.ctx, release = s.streams.addStream(c)
 	} else {
 		c.ctx, release = context.WithTimeout(c.ctx, requestTimeout)
 	}

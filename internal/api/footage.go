@@ -2,15 +2,17 @@ package api
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"encoding/json"
 	"net/http"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/api/replaystream"
-	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/recording/continuity"
 )
 
 const streamBufferSize = 64 << 10
@@ -22,10 +24,7 @@ func (s *Server) serveLive(c *call) error {
 			if err != nil {
 				return err
 			}
-			if camera := s.Fleet.GetCamera(id); camera == nil || !principal.CoversGroup(camera.Group) {
-				return fleet.NewNotFoundError(id)
-			}
-			return nil
+			return s.checkCameraAccess(principal, id)
 		},
 		OnView: func(id media.CameraID) { c.auditAccess("footage.view", s.Fleet.GetCamera(id), "") },
 	})
@@ -54,12 +53,16 @@ func (s *Server) replayFootage(c *call) error {
 
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame := false
+	var marker continuity.Marker
 	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}
 		if err != nil {
-			return output.finishStream(replaystream.TypeError, classifyError(err))
+			return output.finishStream(replaystream.TypeError, classifyError(cmp.Or(context.Cause(c.ctx), err)))
+		}
+		if item.Gap == nil {
+			marker.MarkFrame(&item.Frame)
 		}
 		if err := output.writeItem(item); err != nil {
 			return err

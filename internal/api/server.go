@@ -98,7 +98,7 @@ func (s *Server) Run(ctx context.Context) error {
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() {
-		s.streams.superviseStreams(serving, s.auth)
+		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
 		if s.httpServer.Shutdown(shutdownContext) != nil {

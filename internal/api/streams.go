@@ -7,54 +7,73 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
 )
 
 // accessCheckInterval is the time within which a stream ends after this node learns that its
-// credential was withdrawn.
+// credential was withdrawn, or that one of its cameras left the caller's groups.
 const accessCheckInterval = 200 * time.Millisecond
 
 var errStopping = apierror.Errorf(apierror.Unavailable, "the node is stopping")
+
+// stream is one open response of any duration. streamSet.mutex guards cameras.
+type stream struct {
+	principal auth.Principal
+	// cameras are those whose footage the response carries. A live socket checks its feeds itself.
+	cameras []media.CameraID
+	cancel  context.CancelCauseFunc
+}
 
 // streamSet holds the open live sockets, replays and downloads. The zero value is empty.
 type streamSet struct {
 	handlers sync.WaitGroup
 
 	mutex     sync.Mutex
-	cancels   map[*auth.Principal]context.CancelCauseFunc
+	byCall    map[*call]*stream
 	isStopped bool
 }
 
-// addStream returns a context that ends when principal loses any permission or the server stops.
-func (s *streamSet) addStream(ctx context.Context, principal auth.Principal) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancelCause(ctx)
+// addStream returns a context that ends when the caller loses any permission or the server stops.
+func (s *streamSet) addStream(c *call) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(c.ctx)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isStopped {
 		cancel(errStopping)
 		return ctx, func() {}
 	}
-	if s.cancels == nil {
-		s.cancels = map[*auth.Principal]context.CancelCauseFunc{}
+	if s.byCall == nil {
+		s.byCall = map[*call]*stream{}
 	}
-	s.cancels[&principal] = cancel
+	s.byCall[c] = &stream{principal: c.principal, cancel: cancel}
 	s.handlers.Add(1)
 	return ctx, func() {
 		cancel(nil)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.cancels, &principal)
+		delete(s.byCall, c)
 		s.handlers.Done()
 	}
 }
 
-// superviseStreams rechecks every stream's credential until ctx ends, and then ends all streams.
-func (s *streamSet) superviseStreams(ctx context.Context, accounts *auth.Service) {
+// addCamera makes the stream of c, if it is one, end when the caller loses access to camera.
+func (s *streamSet) addCamera(c *call, camera media.CameraID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if open := s.byCall[c]; open != nil {
+		open.cameras = append(open.cameras, camera)
+	}
+}
+
+// superviseStreams rechecks every stream's access until ctx ends, and then ends all streams.
+func (s *streamSet) superviseStreams(ctx context.Context, checkAccess func(*stream) error) {
 	ticker := time.NewTicker(accessCheckInterval)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-			s.cancelUnauthorized(accounts)
+			s.cancelUnauthorized(checkAccess)
 		case <-ctx.Done():
 			s.cancelAll()
 			return
@@ -62,23 +81,41 @@ func (s *streamSet) superviseStreams(ctx context.Context, accounts *auth.Service
 	}
 }
 
-func (s *streamSet) cancelUnauthorized(accounts *auth.Service) {
+func (s *streamSet) cancelUnauthorized(checkAccess func(*stream) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for principal, cancel := range s.cancels {
-		if current, err := accounts.Refresh(*principal); err != nil {
-			cancel(err)
-		} else if !current.Includes(principal.Grant) {
-			cancel(apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", principal.Name))
+	for _, open := range s.byCall {
+		if err := checkAccess(open); err != nil {
+			open.cancel(err)
 		}
 	}
+}
+
+func (s *Server) checkStreamAccess(open *stream) error {
+	current, err := s.auth.Refresh(open.principal)
+	if err != nil {
+		return err
+	}
+	if !current.Includes(open.principal.Grant) {
+		return apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", current.Name)
+	}
+	return s.checkCameraAccess(current, open.cameras...)
+}
+
+func (s *Server) checkCameraAccess(principal auth.Principal, ids ...media.CameraID) error {
+	for _, id := range ids {
+		if camera := s.Fleet.GetCamera(id); camera == nil || !principal.CoversGroup(camera.Group) {
+			return fleet.NewNotFoundError(id)
+		}
+	}
+	return nil
 }
 
 func (s *streamSet) cancelAll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isStopped = true
-	for _, cancel := range s.cancels {
-		cancel(errStopping)
+	for _, open := range s.byCall {
+		open.cancel(errStopping)
 	}
 }

@@ -2,11 +2,13 @@ package api_test
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,6 +49,42 @@ func TestOpenFeedsEndWhenAccessIsWithdrawn(t *testing.T) {
 	waitUntil(t, "the moved camera's feed ends", func() bool { return movedFeed.Err() != nil })
 }
 
+func TestDownloadsEndWhenTheirCameraLeavesTheUsersGroups(t *testing.T) {
+	f := newFixture(t, localcluster.Options{})
+	camera, token := f.addPatrolCamera(t, "Unit 1"), f.addUser(t, "desk1", supervisor, "patrol")
+	uploadLargeClip(t, camera.StreamKey)
+	period := "start=" + client.NewTimestamp(time.Now().Add(-time.Hour)).String() + "&end=" + client.NewTimestamp(time.Now().Add(time.Hour)).String()
+	// A small flow control window keeps most of each response on the node until it is read.
+	transport := &http.Transport{TLSClientConfig: f.ClientConfig().TLS.Clone(), ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10}}
+	defer transport.CloseIdleConnections()
+	startDownload := func(token, path string) io.Reader {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.Nodes()[0].BaseURL+path+period, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Body
+	}
+	var restricted, permitted []io.Reader
+	for _, path := range []string{"/api/v1/cameras/1/replay?", "/api/v1/export?camera=1&"} {
+		restricted, permitted = append(restricted, startDownload(token, path)), append(permitted, startDownload(f.Administrator.APIToken, path))
+	}
+
+	require.Equal(t, http.StatusOK, f.sendRequest(t, f.Administrator.APIToken, `PATCH /api/v1/cameras/1 {"group":"fire"}`).status)
+	for index, body := range restricted {
+		var err error
+		waitUntil(t, "the download ends", func() bool {
+			_, err = io.CopyN(io.Discard, body, 32<<10)
+			return err != nil
+		})
+		require.NotErrorIs(t, err, io.EOF, "download %d was completed", index)
+		_, err = io.Copy(io.Discard, permitted[index])
+		require.NoError(t, err)
+	}
+}
+
 func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
 	camera := f.addPatrolCamera(t, "Unit 1")
@@ -54,6 +92,10 @@ func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
 	survivor := f.newClient(t, 0, f.Administrator.APIToken)
 	require.NoError(t, f.Kill(2))
 	waitForAuditEvent(t, survivor, client.AuditFilter{Actor: "desk1", Action: "camera.revoke", Camera: camera.ID})
+	page, err := survivor.SearchAudit(ctx, client.AuditFilter{}, "", 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{f.Nodes()[2].Name}, page.UnreachableNodes)
+	require.Contains(t, f.sendRequest(t, f.Administrator.APIToken, "GET /api/v1/audit.csv?actor=nobody").body, "audit.incomplete")
 	require.NoError(t, survivor.CheckReady(ctx, f.Nodes()[0].BaseURL))
 
 	require.NoError(t, f.Kill(1))

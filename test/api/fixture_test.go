@@ -74,13 +74,24 @@ func (f fixture) addPatrolCamera(t testing.TB, name string) client.CameraKey {
 	return keys[0]
 }
 
-// startAgent streams a test pattern until stop is called or the test ends.
-func startAgent(t testing.TB, streamKey, spoolDirectory string) (stop func()) {
+// newAgentCommand returns an agent whose source is a clip of an ffmpeg filter graph.
+func newAgentCommand(t testing.TB, streamKey, filterGraph string, flags ...string) *exec.Cmd {
 	keyPath, clipPath := filepath.Join(t.TempDir(), "camera.key"), filepath.Join(t.TempDir(), "clip.mp4")
-	output, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", "testsrc=size=160x120:duration=2", "-c:v", "libx264", "-pix_fmt", "yuv420p", "-g", "25", clipPath).CombinedOutput()
+	output, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", filterGraph, "-c:v", "libx264", "-pix_fmt", "yuv420p", "-g", "25", clipPath).CombinedOutput()
 	require.NoError(t, err, "ffmpeg: %s", output)
 	require.NoError(t, os.WriteFile(keyPath, []byte(streamKey), 0o600))
-	agent := exec.Command(clustertest.BuildBinary(t), "agent", "--key-file", keyPath, "--spool-dir", spoolDirectory, "--source", clipPath, "--loop")
+	return exec.Command(clustertest.BuildBinary(t), append([]string{"agent", "--key-file", keyPath, "--source", clipPath}, flags...)...)
+}
+
+// uploadLargeClip records a second of noise, which is several times larger than a node's write buffers.
+func uploadLargeClip(t testing.TB, streamKey string) {
+	output, err := newAgentCommand(t, streamKey, "color=gray:size=640x480:duration=1,noise=alls=100:allf=t", "--spool-dir", t.TempDir()).CombinedOutput()
+	require.NoError(t, err, "agent: %s", output)
+}
+
+// startAgent streams a test pattern until stop is called or the test ends.
+func startAgent(t testing.TB, streamKey, spoolDirectory string) (stop func()) {
+	agent := newAgentCommand(t, streamKey, "testsrc=size=160x120:duration=2", "--spool-dir", spoolDirectory, "--loop")
 	var log strings.Builder
 	agent.Stderr = &log
 	require.NoError(t, agent.Start())
