@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
+import { readPixel, startScreencast } from "./harness/screencast.js";
 import { Tile } from "./harness/tile.js";
 
 const HOUR_MS = 3_600_000;
@@ -95,6 +96,45 @@ test("a hidden page and a page that has slept are not live", async (t) => {
   });
   assert.deepEqual(marks, { hidden: "degraded", afterSleep: "degraded" });
   await tile.waitForMark("live");
+});
+
+test("a live mark expires on the screen while the main thread is blocked", async (t) => {
+  const page = await openTestPage(t, browser, { viewport: { width: 800, height: 500 } });
+  const tile = await openLiveTile(page, 3);
+  const { x, y, height } = await tile.locator.locator(".mark").boundingBox();
+  // The wall's own warning would hide the mark.
+  await page.locator(".wall-watchdog").evaluate((cover) => cover.remove());
+  const stopScreencast = await startScreencast(page);
+  const { capturedAt, blockedAt, resumedAt } = await tile.locator.evaluate(async (element) => {
+    const { readClock } = await import("/lib/clock.js");
+    const { detail } = await new Promise((resolve) => element.addEventListener("picture", resolve, { once: true }));
+    const times = { capturedAt: Date.now() - (readClock() - detail.earliestCapture), blockedAt: Date.now() };
+    while (Date.now() < times.blockedAt + 3000);
+    return { ...times, resumedAt: Date.now() };
+  });
+  const screens = (await stopScreencast()).filter(({ time }) => time < resumedAt);
+  const [red] = await readPixel(page, screens.at(-1), x + 3, y + height / 2);
+  assert.ok(red > 200, "the mark has the background of a degraded one");
+  t.diagnostic(`blocked at a picture age of ${Math.round(blockedAt - capturedAt)} ms; the screen last changed at ${Math.round(screens.at(-1).time - capturedAt)} ms`);
+  await tile.waitForMotion();
+  await tile.waitForMark("live");
+  await waitUntil("the mark is uncovered", () => tile.locator.locator(".mark-expiry").evaluate((cover) => getComputedStyle(cover).opacity === "0"));
+});
+
+test("a replay continues across a sequence jump only at a keyframe or a continuous frame", async (t) => {
+  const [KEYFRAME, CONTINUOUS, POSITION] = [{ flags: 1 }, { flags: 16 }, { track: 1 }];
+  const frames = { 1: KEYFRAME, 2: {}, 10: POSITION, 11: CONTINUOUS, 12: {}, 20: POSITION, 21: {}, 30: CONTINUOUS, 31: KEYFRAME };
+  const records = Object.entries(frames).map(([sequence, { track = 0, flags = 0 }]) => Object.assign(Buffer.alloc(47), { 0: 1, 4: 42, 9: track, 10: flags, 18: sequence }));
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster);
+  await page.route(/replay\?/, (route) => route.fulfill({ body: Buffer.concat(records) }));
+  const decodedSequences = await page.evaluate(async () => {
+    const { ReplayReader } = await import("/stream/replay-reader.js");
+    const sequences = [];
+    await new Promise((resolve) => new ReplayReader(1, 0, ({ sequence }) => sequences.push(Number(sequence)) && sequence === 31n && resolve()));
+    return sequences;
+  });
+  assert.deepEqual(decodedSequences, [1, 2, 11, 12, 31]);
 });
 
 test("an unsupported browser and plain HTTP each get instructions", async (t) => {

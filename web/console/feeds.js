@@ -10,10 +10,13 @@ import { ReplayReader } from "../stream/replay-reader.js";
  * @property {"live" | "degraded" | "offline" | "replay"} mark
  * @property {string} warning Why the picture is not the expected one, or empty.
  * @property {string} detail
+ * @property {number} [liveUntil] Of a live mark: the time on readClock() by which it must be gone, unless a newer picture is drawn.
  */
 
 /** The promised 1.5 s, less a margin for showing the mark. The Go client uses the same value. */
 const MAX_LIVE_AGE_MS = 1400;
+/** If the main thread has not removed a live mark by this age, the compositor covers it. */
+const MARK_EXPIRY_AGE_MS = 1450;
 /** A replayed picture that is this much before the position gets a warning. */
 const MAX_REPLAY_LAG_MS = 1500;
 /** A seek that is faster than this shows no warning in between. */
@@ -52,10 +55,11 @@ export class LiveFeed {
    */
   getStatus() {
     const { isOffline, endReason, gapCount } = this.#subscription;
-    const age = Math.max(0, readClock() - (this.#player.picture?.earliestCapture ?? -Infinity));
+    const earliestCapture = this.#player.picture?.earliestCapture ?? -Infinity;
+    const age = Math.max(0, readClock() - earliestCapture);
     const gaps = formatCount(gapCount, "gap");
     if (age <= MAX_LIVE_AGE_MS && !document.hidden) {
-      return { mark: "live", warning: "", detail: `Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}` };
+      return { mark: "live", warning: "", detail: `Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`, liveUntil: earliestCapture + MARK_EXPIRY_AGE_MS };
     }
     const cause = endReason || describeDecodingError(this.#player) || (isOffline ? "Camera offline" : "");
     const ageText = age < Infinity ? `Picture is ${formatDuration(age)} old` : "";

@@ -4,6 +4,7 @@ import { Player } from "../player/player.js";
 import { createCommandButton } from "./controls.js";
 import { LiveFeed, ReplayFeed } from "./feeds.js";
 import { LinkCharts } from "./link-charts.js";
+import { MarkExpiry } from "./mark-expiry.js";
 
 /** @typedef {Record<"addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed", import("./commands.js").Command>} TileCommands */
 
@@ -18,6 +19,7 @@ export class Tile {
   /** @type {LinkCharts | undefined} */
   #charts;
   #mark = createElement("span", { className: "mark", role: "status" });
+  #markExpiry = new MarkExpiry();
   #name = createElement("h3", { className: "truncate" });
   #warning = createElement("p", { className: "tile-warning" });
   #time = createElement("time", { className: "truncate" });
@@ -41,7 +43,7 @@ export class Tile {
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
       createCommandButton("close", commands.removeFeed));
     this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
-      createElement("header", {}, this.#mark, this.#name, buttons),
+      createElement("header", {}, this.#mark, this.#markExpiry.element, this.#name, buttons),
       createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning),
       createElement("footer", {}, this.#time, this.#provisional, this.#detail));
     // Capturing selects the tile before a button runs its command on the selected camera.
@@ -71,7 +73,8 @@ export class Tile {
   }
 
   renderStatus() {
-    const { mark, warning, detail } = this.#feed.getStatus();
+    const { mark, warning, detail, liveUntil = Infinity } = this.#feed.getStatus();
+    this.#markExpiry.setDeadline(liveUntil);
     const { picture } = this.#player;
     const timeText = picture ? (mark === "live" ? formatTime : formatDateTime)(picture.time) : "";
     if (this.element.dataset.mark !== mark) this.element.dataset.mark = mark;
@@ -95,6 +98,7 @@ export class Tile {
     this.#charts?.close();
     this.#feed.close();
     this.#player.close();
+    this.#markExpiry.setDeadline(Infinity);
     this.element.remove();
   }
 

@@ -8,6 +8,7 @@ const TRACK_VIDEO = 0;
 const FLAG_KEYFRAME = 1;
 const FLAG_ESTIMATED_TIME = 2;
 const FLAG_PROVISIONAL = 4;
+const FLAG_CONTINUOUS = 16;
 
 /**
  * @typedef {object} Picture What the console shows beside a frame.
@@ -22,6 +23,7 @@ const FLAG_PROVISIONAL = 4;
  * @property {bigint} sequence
  * @property {boolean} isVideo
  * @property {boolean} isKeyframe
+ * @property {boolean} isContinuous Of a replayed frame: the jump in sequence before it omits nothing that decoding needs.
  * @property {Picture} picture
  * @property {Uint8Array<ArrayBuffer>} payload
  */
@@ -71,6 +73,7 @@ export function parseFrame(body, offset) {
     sequence: header.getBigUint64(6),
     isVideo: header.getUint8(4) === TRACK_VIDEO,
     isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
+    isContinuous: (flags & FLAG_CONTINUOUS) !== 0,
     picture: {
       time: (Number(header.getBigInt64(22)) + header.getInt32(34)) / 1000,
       isTimeEstimated: (flags & FLAG_ESTIMATED_TIME) !== 0,

@@ -34,6 +34,8 @@ export class ReplayReader {
   /** The time up to which all frames have been read. */
   #readUntil;
   #lastSequence = 0n;
+  /** Whether the sequence has jumped since the last video frame. */
+  #hasJump = false;
   #isDecodable = false;
   /** @type {number[]} Times of the pictures that were read and are after the position. */
   #upcomingTimes = [];
@@ -133,10 +135,13 @@ export class ReplayReader {
     const frame = parseFrame(body, 0);
     // Each response starts at a keyframe, so it overlaps the previous one.
     if (frame.sequence <= this.#lastSequence) return;
-    this.#isDecodable = frame.isKeyframe || (this.#isDecodable && frame.sequence === this.#lastSequence + 1n);
+    this.#hasJump ||= frame.sequence !== this.#lastSequence + 1n;
     this.#lastSequence = frame.sequence;
     this.#readUntil = Math.max(this.#readUntil, frame.picture.time - REORDER_MARGIN_MS);
-    if (this.#isDecodable && frame.isVideo) {
+    if (!frame.isVideo) return;
+    this.#isDecodable = frame.isKeyframe || (this.#isDecodable && (!this.#hasJump || frame.isContinuous));
+    this.#hasJump = false;
+    if (this.#isDecodable) {
       if (frame.picture.time > this.#position) this.#upcomingTimes.push(frame.picture.time);
       this.#onFrame(frame);
     }
