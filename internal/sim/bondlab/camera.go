@@ -53,7 +53,7 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuni
 	c.nextHello = c.plan.Runs[0].Start
 	c.network = network{cluster: nodes, random: c.plan.Seed.NewRandom("nodes")}
 	c.owner = owner{camera: c, nextCommit: media.Never}
-	c.viewer = viewer{camera: c, nextSample: schedule.Measured.Start, reconnects: c.plan.ListReconnects()}
+	c.viewer = viewer{camera: c, nextSample: schedule.Measured.Start, reconnects: c.plan.ListReconnects(), failoverPeaks: make([]time.Duration, len(nodes.faults))}
 	c.encoder = encoder.New(c.plan.Encoder, 0)
 	c.encoder.Restart(c.nextHello)
 	c.sender = bond.NewSender(bond.SenderConfig{

@@ -15,7 +15,7 @@ import (
 const (
 	defaultBudgetMiB = 128
 	// takeoverTime is from a member's failure until the next epoch answers packets.
-	takeoverTime = 550 * time.Millisecond
+	takeoverTime = 300 * time.Millisecond
 	// balancerDelay is how long new source addresses still reach a failed node.
 	balancerDelay = 2 * time.Second
 )

@@ -19,8 +19,10 @@ const fullPacketSize = wire.MaxPlaintextSize + wire.PacketOverhead + link.Header
 type Result struct {
 	FrameCount, OnTimeCount, BoundCount, HeaderBoundCount, OnTimeBytes int
 	// WatchedSeconds and CameraSeconds are summed over cameras.
-	WatchedSeconds, CameraSeconds                float64
-	Delay, PictureAge, ReconnectDelay, AckDelay  Distribution
+	WatchedSeconds, CameraSeconds               float64
+	Delay, PictureAge, ReconnectDelay, AckDelay Distribution
+	// FailoverPictureAge holds each camera's peak picture age after each node fault.
+	FailoverPictureAge                           Distribution
 	VideoBytes, UplinkBytes                      int
 	UplinkPacketCount, AckCount, SenderPollCount int
 	// UnacknowledgedCount is the number of frames with no durable ack after the drain.
@@ -70,6 +72,9 @@ func (c *camera) addTotals() {
 		return
 	}
 	c.viewer.sampleUntil(measured.End)
+	for _, peak := range c.viewer.failoverPeaks {
+		r.FailoverPictureAge.add(peak)
+	}
 	r.FrameCount += frameCount
 	r.OnTimeCount += c.viewer.onTimeCount
 	frames := c.plan.ListNominalFrames(measured.End)

@@ -13,6 +13,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// clusterDelay stands for relay, replication and fan-out.
 	clusterDelay = 8 * time.Millisecond
+	// failoverWindow is how long after a node fault a picture age counts toward its peak.
+	failoverWindow = 10 * time.Second
 )
 
 // viewer checks one camera's deliveries and measures them as a viewer of the whole run would.
@@ -25,6 +27,8 @@ type viewer struct {
 	onTimeCount  int
 	// reconnects are the camera's returns that no on-time frame has followed yet.
 	reconnects []media.Instant
+	// failoverPeaks is parallel to cluster.faults.
+	failoverPeaks []time.Duration
 }
 
 func (v *viewer) observeDelivery(delivery *media.Delivery) error {
@@ -71,6 +75,11 @@ func (v *viewer) getWeight(captureTime media.Instant) int {
 }
 
 func (v *viewer) sampleUntil(now media.Instant) {
+	for index, fault := range v.camera.network.cluster.faults {
+		if now >= fault.Start && v.lastCapture < fault.Start.Add(failoverWindow) {
+			v.failoverPeaks[index] = max(v.failoverPeaks[index], now.Sub(v.lastCapture))
+		}
+	}
 	for end := min(now, v.camera.schedule.Measured.End); v.isWatched && v.nextSample < end; v.nextSample = v.nextSample.Add(sampleInterval) {
 		v.camera.result.PictureAge.add(v.nextSample.Sub(v.lastCapture))
 	}

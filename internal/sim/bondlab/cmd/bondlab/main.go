@@ -120,7 +120,7 @@ func printTable(config options, specs []*scenario.Scenario) error {
 		return err
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "scenario\ton_time\tbound/headers\tp5\tp50\tp99\tage_p99/max\tkbps\tbytes\tack_p50/p99\tdrain_s\tunacked\treconnect\treorder_mib\tpackets/acks/polls\ttuning")
+	fmt.Fprintln(table, "scenario\ton_time\tbound/headers\tp5\tp50\tp99\tage_p99/max\tkbps\tbytes\tack_p50/p99\tdrain_s\tunacked\treconnect\tfailover\treorder_mib\tpackets/acks/polls\ttuning")
 	for _, r := range rows {
 		fmt.Fprintln(table, r.format())
 	}
@@ -143,13 +143,14 @@ func (r *row) runSeeds(config options) error {
 }
 
 func (r *row) format() string {
-	result := &r.result
+	result, failover := &r.result, &r.result.FailoverPictureAge
 	toRate := func(count int) float64 { return float64(count) / result.CameraSeconds }
-	return fmt.Sprintf("%s\t%.5f\t%.4f/%.4f\t%.3f\t%d\t%d\t%d/%d\t%.0f\t%.3f\t%d/%d\t%.1f\t%d\t%d/%d\t%.1f\t%.0f/%.0f/%.0f\t%s",
+	return fmt.Sprintf("%s\t%.5f\t%.4f/%.4f\t%.3f\t%d\t%d\t%d/%d\t%.0f\t%.3f\t%d/%d\t%.1f\t%d\t%d/%d\t%d/%d/%d/%d\t%.1f\t%.0f/%.0f/%.0f\t%s",
 		r.spec.Name, result.OnTimeRatio(), result.OnTimeBound(), result.HeaderBound(), result.CameraP5OnTimeRatio(),
 		result.Delay.Milliseconds(50), result.Delay.Milliseconds(99),
 		result.PictureAge.Milliseconds(99), result.PictureAge.Milliseconds(100), result.OnTimeKbps(), result.OverheadRatio(),
 		result.AckDelay.Milliseconds(50), result.AckDelay.Milliseconds(99), result.DrainTime.Seconds(), result.UnacknowledgedCount,
-		result.ReconnectDelay.Milliseconds(50), result.ReconnectDelay.Milliseconds(99), float64(result.ReorderPeakBytes)/(1<<20),
+		result.ReconnectDelay.Milliseconds(50), result.ReconnectDelay.Milliseconds(99),
+		failover.Milliseconds(50), failover.Milliseconds(99), failover.Milliseconds(99.9), failover.Milliseconds(100), float64(result.ReorderPeakBytes)/(1<<20),
 		toRate(result.UplinkPacketCount), toRate(result.AckCount), toRate(result.SenderPollCount), r.override)
 }
