@@ -25,6 +25,7 @@ import (
 	"example.com/fieldcam/internal/agent/modem"
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -139,8 +140,8 @@ func (l *eventLoop) startComponents(ctx context.Context, goroutines *sync.WaitGr
 		added := modem.New(modem.Config{
 			Interface: name,
 			Logger:    logger.With("interface", cmp.Or(name, "default")),
-			OnDatagram: func(datagram []byte) {
-				l.postEvent(ctx, func(now media.Instant) { l.core.HandleDatagram(now, path, datagram) })
+			OnDatagram: func(port bond.PortIndex, datagram []byte) {
+				l.postEvent(ctx, func(now media.Instant) { l.core.HandleDatagram(now, path, port, datagram) })
 			},
 			OnLinkChange: func(isUp bool) {
 				l.postEvent(ctx, func(now media.Instant) { l.core.SetPathUp(now, path, isUp) })

@@ -96,10 +96,7 @@ func (l *eventLoop) drainEvents() {
 // flushCore passes the Core's output to the modems and the encoder.
 func (l *eventLoop) flushCore(now media.Instant, buffer []byte) {
 	for datagram, ok := l.core.NextDatagram(now, buffer); ok; datagram, ok = l.core.NextDatagram(now, buffer) {
-		l.modems[datagram.Path].Send(datagram.Address, datagram.Payload)
-	}
-	for path, ok := l.core.NextRebind(now); ok; path, ok = l.core.NextRebind(now) {
-		l.modems[path].Rebind()
+		l.modems[datagram.Path].Send(datagram.Port, datagram.Address, datagram.Payload)
 	}
 	l.control.PublishCommand(control.EncoderCommand{BitrateKbps: l.core.BitrateTarget() / 1000, Keyframe: l.core.TakeKeyframeRequest()})
 }

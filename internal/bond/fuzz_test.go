@@ -68,7 +68,7 @@ func FuzzSender(f *testing.F) {
 		})
 		for path := range wire.PathID(testPathCount) {
 			sender.AddPath(0, path)
-			sender.NotePathAlive(0, path)
+			sender.NotePathAlive(0, path, 0)
 		}
 		sender.StartSession(0, Session{})
 		sender.Submit(0, LiveFrame{Frame: frame})

@@ -23,6 +23,7 @@ var firstSequence = media.NewSequence(media.NewIncarnation(1, 0), 0)
 
 type packetInTransit struct {
 	wire.Packet
+	port      PortIndex
 	isUplink  bool
 	arrivesAt media.Instant
 }
@@ -37,6 +38,10 @@ type testPair struct {
 	// route returns the delay of each copy of a packet that is to arrive.
 	route     func(packet wire.Packet, isUplink bool) []time.Duration
 	inTransit []packetInTransit
+	// isEdgeDead, if set, selects the source ports whose packets are lost.
+	isEdgeDead func(wire.PathID, PortIndex) bool
+	// replyPorts holds the source port of the latest packet that arrived on each path.
+	replyPorts [wire.MaxPaths]PortIndex
 	// onDeliver decides a delivered frame's outcome.
 	onDeliver   func(media.SequenceRange)
 	isReadReady func() bool
@@ -46,7 +51,6 @@ type testPair struct {
 	undecided              []media.SequenceRange
 	lastLive               media.Sequence
 	unacknowledged, stored media.SequenceSet
-	rebinds                []wire.PathID
 	keyframeRequestCount   int
 }
 
@@ -67,7 +71,6 @@ func newTestPair(t require.TestingT, budgetBytes int64) *testPair {
 			require.Equal(t, sequences.Len(), p.stored.Intersect(sequences).Count(), "durable ack for %v", sequences)
 			p.unacknowledged.Remove(sequences)
 		},
-		OnRebind:          func(path wire.PathID) { p.rebinds = append(p.rebinds, path) },
 		OnKeyframeRequest: func() { p.keyframeRequestCount++ },
 	})
 	for path := range wire.PathID(testPathCount) {
@@ -143,6 +146,7 @@ func (p *testPair) advance(duration time.Duration) {
 				return false
 			}
 			if packet.isUplink {
+				p.replyPorts[packet.Path] = packet.port
 				require.NoError(p.t, p.receiver.HandlePacket(p.now, packet.Packet))
 			} else {
 				require.NoError(p.t, p.sender.HandlePacket(p.now, packet.Packet))
@@ -161,8 +165,15 @@ func (p *testPair) advance(duration time.Duration) {
 func (p *testPair) sendPackets(nextPacket func(media.Instant, []byte) (wire.Packet, bool), isUplink bool) {
 	for packet, isDue := nextPacket(p.now, nil); isDue; packet, isDue = nextPacket(p.now, nil) {
 		require.True(p.t, len(packet.Payload) <= wire.MaxPlaintextSize)
+		port := p.replyPorts[packet.Path]
+		if isUplink {
+			port = p.sender.GetPort(packet.Path)
+		}
+		if p.isEdgeDead != nil && p.isEdgeDead(packet.Path, port) {
+			continue
+		}
 		for _, delay := range p.route(packet, isUplink) {
-			p.inTransit = append(p.inTransit, packetInTransit{packet, isUplink, p.now.Add(delay)})
+			p.inTransit = append(p.inTransit, packetInTransit{packet, port, isUplink, p.now.Add(delay)})
 		}
 	}
 }

@@ -34,8 +34,11 @@ type sentPacket struct {
 	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
 	size, queuedBytes int32
 	fragments         [maxFragmentsPerPacket]sentFragment
+	port              PortIndex
 	fragmentCount     uint8
 	isProbe, isLive   bool
+	// isStallProbe marks a probe that was sent while the path was stalled.
+	isStallProbe bool
 	// isRedundant says that another packet or the send queue is responsible for the fragments.
 	isRedundant     bool
 	isAcked, isLost bool
@@ -46,6 +49,7 @@ type path struct {
 	id wire.PathID
 	estimator
 	reorderTracker
+	portSearch
 	mtu             mtuDetector
 	queueLimit      queueLimiter
 	lossRatio       float64
@@ -83,12 +87,12 @@ type path struct {
 	oldestDeparture media.Instant
 
 	// A stalled path carries only probes. isDown marks a stall that has lasted until a rebind.
-	isStalled, isDown     bool
-	wasAcked              bool
-	upSince, stalledAt    media.Instant
-	reboundAt, nextRebind media.Instant
-	rebindCount           int
-	handshakeAt           media.Instant
+	isStalled, isDown  bool
+	wasAcked           bool
+	upSince, stalledAt media.Instant
+	nextRebind         media.Instant
+	rebindCount        int
+	handshakeAt        media.Instant
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
 	// pendingPaddingCount is the rest of a capacity probe.
@@ -96,7 +100,7 @@ type path struct {
 }
 
 func newPath(now media.Instant, id wire.PathID, tuning *Tuning) *path {
-	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast, reboundAt: distantPast}
+	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast}
 	p.upSince = now
 	p.meter.periodStart = now
 	p.updateCosts()
@@ -112,7 +116,11 @@ func (p *path) startSession(now media.Instant) {
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = distantPast, distantPast, now
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
-	p.isStalled, p.isDown = now.Sub(p.handshakeAt) > minRebindInterval, false
+	p.isStalled, p.isDown = !p.hasRecentHandshake(now), false
+	p.isSearching = p.isStalled && p.wasAcked
+	if !p.isSearching {
+		p.searchOffset = 0
+	}
 }
 
 func (p *path) nextNumber() wire.PacketNumber { return p.firstNumber + wire.PacketNumber(p.sent.len()) }
@@ -155,7 +163,7 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 }
 
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
-	packet.sentAt = now
+	packet.sentAt, packet.port = now, p.getSendingPort()
 	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
 	p.busyUntil = max(now, p.busyUntil).Add(p.predictServiceTime(int(packet.size)))
 	packet.departure = p.busyUntil
@@ -172,7 +180,8 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 	packets := p.packetsInFlight()
 	for index := range packets {
 		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
-		if index == 0 {
+		// A probe that has probably met a dead edge is never overdue.
+		if p.oldestDeparture == media.Never && (!packets[index].isStallProbe || !p.suspectsDeadEdge(&packets[index])) {
 			p.oldestDeparture = p.busyUntil
 			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.lateAllowance))
 		}

@@ -7,10 +7,6 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// OldPortLifetime is how long a path should go on receiving on a source port after a rebind, because
-// its silence may turn out to be a step in delay.
-const OldPortLifetime = 2 * time.Second
-
 const (
 	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
@@ -20,13 +16,6 @@ const (
 	lateAllowanceDecayPackets = 200
 	// maxQueueDelay is the measured queue delay that stalls a path whatever was predicted.
 	maxQueueDelay = time.Second
-	// A silent path rebinds fastRebindCount times at minRebindInterval, because a new source port may
-	// reach the same dead edge, and then backs off.
-	minRebindInterval = 200 * time.Millisecond
-	maxRebindInterval = 5 * time.Second
-	fastRebindCount   = 5
-	// firstRebindTimeout applies to a path whose round-trip time is unknown.
-	firstRebindTimeout = 2 * time.Second
 	// staleEstimateAge is the silence after which the old capacity says little about the new.
 	staleEstimateAge = 2 * time.Second
 	// maxStalledPackets bounds the records of a silent path's probes.
@@ -63,9 +52,9 @@ func (p *path) detectLosses(ackTime time.Duration) {
 	p.dropRecords(resolvedCount)
 }
 
-// observeLoss ignores the losses of an outage and of MTU probes.
+// observeLoss ignores the losses of an outage, of a dead edge and of MTU probes.
 func (p *path) observeLoss(packet *sentPacket) {
-	if !p.isDown && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
+	if !p.isDown && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
 		p.sampleLoss(1)
 		p.queueLimit.observeLoss(packet)
 	}
@@ -126,12 +115,12 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 // findStallTime returns when the oldest packet in flight on p is overdue. An ack on any path proves
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
+	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
+	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter && len(p.packetsInFlight()) > 0 {
+		return distantPast
+	}
 	if p.oldestDeparture == media.Never {
 		return media.Never
-	}
-	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
-	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter {
-		return distantPast
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
@@ -153,15 +142,6 @@ func (p *path) markStalled(now, silentSince media.Instant) {
 	p.nextRebind = silentSince.Add(p.rebindInterval())
 }
 
-// rebindInterval exceeds the path's round-trip time, so that each new port can prove itself.
-func (p *path) rebindInterval() time.Duration {
-	interval := minRebindInterval << min(max(p.rebindCount-fastRebindCount, 0), 8)
-	if !p.wasAcked {
-		interval = max(interval, firstRebindTimeout)
-	}
-	return max(min(interval, maxRebindInterval), p.delay*3/2)
-}
-
 // checkPathTimers stalls a path whose packets are overdue, and rebinds one that stays silent.
 func (s *Sender) checkPathTimers(now media.Instant, p *path) {
 	if !p.isStalled {
@@ -172,18 +152,5 @@ func (s *Sender) checkPathTimers(now media.Instant, p *path) {
 		p.markStalled(now, now.Add(-p.rebindInterval()/3))
 		p.reinjectPackets()
 	}
-	if now >= p.nextRebind {
-		p.isDown = true
-		p.rebindCount++
-		if now.Sub(p.stalledAt) > staleEstimateAge {
-			p.restartRate(min(initialRate, p.meanRate))
-			p.updateCosts()
-		}
-		p.reboundAt, p.nextRebind, p.lastProbeAt = now, now.Add(p.rebindInterval()), distantPast
-		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
-		if s.config.OnRebind != nil {
-			s.config.OnRebind(p.id)
-		}
-	}
-	s.lowerDeadline(p.nextRebind)
+	s.checkRebindTimer(now, p)
 }

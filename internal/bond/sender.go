@@ -21,8 +21,6 @@ type SenderConfig struct {
 	OnDurable func(media.SequenceRange)
 	// OnFirstSend is called before a frame's first packet is returned, and again for each resend.
 	OnFirstSend func(media.Sequence)
-	// OnRebind asks for a new source port on a silent path, whose edge may be dead.
-	OnRebind func(wire.PathID)
 	// OnKeyframeRequest asks the encoder for a keyframe.
 	OnKeyframeRequest func()
 	// Tuning replaces DefaultTuning if it is not nil.
@@ -74,6 +72,7 @@ func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
 	if previous != nil {
 		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
 		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
+		added.port = previous.port
 	}
 	s.pathsByID[id], s.paths = added, append(s.paths, added)
 }
@@ -83,16 +82,6 @@ func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
 	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
 		s.paths[index].reinjectPackets()
 		s.paths = slices.Delete(s.paths, index, index+1)
-	}
-}
-
-// NotePathAlive reports a handshake packet from a path. It postpones the path's rebind, and lets a
-// session that starts soon after use the path without probing it first.
-func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID) {
-	// A packet within a round trip of a rebind answers the old port, and says nothing of the new one.
-	if p := s.pathsByID[id]; p != nil && now.Sub(p.reboundAt) > p.delay+p.jitter+fastProbeInterval {
-		p.handshakeAt = now
-		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))
 	}
 }
 

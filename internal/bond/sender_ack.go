@@ -107,6 +107,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		packets[skipped-p.firstNumber].overtakenAt = arrivedAt
 		p.mtu.observeLoss(&packets[skipped-p.firstNumber])
 	}
+	p.observeAckedPort(packet)
 	p.sampleLoss(0)
 	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
 	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
@@ -141,6 +142,8 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		}
 		if p.isStalled = p.isStalled && s.findStallTime(p) <= now; p.isStalled {
 			p.markStalled(now, now)
+		} else {
+			p.endSearch(p.port)
 		}
 	}
 }

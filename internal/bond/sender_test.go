@@ -23,7 +23,9 @@ func TestFramesOfEverySizeArriveOnceAndLive(t *testing.T) {
 
 func TestDeadPathIsStalledReboundAndUsedAgain(t *testing.T) {
 	p := newConnectedPair(t)
+	var highestPorts [testPathCount]PortIndex
 	p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
+		highestPorts[packet.Path] = max(highestPorts[packet.Path], p.sender.GetPort(packet.Path))
 		if packet.Path == 0 {
 			return nil
 		}
@@ -31,8 +33,8 @@ func TestDeadPathIsStalledReboundAndUsedAgain(t *testing.T) {
 	}
 	p.streamGOP(12)
 	assert.Equal(t, listRange(0, 12), p.listCounters(true))
-	assert.Contains(t, p.rebinds, wire.PathID(0))
-	assert.NotContains(t, p.rebinds, wire.PathID(1))
+	assert.NotZero(t, highestPorts[0])
+	assert.Zero(t, highestPorts[1])
 	stats := p.sender.AppendPathStats(nil)
 	assert.Equal(t, []PathState{PathDown, PathActive}, []PathState{stats[0].State, stats[1].State})
 	assert.Zero(t, stats[0].RTT)

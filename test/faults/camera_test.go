@@ -16,6 +16,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -110,6 +111,8 @@ func (c *testCamera) startAgent(t *testing.T, key string) {
 
 func (c *testCamera) runAgent(ctx context.Context, t *testing.T, agent *core.Core, socket *net.UDPConn) {
 	buffer := make([]byte, core.MaxDatagramSize)
+	// Without a load balancer, one socket serves all ports, and a node's address identifies the port.
+	ports := map[netip.AddrPort]bond.PortIndex{}
 	for captureAt := media.Now(); ctx.Err() == nil; {
 		now := media.Now()
 		if now >= captureAt {
@@ -124,14 +127,14 @@ func (c *testCamera) runAgent(ctx context.Context, t *testing.T, agent *core.Cor
 			})
 		}
 		for datagram, isDue := agent.NextDatagram(now, buffer); isDue; datagram, isDue = agent.NextDatagram(now, buffer) {
-			_, err := socket.WriteToUDPAddrPort(datagram.Payload, netip.MustParseAddrPort(datagram.Address))
+			address := netip.MustParseAddrPort(datagram.Address)
+			ports[address] = datagram.Port
+			_, err := socket.WriteToUDPAddrPort(datagram.Payload, address)
 			assert.NoError(t, err)
 		}
-		// Without a load balancer, a rebind needs only the change of address that it makes.
-		agent.NextRebind(now)
 		assert.NoError(t, socket.SetReadDeadline(time.Now().Add(max(min(agent.Deadline(), captureAt).Sub(now), time.Millisecond))))
-		if size, err := socket.Read(buffer); err == nil {
-			agent.HandleDatagram(media.Now(), 0, buffer[:size])
+		if size, address, err := socket.ReadFromUDPAddrPort(buffer); err == nil {
+			agent.HandleDatagram(media.Now(), 0, ports[address], buffer[:size])
 		}
 	}
 }

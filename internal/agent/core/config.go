@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -60,7 +61,9 @@ type FrameID struct {
 // Datagram is one UDP payload to send.
 type Datagram struct {
 	Path int
-	// Address is the ingest address as "host:port". It changes only when the path rebinds.
+	// Port names the source port. The driver keeps each path's ports in a bond.PortTable.
+	Port bond.PortIndex
+	// Address is the ingest address as "host:port". It is constant while Port is open.
 	Address string
 	Payload []byte
 }

@@ -83,7 +83,6 @@ func New(now media.Instant, config Config) (*Core, error) {
 		ReadFrame:         c.readFrame,
 		OnDurable:         c.handleDurable,
 		OnFirstSend:       c.handleFirstSend,
-		OnRebind:          func(id wire.PathID) { c.paths[id].rebindRequested = true },
 		OnKeyframeRequest: c.handleLiveGap,
 	})
 	c.addPaths(now, int(drawn.AddressIndex))
@@ -114,9 +113,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	return FrameID{c.run, index}, nil
 }
 
-// HandleDatagram processes a datagram that arrived on path, on its current or its previous socket.
+// HandleDatagram processes a datagram that arrived on a source port of path.
 // It does not retain datagram, and ignores one that is malformed, forged or replayed.
-func (c *Core) HandleDatagram(now media.Instant, path int, datagram []byte) {
+func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	c.now = now
 	header, err := wire.ParseHeader(datagram)
 	if err != nil || header.Camera != c.key.Camera {
@@ -126,9 +125,9 @@ func (c *Core) HandleDatagram(now media.Instant, path int, datagram []byte) {
 	case wire.TypeData:
 		c.handleData(now, datagram)
 	case wire.TypeWelcome:
-		c.handleWelcome(now, path, datagram)
+		c.handleWelcome(now, path, port, datagram)
 	case wire.TypeReset:
-		c.handleReset(now, path, datagram)
+		c.handleReset(now, path, port, datagram)
 	}
 }
 
@@ -151,8 +150,9 @@ func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 	c.now = now
 	c.spool.Poll(now)
 	c.advanceHandshake(now)
+	c.checkRebindTimers(now)
 	if index, ok := c.takeHelloPath(); ok {
-		return Datagram{index, c.paths[index].address, c.handshake.initiator.AppendHello(buffer[:0], wire.PathID(index))}, true
+		return c.routeDatagram(now, index, c.handshake.initiator.AppendHello(buffer[:0], wire.PathID(index))), true
 	}
 	if c.session == nil {
 		return Datagram{}, false
@@ -171,13 +171,13 @@ func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 		c.requestHandshake(now)
 		return Datagram{}, false
 	}
-	return Datagram{int(packet.Path), c.paths[packet.Path].address, payload}, true
+	return c.routeDatagram(now, int(packet.Path), payload), true
 }
 
 // CompleteDiskJob applies the results of a job from Config.StartDiskJob.
 func (c *Core) CompleteDiskJob(now media.Instant, job *spool.Job) { c.spool.CompleteJob(now, job) }
 
-// Deadline returns the next instant at which NextDatagram or NextRebind has work.
+// Deadline returns the next instant at which NextDatagram has work.
 func (c *Core) Deadline() media.Instant {
 	deadline := min(c.spool.Deadline(), c.handshake.getDeadline(), c.getRebindDeadline())
 	if c.session != nil {

@@ -3,5 +3,5 @@
 //
 // It opens no socket, reads no clock and starts no goroutine. One goroutine at a time may use a
 // Core. After each call that passes it an event, and when Deadline is reached, the driver calls
-// NextDatagram and then NextRebind, each until it returns false.
+// NextDatagram until it returns false.
 package core

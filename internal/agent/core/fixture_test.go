@@ -11,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/agent/agenttest"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -34,6 +36,7 @@ type flight struct {
 	arrivesAt media.Instant
 	toOwner   bool
 	path      int
+	port      bond.PortIndex
 	datagram  []byte
 }
 
@@ -54,6 +57,7 @@ type fixture struct {
 	payloadSize    int
 
 	flights      []flight
+	replyPorts   [wire.MaxPaths]bond.PortIndex
 	frames       []capturedFrame
 	bySequence   map[media.Sequence]int
 	sessions     []SessionInfo
@@ -109,7 +113,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 			f.pollCore(buffer)
 		}
 		for path, datagram := f.owner.NextDatagram(f.now); datagram != nil; path, datagram = f.owner.NextDatagram(f.now) {
-			f.sendDatagram(false, int(path), datagram)
+			f.sendDatagram(false, int(path), f.replyPorts[path], datagram)
 		}
 	}
 }
@@ -117,11 +121,8 @@ func (f *fixture) advanceTime(duration time.Duration) {
 func (f *fixture) pollCore(buffer []byte) {
 	for datagram, ok := f.core.NextDatagram(f.now, buffer); ok; datagram, ok = f.core.NextDatagram(f.now, buffer) {
 		if !slices.Contains(f.deadAddresses, datagram.Address) {
-			f.sendDatagram(true, datagram.Path, bytes.Clone(datagram.Payload))
+			f.sendDatagram(true, datagram.Path, datagram.Port, bytes.Clone(datagram.Payload))
 		}
-	}
-	for ok := true; ok; {
-		_, ok = f.core.NextRebind(f.now)
 	}
 	require.True(f.t, f.core.Deadline() > f.now, "a drained core must not ask for another poll at once")
 }
@@ -134,9 +135,9 @@ func (f *fixture) captureFrame() {
 	f.frames = append(f.frames, capturedFrame{payload: payload, capturedAt: f.now})
 }
 
-func (f *fixture) sendDatagram(toOwner bool, path int, datagram []byte) {
+func (f *fixture) sendDatagram(toOwner bool, path int, port bond.PortIndex, datagram []byte) {
 	if datagram != nil && !f.isOffline {
-		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, path, datagram})
+		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, path, port, datagram})
 	}
 }
 
@@ -149,9 +150,10 @@ func (f *fixture) deliverDatagrams() (reachedCore bool) {
 		case next.arrivesAt > f.now:
 			f.flights = append(f.flights, next)
 		case next.toOwner:
-			f.sendDatagram(false, next.path, f.owner.HandleDatagram(f.now, next.datagram))
+			f.replyPorts[next.path] = next.port
+			f.sendDatagram(false, next.path, next.port, f.owner.HandleDatagram(f.now, next.datagram))
 		default:
-			f.core.HandleDatagram(f.now, next.path, next.datagram)
+			f.core.HandleDatagram(f.now, next.path, next.port, next.datagram)
 			reachedCore = true
 		}
 	}

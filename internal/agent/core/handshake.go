@@ -128,7 +128,7 @@ func (c *Core) postponeHandshake(now media.Instant, reason error) {
 	}
 }
 
-func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
+func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	h := &c.handshake
 	reset, err := wire.ParseReset(datagram)
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
@@ -137,7 +137,7 @@ func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
 	if err != nil || !answersHello && !answersData {
 		return
 	}
-	c.notePathAlive(now, path)
+	c.notePathAlive(now, path, port)
 	switch {
 	case answersData:
 		h.token = reset.Token
@@ -145,14 +145,14 @@ func (c *Core) handleReset(now media.Instant, path int, datagram []byte) {
 	case reset.Reason == wire.ResetUnknownKey:
 		// A Reset is not authenticated, so it never ends a session. One address may also have been
 		// given to another cluster.
-		c.paths[path].rebindRequested = true
+		c.sender.RebindPath(wire.PathID(path))
 		c.postponeHandshake(now, RefusalError{})
 	case reset.Token != h.initiator.Token():
 		h.token, h.initiator, h.startAt = reset.Token, nil, now
 	}
 }
 
-func (c *Core) handleWelcome(now media.Instant, path int, datagram []byte) {
+func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	h := &c.handshake
 	if h.initiator == nil {
 		return
@@ -162,7 +162,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, datagram []byte) {
 		return
 	}
 	h.initiator = nil
-	c.notePathAlive(now, path)
+	c.notePathAlive(now, path, port)
 	metadata := c.spool.Metadata()
 	switch {
 	case welcome.Refusal != 0:
@@ -172,7 +172,8 @@ func (c *Core) handleWelcome(now media.Instant, path int, datagram []byte) {
 		return
 	case welcome.Epoch < metadata.HighestEpoch:
 		// This path's edge routes to a stale owner.
-		c.paths[path].rebindRequested, h.startAt = true, now.Add(minHelloInterval)
+		c.sender.RebindPath(wire.PathID(path))
+		h.startAt = now.Add(minHelloInterval)
 		return
 	case !c.clock.isMeasured && now.Sub(h.firstHelloAt) > 2*settledUncertainty && h.lateWelcomeCount < maxLateWelcomes:
 		// The first measurement dates the whole backlog, and is wrong by up to half of its round trip,

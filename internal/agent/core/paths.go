@@ -4,37 +4,35 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
 // Without a session, a path whose Hellos get no answer rebinds at a doubling interval between these
-// limits. With one, the sender decides.
+// limits. With one, the sender chooses the ports.
 const (
 	minRebindInterval = 400 * time.Millisecond
 	maxRebindInterval = 3200 * time.Millisecond
 )
 
 type path struct {
-	isUp    bool
-	address string
-	// addressIndex advances with each rebind.
-	addressIndex    int
-	helloDue        bool
-	rebindRequested bool
-	rebindAt        media.Instant
-	rebindInterval  time.Duration
+	isUp bool
+	// firstAddressIndex selects the ingest address of port 0. Consecutive ports get consecutive addresses.
+	firstAddressIndex int
+	addresses         bond.PortTable[string]
+	helloDue          bool
+	rebindAt          media.Instant
+	rebindInterval    time.Duration
 }
 
 func (p *path) restartRebindTimer(now media.Instant) { p.rebindAt = now.Add(p.rebindInterval) }
 
 // addPaths gives the paths consecutive ingest addresses, so that one dead node silences few of them.
 func (c *Core) addPaths(now media.Instant, firstAddressIndex int) {
-	addresses := c.listAddresses(true)
 	c.paths = make([]path, c.config.PathCount)
 	for i := range c.paths {
-		c.paths[i].addressIndex = firstAddressIndex + i
-		c.paths[i].address = addresses[c.paths[i].addressIndex%len(addresses)]
+		c.paths[i].firstAddressIndex = firstAddressIndex + i
 		c.SetPathUp(now, i, true)
 	}
 }
@@ -69,9 +67,9 @@ func (c *Core) SetPathUp(now media.Instant, path int, isUp bool) {
 	c.sender.AddPath(now, wire.PathID(path))
 }
 
-func (c *Core) notePathAlive(now media.Instant, path int) {
+func (c *Core) notePathAlive(now media.Instant, path int, port bond.PortIndex) {
 	c.paths[path].restartRebindTimer(now)
-	c.sender.NotePathAlive(now, wire.PathID(path))
+	c.sender.NotePathAlive(now, wire.PathID(path), port)
 }
 
 func (c *Core) takeHelloPath() (path int, ok bool) {
@@ -87,23 +85,28 @@ func (c *Core) takeHelloPath() (path int, ok bool) {
 	return 0, false
 }
 
-// NextRebind returns a path that must send from a new source port from now on, because its edge
-// node may be dead. The driver keeps receiving on the path's previous port for bond.OldPortLifetime.
-func (c *Core) NextRebind(now media.Instant) (path int, ok bool) {
+// routeDatagram gives payload the path's source port, and the ingest address of that port.
+func (c *Core) routeDatagram(now media.Instant, path int, payload []byte) Datagram {
+	p, port := &c.paths[path], c.sender.GetPort(wire.PathID(path))
+	address := p.addresses.SelectPort(now, port)
+	if *address == "" {
+		addresses := c.listAddresses(port == 0 || now < c.onlineUntil)
+		*address = addresses[(uint(p.firstAddressIndex)+uint(port))%uint(len(addresses))]
+	}
+	return Datagram{Path: path, Port: port, Address: *address, Payload: payload}
+}
+
+func (c *Core) checkRebindTimers(now media.Instant) {
+	if !c.isRebindTimerRunning() {
+		return
+	}
 	for i := range c.paths {
-		p := &c.paths[i]
-		if c.isRebindTimerRunning() && now >= p.rebindAt {
-			p.rebindRequested, p.rebindInterval = true, min(2*p.rebindInterval, maxRebindInterval)
-		}
-		if p.rebindRequested && p.isUp {
-			addresses := c.listAddresses(now < c.onlineUntil)
-			p.addressIndex++
-			p.address, p.rebindRequested = addresses[p.addressIndex%len(addresses)], false
+		if p := &c.paths[i]; p.isUp && now >= p.rebindAt {
+			p.rebindInterval = min(2*p.rebindInterval, maxRebindInterval)
 			p.restartRebindTimer(now)
-			return i, true
+			c.sender.RebindPath(wire.PathID(i))
 		}
 	}
-	return 0, false
 }
 
 func (c *Core) isRebindTimerRunning() bool { return c.session == nil && c.handshake.initiator != nil }

@@ -1,8 +1,8 @@
 // Package modem owns the UDP sockets of one path and follows its network interface as it appears,
 // vanishes and changes address.
 //
-// Run owns the sockets and one reading goroutine for each. Send and Rebind never block, so a modem
-// that hangs does not delay the others. The package imports bond and wire.
+// Run owns the sockets and one reading goroutine for each. Send never blocks, so a modem
+// that hangs does not delay the others. The package imports bond, media and wire.
 package modem
 
 import (
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -29,17 +30,31 @@ const (
 type Config struct {
 	// Interface is the name of the network interface, or empty to follow the routing table.
 	Interface string
-	// OnDatagram receives each datagram, and may keep it.
-	OnDatagram func([]byte)
+	// OnDatagram receives each datagram with the port that it arrived on, and may keep it.
+	OnDatagram func(bond.PortIndex, []byte)
 	// OnLinkChange reports that the interface has become usable or unusable.
 	OnLinkChange func(isUp bool)
 	Logger       *slog.Logger
 }
 
-// request is a datagram to send, or a rebind if it has no payload.
+// request is a datagram to send.
 type request struct {
+	port    bond.PortIndex
 	address string
 	payload []byte
+}
+
+// socket is one source port.
+type socket struct {
+	connection *net.UDPConn // nil until the first send
+	// addressOffset counts the send errors, each of which moves on to a host name's next IP address.
+	addressOffset uint
+}
+
+func (s socket) close() {
+	if s.connection != nil {
+		s.connection.Close()
+	}
 }
 
 // Modem sends and receives the datagrams of one path.
@@ -48,32 +63,29 @@ type Modem struct {
 	requests chan request
 
 	link     link
-	current  *net.UDPConn // nil until the next send
+	sockets  bond.PortTable[socket]
 	resolver resolver
-	// addressIndex selects among the IP addresses of one host name.
-	addressIndex  int
-	errorLoggedAt time.Time
-	goroutines    sync.WaitGroup
+	// firstAddressIndex selects among the IP addresses of one host name, for port 0.
+	firstAddressIndex uint
+	errorLoggedAt     time.Time
+	goroutines        sync.WaitGroup
 }
 
 // New returns a Modem whose link is down until Run reports otherwise.
 func New(config Config) *Modem {
 	return &Modem{
-		config: config, requests: make(chan request, sendQueueLength),
-		resolver: resolver{entries: make(map[string]*resolverEntry)}, addressIndex: rand.IntN(1 << 16),
+		config: config, requests: make(chan request, sendQueueLength), sockets: bond.PortTable[socket]{OnClose: socket.close},
+		resolver: resolver{entries: make(map[string]*resolverEntry)}, firstAddressIndex: rand.UintN(1 << 16),
 	}
 }
 
-// Send queues a copy of payload for address, which is "host:port".
-func (m *Modem) Send(address string, payload []byte) {
+// Send queues a copy of payload for address, which is "host:port", to leave from port.
+func (m *Modem) Send(port bond.PortIndex, address string, payload []byte) {
 	select {
-	case m.requests <- request{address, bytes.Clone(payload)}:
+	case m.requests <- request{port, address, bytes.Clone(payload)}:
 	default:
 	}
 }
-
-// Rebind makes later datagrams leave from a new port. The old one receives for a while.
-func (m *Modem) Rebind() { m.Send("", nil) }
 
 // Run serves the path until ctx ends.
 func (m *Modem) Run(ctx context.Context) {
@@ -87,9 +99,7 @@ func (m *Modem) Run(ctx context.Context) {
 		case <-ticker.C:
 			m.checkLink()
 		case next := <-m.requests:
-			if next.payload == nil {
-				m.retireSocket()
-			} else if err := m.sendDatagram(ctx, next); err != nil && ctx.Err() == nil && time.Since(m.errorLoggedAt) > errorLogInterval {
+			if err := m.sendDatagram(ctx, next); err != nil && ctx.Err() == nil && time.Since(m.errorLoggedAt) > errorLogInterval {
 				m.config.Logger.Warn("cannot send on the interface", "error", err)
 				m.errorLoggedAt = time.Now()
 			}
@@ -104,7 +114,7 @@ func (m *Modem) checkLink() {
 	}
 	m.link = found
 	// A socket is bound to the interface's index, which changes when the modem is plugged in again.
-	m.retireSocket()
+	m.sockets.CloseExpired(media.Never)
 	m.config.OnLinkChange(found.problem == "")
 	switch {
 	case found.problem != "":
@@ -116,15 +126,6 @@ func (m *Modem) checkLink() {
 	}
 }
 
-func (m *Modem) retireSocket() {
-	if m.addressIndex++; m.current == nil {
-		return
-	}
-	// The reader closes the socket at the deadline. Setting one fails only if it is closed already.
-	_ = m.current.SetReadDeadline(time.Now().Add(bond.OldPortLifetime))
-	m.current = nil
-}
-
 func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 	if m.link.problem != "" {
 		return nil
@@ -133,18 +134,20 @@ func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 	if len(candidates) == 0 {
 		return err
 	}
-	if m.current == nil {
-		if m.current, err = m.openSocket(ctx); err != nil {
+	source := m.sockets.SelectPort(media.Now(), next.port)
+	if source.connection == nil {
+		if source.connection, err = m.openSocket(ctx, next.port); err != nil {
 			return err
 		}
 	}
-	if _, err = m.current.WriteToUDPAddrPort(next.payload, candidates[m.addressIndex%len(candidates)]); err != nil {
-		m.addressIndex++ // The carrier may lack this address's IP version.
+	addressIndex := (m.firstAddressIndex + uint(next.port) + source.addressOffset) % uint(len(candidates))
+	if _, err = source.connection.WriteToUDPAddrPort(next.payload, candidates[addressIndex]); err != nil {
+		source.addressOffset++ // The carrier may lack this address's IP version.
 	}
 	return err
 }
 
-func (m *Modem) openSocket(ctx context.Context) (*net.UDPConn, error) {
+func (m *Modem) openSocket(ctx context.Context, port bond.PortIndex) (*net.UDPConn, error) {
 	connection, err := listenOnInterface(ctx, m.config.Interface)
 	if err != nil {
 		return nil, err
@@ -159,7 +162,7 @@ func (m *Modem) openSocket(ctx context.Context) (*net.UDPConn, error) {
 			if err != nil {
 				return
 			}
-			m.config.OnDatagram(bytes.Clone(buffer[:size]))
+			m.config.OnDatagram(port, bytes.Clone(buffer[:size]))
 		}
 	})
 	return connection, nil

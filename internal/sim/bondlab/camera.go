@@ -59,13 +59,11 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuni
 	c.sender = bond.NewSender(bond.SenderConfig{
 		ReadFrame:         c.readFrame,
 		OnDurable:         c.markDurable,
-		OnRebind:          func(path wire.PathID) { c.network.rebind(c.now, path) },
 		OnKeyframeRequest: c.encoder.RequestKeyframe,
 		Tuning:            tuning,
 	})
 	for path, profile := range c.plan.Paths {
 		c.network.modems = append(c.network.modems, modem{link: link.NewPath(profile)})
-		c.network.rebind(0, wire.PathID(path))
 		c.sender.AddPath(0, wire.PathID(path))
 	}
 	return c
@@ -171,13 +169,18 @@ func (c *camera) sendHello() {
 	c.nextHello = c.now.Add(helloInterval)
 	for path := range c.network.modems {
 		packet := wire.Packet{Path: wire.PathID(path), Payload: controlMessage[:]}
-		c.result.UplinkBytes += c.network.send(c.now, datagram{Packet: packet, kind: kindHello, session: c.helloSession})
+		c.sendDatagram(datagram{Packet: packet, kind: kindHello, session: c.helloSession})
 	}
+}
+
+func (c *camera) sendDatagram(message datagram) {
+	message.address.port = c.sender.GetPort(message.Path)
+	c.result.UplinkBytes += c.network.send(c.now, message)
 }
 
 func (c *camera) handleDatagram(message *datagram) {
 	if message.kind != kindDownlink {
-		c.sender.NotePathAlive(c.now, message.Path)
+		c.sender.NotePathAlive(c.now, message.Path, message.address.port)
 	}
 	isHandshaking := c.helloSession != c.session
 	switch {
@@ -199,7 +202,7 @@ func (c *camera) pollSender() {
 			break
 		}
 		c.result.UplinkPacketCount++
-		c.result.UplinkBytes += c.network.send(c.now, datagram{Packet: packet, session: c.session})
+		c.sendDatagram(datagram{Packet: packet, session: c.session})
 	}
 	if deadline := c.sender.Deadline(); deadline <= c.now {
 		c.recordError(fmt.Errorf("sender deadline %d is not after the poll at %d", deadline, c.now))

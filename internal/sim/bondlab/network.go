@@ -23,7 +23,12 @@ const (
 func (k datagramKind) isUplink() bool { return k <= kindHello }
 
 // address is a modem's source address and the node that it reaches.
-type address struct{ carrierIndex, portIndex, edge int }
+type address struct {
+	// serial is unique among a camera's addresses, and is not zero.
+	serial int
+	port   bond.PortIndex
+	edge   int
+}
 
 type datagram struct {
 	wire.Packet
@@ -36,52 +41,56 @@ type datagram struct {
 }
 
 type modem struct {
-	link    *link.Path
-	address address
-	// rebindTimes holds when each port index was given up.
-	rebindTimes []media.Instant
+	link  *link.Path
+	ports bond.PortTable[address]
+	// carrierIndex is the link's count of address changes when the ports were opened.
+	carrierIndex int
 	// capacity is read for samples only.
 	capacity *link.Capacity
 }
 
 // network carries one camera's datagrams.
 type network struct {
-	cluster   *cluster
-	random    *rand.Rand
-	modems    []modem
-	inTransit datagramHeap
-	spare     []*datagram
-	sentCount int
+	cluster                 *cluster
+	random                  *rand.Rand
+	modems                  []modem
+	inTransit               datagramHeap
+	spare                   []*datagram
+	sentCount, addressCount int
 }
 
-func (n *network) rebind(now media.Instant, path wire.PathID) {
-	current := &n.modems[path].address
-	current.portIndex++
-	n.modems[path].rebindTimes = append(n.modems[path].rebindTimes, now)
-	current.edge = n.cluster.drawNode(now, balancerDelay, n.random)
-}
-
-func (n *network) getAddress(now media.Instant, path wire.PathID) address {
-	m := &n.modems[path]
-	if count := m.link.AddressCount(now); count != m.address.carrierIndex {
-		m.address.carrierIndex = count
-		n.rebind(now, path)
+func (m *modem) closeOldPorts(now media.Instant) {
+	if count := m.link.AddressCount(now); count != m.carrierIndex {
+		m.carrierIndex, now = count, media.Never
 	}
-	return m.address
+	m.ports.CloseExpired(now)
+}
+
+func (n *network) getAddress(now media.Instant, path wire.PathID, port bond.PortIndex) address {
+	m := &n.modems[path]
+	m.closeOldPorts(now)
+	selected := m.ports.SelectPort(now, port)
+	if selected.serial == 0 {
+		n.addressCount++
+		*selected = address{n.addressCount, port, n.cluster.drawNode(now, balancerDelay, n.random)}
+	}
+	return *selected
 }
 
 func (n *network) isReceiving(now media.Instant, path wire.PathID, target address) bool {
-	current := n.getAddress(now, path)
-	return target == current ||
-		target.carrierIndex == current.carrierIndex && now.Sub(n.modems[path].rebindTimes[target.portIndex]) < bond.OldPortLifetime
+	m := &n.modems[path]
+	m.closeOldPorts(now)
+	_, isOpen := m.ports.FindPort(func(open *address) bool { return *open == target })
+	return isOpen
 }
 
 // send passes a copy of message to its link, and returns the bytes that the link counts for it.
+// An uplink message needs only the port of its address.
 func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 	size := len(message.Payload) + wire.PacketOverhead
 	var transit link.Transit
 	if path := n.modems[message.Path].link; message.kind.isUplink() {
-		message.address, transit = n.getAddress(now, message.Path), path.SendUplink(now, size)
+		message.address, transit = n.getAddress(now, message.Path, message.address.port), path.SendUplink(now, size)
 		transit.Arrival = n.cluster.findReadTime(transit.Arrival, message.address.edge)
 	} else {
 		transit = path.SendDownlink(now, size)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -32,27 +33,33 @@ type agent struct {
 	// highestEpoch is the highest epoch that the current run has accepted.
 	highestEpoch media.Epoch
 
-	edges  [pathCount]*node
-	delays [pathCount]time.Duration
+	// firstEdgeIndexes holds the index of the node that port 0 of each path reaches without a load balancer.
+	firstEdgeIndexes [pathCount]int
+	edges            [pathCount]bond.PortTable[*node]
+	delays           [pathCount]time.Duration
 	// outages counts overlapping losses of all paths.
 	outages int
 }
 
 func newAgent(c *camera) *agent {
 	a := &agent{sim: c.sim, camera: c, fileSystem: vfs.NewCrashableMem(), key: c.key, keyGeneration: c.keyGeneration, timerAt: media.Never}
-	edge := a.sim.drawNode()
+	edgeIndex := a.sim.random.IntN(len(a.sim.nodes))
 	for path := range pathCount {
-		edge = a.sim.chooseNextEdge(edge)
-		a.edges[path], a.delays[path] = edge, a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
+		a.firstEdgeIndexes[path], a.delays[path] = edgeIndex+path, a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
 	}
 	return a
 }
 
-func (s *Simulation) chooseNextEdge(previous *node) *node {
-	if s.config.IsLoadBalanced {
-		return s.drawNode()
+func (a *agent) getEdge(path int, port bond.PortIndex) *node {
+	s := a.sim
+	if !s.config.IsLoadBalanced {
+		return s.nodes[(a.firstEdgeIndexes[path]+int(port))%len(s.nodes)]
 	}
-	return s.nodes[int(previous.info.ID)%len(s.nodes)]
+	edge := a.edges[path].SelectPort(s.now, port)
+	if *edge == nil {
+		*edge = s.drawNode()
+	}
+	return *edge
 }
 
 // startRun starts the agent unless it is running.
@@ -108,15 +115,12 @@ func (a *agent) sendDatagrams() {
 		if !isDue {
 			break
 		}
-		edge, data := a.edges[datagram.Path], bytes.Clone(datagram.Payload)
+		edge, data := a.getEdge(datagram.Path, datagram.Port), bytes.Clone(datagram.Payload)
 		a.crossPath(datagram.Path, func() {
 			if p := edge.process; p != nil {
-				p.deliverInput(func() { p.ingest.handleDatagram(route{edge.info.ID, a}, data) })
+				p.deliverInput(func() { p.ingest.handleDatagram(route{edge.info.ID, a, datagram.Port}, data) })
 			}
 		})
-	}
-	for path, isDue := a.core.NextRebind(s.now); isDue; path, isDue = a.core.NextRebind(s.now) {
-		a.edges[path] = s.chooseNextEdge(a.edges[path])
 	}
 	if deadline := max(a.core.Deadline(), s.now.Add(pollInterval)); deadline < a.timerAt {
 		a.timerAt = deadline
@@ -130,10 +134,10 @@ func (a *agent) sendDatagrams() {
 	}
 }
 
-func (a *agent) receiveDatagram(path wire.PathID, data []byte) {
+func (a *agent) receiveDatagram(path wire.PathID, port bond.PortIndex, data []byte) {
 	a.crossPath(int(path), func() {
 		if a.core != nil {
-			a.core.HandleDatagram(a.sim.now, int(path), data)
+			a.core.HandleDatagram(a.sim.now, int(path), port, data)
 			a.sendDatagrams()
 		}
 	})

@@ -175,7 +175,9 @@ func TestRevocationStaysPendingWhileBothMembersAreCutOff(t *testing.T) {
 	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 5, CameraCount: 1})
 	c := s.cameras[0]
 	members := c.getMemberNodes()
-	c.agent.edges = [pathCount]*node(members)
+	for path, member := range members {
+		c.agent.firstEdgeIndexes[path] = int(member.info.ID) - 1
+	}
 	heal := s.isolateNodes(members...)
 	c.revokeKey(func() { s.scheduleAfter(time.Second, c.rotateKey) })
 	s.runFor(5 * time.Second)

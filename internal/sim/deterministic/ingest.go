@@ -25,6 +25,7 @@ const (
 type route struct {
 	edge  mesh.NodeID
 	agent *agent
+	port  bond.PortIndex
 }
 
 // ingest models the edge and the session table of package ingest. It leaves every decision about
@@ -74,9 +75,9 @@ func (i *ingest) sendReply(to route, path wire.PathID, data []byte) {
 	switch {
 	case to.agent == nil:
 	case to.edge == i.process.self.Node:
-		to.agent.receiveDatagram(path, data)
+		to.agent.receiveDatagram(path, to.port, data)
 	default:
-		i.process.sendInput(to.edge, mesh.KindDownlink, len(data), func(*process) { to.agent.receiveDatagram(path, data) })
+		i.process.sendInput(to.edge, mesh.KindDownlink, len(data), func(*process) { to.agent.receiveDatagram(path, to.port, data) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
@@ -55,6 +56,7 @@ func newDevice(config DeviceConfig, spoolMemory *blockPool) *Device {
 		device.batchDelay = min(device.batchDelay, profile.MinDelay())
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
 		device.modems = append(device.modems, modem{device: device, index: i, path: link.NewPath(profile), random: random})
+		device.modems[i].ports.OnClose = func(port sourcePort) { delete(device.loop.modems, port.address) }
 	}
 	return device
 }
@@ -90,9 +92,6 @@ func (d *Device) advance(now media.Instant) error {
 		return nil
 	}
 	d.sendDatagrams(now)
-	for path, ok := d.agent.NextRebind(now); ok; path, ok = d.agent.NextRebind(now) {
-		d.modems[path].rebind(now)
-	}
 	if d.config.Plan.Encoder.IsAdaptive {
 		d.config.Source.SetTarget(now, float64(d.agent.BitrateTarget())/1000)
 	}
@@ -170,20 +169,20 @@ func (d *Device) sendDatagrams(now media.Instant) {
 		if onUplink := d.config.Observer.OnUplink; onUplink != nil {
 			onUplink(now, len(datagram.Payload)+link.HeaderSize)
 		}
-		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, buffer, len(datagram.Payload), datagram.Address) {
+		if !d.linksCut.Load() && d.modems[datagram.Path].send(now, buffer, &datagram) {
 			buffer = d.loop.allocateBuffer()
 		}
 	}
 }
 
-func (d *Device) handlePacket(now media.Instant, path int, p packet) {
+func (d *Device) handlePacket(now media.Instant, path int, port bond.PortIndex, p packet) {
 	if d.linksCut.Load() {
 		return
 	}
 	for range p.copies - 1 {
-		d.agent.HandleDatagram(now, path, slices.Clone(p.data[:p.size]))
+		d.agent.HandleDatagram(now, path, port, slices.Clone(p.data[:p.size]))
 	}
-	d.agent.HandleDatagram(now, path, p.data[:p.size])
+	d.agent.HandleDatagram(now, path, port, p.data[:p.size])
 }
 
 // forwardKeyframeRequest passes the agent's keyframe request, if any, to the source.

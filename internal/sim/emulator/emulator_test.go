@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
@@ -30,6 +31,7 @@ type fixture struct {
 	*testing.T
 	loop  *loop
 	modem *modem
+	port  bond.PortIndex
 	nodes []*net.UDPConn
 	// received carries what the sockets read.
 	received chan receivedDatagram
@@ -72,7 +74,8 @@ func newFixture(t *testing.T, isDirect bool, pathFields, events string) *fixture
 
 // sendPacket gives the modem 1,000 bytes addressed to node 1.
 func (f *fixture) sendPacket(now media.Instant) bool {
-	return f.modem.send(now, f.loop.allocateBuffer(), 972, f.nodes[1].LocalAddr().String())
+	buffer := f.loop.allocateBuffer()
+	return f.modem.send(now, buffer, &core.Datagram{Port: f.port, Address: f.nodes[1].LocalAddr().String(), Payload: buffer[:972]})
 }
 
 // runUplink runs the ticks [start, start+400 ms), and returns the tick at which each packet left.
@@ -120,7 +123,7 @@ func TestNewAddressesLandOnAvailableNodes(t *testing.T) {
 	assert.Equal(t, first, f.exchangePacket(0), "an address in use keeps its node")
 	sources, nodeCounts := map[netip.AddrPort]bool{}, map[int]int{}
 	for range 60 {
-		f.modem.rebind(0)
+		f.port++
 		datagram := f.exchangePacket(0)
 		sources[datagram.source] = true
 		nodeCounts[datagram.node]++
@@ -136,7 +139,7 @@ func TestRepliesReachOnlyCurrentAndPreviousAddressAfterDelay(t *testing.T) {
 	beforeOutage := f.exchangePacket(0)
 	assert.False(t, f.sendPacket(1500*millisecond))
 	previous := f.exchangePacket(2000 * millisecond)
-	f.modem.rebind(2000 * millisecond)
+	f.port++
 	current := f.exchangePacket(2000 * millisecond)
 
 	f.loop.origin -= 3000 * millisecond

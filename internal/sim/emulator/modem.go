@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 
+	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -12,60 +13,48 @@ import (
 
 // modem is one path of a device: its link model and its source addresses.
 type modem struct {
-	device *Device
-	index  int
-	path   *link.Path
-	random *rand.Rand
-	// current is zero until the next packet allocates an address.
-	current sourceAddress
-	// retired are the addresses that still receive after a rebind, oldest first.
-	retired      []retiredAddress
-	route        udpsocket.Endpoint
-	hasRoute     bool
-	addressCount int // The link's count of address changes when current was allocated.
+	device       *Device
+	index        int
+	path         *link.Path
+	random       *rand.Rand
+	ports        bond.PortTable[sourcePort]
+	addressCount int // The link's count of address changes when the ports were opened.
 }
 
-type retiredAddress struct {
-	address sourceAddress
-	expiry  media.Instant
+// sourcePort stands for one of the agent's sockets. Its address is zero until its first packet.
+type sourcePort struct {
+	address  sourceAddress
+	route    udpsocket.Endpoint
+	hasRoute bool
 }
 
-// send puts size bytes of buffer, which the agent addressed to namedAddress, on the uplink. It
-// reports whether they will reach a node, in which case it keeps buffer.
-func (m *modem) send(now media.Instant, buffer *packetBuffer, size int, namedAddress string) bool {
-	loop := m.device.loop
+// send puts datagram, whose payload is in buffer, on the uplink. It reports whether the payload will
+// reach a node, in which case it keeps buffer.
+func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Datagram) bool {
+	loop, size := m.device.loop, len(datagram.Payload)
 	if count := m.path.AddressCount(now); count != m.addressCount {
 		m.addressCount = count
 		m.releaseAddresses()
 	}
-	m.releaseExpiredAddresses(now)
-	if m.current == (sourceAddress{}) {
-		m.current = loop.allocateAddress(m)
-		node := loop.emulator.chooseNode(namedAddress, m.random)
-		m.route, m.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(m.current)), node.IsValid()
+	port := m.ports.SelectPort(now, datagram.Port)
+	if port.address == (sourceAddress{}) {
+		port.address = loop.allocateAddress(m)
+		node := loop.emulator.chooseNode(datagram.Address, m.random)
+		port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), node.IsValid()
 	}
 	transit := m.path.SendUplink(now, size)
-	if transit.Copies == 0 || !m.hasRoute {
+	if transit.Copies == 0 || !port.hasRoute {
 		return false
 	}
-	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, m.route})
+	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, port.route})
 	return true
 }
 
-// rebind makes the next packet leave from a new address.
-func (m *modem) rebind(now media.Instant) {
-	m.retired = append(m.retired, retiredAddress{m.current, now.Add(bond.OldPortLifetime)})
-	m.current = sourceAddress{}
-}
-
-func (m *modem) releaseExpiredAddresses(now media.Instant) {
-	for ; len(m.retired) > 0 && m.retired[0].expiry <= now; m.retired = m.retired[1:] {
-		delete(m.device.loop.modems, m.retired[0].address)
-	}
+// findPort returns the open port that has address.
+func (m *modem) findPort(address sourceAddress) bond.PortIndex {
+	port, _ := m.ports.FindPort(func(open *sourcePort) bool { return open.address == address })
+	return port
 }
 
 // releaseAddresses stops receiving on every address.
-func (m *modem) releaseAddresses() {
-	m.rebind(0)
-	m.releaseExpiredAddresses(media.Never)
-}
+func (m *modem) releaseAddresses() { m.ports.CloseExpired(media.Never) }

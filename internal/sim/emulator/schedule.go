@@ -64,7 +64,7 @@ func (d *Device) deliverDownlink(tick media.Instant) {
 	for ; count < len(d.downlink) && d.downlink[count].arrival <= tick; count++ {
 		p := d.downlink[count]
 		if modem := d.loop.modems[p.address]; modem != nil {
-			d.handlePacket(tick, modem.index, p.packet)
+			d.handlePacket(tick, modem.index, modem.findPort(p.address), p.packet)
 		}
 		d.loop.freeBuffer(p.data)
 	}

@@ -1,0 +1,122 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// searchPortCount is the number of source ports over which a silent path rotates its probes. Behind
+	// a load balancer with one of three nodes dead, all of them reach that node once in 729 searches.
+	searchPortCount = 6
+	// A silent path replaces one of those ports fastRebindCount times at minRebindInterval, and then
+	// backs off.
+	minRebindInterval = 200 * time.Millisecond
+	maxRebindInterval = 5 * time.Second
+	fastRebindCount   = 5
+	// firstRebindTimeout applies to a path whose round-trip time is unknown.
+	firstRebindTimeout = 2 * time.Second
+	// unreliableLoss is the loss ratio from which the link is the likelier cause of any missing packet.
+	unreliableLoss = 0.1
+)
+
+// portSearch chooses a path's source port. A silent path's edge may be dead, so its probes rotate over
+// consecutive ports without waiting for answers, and it keeps the first port that gets one.
+type portSearch struct {
+	// port carries the path's data. In a search it is the first port of the rotation.
+	port        PortIndex
+	isSearching bool
+	// searchOffset is the distance from port to the port of the latest probe. It is zero outside a search.
+	searchOffset PortIndex
+}
+
+func (s *portSearch) getSendingPort() PortIndex { return s.port + s.searchOffset }
+
+func (s *portSearch) rotatePort() {
+	if s.isSearching {
+		s.searchOffset = (s.searchOffset + 1) % searchPortCount
+	}
+}
+
+// endSearch keeps port, unless the search has ended already.
+func (s *portSearch) endSearch(port PortIndex) {
+	if s.isSearching {
+		*s = portSearch{port: port}
+	}
+}
+
+// observeAckedPort takes a path's newest acknowledged packet. Only a probe ends the search, because a
+// packet from before the stall may have passed its edge just before the edge failed.
+func (s *portSearch) observeAckedPort(packet *sentPacket) {
+	if packet.isStallProbe {
+		s.endSearch(packet.port)
+	} else if s.isSearching {
+		s.port = packet.port
+	}
+}
+
+// suspectsDeadEdge reports whether the absence of packet is put down to the edge of a port that the path
+// does not use, and not to the link.
+func (p *path) suspectsDeadEdge(packet *sentPacket) bool {
+	return packet.port != p.port && p.lossRatio < unreliableLoss
+}
+
+// GetPort returns the source port for the path's latest packet from NextPacket, and for a handshake
+// packet. The path must have been added.
+func (s *Sender) GetPort(id wire.PathID) PortIndex { return s.pathsByID[id].getSendingPort() }
+
+// RebindPath moves a path to its next source port. The path must have been added.
+func (s *Sender) RebindPath(id wire.PathID) {
+	p := s.pathsByID[id]
+	p.port, p.handshakeAt = p.port+1, distantPast
+}
+
+// NotePathAlive reports a handshake packet that arrived on a path's port. It ends the path's search,
+// and lets a session that starts soon after use the path without probing it first.
+func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex) {
+	p := s.pathsByID[id]
+	if p == nil {
+		return
+	}
+	if p.endSearch(port); port == p.port {
+		p.handshakeAt = now
+		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))
+	}
+}
+
+func (p *path) hasRecentHandshake(now media.Instant) bool {
+	return now.Sub(p.handshakeAt) <= minRebindInterval
+}
+
+// rebindInterval exceeds the path's round-trip time, so that each new port can prove itself.
+func (p *path) rebindInterval() time.Duration {
+	interval := minRebindInterval << min(max(p.rebindCount-fastRebindCount, 0), 8)
+	if !p.wasAcked {
+		interval = max(interval, firstRebindTimeout)
+	}
+	return max(min(interval, maxRebindInterval), p.delay*3/2)
+}
+
+// checkRebindTimer runs for a stalled path. The stall of one path is mostly its link's doing, so its
+// search waits until the path is down. A stall of all paths suggests a node fault, and does not wait.
+func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
+	if now >= p.nextRebind {
+		if p.rebindCount++; p.isDown {
+			s.RebindPath(p.id)
+		}
+		if now.Sub(p.stalledAt) > staleEstimateAge {
+			p.restartRate(min(initialRate, p.meanRate))
+			p.updateCosts()
+		}
+		p.isDown, p.isSearching = true, true
+		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), distantPast
+		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
+	}
+	// The first probe of a stall tests the port in use.
+	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.findFastestPath() == nil {
+		p.isSearching = true
+	}
+	s.lowerDeadline(p.nextRebind)
+}

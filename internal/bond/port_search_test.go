@@ -1,0 +1,67 @@
+package bond
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func TestSilentPathsFindTheOnlyWorkingPortInOneRotation(t *testing.T) {
+	for workingPort := PortIndex(1); workingPort < searchPortCount; workingPort++ {
+		t.Run(fmt.Sprint("port ", workingPort), func(t *testing.T) {
+			p := newConnectedPair(t)
+			// The last frames pass the edge of port 0, and their acks arrive only during the search.
+			p.streamGOP(5)
+			p.isEdgeDead = func(_ wire.PathID, port PortIndex) bool { return port != workingPort }
+			p.streamGOP(15)
+			assert.Equal(t, listRange(0, 20), p.listCounters(true))
+			for id, stats := range p.sender.AppendPathStats(nil) {
+				assert.Equal(t, workingPort, p.sender.GetPort(wire.PathID(id)))
+				assert.Equal(t, PathActive, stats.State)
+				assert.Zero(t, stats.Loss, "packets to dead edges are not link loss")
+			}
+		})
+	}
+}
+
+func TestDelayStepKeepsEveryPort(t *testing.T) {
+	p := newConnectedPair(t)
+	p.route = func(wire.Packet, bool) []time.Duration { return []time.Duration{300 * time.Millisecond} }
+	p.streamGOP(100)
+	for id, stats := range p.sender.AppendPathStats(nil) {
+		assert.Equal(t, PathActive, stats.State)
+		assert.Zero(t, p.sender.GetPort(wire.PathID(id)))
+	}
+}
+
+func TestSessionStartsOnThePortThatAnsweredTheHandshake(t *testing.T) {
+	const workingPort = 3
+	p := newConnectedPair(t)
+	p.route = routeNone
+	p.streamGOP(10)
+	p.sender.NotePathAlive(p.now, 1, workingPort)
+	p.advance(2 * testDelay)
+	p.route, p.isEdgeDead = routeAll, func(path wire.PathID, port PortIndex) bool { return path != 1 || port != workingPort }
+	p.startSession(Session{})
+	p.advance(testDelay + testStep)
+	assert.NotEmpty(t, p.listCounters(true))
+}
+
+func TestPortTableClosesOnlyUnusedPorts(t *testing.T) {
+	var closed []string
+	table := PortTable[string]{OnClose: func(name string) { closed = append(closed, name) }}
+	*table.SelectPort(0, 0) = "first"
+	*table.SelectPort(0, 1) = "second"
+	assert.Equal(t, "first", *table.SelectPort(1, 0))
+	table.CloseExpired(media.Instant(OldPortLifetime))
+	assert.Empty(t, closed)
+	assert.Equal(t, "first", *table.SelectPort(media.Instant(time.Hour), 0))
+	assert.Equal(t, []string{"second"}, closed)
+	table.CloseExpired(media.Never)
+	assert.Equal(t, []string{"second", "first"}, closed)
+}

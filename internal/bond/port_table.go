@@ -1,0 +1,68 @@
+package bond
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// OldPortLifetime is how long a source port goes on receiving after its path last sent from it.
+const OldPortLifetime = 2 * time.Second
+
+// PortIndex names one of a path's source ports. Each port may reach another edge node.
+type PortIndex uint32
+
+// PortTable holds one value, such as a socket, for each open source port of a path. The zero value is
+// an empty table.
+type PortTable[Value any] struct {
+	// OnClose, if not nil, receives the value of each port that leaves the table.
+	OnClose func(Value)
+	// entries is in order of last use. The last entry does not expire.
+	entries []portEntry[Value]
+}
+
+type portEntry[Value any] struct {
+	port      PortIndex
+	expiresAt media.Instant
+	value     Value
+}
+
+// SelectPort closes the expired ports and returns the value of port, from which the caller sends now.
+// The value is zero if the port was not open. The pointer is valid until the next call.
+func (t *PortTable[Value]) SelectPort(now media.Instant, port PortIndex) *Value {
+	t.CloseExpired(now)
+	if last := len(t.entries) - 1; last >= 0 {
+		if t.entries[last].port == port {
+			return &t.entries[last].value
+		}
+		t.entries[last].expiresAt = now.Add(OldPortLifetime)
+	}
+	selected := portEntry[Value]{port: port, expiresAt: media.Never}
+	if index := slices.IndexFunc(t.entries, func(entry portEntry[Value]) bool { return entry.port == port }); index >= 0 {
+		selected.value = t.entries[index].value
+		t.entries = slices.Delete(t.entries, index, index+1)
+	}
+	t.entries = append(t.entries, selected)
+	return &t.entries[len(t.entries)-1].value
+}
+
+// FindPort returns the most recently used open port whose value satisfies isMatch.
+func (t *PortTable[Value]) FindPort(isMatch func(*Value) bool) (port PortIndex, isFound bool) {
+	for index := len(t.entries) - 1; index >= 0; index-- {
+		if entry := &t.entries[index]; isMatch(&entry.value) {
+			return entry.port, true
+		}
+	}
+	return 0, false
+}
+
+// CloseExpired closes the ports whose lifetime has ended at now. With media.Never it closes all.
+func (t *PortTable[Value]) CloseExpired(now media.Instant) {
+	for len(t.entries) > 0 && t.entries[0].expiresAt <= now {
+		if t.OnClose != nil {
+			t.OnClose(t.entries[0].value)
+		}
+		t.entries = slices.Delete(t.entries, 0, 1)
+	}
+}
