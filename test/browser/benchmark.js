@@ -1,5 +1,6 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [--minutes 10]
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [--minutes 10]
+// --minutes is the duration of wall, and the length of the footage of recordings.
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
@@ -7,16 +8,13 @@ import { encodeVideo, watchBarcodes, writeFrames } from "./harness/barcode-video
 import { launchBrowser, openPage, signInWithLink } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
 import { Tile } from "./harness/tile.js";
+import { printResult } from "./harness/timing.js";
+import { measureRecordings, measureViews } from "./view-benchmarks.js";
 
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
-const MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-
-function printResult(name, samplesMs, details) {
-  const sorted = samplesMs.toSorted((first, second) => first - second);
-  const getPercentile = (share) => Math.round(sorted[Math.ceil(share * sorted.length) - 1]);
-  console.log(JSON.stringify({ name, count: sorted.length, p50_ms: getPercentile(0.5), p99_ms: getPercentile(0.99), max_ms: getPercentile(1), ...details }));
-}
+const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {
@@ -99,6 +97,13 @@ async function measureWall({ cluster, browser, page, cameraIds, minuteCount }) {
   }
 }
 
+async function startFeeds(cluster) {
+  const video = await encodeVideo(cluster.directory);
+  const cameraIds = [];
+  for (let index = 0; index < WALL_FEED_COUNT; index++) cameraIds.push((await cluster.startAgent(`720p ${index}`, "--source", video, "--loop")).cameraId);
+  return { video, cameraIds };
+}
+
 const { positionals, values } = parseArgs({ allowPositionals: true, options: { minutes: { type: "string", default: "10" } } });
 const names = positionals.length > 0 ? positionals : ["join", "delay", "seek"];
 const unknownName = names.find((name) => !(name in MEASUREMENTS));
@@ -107,12 +112,10 @@ if (unknownName) throw new Error(`measurement "${unknownName}" is not one of ${O
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
 try {
-  const video = await encodeVideo(cluster.directory);
-  const cameraIds = [];
-  for (let index = 0; index < WALL_FEED_COUNT; index++) cameraIds.push((await cluster.startAgent(`720p ${index}`, "--source", video, "--loop")).cameraId);
+  const feeds = names.some((name) => name in VIDEO_MEASUREMENTS) ? await startFeeds(cluster) : {};
   for (const name of names) {
     const page = await openPage(browser, { viewport: { width: 1920, height: 1080 } });
-    await MEASUREMENTS[name]({ cluster, browser, page, video, cameraIds, minuteCount: Number(values.minutes) });
+    await MEASUREMENTS[name]({ cluster, browser, page, ...feeds, minuteCount: Number(values.minutes) });
     await page.context().close();
   }
 } finally {

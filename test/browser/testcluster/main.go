@@ -20,13 +20,14 @@ import (
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/test/agent/h264forms"
+	"example.com/fieldcam/test/syntheticfootage"
 )
 
 const requestTimeout = 2 * time.Minute
 
 type request struct {
 	Method string
-	// Index names a node or a camera.
+	// Index names a node or a camera. For writeFootage it is a number of minutes.
 	Index int
 }
 
@@ -109,6 +110,8 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	case "cutLinks", "restoreLinks":
 		f.devices[r.Index].SetLinksCut(r.Method == "cutLinks")
 		return nil, nil
+	case "writeFootage":
+		return syntheticfootage.WriteFootage(ctx, f.cluster, r.Index)
 	case "generateForms":
 		return f.generateForms(ctx)
 	default:
