@@ -75,7 +75,7 @@ func (r *statusReporter) logConnection(now media.Instant, status control.Status)
 
 func (r *statusReporter) logSpool(now media.Instant, status control.Status) {
 	if status.WithheldFrames > 0 && r.previous.WithheldFrames == 0 {
-		r.logger.Warn("footage captured after the revocation stays in the spool until a supervisor approves it")
+		r.logger.Warn("footage that may follow the revocation stays in the spool until a supervisor approves it")
 	}
 	if status.SpoolError != "" && r.previous.SpoolError == "" {
 		r.logger.Error("the spool's disk is failing; live video continues from memory", "error", status.SpoolError)

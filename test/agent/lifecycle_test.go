@@ -22,17 +22,36 @@ func TestDeviceLifecycle(t *testing.T) {
 	})
 }
 
+// listenAsGPSD returns the address of a fake gpsd, and a function that sends a fix to its first client.
+func listenAsGPSD(t *testing.T) (address string, sendFix func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	var connection net.Conn
+	return listener.Addr().String(), func() {
+		if connection == nil {
+			connection, err = listener.Accept()
+			require.NoError(t, err)
+			t.Cleanup(func() { connection.Close() })
+		}
+		fmt.Fprintf(connection, `{"class":"TPV","mode":3,"time":%q,"lat":47.61,"lon":-122.33}`+"\r\n", time.Now().Format(time.RFC3339Nano))
+	}
+}
+
 func checkStolenCamera(t *testing.T, c *camera) {
 	clip := generateClip(t, "baseline")
-	offline := c.startAgent("--source", clip, "--interface", "absent0")
-	c.waitForStatus("the clip is spooled", func(status control.Status) bool {
-		return status.BacklogFrames == clipFrameCount && !status.ReceivingVideo
+	// Only GPS time proves that an offline run preceded the revocation.
+	gpsdAddress, sendFix := listenAsGPSD(t)
+	offline := c.startAgent("--source", clip, "--interface", "absent0", "--gpsd", gpsdAddress)
+	sendFix()
+	c.waitForStatus("the clip and the position are spooled", func(status control.Status) bool {
+		return status.BacklogFrames == clipFrameCount+1 && !status.ReceivingVideo
 	})
 	offline.stopAgent()
 	require.NoError(t, c.api.RevokeCameras(t.Context(), c.id))
 
 	require.Error(t, c.startAgent("--source", clip).waitForExit())
-	assert.Contains(t, c.readLog(), "the stream key is revoked; 120 frames stay in the spool")
+	assert.Contains(t, c.readLog(), "the stream key is revoked; 121 frames stay in the spool")
 	assert.Empty(t, c.replayFrames())
 
 	newKey, err := c.api.RotateKey(t.Context(), c.id)
@@ -40,11 +59,11 @@ func checkStolenCamera(t *testing.T, c *camera) {
 	c.writeKey(newKey.StreamKey)
 	require.Error(t, c.startAgent("--upload-only").waitForExit())
 	assert.Contains(t, c.readLog(), "60 frames captured after the revocation stay in the spool")
-	assert.Equal(t, clipFrameCount, len(c.replayFrames()))
+	assert.Equal(t, clipFrameCount+1, len(c.replayFrames()))
 
 	require.NoError(t, c.api.ApproveFootage(t.Context(), c.id))
 	waitUntil(t, "the owner has learned of the approval", func() bool { return c.startAgent("--upload-only").waitForExit() == nil })
-	assert.Equal(t, 2*clipFrameCount, len(c.replayFrames()))
+	assert.Equal(t, 2*clipFrameCount+1, len(c.replayFrames()))
 }
 
 func checkKilledAgent(t *testing.T, c *camera) {
@@ -63,17 +82,13 @@ func checkKilledAgent(t *testing.T, c *camera) {
 }
 
 func checkPositionAndModems(t *testing.T, c *camera) {
-	gpsd, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer gpsd.Close()
-	c.startAgent("--source", generateClip(t, "main"), "--loop", "--interface", "lo", "--gpsd", gpsd.Addr().String())
-	connection, err := gpsd.Accept()
-	require.NoError(t, err)
-	defer connection.Close()
+	gpsdAddress, sendFix := listenAsGPSD(t)
+	c.startAgent("--source", generateClip(t, "main"), "--loop", "--interface", "lo", "--gpsd", gpsdAddress)
 
 	var track client.FeatureCollection
 	waitUntil(t, "a position is recorded", func() bool {
-		fmt.Fprintf(connection, `{"class":"TPV","mode":3,"time":%q,"lat":47.61,"lon":-122.33}`+"\r\n", time.Now().Format(time.RFC3339Nano))
+		sendFix()
+		var err error
 		track, err = c.api.ListCameraPositions(t.Context(), c.id, c.period)
 		require.NoError(t, err)
 		return len(track.Features) > 0

@@ -102,6 +102,6 @@ export function openDeviceApproval(camera, onChange) {
 export function openFootageApproval(camera, onChange) {
   const submit = () => requestJSON("POST", `/cameras/${camera.id}/approve-footage`).then(onChange);
   openForm({ title: `Approve footage of ${camera.name}`, submitText: "Approve", submit },
-    "The camera will upload what it captured while its key was revoked:",
+    "The camera will upload what it may have captured while its key was revoked:",
     ...(camera.withheld ?? []).map(({ start, end }) => createElement("strong", {}, `${formatDateTime(start)} to ${formatDateTime(end)}`)));
 }
