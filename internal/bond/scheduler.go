@@ -18,7 +18,17 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildProbe(now, p, buffer), true
 		}
 	}
-	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
+	isParityUrgent := s.needsUrgentParity(now)
+	limit := maxDataShards
+	if isParityUrgent {
+		limit = s.tuning.CatchUpDataShards
+	}
+	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio, limit)
+	if isParityUrgent {
+		if p, shard := s.scheduleParity(now); p != nil {
+			return s.buildParityPacket(now, p, buffer, shard), true
+		}
+	}
 	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
 			return s.live.findPending(query)
@@ -53,10 +63,10 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	if s.live.findPending(query) == nil {
 		return nil, nil, query
 	}
-	earliestArrival := media.Never
+	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if sendTime := p.findSendTime(now, s.tuning.QueueTarget); sendTime == media.Never || s.isUnfitForLive(p) {
+		if sendTime := p.findSendTime(now, queueTarget); sendTime == media.Never || s.isUnfitForLive(p) {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id

@@ -43,8 +43,9 @@ type Sender struct {
 	bitrate   bitrateController
 	parity    parityEncoder
 
-	hasSession bool
-	clock      sessionClock
+	hasSession   bool
+	clock        sessionClock
+	catchUpUntil media.Instant
 	// feedback is the header of the newest ack.
 	feedback            ackHeader
 	appliedOutcomeCount uint16

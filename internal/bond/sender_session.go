@@ -32,7 +32,10 @@ type Session struct {
 // Packet numbers restart at zero. Live video resumes after LastLive if the sender still has that
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
-	s.hasSession = true
+	s.hasSession, s.catchUpUntil = true, distantPast
+	if session.LastLive != 0 {
+		s.catchUpUntil = now.Add(maxCatchUpDuration)
+	}
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
 	s.feedback = ackHeader{isWatched: true, liveCredit: maxCredit}
 	s.appliedOutcomeCount = 0
