@@ -37,7 +37,7 @@ type parityEncoder struct {
 // miss the live deadline even for a frame captured now. Otherwise a resend is cheaper and as good.
 func (s *Sender) needsParity(now media.Instant, p *path) bool {
 	detectedAt := now.Add(p.delay + lossDetectionTime + s.clock.ackLag)
-	return s.needsUrgentParity(now) || s.feedback.isWatched &&
+	return s.feedback.isWatched &&
 		detectedAt.Add(s.findFastestPath().delay) > s.toMappedDeadline(now.Add(LiveDeadline-s.tuning.ParityMargin))
 }
 
@@ -54,9 +54,9 @@ func (e *parityEncoder) addDataShard(now media.Instant, shard []byte, lossRatio 
 }
 
 // closeBlockIfDue queues the parity of the current block once that is full or old enough.
-func (e *parityEncoder) closeBlockIfDue(now media.Instant, ratio float64, shardLimit int) {
+func (e *parityEncoder) closeBlockIfDue(now media.Instant, ratio float64) {
 	dataCount := len(e.dataShards)
-	if dataCount == 0 || dataCount < shardLimit && now < e.closesAt {
+	if dataCount == 0 || dataCount < maxDataShards && now < e.closesAt {
 		return
 	}
 	parityCount := int(math.Ceil(float64(dataCount)*ratio + 2*e.expectedLossCount))
@@ -90,7 +90,7 @@ func (s *Sender) scheduleParity(now media.Instant) (*path, []byte) {
 		if selected == nil || now > shard.expiresAt {
 			continue
 		}
-		if sendTime := selected.findSendTime(now, s.selectQueueTarget(now)); sendTime > now {
+		if sendTime := selected.findSendTime(now, s.tuning.QueueTarget); sendTime > now {
 			s.lowerDeadline(sendTime)
 			break
 		}

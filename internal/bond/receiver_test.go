@@ -108,7 +108,7 @@ func TestParityRecoversALossBurst(t *testing.T) {
 		_, err := recovery.addShard(0, shardHeader{index: index}, shard)
 		require.NoError(t, err)
 	}
-	encoder.closeBlockIfDue(media.Instant(parityBlockDuration), 0, maxDataShards)
+	encoder.closeBlockIfDue(media.Instant(parityBlockDuration), 0)
 	for _, shard := range encoder.ready.items() {
 		input := decoder{data: shard.encoded}
 		header := input.readShardHeader()

@@ -1,6 +1,8 @@
 package bond
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -18,17 +20,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 			return s.buildProbe(now, p, buffer), true
 		}
 	}
-	isParityUrgent := s.needsUrgentParity(now)
-	limit := maxDataShards
-	if isParityUrgent {
-		limit = s.tuning.CatchUpDataShards
-	}
-	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio, limit)
-	if isParityUrgent {
-		if p, shard := s.scheduleParity(now); p != nil {
-			return s.buildParityPacket(now, p, buffer, shard), true
-		}
-	}
+	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
 	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
 			return s.live.findPending(query)
@@ -87,6 +79,15 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-LiveDeadline), now.Add(-minSkipAge))
 	}
 	return selected, s.live.findPending(query), query
+}
+
+// selectQueueTarget shortens the modem queues while a watched camera sends the backlog of a failover.
+// Its picture is old already, and the resend of a lost packet waits in the queue once more.
+func (s *Sender) selectQueueTarget(now media.Instant) time.Duration {
+	if now < s.catchUpUntil && s.feedback.isWatched && now.Sub(s.live.frames.items()[0].CapturedAt) > minSkipAge {
+		return s.tuning.CatchUpQueueTarget
+	}
+	return s.tuning.QueueTarget
 }
 
 // scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the

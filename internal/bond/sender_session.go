@@ -13,6 +13,8 @@ const (
 	// clockDriftDivisor bounds the drift between the two monotonic clocks to 500 ppm, which is the
 	// largest frequency correction that Linux applies.
 	clockDriftDivisor = 2000
+	// maxCatchUpDuration is how long after the start of a session a live backlog is put down to a failover.
+	maxCatchUpDuration = time.Second
 )
 
 // Session is the result of a handshake.

@@ -12,9 +12,6 @@ type Tuning struct {
 	QueueTarget time.Duration
 	// CatchUpQueueTarget replaces QueueTarget while a watched camera catches up after a failover.
 	CatchUpQueueTarget time.Duration
-	// CatchUpParityHeadroom is the ratio of goodput to video rate above which that catch-up has parity.
-	CatchUpParityHeadroom float64
-	CatchUpDataShards     int
 	// BackfillQueueTarget is the modem queue delay up to which a path accepts backfill.
 	BackfillQueueTarget time.Duration
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
@@ -55,8 +52,6 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		QueueTarget:           100 * time.Millisecond,
 		CatchUpQueueTarget:    40 * time.Millisecond,
-		CatchUpParityHeadroom: 1.6,
-		CatchUpDataShards:     32,
 		BackfillQueueTarget:   15 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
