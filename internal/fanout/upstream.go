@@ -17,7 +17,7 @@ const unknownAge = time.Minute
 type upstream struct {
 	id uint32
 	// loading is set until the owner has sent all of its cache. New viewers wait for that, so that
-	// they start at the newest keyframe.
+	// they start at the newest keyframe: this node may still hold a GOP from an earlier subscription.
 	loading bool
 	offline bool
 }
@@ -27,7 +27,7 @@ func (s *stream) subscribeUpstream() {
 	if s.owner == 0 || s.isOwned() {
 		return
 	}
-	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: len(s.cache.entries) == 0}
+	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: true}
 	s.hub.config.Mesh.Send(s.owner, mesh.KindFanoutControl, s.appendSubscribe(nil))
 }
 

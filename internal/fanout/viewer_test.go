@@ -61,6 +61,27 @@ func TestJoinStartsAtNewestKeyframe(t *testing.T) {
 	})
 }
 
+func TestJoinAfterAnEpochChangeSkipsTheOutdatedCache(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		openViewer(c.Hubs[2], fanout.Position{}).Close()
+		c.SetRoute(camera, 2, 3)
+		c.PublishFrames(camera, 2, 3, 10, 70)
+		// Node 1 has the first GOP as the former owner, and node 2 has it from its former viewer.
+		c.SetLinks(fanouttest.LinkDown, 3, 1, 2)
+		viewers := []*fanout.Viewer{openViewer(c.Hubs[1], fanout.Position{}), openViewer(c.Hubs[2], fanout.Position{})}
+		for _, viewer := range viewers {
+			require.Empty(t, takeItems(viewer), "frames before the owner has answered")
+		}
+		c.SetLinks(fanouttest.LinkUp, 3, 1, 2)
+		time.Sleep(500 * time.Millisecond)
+		for _, viewer := range viewers {
+			requireFrames(t, viewer, 60, 60, 70)
+		}
+	})
+}
+
 func TestGapEndsAtKeyframeAndCoversPositionFrames(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		viewer := openViewer(c.Hubs[1], fanout.Position{})
