@@ -133,7 +133,7 @@ func (r *replay) seekAndReadSpan(ctx context.Context, previous, span store.Span)
 		return err
 	}
 	continuesPrevious := span.Sequences.Start.Counter() == 0 && span.Time.Start.Sub(previous.Time.End).Abs() <= store.MaxFrameInterval
-	if !start.IsKeyframe && continuesPrevious && previous.Time.End <= r.times.Start && span.Video.Contains(r.times.Start-1) {
+	if !start.IsKeyframe && continuesPrevious && previous.Time.End <= r.times.Start && r.startsWithinGOP(ctx, span) {
 		if point, _ := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, previous.Sequences, previous.Time.End}); point.IsKeyframe {
 			if err := r.readSpan(ctx, previous, point); err != nil {
 				return err
@@ -142,6 +142,16 @@ func (r *replay) seekAndReadSpan(ctx context.Context, previous, span store.Span)
 		}
 	}
 	return r.readSpan(ctx, span, start)
+}
+
+// startsWithinGOP reports whether the first requested picture of span, which has no keyframe before the
+// requested start, is not a keyframe itself.
+func (r *replay) startsWithinGOP(ctx context.Context, span store.Span) bool {
+	if span.Video.Start < r.times.Start {
+		return r.times.Start <= span.Video.End
+	}
+	first, _ := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, span.Video.Start})
+	return !first.IsKeyframe
 }
 
 func (r *replay) readSpan(ctx context.Context, span store.Span, start store.SeekPoint) (err error) {

@@ -40,8 +40,11 @@ func TestReplayFindsTheKeyframeInThePreviousIncarnation(t *testing.T) {
 	for index := range frames[13:] {
 		frames[13+index].Sequence = media.NewSequence(frames[0].Sequence.Incarnation()+1, uint32(index))
 	}
+	for index := range frames[20:] {
+		frames[20+index].Sequence = media.NewSequence(frames[0].Sequence.Incarnation()+2, uint32(index))
+	}
 	c.storeFrames(frames, 0, 1)
-	for start, keyframe := range map[int]int{12: 10, 17: 10, 22: 20} {
+	for start, keyframe := range map[int]int{12: 10, 13: 10, 17: 10, 20: 20, 22: 20} {
 		replayed, _ := c.collectReplay(0, stream.Times(start, 25))
 		require.Equal(t, frames[keyframe:25], replayed, "start %d", start)
 	}
