@@ -93,6 +93,8 @@ type path struct {
 	nextRebind         media.Instant
 	rebindCount        int
 	handshakeAt        media.Instant
+	// hasMissedHandshake says that the latest stall began with the session, on a path that worked before.
+	hasMissedHandshake bool
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
 	// pendingPaddingCount is the rest of a capacity probe.
@@ -117,9 +119,9 @@ func (p *path) startSession(now media.Instant) {
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
 	p.isStalled, p.isDown = !p.hasRecentHandshake(now), false
-	p.isSearching = p.isStalled && p.wasAcked
-	if !p.isSearching {
-		p.searchOffset = 0
+	p.hasMissedHandshake = p.isStalled && p.wasAcked
+	if p.isSearching = p.hasMissedHandshake; !p.isSearching {
+		p.portSearch = portSearch{port: p.port}
 	}
 }
 

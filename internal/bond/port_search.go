@@ -30,6 +30,8 @@ type portSearch struct {
 	isSearching bool
 	// searchOffset is the distance from port to the port of the latest probe. It is zero outside a search.
 	searchOffset PortIndex
+	// burstProbeCount is the number of probes that are due at once.
+	burstProbeCount int
 }
 
 func (s *portSearch) getSendingPort() PortIndex { return s.port + s.searchOffset }
@@ -37,6 +39,7 @@ func (s *portSearch) getSendingPort() PortIndex { return s.port + s.searchOffset
 func (s *portSearch) rotatePort() {
 	if s.isSearching {
 		s.searchOffset = (s.searchOffset + 1) % searchPortCount
+		s.burstProbeCount = max(s.burstProbeCount-1, 0)
 	}
 }
 
@@ -74,7 +77,7 @@ func (s *Sender) RebindPath(id wire.PathID) {
 }
 
 // NotePathAlive reports a handshake packet that arrived on a path's port. It ends the path's search,
-// and lets a session that starts soon after use the path without probing it first.
+// and lets a session that starts soon after, or has just started, use the path without probing it first.
 func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex) {
 	p := s.pathsByID[id]
 	if p == nil {
@@ -83,7 +86,33 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 	if p.endSearch(port); port == p.port {
 		p.handshakeAt = now
 		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))
+		// The answer on a slower path arrives just after the session has started.
+		if p.hasMissedHandshake && p.isStalled && now.Sub(p.stalledAt) < minRebindInterval {
+			p.predictDepartures(s.clock.reportedUntil)
+			p.isStalled, p.isDown = false, false
+		}
 	}
+}
+
+// SearchOtherPaths reports that a Reset on the path answered has started a handshake. It tests the
+// other paths, so that each has a working edge by the time of the Welcome.
+func (s *Sender) SearchOtherPaths(now media.Instant, answered wire.PathID) {
+	for _, p := range s.paths {
+		if p.id == answered || !s.mayBurstProbes(p) {
+			continue
+		}
+		if !p.isStalled {
+			p.markStalled(now, now)
+			p.reinjectPackets()
+		}
+		// The rotation starts at the port in use.
+		p.portSearch = portSearch{port: p.port, isSearching: true, searchOffset: searchPortCount - 1, burstProbeCount: searchPortCount}
+	}
+}
+
+// mayBurstProbes reports whether p may probe all of its ports at once, which costs extra packets.
+func (s *Sender) mayBurstProbes(p *path) bool {
+	return s.feedback.isWatched && p.wasAcked && p.meanRate >= narrowRate
 }
 
 func (p *path) hasRecentHandshake(now media.Instant) bool {
@@ -116,7 +145,9 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 	}
 	// The first probe of a stall tests the port in use.
 	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.findFastestPath() == nil {
-		p.isSearching = true
+		if p.isSearching = true; s.mayBurstProbes(p) {
+			p.burstProbeCount = searchPortCount - 1
+		}
 	}
 	s.lowerDeadline(p.nextRebind)
 }

@@ -36,6 +36,9 @@ func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 
 // isProbeDue places probes after a pause in sending, where they are likely to find the queue empty.
 func (s *Sender) isProbeDue(now media.Instant, p *path) bool {
+	if p.burstProbeCount > 0 {
+		return true
+	}
 	dueAt := max(p.lastProbeAt.Add(p.selectProbeInterval(now)), p.lastPacketAt.Add(minIdleGap*3/2))
 	s.lowerDeadline(dueAt.Add(probeTimerSlack))
 	return now >= dueAt

@@ -138,7 +138,7 @@ func (p *path) raiseLateAllowance(now media.Instant) {
 }
 
 func (p *path) markStalled(now, silentSince media.Instant) {
-	p.isStalled, p.stalledAt, p.rebindCount = true, now, 0
+	p.isStalled, p.stalledAt, p.rebindCount, p.hasMissedHandshake = true, now, 0, false
 	p.nextRebind = silentSince.Add(p.rebindInterval())
 }
 

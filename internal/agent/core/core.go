@@ -35,6 +35,8 @@ type Core struct {
 	handshake handshake
 	session   *wire.Session // nil while there is none
 	info      SessionInfo   // of the latest session
+	// endedSessionID names the session that ended last.
+	endedSessionID wire.SessionID
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
 	onlineUntil  media.Instant
 	nextStatusAt media.Instant

@@ -134,14 +134,20 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
 	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
 	answersData := c.session != nil && reset.Session == c.session.ID() && reset.Reason == wire.ResetUnknownSession
-	if err != nil || !answersHello && !answersData {
+	answersEndedSession := reset.Session == c.endedSessionID && reset.Reason == wire.ResetUnknownSession
+	if err != nil || !answersHello && !answersData && !answersEndedSession {
 		return
 	}
 	c.notePathAlive(now, path, port)
 	switch {
 	case answersData:
+		if h.getDeadline() == media.Never {
+			c.sender.SearchOtherPaths(now, wire.PathID(path))
+		}
 		h.token = reset.Token
 		c.requestHandshake(now)
+	case !answersHello:
+		// The answer to a probe of the ended session shows only that its port works.
 	case reset.Reason == wire.ResetUnknownKey:
 		// A Reset is not authenticated, so it never ends a session. One address may also have been
 		// given to another cluster.
@@ -218,6 +224,8 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 }
 
 func (c *Core) endSession() {
-	c.session = nil
+	if c.session != nil {
+		c.endedSessionID, c.session = c.session.ID(), nil
+	}
 	c.sender.EndSession()
 }
