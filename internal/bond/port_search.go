@@ -94,22 +94,6 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 	}
 }
 
-// SearchOtherPaths reports that a Reset on the path answered has started a handshake. It tests the
-// other paths, so that each has a working edge by the time of the Welcome.
-func (s *Sender) SearchOtherPaths(now media.Instant, answered wire.PathID) {
-	for _, p := range s.paths {
-		if p.id == answered || !s.mayBurstProbes(p) {
-			continue
-		}
-		if !p.isStalled {
-			p.markStalled(now, now)
-			p.reinjectPackets()
-		}
-		// The rotation starts at the port in use.
-		p.portSearch = portSearch{port: p.port, isSearching: true, searchOffset: searchPortCount - 1, burstProbeCount: searchPortCount}
-	}
-}
-
 // mayBurstProbes reports whether p may probe all of its ports at once, which costs extra packets.
 func (s *Sender) mayBurstProbes(p *path) bool {
 	return s.feedback.isWatched && p.wasAcked && p.meanRate >= narrowRate

@@ -2,6 +2,8 @@ package bond
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +52,34 @@ func TestSessionStartsOnThePortThatAnsweredTheHandshake(t *testing.T) {
 	p.startSession(Session{})
 	p.advance(testDelay + testStep)
 	assert.NotEmpty(t, p.listCounters(true))
+}
+
+func TestAnswerJustAfterTheWelcomeActivatesItsPath(t *testing.T) {
+	p := newConnectedPair(t)
+	p.route = routeNone
+	p.startSession(Session{})
+	p.advance(testDelay)
+	p.sender.NotePathAlive(p.now, 1, 3)
+	stats := p.sender.AppendPathStats(nil)
+	assert.Equal(t, []PathState{PathStalled, PathActive}, []PathState{stats[0].State, stats[1].State})
+	assert.EqualValues(t, 3, p.sender.GetPort(1))
+}
+
+func TestOnlyAWatchedCameraProbesItsPortsAtOnce(t *testing.T) {
+	for isWatched, expectedCount := range map[bool]int{true: searchPortCount, false: 1} {
+		p := newConnectedPair(t)
+		p.receiver.SetWatched(isWatched)
+		p.advance(time.Second)
+		packetCounts := map[media.Instant]int{}
+		p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
+			if isUplink && packet.Path == 1 {
+				packetCounts[p.now]++
+			}
+			return nil
+		}
+		p.advance(3 * time.Second)
+		assert.Equal(t, expectedCount, slices.Max(slices.Collect(maps.Values(packetCounts))), "watched: %v", isWatched)
+	}
 }
 
 func TestPortTableClosesOnlyUnusedPorts(t *testing.T) {

@@ -141,9 +141,6 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	c.notePathAlive(now, path, port)
 	switch {
 	case answersData:
-		if h.getDeadline() == media.Never {
-			c.sender.SearchOtherPaths(now, wire.PathID(path))
-		}
 		h.token = reset.Token
 		c.requestHandshake(now)
 	case !answersHello:

@@ -188,7 +188,6 @@ func (c *camera) handleDatagram(message *datagram) {
 		c.recordError(c.sender.HandlePacket(c.now, message.Packet))
 	case message.kind == kindReset && message.session == c.session && !isHandshaking:
 		c.helloSession, c.nextHello = c.session+1, c.now
-		c.sender.SearchOtherPaths(c.now, message.Path)
 	case message.kind == kindWelcome && message.session == c.helloSession && isHandshaking:
 		c.session, c.nextHello = c.helloSession, media.Never
 		c.sender.StartSession(c.now, bond.Session{LastLive: c.viewer.lastSequence, Held: c.owner.listHeld(), Unacknowledged: c.unacknowledged})
