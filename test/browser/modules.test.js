@@ -23,6 +23,16 @@ test("search ignores case, accents and punctuation, and puts whole numbers first
   }
 });
 
+test("indexing with an earlier result equals indexing without one", () => {
+  let previousById = new Map();
+  for (const rows of [["B:x", "A:x", "C:x"], ["B:y", "A:x", "C:x"], ["B:y", "A:x"], ["B:y", "D:x"], ["B:y", "D:x", "A:x"]]) {
+    const cameras = rows.map((row, id) => ({ id, name: row[0], group: row[2] }));
+    const indexed = indexCameras(structuredClone(cameras), previousById);
+    assert.deepEqual(indexed, indexCameras(cameras));
+    previousById = new Map(indexed.map((camera) => [camera.id, camera]));
+  }
+});
+
 test("distances are great-circle distances", () => {
   const origin = { latitude: 60, longitude: 179.9 };
   assert.equal(Math.round(getDistance(origin, { latitude: 61, longitude: 179.9 }) / 1000), 111);

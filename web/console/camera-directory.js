@@ -41,7 +41,7 @@ export class CameraDirectory extends Observable {
 
   async #fetchCameras() {
     const { cameras } = await requestJSON("GET", "/cameras");
-    this.cameras = indexCameras(cameras);
+    this.cameras = indexCameras(cameras, this.#camerasById);
     this.#camerasById = new Map(this.cameras.map((camera) => [camera.id, camera]));
     this.status = "current";
     this.notifyObservers();

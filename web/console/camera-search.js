@@ -9,7 +9,7 @@
  * @property {number} [backlog_bytes]
  * @property {boolean} [spool_full]
  * @property {boolean} [provisional]
- * @typedef {Camera & {nameKey: string, groupKey: string}} IndexedCamera
+ * @typedef {Camera & {nameKey: string, groupKey: string, rank: number}} IndexedCamera
  */
 
 const EARTH_RADIUS_METERS = 6_371_000;
@@ -26,14 +26,25 @@ function normalizeText(text) {
 }
 
 /**
- * Sorts cameras by name, with numbers in numeric order, and adds their search keys.
+ * Sorts cameras by name, with numbers in numeric order, and adds their search keys, in place.
  * @param {Camera[]} cameras
+ * @param {Map<number, IndexedCamera>} [previousById] An earlier result, whose keys and order are reused: with a large
+ *   fleet, computing them blocks the thread that forwards the live frames.
  * @returns {IndexedCamera[]}
  */
-export function indexCameras(cameras) {
-  return cameras
-    .map((camera) => ({ ...camera, nameKey: normalizeText(camera.name), groupKey: normalizeText(camera.group) }))
-    .sort((first, second) => collator.compare(first.name, second.name));
+export function indexCameras(cameras, previousById = new Map()) {
+  const indexed = /** @type {IndexedCamera[]} */ (cameras);
+  let hasNewName = false;
+  for (const camera of indexed) {
+    const previous = previousById.get(camera.id);
+    hasNewName ||= previous?.name !== camera.name;
+    camera.nameKey = previous?.name === camera.name ? previous.nameKey : normalizeText(camera.name);
+    camera.groupKey = previous?.group === camera.group ? previous.groupKey : normalizeText(camera.group);
+    camera.rank = previous?.rank ?? 0;
+  }
+  if (!hasNewName) return indexed.sort((first, second) => first.rank - second.rank);
+  indexed.sort((first, second) => collator.compare(first.name, second.name)).forEach((camera, rank) => (camera.rank = rank));
+  return indexed;
 }
 
 /** @param {Camera} camera */
@@ -53,6 +64,7 @@ export function searchCameras(cameras, { query, group, state }) {
     && (!state || camera.state === state || (state === "backlog" && hasBacklog(camera)))
     && words.every((word) => camera.nameKey.includes(word) || camera.groupKey.includes(word)));
   const wholeNumbers = (query.match(/\d+/g) ?? []).map((digits) => new RegExp(`(?<!\\d)0*${digits}(?!\\d)`));
+  if (wholeNumbers.length === 0) return matches;
   /** @param {Camera} camera */
   const hasWholeNumbers = (camera) => wholeNumbers.every((pattern) => pattern.test(camera.name));
   return [...matches.filter(hasWholeNumbers), ...matches.filter((camera) => !hasWholeNumbers(camera))];
