@@ -65,7 +65,8 @@ func BenchmarkRecordings(b *testing.B) {
 			benchmarkCalls(b, f, w, period,
 				"GET /metrics", "GET /api/v1/status", "GET /api/v1/cameras/1/timeline?MINUTE", "GET /api/v1/cameras/1/timeline?PERIOD",
 				"GET /api/v1/cameras/1/replay?MINUTE", "GET /api/v1/cameras/1/replay?PERIOD",
-				"GET /api/v1/export?camera=1&MINUTE", "GET /api/v1/export?camera=1&PERIOD", "GET /api/v1/cameras/1/positions?MINUTE",
+				"GET /api/v1/export?camera=1&MINUTE", "GET /api/v1/export?camera=1&PERIOD",
+				"GET /api/v1/cameras/1/positions?MINUTE", "GET /api/v1/cameras/1/positions?DAY",
 				"GET /api/v1/positions/search?bbox=-99,39,-98,40&PERIOD", "GET /api/v1/positions/search?bbox=0,0,1,1&PERIOD",
 				"status", "timeline id:1 --start 4d", "replay id:1 --start 4d", "export id:1 --start 4d -o COUNT.zip",
 				"verify whole.zip --public-key KEY",
@@ -77,10 +78,11 @@ func BenchmarkRecordings(b *testing.B) {
 }
 
 // benchmarkCalls runs each line as a request or a command. COUNT becomes a unique number, KEY the export key,
-// PERIOD a query for period, and MINUTE one for its first minute.
+// PERIOD a query for period, and MINUTE and DAY queries for its first minute and day.
 func benchmarkCalls(b *testing.B, f fixture, w workstation, period client.TimeRange, lines ...string) {
 	callCount, query := 0, "start="+period.Start.String()+"&end="
-	replacer := strings.NewReplacer("PERIOD", query+period.End.String(), "MINUTE", query+period.Start.Add(time.Minute).String(), "KEY", w.runCommand("export-key"))
+	replacer := strings.NewReplacer("PERIOD", query+period.End.String(), "MINUTE", query+period.Start.Add(time.Minute).String(),
+		"DAY", query+period.Start.Add(24*time.Hour).String(), "KEY", w.runCommand("export-key"))
 	for _, line := range lines {
 		b.Run(strings.ReplaceAll(line, "/api/v1", ""), func(b *testing.B) {
 			for b.Loop() {

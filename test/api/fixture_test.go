@@ -85,7 +85,7 @@ func newAgentCommand(t testing.TB, streamKey, filterGraph string, flags ...strin
 
 // uploadLargeClip records a second of noise, which is several times larger than a node's write buffers.
 func uploadLargeClip(t testing.TB, streamKey string) {
-	output, err := newAgentCommand(t, streamKey, "color=gray:size=640x480:duration=1,noise=alls=100:allf=t", "--spool-dir", t.TempDir()).CombinedOutput()
+	output, err := newAgentCommand(t, streamKey, "color=gray:size=400x300:duration=1,noise=alls=100:allf=t", "--spool-dir", t.TempDir()).CombinedOutput()
 	require.NoError(t, err, "agent: %s", output)
 }
 
