@@ -112,8 +112,14 @@ func (p *path) rebindInterval() time.Duration {
 	return max(min(interval, maxRebindInterval), p.delay*3/2)
 }
 
+// suspectsNodeFault reports whether no path works. An idle path takes long to stall, so the absence
+// of all acks counts too.
+func (s *Sender) suspectsNodeFault(now media.Instant) bool {
+	return now.Sub(s.clock.reportedUntil) > s.getAckTimeout() || s.findFastestPath() == nil
+}
+
 // checkRebindTimer runs for a stalled path. The stall of one path is mostly its link's doing, so its
-// search waits until the path is down. A stall of all paths suggests a node fault, and does not wait.
+// search waits until the path is down. It does not wait if the cause may be a node.
 func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 	if now >= p.nextRebind {
 		if p.rebindCount++; p.isDown {
@@ -128,7 +134,7 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
 	}
 	// The first probe of a stall tests the port in use.
-	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.findFastestPath() == nil {
+	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.suspectsNodeFault(now) {
 		if p.isSearching = true; s.mayBurstProbes(p) {
 			p.burstProbeCount = searchPortCount - 1
 		}

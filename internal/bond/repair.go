@@ -128,7 +128,12 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}
-	return overdueAt.Add(s.clock.ackLag + s.maxAckDelay() + ackLossAllowance)
+	return overdueAt.Add(s.getAckTimeout())
+}
+
+// getAckTimeout returns how long after an arrival, in mapped time, some ack should have reported it.
+func (s *Sender) getAckTimeout() time.Duration {
+	return s.clock.ackLag + s.maxAckDelay() + ackLossAllowance
 }
 
 // raiseLateAllowance keeps an overloaded node, which reads packets late, from getting them twice.
