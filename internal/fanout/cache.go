@@ -24,6 +24,18 @@ type cache struct {
 	// lastSequence and lastKeyframe are the newest that were appended, even if they have been dropped.
 	lastSequence media.Sequence
 	lastKeyframe media.Sequence
+	// skippedUntil is the newest frame that the upstream subscription left out. It is zero if there is
+	// none, or once the cache has dropped a later frame.
+	skippedUntil media.Sequence
+}
+
+// getUpstreamPosition returns the sequence after which the cache needs the owner's frames.
+func (c *cache) getUpstreamPosition() media.Sequence { return max(c.lastSequence, c.skippedUntil) }
+
+// hasSkippedFramesFor reports whether a viewer at sequence, which is zero for a new viewer, needs a
+// frame that the upstream subscription left out.
+func (c *cache) hasSkippedFramesFor(sequence media.Sequence) bool {
+	return sequence < c.skippedUntil && (sequence != 0 || c.lastKeyframe == 0)
 }
 
 func (c *cache) appendEntry(added entry) {
@@ -38,7 +50,7 @@ func (c *cache) appendEntry(added entry) {
 // dropOldest removes the first entry and returns its size.
 func (c *cache) dropOldest() int64 {
 	size := c.entries[0].getSize()
-	c.entries[0] = entry{}
+	c.entries[0], c.skippedUntil = entry{}, 0
 	if c.entries = c.entries[1:]; len(c.entries) == 0 {
 		c.entries = nil
 	}

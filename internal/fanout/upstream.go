@@ -22,17 +22,38 @@ type upstream struct {
 	offline bool
 }
 
-// subscribeUpstream replaces the upstream subscription, if another node owns the camera.
+// subscribeUpstream replaces the upstream subscription, if another node owns the camera. It leaves out
+// the frames that every viewer has, because the owners' whole caches, fetched at once for the viewers of
+// a failed node, would delay the handshakes and the replication that share their connections.
 func (s *stream) subscribeUpstream() {
 	if s.owner == 0 || s.isOwned() {
 		return
+	}
+	if position := s.findLowestPosition(); position > s.cache.lastSequence {
+		s.clearCache()
+		s.cache.skippedUntil = position
 	}
 	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: true}
 	s.hub.config.Mesh.Send(s.owner, mesh.KindFanoutControl, s.appendSubscribe(nil))
 }
 
+func (s *stream) clearCache() {
+	s.hub.cachedBytes.Add(-s.cache.byteCount)
+	s.cache = cache{}
+}
+
+// findLowestPosition returns the lowest sequence that a viewer has reached. It is zero for a new viewer.
+func (s *stream) findLowestPosition() (lowest media.Sequence) {
+	for index, c := range s.cursors {
+		if index == 0 || c.position.Sequence < lowest {
+			lowest = c.position.Sequence
+		}
+	}
+	return lowest
+}
+
 func (s *stream) appendSubscribe(buffer []byte) []byte {
-	request := record{recordType: recordSubscribe, camera: s.camera, subscriptionID: s.upstream.id, epoch: s.epoch, after: s.cache.lastSequence}
+	request := record{recordType: recordSubscribe, camera: s.camera, subscriptionID: s.upstream.id, epoch: s.epoch, after: s.cache.getUpstreamPosition()}
 	return request.appendHeader(buffer)
 }
 
@@ -42,7 +63,7 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 		s.hub.metrics.staleFrames.Inc()
 	case s.upstream == nil || s.upstream.id != received.subscriptionID || from.Node != s.owner:
 		// The subscription has ended or been replaced.
-	case received.after > s.cache.lastSequence:
+	case received.after > s.cache.getUpstreamPosition():
 		s.hub.metrics.resubscriptions.Inc()
 		s.subscribeUpstream()
 	case received.recordType == recordFrame:

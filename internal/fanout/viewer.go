@@ -52,6 +52,10 @@ func (v *Viewer) Subscribe(now media.Instant, id SubscriptionID, camera media.Ca
 	v.cursors, s.cursors = append(v.cursors, c), append(s.cursors, c)
 	v.hub.metrics.cursors.Inc()
 	s.updateWatched(now)
+	if !s.isOwned() && s.cache.hasSkippedFramesFor(position.Sequence) {
+		s.upstream = nil
+		s.clearCache()
+	}
 	if s.upstream == nil {
 		s.subscribeUpstream()
 	}

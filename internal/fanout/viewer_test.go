@@ -150,6 +150,23 @@ func TestResumeOnAnotherNodeCrossesGOPBoundary(t *testing.T) {
 	})
 }
 
+func TestResumeFetchesOnlyTheFramesThatAViewerLacks(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		c.PublishFrames(camera, 1, 1, 0, 50)
+		ahead := openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 1000})
+		resumed := openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 45})
+		requireFrames(t, resumed, 46, 46, 50)
+		require.Less(t, c.GetByteCount(1, 2), 5*fanouttest.DeltaSize)
+
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 40}), 41, 41, 50)
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{}), 0, 0, 50)
+		c.PublishFrames(camera, 1, 1, 50, 55)
+		requireFrames(t, resumed, 50, 50, 55)
+		require.Empty(t, takeItems(ahead))
+	})
+}
+
 func TestResumeWaitsUntilNodeKnowsViewersEpoch(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.PublishFrames(camera, 1, 1, 0, 10)
