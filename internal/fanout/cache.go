@@ -38,6 +38,10 @@ func (c *cache) hasSkippedFramesFor(sequence media.Sequence) bool {
 	return sequence < c.skippedUntil && (sequence != 0 || c.lastKeyframe == 0)
 }
 
+func (c *cache) startsAfterSuccessorOf(sequence media.Sequence) bool {
+	return sequence != 0 && len(c.entries) > 0 && c.entries[0].Sequence-1 > sequence
+}
+
 func (c *cache) appendEntry(added entry) {
 	c.entries = append(c.entries, added)
 	c.byteCount += added.getSize()

@@ -52,7 +52,9 @@ func (v *Viewer) Subscribe(now media.Instant, id SubscriptionID, camera media.Ca
 	v.cursors, s.cursors = append(v.cursors, c), append(s.cursors, c)
 	v.hub.metrics.cursors.Inc()
 	s.updateWatched(now)
-	if !s.isOwned() && s.cache.hasSkippedFramesFor(position.Sequence) {
+	// A node with no viewer may have dropped history that the owner still has.
+	lacksHistory := len(s.cursors) == 1 && s.cache.startsAfterSuccessorOf(position.Sequence)
+	if !s.isOwned() && (lacksHistory || s.cache.hasSkippedFramesFor(position.Sequence)) {
 		s.upstream = nil
 		s.clearCache()
 	}

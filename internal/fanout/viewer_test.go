@@ -167,6 +167,19 @@ func TestResumeFetchesOnlyTheFramesThatAViewerLacks(t *testing.T) {
 	})
 }
 
+func TestResumeOnANodeWhoseLingerHasJustEndedHasNoGap(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		time.Sleep(50 * time.Millisecond)
+		openViewer(c.Hubs[2], fanout.Position{}).Close()
+		// Node 2 keeps no history now, and stays subscribed until its next Tick.
+		time.Sleep(3050 * time.Millisecond)
+		c.PublishFrames(camera, 1, 1, 0, 70)
+		synctest.Wait()
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 51, 70)
+	})
+}
+
 func TestResumeWaitsUntilNodeKnowsViewersEpoch(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.PublishFrames(camera, 1, 1, 0, 10)
