@@ -6,7 +6,7 @@
 picture age after a fault must be under 1,000 ms at p99 and 1,500 ms at most. The first valid run gave 1,343 ms at p99.
 
 All runs here shared 8 cores with unrelated builds and tests, and each is a single run. The simulator's lag shows how
-disturbed it was. No run in the tables had a violation or a viewer gap.
+disturbed it was. No run of `node-faults` in the tables had a violation or a viewer gap.
 
 ## Copying the GOP to the new replica
 
@@ -55,9 +55,89 @@ sent hints too. It is in commit e82725d and was removed in a362fd9.
 ## Detection
 
 A peer was suspected 300-350 ms after its last echo, and now is after 250-300 ms. The 50 ms are computed, not measured.
-With it, seeds 1001 and 1004 still miss the p99 on an idle machine, at 1,059 and 1,114 ms, so load is not the cause.
+With it, seeds 1001 and 1004 still missed the p99 on an idle machine, at 1,059 and 1,114 ms, so load was not the cause.
+
+## Where the time goes
+
+We then split the histories' peaks by fault and by the failed node's role, and traced single cameras in `bondlab`.
+A paused owner costs about 600 ms with no bad luck: the picture is 100 ms old already, suspicion takes 250, the Reset
+and the handshake 150, in parallel with the takeover's commit, and the first frame 100. The tail had three causes.
+
+1. **Working paths gave up their ports.** A dead owner silences all paths. Each took one new port, which reached the
+   failed node one time in three, and waited 200 ms before the next. Paths never return to a recovered node, so by the
+   third fault most are on the node that fails.
+2. **Moved viewers fetched whole caches.** Their new node asked the owner for 2 s or more of each camera, on the
+   connection that carries relayed handshakes. We inferred this from pauses of 80-100 ms among the session starts.
+3. **A keyframe is resent and loses a packet.** The repair took 230 ms behind 100 ms of modem queue.
+
+Our earlier guess, one usable path, was part of the first cause. The rate estimates already outlived the session.
+
+## Changes in the agent
+
+Peak picture age in `bondlab` with a 300 ms takeover, as p99 / p99.9 in ms. Each row adds to the one above it.
+
+| one fault, 2,000-4,000 samples | three modems | two modems |
+| --- | --- | --- |
+| one new port each 200 ms | 965 / 1,146 | 1,122 / 1,357 |
+| probes rotate over six ports, and the first acked packet chooses | 977 / 1,224 | 1,164 / 1,432 |
+| only a probe sent during the stall chooses | 855 / 1,002 | 956 / 1,128 |
+| 40 ms queues during the catch-up | 831 / 961 | 918 / 1,059 |
+| parity during the catch-up (d8088d1, removed; 821 / 961 and 931 / 1,066 without it on the same seeds) | 792 / 954 | 931 / 1,096 |
+
+| three faults on different nodes, 4,800 samples | three modems | two modems |
+| --- | --- | --- |
+| one new port each 200 ms | 1,068 / 1,293 | 1,241 / 1,496 |
+| rotation and 40 ms queues | 901 / 983 | 983 / 1,082 |
+| an answer just after the Welcome activates its path | 884 / 970 | 974 / 1,073 |
+| a watched camera sends its first rotation at once | 857 / 934 | 972 / 1,129 |
+| a Reset tests the other paths (fb3bf14, removed) | 849 / 929 | 973 / 1,131 |
+| instead, the search starts when all acks stop | 843 / 937 | 987 / 1,141 |
+
+Two mistakes on the way:
+
+- An ack of a packet from just before the fault chose the dead port, which is the first table's second row.
+- Missing packets of other ports were never overdue. A 20 kbit/s modem then left its stall at each late probe, and cost
+  0.4 points of on-time ratio. Now that applies only to probes, on paths with under 10% loss.
+
+The on-time ratio of eight bonding scenarios moved by 0.011 points at most, and the mean of the 115 sweep cases by
+0.001. Packet rates are the same. The cost is source ports: a camera opens 4 a minute in `three-modems`, 40 in
+`driving-traces` and 108 in `handover`.
+
+## Real runs
+
+One run each, as p50 / p99 / max in ms. The on-time ratio was 1 in all. One camera has a third of the subscriptions, so
+the p99 is at least its worst peak.
+
+| code | seed 1001 | seed 1004 |
+| --- | --- | --- |
+| before | 674 / **1,075** / 1,233 | |
+| rotation and 40 ms queues | 597 / 909 / 1,115 | |
+| and the burst and the late answer | 648 / 911 / 1,016 | 654 / 997 / 1,181 |
+| and the search on missing acks, and fetching only what viewers lack | | 557 / 932 / 988 |
+| and the second fix under "Gaps" | 547 / 867 / 962 | 592 / 892 / 1,032 |
+
+The fetch's gain was not measured by itself. In the third row's seed 1001 the binary was replaced during the run, so
+the killed node may have restarted with the fourth row's code. A shorter scenario gave a p99 of 802 ms with rotation
+alone, and 885 with two modems, but it failed one node three times, which had no paths after the first.
+
+## Gaps
+
+Five nodes, nine single faults and viewers who switch feeds every 0.7 s gave 18 gaps, each within 13 ms of a join. An
+epoch change ends a node's upstream subscription and keeps its cache, so a new viewer got a GOP up to 5 s old and then a
+gap. New viewers now always wait for the owner's answer.
+
+The next run had one gap, for a viewer who resumed 160 ms after another viewer's linger time had ended. Until the next
+tick such a node is subscribed but keeps no history. It now fetches the history again. A unit test reproduces this; the
+scenario was not run a third time.
+
+In that scenario `failover.picture_age_ms` went from 1,256 / 5,564 to 1,182 / 1,729 ms (p99 / max), while the sampled
+picture age never passed 893 ms. The exact peak of a viewer who joins within 10 s of a fault includes the age of the
+cached keyframe.
 
 ## Not tried
 
 - Keeping the session, and its partly received frames, when only the replica changes.
-- Probing several source ports of a silent path at once.
+- Spreading paths over the nodes again after a node returns.
+- A hint from a cut-off edge that starts the search. Its acks delay that by 100-150 ms, which makes partitions the
+  slowest fault.
+- Listing a suspicion in the heartbeat of the same tick. Takeovers could start 50 ms sooner, and so could false ones.

@@ -67,7 +67,8 @@ Six to eight at a time on a 32-core machine, with about 80 to 120 cameras each.
 | 201-248 | 91e24f4 | 46 of 48 | A displaced clone got a session after a failover: fixed in 8d63a22. Seed 236 replayed 3 s after one holder's disk was rolled back, while another node was down; the replay said "unavailable", which the documents allow and the checker does not. |
 | 201-236 | 8d63a22, the last fix | 36 of 36 | |
 
-In 7 of those last 36, cameras on ample links had 1 to 7 reported live gaps under single faults. We did not trace them.
+In 7 of those last 36, cameras on ample links had 1 to 7 reported live gaps under single faults. Those runs were not traced;
+[failover.md](failover.md#gaps) has two causes of such gaps, found later and fixed.
 
 The 30-minute soak at 56e9c41 had 13 frames with wrong capture times, one of them by 4 s, among 17.8 million. That fits finding 2, but the soak was
 not repeated after its fix.
