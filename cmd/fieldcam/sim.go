@@ -55,7 +55,7 @@ is invalid because it did not finish or the simulator fell behind its schedule.`
 	flags.StringVar(&values.reportPath, "report", "", "write the report as JSON to `FILE`")
 	flags.StringVar(&values.HistoryDirectory, "history", "", "write every client-side event as JSON Lines to `DIR`")
 	flags.StringVar(&values.DataDirectory, "data-dir", os.TempDir(), "keep the nodes' data under `DIR` until the run ends")
-	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs in `DIR`")
+	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs and metrics in `DIR`")
 	flags.StringVar(&values.CPUProfilePath, "cpu-profile", "", "write the simulator's own CPU profile to `FILE`")
 	flags.Float64Var(&values.scale, "scale", 1, "multiply every count by `F`")
 	flags.Int64Var(&values.seed, "seed", 0, "use seed `N` instead of the scenario's")

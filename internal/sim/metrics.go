@@ -3,6 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -30,6 +34,10 @@ func (r *run) sampleMetrics(ctx context.Context, n *node) {
 	if err != nil {
 		return
 	}
+	timeS := r.clock.now().Sub(r.plan.Measured.Start).Round(time.Millisecond).Seconds()
+	if r.options.LogDirectory != "" {
+		n.metricsText = fmt.Appendf(n.metricsText, "# time_s %v\n%s", timeS, text)
+	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
@@ -42,7 +50,7 @@ func (r *run) sampleMetrics(ctx context.Context, n *node) {
 		return total
 	}
 	sample := report.NodeSample{
-		TimeS:       r.clock.now().Sub(r.plan.Measured.Start).Round(time.Millisecond).Seconds(),
+		TimeS:       timeS,
 		RSSMiB:      report.ToMiB(getGauge("process_resident_memory_bytes")),
 		HeapMiB:     report.ToMiB(getGauge("go_memstats_heap_inuse_bytes")),
 		Goroutines:  int(getGauge("go_goroutines")),
@@ -52,6 +60,16 @@ func (r *run) sampleMetrics(ctx context.Context, n *node) {
 		sample.ReorderPeakMiB = new(report.ToMiB(getGauge(reorderPeakMetric)))
 	}
 	n.samples = append(n.samples, sample)
+}
+
+// writeMetricsFiles writes each node's samples beside its log, if the logs are kept.
+func (r *run) writeMetricsFiles() (err error) {
+	for _, n := range r.nodes {
+		if len(n.metricsText) > 0 {
+			err = errors.Join(err, os.WriteFile(strings.TrimSuffix(n.LogFile, ".log")+".metrics", n.metricsText, 0o644))
+		}
+	}
+	return err
 }
 
 // addNodeMetrics adds the figures that come from the nodes' own metrics to result.

@@ -33,6 +33,7 @@ type node struct {
 	usage         processUsage
 	niceIncrement int
 	samples       []report.NodeSample
+	metricsText   []byte
 
 	// faultMutex guards the fields below and record.Faults. Calls to the cluster are made under it.
 	faultMutex sync.Mutex

@@ -102,7 +102,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	}
 	setupTime := time.Since(setupStart)
 
-	if err := r.runWorkload(ctx); err != nil {
+	if err := errors.Join(r.runWorkload(ctx), r.writeMetricsFiles()); err != nil {
 		return nil, err
 	}
 	result, err := r.verifyHistory(ctx)
