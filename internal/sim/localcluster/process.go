@@ -71,6 +71,14 @@ func (h *host) limitToProcess(ctx context.Context) (context.Context, context.Can
 	return ctx, func() { stop(); cancel() }
 }
 
+// getThreadsPerNode returns a node's share of the machine's cores. A Go runtime that assumes all of them
+// runs as many collector threads, which preempt the other nodes.
+func (c *Cluster) getThreadsPerNode() int {
+	const minThreadCount = 4
+	coreCount := runtime.GOMAXPROCS(0)
+	return min(coreCount, max(minThreadCount, coreCount/len(c.hosts)))
+}
+
 func (c *Cluster) startProcess(index int) error {
 	h := c.hosts[index]
 	log, err := os.OpenFile(h.LogFile, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
@@ -81,6 +89,8 @@ func (c *Cluster) startProcess(index int) error {
 	command := exec.Command(c.options.Binary, "node", "--config", h.ConfigFile)
 	command.Stdout, command.Stderr = log, log
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, config.EnvironmentPrefix) })
+	// A later entry, from the caller's environment, overrides this one.
+	command.Env = slices.Insert(command.Env, 0, fmt.Sprint("GOMAXPROCS=", c.getThreadsPerNode()))
 	// In its own process group, the node does not get the terminal's SIGINT.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
