@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"strings"
+
+	"example.com/fieldcam/internal/bufconn"
 )
 
 const (
@@ -25,7 +27,8 @@ func (l redirectingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &redirectingConnection{Conn: connection}, nil
+	// The live handler batches its writes in the outer layer.
+	return &bufconn.Conn{Conn: &redirectingConnection{Conn: connection}}, nil
 }
 
 type redirectingConnection struct {

@@ -6,12 +6,10 @@
 package live
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync/atomic"
 
@@ -26,10 +24,8 @@ import (
 
 const (
 	// ConnectionBytes is the memory of one connection: its buffers, TLS state and goroutine stacks.
-	ConnectionBytes       = 80 << 10
+	ConnectionBytes       = 80<<10 + socketBufferSize
 	defaultMaxConnections = 4096
-	// maxWebSocketHeaderSize is the header size of a server's message of up to 64 KiB.
-	maxWebSocketHeaderSize = 4
 )
 
 // Config configures a Handler.
@@ -56,6 +52,7 @@ type Access struct {
 type Handler struct {
 	config          Config
 	connectionCount atomic.Int64
+	feedCount       atomic.Int64
 	refusals        prometheus.Counter
 	redirects       prometheus.Counter
 	invalidRequests prometheus.Counter
@@ -89,12 +86,13 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
 		h.refuseConnection(w, "this node reaches no other node")
 		return
 	}
-	conn, err := websocket.Accept(bufferedHijacker{w}, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Name}, InsecureSkipVerify: true})
+	hijacker := &bufferedHijacker{ResponseWriter: w}
+	conn, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Name}, InsecureSkipVerify: true})
 	if err != nil {
 		h.invalidRequests.Inc()
 		return
 	}
-	err = newSession(h, conn, access).run(r.Context())
+	err = newSession(h, conn, hijacker.socket, access).run(r.Context())
 	h.config.Logger.Debug("live connection ended", "remote", r.RemoteAddr, "error", err)
 }
 
@@ -103,16 +101,4 @@ func (h *Handler) refuseConnection(w http.ResponseWriter, message string) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(http.StatusServiceUnavailable)
 	_ = json.NewEncoder(w).Encode(map[string]string{"code": "unavailable", "message": message}) // The viewer may have left.
-}
-
-// bufferedHijacker replaces net/http's 4 KiB write buffer, which would split most frames over two
-// system calls.
-type bufferedHijacker struct{ http.ResponseWriter }
-
-func (w bufferedHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	if err == nil {
-		buffers.Writer = bufio.NewWriterSize(conn, maxWebSocketHeaderSize+protocol.MaxMessageSize)
-	}
-	return conn, buffers, err
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 )
@@ -39,7 +40,9 @@ type session struct {
 	handler *Handler
 	access  Access
 	conn    *websocket.Conn
+	socket  *bufconn.Conn
 	writer  recordWriter
+	pacer   pacer
 	clock   viewerClock
 
 	viewer           *fanout.Viewer
@@ -52,9 +55,9 @@ type session struct {
 	redirectAt media.Instant
 }
 
-func newSession(handler *Handler, conn *websocket.Conn, access Access) *session {
+func newSession(handler *Handler, conn *websocket.Conn, socket *bufconn.Conn, access Access) *session {
 	return &session{
-		handler: handler, access: access, conn: conn, writer: recordWriter{conn: conn, window: newWindow()},
+		handler: handler, access: access, conn: conn, socket: socket, writer: recordWriter{conn: conn, window: newWindow()},
 		viewer: handler.config.Hub.NewViewer(), feeds: map[fanout.SubscriptionID]*feed{},
 		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst), redirectAt: media.Never,
 	}
@@ -65,10 +68,11 @@ func (s *session) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer s.viewer.Close()
+	defer func() { s.handler.feedCount.Add(-int64(len(s.feeds))) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Closing the connection is what interrupts a blocked read or write.
-	context.AfterFunc(ctx, func() { _ = s.conn.CloseNow() })
+	context.AfterFunc(ctx, func() { _, _ = s.socket.Close(), s.conn.CloseNow() })
 
 	requests := make(chan receivedRequest, requestQueueSize)
 	group.Go(func() { readRequests(ctx, s.conn, requests) })
@@ -89,12 +93,22 @@ func (s *session) serveRequests(ctx context.Context, requests <-chan receivedReq
 	s.writer.writeAckRequest(media.Now())
 	timer := time.NewTimer(protocol.HeartbeatInterval)
 	defer timer.Stop()
-	for {
-		if err := s.sendFrames(); err != nil {
+	for noticesDueAt := media.Now().Add(protocol.HeartbeatInterval); ; {
+		now := media.Now()
+		if now >= noticesDueAt {
+			noticesDueAt = now.Add(s.writeNotices(now))
+		}
+		if err := s.socket.WriteBatch(socketBuffers, func() error { return s.sendFrames(now) }); err != nil {
 			return err
 		}
+		ready, wakeupAt := s.viewer.Ready(), noticesDueAt
+		if s.pacer.nextWriteAt > now {
+			ready, wakeupAt = nil, min(wakeupAt, s.pacer.nextWriteAt)
+		}
+		timer.Reset(wakeupAt.Sub(media.Now()))
 		select {
-		case <-s.viewer.Ready():
+		case <-ready:
+		case <-timer.C:
 		case request := <-requests:
 			// Taking all queued requests first puts every new feed's keyframe ahead of any backlog.
 			err := s.handleRequest(request)
@@ -104,19 +118,21 @@ func (s *session) serveRequests(ctx context.Context, requests <-chan receivedReq
 			if err != nil {
 				return err
 			}
-		case <-timer.C:
-			timer.Reset(s.handleTimer(media.Now()))
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-// sendFrames writes as many frames as the window allows, and flushes.
-func (s *session) sendFrames() error {
-	for now := media.Now(); s.writer.window.isOpen(now); {
+// sendFrames writes as many frames as the pacer and the window allow, and flushes.
+func (s *session) sendFrames(now media.Instant) error {
+	for frameCount := 0; now >= s.pacer.nextWriteAt && s.writer.window.isOpen(now); frameCount++ {
 		item, found := s.viewer.TakeItem(now)
 		if !found {
+			// Only a viewer that has caught up is paced.
+			if frameCount > 0 {
+				s.pacer.observeWrite(now, s.handler.feedCount.Load())
+			}
 			break
 		}
 		s.writer.writeFrame(now, &protocol.Frame{
@@ -159,6 +175,9 @@ func (s *session) openFeed(request receivedRequest) error {
 	if err := s.access.Authorize(request.Camera); err != nil {
 		return err
 	}
+	s.closeFeed(request.Subscription)
+	s.handler.feedCount.Add(1)
+	s.pacer.observeSubscribe(request.receivedAt)
 	s.viewer.Subscribe(request.receivedAt, request.Subscription, request.Camera, fanout.Position{Epoch: request.Epoch, Sequence: request.After})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
 	s.access.OnView(request.Camera)
@@ -166,8 +185,11 @@ func (s *session) openFeed(request receivedRequest) error {
 }
 
 func (s *session) closeFeed(id fanout.SubscriptionID) {
-	s.viewer.Unsubscribe(id)
-	delete(s.feeds, id)
+	if s.feeds[id] != nil {
+		s.viewer.Unsubscribe(id)
+		s.handler.feedCount.Add(-1)
+		delete(s.feeds, id)
+	}
 }
 
 func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
@@ -175,9 +197,9 @@ func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
 	s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeEnded, Subscription: id, Message: reason.Error()})
 }
 
-// handleTimer writes the notices and the heartbeat that are due, and returns the time until the
+// writeNotices writes the notices and the heartbeat that are due, and returns the time until the
 // next heartbeat may be.
-func (s *session) handleTimer(now media.Instant) time.Duration {
+func (s *session) writeNotices(now media.Instant) time.Duration {
 	for id, f := range s.feeds {
 		if offline := s.viewer.IsOffline(id); offline != f.offline {
 			f.offline = offline

@@ -8,8 +8,14 @@ import (
 	"github.com/coder/websocket"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/media"
 )
+
+// socketBufferSize is the most that one system call writes. It holds four feeds for maxWriteInterval.
+const socketBufferSize = 48 << 10
+
+var socketBuffers = bufconn.NewPool(socketBufferSize)
 
 type messageBuffer [protocol.MaxMessageSize]byte
 

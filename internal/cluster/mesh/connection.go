@@ -1,9 +1,7 @@
 package mesh
 
 import (
-	"bufio"
 	"net"
-	"sync"
 	"time"
 )
 
@@ -34,52 +32,9 @@ func newDialer(listener net.Listener) *net.Dialer {
 	return dialer
 }
 
-// bufferedConn sits below TLS, which otherwise makes one system call per 16 KiB record.
-type bufferedConn struct {
-	net.Conn
-	// reader is set by the goroutine that reads.
-	reader *bufio.Reader
-
-	// writeMutex is needed because TLS also writes from Read, to answer alerts.
-	writeMutex sync.Mutex
-	writer     *bufio.Writer
-}
-
-func (c *bufferedConn) Read(buffer []byte) (int, error) {
-	if c.reader != nil {
-		return c.reader.Read(buffer)
-	}
-	return c.Conn.Read(buffer)
-}
-
-func (c *bufferedConn) Write(data []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if c.writer != nil {
-		return c.writer.Write(data)
-	}
-	return c.Conn.Write(data)
-}
-
-func (c *bufferedConn) flush() error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	return c.writer.Flush()
-}
-
-func (l lane) getSocketBufferSize() int {
+func (l lane) getReadBufferSize() int {
 	if l == laneControl {
 		return 4 << 10
 	}
 	return socketBufferSize
-}
-
-type bufferedListener struct{ net.Listener }
-
-func (l bufferedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &bufferedConn{Conn: conn}, nil
 }

@@ -72,7 +72,7 @@ func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
 	}
 }
 
-// publishStates replaces the snapshot that Peers returns and reports its changes to the observers.
+// publishStates replaces the snapshot that Peers returns, if it has changed, and tells the observers.
 func (m *Mesh) publishStates() {
 	peers := *m.peers.Load()
 	states := make([]PeerState, 0, len(peers))
@@ -86,7 +86,11 @@ func (m *Mesh) publishStates() {
 			}
 		}
 	}
-	previous := *m.states.Swap(&states)
+	previous := m.Peers()
+	if slices.EqualFunc(previous, states, PeerState.equals) {
+		return
+	}
+	m.states.Store(&states)
 	for _, state := range previous {
 		if peers[state.Member.Node] == nil {
 			m.notifyObservers(PeerState{Member: state.Member, Disconnects: state.Disconnects + 1})

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"example.com/fieldcam/internal/bufconn"
 )
 
 const (
@@ -89,7 +91,7 @@ func (m *Mesh) serve(ctx context.Context) error {
 	}
 	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
 	defer stop()
-	err := server.Serve(tls.NewListener(bufferedListener{m.config.Listener}, config))
+	err := server.Serve(tls.NewListener(bufconn.Listener{Listener: m.config.Listener}, config))
 	server.Close()
 	connections.Wait()
 	if ctx.Err() != nil {

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -26,8 +26,8 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if p == nil || opening.To != m.config.Self.Node || opening.Lane >= laneCount {
 		return fmt.Errorf("preface %+v names an unknown node or lane", opening)
 	}
-	socket := conn.NetConn().(*bufferedConn)
-	socket.reader = bufio.NewReaderSize(socket.Conn, opening.Lane.getSocketBufferSize())
+	socket := conn.NetConn().(*bufconn.Conn)
+	socket.BufferReads(opening.Lane.getReadBufferSize())
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })

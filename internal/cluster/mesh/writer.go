@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -11,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -19,6 +19,8 @@ const (
 	// maxRetainedBuffer is the largest queue buffer that is kept after a burst.
 	maxRetainedBuffer = 2 << 20
 )
+
+var writeBuffers = bufconn.NewPool(socketBufferSize)
 
 // getWriteInterval returns the least time between two writes on a lane. A write costs about the same
 // whatever its size, so the live interval grows with the peer count to bound writes per second.
@@ -57,12 +59,11 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 		return err
 	}
 	context.AfterFunc(ctx, func() { tcpConn.Close() })
-	socket := &bufferedConn{Conn: tcpConn}
+	socket := &bufconn.Conn{Conn: tcpConn}
 	conn, err := m.openLane(socket, address, preface{m.config.Self, p.node, l})
 	if err != nil {
 		return err
 	}
-	socket.writer = bufio.NewWriterSize(tcpConn, l.getSocketBufferSize())
 	group.Go(func() {
 		// The acceptor sends nothing more, so Read returns when the connection ends.
 		_, _ = conn.Read(make([]byte, 1))
@@ -75,6 +76,10 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	defer p.setOutbound(l, nil)
 
 	var buffer []byte
+	writeBuffer := func() error {
+		_, err := conn.Write(buffer)
+		return err
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -83,10 +88,7 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 		}
 		buffer = p.queues[l].swap(buffer)
 		// The failure detector closes the connection of a peer that stops reading.
-		if _, err := conn.Write(buffer); err != nil {
-			return err
-		}
-		if err := socket.flush(); err != nil {
+		if err := socket.WriteBatch(writeBuffers, writeBuffer); err != nil {
 			return err
 		}
 		m.metrics.sentBytes[l].Add(float64(len(buffer)))
