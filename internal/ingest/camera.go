@@ -24,6 +24,10 @@ type camera struct {
 	deadline media.Instant
 	shard    *shard
 	id       media.CameraID
+	// While isQueueing is set, the datagrams of sessionID wait in queue.
+	isQueueing bool
+	sessionID  wire.SessionID
+	queue      datagramQueue
 
 	helloLimit   *rate.Limiter
 	attempts     []*attempt
@@ -86,6 +90,7 @@ func (c *camera) handleData(d *datagram) bool {
 func (c *camera) startSession(next *session) {
 	c.endSession()
 	c.session, c.attempts, c.nextPolicyAt = next, nil, c.shard.now
+	c.sessionID = next.keys.ID()
 	c.sessionCount++
 	c.status.Spool, c.status.Provisional = next.hello.Spool, next.grant.Provisional
 	c.shard.metrics.startedSessions.Inc()
@@ -95,7 +100,7 @@ func (c *camera) startSession(next *session) {
 func (c *camera) endSession() {
 	if c.session != nil {
 		c.session.receiver.Close()
-		c.session, c.isShed = nil, false
+		c.session, c.isShed, c.isQueueing = nil, false, false
 	}
 }
 
@@ -121,6 +126,8 @@ func (c *camera) handleEvent(e event) {
 }
 
 func (c *camera) runTimers() {
+	// An ack must cover every datagram that has arrived, or the agent takes the rest for lost.
+	c.handleQueue()
 	c.deadline = c.advanceAttempts()
 	if c.nextPolicyAt <= c.shard.now {
 		c.nextPolicyAt = c.shard.now.Add(policyInterval)
@@ -141,6 +148,7 @@ func (c *camera) updateConnected() {
 		c.shard.metrics.connectedCameras.Inc()
 	} else if !isConnected && c.isConnected {
 		c.shard.metrics.connectedCameras.Dec()
+		c.queue = datagramQueue{}
 	}
 	c.isConnected = isConnected
 	if c.session != nil {
@@ -160,6 +168,7 @@ func (c *camera) applyPolicy() {
 		return
 	}
 	isWatched := s.config.Viewers.IsWatched(c.id)
+	c.isQueueing = !isWatched && c.isConnected
 	c.isShed = !isWatched && s.shedder.shedsCamera(c.id)
 	c.session.receiver.SetWatched(isWatched)
 	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill(s.now, c.id) || !s.ownership.AcceptsBackfill(c.id))

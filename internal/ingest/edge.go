@@ -74,7 +74,9 @@ func (s *shard) handleDatagram(d *datagram) {
 	case handler != self:
 		s.relayDatagram(handler, mesh.KindUplink, d)
 	case d.header.Type == wire.TypeData:
-		s.handleData(d, entry.camera)
+		if entry.camera == nil || !entry.camera.receiveData(d) {
+			s.refuseUnknownSession(d)
+		}
 	case d.header.Type == wire.TypeHello:
 		s.handleHello(d)
 	default:
@@ -82,12 +84,10 @@ func (s *shard) handleDatagram(d *datagram) {
 	}
 }
 
-func (s *shard) handleData(d *datagram, c *camera) {
-	if c == nil || !c.handleData(d) {
-		record, _ := s.ownership.Lookup(d.header.Camera)
-		s.metrics.countDrops(dropUnknownSession, 1)
-		s.sendReset(d, wire.ResetUnknownSession, s.getToken(record))
-	}
+func (s *shard) refuseUnknownSession(d *datagram) {
+	record, _ := s.ownership.Lookup(d.header.Camera)
+	s.metrics.countDrops(dropUnknownSession, 1)
+	s.sendReset(d, wire.ResetUnknownSession, s.getToken(record))
 }
 
 func (s *shard) sendReset(answered *datagram, reason wire.ResetReason, token wire.Token) {

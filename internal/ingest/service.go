@@ -43,8 +43,10 @@ type Config struct {
 	GetAddresses func() []string
 	// ReorderBytes limits the reorder buffers of all sessions together.
 	ReorderBytes int64
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer
+	// QueueBytes limits the datagrams of unwatched cameras that wait to be handled together.
+	QueueBytes int
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Service is one node's edge, and the sessions of the cameras that it owns.
