@@ -48,8 +48,8 @@ type reassembler struct {
 	nextLive      media.Sequence
 	needsKeyframe bool
 	// delivered has the deliveries of the current and the previous expiry period.
-	delivered                   [2]media.SequenceSet
-	isWatched, isBackfillPaused bool
+	delivered                                 [2]media.SequenceSet
+	isWatched, isLivePaused, isBackfillPaused bool
 }
 
 func newReassembler(now media.Instant, config ReceiverConfig, outcomes *outcomeLog) reassembler {

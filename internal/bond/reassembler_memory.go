@@ -22,9 +22,11 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 		backfill = budget.computeCredit(shareBackfillCredit, used)
 	}
 	if r.isWatched {
-		return budget.computeCredit(shareWatchedLive, used), backfill
+		live = budget.computeCredit(shareWatchedLive, used)
+	} else if !r.isLivePaused {
+		live = budget.computeCredit(shareLiveCredit, used)
 	}
-	return budget.computeCredit(shareLiveCredit, used), backfill
+	return live, backfill
 }
 
 // dropSkippedFrames makes room for a live frame at the camera's limit. It drops frames that are no

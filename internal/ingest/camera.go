@@ -16,6 +16,8 @@ const (
 	connectedTimeout = 3 * time.Second
 	// policyInterval is how often a session is checked against its record, its viewers and the load.
 	policyInterval = 200 * time.Millisecond
+	// viewerArrivalTimeout is how long after a failover the camera's viewers may take to reach its new owner.
+	viewerArrivalTimeout = 500 * time.Millisecond
 )
 
 // camera is this node's state for one camera. It exists only after a Hello with that camera's MAC.
@@ -36,7 +38,6 @@ type camera struct {
 	sessionCount uint64
 	nextPolicyAt media.Instant
 	isConnected  bool
-	isShed       bool
 	// lastLive is the newest frame that any session submitted as live under lastLiveEpoch.
 	lastLive      media.Sequence
 	lastLiveEpoch media.Epoch
@@ -60,10 +61,6 @@ func (s *shard) getOrAddCamera(id media.CameraID) *camera {
 func (c *camera) handleData(d *datagram) bool {
 	s := c.shard
 	if c.session != nil {
-		if c.isShed {
-			s.metrics.countDrops(dropShed, 1)
-			return true
-		}
 		packet, err := c.session.keys.Open(s.plaintext[:], d.data)
 		if err == nil {
 			c.session.handlePacket(d, packet)
@@ -100,7 +97,7 @@ func (c *camera) startSession(next *session) {
 func (c *camera) endSession() {
 	if c.session != nil {
 		c.session.receiver.Close()
-		c.session, c.isShed, c.isQueueing = nil, false, false
+		c.session, c.isQueueing = nil, false
 	}
 }
 
@@ -137,13 +134,13 @@ func (c *camera) runTimers() {
 	if c.session != nil {
 		c.deadline = min(c.deadline, c.session.sendPackets())
 	}
-	if c.isConnected || c.isShed {
+	if c.isConnected {
 		c.deadline = min(c.deadline, c.nextPolicyAt)
 	}
 }
 
 func (c *camera) updateConnected() {
-	isConnected := c.sessionCount > 0 && (c.isShed && c.isConnected || c.shard.now.Sub(c.lastContactAt) < connectedTimeout)
+	isConnected := c.sessionCount > 0 && c.shard.now.Sub(c.lastContactAt) < connectedTimeout
 	if isConnected && !c.isConnected {
 		c.shard.metrics.connectedCameras.Inc()
 	} else if !isConnected && c.isConnected {
@@ -168,8 +165,9 @@ func (c *camera) applyPolicy() {
 		return
 	}
 	isWatched := s.config.Viewers.IsWatched(c.id)
-	c.isQueueing = !isWatched && c.isConnected
-	c.isShed = !isWatched && s.shedder.shedsCamera(c.id)
+	isLowPriority := !isWatched && s.now.Sub(c.session.createdAt) > viewerArrivalTimeout
+	c.isQueueing = isLowPriority && c.isConnected
+	c.session.receiver.SetLivePaused(isLowPriority && s.shedder.shedsLive(s.now, c.id))
 	c.session.receiver.SetWatched(isWatched)
 	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill(s.now, c.id) || !s.ownership.AcceptsBackfill(c.id))
 }

@@ -18,14 +18,13 @@ const (
 	dropRateLimited
 	dropNoOwner
 	dropQueueFull
-	dropShed
 	dropSendError
 )
 
 var dropReasonNames = [...]string{
 	dropMalformed: "malformed", dropUnauthenticated: "unauthenticated", dropUnknownSession: "unknown_session",
 	dropReplayed: "replayed", dropStaleToken: "stale_token", dropRateLimited: "rate_limited", dropNoOwner: "no_owner",
-	dropQueueFull: "queue_full", dropShed: "shed", dropSendError: "send_error",
+	dropQueueFull: "queue_full", dropSendError: "send_error",
 }
 
 type metrics struct {

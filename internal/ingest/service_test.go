@@ -134,7 +134,7 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 			s.observe(now, 1, delay)
 		}
 		for camera := range media.CameraID(100) {
-			if s.shedsCamera(camera) {
+			if s.shedsLive(now, camera) {
 				shedCount++
 			}
 		}
@@ -143,9 +143,10 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 	observeFor(minPollInterval, time.Second)
 	observeFor(shedWindow, 0)
 	require.False(t, s.isActive(), "a single pause")
-	require.Zero(t, observeFor(4*shedWindow, overloadDelay+1))
+	require.Zero(t, observeFor(4*shedWindow, liveTargetDelay))
 	require.True(t, s.shedsBackfill(0, 0))
 	require.False(t, s.shedsBackfill(media.Instant(backfillRotationPeriod-1), 0), "later in the rotation")
+	require.Zero(t, observeFor(time.Minute, liveTargetDelay), "pausing backfill is enough")
 	require.Equal(t, 100, observeFor(time.Minute, time.Second))
 	require.Zero(t, observeFor(time.Minute, 0))
 	require.False(t, s.isActive())

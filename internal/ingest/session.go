@@ -23,12 +23,16 @@ type session struct {
 	routes       [wire.MaxPaths]route
 	receiver     *bond.Receiver
 	decrypter    wire.BacklogDecrypter
+	createdAt    media.Instant
 	nextNoticeAt media.Instant
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
 func newSession(c *camera, keys *wire.Session, hello wire.Hello, grant ownership.Grant) *session {
-	s := &session{camera: c, hello: hello, grant: grant, keys: keys, decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: c.shard.config.ClusterKey}}
+	s := &session{
+		camera: c, hello: hello, grant: grant, keys: keys, createdAt: c.shard.now,
+		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: c.shard.config.ClusterKey},
+	}
 	s.receiver = bond.NewReceiver(c.shard.now, bond.ReceiverConfig{Camera: c.id, Budget: c.shard.budget, LastLive: grant.LastLive, Deliver: s.submitFrame})
 	return s
 }
