@@ -22,7 +22,9 @@ const (
 	// maxStreamBytes limits one camera's cache. A viewer who joins a longer GOP waits for the next.
 	maxStreamBytes = 16 << 20
 	// unwatchedPercent is the cache usage above which unwatched cameras are evicted.
-	unwatchedPercent = 85
+	unwatchedPercent = 70
+	// shortHistoryPercent is the cache usage above which the history is half as long.
+	shortHistoryPercent = 50
 )
 
 // stream is this node's state for one camera. Its methods require the mutex.
@@ -108,7 +110,9 @@ func (s *stream) trimCache(now media.Instant) {
 		if oldest.Sequence == s.cache.lastKeyframe {
 			retention = lastPictureDuration
 		} else if keepsHistory {
-			retention = historyDuration
+			if retention = historyDuration; s.hub.cachedBytes.Load() > s.hub.config.CacheBytes*shortHistoryPercent/100 {
+				retention /= 2
+			}
 		}
 		if now.Sub(oldest.arrivedAt) < retention {
 			if len(s.cache.entries) <= minEntryCount || s.cache.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {

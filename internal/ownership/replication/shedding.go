@@ -25,7 +25,7 @@ func (b *memoryBudget) fitsGOP(isWatched bool) bool {
 	if isWatched {
 		return b.isWithinPercent(b.getUsedBytes(), 70)
 	}
-	return b.isWithinPercent(b.getUsedBytes(), 55)
+	return b.isWithinPercent(b.getUsedBytes(), 33)
 }
 
 func (b *memoryBudget) fitsTail(frameBytes int64) bool {
