@@ -27,7 +27,9 @@ type Config struct {
 	Address string
 	// Interface, if set, is the only network interface that the sockets use.
 	Interface string
-	Count     int
+	// DontFragment sets that flag on IPv4 packets, which saves the kernel from choosing their IDs.
+	DontFragment bool
+	Count        int
 	// KeyOffset locates a big-endian uint32 in each datagram. That key modulo Count is the index of
 	// the socket that receives the datagram.
 	KeyOffset uint32
@@ -119,6 +121,9 @@ func (s *Socket) setOptions(config Config) error {
 	)
 	if config.Interface != "" {
 		err = errors.Join(err, unix.BindToDevice(s.descriptor, config.Interface))
+	}
+	if config.DontFragment {
+		err = errors.Join(err, setOption(unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO))
 	}
 	// These fail without CAP_NET_ADMIN and leave the sizes that were set above.
 	_ = setOption(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, kernelBufferSize)

@@ -56,7 +56,9 @@ type loop struct {
 
 func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
 	// The wildcard address receives for every 127.x.y.z, and the interface keeps it on loopback.
-	sockets, err := udpsocket.Listen(udpsocket.Config{Network: "udp4", Address: "0.0.0.0:0", Interface: "lo", Count: 1, MaxDatagramSize: core.MaxDatagramSize})
+	sockets, err := udpsocket.Listen(udpsocket.Config{
+		Network: "udp4", Address: "0.0.0.0:0", Interface: "lo", DontFragment: true, Count: 1, MaxDatagramSize: core.MaxDatagramSize,
+	})
 	if err != nil {
 		return nil, err
 	}
