@@ -2,15 +2,19 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
-// AcceptsBackfill reports whether memory and the link to the replica have room for the camera's backfill.
+// backfillPause keeps a camera from resending dropped frames at once to a store that has no room.
+const backfillPause = time.Second
+
+// AcceptsBackfill reports whether memory, the stores and the link to the replica have room for the camera's backfill.
 func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
 	s := r.getOwnedStream(camera)
-	return s != nil && s.isLinked && !s.isBlocked && r.memory.fitsBackfill(0) &&
+	return s != nil && s.isLinked && !s.isBlocked && s.backfillPauseSweeps == 0 && r.memory.fitsBackfill(0) &&
 		r.config.Network.GetQueueUsage(s.partner.Node, mesh.KindBackfill) < backfillQueueLimit
 }
 

@@ -53,6 +53,7 @@ func (r *Replicator) markSynced(s *stream, member role, sequences media.Sequence
 func (r *Replicator) dropFrames(s *stream, sequences media.SequenceRange) {
 	for _, dropped := range s.ledger.unsettled.Intersect(sequences) {
 		s.ledger.removeRange(dropped)
+		s.backfillPauseSweeps = int(backfillPause / sweepInterval)
 		r.statistics.DroppedFrames += dropped.Len()
 		r.config.OnDropped(s.record.Camera, s.record.Epoch, dropped)
 	}

@@ -21,7 +21,9 @@ type ownerState struct {
 	progressAt media.Instant
 	// backfill holds the sent backfill frames that the replica has not accepted, in the order sent.
 	backfill []media.Frame
-	ledger   ledger
+	// backfillPauseSweeps counts the sweeps until backfill resumes after dropped frames.
+	backfillPauseSweeps int
+	ledger              ledger
 
 	issuedCount   int
 	lastIssuedRun media.RunID

@@ -87,6 +87,7 @@ func (r *Replicator) Tick(now media.Instant) {
 		if s.role != roleOwner || s.isSealed {
 			continue
 		}
+		s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)
 		if (!s.isLinked || s.sentCount > 0) && now.Sub(s.progressAt) >= probeTimeout {
 			r.sendProbe(now, s)
 		}
