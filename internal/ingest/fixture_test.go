@@ -81,7 +81,8 @@ func newFixture(t *testing.T) *fixture {
 	for index, m := range f.meshes.Meshes {
 		service, err := New(Config{
 			ListenAddress: "127.0.0.1:0", ClusterKey: clusterKey, Mesh: m, Viewers: fakeNode{f, index},
-			GetAddresses: func() []string { return nil }, ReorderBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+			GetAddresses: func() []string { return nil }, ReorderBytes: 1 << 20, InboxBytes: 1 << 20, QueueBytes: 1 << 20,
+			Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(context.Background())

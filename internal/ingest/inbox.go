@@ -7,10 +7,6 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// maxInboxBytes limits the relayed datagrams that wait for one shard. More are dropped, and bond
-// repairs the loss. Events are limited by the frames that ownership holds.
-const maxInboxBytes = 4 << 20
-
 type eventKind uint8
 
 const (
@@ -43,6 +39,10 @@ type inboxContents struct {
 
 // inbox passes input from other goroutines to a shard without waking it.
 type inbox struct {
+	// limitBytes limits the relayed datagrams that wait. More are dropped, and bond repairs the loss.
+	// Events are limited by the frames that ownership holds.
+	limitBytes int
+
 	mutex          sync.Mutex // A leaf lock.
 	filling, taken inboxContents
 }
@@ -58,7 +58,7 @@ func (i *inbox) pushBatch(from mesh.Member, kind mesh.Kind, entries []byte) bool
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	start := len(i.filling.data)
-	if start+len(entries) > maxInboxBytes {
+	if start+len(entries) > i.limitBytes {
 		return false
 	}
 	i.filling.data = append(i.filling.data, entries...)

@@ -43,6 +43,8 @@ type Config struct {
 	GetAddresses func() []string
 	// ReorderBytes limits the reorder buffers of all sessions together.
 	ReorderBytes int64
+	// InboxBytes limits the relayed datagrams that wait for a poll.
+	InboxBytes int
 	// QueueBytes limits the datagrams of unwatched cameras that wait to be handled together.
 	QueueBytes int
 	Logger     *slog.Logger

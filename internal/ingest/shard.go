@@ -51,6 +51,7 @@ func newShard(service *Service, index byte, socket *udpsocket.Socket) *shard {
 		Service: service, index: index, socket: socket, outboxes: map[outboxKey]*outbox{}, cameras: map[media.CameraID]*camera{},
 		unknownKeyLimit: rate.NewLimiter(unknownKeyHellosPerSecond, unknownKeyHellosPerSecond),
 	}
+	s.inbox.limitBytes = service.config.InboxBytes / shardCount / 2 // One buffer fills while the other is read.
 	rand.Read(s.tokenKey[:])
 	return s
 }

@@ -26,11 +26,12 @@ const (
 // shedder turns the time that datagrams wait into the share of load to refuse. A shed camera gets no
 // credit, so its agent stops sending video, which also relieves the edges, and spools it.
 type shedder struct {
-	level         atomic.Int32
+	level atomic.Int32
+	// meanDelay is that of the last window, as a time.Duration.
+	meanDelay     atomic.Int64
 	windowEnd     media.Instant
 	datagramCount int
 	totalDelay    time.Duration
-	previousDelay time.Duration
 }
 
 // observe adds the datagrams of one poll and the sum of their queue delays.
@@ -41,8 +42,8 @@ func (s *shedder) observe(now media.Instant, datagramCount int, totalDelay time.
 	}
 	meanDelay := s.totalDelay / time.Duration(max(s.datagramCount, 1))
 	// A single pause sheds nothing.
-	s.level.Store(adjustShedLevel(s.level.Load(), min(meanDelay, s.previousDelay)))
-	s.windowEnd, s.datagramCount, s.totalDelay, s.previousDelay = now.Add(shedWindow), 0, 0, meanDelay
+	s.level.Store(adjustShedLevel(s.level.Load(), min(meanDelay, time.Duration(s.meanDelay.Swap(int64(meanDelay))))))
+	s.windowEnd, s.datagramCount, s.totalDelay = now.Add(shedWindow), 0, 0
 }
 
 func adjustShedLevel(level int32, delay time.Duration) int32 {

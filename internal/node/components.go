@@ -90,8 +90,8 @@ func (n *node) buildFanout() (err error) {
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
 		ListenAddress: n.settings.Ingest.Listen, ClusterKey: n.getClusterKey(), Mesh: n.mesh, Viewers: n.hub,
-		GetAddresses: n.getIngestAddresses, ReorderBytes: n.budget.reorder, QueueBytes: int(n.budget.datagrams),
-		Logger: n.logger, Registerer: n.registry,
+		GetAddresses: n.getIngestAddresses, ReorderBytes: n.budget.reorder,
+		InboxBytes: int(n.budget.inbox), QueueBytes: int(n.budget.datagrams), Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("ingest.listen: %w", err)

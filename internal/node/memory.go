@@ -20,13 +20,13 @@ const (
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
 // and fan-out refer to the same payloads, so their shares overlap.
 type memoryBudget struct {
-	heap, mesh, datagrams, reorder, replication, store, fanout, viewers, exports int64
+	heap, mesh, inbox, datagrams, reorder, replication, store, fanout, viewers, exports int64
 }
 
 func divideMemory(settings config.Node) memoryBudget {
 	total := int64(settings.MemoryMiB) * mebibyte
 	budget := memoryBudget{
-		heap: total*3/4 - unmanagedBytes, mesh: total / 16, datagrams: total / 64, reorder: total / 12,
+		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 20, datagrams: total / 64, reorder: total / 12,
 		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 8, exports: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {
