@@ -89,7 +89,8 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 			if err != nil {
 				return err
 			}
-			return l.run(ctx, devices, min(loopCount, maxTicksPerWakeup))
+			ticksPerWakeup := min(loopCount, maxTicksPerWakeup)
+			return l.run(ctx, devices, ticksPerWakeup, tickInterval*media.Instant(first*ticksPerWakeup)/media.Instant(loopCount))
 		})
 	}
 	return errors.Join(group.Wait(), e.spoolMemory.close())

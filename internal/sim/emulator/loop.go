@@ -65,15 +65,16 @@ func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
 	return &loop{emulator: emulator, origin: origin, socket: sockets[0], modems: map[sourceAddress]*modem{}}, nil
 }
 
-// run drives devices until ctx ends, and then closes the socket.
-func (l *loop) run(ctx context.Context, devices []*Device, ticksPerWakeup int) error {
+// run drives devices until ctx ends, and then closes the socket. It wakes phase after each multiple of
+// ticksPerWakeup ticks. Loops that woke together would preempt every node at once.
+func (l *loop) run(ctx context.Context, devices []*Device, ticksPerWakeup int, phase media.Instant) error {
 	defer l.socket.Close()
 	for _, device := range devices {
 		device.loop = l
 		l.scheduleWakeup(device, 0, 0)
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
-		l.sleepUntil(roundUp(tick, tickInterval*media.Instant(ticksPerWakeup)))
+		l.sleepUntil(phase + roundUp(tick-phase, tickInterval*media.Instant(ticksPerWakeup)))
 		if err := l.runTick(tick); err != nil {
 			return err
 		}
