@@ -11,30 +11,34 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
 const (
-	// bufferedSeconds is about the video that spools, queues and caches hold in memory, in all processes.
+	// bufferedSeconds is about the video that queues and caches hold in memory, in all processes.
 	bufferedSeconds = 20
+	// spooledSeconds is the backlog that the emulated spools take with no page fault.
+	spooledSeconds = 8
 	// resetPeakRSSCommand is described in proc_pid_clear_refs(5).
 	resetPeakRSSCommand = "5"
 )
 
 // prepareCapacity checks that the recordings fit in dataDirectory, and prefaults about the memory
 // that the run will use.
-func prepareCapacity(p *plan.Plan, dataDirectory, filesystemType string) error {
+func (r *run) prepareCapacity(filesystemType string) error {
 	var bytesPerSecond float64
-	for _, camera := range p.Cameras {
+	for _, camera := range r.plan.Cameras {
 		bytesPerSecond += scenario.BytesPerSecond(camera.Encoder.Kbps)
 	}
-	memoryBytes, dataBytes := bytesPerSecond*bufferedSeconds, 2*bytesPerSecond*p.Scenario.CaptureEnd().Seconds()
-	if err := checkFreeSpace(dataDirectory, dataBytes); err != nil {
+	memoryBytes, dataBytes := bytesPerSecond*bufferedSeconds, 2*bytesPerSecond*r.plan.Scenario.CaptureEnd().Seconds()
+	if err := checkFreeSpace(r.options.DataDirectory, dataBytes); err != nil {
 		return err
 	}
 	if filesystemType == "tmpfs" {
 		memoryBytes += dataBytes
+	}
+	if err := r.emulator.ReserveSpoolMemory(int(bytesPerSecond * spooledSeconds)); err != nil {
+		return err
 	}
 	return prefaultMemory(memoryBytes)
 }

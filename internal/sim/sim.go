@@ -97,7 +97,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 		return nil, err
 	}
 	r.addViewers()
-	if err := prepareCapacity(r.plan, options.DataDirectory, filesystemType); err != nil {
+	if err := r.prepareCapacity(filesystemType); err != nil {
 		return nil, err
 	}
 	setupTime := time.Since(setupStart)

@@ -28,7 +28,24 @@ func (p *blockPool) addMapping() error {
 	if err != nil {
 		return fmt.Errorf("allocate %d bytes for spools: %w", mappingSize, err)
 	}
+	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE) // It only saves page faults.
 	p.mappings, p.free = append(p.mappings, mapping), slices.AppendSeq(p.free, slices.Chunk(mapping, blockSize))
+	return nil
+}
+
+// reserve adds size bytes that cause no page faults later.
+func (p *blockPool) reserve(size int) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var group sync.WaitGroup
+	defer group.Wait()
+	for range size / mappingSize {
+		if err := p.addMapping(); err != nil {
+			return err
+		}
+		mapping := p.mappings[len(p.mappings)-1]
+		group.Go(func() { clear(mapping) })
+	}
 	return nil
 }
 

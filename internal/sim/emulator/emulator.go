@@ -64,6 +64,9 @@ func (e *Emulator) AddDevice(config DeviceConfig) *Device {
 	return device
 }
 
+// ReserveSpoolMemory prefaults size bytes for the spools. Run releases them.
+func (e *Emulator) ReserveSpoolMemory(size int) error { return e.spoolMemory.reserve(size) }
+
 // SetNodeAvailable adds a node to, or removes it from, the draw for new source addresses. Addresses
 // in use keep their node. It is safe for concurrent use.
 func (e *Emulator) SetNodeAvailable(index int, isAvailable bool) {
