@@ -1,8 +1,6 @@
 package ingest
 
-import (
-	"time"
-)
+import "time"
 
 // A camera gets one or two datagrams per poll, so its state has always left the CPU cache. The datagrams
 // of an unwatched camera therefore wait, and are handled together. See journal/ingest-cost.md.
@@ -28,7 +26,7 @@ func (c *camera) receiveData(d *datagram) bool {
 	start := len(q.data)
 	q.data, q.datagrams = append(q.data, d.data...), append(q.datagrams, *d)
 	q.datagrams[len(q.datagrams)-1].data = q.data[start:]
-	c.deadline = min(c.deadline, d.arrivedAt.Add(maxQueueDuration))
+	c.deadline = min(c.deadline, s.now.Add(maxQueueDuration))
 	if len(q.data)+len(q.datagrams)*queuedDatagramOverhead >= min(maxCameraQueueBytes, s.config.QueueBytes/shardCount/len(s.cameraList)) {
 		c.handleQueue()
 	}

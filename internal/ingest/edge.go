@@ -62,6 +62,7 @@ func hasOwner(record *ownership.Record) bool {
 // handleDatagram answers, relays or drops d.
 func (s *shard) handleDatagram(d *datagram) {
 	s.datagramCount, s.queueDelay = s.datagramCount+1, s.queueDelay+s.now.Sub(d.arrivedAt)
+	s.oldestArrival = min(s.oldestArrival, d.arrivedAt)
 	var err error
 	if d.header, err = wire.ParseHeader(d.data); err != nil || s.getShard(d.header.Camera) != s {
 		s.metrics.countDrops(dropMalformed, 1)

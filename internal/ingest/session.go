@@ -117,7 +117,7 @@ func (s *session) prepareFrame(delivery *media.Delivery) (err error) {
 }
 
 func (s *session) reportOutcome(e event) {
-	if now := s.camera.shard.now; e.kind == eventDurable {
+	if now := s.camera.shard.ackClock.getTime(); e.kind == eventDurable {
 		s.receiver.MarkDurable(now, e.frames)
 	} else {
 		s.receiver.MarkDropped(now, e.frames)
@@ -128,9 +128,9 @@ func (s *session) reportOutcome(e event) {
 func (s *session) sendPackets() media.Instant {
 	sh := s.camera.shard
 	for {
-		packet, ok := s.receiver.NextPacket(sh.now, sh.plaintext[:0])
+		packet, ok := s.receiver.NextPacket(sh.ackClock.getTime(), sh.plaintext[:0])
 		if !ok {
-			return s.receiver.Deadline()
+			return min(s.receiver.Deadline(), media.Never.Add(-sh.ackClock.lag)).Add(sh.ackClock.lag)
 		}
 		if data, err := s.keys.Seal(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
 			sh.sendReply(&s.routes[packet.Path], data)

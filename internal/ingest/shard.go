@@ -23,8 +23,11 @@ type shard struct {
 	inbox  inbox
 
 	// mutex is held during a poll. It is taken before the locks of the inbox, ownership and fanout.
-	mutex         sync.Mutex
-	now           media.Instant
+	mutex    sync.Mutex
+	now      media.Instant
+	ackClock ackClock
+	// oldestArrival is that of the datagrams of the current poll.
+	oldestArrival media.Instant
 	peers         peerView
 	isPartitioned bool
 	outboxes      map[outboxKey]*outbox
@@ -61,7 +64,7 @@ func (s *shard) poll() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	startedAt := media.Now()
-	s.now, s.datagramCount, s.queueDelay = startedAt, 0, 0
+	s.now, s.oldestArrival, s.datagramCount, s.queueDelay = startedAt, startedAt, 0, 0
 	s.refreshPeers()
 
 	input := s.inbox.swap()
@@ -78,6 +81,7 @@ func (s *shard) poll() {
 	}
 
 	s.now = media.Now()
+	s.ackClock.advance(s.now, s.now.Sub(s.oldestArrival))
 	s.readQueuedHellos()
 	for _, c := range s.cameraList {
 		if c.deadline <= s.now {
