@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,7 +48,7 @@ func newMetrics(registerer prometheus.Registerer, budget *bond.Budget, shedder *
 	}
 	addGauge("reorder_bytes", "Memory in reorder buffers.", budget.Used)
 	addGauge("reorder_peak_bytes", "Highest memory in reorder buffers since the node started.", budget.Peak)
-	addGauge("shed_level", "0 without overload; up to 20 pauses backfill; each level above sheds 1% of unwatched cameras.", func() int64 { return int64(shedder.level.Load()) })
+	addGauge("shed_level", "0 without overload; up to 20 pauses backfill; each level above sheds 1% of unwatched cameras.", func() int64 { return int64(math.Ceil(shedder.getLevel())) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "queue_delay_seconds", Help: "Mean time that recent datagrams waited in the cluster."},
 		func() float64 { return time.Duration(shedder.meanDelay.Load()).Seconds() })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "reorder_refusals_total", Help: "Requests for reorder memory that the budget refused."}, func() float64 { return float64(budget.Refusals()) })

@@ -17,10 +17,17 @@ const (
 	// liveTargetDelay.
 	backfillTargetDelay = 40 * time.Millisecond
 	liveTargetDelay     = 70 * time.Millisecond
-	// Each delayPerLevel of difference from the target changes the level by one per window.
-	delayPerLevel    = 12 * time.Millisecond
-	maxShedLevelRise = 12
-	rotationPeriod   = 16 * time.Second
+	// Each delayPerLevel of difference from the target changes the level by one per window, within these
+	// limits. Backfill returns slowest, because it can triple a camera's rate.
+	delayPerLevel        = 12 * time.Millisecond
+	maxShedLevelRise     = 8
+	maxLiveLevelFall     = 2.5
+	maxBackfillLevelFall = 0.3
+	// reactionWindows is how long agents take to follow a change of level.
+	reactionWindows = 3
+	// levelUnit is the fixed-point value of one level.
+	levelUnit      = 1000
+	rotationPeriod = 16 * time.Second
 )
 
 // shedder turns the time that datagrams wait into the share of load to refuse. A shed camera gets no
@@ -41,33 +48,40 @@ func (s *shedder) observe(now media.Instant, datagramCount int, totalDelay time.
 		return
 	}
 	meanDelay := s.totalDelay / time.Duration(max(s.datagramCount, 1))
-	// A single pause sheds nothing.
-	s.level.Store(adjustShedLevel(s.level.Load(), min(meanDelay, time.Duration(s.meanDelay.Swap(int64(meanDelay))))))
+	previousDelay := time.Duration(s.meanDelay.Swap(int64(meanDelay)))
+	// A single pause sheds nothing, and neither does a queue that is about to be empty.
+	delay := min(previousDelay, meanDelay+reactionWindows*(meanDelay-previousDelay))
+	s.level.Store(int32(adjustShedLevel(s.getLevel(), delay) * levelUnit))
 	s.windowEnd, s.datagramCount, s.totalDelay = now.Add(shedWindow), 0, 0
 }
 
-func adjustShedLevel(level int32, delay time.Duration) int32 {
-	target, lowest, highest := backfillTargetDelay, int32(0), int32(backfillLevels)
-	if level > backfillLevels || delay > liveTargetDelay && level == backfillLevels {
-		target, lowest, highest = liveTargetDelay, backfillLevels, maxShedLevel
+func adjustShedLevel(level float64, delay time.Duration) float64 {
+	computeStep := func(target time.Duration, maxFall float64) float64 {
+		return min(max(float64(delay-target)/float64(delayPerLevel), -maxFall), maxShedLevelRise)
 	}
-	return min(max(level+int32(min((delay-target)/delayPerLevel, maxShedLevelRise)), lowest), highest)
+	if level > backfillLevels || level == backfillLevels && delay > liveTargetDelay {
+		return min(max(level+computeStep(liveTargetDelay, maxLiveLevelFall), backfillLevels), maxShedLevel)
+	}
+	return min(max(level+computeStep(backfillTargetDelay, maxBackfillLevelFall), 0), backfillLevels)
 }
 
-func (s *shedder) isActive() bool { return s.level.Load() > 0 }
+func (s *shedder) getLevel() float64 { return float64(s.level.Load()) / levelUnit }
+
+func (s *shedder) isActive() bool { return s.getLevel() > 0 }
 
 func (s *shedder) shedsBackfill(now media.Instant, camera media.CameraID) bool {
-	return getPercentile(now, camera) < s.level.Load()*100/backfillLevels
+	admitted := max(1-s.getLevel()/backfillLevels, 0)
+	return getPercentile(now, camera) < 100*(1-admitted*admitted)
 }
 
 func (s *shedder) shedsLive(now media.Instant, camera media.CameraID) bool {
-	return getPercentile(now, camera) < s.level.Load()-backfillLevels
+	return getPercentile(now, camera) < s.getLevel()-backfillLevels
 }
 
 // getPercentile spreads cameras evenly over 0 to 99. It rotates, so that no camera waits for the
 // overload to end.
-func getPercentile(now media.Instant, camera media.CameraID) int32 {
+func getPercentile(now media.Instant, camera media.CameraID) float64 {
 	const fibonacciMultiplier = 2654435769
 	rotation := int32(time.Duration(now) % rotationPeriod * 100 / rotationPeriod)
-	return (int32(uint64(uint32(camera)*fibonacciMultiplier)*100>>32) + rotation) % 100
+	return float64((int32(uint64(uint32(camera)*fibonacciMultiplier)*100>>32) + rotation) % 100)
 }
