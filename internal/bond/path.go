@@ -69,6 +69,8 @@ type path struct {
 	isStallSpurious bool
 	// lateAllowance delays stalls and reinjection after spurious stalls.
 	lateAllowance time.Duration
+	// isUnwatched is from the newest ack.
+	isUnwatched bool
 	// hasProgress says that the ack being processed raised ackedEnd.
 	hasProgress bool
 
@@ -185,7 +187,7 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 		// A probe that has probably met a dead edge is never overdue.
 		if p.oldestDeparture == media.Never && (!packets[index].isStallProbe || !p.suspectsDeadEdge(&packets[index])) {
 			p.oldestDeparture = p.busyUntil
-			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.lateAllowance))
+			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.getLateAllowance()))
 		}
 		packets[index].departure = p.busyUntil
 	}

@@ -14,6 +14,8 @@ const (
 	lossBurstSize             = 4 * (wire.MaxPlaintextSize + linkOverhead)
 	maxLateAllowance          = 800 * time.Millisecond
 	lateAllowanceDecayPackets = 200
+	// unwatchedLateAllowance keeps most of a fleet from resending when a node is briefly slow.
+	unwatchedLateAllowance = 250 * time.Millisecond
 	// maxQueueDelay is the measured queue delay that stalls a path whatever was predicted.
 	maxQueueDelay = time.Second
 	// staleEstimateAge is the silence after which the old capacity says little about the new.
@@ -97,7 +99,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.lateAllowance+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
+			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.getLateAllowance()+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
 		}
 	}
 	if slow.busyUntil.Add(slow.delay) <= alternative {
@@ -124,7 +126,7 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
-	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime + p.lateAllowance)
+	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}
@@ -134,6 +136,13 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 // getAckTimeout returns how long after an arrival, in mapped time, some ack should have reported it.
 func (s *Sender) getAckTimeout() time.Duration {
 	return s.clock.ackLag + s.maxAckDelay() + ackLossAllowance
+}
+
+func (p *path) getLateAllowance() time.Duration {
+	if p.isUnwatched {
+		return max(p.lateAllowance, unwatchedLateAllowance)
+	}
+	return p.lateAllowance
 }
 
 // raiseLateAllowance keeps an overloaded node, which reads packets late, from getting them twice.

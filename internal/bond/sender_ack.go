@@ -129,6 +129,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 	if p.hasBase {
 		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0)
 	}
+	p.isUnwatched = !s.feedback.isWatched
 	p.detectLosses(s.feedback.sentAt)
 	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)
