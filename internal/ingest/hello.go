@@ -77,7 +77,11 @@ func (s *shard) queueHello(d *datagram, a *attempt, isWithinRate bool) bool {
 	}
 	queued := queuedHello{*d, a}
 	queued.data = bytes.Clone(d.data)
-	s.queuedHellos = append(s.queuedHellos, queued)
+	index := len(s.queuedHellos)
+	if a != nil && s.config.Viewers.IsWatched(d.header.Camera) {
+		index = 0
+	}
+	s.queuedHellos = slices.Insert(s.queuedHellos, index, queued)
 	return true
 }
 

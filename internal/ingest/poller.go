@@ -19,6 +19,8 @@ const (
 	idlePollInterval = 20 * time.Millisecond
 	// maxWorkerLoad is the share of the interval that one goroutine works before another is added.
 	maxWorkerLoad = 0.6
+	// busyLoad, in cores, is the load from which backfill could delay a failover.
+	busyLoad = 0.3
 	// loadSmoothing is the weight of one poll in the moving averages.
 	loadSmoothing = 1.0 / 16
 )
@@ -28,6 +30,7 @@ const (
 func (s *Service) Run(ctx context.Context, owners Ownership) error {
 	s.ownership = owners
 	var datagramRate, load float64
+	var peerCount int
 	for ctx.Err() == nil {
 		startedAt := media.Now()
 		s.pollShards(load)
@@ -43,8 +46,21 @@ func (s *Service) Run(ctx context.Context, owners Ownership) error {
 		datagramRate += (float64(datagramCount)/elapsed - datagramRate) * loadSmoothing
 		load += (work.Seconds()/elapsed - load) * loadSmoothing
 		s.shedder.observe(startedAt, datagramCount, queueDelay)
+		previousPeerCount := peerCount
+		if peerCount = s.countReachablePeers(); peerCount < previousPeerCount && load > busyLoad {
+			s.shedder.pauseBackfill()
+		}
 	}
 	return nil
+}
+
+func (s *Service) countReachablePeers() (count int) {
+	for _, peer := range s.config.Mesh.Peers() {
+		if peer.Reachable {
+			count++
+		}
+	}
+	return count
 }
 
 func getPollInterval(datagramRate float64) time.Duration {

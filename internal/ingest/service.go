@@ -83,8 +83,8 @@ func New(config Config) (*Service, error) {
 // Address returns the bound address of the ingest port.
 func (s *Service) Address() netip.AddrPort { return s.shards[0].socket.Address() }
 
-// IsOverloaded reports whether the node is shedding ingest load.
-func (s *Service) IsOverloaded() bool { return s.shedder.isActive() }
+// IsOverloaded reports whether the node is shedding live video.
+func (s *Service) IsOverloaded() bool { return s.shedder.isSheddingLive() }
 
 // HandleDurable acknowledges frames that are on two disks. It does not block.
 func (s *Service) HandleDurable(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {

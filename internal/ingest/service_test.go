@@ -142,14 +142,14 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 	}
 	observeFor(minPollInterval, time.Second)
 	observeFor(shedWindow, 0)
-	require.False(t, s.isActive(), "a single pause")
-	require.Zero(t, observeFor(4*shedWindow, liveTargetDelay))
+	require.Zero(t, s.getLevel(), "a single pause")
+	require.Zero(t, observeFor(5*shedWindow, liveTargetDelay))
 	require.True(t, s.shedsBackfill(0, 0))
 	require.False(t, s.shedsBackfill(media.Instant(rotationPeriod-1), 0), "later in the rotation")
 	require.Zero(t, observeFor(time.Minute, liveTargetDelay), "pausing backfill is enough")
 	require.Equal(t, 100, observeFor(time.Minute, time.Second))
 	require.Zero(t, observeFor(time.Minute, 0))
-	require.False(t, s.isActive())
+	require.Zero(t, s.getLevel())
 }
 
 func FuzzParseEntry(f *testing.F) {

@@ -15,11 +15,11 @@ const (
 	maxShedLevel   = backfillLevels + 100
 	// The level steers the mean queue delay to backfillTargetDelay, and, with all backfill paused, to
 	// liveTargetDelay.
-	backfillTargetDelay = 40 * time.Millisecond
-	liveTargetDelay     = 70 * time.Millisecond
+	backfillTargetDelay = 28 * time.Millisecond
+	liveTargetDelay     = 50 * time.Millisecond
 	// Each delayPerLevel of difference from the target changes the level by one per window, within these
 	// limits. Backfill returns slowest, because it can triple a camera's rate.
-	delayPerLevel        = 12 * time.Millisecond
+	delayPerLevel        = 8 * time.Millisecond
 	maxShedLevelRise     = 8
 	maxLiveLevelFall     = 2.5
 	maxBackfillLevelFall = 0.3
@@ -67,7 +67,10 @@ func adjustShedLevel(level float64, delay time.Duration) float64 {
 
 func (s *shedder) getLevel() float64 { return float64(s.level.Load()) / levelUnit }
 
-func (s *shedder) isActive() bool { return s.getLevel() > 0 }
+func (s *shedder) isSheddingLive() bool { return s.getLevel() > backfillLevels }
+
+// pauseBackfill makes room for load that is about to come.
+func (s *shedder) pauseBackfill() { s.level.Store(max(s.level.Load(), backfillLevels*levelUnit)) }
 
 func (s *shedder) shedsBackfill(now media.Instant, camera media.CameraID) bool {
 	admitted := max(1-s.getLevel()/backfillLevels, 0)
