@@ -97,6 +97,8 @@ func Open(path string) (*Directory, error) {
 // of its parent, so that a command run with sudo leaves files that the service can use.
 func (d *Directory) Close() error {
 	defer d.lock.Close()
+	// A child process shares the lock between fork and exec, so closing alone may not release it.
+	defer unix.Flock(int(d.lock.Fd()), unix.LOCK_UN) //nolint:errcheck // The descriptor is valid.
 	var parent unix.Stat_t
 	if err := unix.Stat(filepath.Dir(d.path), &parent); err != nil || os.Geteuid() != 0 || parent.Uid == 0 {
 		return err
