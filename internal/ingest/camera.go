@@ -17,7 +17,7 @@ const (
 	// policyInterval is how often a session is checked against its record, its viewers and the load.
 	policyInterval = 200 * time.Millisecond
 	// viewerArrivalTimeout is how long after a failover the camera's viewers may take to reach its new owner.
-	viewerArrivalTimeout = 500 * time.Millisecond
+	viewerArrivalTimeout = time.Second
 )
 
 // camera is this node's state for one camera. It exists only after a Hello with that camera's MAC.
@@ -164,10 +164,10 @@ func (c *camera) applyPolicy() {
 		c.endSession()
 		return
 	}
-	isWatched := s.config.Viewers.IsWatched(c.id)
-	isLowPriority := !isWatched && s.now.Sub(c.session.createdAt) > viewerArrivalTimeout
-	c.isQueueing = isLowPriority && c.isConnected
-	c.session.receiver.SetLivePaused(isLowPriority && s.shedder.shedsLive(s.now, c.id))
+	sessionAge := s.now.Sub(c.session.createdAt)
+	isWatched := s.config.Viewers.IsWatched(c.id) || c.session.grant.WasWatched && sessionAge < viewerArrivalTimeout
+	c.isQueueing = !isWatched && c.isConnected && sessionAge > viewerArrivalTimeout/2
+	c.session.receiver.SetLivePaused(!isWatched && s.shedder.shedsLive(s.now, c.id, sessionAge))
 	c.session.receiver.SetWatched(isWatched)
 	c.session.receiver.SetBackfillPaused(s.shedder.shedsBackfill(s.now, c.id) || !s.ownership.AcceptsBackfill(c.id))
 }

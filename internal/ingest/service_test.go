@@ -134,7 +134,7 @@ func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
 			s.observe(now, 1, delay)
 		}
 		for camera := range media.CameraID(100) {
-			if s.shedsLive(now, camera) {
+			if s.shedsLive(now, camera, time.Hour) {
 				shedCount++
 			}
 		}

@@ -13,6 +13,9 @@ const (
 	// pauses the live video of 1% of unwatched cameras.
 	backfillLevels = 20
 	maxShedLevel   = backfillLevels + 100
+	// Above newSessionLevel, unwatched cameras send no live video for one to two newSessionAge.
+	newSessionLevel = 17
+	newSessionAge   = time.Second
 	// The level steers the mean queue delay to backfillTargetDelay, and, with all backfill paused, to
 	// liveTargetDelay.
 	backfillTargetDelay = 28 * time.Millisecond
@@ -77,8 +80,11 @@ func (s *shedder) shedsBackfill(now media.Instant, camera media.CameraID) bool {
 	return getPercentile(now, camera) < 100*(1-admitted*admitted)
 }
 
-func (s *shedder) shedsLive(now media.Instant, camera media.CameraID) bool {
-	return getPercentile(now, camera) < s.getLevel()-backfillLevels
+// shedsLive takes new sessions first, because they come in storms and each starts with a backlog.
+func (s *shedder) shedsLive(now media.Instant, camera media.CameraID, sessionAge time.Duration) bool {
+	level, percentile := s.getLevel(), getPercentile(now, camera)
+	isNew := sessionAge < newSessionAge+newSessionAge*time.Duration(percentile)/100
+	return percentile < level-backfillLevels || isNew && level > newSessionLevel
 }
 
 // getPercentile spreads cameras evenly over 0 to 99. It rotates, so that no camera waits for the

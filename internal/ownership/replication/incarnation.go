@@ -7,7 +7,7 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// Grant holds the terms of a session. See wire.Welcome for the meaning of each field.
+// Grant holds the terms of a session. See wire.Welcome for the fields that it shares.
 type Grant struct {
 	Epoch       media.Epoch
 	Incarnation media.Incarnation
@@ -15,6 +15,8 @@ type Grant struct {
 	LastLive    media.Sequence
 	Held        []media.SequenceRange
 	Withheld    []media.TimeRange
+	// WasWatched says that the camera had a viewer at its last live frame, even in the preceding epoch.
+	WasWatched bool
 }
 
 // GrantSession returns the terms of a session for an authorized Hello. Repeated calls for one run
@@ -31,7 +33,7 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 	s.lastGranted = incarnation
 	held := s.ledger.unsettled
 	return Grant{
-		Epoch: s.record.Epoch, Incarnation: incarnation, Provisional: hello.Spool != s.record.EnrolledSpool,
+		Epoch: s.record.Epoch, Incarnation: incarnation, Provisional: hello.Spool != s.record.EnrolledSpool, WasWatched: s.isWatched,
 		LastLive: s.getLastLive(), Held: slices.Clone(held[max(0, len(held)-wire.MaxRanges):]), Withheld: s.record.Withheld,
 	}, nil
 }
