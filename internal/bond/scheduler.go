@@ -52,7 +52,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 // a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
 func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
 	query = pendingQuery{credit: s.feedback.liveCredit, capturedAfter: distantPast}
-	if s.live.findPending(query) == nil {
+	if first := s.live.findPending(query); first == nil || s.waitsToFillPacket(now, first) {
 		return nil, nil, query
 	}
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
@@ -88,6 +88,18 @@ func (s *Sender) selectQueueTarget(now media.Instant) time.Duration {
 		return s.tuning.CatchUpQueueTarget
 	}
 	return s.tuning.QueueTarget
+}
+
+// waitsToFillPacket reports whether first is the newest frame of an unwatched camera, and has so few
+// pending bytes that they wait to share a packet with the next frame.
+func (s *Sender) waitsToFillPacket(now media.Instant, first *outgoingFrame) bool {
+	const maxFillDelay = 80 * time.Millisecond
+	frames, dueAt := s.live.frames.items(), first.CapturedAt.Add(maxFillDelay)
+	if s.feedback.isWatched || now >= dueAt || first != frames[len(frames)-1] || first.pending.size() >= wire.MaxPlaintextSize-minFragmentSpace {
+		return false
+	}
+	s.lowerDeadline(dueAt)
+	return true
 }
 
 // scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the
