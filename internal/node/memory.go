@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/hugepage"
 )
 
 const (
@@ -12,7 +13,8 @@ const (
 	// memory-mapped database.
 	unmanagedBytes = 56 * mebibyte
 	// exportBytes is the most memory that one export takes.
-	exportBytes = 25 * mebibyte
+	exportBytes      = 25 * mebibyte
+	maxHugePageBytes = 1536 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
 )
@@ -36,6 +38,8 @@ func divideMemory(settings config.Node) memoryBudget {
 }
 
 func (b memoryBudget) configureRuntime() {
+	// The rest keeps small pages, which the runtime can return to stay within its limit.
+	hugepage.AdviseHeap(int(min(b.heap*3/4, maxHugePageBytes)))
 	debug.SetMemoryLimit(b.heap)
 	debug.SetGCPercent(gcPercent)
 }

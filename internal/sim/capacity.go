@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"example.com/fieldcam/internal/hugepage"
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
@@ -18,7 +19,8 @@ const (
 	// bufferedSeconds is about the video that queues and caches hold in memory, in all processes.
 	bufferedSeconds = 20
 	// spooledSeconds is the backlog that the emulated spools take with no page fault.
-	spooledSeconds = 8
+	spooledSeconds     = 8
+	heapBytesPerCamera = 640 << 10
 	// resetPeakRSSCommand is described in proc_pid_clear_refs(5).
 	resetPeakRSSCommand = "5"
 )
@@ -40,6 +42,7 @@ func (r *run) prepareCapacity(filesystemType string) error {
 	if err := r.emulator.ReserveSpoolMemory(int(bytesPerSecond * spooledSeconds)); err != nil {
 		return err
 	}
+	hugepage.AdviseHeap(len(r.plan.Cameras) * heapBytesPerCamera)
 	return prefaultMemory(memoryBytes)
 }
 
