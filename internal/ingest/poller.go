@@ -13,8 +13,9 @@ import (
 const (
 	minPollInterval = 4 * time.Millisecond
 	maxPollInterval = 12 * time.Millisecond
-	// fullRate, in datagrams per second, is the rate for maxPollInterval: about 300 cameras a node.
-	fullRate = 90_000
+	// fullRate, in datagrams per second, is the rate for maxPollInterval: about 800 cameras in the cluster.
+	fullRate     = 240_000
+	minNodeCount = 3
 	// idlePollInterval applies below one datagram per second.
 	idlePollInterval = 20 * time.Millisecond
 	// maxWorkerLoad is the share of the interval that one goroutine works before another is added.
@@ -35,7 +36,7 @@ func (s *Service) Run(ctx context.Context, owners Ownership) error {
 		startedAt := media.Now()
 		s.pollShards(load)
 		s.config.Mesh.Flush()
-		time.Sleep(startedAt.Add(getPollInterval(datagramRate)).Sub(media.Now()))
+		time.Sleep(startedAt.Add(getPollInterval(datagramRate, peerCount)).Sub(media.Now()))
 
 		var datagramCount int
 		var work, queueDelay time.Duration
@@ -63,11 +64,12 @@ func (s *Service) countReachablePeers() (count int) {
 	return count
 }
 
-func getPollInterval(datagramRate float64) time.Duration {
+// getPollInterval counts the rate of the whole cluster, because each poll writes to every peer.
+func getPollInterval(datagramRate float64, peerCount int) time.Duration {
 	if datagramRate < 1 {
 		return idlePollInterval
 	}
-	return max(minPollInterval, time.Duration(min(1, datagramRate/fullRate)*float64(maxPollInterval)))
+	return max(minPollInterval, time.Duration(min(1, datagramRate*float64(max(peerCount+1, minNodeCount))/fullRate)*float64(maxPollInterval)))
 }
 
 // pollShards polls every shard once, on as few goroutines as load, in cores, allows.
