@@ -41,4 +41,5 @@ every jump for a loss and omitted the rest of that GOP. Sequences cannot tell wh
 | Compare H.264's `frame_num` | Chosen. It also covers a missing position or non-reference picture. |
 
 `frame_num` alone accepts a gap of exactly one GOP, or of 16 reference pictures, so the step in capture time is limited too.
-A false match now needs a lost IDR picture within about 100 ms of the previous one, or of a wraparound.
+That still accepted a lost IDR picture just after a wraparound: with a GOP of 17, an export had 16 corrupt pictures. A jump is now
+also refused if its step has room for `frame_num` missing frames. A false match needs irregular capture times as well.

@@ -14,7 +14,8 @@ const maxSliceHeaderPrefix = 24
 // at each IDR picture (H.264 section 7.4.3). The zero value has seen no picture.
 type ReferenceTracker struct {
 	// sps is nil until a valid one is seen.
-	sps *codec.SPS
+	sps        *codec.SPS
+	lastNumber uint64
 	// expectedNumber is the frame_num of the next picture, if isExpectedKnown is set.
 	expectedNumber  uint64
 	isExpectedKnown bool
@@ -38,10 +39,13 @@ func (t *ReferenceTracker) AddPicture(payload []byte) (isConsecutive bool) {
 	return false
 }
 
+// GetFrameNumber returns the frame_num of the latest picture, if AddPicture returned true for it.
+func (t *ReferenceTracker) GetFrameNumber() int { return int(t.lastNumber) }
+
 func (t *ReferenceTracker) addSlice(unit []byte) (isConsecutive bool) {
 	const referenceMask = 0x60
 	number, isKnown := readFrameNumber(unit, t.sps)
-	isConsecutive = isKnown && t.isExpectedKnown && number == t.expectedNumber
+	t.lastNumber, isConsecutive = number, isKnown && t.isExpectedKnown && number == t.expectedNumber
 	if isKnown && unit[0]&referenceMask != 0 {
 		number = (number + 1) % (16 << t.sps.Log2MaxFrameNumMinus4)
 	}

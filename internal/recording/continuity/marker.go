@@ -37,10 +37,17 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 	isConsecutive, step := m.references.AddPicture(frame.Payload), frame.CaptureTime.Sub(m.captureTime)
 	if !m.hasJump {
 		isContinuous, m.step = true, step
-	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) {
+	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) && !m.mayOmitIDRPicture(step) {
 		isContinuous = true
 		frame.Flags |= media.FlagContinuous
 	}
 	m.hasJump, m.run, m.captureTime = false, frame.Run, frame.CaptureTime
 	return isContinuous
+}
+
+// mayOmitIDRPicture reports whether step is long enough for frame_num to have restarted at a missing IDR
+// picture and reached its latest value, which takes as many missing frames.
+func (m *Marker) mayOmitIDRPicture(step time.Duration) bool {
+	frameNumber := m.references.GetFrameNumber()
+	return frameNumber > 0 && m.step > 0 && step > m.step*time.Duration(frameNumber)+m.step/2
 }

@@ -169,3 +169,12 @@ func TestExportContinuesAcrossASequenceJumpUnlessAReferenceIsMissing(t *testing.
 		})
 	}
 }
+
+func TestExportOmitsTheGOPOfAKeyframeThatIsMissingAfterAFrameNumberWraparound(t *testing.T) {
+	// Frames 16 and 18 have frame_num 0 and 1, as if nothing were missing between them.
+	frames, pictures := encodeClip(t, "96x64", "keyint=17:bframes=0", 0)
+	require.True(t, frames[17].IsKeyframe())
+	entry, actual := exportAndDecode(t, slices.Delete(frames, 17, 18))
+	require.Equal(t, 16, entry.UndecodableFrameCount)
+	require.Equal(t, slices.Delete(pictures, 17, 34), actual)
+}
