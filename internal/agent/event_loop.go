@@ -153,7 +153,7 @@ func (l *eventLoop) checkFinished(status control.Status) (bool, error) {
 	case status.BacklogFrames > uint64(status.WithheldFrames):
 		return false, nil
 	case status.WithheldFrames > 0:
-		return true, fmt.Errorf("%d frames captured after the revocation stay in the spool %q until a supervisor approves them", status.WithheldFrames, l.config.SpoolDirectory)
+		return true, fmt.Errorf("%d frames that may follow the revocation stay in the spool %q until a supervisor approves them", status.WithheldFrames, l.config.SpoolDirectory)
 	case status.LostFrames > 0:
 		return true, fmt.Errorf("%d frames were lost in the spool %q; all others are acknowledged", status.LostFrames, l.config.SpoolDirectory)
 	default:

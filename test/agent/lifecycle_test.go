@@ -58,7 +58,7 @@ func checkStolenCamera(t *testing.T, c *camera) {
 	require.NoError(t, err)
 	c.writeKey(newKey.StreamKey)
 	require.Error(t, c.startAgent("--upload-only").waitForExit())
-	assert.Contains(t, c.readLog(), "60 frames captured after the revocation stay in the spool")
+	assert.Contains(t, c.readLog(), "60 frames that may follow the revocation stay in the spool")
 	assert.Equal(t, clipFrameCount+1, len(c.replayFrames()))
 
 	require.NoError(t, c.api.ApproveFootage(t.Context(), c.id))

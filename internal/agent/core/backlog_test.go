@@ -249,6 +249,18 @@ func TestOfflineRunThatIsKnownToPrecedeTheRevocationNeedsNoApproval(t *testing.T
 	}
 }
 
+func TestRotationWithoutARevocationUploadsAnOfflineRun(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	f.captureRun(true, 0)
+	require.Greater(t, len(f.listMissing()), gopLength)
+	f.owner.Key.Private = wire.NewPrivateKey()
+	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
+	f.captureRun(false, 0)
+	f.advanceTime(5 * time.Second)
+	assert.Empty(t, f.listMissing())
+}
+
 func TestRunThatOutlastsTheRotationIsWithheldToItsEnd(t *testing.T) {
 	f := newFixture(t)
 	f.captureRun(false, 0)
