@@ -3,6 +3,7 @@ package ingest
 import (
 	"sync"
 
+	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
@@ -24,17 +25,17 @@ type event struct {
 	frames media.SequenceRange
 }
 
-// inboundBatch locates one relay message in inboxContents.data.
+// inboundBatch is one relay message. Its entries are in inboxContents.data.
 type inboundBatch struct {
-	from       mesh.Member
-	kind       mesh.Kind
-	start, end int
+	from    mesh.Member
+	kind    mesh.Kind
+	entries []byte
 }
 
 type inboxContents struct {
 	events  []event
 	batches []inboundBatch
-	data    []byte
+	data    chunkqueue.Queue
 }
 
 // inbox passes input from other goroutines to a shard without waking it.
@@ -57,19 +58,23 @@ func (i *inbox) pushEvent(e event) {
 func (i *inbox) pushBatch(from mesh.Member, kind mesh.Kind, entries []byte) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	start := len(i.filling.data)
-	if start+len(entries) > i.limitBytes {
+	if i.filling.data.Len()+len(entries) > i.limitBytes {
 		return false
 	}
-	i.filling.data = append(i.filling.data, entries...)
-	i.filling.batches = append(i.filling.batches, inboundBatch{from, kind, start, len(i.filling.data)})
+	i.filling.batches = append(i.filling.batches, inboundBatch{from, kind, i.filling.data.AppendContiguous(entries)})
 	return true
 }
 
-// swap returns all that was pushed since the last call. The result is valid until the next call.
+// swap returns all that was pushed since the last call. The result is valid until release.
 func (i *inbox) swap() inboxContents {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.taken, i.filling = i.filling, inboxContents{i.taken.events[:0], i.taken.batches[:0], i.taken.data[:0]}
+	i.taken, i.filling = i.filling, inboxContents{i.taken.events[:0], i.taken.batches[:0], i.taken.data}
 	return i.taken
+}
+
+// release frees the result of the last swap.
+func (i *inbox) release() {
+	clear(i.taken.batches)
+	i.taken.data.Reset()
 }

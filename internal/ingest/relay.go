@@ -3,6 +3,7 @@ package ingest
 import (
 	"encoding/binary"
 
+	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -85,7 +86,7 @@ func (s *shard) flushOutbox(key outboxKey, box *outbox) {
 
 // receiveBatch runs on a mesh reader.
 func (s *Service) receiveBatch(from mesh.Member, kind mesh.Kind, message []byte) {
-	if len(message) == 0 || message[0] >= shardCount {
+	if len(message) <= 1 || len(message) > chunkqueue.ChunkSize || message[0] >= shardCount {
 		s.metrics.countDrops(dropMalformed, 1)
 	} else if !s.shards[message[0]].inbox.pushBatch(from, kind, message[1:]) {
 		s.metrics.countDrops(dropQueueFull, 1)

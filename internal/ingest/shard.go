@@ -77,8 +77,9 @@ func (s *shard) poll() {
 	}
 	s.readSocket()
 	for _, batch := range input.batches {
-		s.handleBatch(batch.from, batch.kind, input.data[batch.start:batch.end])
+		s.handleBatch(batch.from, batch.kind, batch.entries)
 	}
+	s.inbox.release()
 
 	s.now = media.Now()
 	s.ackClock.advance(s.now, s.now.Sub(s.oldestArrival))

@@ -13,7 +13,9 @@ const (
 	// memory-mapped database.
 	unmanagedBytes = 56 * mebibyte
 	// exportBytes is the most memory that one export takes.
-	exportBytes      = 25 * mebibyte
+	exportBytes = 25 * mebibyte
+	// smallPageBytes of the heap keep small pages, which the runtime can return to stay within its limit.
+	smallPageBytes   = 160 * mebibyte
 	maxHugePageBytes = 1536 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
@@ -38,8 +40,7 @@ func divideMemory(settings config.Node) memoryBudget {
 }
 
 func (b memoryBudget) configureRuntime() {
-	// The rest keeps small pages, which the runtime can return to stay within its limit.
-	hugepage.AdviseHeap(int(min(b.heap*3/4, maxHugePageBytes)))
+	hugepage.AdviseHeap(int(min(max(b.heap-smallPageBytes, 0), maxHugePageBytes)))
 	debug.SetMemoryLimit(b.heap)
 	debug.SetGCPercent(gcPercent)
 }

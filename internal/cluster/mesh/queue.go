@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -27,7 +28,7 @@ type sendQueue struct {
 	timer *time.Timer
 
 	mutex  sync.Mutex // A leaf lock.
-	buffer []byte
+	buffer chunkqueue.Queue
 	limit  int
 	isOpen bool
 	// interval is the least time between two flushes. With 0, every message is written at once.
@@ -48,17 +49,17 @@ func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.isOpen || size > MaxMessageSize || len(q.buffer)+size > q.limit {
+	if !q.isOpen || size > MaxMessageSize || q.buffer.Len()+size > q.limit {
 		return false
 	}
 	if q.interval == 0 {
 		wait.Notify(q.ready)
-	} else if len(q.buffer) == 0 {
+	} else if q.buffer.Len() == 0 {
 		q.timer.Reset(q.interval + flushTimeout)
 	}
-	q.buffer = binary.BigEndian.AppendUint32(q.buffer, uint32(kind)<<24|uint32(size))
+	q.buffer.Append(binary.BigEndian.AppendUint32(make([]byte, 0, messageHeaderSize), uint32(kind)<<24|uint32(size)))
 	for _, part := range parts {
-		q.buffer = append(q.buffer, part...)
+		q.buffer.Append(part)
 	}
 	return true
 }
@@ -67,19 +68,19 @@ func (q *sendQueue) push(kind Kind, parts [][]byte) bool {
 func (q *sendQueue) flush(now media.Instant) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.buffer) > 0 && now.Sub(q.flushedAt) >= q.interval {
+	if q.buffer.Len() > 0 && now.Sub(q.flushedAt) >= q.interval {
 		q.flushedAt = now
 		wait.Notify(q.ready)
 	}
 }
 
-// swap returns the queued bytes and continues in nextBuffer.
-func (q *sendQueue) swap(nextBuffer []byte) []byte {
+// swap returns the queued bytes and continues in nextBuffer, which is empty.
+func (q *sendQueue) swap(nextBuffer chunkqueue.Queue) chunkqueue.Queue {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.timer.Stop()
 	queued := q.buffer
-	q.buffer = nextBuffer[:0]
+	q.buffer = nextBuffer
 	return queued
 }
 
@@ -88,7 +89,8 @@ func (q *sendQueue) setOpen(isOpen bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.timer.Stop()
-	q.buffer, q.isOpen = nil, isOpen
+	q.buffer.Reset()
+	q.isOpen = isOpen
 }
 
 func (q *sendQueue) configure(limit int, interval time.Duration) {
@@ -103,5 +105,5 @@ func (q *sendQueue) getUsage() float64 {
 	if !q.isOpen {
 		return 1
 	}
-	return min(1, float64(len(q.buffer))/float64(q.limit))
+	return min(1, float64(q.buffer.Len())/float64(q.limit))
 }

@@ -11,14 +11,11 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bufconn"
+	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/wait"
 )
 
-const (
-	redialInterval = 100 * time.Millisecond
-	// maxRetainedBuffer is the largest queue buffer that is kept after a burst.
-	maxRetainedBuffer = 2 << 20
-)
+const redialInterval = 100 * time.Millisecond
 
 var writeBuffers = bufconn.NewPool(socketBufferSize)
 
@@ -75,10 +72,14 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	defer wait.Notify(m.changed)
 	defer p.setOutbound(l, nil)
 
-	var buffer []byte
+	var buffer chunkqueue.Queue
 	writeBuffer := func() error {
-		_, err := conn.Write(buffer)
-		return err
+		for _, chunk := range buffer.Chunks() {
+			if _, err := conn.Write(chunk); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	for {
 		select {
@@ -91,10 +92,8 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 		if err := socket.WriteBatch(writeBuffers, writeBuffer); err != nil {
 			return err
 		}
-		m.metrics.sentBytes[l].Add(float64(len(buffer)))
-		if cap(buffer) > maxRetainedBuffer && len(buffer) < cap(buffer)/4 {
-			buffer = nil
-		}
+		m.metrics.sentBytes[l].Add(float64(buffer.Len()))
+		buffer.Reset()
 	}
 }
 
