@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"time"
+
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -59,9 +61,9 @@ func hasOwner(record *ownership.Record) bool {
 	return record != nil && !record.Revoked && record.Owner != mesh.Member{}
 }
 
-// handleDatagram answers, relays or drops d.
-func (s *shard) handleDatagram(d *datagram) {
-	s.datagramCount, s.queueDelay = s.datagramCount+1, s.queueDelay+s.now.Sub(d.arrivedAt)
+// handleDatagram answers, relays or drops d. idleDelay is the part of its age that no shedding would remove.
+func (s *shard) handleDatagram(d *datagram, idleDelay time.Duration) {
+	s.datagramCount, s.queueDelay = s.datagramCount+1, s.queueDelay+max(s.now.Sub(d.arrivedAt)-idleDelay, 0)
 	s.oldestArrival = min(s.oldestArrival, d.arrivedAt)
 	var err error
 	if d.header, err = wire.ParseHeader(d.data); err != nil || s.getShard(d.header.Camera) != s {

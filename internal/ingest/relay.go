@@ -95,6 +95,7 @@ func (s *Service) receiveBatch(from mesh.Member, kind mesh.Kind, message []byte)
 
 func (s *shard) handleBatch(from mesh.Member, kind mesh.Kind, entries []byte) {
 	clockOffset, hasClockOffset := s.config.Mesh.EarliestLocal(from, 0)
+	idleDelay := s.config.Mesh.GetIdleDelay(from.Node)
 	d := datagram{route: route{edge: from.Node}}
 	for len(entries) > 0 {
 		var ok bool
@@ -105,7 +106,7 @@ func (s *shard) handleBatch(from mesh.Member, kind mesh.Kind, entries []byte) {
 			s.socket.Send(&d.route.endpoint, d.data)
 		case hasClockOffset:
 			d.arrivedAt = min(d.arrivedAt+clockOffset, s.now)
-			s.handleDatagram(&d)
+			s.handleDatagram(&d, idleDelay)
 		default:
 			s.metrics.countDrops(dropNoOwner, 1)
 		}

@@ -101,7 +101,7 @@ func (s *shard) readSocket() {
 		s.metrics.receivedDatagrams.Add(float64(len(datagrams)))
 		for index := range datagrams {
 			received := &datagrams[index]
-			s.handleDatagram(&datagram{data: received.Data, route: route{s.peers.self.Node, received.From}, arrivedAt: received.ArrivedAt})
+			s.handleDatagram(&datagram{data: received.Data, route: route{s.peers.self.Node, received.From}, arrivedAt: received.ArrivedAt}, 0)
 		}
 		if len(datagrams) < udpsocket.BatchSize {
 			return

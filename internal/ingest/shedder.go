@@ -18,8 +18,8 @@ const (
 	newSessionAge   = time.Second
 	// The level steers the mean queue delay to backfillTargetDelay, and, with all backfill paused, to
 	// liveTargetDelay.
-	backfillTargetDelay = 28 * time.Millisecond
-	liveTargetDelay     = 50 * time.Millisecond
+	backfillTargetDelay = 25 * time.Millisecond
+	liveTargetDelay     = 45 * time.Millisecond
 	// Each delayPerLevel of difference from the target changes the level by one per window, within these
 	// limits. Backfill returns slowest, because it can triple a camera's rate.
 	delayPerLevel        = 8 * time.Millisecond
@@ -28,6 +28,8 @@ const (
 	maxBackfillLevelFall = 0.3
 	// reactionWindows is how long agents take to follow a change of level.
 	reactionWindows = 3
+	// minBackfillPercent of the cameras may always backfill, so that every camera makes progress.
+	minBackfillPercent = 2
 	// levelUnit is the fixed-point value of one level.
 	levelUnit      = 1000
 	rotationPeriod = 16 * time.Second
@@ -77,7 +79,7 @@ func (s *shedder) pauseBackfill() { s.level.Store(max(s.level.Load(), backfillLe
 
 func (s *shedder) shedsBackfill(now media.Instant, camera media.CameraID) bool {
 	admitted := max(1-s.getLevel()/backfillLevels, 0)
-	return getPercentile(now, camera) < 100*(1-admitted*admitted)
+	return getPercentile(now, camera) < min(100*(1-admitted*admitted), 100-minBackfillPercent)
 }
 
 // shedsLive takes new sessions first, because they come in storms and each starts with a backlog.

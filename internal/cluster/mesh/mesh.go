@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -135,6 +136,17 @@ func (m *Mesh) GetQueueUsage(to NodeID, kind Kind) float64 {
 		return p.queues[kind.getLane()].getUsage()
 	}
 	return 1
+}
+
+// GetIdleDelay returns the mean age, by EarliestLocal, of a live message from node in an idle cluster.
+func (m *Mesh) GetIdleDelay(node NodeID) time.Duration {
+	delay := getWriteInterval(laneLive, len(m.Peers())) / 2
+	if p := m.getPeer(node); p != nil {
+		if clock := p.clock.Load(); clock != nil {
+			delay += clock.greatestOffset - clock.leastOffset
+		}
+	}
+	return delay
 }
 
 func (m *Mesh) getPeer(node NodeID) *peer { return (*m.peers.Load())[node] }
