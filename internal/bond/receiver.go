@@ -34,6 +34,8 @@ type Receiver struct {
 
 	nextExpiry  media.Instant
 	ackDeadline media.Instant
+	// ackTime is the latest time at which a watched camera's ack delay starts.
+	ackTime     media.Instant
 	lastAckAt   media.Instant
 	lastAckPath wire.PathID
 	// ackPaths is the sender's latest preference, and activePaths had a packet since the last ack.
@@ -44,7 +46,7 @@ type Receiver struct {
 // NewReceiver starts a session. now must not be later than the sending of the session's Welcome:
 // the first bounds on frame age rest on that order.
 func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
-	r := &Receiver{start: now, ackDeadline: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
+	r := &Receiver{start: now, ackDeadline: media.Never, ackTime: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
 	r.parity.budget = config.Budget
 	r.frames = newReassembler(now, config, &r.outcomes)
 	return r
@@ -178,6 +180,10 @@ func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused 
 // SetLivePaused withdraws or restores an unwatched sender's credit for live frames, which it then
 // leaves to backfill.
 func (r *Receiver) SetLivePaused(isPaused bool) { r.frames.isLivePaused = isPaused }
+
+// SetAckTime is for a caller whose time for NextPacket lags the arrival times. It keeps that lag from
+// delaying a watched camera's acks.
+func (r *Receiver) SetAckTime(ackTime media.Instant) { r.ackTime = ackTime }
 
 // Close returns the receiver's memory to the budget. A closed receiver ignores packets.
 func (r *Receiver) Close() {

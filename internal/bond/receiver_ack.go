@@ -40,6 +40,9 @@ func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header u
 	if followsGap := log.record(packet.Number, arrival{status, int64(r.toSessionTime(now) / timeUnit)}); followsGap {
 		delay = min(delay, log.reorderWindow())
 	}
+	if r.frames.isWatched {
+		now = min(now, r.ackTime)
+	}
 	r.scheduleAck(now.Add(delay))
 	if log.unreportedCount() >= maxUnreportedArrivals {
 		r.ackDeadline = min(r.ackDeadline, now)

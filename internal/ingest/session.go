@@ -48,6 +48,7 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 		s.routes[packet.Path] = d.route
 	}
 	c.lastContactAt, c.deadline = c.shard.now, c.shard.now
+	s.receiver.SetAckTime(c.shard.now.Add(-c.shard.ackClock.lag))
 	if err := s.receiver.HandlePacket(d.arrivedAt, packet); err != nil {
 		c.shard.metrics.countDrops(dropMalformed, 1)
 	}
