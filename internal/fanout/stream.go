@@ -22,9 +22,9 @@ const (
 	// maxStreamBytes limits one camera's cache. A viewer who joins a longer GOP waits for the next.
 	maxStreamBytes = 16 << 20
 	// unwatchedPercent is the cache usage above which unwatched cameras are evicted.
-	unwatchedPercent = 70
+	unwatchedPercent = 60
 	// shortHistoryPercent is the cache usage above which the history is half as long.
-	shortHistoryPercent = 50
+	shortHistoryPercent = 65
 )
 
 // stream is this node's state for one camera. Its methods require the mutex.
