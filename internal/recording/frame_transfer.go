@@ -97,7 +97,7 @@ func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, reques
 	defer idleTimer.Stop()
 	sent := *request
 	sent.Sequences.End = sent.Sequences.Start + media.Sequence(frameCount)
-	return postToNode(ctx, s.config.Mesh, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
+	return postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, transferBufferSize)
 		for request.Sequences.Start < min(request.Sequences.End, sent.Sequences.End) {
 			frame, err := readFrame(reader)
@@ -146,7 +146,7 @@ func (s *Service) copyToNode(ctx context.Context, target mesh.NodeID, produce fu
 	body, pipe := io.Pipe()
 	result := make(chan error, 1)
 	go func() {
-		err := postToNode(ctx, s.config.Mesh, target, copyFramesName, body, func(io.Reader) error { return nil })
+		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target, copyFramesName, body, func(io.Reader) error { return nil })
 		_ = body.Close()
 		result <- err
 	}()

@@ -79,7 +79,7 @@ func (e endpoint[Request, Response]) callNode(ctx context.Context, node mesh.Nod
 	if node == e.mesh.Self().Node {
 		return e.handle(ctx, request)
 	}
-	err = postToNode(ctx, e.mesh, node, e.name, encodeRequest(request), func(body io.Reader) error {
+	err = postToNode(ctx, e.mesh, e.mesh.SendRequest, node, e.name, encodeRequest(request), func(body io.Reader) error {
 		return decodeBody(body, maxResponseBytes, &response)
 	})
 	return response, err
@@ -103,9 +103,12 @@ func (e endpoint[Request, Response]) callNodes(ctx context.Context, nodes []mesh
 	return responses
 }
 
+// sendFunc is Mesh.SendRequest or Mesh.SendStream.
+type sendFunc func(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
+
 // postToNode sends body and passes the response to readBody. The request ends as soon as the failure
 // detector suspects node, so a paused node does not hold a caller for a whole timeout.
-func postToNode(ctx context.Context, m *mesh.Mesh, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error) error {
+func postToNode(ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error) error {
 	if !m.IsReachable(node) {
 		return fmt.Errorf("request %s from node %d: %w", name, node, errUnreachable)
 	}
@@ -121,5 +124,5 @@ func postToNode(ctx context.Context, m *mesh.Mesh, node mesh.NodeID, name string
 		}
 		cancel(errUnreachable)
 	})
-	return m.SendRequest(ctx, node, http.MethodPost, pathPrefix+name, body, readBody)
+	return send(ctx, node, http.MethodPost, pathPrefix+name, body, readBody)
 }

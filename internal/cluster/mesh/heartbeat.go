@@ -83,6 +83,9 @@ func (m *Mesh) publishStates() {
 			m.config.Logger.Info("peer reachability changed", "peer", node, "reachable", state.Reachable)
 			if !state.Reachable {
 				m.metrics.suspicions.Inc()
+			} else {
+				// A connection from before the fault may be dead, or in retransmission backoff.
+				m.requestClient.CloseIdleConnections()
 			}
 		}
 	}

@@ -29,15 +29,25 @@ func (m *Mesh) formatURL(node NodeID, path string) string {
 }
 
 // SendRequest sends an idempotent HTTP request to node, which may be this node, and passes the body of
-// a 200 response to readBody. Any other status is an error. Callers set timeouts through ctx.
+// a 200 response to readBody. Any other status is an error. Callers set timeouts through ctx. Requests
+// share one HTTP/2 connection, so a burst of them needs no handshakes.
 func (m *Mesh) SendRequest(ctx context.Context, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
+	return m.sendWithClient(ctx, m.requestClient, node, method, path, body, readBody)
+}
+
+// SendStream is SendRequest for bulk data, which gets its own connection and flow control.
+func (m *Mesh) SendStream(ctx context.Context, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
+	return m.sendWithClient(ctx, m.streamClient, node, method, path, body, readBody)
+}
+
+func (m *Mesh) sendWithClient(ctx context.Context, client *http.Client, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, method, m.formatURL(node, path), body)
 	if err != nil {
 		return err
 	}
 	// net/http repeats a request with this key if a pooled connection turns out to be closed.
 	request.Header["Idempotency-Key"] = nil
-	response, err := m.httpClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}
@@ -49,8 +59,7 @@ func (m *Mesh) SendRequest(ctx context.Context, node NodeID, method, path string
 	return readBody(response.Body)
 }
 
-// newHTTPClient uses HTTP/1.1, so that each bulk stream has its own connection and flow control.
-func newHTTPClient(dialer *net.Dialer, config *tls.Config) *http.Client {
+func newHTTPClient(dialer *net.Dialer, config *tls.Config, usesHTTP2 bool) *http.Client {
 	config = config.Clone()
 	config.NextProtos = []string{"http/1.1"}
 	return &http.Client{Transport: &http.Transport{
@@ -60,16 +69,31 @@ func newHTTPClient(dialer *net.Dialer, config *tls.Config) *http.Client {
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     httpIdleTimeout,
 		DisableCompression:  true,
+		ForceAttemptHTTP2:   usesHTTP2,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}}
 }
 
 // serve accepts HTTP and message connections until ctx ends, and waits for all of them to close.
 func (m *Mesh) serve(ctx context.Context) error {
 	config := m.config.ServerTLS.Clone()
-	config.NextProtos = []string{protocolName, "http/1.1"}
+	config.NextProtos = []string{protocolName, "h2", "http/1.1"}
 	var connections sync.WaitGroup
+	// An HTTP/2 handler can outlive its connection.
+	var handlers sync.RWMutex
+	defer handlers.Lock()
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
 	server := &http.Server{
-		Handler:           m.mux,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !handlers.TryRLock() {
+				panic(http.ErrAbortHandler)
+			}
+			defer handlers.RUnlock()
+			m.mux.ServeHTTP(w, r)
+		}),
+		Protocols:         protocols,
 		ReadHeaderTimeout: httpIdleTimeout,
 		IdleTimeout:       2 * httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),

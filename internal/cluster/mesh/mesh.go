@@ -37,12 +37,12 @@ type Config struct {
 
 // Mesh is one node's connections to all other nodes.
 type Mesh struct {
-	config     Config
-	metrics    metrics
-	mux        *http.ServeMux
-	httpClient *http.Client
-	clock      clusterClock
-	handlers   [kindCount]atomic.Pointer[Handler]
+	config                      Config
+	metrics                     metrics
+	mux                         *http.ServeMux
+	requestClient, streamClient *http.Client
+	clock                       clusterClock
+	handlers                    [kindCount]atomic.Pointer[Handler]
 	// peers and states are immutable snapshots that the heartbeat goroutine replaces.
 	peers  atomic.Pointer[map[NodeID]*peer]
 	states atomic.Pointer[[]PeerState]
@@ -57,8 +57,9 @@ type Mesh struct {
 // New returns a Mesh with no peers.
 func New(config Config) *Mesh {
 	m := &Mesh{
-		config: config, metrics: newMetrics(config.Registerer), mux: http.NewServeMux(),
-		httpClient: newHTTPClient(newDialer(config.Listener), config.ClientTLS), changed: make(chan struct{}, 1),
+		config: config, metrics: newMetrics(config.Registerer), mux: http.NewServeMux(), changed: make(chan struct{}, 1),
+		requestClient: newHTTPClient(newDialer(config.Listener), config.ClientTLS, true),
+		streamClient:  newHTTPClient(newDialer(config.Listener), config.ClientTLS, false),
 	}
 	m.peers.Store(&map[NodeID]*peer{})
 	m.states.Store(&[]PeerState{})
@@ -160,7 +161,8 @@ func (m *Mesh) Run(ctx context.Context) error {
 	err := m.serve(ctx)
 	cancel()
 	group.Wait()
-	m.httpClient.CloseIdleConnections()
+	m.requestClient.CloseIdleConnections()
+	m.streamClient.CloseIdleConnections()
 	return err
 }
 
