@@ -3,6 +3,6 @@ package mesh
 import "net/http"
 
 // HTTPClient and URL let tests build requests with other credentials than those of SendRequest.
-func (m *Mesh) HTTPClient() *http.Client { return m.httpClient }
+func (m *Mesh) HTTPClient() *http.Client { return m.streamClient }
 
 func (m *Mesh) URL(node NodeID, path string) string { return m.formatURL(node, path) }
