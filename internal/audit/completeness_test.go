@@ -38,6 +38,8 @@ func TestCopyThatIsBeingRefilledIsNotCaughtUp(t *testing.T) {
 func TestSearchFailsIfTheCopyIsReplacedMidway(t *testing.T) {
 	t.Parallel()
 	log := newFilledLog(t, make([]Event, keysPerScan+1)...)
+	// Events that are not yet synced would be written to the new copy.
+	requireProgress(t, log, func(p progress) bool { return p.synced == p.written })
 	eventCount := 0
 	for _, err := range log.Search(t.Context(), Query{}) {
 		if eventCount++; eventCount == 1 {

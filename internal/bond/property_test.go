@@ -57,6 +57,7 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 	case 4:
 		p.receiver.SetWatched(random.IntN(2) == 0)
 		p.receiver.SetBackfillPaused(random.IntN(2) == 0)
+		p.receiver.SetLivePaused(random.IntN(2) == 0)
 	case 5, 6:
 		p.route = drawRoute(random)
 	case 7:

@@ -49,6 +49,25 @@ func TestPausedBackfillLeavesLiveFramesAlone(t *testing.T) {
 	p.advanceUntilDurable(time.Second)
 }
 
+func TestShedCameraSendsNoVideoAndLaterUploadsAll(t *testing.T) {
+	p := newConnectedPair(t)
+	p.receiver.SetWatched(false)
+	p.receiver.SetLivePaused(true)
+	p.receiver.SetBackfillPaused(true)
+	p.advance(time.Second)
+	p.streamGOP(25)
+	assert.Empty(t, append(p.listCounters(true), p.listCounters(false)...))
+	for _, stats := range p.sender.AppendPathStats(nil) {
+		assert.Equal(t, PathActive, stats.State)
+	}
+	p.receiver.SetWatched(true)
+	p.advance(time.Second)
+	p.streamGOP(25)
+	assert.Equal(t, listRange(25, 50), p.listCounters(true))
+	p.receiver.SetBackfillPaused(false)
+	p.advanceUntilDurable(5 * time.Second)
+}
+
 func TestFrameLargerThanTheBudgetIsUploaded(t *testing.T) {
 	p := newTestPair(t, 100_000)
 	p.spoolFrame(500_000, 0)

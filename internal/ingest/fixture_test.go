@@ -39,11 +39,12 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fixture is three ingest services on real meshes, with one camera whose record the test controls.
 type fixture struct {
-	t        *testing.T
-	key      wire.StreamKey
-	meshes   *meshtest.Cluster
-	services []*Service
-	record   atomic.Pointer[ownership.Record]
+	t           *testing.T
+	key         wire.StreamKey
+	meshes      *meshtest.Cluster
+	services    []*Service
+	record      atomic.Pointer[ownership.Record]
+	isUnwatched atomic.Bool
 }
 
 // fakeNode stands in for ownership and fanout on one node.
@@ -70,7 +71,7 @@ func (n fakeNode) Admit(_ media.CameraID, request ownership.Request) (ownership.
 func (fakeNode) Claim(media.CameraID, media.SpoolID)      {}
 func (fakeNode) Submit(media.Epoch, media.Delivery) error { return nil }
 func (fakeNode) AcceptsBackfill(media.CameraID) bool      { return true }
-func (fakeNode) IsWatched(media.CameraID) bool            { return true }
+func (n fakeNode) IsWatched(media.CameraID) bool          { return !n.isUnwatched.Load() }
 func (fakeNode) SetConnected(media.CameraID, bool)        {}
 
 func newFixture(t *testing.T) *fixture {
@@ -153,6 +154,7 @@ func (p path) sendUntilDropped(request []byte, index int, reason dropReason) {
 
 type handshakeResult struct {
 	welcome wire.Welcome
+	keys    *wire.Session
 	// hello and firstPacket are the datagrams that were accepted.
 	hello, firstPacket []byte
 }
@@ -161,7 +163,6 @@ type handshakeResult struct {
 func (p path) completeHandshake(key wire.StreamKey, hello wire.Hello) (result handshakeResult) {
 	p.t.Helper()
 	var token wire.Token
-	var keys *wire.Session
 	for isAnswered := false; !isAnswered; {
 		initiator, err := wire.NewInitiator(key, wire.SessionID(hello.Run), token, hello, rand.Reader)
 		require.NoError(p.t, err)
@@ -171,14 +172,14 @@ func (p path) completeHandshake(key wire.StreamKey, hello wire.Hello) (result ha
 				token = reset.Token
 				return token != initiator.Token()
 			}
-			result.welcome, keys, err = initiator.ReadWelcome(reply)
+			result.welcome, result.keys, err = initiator.ReadWelcome(reply)
 			isAnswered = err == nil
 			return isAnswered
 		})
 	}
-	if keys != nil {
+	if result.keys != nil {
 		var err error
-		result.firstPacket, err = keys.Seal(nil, wire.Packet{})
+		result.firstPacket, err = result.keys.Seal(nil, wire.Packet{})
 		require.NoError(p.t, err)
 		p.sendUntilDropped(result.firstPacket, int(result.welcome.OwnerNode-1), dropReplayed)
 	}

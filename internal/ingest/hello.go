@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/wire"
@@ -24,6 +25,8 @@ type queuedHello struct {
 	datagram
 	// attempt is nil if the Hello's MAC is not that of the camera's current key.
 	attempt *attempt
+	// isWatched puts the Hello ahead of those without it.
+	isWatched bool
 }
 
 // getToken returns the token that a Hello must carry. It changes with every session and process, so
@@ -75,11 +78,11 @@ func (s *shard) queueHello(d *datagram, a *attempt, isWithinRate bool) bool {
 		s.metrics.countDrops(dropRateLimited, 1)
 		return false
 	}
-	queued := queuedHello{*d, a}
+	queued := queuedHello{*d, a, a != nil && s.config.Viewers.IsWatched(d.header.Camera)}
 	queued.data = bytes.Clone(d.data)
 	index := len(s.queuedHellos)
-	if a != nil && s.config.Viewers.IsWatched(d.header.Camera) {
-		index = 0
+	if queued.isWatched {
+		index = sort.Search(index, func(i int) bool { return !s.queuedHellos[i].isWatched })
 	}
 	s.queuedHellos = slices.Insert(s.queuedHellos, index, queued)
 	return true

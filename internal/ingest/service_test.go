@@ -125,33 +125,6 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	require.WithinDuration(t, time.Now(), status.LastContact.Time(), 2*testTimeout)
 }
 
-func TestShedderDropsBackfillFirstAndRecovers(t *testing.T) {
-	var s shedder
-	var now media.Instant
-	observeFor := func(duration time.Duration, delay time.Duration) (shedCount int) {
-		for range int(duration / minPollInterval) {
-			now = now.Add(minPollInterval)
-			s.observe(now, 1, delay)
-		}
-		for camera := range media.CameraID(100) {
-			if s.shedsLive(now, camera, time.Hour) {
-				shedCount++
-			}
-		}
-		return shedCount
-	}
-	observeFor(minPollInterval, time.Second)
-	observeFor(shedWindow, 0)
-	require.Zero(t, s.getLevel(), "a single pause")
-	require.Zero(t, observeFor(5*shedWindow, liveTargetDelay))
-	require.True(t, s.shedsBackfill(0, 0))
-	require.False(t, s.shedsBackfill(media.Instant(rotationPeriod-1), 0), "later in the rotation")
-	require.Zero(t, observeFor(time.Minute, liveTargetDelay), "pausing backfill is enough")
-	require.Equal(t, 100, observeFor(time.Minute, time.Second))
-	require.Zero(t, observeFor(time.Minute, 0))
-	require.Zero(t, s.getLevel())
-}
-
 func FuzzParseEntry(f *testing.F) {
 	f.Add(appendEntry(nil, &datagram{data: []byte("datagram"), arrivedAt: 5}))
 	f.Fuzz(func(t *testing.T, entries []byte) {

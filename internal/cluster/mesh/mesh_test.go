@@ -102,6 +102,16 @@ func TestFailedPeerRequestReportsThePeersMessage(t *testing.T) {
 	require.EqualError(t, err, "request /copy from node 2: 503 Service Unavailable: disk is full")
 }
 
+func TestOnlyRequestsShareAConnection(t *testing.T) {
+	meshes := meshtest.New(t, 2).Meshes
+	protocols := make(chan string, 2)
+	meshes[1].Mux().HandleFunc("GET /protocol", func(_ http.ResponseWriter, r *http.Request) { protocols <- r.Proto })
+	ignoreBody := func(io.Reader) error { return nil }
+	require.NoError(t, meshes[0].SendRequest(t.Context(), 2, http.MethodGet, "/protocol", nil, ignoreBody))
+	require.NoError(t, meshes[0].SendStream(t.Context(), 2, http.MethodGet, "/protocol", nil, ignoreBody))
+	require.Equal(t, []string{"HTTP/2.0", "HTTP/1.1"}, []string{<-protocols, <-protocols})
+}
+
 // A process's messages can still be read after its successor's first heartbeat.
 func TestInstantOfARestartedProcessIsNotMapped(t *testing.T) {
 	cluster := meshtest.New(t, 2)

@@ -84,6 +84,16 @@ func TestFrameThatAMemberDoesNotStoreIsPublishedAndDropped(t *testing.T) {
 	}
 }
 
+func TestBackfillPausesAfterAStoreDropsAFrame(t *testing.T) {
+	c := newTestCluster(t)
+	c.second.appendErr = store.ErrBusy
+	c.submitLive(t, 0, 1)
+	c.runFor(backfillPause / 2)
+	assert.False(t, c.first.AcceptsBackfill(watchedCamera))
+	c.runFor(backfillPause)
+	assert.True(t, c.first.AcceptsBackfill(watchedCamera))
+}
+
 func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 	c := newTestCluster(t)
 	for counter := range uint32(12) {
