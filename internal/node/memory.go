@@ -31,7 +31,7 @@ func divideMemory(settings config.Node) memoryBudget {
 	total := int64(settings.MemoryMiB) * mebibyte
 	budget := memoryBudget{
 		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 20, datagrams: total / 64, reorder: total / 12,
-		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 8, exports: total / 8,
+		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {
 		budget.reorder = int64(settings.Ingest.ReorderBudgetMiB * mebibyte)
