@@ -65,13 +65,46 @@ Six to eight at a time on a 32-core machine, with about 80 to 120 cameras each.
 | 201-218 | 805c4fe, beside 36 fuzz tests | 13 of 18 | Four had wrong capture times, in invalid runs with 3.5-5 s of simulator lag, where agents follow the schedule's clock. One replay did not look for its keyframe in the previous incarnation: fixed in b40127a. |
 | 201-236 | 8091792 | 32 of 36 | Three admitted a clone just after a node resumed from a pause: fixed in 91e24f4. One restarted node found its port taken, probably by a concurrent run. |
 | 201-248 | 91e24f4 | 46 of 48 | A displaced clone got a session after a failover: fixed in 8d63a22. Seed 236 replayed 3 s after one holder's disk was rolled back, while another node was down; the replay said "unavailable", which the documents allow and the checker does not. |
-| 201-236 | 8d63a22, the last fix | 36 of 36 | |
+| 201-236 | 8d63a22 | 36 of 36 | |
 
 In 7 of those last 36, cameras on ample links had 1 to 7 reported live gaps under single faults. Those runs were not traced;
 [failover.md](failover.md#gaps) has two causes of such gaps, found later and fixed.
 
 The 30-minute soak at 56e9c41 had 13 frames with wrong capture times, one of them by 4 s, among 17.8 million. That fits finding 2, but the soak was
 not repeated after its fix.
+
+## Runs after the overload changes
+
+Commit 27cdc6c queues and sheds unwatched cameras, rotates source ports, paces writes to viewers and uses HTTP/2
+between nodes. Each scenario ran once on a 32-core machine. Simulator lag was under 10 ms at p99 in all of them.
+
+The documents' new promises are outside a history: the replay flag "continuous", withheld footage that only the
+device's clock has dated, complete audit searches, and downloads that end when a camera changes group. Only their
+authors' tests cover them. `stalled_view` needs timely acknowledgements, so it would also miss a watched camera that
+was shed by mistake.
+
+At scale 0.5, up to half of a scenario's cameras have no permanent viewer, and in some almost none. The deterministic
+simulation gives each camera a viewer and has no shedder. So three more scenarios were derived from seeds 337-339:
+five times the cameras, camera events and replays, 20 `coverage` viewers, and 15 extra viewers that switch among all
+cameras. At most 15% of the cameras were watched at a time. From 5 s to 25 s of the measured time, all nodes were
+confined to a few CPUs, as `scenarios/overload.sh` does.
+
+| run | result |
+| --- | --- |
+| Seeds 301-336, 93 to 120 cameras | 34 of 36 passed. `replay_incomplete` in one replay each of seeds 326 and 327. |
+| Seed 337: 930 cameras, 5 nodes on 3 CPUs, shed level up to 20 of 120 | Passed. |
+| Seed 338: 1,095 cameras, 3 nodes on 2 CPUs, level up to 28 | `replay_incomplete` in 52 replays, all at one instant. |
+| Seed 339: 1,105 cameras, 4 nodes on 1 CPU, level up to 120 | `capture_time_error` in 57 of 1.3 million frames: finding 7. |
+| Deterministic simulation, 100,000 seeds | Passed, with 784,463 faults and 23.9 million acknowledged frames. |
+
+The three `replay_incomplete` failures are the checker's, as in seed 236. One node had returned with an old or empty
+disk, and another was down or paused before repair could copy from it: already in seed 326, and within 1 s of the first
+node's start in seeds 327 and 338. Each replay reported the range as `unavailable`, and every frame had two copies at
+the end. To be exact, the checker needs the `disk` of each fault and the end of its repair in the history.
+
+Under single faults, cameras on ample links had 1 or 2 reported gaps in 4 of the 36 runs, and a picture age of 1.6 to
+2.0 s in 7. The three overloaded runs had 8, 16 and 133 such gaps, and peaks of 1.6, 1.8 and 5.5 s. No such picture was
+marked live. These were not traced.
 
 ## Small runs
 
@@ -116,3 +149,8 @@ do not promise. That limit was left as it is.
 6. **A slow first heartbeat could shift cluster time.** A node counted a peer's wall clock after one round trip of any
    length, with an error of up to that length. This was found by reading the code after finding 2, and was not seen in
    a run. A peer now counts only once its offset is known to 200 ms. Test: `TestPeerClockIsPreciseOnlyAfterAFastRoundTrip`.
+7. **Four slow handshakes in a row gave wrong capture times** (seed 339 at 27cdc6c). Three restarted cameras waited 14
+   to 18 s for a session on overloaded nodes. The first frames that they sent were recorded 1.4 to 5.9 s late. The fix
+   for finding 2 discards three late Welcomes, but accepts the fourth and takes the middle of its round trip. A later
+   measurement corrects only the frames not yet sent. A unit test that delays every Hello by 4 s reproduces it: 37
+   frames are 2 s late. Their uncertainty covers that error, but they are not flagged as estimated.
