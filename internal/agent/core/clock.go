@@ -115,7 +115,9 @@ func (c *clock) applyMeasurement(now media.Instant) {
 	}
 	c.isSettled = c.measuredUncertainty <= settledUncertainty
 	offset := c.measuredOrigin.Sub(c.estimatedOrigin)
-	c.spool.CorrectTime(spool.TimeCorrection{Offset: offset, Uncertainty: c.getUncertainty(c.startedAt), Measured: true})
+	c.spool.CorrectTime(spool.TimeCorrection{
+		Offset: offset, Uncertainty: c.getUncertainty(c.startedAt), Measured: c.measuredUncertainty <= nominalUncertainty,
+	})
 	if c.spool.Metadata().ClusterTime != 0 {
 		// Earlier runs used a measured offset, which this run's error says nothing about.
 		offset = 0

@@ -25,9 +25,12 @@ const (
 	// twice, but cannot lose one or reuse a sequence.
 	stateSaveTimeout = 150 * time.Millisecond
 
-	// maxLateWelcomes is how many first Welcomes a run discards for their round trip. After that the
-	// link itself is taken to be that slow.
-	maxLateWelcomes = 3
+	// A run discards up to maxLateWelcomes first Welcomes that are too late to settle its clock. It discards
+	// those that would leave more than nominalUncertainty until their round trips, each counted up to
+	// maxCountedRoundTrip, total slowLinkTimeout. After that the link itself is taken to be that slow.
+	maxLateWelcomes     = 3
+	maxCountedRoundTrip = 5 * time.Second
+	slowLinkTimeout     = time.Minute
 )
 
 // RefusalError is the cluster's reason for granting no session.
@@ -58,6 +61,7 @@ type handshake struct {
 	refusalDelay time.Duration
 
 	lateWelcomeCount int
+	lateWelcomeTime  time.Duration
 }
 
 type grant struct {
@@ -75,6 +79,11 @@ func (h *handshake) getDeadline() media.Instant {
 	default:
 		return h.startAt
 	}
+}
+
+func (h *handshake) isTooLateForClock(roundTrip time.Duration) bool {
+	return roundTrip > 2*settledUncertainty && h.lateWelcomeCount < maxLateWelcomes ||
+		roundTrip > 2*nominalUncertainty && h.lateWelcomeTime < slowLinkTimeout
 }
 
 // requestHandshake schedules a handshake unless one is under way. A session goes on until it ends.
@@ -178,10 +187,11 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 		c.sender.RebindPath(wire.PathID(path))
 		h.startAt = now.Add(minHelloInterval)
 		return
-	case !c.clock.isMeasured && now.Sub(h.firstHelloAt) > 2*settledUncertainty && h.lateWelcomeCount < maxLateWelcomes:
+	case !c.clock.isMeasured && h.isTooLateForClock(now.Sub(h.firstHelloAt)):
 		// The first measurement dates the whole backlog, and is wrong by up to half of its round trip,
 		// which includes any outage or wait at the owner. A new Hello is answered at once.
 		h.lateWelcomeCount++
+		h.lateWelcomeTime += min(now.Sub(h.firstHelloAt), maxCountedRoundTrip)
 		h.startAt = now
 		return
 	}
