@@ -106,6 +106,28 @@ Under single faults, cameras on ample links had 1 or 2 reported gaps in 4 of the
 2.0 s in 7. The three overloaded runs had 8, 16 and 133 such gaps, and peaks of 1.6, 1.8 and 5.5 s. No such picture was
 marked live. These were not traced.
 
+## Runs after the fix for finding 7
+
+Each ran once at 1fed97f on a 32-core machine. Those with 1,000 or more cameras ran alone, and the others up to nine at
+a time, so they check violations and not timings. Simulator lag was under 20 ms at p99 in all of them.
+
+| run | result |
+| --- | --- |
+| Seed 339, overloaded as above | Passed, with 1.3 million acknowledgements. |
+| Seeds 341-376, 86 to 122 cameras | 33 of 36 passed. `replay_incomplete` in seeds 341, 357 and 358. The simulator's checker passed all 36. |
+| The 15 shared scenarios other than `county`, at scale 1, with the simulator's checker | All passed. |
+
+Seed 339 did not repeat the cause of finding 7: the 40 cameras that restarted during the overload waited at most 3.6 s
+for a session. The evidence for the fix is therefore its unit tests.
+
+The three failures are again the checker's. In each, the whole cluster had restarted, and one node had returned with an
+empty or old disk. Every missing frame was acknowledged before that disk was lost, was reported as `unavailable`, and
+had at least two copies at the end. In seeds 341 and 357, another node had not finished starting. In seed 358, a node
+with 62 MB under-replicated was killed 3.9 s after it had started, before repair had finished.
+
+Under single faults, cameras on ample links had 1, 2, 8 and 20 reported gaps in 4 of the 36 runs, and a picture age of
+1.6 to 2.6 s in 6. Seed 339 had 107 such gaps and a peak of 5.3 s. No such picture was marked live. These were not traced.
+
 ## Small runs
 
 These ran at scale 0.1 on 8 shared cores at a load average of 40 to 85. The simulator lagged by seconds in many, so
@@ -151,6 +173,23 @@ do not promise. That limit was left as it is.
    a run. A peer now counts only once its offset is known to 200 ms. Test: `TestPeerClockIsPreciseOnlyAfterAFastRoundTrip`.
 7. **Four slow handshakes in a row gave wrong capture times** (seed 339 at 27cdc6c). Three restarted cameras waited 14
    to 18 s for a session on overloaded nodes. The first frames that they sent were recorded 1.4 to 5.9 s late. The fix
-   for finding 2 discards three late Welcomes, but accepts the fourth and takes the middle of its round trip. A later
-   measurement corrects only the frames not yet sent. A unit test that delays every Hello by 4 s reproduces it: 37
-   frames are 2 s late. Their uncertainty covers that error, but they are not flagged as estimated.
+   for finding 2 discarded three late Welcomes, but accepted the fourth and took the middle of its round trip. A later
+   measurement corrects only the frames not yet sent. A unit test that delays every Hello by 4 s reproduced it: 37
+   frames were 2 s late. Their uncertainty covered that error, but they were not flagged as estimated.
+
+   Since 1fed97f, a run also discards first Welcomes that took over 2 s, until their round trips total a minute, each
+   counted up to 5 s. A time with over 1 s of uncertainty keeps its estimated flag. Tests, which both fail without the
+   fix: `TestOverloadDuringTheFirstHandshakesDoesNotShiftCaptureTimes` and `TestPermanentlySlowLinkUploadsWithEstimatedTimes`.
+
+   The cost is that a restarted camera sends nothing while it waits. In the same fixture, with a wall clock that was
+   wrong by an hour, every frame's uncertainty covered its error:
+
+   | delay of every Hello | first session after | largest error without the flag | with the flag |
+   | --- | --- | --- | --- |
+   | 1.6 s | 8 s | 0.8 s | no such frame |
+   | 2.1 s | 65 s | 0 | 1.1 s |
+   | 4 s | 69 s | 0.03 s | 2.0 s |
+   | 15 s | 211 s | 0.03 s | 7.5 s |
+
+   The errors are the same with an exact GPS time, because the slow measurement replaces it. Neither checker exempts
+   flagged frames, so a run whose handshakes stay that slow would still fail `capture_time_error`.
