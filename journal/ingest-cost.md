@@ -69,6 +69,8 @@ it rose from 190 to 250, since a saturated process batches by itself.
   (body cameras 91.2% before, 91.9% after), and gave 92.5% with two cores on a slower host. Watched feeds still suffer.
   Not tried: serving watched cameras' datagrams first within a poll and on the relay, which needs no controller.
 
+[county.md](county.md) continues this.
+
 ## More machines
 
 No run used more than one machine. What 32 cores left open is how much the simulator itself disturbs the

@@ -3,7 +3,7 @@ package ingest
 import "time"
 
 // A camera gets one or two datagrams per poll, so its state has always left the CPU cache. The datagrams
-// of an unwatched camera therefore wait, and are handled together. See journal/ingest-cost.md.
+// of an unwatched camera therefore wait, and are handled together. See journal/county.md.
 const (
 	maxQueueDuration    = 60 * time.Millisecond
 	maxCameraQueueBytes = 32 << 10

@@ -7,7 +7,7 @@ import (
 )
 
 // A write costs about the same for one frame as for several. The least time between a connection's
-// writes is zero up to unpacedFeedCount feeds on the node, and then grows. See journal/ingest-cost.md.
+// writes is zero up to unpacedFeedCount feeds on the node, and then grows. See journal/county.md.
 const (
 	unpacedFeedCount     = 100
 	writeIntervalPerFeed = 400 * time.Microsecond
