@@ -61,3 +61,12 @@ now subtracted, and 2% of cameras may always backfill.
 ## Not tried
 
 A mesh lane for watched cameras only; reading the mesh from the poll; relaying datagrams without TLS.
+
+## Against the baseline
+
+`quarter-county` cut to 12 s, alternating on 32 cores, in cameras per core:
+
+| cameras | host | `baseline` | now |
+| --- | --- | --- | --- |
+| 500 | quiet | 243, 269, 272 | 281, 289, 275 |
+| 1,000 | busy | two runs stopped after 50 s, 228 | 214, 282, 302 |
