@@ -7,22 +7,12 @@ import (
 	"time"
 )
 
-// Track says what a frame's payload is. All tracks of a camera share one sequence space.
-type Track uint8
-
-const (
-	// TrackVideo is one H.264 access unit, in decoding order, as NAL units with 4-byte big-endian
-	// lengths. Every keyframe carries its SPS and PPS.
-	TrackVideo Track = iota
-	// TrackPosition is one encoded Position. It is never a keyframe.
-	TrackPosition
-)
-
 // Flags are a frame's boolean properties.
 type Flags uint8
 
 const (
-	// FlagKeyframe marks a video frame at which decoding can start.
+	// FlagKeyframe marks a frame at which its series can be entered: a video frame at which decoding can
+	// start, and every audio frame and event.
 	FlagKeyframe Flags = 1 << iota
 	// FlagEstimatedTime marks a CaptureTime that was not measured against cluster time.
 	FlagEstimatedTime
@@ -63,7 +53,7 @@ type Frame struct {
 // Delivery is a complete frame as the owner received it.
 type Delivery struct {
 	Frame
-	// Live frames arrive in rising sequence order, and the first video frame after a sequence jump
+	// The live frames of a series arrive in rising sequence order, and the first video frame after a jump
 	// is a keyframe. All other frames are backfill: they are stored and never sent to live viewers.
 	Live bool
 	// EarliestCapture is a lower bound, on this process's clock, on when a live frame was captured.

@@ -14,28 +14,44 @@ type RunID uint64
 // SpoolID is drawn at random when a spool is created.
 type SpoolID uint64
 
-// Incarnation is the high half of a Sequence: the epoch that issued it (24 bits) and an index
-// within that epoch (8 bits). One process owns an epoch, so it issues unique, rising incarnations
-// without a write to the control state. Zero means that none has been issued.
+// Incarnation is the high half of a Sequence. One process owns an epoch, so it issues unique, rising
+// incarnations without a write to the control state. It issues them in SeriesMain, and an agent run
+// derives those of its other series with WithSeries. Zero means that none has been issued.
+//
+//	| series (2 bits) | epoch that issued it (22) | index in that epoch (8) |
 type Incarnation uint32
 
 // Limits of the two parts of an Incarnation.
 const (
-	MaxEpoch            Epoch = 1<<24 - 1
+	MaxEpoch            Epoch = 1<<22 - 1
 	MaxIncarnationIndex       = 1<<8 - 1
 )
 
-// NewIncarnation returns the incarnation with the given index in epoch.
+const seriesShift = 30
+
+// NewIncarnation returns the incarnation of SeriesMain with the given index in epoch.
 func NewIncarnation(epoch Epoch, index uint8) Incarnation {
 	return Incarnation(epoch)<<8 | Incarnation(index)
 }
 
 // Epoch returns the epoch that issued i.
-func (i Incarnation) Epoch() Epoch { return Epoch(i >> 8) }
+func (i Incarnation) Epoch() Epoch { return Epoch(i>>8) & MaxEpoch }
+
+// Series returns the series that i numbers.
+func (i Incarnation) Series() Series { return Series(i >> seriesShift) }
+
+// WithSeries returns the incarnation that numbers series in the same agent run as i, or zero if i is zero.
+func (i Incarnation) WithSeries(series Series) Incarnation {
+	if i == 0 {
+		return 0
+	}
+	return Incarnation(series)<<seriesShift | i&(1<<seriesShift-1)
+}
 
 // Sequence names one frame of one camera for ever: an Incarnation in the high 32 bits and a counter
-// in the low 32. Counters start at 0 and are consecutive. Zero means no frame. Values exceed 2^53,
-// so JSON carries them as decimal strings.
+// in the low 32. The counters of each series start at 0 and are consecutive. Each series has its own part
+// of the number space, so acks, the store and repair treat all alike; only sequences of one series are ordered.
+// Zero means no frame. Values exceed 2^53, so JSON carries them as decimal strings.
 type Sequence uint64
 
 // NewSequence returns the sequence with the given counter in incarnation.
@@ -45,6 +61,9 @@ func NewSequence(incarnation Incarnation, counter uint32) Sequence {
 
 // Incarnation returns the high half of s.
 func (s Sequence) Incarnation() Incarnation { return Incarnation(s >> 32) }
+
+// Series returns the series to which s belongs.
+func (s Sequence) Series() Series { return s.Incarnation().Series() }
 
 // Counter returns the low half of s.
 func (s Sequence) Counter() uint32 { return uint32(s) }
