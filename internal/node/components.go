@@ -4,23 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 
-	"example.com/fieldcam/internal/api"
-	"example.com/fieldcam/internal/api/live"
-	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fanout"
-	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
-	"example.com/fieldcam/internal/recording"
-	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
-	"example.com/fieldcam/web"
 )
 
 func (n *node) listenTCP(setting, address string) (net.Listener, error) {
@@ -65,20 +56,6 @@ func (n *node) applyAddresses(nodes []control.NodeInfo) {
 	n.ingestAddresses.Store(&ingestAddresses)
 }
 
-func (n *node) buildStore() (err error) {
-	n.store, err = store.Open(store.Config{
-		Directories: n.settings.Storage.DataDirectories, ClusterID: fmt.Sprintf("%x", n.getClusterKey().Public()),
-		OnCommit:       func(commits []store.Commit, err error) { n.ownership.HandleCommit(commits, err) },
-		CommitInterval: n.settings.Storage.CommitInterval, BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
-	})
-	if err != nil {
-		return err
-	}
-	n.addCloser(n.store.Close)
-	n.addComponent("store", n.store.Run)
-	return nil
-}
-
 func (n *node) buildFanout() (err error) {
 	if n.hub, err = fanout.New(fanout.Config{Mesh: n.mesh, CacheBytes: n.budget.fanout, Logger: n.logger, Registerer: n.registry}); err != nil {
 		return err
@@ -117,63 +94,5 @@ func (n *node) buildOwnership() (err error) {
 	}
 	n.addComponent("ownership", n.ownership.Run)
 	n.addComponent("ingest", func(ctx context.Context) error { return n.ingest.Run(ctx, n.ownership) })
-	return nil
-}
-
-func (n *node) buildRecording() (err error) {
-	n.fleet = fleet.New(fleet.Config{
-		Store: n.cluster.Store(), ClusterKey: n.getClusterKey().Public(), IngestAddresses: n.getIngestAddresses,
-		NewRecordOp: ownership.NewRecordOp, Logger: n.logger,
-	})
-	n.addCleanup(n.fleet.Close)
-	n.recording, err = recording.New(recording.Config{
-		Store: n.store, Mesh: n.mesh, Control: n.cluster.Store(), ExportKey: n.cluster.Secrets().ExportKey,
-		GetGroup: n.getGroup, GetBacklog: n.getBacklog, RepairDelay: n.settings.Storage.RepairDelay,
-		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
-		MaxExports:           max(1, n.budget.exports/exportBytes), Logger: n.logger, Registerer: n.registry,
-	})
-	if err != nil {
-		return err
-	}
-	n.addComponent("recording", n.recording.Run)
-	return nil
-}
-
-func (n *node) getGroup(id media.CameraID) (group string, found bool) {
-	if camera := n.fleet.GetCamera(id); camera != nil {
-		return camera.Group, true
-	}
-	return "", false
-}
-
-func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {
-	status, _ := n.directory.Status(ctx, camera)
-	return recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending}
-}
-
-func (n *node) buildAPI() error {
-	listener, err := n.listenTCP("api.listen", n.settings.API.Listen)
-	if err != nil {
-		return err
-	}
-	auditLog, err := audit.Open(audit.Config{Directory: filepath.Join(n.settings.StateDirectory, "audit"), Mesh: n.mesh, Logger: n.logger, Registerer: n.registry})
-	if err != nil {
-		return err
-	}
-	server, err := api.New(api.Config{
-		Settings: n.settings, Version: n.version, Listener: listener, DefaultCertificate: n.cluster.GetHTTPSCertificate,
-		SigningKey: n.cluster.Secrets().SignInKey, Store: n.cluster.Store(), Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum,
-		Health: n.getHealth, Mesh: n.mesh, Fleet: n.fleet, Audit: auditLog, Ownership: n.ownership, Recording: n.recording,
-		Directory: n.directory, Console: web.Files, Logger: n.logger, Registry: n.registry,
-		Live: live.NewHandler(live.Config{
-			Hub: n.hub, Addresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
-			MaxConnections: int(n.budget.viewers / live.ConnectionBytes), Logger: n.logger, Registerer: n.registry,
-		}),
-	})
-	if err != nil {
-		return err
-	}
-	n.addComponent("audit log", auditLog.Run)
-	n.addComponent("API", server.Run)
 	return nil
 }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"path/filepath"
+
+	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/web"
+)
+
+func (n *node) buildAPI() error {
+	listener, err := n.listenTCP("api.listen", n.settings.API.Listen)
+	if err != nil {
+		return err
+	}
+	auditLog, err := audit.Open(audit.Config{Directory: filepath.Join(n.settings.StateDirectory, "audit"), Mesh: n.mesh, Logger: n.logger, Registerer: n.registry})
+	if err != nil {
+		return err
+	}
+	server, err := api.New(api.Config{
+		Settings: n.settings, Version: n.version, Listener: listener, DefaultCertificate: n.cluster.GetHTTPSCertificate,
+		SigningKey: n.cluster.Secrets().SignInKey, Store: n.cluster.Store(), Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum,
+		Health: n.getHealth, Mesh: n.mesh, Fleet: n.fleet, Audit: auditLog, Ownership: n.ownership, Recording: n.recording,
+		Directory: n.directory, Console: web.Files, Logger: n.logger, Registry: n.registry,
+		Live: live.NewHandler(live.Config{
+			Hub: n.hub, Addresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+			MaxConnections: int(n.budget.viewers / live.ConnectionBytes), Logger: n.logger, Registerer: n.registry,
+		}),
+	})
+	if err != nil {
+		return err
+	}
+	n.addComponent("audit log", auditLog.Run)
+	n.addComponent("API", server.Run)
+	return nil
+}

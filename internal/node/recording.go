@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/store"
+)
+
+func (n *node) buildStore() (err error) {
+	n.store, err = store.Open(store.Config{
+		Directories: n.settings.Storage.DataDirectories, ClusterID: fmt.Sprintf("%x", n.getClusterKey().Public()),
+		OnCommit:       func(commits []store.Commit, err error) { n.ownership.HandleCommit(commits, err) },
+		CommitInterval: n.settings.Storage.CommitInterval, BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addCloser(n.store.Close)
+	n.addComponent("store", n.store.Run)
+	return nil
+}
+
+func (n *node) buildRecording() (err error) {
+	n.fleet = fleet.New(fleet.Config{
+		Store: n.cluster.Store(), ClusterKey: n.getClusterKey().Public(), IngestAddresses: n.getIngestAddresses,
+		NewRecordOp: ownership.NewRecordOp, Logger: n.logger,
+	})
+	n.addCleanup(n.fleet.Close)
+	n.recording, err = recording.New(recording.Config{
+		Store: n.store, Mesh: n.mesh, Control: n.cluster.Store(), ExportKey: n.cluster.Secrets().ExportKey,
+		GetGroup: n.getGroup, GetBacklog: n.getBacklog, RepairDelay: n.settings.Storage.RepairDelay,
+		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
+		MaxExports:           max(1, n.budget.exports/exportBytes), Logger: n.logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	n.addComponent("recording", n.recording.Run)
+	return nil
+}
+
+func (n *node) getGroup(id media.CameraID) (group string, found bool) {
+	if camera := n.fleet.GetCamera(id); camera != nil {
+		return camera.Group, true
+	}
+	return "", false
+}
+
+func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {
+	status, _ := n.directory.Status(ctx, camera)
+	return recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending}
+}
