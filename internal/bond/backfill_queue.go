@@ -99,7 +99,7 @@ func (q *backfillQueue) removeFrames(shouldRemove func(*outgoingFrame) bool) {
 func (q *backfillQueue) applyOutcome(entry outcome) {
 	q.removeFrames(func(frame *outgoingFrame) bool { return entry.sequences.Contains(frame.Sequence) })
 	q.awaited.Remove(entry.sequences)
-	if !entry.isDropped {
+	if entry.kind != outcomeDropped {
 		q.unacknowledged.Remove(entry.sequences)
 		q.backlog.Remove(entry.sequences)
 		return

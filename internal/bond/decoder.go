@@ -11,6 +11,7 @@ import (
 // zeros and has failed set.
 type decoder struct {
 	data   []byte
+	format Format
 	failed bool
 }
 

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	watchedFlag = 0x01
 	// timeUnit is the resolution of the times in an ack.
 	timeUnit     = 250 * time.Microsecond
 	maxTimeUnits = int64(maxSessionTime / timeUnit)
@@ -28,6 +27,8 @@ const (
 //
 //	| flags (8) | time | live credit | backfill credit | first outcome index (16) | outcome count (8) |
 type ackHeader struct {
+	// demand is the low bits of the flags. isWatched is derived from it.
+	demand    media.Demand
 	isWatched bool
 	// sentAt is in session time, which starts when the receiver is created.
 	sentAt time.Duration
@@ -38,10 +39,7 @@ type ackHeader struct {
 }
 
 func (h *ackHeader) append(buffer []byte) []byte {
-	var flags byte
-	if h.isWatched {
-		flags = watchedFlag
-	}
+	flags := byte(h.demand & media.AllDemands)
 	buffer = binary.AppendUvarint(append(buffer, flags), uint64(h.sentAt/timeUnit))
 	buffer = binary.AppendUvarint(buffer, uint64(h.liveCredit/creditUnit))
 	buffer = binary.AppendUvarint(buffer, uint64(h.backfillCredit/creditUnit))
@@ -49,8 +47,10 @@ func (h *ackHeader) append(buffer []byte) []byte {
 }
 
 func (d *decoder) readAckHeader() ackHeader {
+	demand := media.Demand(d.readUint8()) & media.AllDemands
 	return ackHeader{
-		isWatched:         d.readUint8()&watchedFlag != 0,
+		demand:            demand,
+		isWatched:         demand.Has(media.DemandWatched),
 		sentAt:            time.Duration(d.readUvarint(uint64(maxTimeUnits))) * timeUnit,
 		liveCredit:        int(d.readUvarint(maxCredit/creditUnit)) * creditUnit,
 		backfillCredit:    int(d.readUvarint(maxCredit/creditUnit)) * creditUnit,
@@ -59,26 +59,50 @@ func (d *decoder) readAckHeader() ackHeader {
 	}
 }
 
-// outcome says that a range of frames is durable, or that it was dropped and needs a resend.
+// outcomeKind is outcomeDurable, outcomeDropped, or outcomeDropped plus a media.FrameRefusal.
+type outcomeKind uint8
+
+const (
+	outcomeDurable outcomeKind = iota
+	// outcomeDropped asks for a resend.
+	outcomeDropped
+	outcomeKindCount = outcomeDropped + outcomeKind(media.MaxFrameRefusal) + 1
+)
+
+func newRefusedKind(reason media.FrameRefusal) outcomeKind {
+	return outcomeDropped + outcomeKind(reason)
+}
+
+// refusal returns zero unless k is a refusal.
+func (k outcomeKind) refusal() media.FrameRefusal {
+	return media.FrameRefusal(max(k, outcomeDropped) - outcomeDropped)
+}
+
+// countOutcomeKinds returns how many of the first kinds f can encode.
+func (f Format) countOutcomeKinds() uint64 {
+	if f == FormatInitial {
+		return uint64(outcomeDropped) + 1
+	}
+	return uint64(outcomeKindCount)
+}
+
+// outcome says what became of a range of frames.
 //
-//	| incarnation | counter | length*2 + dropped |
+//	| incarnation | counter | length * number of kinds + kind |
 type outcome struct {
 	sequences media.SequenceRange
+	kind      outcomeKind
 	isDropped bool
 }
 
-func (o outcome) append(buffer []byte) []byte {
-	value := o.sequences.Len() << 1
-	if o.isDropped {
-		value |= 1
-	}
-	return binary.AppendUvarint(appendSequence(buffer, o.sequences.Start), value)
+func (o outcome) append(buffer []byte, format Format) []byte {
+	return binary.AppendUvarint(appendSequence(buffer, o.sequences.Start), o.sequences.Len()*format.countOutcomeKinds()+uint64(o.kind))
 }
 
 func (d *decoder) readOutcome() outcome {
 	start := d.readSequence()
-	value := d.readUvarint(math.MaxUint64)
-	return outcome{media.SequenceRange{Start: start, End: start + media.Sequence(value>>1)}, value&1 != 0}
+	value, kindCount := d.readUvarint(math.MaxUint64), d.format.countOutcomeKinds()
+	return outcome{media.SequenceRange{Start: start, End: start + media.Sequence(value/kindCount)}, outcomeKind(value % kindCount), value%kindCount != 0}
 }
 
 // arrivalStatus says what became of one packet.

@@ -35,6 +35,19 @@ func (f *incomingFrame) isComplete() bool {
 	return f.received.contains(byteRange{0, int32(len(f.encoded))})
 }
 
+// liveCursor is the state of live delivery in one series.
+type liveCursor struct {
+	// next is the lowest sequence that can still be delivered live.
+	next          media.Sequence
+	needsKeyframe bool
+}
+
+func (c *liveCursor) jumpTo(sequence media.Sequence) {
+	if sequence > c.next {
+		c.next, c.needsKeyframe = sequence, true
+	}
+}
+
 // reassembler turns fragments into deliveries within a memory budget.
 type reassembler struct {
 	config       ReceiverConfig
@@ -44,29 +57,31 @@ type reassembler struct {
 	frames        []*incomingFrame
 	spareFrames   []*incomingFrame
 	reservedBytes int
-	// nextLive is the lowest sequence that can still be delivered live.
-	nextLive      media.Sequence
-	needsKeyframe bool
+	cursors       [media.SeriesCount]liveCursor
 	// delivered has the deliveries of the current and the previous expiry period.
 	delivered                                 [2]media.SequenceSet
 	isWatched, isLivePaused, isBackfillPaused bool
 }
 
 func newReassembler(now media.Instant, config ReceiverConfig, outcomes *outcomeLog) reassembler {
-	return reassembler{
-		config:        config,
-		sessionStart:  now,
-		outcomes:      outcomes,
-		nextLive:      config.LastLive + 1,
-		needsKeyframe: config.LastLive == 0,
+	r := reassembler{config: config, sessionStart: now, outcomes: outcomes}
+	for series, lastLive := range config.ResumeAfter {
+		r.cursors[series].next = max(lastLive, media.Series(series).Sequences().Start) + 1
+		r.cursors[series].needsKeyframe = lastLive == 0
 	}
+	return r
+}
+
+func (r *reassembler) findCursor(sequence media.Sequence) *liveCursor {
+	return &r.cursors[sequence.Series()]
 }
 
 // addFragment stores a fragment and delivers the frames that it completes or releases. isStored is
 // false if the sender has to send the fragment again.
 func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, data []byte) (isStored bool, err error) {
-	if fragment.liveFloor > r.nextLive {
-		if err := r.skipTo(fragment.liveFloor); err != nil {
+	cursor := r.findCursor(fragment.sequence)
+	if fragment.liveFloor > cursor.next {
+		if err := r.skipTo(cursor, fragment.liveFloor); err != nil {
 			return false, err
 		}
 	}
@@ -100,8 +115,8 @@ func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, d
 	switch {
 	case !frame.isComplete():
 		return true, nil
-	case frame.isLive && frame.sequence >= r.nextLive:
-		return true, r.releaseLiveFrames(index)
+	case frame.isLive && frame.sequence >= cursor.next:
+		return true, r.releaseLiveFrames(cursor, index)
 	}
 	return true, r.deliverFrame(index, false)
 }
@@ -114,35 +129,29 @@ func (r *reassembler) findFrame(sequence media.Sequence) (index int, isFound boo
 
 // skipTo stops waiting for the frames before liveFloor, which the sender has moved to backfill. The
 // floor may already be past the keyframe to which the sender skipped, so complete frames stay live.
-func (r *reassembler) skipTo(liveFloor media.Sequence) error {
-	index, _ := r.findFrame(r.nextLive)
+func (r *reassembler) skipTo(cursor *liveCursor, liveFloor media.Sequence) error {
+	index, _ := r.findFrame(cursor.next)
 	for index < len(r.frames) && r.frames[index].sequence < liveFloor {
 		if !r.frames[index].isComplete() {
 			index++
 			continue
 		}
-		r.jumpTo(r.frames[index].sequence)
-		if err := r.releaseLiveFrames(index); err != nil {
+		cursor.jumpTo(r.frames[index].sequence)
+		if err := r.releaseLiveFrames(cursor, index); err != nil {
 			return err
 		}
 	}
-	r.jumpTo(liveFloor)
-	return r.releaseLiveFrames(index)
-}
-
-func (r *reassembler) jumpTo(sequence media.Sequence) {
-	if sequence > r.nextLive {
-		r.nextLive, r.needsKeyframe = sequence, true
-	}
+	cursor.jumpTo(liveFloor)
+	return r.releaseLiveFrames(cursor, index)
 }
 
 // releaseLiveFrames delivers the complete frames from index on that continue the live order.
-func (r *reassembler) releaseLiveFrames(index int) error {
-	for index < len(r.frames) && r.frames[index].sequence == r.nextLive && r.frames[index].isComplete() {
+func (r *reassembler) releaseLiveFrames(cursor *liveCursor, index int) error {
+	for index < len(r.frames) && r.frames[index].sequence == cursor.next && r.frames[index].isComplete() {
 		if err := r.deliverFrame(index, true); err != nil {
 			return err
 		}
-		r.nextLive++
+		cursor.next++
 	}
 	return nil
 }
@@ -160,9 +169,9 @@ func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
 	}
 	frame.Camera = r.config.Camera
 	delivery := media.Delivery{Frame: frame}
-	// After a gap even positions wait for a keyframe, so any live frame is a safe LastLive.
-	if isInLiveOrder && (!r.needsKeyframe || frame.IsKeyframe()) {
-		r.needsKeyframe = false
+	// After a gap even positions wait for a keyframe, so any live frame is safe to resume after.
+	if cursor := r.findCursor(frame.Sequence); isInLiveOrder && (!cursor.needsKeyframe || frame.IsKeyframe()) {
+		cursor.needsKeyframe = false
 		delivery.Live, delivery.EarliestCapture = true, incoming.earliestCapture
 	}
 	r.delivered[0].AddSequence(frame.Sequence)

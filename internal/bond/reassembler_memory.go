@@ -32,7 +32,7 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 // dropSkippedFrames makes room for a live frame at the camera's limit. It drops frames that are no
 // longer live from among the first maxCount, and returns their number.
 func (r *reassembler) dropSkippedFrames(maxCount int) (count int) {
-	for ; count < maxCount && r.isAtCameraLimit() && r.frames[0].sequence < r.nextLive; count++ {
+	for ; count < maxCount && r.isAtCameraLimit() && r.frames[0].sequence < r.findCursor(r.frames[0].sequence).next; count++ {
 		r.dropFrame(0)
 	}
 	return count
@@ -40,7 +40,7 @@ func (r *reassembler) dropSkippedFrames(maxCount int) (count int) {
 
 // reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
 func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
-	isNext := fragment.isLive && fragment.sequence == r.nextLive
+	isNext := fragment.isLive && fragment.sequence == r.findCursor(fragment.sequence).next
 	share := shareUnwatched
 	if r.isWatched && isNext {
 		share = shareWatchedNextLive
@@ -82,7 +82,7 @@ func (r *reassembler) removeFrame(index int) {
 
 // dropFrame removes a frame whose fragments were acknowledged, and asks the sender for all of it.
 func (r *reassembler) dropFrame(index int) {
-	r.outcomes.dropped.AddSequence(r.frames[index].sequence)
+	r.outcomes.add(outcome{sequences: r.frames[index].sequence.ToRange(), kind: outcomeDropped})
 	r.removeFrame(index)
 }
 

@@ -14,7 +14,10 @@ type ReceiverConfig struct {
 	// Camera replaces the camera that each frame names, which the agent could forge.
 	Camera media.CameraID
 	Budget *Budget
-	// LastLive is the newest frame that an earlier session delivered live, or zero.
+	Format Format
+	// ResumeAfter is the newest frame of each series that an earlier session delivered live.
+	ResumeAfter media.SeriesSequences
+	// LastLive is ResumeAfter for callers that have only the main series.
 	LastLive media.Sequence
 	// Deliver gets each complete frame and owns its payload. A frame that the sender resends for
 	// lack of a durable ack is delivered again, as backfill.
@@ -30,6 +33,7 @@ type Receiver struct {
 	frames   reassembler
 	outcomes outcomeLog
 	parity   parityDecoder
+	demand   media.Demand
 	paths    [wire.MaxPaths]*arrivalLog
 
 	nextExpiry  media.Instant
@@ -48,6 +52,8 @@ type Receiver struct {
 func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
 	r := &Receiver{start: now, ackDeadline: media.Never, ackTime: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
 	r.parity.budget = config.Budget
+	r.outcomes.format = config.Format
+	config.ResumeAfter.Advance(config.LastLive)
 	r.frames = newReassembler(now, config, &r.outcomes)
 	return r
 }
@@ -159,7 +165,7 @@ func (r *Receiver) Deadline() media.Instant {
 
 // MarkDurable tells the sender, reliably, that sequences are stored on two nodes.
 func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange) {
-	r.outcomes.durable.Add(sequences)
+	r.outcomes.add(outcome{sequences: sequences, kind: outcomeDurable})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
@@ -167,12 +173,30 @@ func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange)
 // them as backfill.
 func (r *Receiver) MarkDropped(now media.Instant, sequences media.SequenceRange) {
 	r.frames.forgetDelivered(sequences)
-	r.outcomes.dropped.Add(sequences)
+	r.outcomes.add(outcome{sequences: sequences, kind: outcomeDropped})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
-// SetWatched says whether the camera has a viewer, which gives it memory first and faster acks.
-func (r *Receiver) SetWatched(isWatched bool) { r.frames.isWatched = isWatched }
+// MarkRefused tells the sender, reliably, that sequences were delivered and will never be stored.
+// reason must not be zero. FormatInitial has no such outcome: its sender goes on with the other
+// frames, and resends these after durableTimeout.
+func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange, reason media.FrameRefusal) {
+	r.outcomes.add(outcome{sequences: sequences, kind: newRefusedKind(reason)})
+	r.scheduleAck(now.Add(outcomeDelay))
+}
+
+// SetDemand passes the viewers' demand on to the sender. A watched camera also gets memory first and faster acks.
+func (r *Receiver) SetDemand(demand media.Demand) {
+	r.demand, r.frames.isWatched = demand, demand.Has(media.DemandWatched)
+}
+
+// SetWatched is SetDemand for viewers of the main series.
+func (r *Receiver) SetWatched(isWatched bool) {
+	r.SetDemand(0)
+	if isWatched {
+		r.SetDemand(media.DemandWatched | media.DemandMainOnly)
+	}
+}
 
 // SetBackfillPaused withdraws or restores the sender's credit for backfill.
 func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused = isPaused }

@@ -78,7 +78,7 @@ func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
 	r.ackDeadline, r.lastAckAt, r.activePaths = media.Never, now, 0
 	outcomes := r.outcomes.fillWindow()
 	header := ackHeader{
-		isWatched:         r.frames.isWatched,
+		demand:            r.demand,
 		sentAt:            r.toSessionTime(now),
 		firstOutcomeIndex: r.outcomes.firstIndex,
 		outcomeCount:      len(outcomes),
@@ -86,7 +86,7 @@ func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
 	header.liveCredit, header.backfillCredit = r.frames.computeCredits()
 	buffer = header.append(buffer)
 	for _, entry := range outcomes {
-		buffer = entry.append(buffer)
+		buffer = entry.append(buffer, r.outcomes.format)
 	}
 
 	blockCount := 0

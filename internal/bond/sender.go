@@ -2,10 +2,8 @@ package bond
 
 import (
 	"errors"
-	"slices"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
 )
 
 // ErrFramePending is returned by SenderConfig.ReadFrame while the frame is being read.
@@ -19,6 +17,9 @@ type SenderConfig struct {
 	ReadFrame func(media.Sequence) (media.Frame, error)
 	// OnDurable reports frames that are stored on two nodes. Ranges may repeat.
 	OnDurable func(media.SequenceRange)
+	// OnRefused reports frames that the owner will never store. The sender does not send them again
+	// unless a later Session lists them as unacknowledged.
+	OnRefused func(media.SequenceRange, media.FrameRefusal)
 	// OnFirstSend is called before a frame's first packet is returned, and again for each resend.
 	OnFirstSend func(media.Sequence)
 	// OnKeyframeRequest asks the encoder for a keyframe.
@@ -33,17 +34,16 @@ type SenderConfig struct {
 // After any other call, and at Deadline, call NextPacket until it returns false.
 type Sender struct {
 	messageSlots
-	config SenderConfig
-	tuning Tuning
-	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
-	paths     []*path
-	pathsByID [wire.MaxPaths]*path
-	live      liveQueue
-	backfill  backfillQueue
-	bitrate   bitrateController
-	parity    parityEncoder
+	pathSet
+	config   SenderConfig
+	tuning   Tuning
+	live     liveQueue
+	backfill backfillQueue
+	bitrate  bitrateController
+	parity   parityEncoder
 
 	hasSession   bool
+	format       Format
 	clock        sessionClock
 	catchUpUntil media.Instant
 	// feedback is the header of the newest ack.
@@ -61,29 +61,6 @@ func NewSender(config SenderConfig) *Sender {
 	}
 	s.backfill.readFrame = config.ReadFrame
 	return s
-}
-
-// AddPath starts using a modem. id must be less than wire.MaxPaths.
-func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
-	previous := s.pathsByID[id]
-	if slices.Contains(s.paths, previous) {
-		return
-	}
-	added := newPath(now, id, &s.tuning)
-	if previous != nil {
-		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
-		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
-		added.port = previous.port
-	}
-	s.pathsByID[id], s.paths = added, append(s.paths, added)
-}
-
-// RemovePath stops using a modem, and sends what it had in flight on the others.
-func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
-	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
-		s.paths[index].reinjectPackets()
-		s.paths = slices.Delete(s.paths, index, index+1)
-	}
 }
 
 // Submit queues a newly captured frame. Call it for every frame in order, with or without a

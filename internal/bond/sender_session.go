@@ -19,7 +19,10 @@ const (
 
 // Session is the result of a handshake.
 type Session struct {
-	// LastLive is the newest live frame that the cluster has, or zero.
+	Format Format
+	// ResumeAfter is the newest live frame of each series that the cluster has.
+	ResumeAfter media.SeriesSequences
+	// LastLive is ResumeAfter for callers that have only the main series.
 	LastLive media.Sequence
 	// Held are frames that the owner has and will acknowledge without a resend.
 	Held media.SequenceSet
@@ -35,7 +38,9 @@ type Session struct {
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
 	s.hasSession, s.catchUpUntil = true, distantPast
-	if session.LastLive != 0 {
+	session.ResumeAfter.Advance(session.LastLive)
+	s.format = session.Format
+	if session.ResumeAfter != (media.SeriesSequences{}) {
 		s.catchUpUntil = now.Add(maxCatchUpDuration)
 	}
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
@@ -47,7 +52,7 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 			p.startSession(now)
 		}
 	}
-	s.live.resumeAfter(session.LastLive, session.Stamp)
+	s.live.resumeAfter(session.ResumeAfter[media.SeriesMain], session.Stamp)
 	s.backfill.startSession(now, &session, s.live.frames.items())
 	s.applyDeadlinePolicy(now)
 	s.deadline = now

@@ -1,0 +1,65 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// ackPathTolerance is how much slower than the fastest path an ack path may be.
+const ackPathTolerance = 40 * time.Millisecond
+
+// maxAckDelay returns the longest ack delay that the sender currently requests.
+func (s *Sender) maxAckDelay() time.Duration {
+	if s.feedback.isWatched {
+		return s.tuning.AckDelay
+	}
+	return s.tuning.UnwatchedAckDelay
+}
+
+func (s *Sender) buildHeader(p *path) uplinkHeader {
+	header := uplinkHeader{outcomeCount: s.appliedOutcomeCount}
+	if !p.isStalled {
+		header.ackDelay = s.maxAckDelay()
+	}
+	if fastest := s.findFastestPath(); fastest != nil {
+		delayLimit := fastest.delay + fastest.jitter + fastest.lossPenalty + ackPathTolerance
+		for _, candidate := range s.paths {
+			if !candidate.isStalled && candidate.delay+candidate.jitter+candidate.lossPenalty <= delayLimit {
+				header.ackPaths |= 1 << candidate.id
+			}
+		}
+	}
+	return header
+}
+
+func (p *path) finishPacket(now media.Instant, record *sentPacket, payload []byte) wire.Packet {
+	packet := wire.Packet{Path: p.id, Number: p.nextNumber(), Payload: payload}
+	record.size = int32(len(payload) + linkOverhead)
+	p.recordPacket(now, record)
+	return packet
+}
+
+func (s *Sender) buildProbe(now media.Instant, p *path, buffer []byte) wire.Packet {
+	p.lastProbeAt = now
+	p.rotatePort()
+	return p.finishPacket(now, &sentPacket{isProbe: true, isStallProbe: p.isStalled}, s.buildHeader(p).append(buffer[:0]))
+}
+
+func (s *Sender) buildMessagePacket(now media.Instant, p *path, buffer []byte) wire.Packet {
+	header := s.buildHeader(p)
+	header.hasMessage = true
+	return p.finishPacket(now, &sentPacket{}, s.appendOutgoing(header.append(buffer[:0])))
+}
+
+func (s *Sender) buildPaddingPacket(now media.Instant, p *path, buffer []byte, size int) wire.Packet {
+	buffer = s.buildHeader(p).append(buffer[:0])
+	return p.finishPacket(now, &sentPacket{}, append(buffer, make([]byte, size-len(buffer))...))
+}
+
+func (s *Sender) buildParityPacket(now media.Instant, p *path, buffer, shard []byte) wire.Packet {
+	header := s.buildHeader(p)
+	header.isShard = true
+	return p.finishPacket(now, &sentPacket{}, append(header.append(buffer[:0]), shard...))
+}

@@ -1,0 +1,38 @@
+package bond
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// pathSet is the part of a Sender that describes its modems.
+type pathSet struct {
+	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
+	paths     []*path
+	pathsByID [wire.MaxPaths]*path
+}
+
+// AddPath starts using a modem. id must be less than wire.MaxPaths.
+func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
+	previous := s.pathsByID[id]
+	if slices.Contains(s.paths, previous) {
+		return
+	}
+	added := newPath(now, id, &s.tuning)
+	if previous != nil {
+		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
+		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
+		added.port = previous.port
+	}
+	s.pathsByID[id], s.paths = added, append(s.paths, added)
+}
+
+// RemovePath stops using a modem, and sends what it had in flight on the others.
+func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
+	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
+		s.paths[index].reinjectPackets()
+		s.paths = slices.Delete(s.paths, index, index+1)
+	}
+}
