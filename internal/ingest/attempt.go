@@ -140,7 +140,7 @@ func (c *camera) isHeldAgainst(hello wire.Hello) bool {
 func (c *camera) grantAttempt(a *attempt, grant ownership.Grant) {
 	self := c.shard.peers.self
 	welcome := wire.Welcome{
-		Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive,
+		Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive[media.SeriesMain],
 		Held: limitRanges(grant.Held), Withheld: limitRanges(grant.Withheld), OwnerNode: uint16(self.Node), OwnerProcess: uint64(self.Process),
 	}
 	welcome.ClusterTime, welcome.TimeUncertainty = c.shard.config.Mesh.ClusterTime()

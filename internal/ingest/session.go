@@ -33,7 +33,7 @@ func newSession(c *camera, keys *wire.Session, hello wire.Hello, grant ownership
 		camera: c, hello: hello, grant: grant, keys: keys, createdAt: c.shard.now,
 		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: c.shard.config.ClusterKey},
 	}
-	s.receiver = bond.NewReceiver(c.shard.now, bond.ReceiverConfig{Camera: c.id, Budget: c.shard.budget, LastLive: grant.LastLive, Deliver: s.submitFrame})
+	s.receiver = bond.NewReceiver(c.shard.now, bond.ReceiverConfig{Camera: c.id, Budget: c.shard.budget, LastLive: grant.LastLive[media.SeriesMain], Deliver: s.submitFrame})
 	return s
 }
 

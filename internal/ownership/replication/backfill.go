@@ -24,7 +24,7 @@ func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
 	if s.isWithheld(frame.CaptureTime) {
 		return ErrWithheld
 	}
-	if s.ledger.unsettled.Contains(frame.Sequence) {
+	if s.ledger.unacknowledged.Contains(frame.Sequence) {
 		return nil
 	}
 	if !s.isLinked || !r.memory.fitsBackfill(getFrameBytes(&frame)) || !r.sendMessage(s, &message{kind: typeBackfill, frame: frame}) {
@@ -32,7 +32,7 @@ func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
 		return ErrOverloaded
 	}
 	s.backfill = append(s.backfill, frame)
-	s.ledger.unsettled.AddSequence(frame.Sequence)
+	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.backfillBytes += getFrameBytes(&frame)
 	return nil
 }

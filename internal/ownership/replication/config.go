@@ -18,7 +18,7 @@ import (
 
 const (
 	sweepInterval = 100 * time.Millisecond
-	// probeTimeout is how long an owner waits for an acceptance before it asks the replica's position.
+	// probeTimeout is how long an owner waits for an acceptance before it asks what the replica has.
 	probeTimeout = 200 * time.Millisecond
 	// pendingTimeout is the age of the oldest unaccepted frame at which a camera's live frames are refused.
 	pendingTimeout = 3 * time.Second
@@ -34,6 +34,8 @@ var (
 	ErrRetry = errors.New("camera has no running epoch on this node")
 	// ErrIncarnationsExhausted reports that the epoch must change before another run is admitted.
 	ErrIncarnationsExhausted = errors.New("epoch has issued all of its incarnations")
+	// ErrEpochLimit reports an epoch that no incarnation can name.
+	ErrEpochLimit = errors.New("camera has used all of its epochs; register it as a new camera")
 	// ErrStaleEpoch reports a frame for an epoch that is sealed or that this process does not own.
 	ErrStaleEpoch = errors.New("epoch is sealed or belongs to another process")
 	// ErrOverloaded reports a frame that was shed. The camera sends it again as backfill.
@@ -69,8 +71,8 @@ type Config struct {
 	OnDropped func(media.CameraID, media.Epoch, media.SequenceRange)
 	// OnEpochEnd reports, once, that an epoch that this process owned takes no more frames.
 	OnEpochEnd func(media.CameraID, media.Epoch)
-	// Publish receives each accepted live frame on the owner, in rising order. A replica that is
-	// promoted first passes it the history of the epoch that has ended.
+	// Publish receives each accepted live frame on the owner, in rising order within its series.
+	// A replica that is promoted first passes it the history of the epoch that has ended.
 	Publish func(media.Epoch, media.Delivery)
 	// IsWatched reports whether a camera that this process owns has a viewer.
 	IsWatched func(media.CameraID) bool

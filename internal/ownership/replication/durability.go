@@ -49,9 +49,9 @@ func (r *Replicator) markSynced(s *stream, member role, sequences media.Sequence
 	}
 }
 
-// dropFrames reports the unsettled frames among sequences as dropped.
+// dropFrames reports the unacknowledged frames among sequences as dropped.
 func (r *Replicator) dropFrames(s *stream, sequences media.SequenceRange) {
-	for _, dropped := range s.ledger.unsettled.Intersect(sequences) {
+	for _, dropped := range s.ledger.unacknowledged.Intersect(sequences) {
 		s.ledger.removeRange(dropped)
 		s.backfillPauseSweeps = int(backfillPause / sweepInterval)
 		r.statistics.DroppedFrames += dropped.Len()
@@ -65,7 +65,7 @@ func (r *Replicator) dropExpired(s *stream) {
 		r.dropFrames(s, expired)
 	}
 	count := 0
-	for count < len(s.backfill) && !s.ledger.unsettled.Contains(s.backfill[count].Sequence) {
+	for count < len(s.backfill) && !s.ledger.unacknowledged.Contains(s.backfill[count].Sequence) {
 		count++
 	}
 	r.releaseBackfill(s, count)

@@ -25,8 +25,8 @@ type liveFrame struct {
 
 func getFrameBytes(frame *media.Frame) int64 { return int64(len(frame.Payload)) + frameOverheadBytes }
 
-// history holds the consecutive accepted live frames that a promoted replica publishes: the
-// current GOP, and earlier frames for tailDuration.
+// history holds the consecutive accepted live frames of one series that a promoted replica publishes:
+// the current GOP, and earlier frames for tailDuration.
 type history struct {
 	frames []liveFrame
 	// gopLength counts the frames from the last keyframe on. It is zero if no GOP is kept.
@@ -66,20 +66,23 @@ func (h *history) getLastSequence() media.Sequence {
 	return h.frames[len(h.frames)-1].Sequence
 }
 
-// retainFrame adds an accepted frame to the history, within the memory limit.
+// retainFrame adds an accepted frame to the history of its series, within the memory limit.
 func (r *Replicator) retainFrame(s *stream, frame liveFrame) {
 	if !r.memory.fitsTail(getFrameBytes(&frame.Frame)) {
 		r.releaseHistory(s)
 		return
 	}
-	previousBytes := s.history.bytes
-	if s.history.pushFrame(frame, r.memory.fitsGOP(s.isWatched)) {
+	h := &s.histories[frame.Sequence.Series()]
+	previousBytes := h.bytes
+	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched)) {
 		r.statistics.TruncatedHistories++
 	}
-	r.memory.historyBytes += s.history.bytes - previousBytes
+	r.memory.historyBytes += h.bytes - previousBytes
 }
 
 func (r *Replicator) releaseHistory(s *stream) {
-	r.memory.historyBytes -= s.history.bytes
-	s.history = history{}
+	for series := range s.histories {
+		r.memory.historyBytes -= s.histories[series].bytes
+	}
+	clear(s.histories[:])
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"example.com/fieldcam/internal/media"
@@ -12,7 +14,7 @@ type Grant struct {
 	Epoch       media.Epoch
 	Incarnation media.Incarnation
 	Provisional bool
-	LastLive    media.Sequence
+	LastLive    LastSequences
 	Held        []media.SequenceRange
 	Withheld    []media.TimeRange
 	// WasWatched says that the camera had a viewer at its last live frame, even in the preceding epoch.
@@ -26,20 +28,34 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 	if s == nil {
 		return Grant{}, ErrRetry
 	}
+	if s.record.Epoch > media.MaxEpoch {
+		return Grant{}, fmt.Errorf("epoch %d exceeds the limit of %d: %w", s.record.Epoch, media.MaxEpoch, ErrEpochLimit)
+	}
 	incarnation, err := s.chooseIncarnation(hello)
 	if err != nil {
 		return Grant{}, err
 	}
 	s.lastGranted = incarnation
-	held := s.ledger.unsettled
 	return Grant{
-		Epoch: s.record.Epoch, Incarnation: incarnation, Provisional: hello.Spool != s.record.EnrolledSpool, WasWatched: s.isWatched,
-		LastLive: s.getLastLive(), Held: slices.Clone(held[max(0, len(held)-wire.MaxRanges):]), Withheld: s.record.Withheld,
+		Epoch:       s.record.Epoch,
+		Incarnation: incarnation,
+		Provisional: hello.Spool != s.record.EnrolledSpool,
+		LastLive:    s.lastLive,
+		Held:        s.listHeld(),
+		Withheld:    s.record.Withheld,
+		WasWatched:  s.isWatched,
 	}, nil
 }
 
+// listHeld returns the wire.MaxRanges ranges of the ledger that spare the agent the most resends.
+func (s *stream) listHeld() media.SequenceSet {
+	held := slices.DeleteFunc(slices.Clone(s.ledger.unacknowledged), func(r media.SequenceRange) bool { return !r.Start.Series().IsBackfilled() })
+	slices.SortStableFunc(held, func(a, b media.SequenceRange) int { return cmp.Compare(b.Len(), a.Len()) })
+	return media.NewSequenceSet(held[:min(len(held), wire.MaxRanges)]...)
+}
+
 func (s *stream) chooseIncarnation(hello wire.Hello) (media.Incarnation, error) {
-	if s.isIssued(hello.Incarnation) && s.continuesLive(hello.Incarnation) {
+	if hello.Incarnation.Series() == media.SeriesMain && s.isIssued(hello.Incarnation) && s.continuesLive(hello.Incarnation) {
 		return hello.Incarnation, nil
 	}
 	if s.issuedCount > 0 && s.lastIssuedRun == hello.Run && s.continuesLive(s.getNextIncarnation()-1) {
@@ -61,8 +77,12 @@ func (s *stream) continuesLive(incarnation media.Incarnation) bool {
 	if incarnation < s.lastGranted {
 		return false
 	}
-	if lastLive := s.getLastLive(); lastLive != 0 {
-		return incarnation >= lastLive.Incarnation()
+	var newest media.Incarnation
+	for _, sequence := range s.lastLive {
+		newest = max(newest, sequence.Incarnation().WithSeries(media.SeriesMain))
+	}
+	if newest != 0 {
+		return incarnation >= newest
 	}
 	return incarnation.Epoch() == s.record.Epoch
 }
@@ -72,5 +92,6 @@ func (s *stream) getNextIncarnation() media.Incarnation {
 }
 
 func (s *stream) isIssued(incarnation media.Incarnation) bool {
+	incarnation = incarnation.WithSeries(media.SeriesMain)
 	return incarnation != 0 && incarnation < s.getNextIncarnation()
 }

@@ -16,18 +16,18 @@ const (
 
 // ledger tracks, on the owner, the submitted frames that are neither durable nor dropped.
 type ledger struct {
-	unsettled media.SequenceSet
-	// synced holds the unsettled frames that each member has synced.
+	unacknowledged media.SequenceSet
+	// synced holds the unacknowledged frames that each member has synced.
 	synced [2]media.SequenceSet
-	// aged holds the frames that were already unsettled at the last call of takeExpired.
+	// aged holds the frames that were already unacknowledged at the last call of takeExpired.
 	aged media.SequenceSet
 }
 
 // markSynced records that member has synced sequences, and settles and returns the frames that both
 // members have now synced.
 func (l *ledger) markSynced(member role, sequences media.SequenceRange) media.SequenceSet {
-	for _, unsettled := range l.unsettled.Intersect(sequences) {
-		l.synced[member].Add(unsettled)
+	for _, unacknowledged := range l.unacknowledged.Intersect(sequences) {
+		l.synced[member].Add(unacknowledged)
 	}
 	durable := l.synced[1-member].Intersect(sequences)
 	for _, settled := range durable {
@@ -37,15 +37,15 @@ func (l *ledger) markSynced(member role, sequences media.SequenceRange) media.Se
 }
 
 func (l *ledger) removeRange(sequences media.SequenceRange) {
-	l.unsettled.Remove(sequences)
+	l.unacknowledged.Remove(sequences)
 	l.synced[roleOwner].Remove(sequences)
 	l.synced[roleReplica].Remove(sequences)
 	l.aged.Remove(sequences)
 }
 
-// takeExpired returns the frames that have been unsettled since before its last call.
+// takeExpired returns the frames that have been unacknowledged since before its last call.
 func (l *ledger) takeExpired() media.SequenceSet {
 	expired := l.aged
-	l.aged = slices.Clone(l.unsettled)
+	l.aged = slices.Clone(l.unacknowledged)
 	return expired
 }

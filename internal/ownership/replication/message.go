@@ -12,14 +12,15 @@ import (
 //	0                       1        5       9
 //	| version (4), type (4) | camera | epoch | body |
 //
-//	live:     | previous (8) | earliest capture (8) | watched (1) | frame |
+//	live:     | live count (8) | earliest capture (8) | watched (1) | frame |
 //	backfill: | frame |
-//	probe:    | attempt (4) | previous (8) | last accepted (8) |
-//	resume:   | attempt (4) | previous (8) |
+//	probe:    | live count (8) | attempt (4) | last accepted of each series (8 each) |
+//	resume:   | live count (8) | attempt (4) |
+//	live accepted: | live count (8) |
 //	reports:  | start (8) | end (8) |
 //	ready, sealed: no body
 const (
-	messageVersion    = 1
+	messageVersion    = 2
 	messageHeaderSize = 9
 )
 
@@ -34,8 +35,8 @@ const (
 	typeReady
 	typeSealed
 	typeResume
-	// Reports, from the replica. typeLiveAccepted also covers every earlier live frame.
 	typeLiveAccepted
+	// Reports, from the replica.
 	typeBackfillAccepted
 	typeDurable
 	typeDropped
@@ -44,20 +45,20 @@ const (
 
 // bodySizes excludes the frame.
 var bodySizes = [messageTypeCount]int{
-	typeLive: 17, typeProbe: 20, typeResume: 12,
-	typeLiveAccepted: 16, typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
+	typeLive: 17, typeProbe: 12 + 8*media.SeriesCount, typeResume: 12, typeLiveAccepted: 8,
+	typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
 }
 
 type message struct {
 	kind   messageType
 	camera media.CameraID
 	epoch  media.Epoch
-	// previous is the newest live frame of this epoch that the sender had sent (owner) or accepted
-	// (replica) before this message, or zero.
-	previous media.Sequence
+	// liveCount is the number of live frames of this epoch, in all series, that the sender had sent
+	// (owner) or accepted (replica) before this message.
+	liveCount uint64
 	// attempt matches a resume to its probe.
 	attempt         uint32
-	lastAccepted    media.Sequence
+	lastAccepted    LastSequences
 	isWatched       bool
 	earliestCapture media.Instant
 	sequences       media.SequenceRange
@@ -76,16 +77,20 @@ func (m *message) appendHeader(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(m.epoch))
 	switch m.kind {
 	case typeLive:
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.previous))
+		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.earliestCapture))
 		return m.frame.AppendHeader(appendBool(buffer, m.isWatched))
 	case typeBackfill:
 		return m.frame.AppendHeader(buffer)
+	case typeLiveAccepted:
+		return binary.BigEndian.AppendUint64(buffer, m.liveCount)
 	case typeProbe, typeResume:
+		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
 		buffer = binary.BigEndian.AppendUint32(buffer, m.attempt)
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.previous))
 		if m.kind == typeProbe {
-			buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.lastAccepted))
+			for _, sequence := range m.lastAccepted {
+				buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
+			}
 		}
 		return buffer
 	case typeReady, typeSealed:
@@ -121,14 +126,18 @@ func parseMessage(data []byte) (m message, rest []byte, err error) {
 	}
 	switch m.kind {
 	case typeLive:
-		m.previous = media.Sequence(binary.BigEndian.Uint64(body))
+		m.liveCount = binary.BigEndian.Uint64(body)
 		m.earliestCapture = media.Instant(binary.BigEndian.Uint64(body[8:]))
 		m.isWatched = body[16] != 0
+	case typeLiveAccepted:
+		m.liveCount = binary.BigEndian.Uint64(body)
 	case typeProbe, typeResume:
-		m.attempt = binary.BigEndian.Uint32(body)
-		m.previous = media.Sequence(binary.BigEndian.Uint64(body[4:]))
+		m.liveCount = binary.BigEndian.Uint64(body)
+		m.attempt = binary.BigEndian.Uint32(body[8:])
 		if m.kind == typeProbe {
-			m.lastAccepted = media.Sequence(binary.BigEndian.Uint64(body[12:]))
+			for series := range m.lastAccepted {
+				m.lastAccepted[series] = media.Sequence(binary.BigEndian.Uint64(body[12+8*series:]))
+			}
 		}
 	case typeBackfill, typeReady, typeSealed:
 	default:

@@ -9,13 +9,15 @@ import (
 
 // ownerState is the part of a stream that only the owner uses.
 type ownerState struct {
-	// pending holds the live frames that the replica has not accepted, in rising order. The first
+	// pending holds the live frames that the replica has not accepted, in the order of submission. The first
 	// sentCount of them have been sent.
 	pending   []liveFrame
 	sentCount int
 	isBlocked bool
-	// needsKeyframe is set from a refused live frame to the next accepted keyframe.
-	needsKeyframe bool
+	// lastLive holds the newest live frames that are accepted or pending.
+	lastLive LastSequences
+	// needsKeyframe is set from a refused live frame of a series to its next accepted keyframe.
+	needsKeyframe [media.SeriesCount]bool
 	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
 	attempt    uint32
 	progressAt media.Instant
@@ -31,12 +33,8 @@ type ownerState struct {
 	lastGranted media.Incarnation
 }
 
-func (s *stream) getLastLive() media.Sequence {
-	if len(s.pending) == 0 {
-		return s.lastAccepted
-	}
-	return s.pending[len(s.pending)-1].Sequence
-}
+// countSent returns the number of live frames that the owner has sent in this epoch.
+func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCount) }
 
 // Submit replicates a frame that arrived in a session of epoch. After a nil result, OnDurable or
 // OnDropped reports the frame unless the epoch ends first. After an error, neither does.
@@ -47,7 +45,7 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 		return ErrStaleEpoch
 	case !s.isIssued(delivery.Sequence.Incarnation()):
 		return ErrUnissuedSequence
-	case delivery.Live && delivery.Sequence > s.getLastLive():
+	case delivery.Live && delivery.Sequence > s.lastLive[delivery.Sequence.Series()]:
 		return r.submitLive(now, s, delivery)
 	default:
 		return r.submitBackfill(s, delivery.Frame)
@@ -55,15 +53,16 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 }
 
 func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Delivery) error {
+	needsKeyframe := &s.needsKeyframe[delivery.Sequence.Series()]
 	if s.isWithheld(delivery.CaptureTime) {
-		s.needsKeyframe = true
+		*needsKeyframe = true
 		return ErrWithheld
 	}
 	s.isWatched = r.config.IsWatched(delivery.Camera)
-	isUndecodable := s.needsKeyframe && !delivery.IsKeyframe()
+	isUndecodable := *needsKeyframe && !delivery.IsKeyframe()
 	isStalled := len(s.pending) > 0 && now.Sub(s.pending[0].receivedAt) > pendingTimeout
-	s.needsKeyframe = isUndecodable || isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched)
-	if s.needsKeyframe {
+	*needsKeyframe = isUndecodable || isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched)
+	if *needsKeyframe {
 		r.statistics.ShedLiveFrames++
 		return ErrOverloaded
 	}
@@ -79,7 +78,8 @@ func (s *stream) isWithheld(captureTime media.Timestamp) bool {
 
 func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
 	s.pending = append(s.pending, frame)
-	s.ledger.unsettled.AddSequence(frame.Sequence)
+	s.lastLive[frame.Sequence.Series()] = frame.Sequence
+	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.liveBytes += getFrameBytes(&frame.Frame)
 }
 
@@ -88,7 +88,7 @@ func (r *Replicator) sendPending(now media.Instant, s *stream) {
 	for s.isLinked && !s.isSealed && !s.isBlocked && s.sentCount < len(s.pending) {
 		frame := &s.pending[s.sentCount]
 		queueLimit := getLiveQueueLimit(s.isWatched, s.sentCount == len(s.pending)-1)
-		m := message{kind: typeLive, previous: s.lastTransferred, earliestCapture: frame.EarliestCapture, isWatched: s.isWatched, frame: frame.Frame}
+		m := message{kind: typeLive, liveCount: s.countSent(), earliestCapture: frame.EarliestCapture, isWatched: s.isWatched, frame: frame.Frame}
 		if r.config.Network.GetQueueUsage(s.partner.Node, mesh.KindReplication) > queueLimit || !r.sendMessage(s, &m) {
 			s.isBlocked = true
 			r.blockedStreams = append(r.blockedStreams, s)
@@ -98,7 +98,6 @@ func (r *Replicator) sendPending(now media.Instant, s *stream) {
 			s.progressAt = now
 		}
 		s.sentCount++
-		s.lastTransferred = frame.Sequence
 	}
 }
 
@@ -116,17 +115,17 @@ func (r *Replicator) sendBlocked(now media.Instant) {
 	}
 }
 
-// sendProbe asks the replica for its position. The probe follows the frames on their lane, so a slow
+// sendProbe asks the replica what it has accepted. The probe follows the frames on their lane, so a slow
 // replica is told apart from lost frames and causes no retransmission.
 func (r *Replicator) sendProbe(now media.Instant, s *stream) {
 	s.progressAt = now
-	r.sendMessage(s, &message{kind: typeProbe, attempt: s.attempt, previous: s.lastTransferred, lastAccepted: s.lastAccepted})
+	r.sendMessage(s, &message{kind: typeProbe, attempt: s.attempt, liveCount: s.countSent(), lastAccepted: s.lastAccepted})
 }
 
 func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *message) {
 	switch m.kind {
 	case typeLiveAccepted:
-		r.releaseAccepted(now, s, m.sequences.End-1)
+		r.releaseAccepted(now, s, m.liveCount)
 	case typeBackfillAccepted:
 		r.storeBackfill(s, m.sequences.Start)
 	case typeDurable:
@@ -139,7 +138,7 @@ func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *messa
 		}
 	case typeResume:
 		if m.attempt == s.attempt {
-			r.resumeTransfer(now, s, m.previous)
+			r.resumeTransfer(now, s, m.liveCount)
 		}
 	case typeSealed:
 		r.onReplicaSealed(m.camera, m.epoch)
@@ -148,26 +147,28 @@ func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *messa
 	}
 }
 
-// resumeTransfer sends every pending frame after the replica's position.
-func (r *Replicator) resumeTransfer(now media.Instant, s *stream, position media.Sequence) {
+// resumeTransfer sends every pending frame after the replica's first acceptedCount.
+func (r *Replicator) resumeTransfer(now media.Instant, s *stream, acceptedCount uint64) {
 	if s.isLinked {
 		r.statistics.Retransmissions++
 	}
-	r.releaseAccepted(now, s, position)
+	r.releaseAccepted(now, s, acceptedCount)
 	s.attempt++
-	s.isLinked, s.sentCount, s.lastTransferred = true, 0, position
+	s.isLinked, s.sentCount = true, 0
 	r.sendPending(now, s)
 }
 
-// releaseAccepted publishes and stores the pending frames up to and including last.
-func (r *Replicator) releaseAccepted(now media.Instant, s *stream, last media.Sequence) {
+// releaseAccepted publishes and stores the pending frames that are among the epoch's first acceptedCount.
+func (r *Replicator) releaseAccepted(now media.Instant, s *stream, acceptedCount uint64) {
 	count := 0
-	for ; count < len(s.pending) && s.pending[count].Sequence <= last; count++ {
+	for ; count < len(s.pending) && s.acceptedCount < acceptedCount; count++ {
 		frame := s.pending[count]
 		r.config.Publish(s.record.Epoch, frame.Delivery)
 		r.storeOnOwner(s, frame.Frame)
 		r.memory.liveBytes -= getFrameBytes(&frame.Frame)
-		s.lastAccepted, s.progressAt = frame.Sequence, now
+		s.lastAccepted[frame.Sequence.Series()] = frame.Sequence
+		s.acceptedCount++
+		s.progressAt = now
 	}
 	s.pending = slices.Delete(s.pending, 0, count)
 	s.sentCount = max(0, s.sentCount-count)

@@ -15,7 +15,8 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 	case typeLive:
 		r.acceptLive(now, s, m)
 	case typeBackfill:
-		r.acceptFrame(s, typeBackfillAccepted, m.frame)
+		r.sendMessage(s, &message{kind: typeBackfillAccepted, sequences: m.frame.Sequence.ToRange()})
+		r.storeOnReplica(s, m.frame)
 	case typeProbe:
 		r.answerProbe(s, m)
 	default:
@@ -23,35 +24,39 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 	}
 }
 
-// acceptLive accepts live frames only in the order sent and with none missing, so that one sequence
+// acceptLive accepts live frames only in the order sent and with none missing, so that one count
 // acknowledges all of them and the history is complete.
 func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
-	if m.previous != s.lastTransferred {
+	if m.liveCount != s.acceptedCount {
 		return
 	}
 	earliestCapture, isMapped := r.config.Network.EarliestLocal(s.partner, m.earliestCapture)
 	if !isMapped {
 		earliestCapture = now.Add(-unknownAge)
 	}
-	s.lastTransferred, s.lastAccepted = m.frame.Sequence, m.frame.Sequence
+	s.acceptedCount++
+	s.lastAccepted[m.frame.Sequence.Series()] = m.frame.Sequence
 	s.lastFrameAt, s.isActive, s.isWatched = now, true, m.isWatched
 	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture}, now})
-	r.acceptFrame(s, typeLiveAccepted, m.frame)
+	r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
+	r.storeOnReplica(s, m.frame)
 }
 
-// acceptFrame accepts frame even if the store refuses it, so that live video goes on with a full disk.
-func (r *Replicator) acceptFrame(s *stream, answer messageType, frame media.Frame) {
-	r.sendMessage(s, &message{kind: answer, sequences: frame.Sequence.ToRange()})
+// storeOnReplica follows the acceptance of frame, so that live video goes on with a full disk.
+func (r *Replicator) storeOnReplica(s *stream, frame media.Frame) {
 	if r.config.Store.Append(frame, s.record.Epoch) != nil {
 		r.sendMessage(s, &message{kind: typeDropped, sequences: frame.Sequence.ToRange()})
 	}
 }
 
 func (r *Replicator) answerProbe(s *stream, probe *message) {
-	s.isLinked, s.lastAccepted = true, max(s.lastAccepted, probe.lastAccepted)
-	if probe.previous != 0 && probe.previous <= s.lastTransferred {
-		r.sendMessage(s, &message{kind: typeLiveAccepted, sequences: s.lastTransferred.ToRange()})
+	s.isLinked = true
+	for series, sequence := range probe.lastAccepted {
+		s.lastAccepted[series] = max(s.lastAccepted[series], sequence)
+	}
+	if probe.liveCount != 0 && probe.liveCount <= s.acceptedCount {
+		r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
 	} else {
-		r.sendMessage(s, &message{kind: typeResume, attempt: probe.attempt, previous: s.lastTransferred})
+		r.sendMessage(s, &message{kind: typeResume, attempt: probe.attempt, liveCount: s.acceptedCount})
 	}
 }

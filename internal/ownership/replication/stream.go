@@ -6,6 +6,9 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
+// LastSequences holds the newest frame of each series, or zero where that is unknown.
+type LastSequences = [media.SeriesCount]media.Sequence
+
 // stream is this process's state for one epoch of one camera.
 type stream struct {
 	record  *record.Record
@@ -15,14 +18,14 @@ type stream struct {
 	isSealed, isRemoved, isWatched, isActive bool
 	// isLinked is set once a probe has been answered (owner) or received (replica).
 	isLinked bool
-	// lastAccepted is the newest live frame that a replica accepted in this or an inherited epoch, so
-	// no viewer has a newer one. It is zero if that is unknown.
-	lastAccepted media.Sequence
-	// lastTransferred is the newest live frame sent (owner) or accepted (replica) in this epoch.
-	lastTransferred media.Sequence
-	lastFrameAt     media.Instant
-	// history is empty on the owner, whose fan-out has the frames.
-	history history
+	// lastAccepted holds the newest live frames that a replica accepted in this or an inherited epoch,
+	// so no viewer has newer ones.
+	lastAccepted LastSequences
+	// acceptedCount is the number of live frames, of all series, that the replica accepted in this epoch.
+	acceptedCount uint64
+	lastFrameAt   media.Instant
+	// histories are empty on the owner, whose fan-out has the frames.
+	histories [media.SeriesCount]history
 
 	ownerState
 }
@@ -85,8 +88,11 @@ func (r *Replicator) inheritFrames(s, previous *stream) {
 	if s.role != roleOwner {
 		return
 	}
-	for _, frame := range previous.history.frames {
-		r.config.Publish(previous.record.Epoch, frame.Delivery)
+	s.lastLive = s.lastAccepted
+	for _, series := range media.SeriesByPriority {
+		for _, frame := range previous.histories[series].frames {
+			r.config.Publish(previous.record.Epoch, frame.Delivery)
+		}
 	}
 	for _, frame := range previous.pending {
 		r.enqueueLive(s, frame)

@@ -150,7 +150,7 @@ func (i *ingest) answerHello(s *session) bool {
 		s.sendWelcome(wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case err == nil:
 		s.sendWelcome(wire.Welcome{
-			Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive,
+			Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive[media.SeriesMain],
 			Held: grant.Held, Withheld: grant.Withheld, ClusterTime: p.sim.getClusterTime(),
 			OwnerNode: uint16(p.self.Node), OwnerProcess: uint64(p.self.Process),
 		})
