@@ -11,8 +11,10 @@ const (
 	DemandLow
 	// DemandMainOnly is set while some viewer cannot take the low-rate video in place of the main video.
 	DemandMainOnly
+	// DemandEitherRate is set while some viewer can take the low-rate video in place of the main video.
+	DemandEitherRate
 	// AllDemands has every bit of a Demand.
-	AllDemands = DemandWatched | DemandLow | DemandMainOnly
+	AllDemands = DemandWatched | DemandLow | DemandMainOnly | DemandEitherRate
 )
 
 // Has reports whether d has every bit of other.
