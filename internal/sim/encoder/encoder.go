@@ -1,9 +1,10 @@
-// Package encoder models a video encoder: the times, sizes and bytes of its frames.
+// Package encoder models the encoders of a camera: the times, sizes and bytes of their frames.
 //
 // It does no I/O, reads no clock and starts no goroutine. It imports media, wire and scenario.
 package encoder
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -31,6 +32,8 @@ type Config struct {
 	FramesPerGOP  int
 	KeyframeRatio float64
 	SizeJitter    float64
+	// SensorFPS is the rate of the instants among which frames are captured, or 0 for FPS.
+	SensorFPS float64
 }
 
 // DrawConfig draws the settings of one camera of group.
@@ -40,7 +43,7 @@ func DrawConfig(group scenario.CameraGroup, seed scenario.Seed) Config {
 		Seed:          seed,
 		Kbps:          group.BitrateKbps.Draw(random),
 		FPS:           group.FPS,
-		FramesPerGOP:  max(1, int(math.Round(group.FPS*float64(group.GOP)))),
+		FramesPerGOP:  countFramesPerGOP(group.FPS, group.GOP),
 		KeyframeRatio: group.KeyframeRatio.Draw(random),
 		SizeJitter:    group.SizeJitter,
 	}
@@ -50,12 +53,18 @@ func DrawConfig(group scenario.CameraGroup, seed scenario.Seed) Config {
 	return config
 }
 
+func countFramesPerGOP(fps float64, gop scenario.Seconds) int {
+	return max(1, int(math.Round(fps*float64(gop))))
+}
+
 // Frame describes one encoded frame.
 type Frame struct {
+	Track       media.Track
 	CaptureTime media.Instant
 	Size        int
 	IsKeyframe  bool
 	poolOffset  int
+	position    *media.Position
 }
 
 type bitrateTarget struct {
@@ -98,7 +107,8 @@ func (e *Encoder) Restart(start media.Instant) {
 
 // NextCaptureTime returns the capture time of the frame that NextFrame will return.
 func (e *Encoder) NextCaptureTime() media.Instant {
-	return e.start.Add(scenario.Seconds(float64(e.frameCount) / e.config.FPS).Duration())
+	sensorFPS := cmp.Or(e.config.SensorFPS, e.config.FPS)
+	return e.start.Add(scenario.Seconds(math.Round(float64(e.frameCount)*sensorFPS/e.config.FPS) / sensorFPS).Duration())
 }
 
 // NextFrame encodes the next frame.

@@ -18,8 +18,11 @@ var getPool = sync.OnceValue(func() []byte {
 	return pool
 })
 
-// Payload returns the frame's incompressible bytes. The caller must not modify them.
+// Payload returns the frame's bytes, which are incompressible for video and audio. The caller must not modify them.
 func (f Frame) Payload() []byte {
+	if f.position != nil {
+		return f.position.Append(nil)
+	}
 	end := f.poolOffset + f.Size
 	return getPool()[f.poolOffset:end:end]
 }

@@ -27,6 +27,8 @@ type Plan struct {
 	// DrainEnd is the latest end of the drain.
 	DrainEnd media.Instant
 	Cameras  []*Camera
+	// Vehicles does not include those of clones.
+	Vehicles []*Vehicle
 	Viewers  []*Viewer
 	// Actions are the events that act on the cluster. All other events are part of Cameras and Viewers.
 	Actions []Action
@@ -40,6 +42,10 @@ type Action struct {
 	Cameras []int
 	// NodeOrders holds, for each client of the action, the order in which it tries the nodes.
 	NodeOrders [][]int
+}
+
+func (a Action) drawInterval(random *rand.Rand) Interval {
+	return Interval{a.Start, a.Start.Add(a.Duration.Duration() + drawDuration(a.RecoverWithin, random))}
 }
 
 // Build draws the plan of a valid scenario from its seed.
@@ -61,7 +67,7 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 	action := Action{Event: event, Start: p.Measured.Start.Add(event.At.Duration())}
 	candidates := p.shuffleCameras(event.Group, random)
 	switch event.Type {
-	case scenario.NodeKill, scenario.NodePause, scenario.NodePartition:
+	case scenario.NodeKill, scenario.NodePause, scenario.NodePartition, scenario.NodeDegrade:
 		p.Actions = append(p.Actions, action)
 	case scenario.Replay:
 		for range event.Count {
@@ -77,9 +83,17 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 			p.Cameras[index].RevokeTime = min(p.Cameras[index].RevokeTime, action.Start)
 		}
 		p.Actions = append(p.Actions, action)
-	case scenario.LinkOutage, scenario.LinkChange, scenario.CameraRestart, scenario.CameraClone:
+	case scenario.LinkOutage, scenario.LinkChange, scenario.CameraRestart:
+		isApplied := map[*Vehicle]bool{}
 		for _, index := range limitCount(candidates, event.Count) {
-			p.Cameras[index].applyEvent(action, random)
+			if vehicle := p.Cameras[index].Vehicle; !isApplied[vehicle] {
+				isApplied[vehicle] = true
+				vehicle.applyEvent(action, random)
+			}
+		}
+	case scenario.CameraClone:
+		for _, index := range limitCount(candidates, event.Count) {
+			p.Cameras[index].addClone(action.drawInterval(random), p.DrainEnd)
 		}
 	}
 }

@@ -103,3 +103,28 @@ func TestJoiningViewersShareOneFeedOfTheGroup(t *testing.T) {
 		assert.Equal(t, feed.Start+3*second, feed.End)
 	}
 }
+
+func TestCamerasOfAVehicleShareItsPathsPositionAndEvents(t *testing.T) {
+	spec, err := scenario.Parse([]byte(`{"duration_s": 100, "cameras": [{"group": "patrol", "count": 7, "cameras_per_vehicle": 3,
+		"location": {"latitude": 40, "longitude": -98, "radius_m": 300}, "paths": [{"kbps": 900}]}],
+		"events": [{"at_s": 1, "type": "link_change", "duration_s": 3, "capacity_factor": 0.5}]}`))
+	require.NoError(t, err)
+	p := Build(spec)
+	require.Len(t, p.Vehicles, 3)
+	for i, camera := range p.Cameras {
+		assert.Same(t, p.Vehicles[i/3], camera.Vehicle)
+		assert.Equal(t, 0.5, camera.Paths[0].ConditionsAt(7*second).CapacityFactor)
+		assert.InDelta(t, 40, camera.Tracks.Position.Latitude, 300.0/metersPerDegree)
+	}
+	assert.NotEqual(t, p.Vehicles[0].Position, p.Vehicles[1].Position)
+}
+
+func TestCameraGroupLimitsFeeds(t *testing.T) {
+	p := buildPlan(t, `"viewers": [{"count": 5, "feeds": 4, "switch_interval_s": 9, "camera_group": "drone"}]`)
+	for _, viewer := range p.Viewers {
+		require.Greater(t, len(viewer.Feeds), 4)
+		for _, feed := range viewer.Feeds {
+			assert.Equal(t, "drone", p.Cameras[feed.Camera].Group)
+		}
+	}
+}

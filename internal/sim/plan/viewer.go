@@ -31,8 +31,13 @@ type Feed struct {
 // has started.
 func (p *Plan) addViewers() {
 	spec := p.Scenario
-	chooser := feedChooser{camerasByRank: spec.Seed.NewRandom("ranks").Perm(len(p.Cameras))}
+	choosers := map[string]*feedChooser{}
 	for _, group := range spec.Viewers {
+		chooser := choosers[group.CameraGroup]
+		if chooser == nil {
+			chooser = &feedChooser{camerasByRank: p.shuffleCameras(group.CameraGroup, spec.Seed.NewRandom("ranks"))}
+			choosers[group.CameraGroup] = chooser
+		}
 		chooser.setSkew(group.ZipfS)
 		for range group.Count {
 			random := spec.Seed.Derive("viewer", len(p.Viewers)).NewRandom("feeds")

@@ -22,6 +22,7 @@ const (
 	NodeKill      EventType = "node_kill"
 	NodePause     EventType = "node_pause"
 	NodePartition EventType = "node_partition"
+	NodeDegrade   EventType = "node_degrade"
 )
 
 // Values of Event.Disk.
@@ -43,6 +44,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	NodeKill:      {[]string{"node"}, []string{"duration_s", "disk"}},
 	NodePause:     {[]string{"node", "duration_s"}, nil},
 	NodePartition: {[]string{"node", "duration_s"}, nil},
+	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s"}},
 }
 
 // Event is one scheduled fault or burst of load. Its Type decides which fields apply.
@@ -61,11 +63,14 @@ type Event struct {
 	ExtraDelayMs   float64  `json:"extra_delay_ms"`
 	CapacityFactor float64  `json:"capacity_factor"`
 	// Loss is nil for an unchanged loss rate.
-	Loss   *Range       `json:"loss"`
-	Within Seconds      `json:"within_s"`
-	Length Seconds      `json:"length_s"`
-	Node   NodeSelector `json:"node"`
-	Disk   string       `json:"disk"`
+	Loss     *Range       `json:"loss"`
+	Within   Seconds      `json:"within_s"`
+	Length   Seconds      `json:"length_s"`
+	Node     NodeSelector `json:"node"`
+	Disk     string       `json:"disk"`
+	JitterMs float64      `json:"jitter_ms"`
+	// MbitS is nil for an unlimited rate.
+	MbitS *float64 `json:"mbit_s"`
 }
 
 // UnmarshalJSON implements json.Unmarshaler. A field of another event type is an unknown field.

@@ -23,14 +23,16 @@ type Scenario struct {
 	Nodes         int    `json:"nodes"`
 	NodeMemoryMiB int    `json:"node_memory_mib"`
 	// ReorderBudgetMiB is 0 for the node's default.
-	ReorderBudgetMiB float64       `json:"reorder_budget_mib"`
-	Landing          string        `json:"landing"`
-	Warmup           Seconds       `json:"warmup_s"`
-	Duration         Seconds       `json:"duration_s"`
-	Drain            Seconds       `json:"drain_s"`
-	Cameras          []CameraGroup `json:"cameras"`
-	Viewers          []ViewerGroup `json:"viewers"`
-	Events           []Event       `json:"events"`
+	ReorderBudgetMiB float64 `json:"reorder_budget_mib"`
+	Landing          string  `json:"landing"`
+	Warmup           Seconds `json:"warmup_s"`
+	Duration         Seconds `json:"duration_s"`
+	Drain            Seconds `json:"drain_s"`
+	// Cells are the uplinks that modems share, by name.
+	Cells   map[string]Capacity `json:"cells"`
+	Cameras []CameraGroup       `json:"cameras"`
+	Viewers []ViewerGroup       `json:"viewers"`
+	Events  []Event             `json:"events"`
 }
 
 // CameraGroup describes cameras that draw their parameters from the same ranges.
@@ -45,14 +47,36 @@ type CameraGroup struct {
 	KeyframeRatio  Range    `json:"keyframe_ratio"`
 	SizeJitter     float64  `json:"size_jitter"`
 	ClockOffsetMs  Range    `json:"clock_offset_ms"`
-	Paths          []Path   `json:"paths"`
+	// LowBitrateKbps is nil for a camera with no low-rate stream. LowFPS and LowGOP are nil for FPS and GOP.
+	LowBitrateKbps *Range   `json:"low_bitrate_kbps"`
+	LowFPS         *float64 `json:"low_fps"`
+	LowGOP         *Seconds `json:"low_gop_s"`
+	// AudioKbps is 0 for a camera with no audio.
+	AudioKbps float64 `json:"audio_kbps"`
+	// CamerasPerVehicle cameras share one agent, one set of Paths and one position.
+	CamerasPerVehicle int `json:"cameras_per_vehicle"`
+	// Location is nil for vehicles with no GPS.
+	Location *Location `json:"location"`
+	Paths    []Path    `json:"paths"`
 }
 
-// Path describes one modem. Exactly one of Kbps, Walk and Trace is set.
+// Location is the circle in which each vehicle's fixed position is drawn.
+type Location struct {
+	Latitude  float64 `json:"latitude"`
+	Longitude float64 `json:"longitude"`
+	RadiusM   float64 `json:"radius_m"`
+}
+
+// Capacity describes the rate of an uplink. Exactly one field is set.
+type Capacity struct {
+	Kbps  *Range `json:"kbps"`
+	Walk  *Walk  `json:"walk"`
+	Trace *Trace `json:"trace"`
+}
+
+// Path describes one modem.
 type Path struct {
-	Kbps      *Range  `json:"kbps"`
-	Walk      *Walk   `json:"walk"`
-	Trace     *Trace  `json:"trace"`
+	Capacity
 	DelayMs   Range   `json:"delay_ms"`
 	JitterMs  float64 `json:"jitter_ms"`
 	Loss      Range   `json:"loss"`
@@ -62,6 +86,10 @@ type Path struct {
 	QueueKB   float64 `json:"queue_kb"`
 	MTU       int     `json:"mtu"`
 	Outage    *Outage `json:"outage"`
+	// PolicerKB is the size of the token bucket that replaces the queue, or nil.
+	PolicerKB *float64 `json:"policer_kb"`
+	// Cell is a key of Scenario.Cells, or empty.
+	Cell string `json:"cell"`
 }
 
 // Walk is an uplink capacity that follows a reflected random walk.
@@ -89,11 +117,13 @@ type ViewerGroup struct {
 	SwitchInterval Seconds `json:"switch_interval_s"`
 	// DownlinkKbps is nil for an unlimited read rate.
 	DownlinkKbps *Range `json:"downlink_kbps"`
+	// CameraGroup is empty for feeds from any group.
+	CameraGroup string `json:"camera_group"`
 }
 
 // DefaultCameraGroup returns a camera group in which every optional field has its default.
 func DefaultCameraGroup() CameraGroup {
-	return CameraGroup{BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3}
+	return CameraGroup{BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1}
 }
 
 // DefaultPath returns a path without a capacity, in which every other field has its default.

@@ -24,10 +24,10 @@ func TestParseAppliesDefaults(t *testing.T) {
 	assert.Equal(t, &Scenario{
 		Nodes: 3, NodeMemoryMiB: 1024, Landing: "random", Warmup: 5, Duration: 10, Drain: 120,
 		Cameras: []CameraGroup{{
-			Group: "patrol", Count: 10, BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3,
+			Group: "patrol", Count: 10, BitrateKbps: Fixed(1500), FPS: 30, GOP: 2, KeyframeRatio: Fixed(8), SizeJitter: 0.3, CamerasPerVehicle: 1,
 			Paths: []Path{{
-				Walk:    &Walk{MinKbps: 200, MaxKbps: 3000, StepMs: 500, StepKbps: 400},
-				DelayMs: Fixed(40), JitterMs: 5, Loss: Fixed(0.01), LossBurst: 3, QueueKB: 150, MTU: 1400,
+				Capacity: Capacity{Walk: &Walk{MinKbps: 200, MaxKbps: 3000, StepMs: 500, StepKbps: 400}},
+				DelayMs:  Fixed(40), JitterMs: 5, Loss: Fixed(0.01), LossBurst: 3, QueueKB: 150, MTU: 1400,
 				Outage: &Outage{MeanInterval: 20, DurationS: Range{1, 3}, NewAddress: true},
 			}},
 		}},
@@ -53,6 +53,11 @@ func TestParseNamesTheFault(t *testing.T) {
 		`paths[0].kbps is [9, 1]`:            formatScenario(`{"kbps": [9, 1]}`, ""),
 		`neither a number nor [low, high]`:   formatScenario(`{"kbps": [1, 2, 3]}`, ""),
 		`paths[0].loss is 2`:                 formatScenario(`{"kbps": 1, "loss": 2}`, ""),
+		`paths[0].cell is "b"`:               formatScenario(`{"kbps": 1, "cell": "b"}`, `, "cells": {"a": {"kbps": 1}}`),
+		`0 of cells.a.kbps`:                  formatScenario(path, `, "cells": {"a": {}}`),
+		`paths[0].policer_kb is 0`:           formatScenario(`{"kbps": 1, "policer_kb": 0}`, ""),
+		`camera_group is "drone"`:            formatScenario(path, `, "viewers": [{"camera_group": "drone"}]`),
+		`events[0].mbit_s is 0`:              formatEvent(`"type": "node_degrade", "node": 0, "duration_s": 1, "mbit_s": 0`),
 		`type "reboot" is not one of`:        formatEvent(`"type": "reboot"`),
 		`unknown field "disk"`:               formatEvent(`"type": "key_revoke", "disk": "old"`),
 		`field "duration_s" is required`:     formatEvent(`"type": "node_pause", "node": 0`),

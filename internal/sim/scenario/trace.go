@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -38,20 +39,23 @@ type TraceSeries struct {
 // Period returns the time after which the series repeats.
 func (t *TraceSeries) Period() time.Duration { return t.Ends[len(t.Ends)-1] }
 
-func (s *Scenario) loadTraces(directory string) error {
+func (s *Scenario) loadTraces(directory string) (err error) {
+	capacities := slices.Collect(maps.Values(s.Cells))
 	for _, group := range s.Cameras {
 		for _, path := range group.Paths {
-			if path.Trace == nil {
-				continue
-			}
-			file := path.Trace.File
-			if !filepath.IsAbs(file) {
-				file = filepath.Join(directory, file)
-			}
-			var err error
-			if path.Trace.Series, err = LoadTrace(file); err != nil {
-				return err
-			}
+			capacities = append(capacities, path.Capacity)
+		}
+	}
+	for _, capacity := range capacities {
+		if capacity.Trace == nil {
+			continue
+		}
+		file := capacity.Trace.File
+		if !filepath.IsAbs(file) {
+			file = filepath.Join(directory, file)
+		}
+		if capacity.Trace.Series, err = LoadTrace(file); err != nil {
+			return err
 		}
 	}
 	return nil

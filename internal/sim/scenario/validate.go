@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -19,6 +20,12 @@ const (
 	maxDelayMs   = 600_000
 	maxOffsetMs  = 100 * 365 * 24 * 3600 * 1000.0
 	maxMemoryMiB = 1 << 20
+	maxAudioKbps = 10_000
+
+	maxCamerasPerVehicle = 16
+	// A location's circle does not reach a pole.
+	maxLatitude = 85
+	maxRadiusM  = 500_000
 )
 
 // validator collects every fault of a scenario, so that one run reports them all.
@@ -67,16 +74,20 @@ func (s *Scenario) validate() error {
 	v.checkBetween("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	v.checkPositive("duration_s", float64(s.Duration), maxSeconds)
 	v.checkBetween("drain_s", float64(s.Drain), 0, maxSeconds)
+	cellNames := slices.Sorted(maps.Keys(s.Cells))
+	for _, name := range cellNames {
+		v.checkCapacity(fmt.Sprintf("cells.%s.", name), s.Cells[name])
+	}
 	var cameraCount, frameCount float64
 	for i, group := range s.Cameras {
-		v.checkCameraGroup(fmt.Sprintf("cameras[%d].", i), group)
+		v.checkCameraGroup(fmt.Sprintf("cameras[%d].", i), group, cellNames)
 		cameraCount += float64(group.Count)
 		frameCount += float64(group.Count) * group.FPS * float64(s.Warmup+s.Duration)
 	}
 	v.checkBetween("the number of cameras", cameraCount, 1, maxCameras)
 	v.checkBetween("the number of frames", max(frameCount, 0), 0, maxFrames)
 	for i, group := range s.Viewers {
-		v.checkViewerGroup(fmt.Sprintf("viewers[%d].", i), group)
+		v.checkViewerGroup(fmt.Sprintf("viewers[%d].", i), group, s)
 	}
 	for i, event := range s.Events {
 		v.checkEvent(fmt.Sprintf("events[%d].", i), event, s)
@@ -84,7 +95,7 @@ func (s *Scenario) validate() error {
 	return v.join()
 }
 
-func (v *validator) checkCameraGroup(prefix string, group CameraGroup) {
+func (v *validator) checkCameraGroup(prefix string, group CameraGroup, cellNames []string) {
 	if group.Group == "" {
 		v.addFault("%sgroup is required", prefix)
 	}
@@ -98,26 +109,46 @@ func (v *validator) checkCameraGroup(prefix string, group CameraGroup) {
 	v.checkRange(prefix+"keyframe_ratio", group.KeyframeRatio, 0.01, 1000)
 	v.checkBetween(prefix+"size_jitter", group.SizeJitter, 0, 10)
 	v.checkRange(prefix+"clock_offset_ms", group.ClockOffsetMs, -maxOffsetMs, maxOffsetMs)
+	v.checkTracks(prefix, group)
+	v.checkBetween(prefix+"cameras_per_vehicle", float64(group.CamerasPerVehicle), 1, maxCamerasPerVehicle)
 	v.checkBetween("the length of "+prefix+"paths", float64(len(group.Paths)), 1, maxPaths)
 	for i, path := range group.Paths {
-		v.checkPath(fmt.Sprintf("%spaths[%d].", prefix, i), path)
+		v.checkPath(fmt.Sprintf("%spaths[%d].", prefix, i), path, cellNames)
 	}
 }
 
-func (v *validator) checkPath(prefix string, path Path) {
-	capacityCount := 0
-	if path.Kbps != nil {
-		capacityCount++
-		v.checkRange(prefix+"kbps", *path.Kbps, 0, maxKbps)
+func (v *validator) checkTracks(prefix string, group CameraGroup) {
+	if group.LowBitrateKbps != nil {
+		v.checkRange(prefix+"low_bitrate_kbps", *group.LowBitrateKbps, 1, maxKbps)
 	}
-	if walk := path.Walk; walk != nil {
+	if group.LowFPS != nil {
+		v.checkBetween(prefix+"low_fps", *group.LowFPS, 0.01, group.FPS)
+	}
+	if group.LowGOP != nil {
+		v.checkPositive(prefix+"low_gop_s", float64(*group.LowGOP), 3600)
+	}
+	v.checkBetween(prefix+"audio_kbps", group.AudioKbps, 0, maxAudioKbps)
+	if location := group.Location; location != nil {
+		v.checkBetween(prefix+"location.latitude", location.Latitude, -maxLatitude, maxLatitude)
+		v.checkBetween(prefix+"location.longitude", location.Longitude, -180, 180)
+		v.checkBetween(prefix+"location.radius_m", location.RadiusM, 0, maxRadiusM)
+	}
+}
+
+func (v *validator) checkCapacity(prefix string, capacity Capacity) {
+	capacityCount := 0
+	if capacity.Kbps != nil {
+		capacityCount++
+		v.checkRange(prefix+"kbps", *capacity.Kbps, 0, maxKbps)
+	}
+	if walk := capacity.Walk; walk != nil {
 		capacityCount++
 		v.checkBetween(prefix+"walk.max_kbps", walk.MaxKbps, 1, maxKbps)
 		v.checkBetween(prefix+"walk.min_kbps", walk.MinKbps, 0, walk.MaxKbps)
 		v.checkBetween(prefix+"walk.step_ms", walk.StepMs, 1, maxSeconds*1000)
 		v.checkBetween(prefix+"walk.step_kbps", walk.StepKbps, 0, maxKbps)
 	}
-	if trace := path.Trace; trace != nil {
+	if trace := capacity.Trace; trace != nil {
 		capacityCount++
 		if trace.File == "" {
 			v.addFault("%strace.file is required", prefix)
@@ -128,6 +159,16 @@ func (v *validator) checkPath(prefix string, path Path) {
 	}
 	if capacityCount != 1 {
 		v.addFault("%d of %skbps, walk and trace are set, expected exactly 1", capacityCount, prefix)
+	}
+}
+
+func (v *validator) checkPath(prefix string, path Path, cellNames []string) {
+	v.checkCapacity(prefix, path.Capacity)
+	if path.PolicerKB != nil {
+		v.checkPositive(prefix+"policer_kb", *path.PolicerKB, 1e6)
+	}
+	if path.Cell != "" {
+		v.checkChoice(prefix+"cell", path.Cell, cellNames...)
 	}
 	v.checkRange(prefix+"delay_ms", path.DelayMs, 0, maxDelayMs)
 	v.checkBetween(prefix+"jitter_ms", path.JitterMs, 0, maxDelayMs)
@@ -146,7 +187,8 @@ func (v *validator) checkPath(prefix string, path Path) {
 	}
 }
 
-func (v *validator) checkViewerGroup(prefix string, group ViewerGroup) {
+func (v *validator) checkViewerGroup(prefix string, group ViewerGroup, s *Scenario) {
+	v.checkGroupName(prefix+"camera_group", group.CameraGroup, s)
 	v.checkBetween(prefix+"count", float64(group.Count), 0, maxViewers)
 	v.checkBetween(prefix+"feeds", float64(group.Feeds), 1, maxFeeds)
 	v.checkBetween(prefix+"zipf_s", group.ZipfS, 0, 50)
@@ -158,20 +200,27 @@ func (v *validator) checkViewerGroup(prefix string, group ViewerGroup) {
 	}
 }
 
+// checkGroupName accepts an empty name, which stands for every camera group.
+func (v *validator) checkGroupName(field, name string, s *Scenario) {
+	var names []string
+	for _, group := range s.Cameras {
+		names = append(names, group.Group)
+	}
+	if name != "" {
+		v.checkChoice(field, name, names...)
+	}
+}
+
 func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	v.checkBetween(prefix+"at_s", float64(event.At), 0, float64(s.Duration+s.Drain))
 	v.checkBetween(prefix+"count", float64(event.Count), 0, maxViewers)
 	pathCount := 0
-	var groupNames []string
 	for _, group := range s.Cameras {
-		groupNames = append(groupNames, group.Group)
 		if event.Group == "" || event.Group == group.Group {
 			pathCount = max(pathCount, len(group.Paths))
 		}
 	}
-	if event.Group != "" {
-		v.checkChoice(prefix+"group", event.Group, groupNames...)
-	}
+	v.checkGroupName(prefix+"group", event.Group, s)
 	for _, index := range event.Paths {
 		v.checkBetween("an index in "+prefix+"paths", float64(index), 0, float64(pathCount-1))
 	}
@@ -180,6 +229,10 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	}
 	v.checkBetween(prefix+"recover_within_s", float64(event.RecoverWithin), 0, maxSeconds)
 	v.checkBetween(prefix+"extra_delay_ms", event.ExtraDelayMs, 0, maxDelayMs)
+	v.checkBetween(prefix+"jitter_ms", event.JitterMs, 0, maxDelayMs)
+	if event.MbitS != nil {
+		v.checkBetween(prefix+"mbit_s", *event.MbitS, 0.1, maxKbps)
+	}
 	v.checkBetween(prefix+"capacity_factor", event.CapacityFactor, 0, 1000)
 	if event.Loss != nil {
 		v.checkRange(prefix+"loss", *event.Loss, 0, 1)
