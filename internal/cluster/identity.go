@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"slices"
@@ -76,4 +77,44 @@ func issueCredentials(record clusterRecord, id control.NodeID, node config.Node)
 		return nil, err
 	}
 	return pki.NewCredentials(authority, id, listHTTPSHosts(node), time.Now())
+}
+
+// IssueBrowserRoot returns the certificate for browsers to trust, and its scope: the domains and
+// subnets of all nodes, and those in additions. It needs no quorum.
+func IssueBrowserRoot(node config.Node, additions []string) ([]byte, pki.Scope, error) {
+	s, err := loadStore(node)
+	if err != nil {
+		return nil, pki.Scope{}, err
+	}
+	hosts := slices.DeleteFunc(listHTTPSHosts(node), func(host string) bool { return net.ParseIP(host) == nil })
+	for _, row := range s.nodes.List() {
+		if publicURL, err := url.Parse(row.APIURL); err == nil {
+			hosts = append(hosts, publicURL.Hostname())
+		}
+		if host, _, err := net.SplitHostPort(row.ControlAddress); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	scope := pki.NewScope(hosts...)
+	for _, addition := range additions {
+		if err := scope.Add(addition); err != nil {
+			return nil, scope, err
+		}
+	}
+	certificate, err := s.credentials.Authority().IssueBrowserRoot(scope)
+	return certificate, scope, err
+}
+
+// ReadLocalNodes returns the last known nodes, and the authority's certificate, from the control
+// directory of a node on this host. That node may be running or stopped.
+func ReadLocalNodes(controlDirectory string) (nodes []control.NodeInfo, authorityPEM []byte, err error) {
+	state, err := readOwnState(controlDirectory)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := newStore(state, config.Node{}, slog.Default())
+	if err != nil {
+		return nil, nil, err
+	}
+	return s.nodes.List(), s.credentials.Authority().CertificatePEM(), nil
 }

@@ -1,11 +1,13 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"net"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +22,7 @@ const (
 	browserClockTolerance = 30 * 24 * time.Hour
 )
 
-// Credentials are one node's current certificates: one for other nodes and one for HTTPS. TLS
+// Credentials are one node's current certificates: for other nodes and for HTTPS. TLS
 // configurations made from them follow every renewal.
 type Credentials struct {
 	authority  *Authority
@@ -30,8 +32,11 @@ type Credentials struct {
 }
 
 type certificates struct {
-	peer, https *tls.Certificate
-	issuedAt    time.Time
+	peer *tls.Certificate
+	// https has one certificate for each DNS name, and one under "" for all IP addresses. A verifier
+	// refuses a certificate if any of its names is outside the constraints of the root.
+	https    map[string]*tls.Certificate
+	issuedAt time.Time
 }
 
 // NewCredentials issues certificates for node. httpsHosts are the IP addresses and DNS names of
@@ -64,25 +69,37 @@ func (c *Credentials) issueCertificates(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "fieldcam console " + c.node.String()},
-		NotBefore: now.Add(-browserClockTolerance), NotAfter: now.Add(certificateLifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-	}
-	for _, host := range c.httpsHosts {
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
-	https, err := createCertificate(template, &c.authority.certificate)
+	https, err := c.issueHTTPSCertificates(now)
 	if err != nil {
 		return err
 	}
 	c.current.Store(&certificates{peer: peer, https: https, issuedAt: now})
 	return nil
+}
+
+func (c *Credentials) issueHTTPSCertificates(now time.Time) (map[string]*tls.Certificate, error) {
+	templates := map[string]*x509.Certificate{"": {}}
+	for _, host := range c.httpsHosts {
+		if address := net.ParseIP(host); address != nil {
+			templates[""].IPAddresses = append(templates[""].IPAddresses, address)
+		} else {
+			templates[strings.ToLower(host)] = &x509.Certificate{DNSNames: []string{host}}
+		}
+	}
+	issued := map[string]*tls.Certificate{}
+	for name, template := range templates {
+		template.Subject = pkix.Name{CommonName: "fieldcam console " + c.node.String()}
+		template.NotBefore, template.NotAfter = now.Add(-browserClockTolerance), now.Add(certificateLifetime)
+		template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+		certificate, err := createCertificate(template, &c.authority.certificate)
+		if err != nil {
+			return nil, err
+		}
+		// Without the unconstrained root in the chain, no browser offers it for trust.
+		certificate.Certificate = certificate.Certificate[:1]
+		issued[name] = certificate
+	}
+	return issued, nil
 }
 
 // Authority returns the authority that issues the certificates.
@@ -94,8 +111,9 @@ func (c *Credentials) EncodePeerKeyPair() ([]byte, error) {
 }
 
 // GetHTTPSCertificate is a value for tls.Config.GetCertificate.
-func (c *Credentials) GetHTTPSCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	return c.current.Load().https, nil
+func (c *Credentials) GetHTTPSCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	https := c.current.Load().https
+	return cmp.Or(https[strings.ToLower(hello.ServerName)], https[""]), nil
 }
 
 // NewServerTLS returns a configuration that accepts only nodes of the cluster.

@@ -76,13 +76,14 @@ func TestRenewalReachesExistingConfigurations(t *testing.T) {
 	require.NoError(t, credentials.RenewIfDue(later))
 	_, err = runHandshake(t, server, client, later)
 	require.NoError(t, err)
-	https, err := credentials.GetHTTPSCertificate(nil)
-	require.NoError(t, err)
+	renewed := credentials.current.Load()
 	for _, host := range credentials.httpsHosts {
+		https, err := credentials.GetHTTPSCertificate(&tls.ClientHelloInfo{ServerName: host})
+		require.NoError(t, err)
 		_, err = https.Leaf.Verify(x509.VerifyOptions{Roots: credentials.Authority().Pool(), DNSName: host, CurrentTime: later})
 		require.NoError(t, err)
 	}
 
 	require.NoError(t, credentials.RenewIfDue(later.Add(renewalInterval/2)))
-	assert.Same(t, https, credentials.current.Load().https)
+	assert.Same(t, renewed, credentials.current.Load())
 }
