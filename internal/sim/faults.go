@@ -7,13 +7,14 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
 const (
-	// landingRemovalDelay is how long a load balancer takes to notice a killed or paused node.
+	// landingRemovalDelay is how long a load balancer takes to remove a node that is not ready.
 	landingRemovalDelay = 2 * time.Second
 	nodePollInterval    = 50 * time.Millisecond
 )
@@ -39,13 +40,20 @@ func (r *run) runFault(ctx context.Context, action plan.Action) error {
 	}
 	r.printProgress("%s of node %d at %.1f s", action.Type, n.index, start.Sub(r.plan.Measured.Start).Seconds())
 	removalTime := start.Add(landingRemovalDelay)
-	if action.Type != scenario.NodePartition && end >= removalTime && r.clock.waitUntil(ctx, removalTime) {
+	switch {
+	case action.Type == scenario.NodeDegrade:
+		faultContext, cancel := context.WithTimeout(ctx, end.Sub(r.clock.now()))
+		for removalTime = media.Never; r.clock.waitUntil(faultContext, r.clock.now().Add(nodePollInterval)); {
+			r.updateLanding(faultContext, n, &removalTime)
+		}
+		cancel()
+	case action.Type != scenario.NodePartition && end >= removalTime && r.clock.waitUntil(ctx, removalTime):
 		r.emulator.SetNodeAvailable(n.index, false)
 	}
 	if end > r.plan.DrainEnd || !r.clock.waitUntil(ctx, end) {
 		return nil
 	}
-	if err := n.endFault(action.Type, faultIndex, end); err != nil {
+	if err := n.endFault(action, faultIndex, end); err != nil {
 		return err
 	}
 	if action.Type != scenario.NodePartition {
@@ -58,12 +66,30 @@ func (r *run) runFault(ctx context.Context, action plan.Action) error {
 // check, as a load balancer does. Until then the node is out of the draw from removalTime on.
 func (r *run) restoreLanding(ctx context.Context, n *node, removalTime media.Instant) {
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, nodePollInterval, func() bool {
-		checkContext, cancel := context.WithTimeout(ctx, landingRemovalDelay)
-		defer cancel()
-		isReady := r.api.CheckReady(checkContext, n.BaseURL) == nil
-		r.emulator.SetNodeAvailable(n.index, isReady || r.clock.now() < removalTime)
-		return isReady || !slices.Contains(r.listRunningNodes(), n.index)
+		return r.updateLanding(ctx, n, &removalTime) || !slices.Contains(r.listRunningNodes(), n.index)
 	})
+}
+
+// updateLanding checks the node's readiness once. removalTime is when the node leaves the draw
+// unless it passes a check, and media.Never after one that it has passed.
+func (r *run) updateLanding(ctx context.Context, n *node, removalTime *media.Instant) (isReady bool) {
+	ctx, cancel := context.WithTimeout(ctx, landingRemovalDelay)
+	defer cancel()
+	if isReady = r.api.CheckReady(ctx, n.BaseURL) == nil; isReady {
+		*removalTime = media.Never
+	} else {
+		*removalTime = min(*removalTime, r.clock.now().Add(landingRemovalDelay))
+	}
+	r.emulator.SetNodeAvailable(n.index, r.clock.now() < *removalTime)
+	return isReady
+}
+
+func newDegradation(event scenario.Event) link.Degradation {
+	degradation := link.Degradation{Delay: scenario.Milliseconds(event.ExtraDelayMs), Jitter: scenario.Milliseconds(event.JitterMs)}
+	if event.MbitS != nil {
+		degradation.BytesPerSecond = scenario.BytesPerSecond(*event.MbitS * 1000)
+	}
+	return degradation
 }
 
 // selectNode returns the node that action names, or nil if the run ends before a camera has an owner.
@@ -103,6 +129,8 @@ func (n *node) beginFault(action plan.Action, start media.Instant) (faultIndex i
 		err = n.cluster.Kill(n.index)
 	case scenario.NodePause:
 		err = n.cluster.Pause(n.index)
+	case scenario.NodeDegrade:
+		n.cluster.Port(n.index).AddDegradation(newDegradation(action.Event))
 	default:
 		err = n.cluster.Partition(n.index)
 	}
@@ -111,14 +139,17 @@ func (n *node) beginFault(action plan.Action, start media.Instant) (faultIndex i
 }
 
 // endFault undoes a fault, unless another of the same type is still in effect.
-func (n *node) endFault(faultType scenario.EventType, faultIndex int, end media.Instant) error {
+func (n *node) endFault(action plan.Action, faultIndex int, end media.Instant) error {
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()
 	n.record.Faults[faultIndex].End = end
-	if n.activeFaults[faultType]--; n.activeFaults[faultType] > 0 {
+	if action.Type == scenario.NodeDegrade {
+		n.cluster.Port(n.index).RemoveDegradation(newDegradation(action.Event))
+	}
+	if n.activeFaults[action.Type]--; n.activeFaults[action.Type] > 0 {
 		return nil
 	}
-	switch faultType {
+	switch action.Type {
 	case scenario.NodeKill:
 		disk := n.restartDisk
 		n.restartDisk = localcluster.DiskKeep
@@ -132,8 +163,10 @@ func (n *node) endFault(faultType scenario.EventType, faultIndex int, end media.
 		return n.cluster.Pause(n.index)
 	case scenario.NodePause:
 		return n.cluster.Resume(n.index)
-	default:
+	case scenario.NodePartition:
 		return n.cluster.Heal(n.index)
+	default:
+		return nil
 	}
 }
 

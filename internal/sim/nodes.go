@@ -2,7 +2,7 @@ package sim
 
 import (
 	"context"
-	"slices"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/report"
 	"example.com/fieldcam/internal/sim/scenario"
@@ -52,13 +53,18 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		NodeCount:        spec.Nodes,
 		MemoryMiB:        spec.NodeMemoryMiB,
 		ReorderBudgetMiB: spec.ReorderBudgetMiB,
-		Partitionable:    slices.ContainsFunc(spec.Events, func(event scenario.Event) bool { return event.Type == scenario.NodePartition }),
+		Partitionable:    spec.HasEvent(scenario.NodePartition),
+		Degradable:       spec.HasEvent(scenario.NodeDegrade),
 	})
 	if err != nil {
 		return err
 	}
 	r.api, r.clientConfig = r.cluster.Client(), r.cluster.ClientConfig()
-	emulatorConfig := emulator.Config{DirectLanding: spec.Landing == scenario.LandingDirect, OnTick: r.recordLag}
+	emulatorConfig := emulator.Config{
+		DirectLanding: spec.Landing == scenario.LandingDirect,
+		NodePorts:     map[netip.AddrPort]*link.NodePort{},
+		OnTick:        r.recordLag,
+	}
 	for index, properties := range r.cluster.Nodes() {
 		n := &node{
 			Node: properties, cluster: r.cluster, index: index, record: &history.Node{},
@@ -70,6 +76,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		n.lowerPriority()
 		r.nodes, r.history.Nodes = append(r.nodes, n), append(r.history.Nodes, n.record)
 		emulatorConfig.Nodes = append(emulatorConfig.Nodes, n.IngestAddress)
+		if spec.HasEvent(scenario.NodeDegrade) {
+			emulatorConfig.NodePorts[n.IngestAddress] = r.cluster.Port(index)
+		}
 	}
 	r.emulator = emulator.New(emulatorConfig)
 	return nil

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
 )
 
 const (
@@ -36,6 +37,8 @@ const (
 type Config struct {
 	// Nodes are the ingest addresses of the nodes, on IPv4 loopback.
 	Nodes []netip.AddrPort
+	// NodePorts has the port model of each node that may be degraded. It runs on media.Now.
+	NodePorts map[netip.AddrPort]*link.NodePort
 	// DirectLanding sends packets to the node that the agent names. Otherwise each new source
 	// address reaches a random available node, as behind a load balancer.
 	DirectLanding bool

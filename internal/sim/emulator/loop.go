@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/link"
 )
 
 // Source addresses run from 127.1.0.0 up to 127.255.0.0.
@@ -34,6 +36,8 @@ type packet struct {
 type uplinkPacket struct {
 	packet
 	route udpsocket.Endpoint
+	// nodePort is the port model that the packet has yet to pass, or nil.
+	nodePort *link.NodePort
 }
 
 // loop runs its devices at scheduled ticks. Agents see the scheduled time, so a loop that runs late
@@ -122,7 +126,17 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 			if modem == nil {
 				continue
 			}
-			if transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data)); transit.Copies > 0 {
+			sentAt, isAccepted := datagram.ArrivedAt, true
+			if len(l.emulator.config.NodePorts) > 0 {
+				_, port := modem.findPort(address)
+				sentAt, isAccepted = port.nodePort.Send(sentAt, len(datagram.Data)+link.HeaderSize)
+			}
+			if !isAccepted {
+				continue
+			}
+			// A path's time must not decrease, and its ports lead to different nodes, so the node's delay comes second.
+			transit := modem.path.SendDownlink(datagram.ArrivedAt-l.origin, len(datagram.Data))
+			if transit.Arrival += sentAt - datagram.ArrivedAt; transit.Copies > 0 {
 				buffer := l.allocateBuffer()
 				p := packet{buffer, copy(buffer[:], datagram.Data), transit.Copies}
 				modem.device.queueDownlink(downlinkPacket{transit.Arrival, address, p})
@@ -137,6 +151,7 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 
 func (l *loop) sendToNodes(tick media.Instant) error {
 	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
+	l.duePackets = slices.DeleteFunc(l.duePackets, func(p uplinkPacket) bool { return p.nodePort != nil && !l.passNodePort(tick, p) })
 	// The packets left the CPU cache during their delay. Loading them in one pass overlaps the misses.
 	var sum byte
 	for _, p := range l.duePackets {
@@ -155,6 +170,21 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 		return fmt.Errorf("the kernel refused to send %d datagrams to the nodes", errorCount)
 	}
 	return nil
+}
+
+// passNodePort reports whether p reaches its node at tick. Otherwise it drops or reschedules p.
+func (l *loop) passNodePort(tick media.Instant, p uplinkPacket) bool {
+	delivery, isAccepted := p.nodePort.Receive(l.origin+tick, p.copies*(p.size+link.HeaderSize))
+	switch {
+	case !isAccepted:
+		l.freeBuffer(p.data)
+	case delivery > l.origin+tick:
+		p.nodePort = nil
+		l.uplink.add(roundUpToTick(delivery-l.origin), p)
+	default:
+		return true
+	}
+	return false
 }
 
 // scheduleWakeup wakes device as late as it may be for an event at eventTime, and not before earliestTick.

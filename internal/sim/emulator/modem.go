@@ -26,6 +26,7 @@ type sourcePort struct {
 	address  sourceAddress
 	route    udpsocket.Endpoint
 	hasRoute bool
+	nodePort *link.NodePort
 }
 
 // send puts datagram, whose payload is in buffer, on the uplink. It reports whether the payload will
@@ -41,19 +42,23 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 		port.address = loop.allocateAddress(m)
 		node := loop.emulator.chooseNode(datagram.Address, m.random)
 		port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), node.IsValid()
+		port.nodePort = loop.emulator.config.NodePorts[node]
 	}
 	transit := m.path.SendUplink(now, size)
 	if transit.Copies == 0 || !port.hasRoute {
 		return false
 	}
-	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, port.route})
+	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, port.route, port.nodePort})
 	return true
 }
 
 // findPort returns the open port that has address.
-func (m *modem) findPort(address sourceAddress) bond.PortIndex {
-	port, _ := m.ports.FindPort(func(open *sourcePort) bool { return open.address == address })
-	return port
+func (m *modem) findPort(address sourceAddress) (index bond.PortIndex, port *sourcePort) {
+	index, _ = m.ports.FindPort(func(open *sourcePort) bool {
+		port = open
+		return open.address == address
+	})
+	return index, port
 }
 
 // releaseAddresses stops receiving on every address.

@@ -64,7 +64,8 @@ func (d *Device) deliverDownlink(tick media.Instant) {
 	for ; count < len(d.downlink) && d.downlink[count].arrival <= tick; count++ {
 		p := d.downlink[count]
 		if modem := d.loop.modems[p.address]; modem != nil {
-			d.handlePacket(tick, modem.index, modem.findPort(p.address), p.packet)
+			port, _ := modem.findPort(p.address)
+			d.handlePacket(tick, modem.index, port, p.packet)
 		}
 		d.loop.freeBuffer(p.data)
 	}

@@ -45,6 +45,8 @@ type Options struct {
 	ReorderBudgetMiB float64
 	// Partitionable passes all traffic between nodes through proxies, which Partition and CutLink need.
 	Partitionable bool
+	// Degradable also passes the traffic of clients through proxies, which Port needs.
+	Degradable bool
 	// PlainHTTP serves the API without TLS, which a browser accepts on loopback with no warning.
 	PlainHTTP bool
 	// Configure, if set, may change each node's configuration before it is written.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/goccy/go-yaml"
 
@@ -22,6 +23,8 @@ const (
 	maxPort         = 16384
 	maxDrawAttempts = 100
 )
+
+var apiAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
 // Node holds the properties of a node that do not change.
 type Node struct {
@@ -39,7 +42,7 @@ type Node struct {
 // createHosts gives each node its own loopback address, by which the proxies recognize the sender
 // of a connection. All APIs are on 127.0.0.1, where a browser shares its cookies between them.
 func (c *Cluster) createHosts() error {
-	if c.options.Partitionable {
+	if c.options.Partitionable || c.options.Degradable {
 		c.network = newNetwork()
 	}
 	ports := portAllocator{drawn: map[uint16]bool{}}
@@ -56,8 +59,23 @@ func (c *Cluster) createHosts() error {
 	}
 	for _, h := range c.hosts {
 		h.config.Cluster.JoinAddresses = controlAddresses
+		if err := c.addProxies(h); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (c *Cluster) addProxies(h *host) (err error) {
+	node := &h.config
+	if c.network != nil {
+		err = errors.Join(c.addProxy(h, node.Cluster.Advertise, node.Cluster.Listen), c.addProxy(h, node.Mesh.Advertise, node.Mesh.Listen))
+	}
+	if c.options.Degradable {
+		_, publicAddress, _ := strings.Cut(node.API.PublicURL, "://")
+		err = errors.Join(err, c.addProxy(h, publicAddress, node.API.Listen))
+	}
+	return err
 }
 
 func (c *Cluster) createHost(index int, address netip.Addr, ports *portAllocator) (*host, error) {
@@ -72,15 +90,13 @@ func (c *Cluster) createHost(index int, address netip.Addr, ports *portAllocator
 	node.Name, node.StateDirectory, node.MemoryMiB = name, h.DiskDirectory, c.options.MemoryMiB
 	node.Ingest.Listen, node.Ingest.ReorderBudgetMiB = h.IngestAddress.String(), c.options.ReorderBudgetMiB
 	node.Cluster.Listen, node.Mesh.Listen = ports.drawPort(address).String(), ports.drawPort(address).String()
-	node.API.Listen, node.API.PlainHTTP = ports.drawPort(netip.AddrFrom4([4]byte{127, 0, 0, 1})).String(), c.options.PlainHTTP
+	node.API.Listen, node.API.PlainHTTP = ports.drawPort(apiAddress).String(), c.options.PlainHTTP
 	if c.network != nil {
 		node.Cluster.Advertise, node.Mesh.Advertise = ports.drawPort(address).String(), ports.drawPort(address).String()
-		if err := errors.Join(
-			c.network.addProxy(address, node.Cluster.Advertise, node.Cluster.Listen),
-			c.network.addProxy(address, node.Mesh.Advertise, node.Mesh.Listen),
-		); err != nil {
-			return nil, err
-		}
+	}
+	if c.options.Degradable {
+		scheme := map[bool]string{false: "https://", true: "http://"}[c.options.PlainHTTP]
+		node.API.PublicURL = scheme + ports.drawPort(apiAddress).String()
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(index, &node)

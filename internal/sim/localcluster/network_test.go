@@ -1,6 +1,8 @@
 package localcluster
 
 import (
+	"bytes"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/sim/link"
 )
 
 // connectThroughProxy returns a cluster of two hosts, and the ends of a connection from the first
@@ -19,7 +23,7 @@ func connectThroughProxy(t *testing.T) (*Cluster, [2]net.Conn) {
 	require.NoError(t, err)
 	defer listener.Close()
 	proxyAddress := (&portAllocator{drawn: map[uint16]bool{}}).drawPort(c.hosts[1].address).String()
-	require.NoError(t, c.network.addProxy(c.hosts[1].address, proxyAddress, listener.Addr().String()))
+	require.NoError(t, c.addProxy(c.hosts[1], proxyAddress, listener.Addr().String()))
 	dialed, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: c.hosts[0].address.AsSlice()}}).Dial("tcp", proxyAddress)
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
@@ -64,4 +68,18 @@ func TestCutLinksHoldBytesUntilHealed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDegradedPortDelaysAndLimitsAStreamWithoutLoss(t *testing.T) {
+	c, ends := connectThroughProxy(t)
+	c.Port(0).AddDegradation(link.Degradation{Delay: 100 * time.Millisecond, BytesPerSecond: 1e6})
+	sent, start := bytes.Repeat([]byte("0123456789"), 40_000), time.Now()
+	go func() {
+		defer ends[0].Close()
+		_, _ = ends[0].Write(sent) // The comparison below finds a short write.
+	}()
+	received, err := io.ReadAll(ends[1])
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(sent, received))
+	require.GreaterOrEqual(t, time.Since(start), 500*time.Millisecond)
 }

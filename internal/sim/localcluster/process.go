@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/sim/link"
 )
 
 const logTailBytes = 8192
@@ -39,6 +40,7 @@ type Exit struct {
 // host is one node's configuration, disk and current process.
 type host struct {
 	Node
+	port    link.NodePort
 	address netip.Addr
 	config  config.Node
 	process atomic.Pointer[process] // the most recent one, which may have ended

@@ -6,6 +6,7 @@ package scenario
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -133,6 +134,11 @@ func DefaultPath() Path {
 
 // CaptureEnd returns the time from the start of warm-up to the end of capture.
 func (s *Scenario) CaptureEnd() time.Duration { return s.Warmup.Duration() + s.Duration.Duration() }
+
+// HasEvent reports whether s has an event of eventType.
+func (s *Scenario) HasEvent(eventType EventType) bool {
+	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Type == eventType })
+}
 
 // Scale multiplies every count by factor, with a minimum of 1, and validates the result.
 func (s *Scenario) Scale(factor float64) error {

@@ -1,0 +1,95 @@
+package link
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+// NodeQueueLimit is the longest wait behind a degraded node's rate limit.
+const NodeQueueLimit = 200 * time.Millisecond
+
+// Degradation is the effect of a node_degrade event.
+type Degradation struct {
+	Delay, Jitter time.Duration
+	// BytesPerSecond is 0 for an unlimited rate.
+	BytesPerSecond float64
+}
+
+// NodePort models the network port that all traffic of one node shares. The zero value passes
+// everything at once. It is safe for concurrent use.
+type NodePort struct {
+	// wasDegraded saves the mutex until the first degradation.
+	wasDegraded atomic.Bool
+
+	mutex                           sync.Mutex
+	degradations                    []Degradation
+	sendBusyUntil, receiveBusyUntil media.Instant
+	lastDelivery                    media.Instant
+}
+
+// AddDegradation starts a degradation. Where several overlap, delays add and the lowest rate applies.
+func (p *NodePort) AddDegradation(degradation Degradation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.degradations = append(p.degradations, degradation)
+	p.wasDegraded.Store(true)
+}
+
+// RemoveDegradation ends a degradation that was added.
+func (p *NodePort) RemoveDegradation(degradation Degradation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index := slices.Index(p.degradations, degradation)
+	p.degradations = slices.Delete(p.degradations, index, index+1)
+}
+
+// Send returns when size bytes that the node sends at now reach their destination. If the queue is
+// full it accepts nothing, and returns when the queue will have room.
+func (p *NodePort) Send(now media.Instant, size int) (delivery media.Instant, isAccepted bool) {
+	if !p.wasDegraded.Load() {
+		return now, true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if delivery, isAccepted = p.enqueueBytes(&p.sendBusyUntil, now, size); !isAccepted {
+		return delivery, false
+	}
+	for _, degradation := range p.degradations {
+		delivery = delivery.Add(degradation.Delay + rand.N(degradation.Jitter+1))
+	}
+	p.lastDelivery = max(p.lastDelivery, delivery)
+	return p.lastDelivery, true
+}
+
+// Receive is Send for bytes toward the node, which are limited in rate and not delayed.
+func (p *NodePort) Receive(now media.Instant, size int) (delivery media.Instant, isAccepted bool) {
+	if !p.wasDegraded.Load() {
+		return now, true
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.enqueueBytes(&p.receiveBusyUntil, now, size)
+}
+
+func (p *NodePort) enqueueBytes(busyUntil *media.Instant, now media.Instant, size int) (media.Instant, bool) {
+	if busyUntil.Sub(now) > NodeQueueLimit {
+		return busyUntil.Add(-NodeQueueLimit), false
+	}
+	var serviceTime time.Duration
+	for _, degradation := range p.degradations {
+		if degradation.BytesPerSecond > 0 {
+			serviceTime = max(serviceTime, scenario.Seconds(float64(size)/degradation.BytesPerSecond).Duration())
+		}
+	}
+	if serviceTime == 0 {
+		return max(*busyUntil, now), true
+	}
+	*busyUntil = max(*busyUntil, now).Add(serviceTime)
+	return *busyUntil, true
+}
