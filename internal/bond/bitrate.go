@@ -56,6 +56,6 @@ func (s *Sender) updateBitrateTarget(now media.Instant) {
 	weight := min(float64(now.Sub(controller.updatedAt).Abs())/float64(capacityRiseTime), 1)
 	controller.capacity = min(goodput, controller.capacity+(goodput-controller.capacity)*weight)
 	controller.updatedAt = now
-	drainRate := float64(s.live.countPendingBytes()) / toSeconds(s.tuning.BitrateDrainTime)
+	drainRate := float64(s.countPendingLiveBytes()) / toSeconds(s.tuning.BitrateDrainTime)
 	controller.target = int(min(max(8*(s.tuning.BitrateFactor*controller.capacity-drainRate), minBitrateTarget), 8*maxRate))
 }

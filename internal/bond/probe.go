@@ -47,7 +47,7 @@ func (s *Sender) isProbeDue(now media.Instant, p *path) bool {
 // takePaddingSize returns the size of a padding packet that p should send now, or zero. Padding
 // tests a larger MTU, or measures a path that the scheduler has left idle while video flows.
 func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
-	if p.isStalled || s.live.frames.len() == 0 {
+	if p.isStalled || s.findOldestLiveCapture() == media.Never {
 		return 0
 	}
 	if p.mtu.sizeIndex > 0 && now.Sub(p.mtu.lastProbeAt) >= mtuProbeInterval {
@@ -67,5 +67,5 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 // needsMoreCapacity reports whether the paths other than idle have little headroom over the video.
 func (s *Sender) needsMoreCapacity(idle *path) bool {
 	const headroomFactor = 2.5
-	return s.sumGoodput()-idle.goodput < headroomFactor*s.live.stream.deltaRate()
+	return s.sumGoodput()-idle.goodput < headroomFactor*s.estimateMainRate()
 }

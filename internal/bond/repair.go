@@ -105,7 +105,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	if slow.busyUntil.Add(slow.delay) <= alternative {
 		return
 	}
-	alternative = alternative.Add(time.Duration(float64(s.live.countPendingBytes()) / s.sumGoodput() * float64(time.Second)))
+	alternative = alternative.Add(time.Duration(float64(s.countPendingLiveBytes()) / s.sumGoodput() * float64(time.Second)))
 	packets := slow.packetsInFlight()
 	for index := len(packets) - 1; index >= 0 && packets[index].departure.Add(slow.delay) > alternative; index-- {
 		if packets[index].isLive || len(s.backfill.backlog) == 0 {

@@ -23,7 +23,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
 	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
-			return s.live.findPending(query)
+			return s.findLiveFrame(now, query)
 		}), true
 	}
 	if len(s.outgoing) > 0 {
@@ -36,7 +36,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	}
 	if p, frame := s.scheduleBackfill(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
-			return s.backfill.findPending(now, p, s.feedback.backfillCredit)
+			return s.findBackfillFrame(now, p)
 		}), true
 	}
 	for _, p := range s.paths {
@@ -52,7 +52,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 // a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
 func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
 	query = pendingQuery{credit: s.feedback.liveCredit, capturedAfter: distantPast}
-	if first := s.live.findPending(query); first == nil || s.waitsToFillPacket(now, first) {
+	if first := s.findLiveFrame(now, query); first == nil || s.isWaitingToFillPacket(now, first) {
 		return nil, nil, query
 	}
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
@@ -78,28 +78,16 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	if margin := s.computeSafetyMargin(selected); margin > 0 && fullPaths != 0 {
 		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-LiveDeadline), now.Add(-minSkipAge))
 	}
-	return selected, s.live.findPending(query), query
+	return selected, s.findLiveFrame(now, query), query
 }
 
 // selectQueueTarget shortens the modem queues while a watched camera sends the backlog of a failover.
 // Its picture is old already, and the resend of a lost packet waits in the queue once more.
 func (s *Sender) selectQueueTarget(now media.Instant) time.Duration {
-	if now < s.catchUpUntil && s.feedback.isWatched && now.Sub(s.live.frames.items()[0].CapturedAt) > minSkipAge {
+	if now < s.catchUpUntil && s.feedback.isWatched && now.Sub(s.findOldestLiveCapture()) > minSkipAge {
 		return s.tuning.CatchUpQueueTarget
 	}
 	return s.tuning.QueueTarget
-}
-
-// waitsToFillPacket reports whether first is the newest frame of an unwatched camera, and has so few
-// pending bytes that they wait to share a packet with the next frame.
-func (s *Sender) waitsToFillPacket(now media.Instant, first *outgoingFrame) bool {
-	const maxFillDelay = 80 * time.Millisecond
-	frames, dueAt := s.live.frames.items(), first.CapturedAt.Add(maxFillDelay)
-	if s.feedback.isWatched || now >= dueAt || first != frames[len(frames)-1] || first.pending.size() >= wire.MaxPlaintextSize-minFragmentSpace {
-		return false
-	}
-	s.lowerDeadline(dueAt)
-	return true
 }
 
 // scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the
@@ -113,7 +101,7 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 			s.lowerDeadline(sendTime)
 		} else if s.isUnfitForBackfill(p) {
 			continue
-		} else if frame := s.backfill.findPending(now, p, s.feedback.backfillCredit); frame != nil {
+		} else if frame := s.findBackfillFrame(now, p); frame != nil {
 			return p, frame
 		}
 	}

@@ -18,7 +18,7 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 		s.incoming = bytes.Clone(packet.Payload[1:])
 		return nil
 	}
-	input := decoder{data: packet.Payload}
+	input := decoder{data: packet.Payload, format: s.format}
 	header := input.readAckHeader()
 	var outcomes [maxOutcomesPerAck]outcome
 	for index := range min(header.outcomeCount, len(outcomes)) {
@@ -41,10 +41,7 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 	for _, p := range s.paths {
 		s.reinjectSlowPackets(now, p)
 	}
-	s.live.removeAcked()
-	s.backfill.removeFrames((*outgoingFrame).isAcked)
-	s.applyOutcomes(header.firstOutcomeIndex, outcomes[:header.outcomeCount])
-	s.backfill.requeueOverdue(now, s.live.frames.items())
+	s.updateQueues(now, header.firstOutcomeIndex, outcomes[:header.outcomeCount])
 	if wasOffline {
 		s.applyDeadlinePolicy(now)
 	}
@@ -52,23 +49,6 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 		return newMalformedError("arrival block", packet)
 	}
 	return nil
-}
-
-func (s *Sender) applyOutcomes(firstIndex uint16, outcomes []outcome) {
-	for offset, entry := range outcomes {
-		index := firstIndex + uint16(offset)
-		if int16(index-s.appliedOutcomeCount) < 0 {
-			continue
-		}
-		s.appliedOutcomeCount = index + 1
-		s.backfill.applyOutcome(entry)
-		if entry.isDropped {
-			s.live.restartFrames(entry.sequences)
-			s.backfill.excludeFromBacklog(s.live.frames.items())
-		} else {
-			s.config.OnDurable(entry.sequences)
-		}
-	}
 }
 
 func (s *Sender) applyArrivalBlock(input *decoder, ackTime time.Duration) {
