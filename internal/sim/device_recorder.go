@@ -23,7 +23,7 @@ type deviceRecorder struct {
 
 func newDeviceRecorder(expectedFrameCount int, revokeTime media.Instant) *deviceRecorder {
 	return &deviceRecorder{
-		device:      &history.Device{Frames: make([]history.Frame, 0, expectedFrameCount)},
+		device:      &history.Device{Series: [media.SeriesCount][]history.Frame{make([]history.Frame, 0, expectedFrameCount)}},
 		revokeTime:  revokeTime,
 		firstFrames: map[media.RunID]int{},
 	}
@@ -40,9 +40,9 @@ func (r *deviceRecorder) newObserver() emulator.Observer {
 
 func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
 	if id.Index == 0 {
-		r.firstFrames[id.Run] = len(r.device.Frames)
+		r.firstFrames[id.Run] = len(r.device.Series[media.SeriesMain])
 	}
-	r.device.Frames = append(r.device.Frames, history.Frame{
+	r.device.Series[media.SeriesMain] = append(r.device.Series[media.SeriesMain], history.Frame{
 		Captured: sample.Captured, FirstSent: media.Never, Acknowledged: media.Never,
 		Hash: history.HashPayload(sample.Payload), Size: int32(len(sample.Payload)), IsKeyframe: sample.Keyframe,
 	})
@@ -50,7 +50,7 @@ func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
 }
 
 func (r *deviceRecorder) getFrame(id core.FrameID) *history.Frame {
-	return &r.device.Frames[r.firstFrames[id.Run]+int(id.Index)]
+	return &r.device.Series[media.SeriesMain][r.firstFrames[id.Run]+int(id.Index)]
 }
 
 func (r *deviceRecorder) recordFirstSend(now media.Instant, id core.FrameID, sequence media.Sequence, _ media.Epoch) {

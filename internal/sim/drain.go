@@ -85,7 +85,9 @@ func (r *run) countCopies(indexes map[media.CameraID]*history.FrameIndex) (under
 			sets[i] = holding[camera.ID]
 		}
 		for _, device := range camera.Devices {
-			underReplicatedCount += setCopyCounts(device.Frames, sets)
+			for _, frames := range device.Series {
+				underReplicatedCount += setCopyCounts(frames, sets)
+			}
 		}
 	}
 	return underReplicatedCount, nil

@@ -73,7 +73,7 @@ func (r *run) replayAllCameras(ctx context.Context) error {
 				camera.FinalReplay = history.Replay{
 					Requested: r.clock.now(), FirstFrame: media.Never,
 					Range:  client.NewTimeRange(r.history.Origin.Time().Add(-margin), time.Now().Add(margin)),
-					Frames: make([]history.ReplayedFrame, 0, len(camera.Devices[0].Frames)),
+					Frames: make([]history.ReplayedFrame, 0, len(camera.Devices[0].Series[media.SeriesMain])),
 				}
 				r.readReplay(ctx, api, camera.ID, &camera.FinalReplay)
 			}
@@ -101,7 +101,12 @@ func (r *run) readReplay(ctx context.Context, api *client.Client, camera media.C
 				replay.FirstFrame = r.clock.now()
 			}
 			replay.Frames = append(replay.Frames, history.ReplayedFrame{
-				Sequence: frame.Sequence, Hash: history.HashPayload(frame.Payload), CaptureTime: frame.CaptureTime, IsKeyframe: frame.IsKeyframe(),
+				Sequence:      frame.Sequence,
+				Hash:          history.HashPayload(frame.Payload),
+				CaptureTime:   frame.CaptureTime,
+				IsKeyframe:    frame.IsKeyframe(),
+				IsEstimated:   frame.Flags&media.FlagEstimatedTime != 0,
+				UncertaintyMs: uint32(frame.TimeUncertainty.Milliseconds()),
 			})
 		}
 	}

@@ -50,6 +50,7 @@ var checks = []struct {
 	{"order", checkDeliveryOrder},
 	{"unreported_gap", checkGapReports},
 	{"undecodable_frame", checkDeliveriesAreDecodable},
+	{"picture_order", checkPicturesMoveForward},
 	{"unmarked_delay", checkLiveMarks},
 	{"stalled_view", checkViewsProgress},
 	{"keyframe_request", checkNoKeyframeRequests},
@@ -104,7 +105,7 @@ func (c *camera) String() string { return fmt.Sprintf("camera %d (%s)", c.id, c.
 func (d *device) String() string { return fmt.Sprintf("%v device %d", d.camera, d.index) }
 
 func (f *frame) String() string {
-	return fmt.Sprintf("%v frame %d (sequence %d, captured at %v)", f.device, f.index, f.sequence, f.capturedAt)
+	return fmt.Sprintf("%v %s frame %d (sequence %d, captured at %v)", f.device, f.track, f.index, f.sequence, f.capturedAt)
 }
 
 func (s *subscription) String() string { return fmt.Sprintf("subscription %d to %v", s.id, s.camera) }

@@ -14,9 +14,9 @@ const (
 )
 
 func checkDeliveryOrder(h *History, report reportFunc) {
-	for _, s := range h.subscriptions {
+	for s, deliveries := range h.iterateSeries {
 		var highestSequence uint64
-		for i, d := range s.deliveries {
+		for i, d := range deliveries {
 			if i > 0 && d.sequence <= highestSequence {
 				report("%v delivered sequence %d at %v, after sequence %d", s, d.sequence, d.time, highestSequence)
 			}
@@ -27,10 +27,10 @@ func checkDeliveryOrder(h *History, report reportFunc) {
 
 // checkGapReports also rejects a gap message before a frame that skips nothing.
 func checkGapReports(h *History, report reportFunc) {
-	for _, s := range h.subscriptions {
-		for i := 1; i < len(s.deliveries); i++ {
-			d := s.deliveries[i]
-			skipped := sequenceRange{s.deliveries[i-1].sequence + 1, d.sequence}
+	for s, deliveries := range h.iterateSeries {
+		for i := 1; i < len(deliveries); i++ {
+			d := deliveries[i]
+			skipped := sequenceRange{deliveries[i-1].sequence + 1, d.sequence}
 			if skipped.start <= skipped.end && !isExactCover(d.gaps, skipped) {
 				report("%v skipped the sequences %v at %v and reported %v", s, skipped, d.time, d.gaps)
 			}
@@ -51,19 +51,28 @@ func isExactCover(gaps []sequenceRange, skipped sequenceRange) bool {
 	return next == skipped.end
 }
 
-// checkDeliveriesAreDecodable requires each delta frame to follow its predecessor directly.
+// checkDeliveriesAreDecodable requires a keyframe between each jump in a series and its next delta frame.
 func checkDeliveriesAreDecodable(h *History, report reportFunc) {
-	for _, s := range h.subscriptions {
-		for i, d := range s.deliveries {
-			if !d.isKeyframe && (i == 0 || d.sequence > s.deliveries[i-1].sequence+1) {
+	for s, deliveries := range h.iterateSeries {
+		needsKeyframe := true
+		for i, d := range deliveries {
+			needsKeyframe = needsKeyframe || d.sequence > deliveries[i-1].sequence+1
+			if f := s.camera.findMatch(d.identity); f != nil && f.track == trackPosition {
+				continue
+			}
+			if needsKeyframe && !d.isKeyframe {
 				report("%v resumed at %v with sequence %d, which is not a keyframe", s, d.time, d.sequence)
 			}
+			needsKeyframe = false
 		}
 	}
 }
 
-// picture is a frame that became the newest decodable one of a subscription.
-type picture struct{ decodableAt, capturedAt time.Duration }
+// picture is a frame that was decodable and that the viewer displayed.
+type picture struct {
+	*frame
+	decodableAt time.Duration
+}
 
 // listPictures returns the pictures of s in order of time. A frame that arrives before its
 // predecessor never counts, because the viewer's decoder does not reorder.
@@ -75,12 +84,24 @@ func (s *subscription) listPictures() []picture {
 		if f == nil {
 			continue
 		}
-		isDecodable[f] = f.isKeyframe || f.index > 0 && isDecodable[f.device.frames[f.index-1]]
-		if isDecodable[f] && (len(pictures) == 0 || f.capturedAt > pictures[len(pictures)-1].capturedAt) {
-			pictures = append(pictures, picture{d.time, f.capturedAt})
+		isDecodable[f] = f.isKeyframe || isDecodable[f.findPredecessor()]
+		if isDecodable[f] && !d.isHidden && (f.track == trackVideo || f.track == trackLowVideo) {
+			pictures = append(pictures, picture{f, d.time})
 		}
 	}
 	return pictures
+}
+
+// checkPicturesMoveForward compares the pictures of one device, since a clone has its own delay.
+func checkPicturesMoveForward(h *History, report reportFunc) {
+	for _, s := range h.subscriptions {
+		pictures := s.listPictures()
+		for i := 1; i < len(pictures); i++ {
+			if previous, next := pictures[i-1], pictures[i]; next.device == previous.device && next.capturedAt < previous.capturedAt {
+				report("%v displayed %v at %v, after %v", s, next.frame, next.decodableAt, previous.frame)
+			}
+		}
+	}
 }
 
 // checkLiveMarks also rejects a live mark before the first picture: a view starts degraded.
@@ -98,7 +119,7 @@ func checkLiveMarks(h *History, report reportFunc) {
 	}
 }
 
-// checkViewsProgress finds an unlimited subscription that got no frame for maxStallDuration while
+// checkViewsProgress finds an unlimited subscription that got no picture for maxStallDuration while
 // every keyframe of its camera was acknowledged within maxLivePictureAge. Without it, a view that
 // stays degraded for ever would satisfy every check.
 func checkViewsProgress(h *History, report reportFunc) {
@@ -107,10 +128,10 @@ func checkViewsProgress(h *History, report reportFunc) {
 			continue
 		}
 		start := s.start
-		for _, d := range append(slices.Clip(s.deliveries), delivery{time: s.end}) {
-			end := min(d.time, s.end)
+		for _, p := range append(s.listPictures(), picture{decodableAt: s.end}) {
+			end := min(p.decodableAt, s.end)
 			if end-start > maxStallDuration && s.camera.devices[0].measureTimelyUpload(start, end) > maxStallDuration {
-				report("%v received no frame from %v to %v, while new frames were acknowledged", s, start, end)
+				report("%v received no picture from %v to %v, while new frames were acknowledged", s, start, end)
 			}
 			start = end
 		}
@@ -124,7 +145,7 @@ func (d *device) measureTimelyUpload(start, end time.Duration) time.Duration {
 	spanStart := never
 	for _, f := range d.frames {
 		switch {
-		case !f.isKeyframe || f.capturedAt < start:
+		case f.track != trackVideo || !f.isKeyframe || f.capturedAt < start:
 		case f.ackedAt > min(end, f.capturedAt+maxLivePictureAge):
 			spanStart = never
 		default:

@@ -65,7 +65,7 @@ func checkReceivedFramesMatch(h *History, report reportFunc) {
 
 func checkRecordingsAreComplete(h *History, report reportFunc) {
 	for f := range h.iterateFrames {
-		if f.device.index == 0 && !f.device.camera.hasRevokeRequest && !f.isInFinalReplay {
+		if f.device.index == 0 && f.track != trackLowVideo && !f.device.camera.hasRevokeRequest && !f.isInFinalReplay {
 			report("%v is not in the final replay (sent: %t)", f, f.sentAt != never)
 		}
 	}
@@ -151,10 +151,13 @@ func listExpectedFrames(p *replay, d *device) []*frame {
 
 func checkReplayOrder(h *History, report reportFunc) {
 	for _, p := range h.replays {
-		for i := 1; i < len(p.frames); i++ {
-			if p.frames[i].sequence <= p.frames[i-1].sequence {
-				report("%v: sequence %d follows %d", p, p.frames[i].sequence, p.frames[i-1].sequence)
+		var previous [seriesCount]uint64
+		for _, replayed := range p.frames {
+			series := findSeries(replayed.sequence)
+			if replayed.sequence <= previous[series] {
+				report("%v: sequence %d follows %d", p, replayed.sequence, previous[series])
 			}
+			previous[series] = replayed.sequence
 		}
 	}
 }

@@ -92,6 +92,12 @@ var checkCases = []struct {
 		h.skipFrames(3, 6)
 		h.appendLine("sample", 3.501, object{"live": true})
 	}},
+	{"low-rate frame is not recorded", nil, func(h *testHistory) { h.addLowFrame(19.5) }},
+	{"low-rate picture is older than the main one", []string{"picture_order"}, func(h *testHistory) { h.addLowFrame(18.5) }},
+	{"older low-rate frame is hidden", nil, func(h *testHistory) { h.addLowFrame(18.5)["hidden"] = true }},
+	{"audio frame is not recorded", []string{"recording_gap"}, func(h *testHistory) {
+		h.appendLine("capture", 5, object{"frame": testFrameCount, "track": "audio"})
+	}},
 	{"view stops for ever", []string{"stalled_view"}, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample") }},
 	{"view stops with its camera", nil, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample", "ack") }},
 	{"keyframe request", []string{"keyframe_request"}, func(h *testHistory) { h.appendLine("keyframe_request", 5, object{}) }},
@@ -129,7 +135,7 @@ func TestEveryCheckHasAFailingCase(t *testing.T) {
 
 func TestInvalidHistoriesAreRefused(t *testing.T) {
 	for expectedMessage, change := range map[string]func(h *testHistory){
-		"version is 2, expected 1":        func(h *testHistory) { h.lines["run"]["version"] = 2 },
+		"version is 3, expected 1 to 2":   func(h *testHistory) { h.lines["run"]["version"] = 3 },
 		"captured frame is 4, expected 3": func(h *testHistory) { h.removeLines(3, 4, "capture", "send", "ack") },
 		"subscription 0 is not declared":  func(h *testHistory) { delete(h.lines, "subscribe") },
 	} {

@@ -99,3 +99,12 @@ func (h *testHistory) encodeFiles(t testing.TB) fstest.MapFS {
 func (h *testHistory) addRevocation(successSeconds float64) {
 	h.appendLine("revoke", 0, object{"cameras": []int{1}, "success_ns": convertSeconds(successSeconds)})
 }
+
+// addLowFrame adds a low-rate keyframe that is delivered after every main frame, and returns its deliver line.
+func (h *testHistory) addLowFrame(captureSeconds float64) object {
+	fields := object{"frame": testFrameCount, "track": "low_video", "sequence": fmt.Sprint(1<<62 + 100), "keyframe": true, "epoch": 2}
+	h.appendLine("capture", captureSeconds, maps.Clone(fields))
+	h.appendLine("send", 19.6, maps.Clone(fields))
+	h.appendLine("deliver", 19.7, fields)
+	return fields
+}

@@ -15,10 +15,13 @@ const (
 	stolenGroup = "stolen"
 	// clonedGroup is small, so that an event for all of it meets the clones of all of it.
 	clonedGroup = "cloned"
+	// crowdedGroup has every modem in the cell cellName.
+	crowdedGroup = "bodycam"
+	cellName     = "a"
 )
 
 // mobileGroups have random links and encoders, and are the targets of camera events.
-var mobileGroups = []string{"dashcam", "bodycam", "drone", stolenGroup, clonedGroup}
+var mobileGroups = []string{"dashcam", crowdedGroup, "drone", stolenGroup, clonedGroup}
 
 // object is a JSON object of a scenario.
 type object map[string]any
@@ -45,6 +48,7 @@ func GenerateScenario(seed uint64) ([]byte, error) {
 		"nodes":      g.nodeCount,
 		"landing":    drawChoice(&g, "random", "direct"),
 		"duration_s": durationSeconds,
+		"cells":      object{cellName: object{"walk": object{"min_kbps": 20_000, "max_kbps": 60_000, "step_kbps": 4000}}},
 		"cameras":    g.drawCameraGroups(),
 		"viewers":    g.drawViewerGroups(),
 		"events":     g.events,
@@ -69,16 +73,18 @@ func (g *generator) drawCameraGroups() []object {
 	groups := []object{{"group": steadyGroup, "count": 30, "bitrate_kbps": 1000, "paths": []object{steadyPath, steadyPath}}}
 	for _, name := range mobileGroups {
 		bitrate := g.drawNumber(400, 2000)
+		camerasPerVehicle := drawChoice(g, 1, 1, 2, 3)
 		group := object{
-			"group":           name,
-			"count":           g.drawInteger(30, 60),
-			"bitrate_kbps":    []float64{bitrate / 2, bitrate},
-			"fps":             drawChoice(g, 5, 15, 25, 30, 30, 60),
-			"gop_s":           drawChoice(g, 0.5, 1, 2, 2, 4),
-			"keyframe_ratio":  []int{2, g.drawInteger(4, 16)},
-			"size_jitter":     g.drawNumber(0, 0.8),
-			"clock_offset_ms": drawChoice(g, []int{0, 0}, []int{-5000, 5000}, []int{-86_400_000, 86_400_000}),
-			"paths":           g.drawPaths(bitrate),
+			"group":               name,
+			"count":               g.drawInteger(30, 60),
+			"bitrate_kbps":        []float64{bitrate / 2, bitrate},
+			"fps":                 drawChoice(g, 5, 15, 25, 30, 30, 60),
+			"gop_s":               drawChoice(g, 0.5, 1, 2, 2, 4),
+			"keyframe_ratio":      []int{2, g.drawInteger(4, 16)},
+			"size_jitter":         g.drawNumber(0, 0.8),
+			"clock_offset_ms":     drawChoice(g, []int{0, 0}, []int{-5000, 5000}, []int{-86_400_000, 86_400_000}),
+			"paths":               g.drawPaths(bitrate*float64(camerasPerVehicle), name == crowdedGroup),
+			"cameras_per_vehicle": camerasPerVehicle,
 		}
 		if name == stolenGroup || name == clonedGroup {
 			group["count"] = 20
@@ -86,14 +92,29 @@ func (g *generator) drawCameraGroups() []object {
 		if g.drawBoolean(0.3) {
 			group["min_bitrate_kbps"] = bitrate / 5
 		}
+		g.addTracks(group, bitrate)
 		groups = append(groups, group)
 	}
 	return groups
 }
 
+func (g *generator) addTracks(group object, bitrate float64) {
+	if g.drawBoolean(0.7) {
+		group["low_bitrate_kbps"] = []float64{bitrate / 10, bitrate / 5}
+		group["low_fps"] = float64(group["fps"].(int)) / drawChoice(g, 1.0, 2, 3)
+		group["low_gop_s"] = drawChoice(g, 0.5, 1, 2, 4)
+	}
+	if g.drawBoolean(0.7) {
+		group["audio_kbps"] = drawChoice(g, 16, 32, 64)
+	}
+	if g.drawBoolean(0.7) {
+		group["location"] = object{"latitude": 39.82, "longitude": -98.58, "radius_m": drawChoice(g, 300, 5000)}
+	}
+}
+
 // drawPaths returns 1 to 4 paths whose mean capacities add up to at least 1.8 times bitrate, so that
 // every backlog can drain.
-func (g *generator) drawPaths(bitrate float64) []object {
+func (g *generator) drawPaths(bitrate float64, isInCell bool) []object {
 	paths := make([]object, drawChoice(g, 1, 2, 2, 3, 3, 4))
 	for i := range paths {
 		meanKbps := math.Ceil(g.drawNumber(1.8, 4) * bitrate / float64(len(paths)))
@@ -117,6 +138,11 @@ func (g *generator) drawPaths(bitrate float64) []object {
 		if g.drawBoolean(0.3) {
 			path["outage"] = object{"mean_interval_s": g.drawInteger(10, 30), "duration_s": []float64{0.2, 3}, "new_address": g.drawBoolean(0.7)}
 		}
+		if isInCell {
+			path["cell"] = cellName
+		} else if g.drawBoolean(0.2) {
+			path["policer_kb"] = drawChoice(g, 5, 10, 30, 200)
+		}
 		paths[i] = path
 	}
 	return paths
@@ -130,5 +156,6 @@ func (g *generator) drawViewerGroups() []object {
 			"zipf_s": g.drawNumber(0.8, 2), "switch_interval_s": g.drawNumber(0.5, 8),
 		},
 		{"group": "slow", "count": 10, "feeds": g.drawInteger(1, 2), "downlink_kbps": []int{100, 2500}},
+		{"group": "command", "count": 2, "feeds": 4, "camera_group": crowdedGroup},
 	}
 }

@@ -1,6 +1,6 @@
 package promises
 
-var nodeFaultTypes = []string{"node_kill", "node_pause", "node_partition"}
+var nodeFaultTypes = []string{"node_kill", "node_pause", "node_partition", "node_degrade"}
 
 func (g *generator) addEvent(eventType string, start float64, fields object) {
 	fields["type"], fields["at_s"] = eventType, roundToThousandths(start)
@@ -35,6 +35,11 @@ func (g *generator) addNodeFault(faultType string, node any, start float64) floa
 	fields := object{"node": node, "duration_s": duration}
 	if faultType == "node_kill" && !g.hasDiskLoss && g.drawBoolean(0.55) {
 		fields["disk"], g.hasDiskLoss = drawChoice(g, "empty", "old"), true
+	}
+	if faultType == "node_degrade" {
+		fields["extra_delay_ms"] = drawChoice(g, 0, 50, 150, 400)
+		fields["jitter_ms"] = drawChoice(g, 0, 200)
+		fields["mbit_s"] = drawChoice(g, 10, 50, 200, 10_000)
 	}
 	g.addEvent(faultType, start, fields)
 	g.faultTimes = append(g.faultTimes, start, start+duration)

@@ -25,7 +25,7 @@ func TestGeneratedScenariosAreValidRepeatableAndMixEveryEventType(t *testing.T) 
 				diskLossCount++
 			}
 		}
-		require.Len(t, eventTypes, 10, "seed %d", seed)
+		require.Len(t, eventTypes, 11, "seed %d", seed)
 		require.LessOrEqual(t, diskLossCount, 1, "seed %d", seed)
 	}
 }

@@ -2,11 +2,24 @@ package promises
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 // never is the time of an event that did not happen. It is later than every other time.
 const never = time.Duration(math.MaxInt64)
+
+// The tracks that the checks tell apart.
+const (
+	trackVideo    = "video"
+	trackLowVideo = "low_video"
+	trackPosition = "position"
+)
+
+const seriesCount = 4
+
+// findSeries returns the top two bits of sequence.
+func findSeries(sequence uint64) int { return int(sequence >> 62) }
 
 // History is what the clients of one run sent and received. Times count from the start of warm-up.
 type History struct {
@@ -56,6 +69,7 @@ type frame struct {
 	identity
 	device                      *device
 	index                       int
+	track                       string
 	capturedAt, sentAt, ackedAt time.Duration
 	ackSequence                 uint64
 	ackEpoch                    uint32
@@ -64,23 +78,30 @@ type frame struct {
 }
 
 type subscription struct {
-	id         int
-	camera     *camera
-	isLimited  bool
-	start, end time.Duration
+	id          int
+	camera      *camera
+	isLimited   bool
+	start, end  time.Duration
+	deliveries  []delivery
+	series      [seriesCount]deliveredSeries
+	liveSamples []time.Duration
+}
+
+// deliveredSeries is the part of a subscription's deliveries that is in one sequence series.
+type deliveredSeries struct {
 	deliveries []delivery
 	// pendingGaps follow the last delivery.
 	pendingGaps []sequenceRange
-	liveSamples []time.Duration
 }
 
 type sequenceRange struct{ start, end uint64 }
 
 type delivery struct {
 	identity
-	time  time.Duration
-	epoch uint32
-	// gaps were reported between the previous delivery and this one.
+	time     time.Duration
+	epoch    uint32
+	isHidden bool
+	// gaps were reported between the previous delivery of the series and this one.
 	gaps []sequenceRange
 }
 
@@ -102,6 +123,8 @@ type timeRange struct{ start, end time.Duration }
 type replayedFrame struct {
 	identity
 	captureTime time.Duration
+	// statedError is the uncertainty of a time that is flagged as estimated, and otherwise 0.
+	statedError time.Duration
 }
 
 // findMatch returns the captured frame with the given identity, or nil.
@@ -110,6 +133,27 @@ func (c *camera) findMatch(received identity) *frame {
 		return captured
 	}
 	return nil
+}
+
+// findPredecessor returns the previous frame of the same track and device, or nil.
+func (f *frame) findPredecessor() *frame {
+	for _, earlier := range slices.Backward(f.device.frames[:f.index]) {
+		if earlier.track == f.track {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// iterateSeries yields every subscription once for each series, with its deliveries in that series.
+func (h *History) iterateSeries(yield func(*subscription, []delivery) bool) {
+	for _, s := range h.subscriptions {
+		for _, series := range s.series {
+			if !yield(s, series.deliveries) {
+				return
+			}
+		}
+	}
 }
 
 // iterateDevices yields every device of every camera.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	supportedVersion = 1
-	maxDeviceIndex   = 1000
+	newestVersion  = 2
+	maxDeviceIndex = 1000
 )
 
 // line has the fields of every line type in docs/history.md.
@@ -48,6 +48,10 @@ type line struct {
 	EndUTC          int64         `json:"end_utc_us"`
 	CaptureUTC      int64         `json:"capture_utc_us"`
 	Error           string        `json:"error"`
+	Track           string        `json:"track"`
+	Hidden          bool          `json:"hidden"`
+	Estimated       bool          `json:"estimated"`
+	UncertaintyMs   uint32        `json:"uncertainty_ms"`
 }
 
 func (l *line) getIdentity() identity { return identity{l.Sequence, l.Hash, l.Keyframe} }
@@ -66,8 +70,8 @@ func ReadHistory(directory fs.FS) (*History, error) {
 	if err := readLines(directory, "run.jsonl", r.addRunLine); err != nil {
 		return nil, err
 	}
-	if r.run.Version != supportedVersion {
-		return nil, fmt.Errorf("read run.jsonl: version is %d, expected %d", r.run.Version, supportedVersion)
+	if r.run.Version < 1 || r.run.Version > newestVersion {
+		return nil, fmt.Errorf("read run.jsonl: version is %d, expected 1 to %d", r.run.Version, newestVersion)
 	}
 	err := errors.Join(
 		readLines(directory, "cameras.jsonl", r.addCameraLine),
@@ -90,7 +94,7 @@ func readLines(directory fs.FS, name string, addLine func(*line) error) error {
 	var parsed line
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
 		// A JSON null leaves its field unchanged.
-		parsed = line{End: never, Success: never}
+		parsed = line{End: never, Success: never, Track: trackVideo}
 		err := json.Unmarshal(scanner.Bytes(), &parsed)
 		if err == nil {
 			err = addLine(&parsed)
@@ -156,7 +160,7 @@ func (r *reader) addCameraLine(l *line) error {
 			return fmt.Errorf("captured frame is %d, expected %d", l.Frame, len(d.frames))
 		}
 		d.frames = append(d.frames, &frame{
-			identity: l.getIdentity(), device: d, index: l.Frame, capturedAt: l.Time, sentAt: never, ackedAt: never,
+			identity: l.getIdentity(), device: d, index: l.Frame, track: l.Track, capturedAt: l.Time, sentAt: never, ackedAt: never,
 		})
 	case "send", "ack":
 		if l.Frame < 0 || l.Frame >= len(d.frames) {
@@ -190,10 +194,14 @@ func (r *reader) addViewerLine(l *line) error {
 	return updateEntry(r.subscriptionsByID, "subscription", l.Subscription, func(s *subscription) {
 		switch {
 		case l.Type == "gap":
-			s.pendingGaps = append(s.pendingGaps, sequenceRange{l.GapStart, l.GapEnd})
+			series := &s.series[findSeries(l.GapStart)]
+			series.pendingGaps = append(series.pendingGaps, sequenceRange{l.GapStart, l.GapEnd})
 		case l.Type == "deliver":
-			s.deliveries = append(s.deliveries, delivery{l.getIdentity(), l.Time, l.Epoch, s.pendingGaps})
-			s.pendingGaps = nil
+			series := &s.series[findSeries(l.Sequence)]
+			d := delivery{l.getIdentity(), l.Time, l.Epoch, l.Hidden, series.pendingGaps}
+			s.deliveries = append(s.deliveries, d)
+			series.deliveries = append(series.deliveries, d)
+			series.pendingGaps = nil
 		case l.Type == "sample" && l.Live:
 			s.liveSamples = append(s.liveSamples, l.Time)
 		}
@@ -219,7 +227,11 @@ func (r *reader) addReplayLine(l *line) error {
 		})
 	case "replay_frame":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
-			p.frames = append(p.frames, replayedFrame{l.getIdentity(), r.convertUTC(l.CaptureUTC)})
+			replayed := replayedFrame{identity: l.getIdentity(), captureTime: r.convertUTC(l.CaptureUTC)}
+			if l.Estimated {
+				replayed.statedError = time.Duration(l.UncertaintyMs) * time.Millisecond
+			}
+			p.frames = append(p.frames, replayed)
 			if f := p.camera.findMatch(l.getIdentity()); f != nil && p.isFinal {
 				f.isInFinalReplay = true
 			}

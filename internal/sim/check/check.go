@@ -22,20 +22,28 @@ type checker struct {
 	history *history.History
 	report  *report.Report
 
-	live   liveTotals
-	groups map[string]*liveTotals
+	live         liveTotals
+	groups       map[string]*groupTotals
+	slowSwitches switchRate
 
 	slowPictureAge, failoverPictureAge     report.Distribution
 	joinFirstFrame, joinLive               report.Distribution
 	reconnectResume, reconnectLive         report.Distribution
 	ackDelay, replayFirstFrame, revokeCall report.Distribution
-	uplinkBytes, videoBytes                int64
+	uplinkBytes, recordedBytes             int64
+}
+
+// groupTotals accumulates the figures of one camera group.
+type groupTotals struct {
+	live     liveTotals
+	ackDelay report.Distribution
 }
 
 // cameraChecker checks one camera.
 type cameraChecker struct {
 	*checker
 	camera *history.Camera
+	group  *groupTotals
 	frames *history.FrameIndex
 	revocationTimes
 	// announcements holds the first instant at which any client learned of each epoch.
@@ -55,12 +63,16 @@ type frameViolation struct {
 
 // Evaluate returns every part of the report that follows from h.
 func Evaluate(h *history.History, countBound BoundFunc) *report.Report {
-	c := &checker{history: h, report: report.New(), groups: map[string]*liveTotals{}}
+	c := &checker{history: h, report: report.New(), groups: map[string]*groupTotals{}}
 	revocations := c.measureRevocations()
 	for index, camera := range h.Cameras {
+		if c.groups[camera.Group] == nil {
+			c.groups[camera.Group] = &groupTotals{}
+		}
 		cameraCheck := &cameraChecker{
 			checker:         c,
 			camera:          camera,
+			group:           c.groups[camera.Group],
 			frames:          history.NewFrameIndex(camera),
 			revocationTimes: revocations[camera.ID],
 			flagged:         map[frameViolation]bool{},
@@ -110,14 +122,18 @@ func (c *checker) summarize() {
 	r := c.report
 	r.Live = c.live.summarize()
 	for name, totals := range c.groups {
-		r.Groups[name] = totals.summarize()
+		r.Groups[name] = report.Group{Live: totals.live.summarize(), AckMs: totals.ackDelay.Summarize()}
 	}
+	for _, cell := range c.history.Cells {
+		r.Cells[cell.Name] = report.Cell{Utilization: report.Divide(cell.ServedBytes, cell.CapacityBytes)}
+	}
+	r.SlowViewers.SwitchesPerMinute = c.slowSwitches.summarize()
 	r.SlowViewers.PictureAgeMs, r.Failover.PictureAgeMs = c.slowPictureAge.Summarize(), c.failoverPictureAge.Summarize()
 	r.Join.FirstFrameMs, r.Join.LiveMs = c.joinFirstFrame.Summarize(), c.joinLive.Summarize()
 	r.Reconnect.ResumeMs, r.Reconnect.LiveMs = c.reconnectResume.Summarize(), c.reconnectLive.Summarize()
 	r.Recording.AckMs, r.Replay.FirstFrameMs = c.ackDelay.Summarize(), c.replayFirstFrame.Summarize()
 	r.Revoke.CallMs = c.revokeCall.Summarize()
-	r.Uplink.OverheadRatio = report.Divide(c.uplinkBytes, c.videoBytes)
+	r.Uplink.OverheadRatio = report.Divide(c.uplinkBytes, c.recordedBytes)
 }
 
 // completeAtEnd returns completion, or the end of the run for an operation that never completed.

@@ -38,7 +38,7 @@ func newFixture() *fixture {
 	}
 	for i := range 110 {
 		captured, sequence, hash, isKeyframe := media.Instant(i)*100*millisecond, getSequence(i), history.Hash(1000+i), i%10 == 0
-		device.Frames = append(device.Frames, history.Frame{
+		device.Series[media.SeriesMain] = append(device.Series[media.SeriesMain], history.Frame{
 			Captured: captured, FirstSent: captured, Acknowledged: captured + 300*millisecond,
 			Hash: hash, Sequence: sequence, AckEpoch: 2, Size: 1000, IsKeyframe: isKeyframe, CopyCount: 2,
 		})
@@ -55,7 +55,7 @@ func getSequence(frameIndex int) media.Sequence { return media.NewSequence(512, 
 
 func (f *fixture) evaluate() *report.Report {
 	return Evaluate(f.History, func(_ int, getWeight func(media.Instant) int) (total int) {
-		for _, frame := range f.device.Frames {
+		for _, frame := range f.device.Series[media.SeriesMain] {
 			total += getWeight(frame.Captured)
 		}
 		return total
@@ -74,11 +74,11 @@ func (f *fixture) dropDeliveries(start, end int, gaps ...[2]int) {
 
 // revokeBefore revokes the key just before a frame is captured, and undoes that frame and later ones.
 func (f *fixture) revokeBefore(frameIndex int) {
-	captured := f.device.Frames[frameIndex].Captured
+	captured := f.device.Series[media.SeriesMain][frameIndex].Captured
 	f.Revocations = []*history.Revocation{{Cameras: []media.CameraID{1}, Requested: captured - 10*millisecond, Succeeded: captured - millisecond}}
 	f.subscription.Deliveries, f.camera.FinalReplay.Frames = f.subscription.Deliveries[:frameIndex], f.camera.FinalReplay.Frames[:frameIndex]
-	for i := frameIndex; i < len(f.device.Frames); i++ {
-		f.device.Frames[i].Acknowledged, f.subscription.Samples[i].IsLive = media.Never, false
+	for i := frameIndex; i < len(f.device.Series[media.SeriesMain]); i++ {
+		f.device.Series[media.SeriesMain][i].Acknowledged, f.subscription.Samples[i].IsLive = media.Never, false
 	}
 }
 
@@ -101,22 +101,24 @@ var violationTests = map[string]struct {
 		counts{report.AcknowledgedLost: 1, report.RecordingGap: 1}},
 	"unacknowledged frame is not replayed": {
 		func(f *fixture) {
-			f.camera.FinalReplay.Frames, f.device.Frames[0].Acknowledged = f.camera.FinalReplay.Frames[1:], media.Never
+			f.camera.FinalReplay.Frames, f.device.Series[media.SeriesMain][0].Acknowledged = f.camera.FinalReplay.Frames[1:], media.Never
 		}, counts{report.RecordingGap: 1}},
 	"clone is acknowledged under the camera's sequence": {
 		func(f *fixture) {
-			f.addClone(history.Device{Frames: []history.Frame{{Sequence: getSequence(5), Hash: 9, AckEpoch: 2, CopyCount: 2}}})
+			f.addClone(history.Device{Series: [media.SeriesCount][]history.Frame{{{Sequence: getSequence(5), Hash: 9, AckEpoch: 2, CopyCount: 2}}}})
 		}, counts{report.AcknowledgedLost: 1}},
 	"clone is refused": {
 		func(f *fixture) {
-			f.addClone(history.Device{Frames: []history.Frame{{FirstSent: media.Never, Acknowledged: media.Never}}})
+			f.addClone(history.Device{Series: [media.SeriesCount][]history.Frame{{{FirstSent: media.Never, Acknowledged: media.Never}}}})
 		}, counts{}},
-	"one copy":                      {func(f *fixture) { f.device.Frames[30].CopyCount = 1 }, counts{report.UnderReplicated: 1}},
-	"viewer gets other bytes":       {func(f *fixture) { f.subscription.Deliveries[39].Hash++ }, counts{report.CorruptFrame: 1}},
-	"viewer gets a false keyframe":  {func(f *fixture) { f.subscription.Deliveries[39].IsKeyframe = true }, counts{report.CorruptFrame: 1}},
-	"capture time is 1 s off":       {func(f *fixture) { f.camera.FinalReplay.Frames[3].CaptureTime += 1e6 }, counts{}},
-	"capture time is over 1 s off":  {func(f *fixture) { f.camera.FinalReplay.Frames[3].CaptureTime -= 1e6 + 1 }, counts{report.CaptureTimeError: 1}},
-	"socket delivers a lower epoch": {func(f *fixture) { f.subscription.Deliveries[108].Epoch, f.device.Frames[109].FirstSent = 3, 0 }, counts{report.EpochConflict: 1}},
+	"one copy":                     {func(f *fixture) { f.device.Series[media.SeriesMain][30].CopyCount = 1 }, counts{report.UnderReplicated: 1}},
+	"viewer gets other bytes":      {func(f *fixture) { f.subscription.Deliveries[39].Hash++ }, counts{report.CorruptFrame: 1}},
+	"viewer gets a false keyframe": {func(f *fixture) { f.subscription.Deliveries[39].IsKeyframe = true }, counts{report.CorruptFrame: 1}},
+	"capture time is 1 s off":      {func(f *fixture) { f.camera.FinalReplay.Frames[3].CaptureTime += 1e6 }, counts{}},
+	"capture time is over 1 s off": {func(f *fixture) { f.camera.FinalReplay.Frames[3].CaptureTime -= 1e6 + 1 }, counts{report.CaptureTimeError: 1}},
+	"socket delivers a lower epoch": {func(f *fixture) {
+		f.subscription.Deliveries[108].Epoch, f.device.Series[media.SeriesMain][109].FirstSent = 3, 0
+	}, counts{report.EpochConflict: 1}},
 	"replay event gets an unknown sequence": {
 		func(f *fixture) {
 			f.camera.Replays = []*history.Replay{{Frames: []history.ReplayedFrame{{Sequence: getSequence(110)}}}}
@@ -128,7 +130,10 @@ var violationTests = map[string]struct {
 	"stale epoch acknowledges": {
 		func(f *fixture) { f.announceEpochBeforeLastFrame(); f.subscription.Deliveries[109].Epoch = 3 }, counts{report.StaleEpochFrame: 1}},
 	"stale epoch delivers": {
-		func(f *fixture) { f.announceEpochBeforeLastFrame(); f.device.Frames[109].AckEpoch = 3 }, counts{report.StaleEpochFrame: 1}},
+		func(f *fixture) {
+			f.announceEpochBeforeLastFrame()
+			f.device.Series[media.SeriesMain][109].AckEpoch = 3
+		}, counts{report.StaleEpochFrame: 1}},
 	"newer epoch was announced to another viewer": {
 		func(f *fixture) {
 			delivery := f.subscription.Deliveries[108]
@@ -141,7 +146,7 @@ var violationTests = map[string]struct {
 	"revoked frame is replayed": {
 		func(f *fixture) { f.revokeBefore(50); f.camera.FinalReplay.Frames = f.camera.FinalReplay.Frames[:51] }, counts{report.RevokedFrame: 1}},
 	"revoked frame is acknowledged": {
-		func(f *fixture) { f.revokeBefore(50); f.device.Frames[50].Acknowledged = 6 * second }, counts{report.RevokedFrame: 1, report.AcknowledgedLost: 1}},
+		func(f *fixture) { f.revokeBefore(50); f.device.Series[media.SeriesMain][50].Acknowledged = 6 * second }, counts{report.RevokedFrame: 1, report.AcknowledgedLost: 1}},
 	"duplicate delivery": {
 		func(f *fixture) {
 			f.subscription.Deliveries = slices.Insert(f.subscription.Deliveries, 5, f.subscription.Deliveries[5])

@@ -20,8 +20,9 @@ func TestFiguresOfCleanHistory(t *testing.T) {
 	assert.Equal(t, report.Live{
 		OnTimeRatio: new(1.0), OnTimeBound: new(1.0), CameraP5OnTimeRatio: new(1.0), DelayMs: newConstant(50),
 		PictureAgeMs: newConstant(80), OnTimeKbps: new(80.0), DegradedRatio: new(0.0), FalseDegradedRatio: new(0.0),
+		FullRateRatio: new(1.0), SwitchesPerMinute: new(0.0),
 	}, r.Live)
-	assert.Equal(t, map[string]report.Live{"patrol": r.Live}, r.Groups)
+	assert.Equal(t, map[string]report.Group{"patrol": {Live: r.Live, AckMs: newConstant(300)}}, r.Groups)
 	assert.Equal(t, report.Recording{
 		FrameCounts: report.FrameCounts{Captured: 100, Acknowledged: 100, Replayed: 100},
 		WholeRun:    report.FrameCounts{Captured: 110, Acknowledged: 110, Replayed: 110},
@@ -57,7 +58,7 @@ func TestRecoveryFigures(t *testing.T) {
 	f := newFixture()
 	f.dropDeliveries(20, 50, [2]int{20, 50})
 	for i := 20; i < 50; i++ {
-		f.device.Frames[i].Acknowledged = 6 * second
+		f.device.Series[media.SeriesMain][i].Acknowledged = 6 * second
 	}
 	f.camera.Reconnects = []media.Instant{4800 * millisecond}
 	f.Nodes[0].Faults = []history.Fault{{Start: 1950 * millisecond}}
@@ -82,7 +83,7 @@ func TestIncompleteOperationsLastUntilEndOfRun(t *testing.T) {
 	f := newFixture()
 	f.camera.Subscriptions = append(f.camera.Subscriptions, &history.Subscription{Start: second, End: 11 * second})
 	f.camera.Replays = []*history.Replay{{Requested: 5 * second, FirstFrame: media.Never, Error: "timeout"}}
-	f.device.Frames[100].Acknowledged = media.Never
+	f.device.Series[media.SeriesMain][100].Acknowledged = media.Never
 	f.Revocations = []*history.Revocation{{Requested: 8 * second, Succeeded: media.Never}}
 	r := f.evaluate()
 	assert.Equal(t, new(0.5), r.Live.OnTimeRatio)

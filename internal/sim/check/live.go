@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -18,6 +17,8 @@ const falseDegradedAge = time.Second
 type liveTotals struct {
 	frameCount, onTimeCount, boundCount            int
 	sampleCount, degradedCount, falseDegradedCount int
+	fullRateCount, audioCount, audioOnTimeCount    int
+	switches                                       switchRate
 	onTimeBytes                                    int64
 	subscribedSeconds                              float64
 	cameraRatios                                   []float64
@@ -33,6 +34,9 @@ func (t *liveTotals) summarize() report.Live {
 		OnTimeKbps:         report.Divide(float64(t.onTimeBytes)*8/1000, t.subscribedSeconds),
 		DegradedRatio:      report.Divide(t.degradedCount, t.sampleCount),
 		FalseDegradedRatio: report.Divide(t.falseDegradedCount, t.sampleCount),
+		FullRateRatio:      report.Divide(t.fullRateCount, t.frameCount),
+		SwitchesPerMinute:  t.switches.summarize(),
+		AudioOnTimeRatio:   report.Divide(t.audioOnTimeCount, t.audioCount),
 	}
 	if len(t.cameraRatios) > 0 {
 		slices.Sort(t.cameraRatios)
@@ -41,13 +45,38 @@ func (t *liveTotals) summarize() report.Live {
 	return live
 }
 
+// switchRate accumulates the changes of the displayed track.
+type switchRate struct{ count, minutes float64 }
+
+func (r *switchRate) addView(view *view, start, end media.Instant) {
+	if start < end {
+		r.count += float64(view.countSwitches(start, end))
+		r.minutes += end.Sub(start).Minutes()
+	}
+}
+
+func (r *switchRate) summarize() *float64 { return report.Divide(r.count, r.minutes) }
+
 // cameraLive adds one camera's subscriptions to the totals of the run and of the camera's group.
 type cameraLive struct {
 	totals                  [2]*liveTotals
-	frames                  []history.Frame
+	captureTimes            [media.TrackCount][]media.Instant
 	frameCount, onTimeCount int
 	// starts and ends delimit the capture times that count for each subscription.
 	starts, ends []media.Instant
+}
+
+func (l *cameraLive) indexCaptureTimes(device *history.Device) {
+	for _, frames := range device.Series {
+		for i := range frames {
+			l.captureTimes[frames[i].Track] = append(l.captureTimes[frames[i].Track], frames[i].Captured)
+		}
+	}
+}
+
+func (l *cameraLive) countFramesBefore(track media.Track, instant media.Instant) int {
+	count, _ := slices.BinarySearch(l.captureTimes[track], instant)
+	return count
 }
 
 // addFrames adds, for one subscription, the frames captured in [start, end).
@@ -56,30 +85,56 @@ func (l *cameraLive) addFrames(view *view, start, end media.Instant) {
 		return
 	}
 	l.starts, l.ends = append(l.starts, start), append(l.ends, end)
-	l.frameCount += l.countFramesBefore(end) - l.countFramesBefore(start)
-	var onTimeBytes int64
+	firstIndex, endIndex := l.countFramesBefore(media.TrackVideo, start), l.countFramesBefore(media.TrackVideo, end)
+	l.frameCount += endIndex - firstIndex
+	isOnTime := make([]bool, endIndex-firstIndex)
 	for _, decodable := range view.decodable {
 		frame := decodable.frame
-		if decodable.location.Device != 0 || frame.Captured < start || frame.Captured >= end {
+		if decodable.location.Device != 0 {
 			continue
 		}
-		delay := decodable.time.Sub(frame.Captured)
-		if delay <= bound.OnTimeLimit {
-			l.onTimeCount++
-			onTimeBytes += int64(frame.Size)
+		if start <= frame.Captured && frame.Captured < end {
+			for _, totals := range l.totals {
+				totals.addDecodable(view, decodable)
+			}
 		}
-		for _, totals := range l.totals {
-			totals.delay.Add(delay)
+		if !frame.Track.IsVideo() || decodable.time.Sub(frame.Captured) > bound.OnTimeLimit {
+			continue
+		}
+		// A picture stands for the main frames up to the next capture of its own track.
+		coveredEnd := endIndex
+		if next := l.countFramesBefore(frame.Track, frame.Captured+1); next < len(l.captureTimes[frame.Track]) {
+			coveredEnd = min(endIndex, l.countFramesBefore(media.TrackVideo, l.captureTimes[frame.Track][next]))
+		}
+		for i := max(firstIndex, l.countFramesBefore(media.TrackVideo, frame.Captured)); i < coveredEnd; i++ {
+			if !isOnTime[i-firstIndex] {
+				isOnTime[i-firstIndex] = true
+				l.onTimeCount++
+			}
 		}
 	}
 	for _, totals := range l.totals {
-		totals.onTimeBytes += onTimeBytes
+		totals.audioCount += l.countFramesBefore(media.TrackAudio, end) - l.countFramesBefore(media.TrackAudio, start)
 		totals.subscribedSeconds += end.Sub(start).Seconds()
 	}
 }
 
-func (l *cameraLive) countFramesBefore(instant media.Instant) int {
-	return sort.Search(len(l.frames), func(i int) bool { return l.frames[i].Captured >= instant })
+func (t *liveTotals) addDecodable(view *view, decodable arrival) {
+	frame := decodable.frame
+	delay := decodable.time.Sub(frame.Captured)
+	if frame.Track == media.TrackVideo {
+		t.delay.Add(delay)
+	}
+	switch {
+	case delay > bound.OnTimeLimit:
+	case frame.Track == media.TrackAudio:
+		t.audioOnTimeCount++
+	case frame.Track == media.TrackVideo:
+		t.onTimeBytes += int64(frame.Size)
+		if view.isFullRate(decodable) {
+			t.fullRateCount++
+		}
+	}
 }
 
 func (l *cameraLive) addSample(age time.Duration, hasPicture, isLive bool) {
@@ -102,8 +157,9 @@ func (l *cameraLive) finishCamera(countBound func(getWeight func(media.Instant) 
 	}
 	slices.Sort(l.starts)
 	slices.Sort(l.ends)
+	lastCaptureTime := slices.Max(l.captureTimes[media.TrackVideo])
 	boundCount := countBound(func(captureTime media.Instant) int {
-		if captureTime > l.frames[len(l.frames)-1].Captured {
+		if captureTime > lastCaptureTime {
 			return 0 // The run ended before a late event loop reached this frame.
 		}
 		startedCount, _ := slices.BinarySearch(l.starts, captureTime+1)

@@ -23,23 +23,28 @@ func (c *cameraChecker) checkRecording() {
 	}
 	isReplayed := c.checkReplay(&c.camera.FinalReplay)
 	for deviceIndex, device := range c.camera.Devices {
-		for i := range device.Frames {
-			frame := &device.Frames[i]
-			if frame.Acknowledged != media.Never {
-				c.checkAcknowledgedFrame(frame, isReplayed[deviceIndex][i])
-			}
-			if deviceIndex == 0 && frame.Captured < c.revokeRequested {
-				c.measureFrame(frame, isReplayed[deviceIndex][i])
+		for series, frames := range device.Series {
+			for i := range frames {
+				frame := &frames[i]
+				if frame.Acknowledged != media.Never {
+					c.checkAcknowledgedFrame(frame, isReplayed[deviceIndex][series][i])
+				}
+				if deviceIndex == 0 && frame.Captured < c.revokeRequested && media.Series(series).IsBackfilled() {
+					c.measureFrame(frame, isReplayed[deviceIndex][series][i])
+				}
 			}
 		}
 	}
 	c.uplinkBytes += c.camera.Devices[0].UplinkBytes
 }
 
-// checkReplay returns, by device and frame index, which frames replay returned intact.
-func (c *cameraChecker) checkReplay(replay *history.Replay) (isReplayed [][]bool) {
-	for _, device := range c.camera.Devices {
-		isReplayed = append(isReplayed, make([]bool, len(device.Frames)))
+// checkReplay returns, by device, series and frame index, which frames replay returned intact.
+func (c *cameraChecker) checkReplay(replay *history.Replay) [][media.SeriesCount][]bool {
+	isReplayed := make([][media.SeriesCount][]bool, len(c.camera.Devices))
+	for i, device := range c.camera.Devices {
+		for series, frames := range device.Series {
+			isReplayed[i][series] = make([]bool, len(frames))
+		}
 	}
 	for _, replayed := range replay.Frames {
 		frame, location := c.frames.Find(replayed.Sequence, replayed.Hash, replayed.IsKeyframe)
@@ -47,9 +52,13 @@ func (c *cameraChecker) checkReplay(replay *history.Replay) (isReplayed [][]bool
 			c.addViolation(report.CorruptFrame, replay.Requested, "a replay returned bytes that were not captured as sequence %d", replayed.Sequence)
 			continue
 		}
-		isReplayed[location.Device][location.Index] = true
+		isReplayed[location.Device][location.Series][location.Index] = true
 		c.checkRevocation(frame, "replayed")
-		if timeError := replayed.CaptureTime.Sub(c.history.Origin.Add(time.Duration(frame.Captured))); timeError.Abs() > maxCaptureTimeError {
+		maxError := maxCaptureTimeError
+		if replayed.IsEstimated {
+			maxError = max(maxError, time.Duration(replayed.UncertaintyMs)*time.Millisecond)
+		}
+		if timeError := replayed.CaptureTime.Sub(c.history.Origin.Add(time.Duration(frame.Captured))); timeError.Abs() > maxError {
 			c.flagFrame(report.CaptureTimeError, frame, fmt.Sprintf("has a capture time that is wrong by %v", timeError))
 		}
 	}
@@ -68,15 +77,20 @@ func (c *cameraChecker) checkAcknowledgedFrame(frame *history.Frame, isReplayed 
 	}
 }
 
-// measureFrame adds a frame that the camera itself captured before any revocation.
+// measureFrame adds a spooled frame that the camera itself captured before any revocation.
 func (c *cameraChecker) measureFrame(frame *history.Frame, isReplayed bool) {
 	recording := &c.report.Recording
-	c.videoBytes += int64(frame.Size)
-	countFrame(&recording.WholeRun, frame, isReplayed)
-	if c.isCounted(frame.Captured) {
-		countFrame(&recording.FrameCounts, frame, isReplayed)
+	if frame.Track != media.TrackPosition {
+		c.recordedBytes += int64(frame.Size)
 	}
-	c.measureOperation(&c.ackDelay, frame.Captured, frame.Acknowledged)
+	if frame.Track == media.TrackVideo {
+		countFrame(&recording.WholeRun, frame, isReplayed)
+		if c.isCounted(frame.Captured) {
+			countFrame(&recording.FrameCounts, frame, isReplayed)
+		}
+		c.measureOperation(&c.ackDelay, frame.Captured, frame.Acknowledged)
+		c.measureOperation(&c.group.ackDelay, frame.Captured, frame.Acknowledged)
+	}
 	if c.revokeRequested != media.Never {
 		return
 	}
@@ -102,8 +116,10 @@ func (c *cameraChecker) measureReconnects() {
 		return
 	}
 	ackTimes := []media.Instant{media.Never}
-	for _, frame := range c.camera.Devices[0].Frames {
-		ackTimes = append(ackTimes, frame.Acknowledged)
+	for _, frames := range c.camera.Devices[0].Series {
+		for i := range frames {
+			ackTimes = append(ackTimes, frames[i].Acknowledged)
+		}
 	}
 	slices.Sort(ackTimes)
 	for _, reconnect := range c.camera.Reconnects {

@@ -13,21 +13,26 @@ const failoverWindow = 10 * time.Second
 
 // checkSubscriptions checks and measures every subscription of the camera.
 func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.Instant) int) int) {
-	if c.groups[c.camera.Group] == nil {
-		c.groups[c.camera.Group] = &liveTotals{}
+	live := cameraLive{totals: [2]*liveTotals{&c.live, &c.group.live}}
+	if len(c.camera.Subscriptions) > 0 {
+		live.indexCaptureTimes(c.camera.Devices[0])
 	}
-	live := cameraLive{totals: [2]*liveTotals{&c.live, c.groups[c.camera.Group]}, frames: c.camera.Devices[0].Frames}
 	for _, subscription := range c.camera.Subscriptions {
 		c.checkOrder(subscription)
-		view := newView(subscription.Start, c.identifyDeliveries(subscription))
+		view := newView(c.camera, subscription.Start, c.identifyDeliveries(subscription))
 		c.checkSamples(subscription, view, &live)
 		c.measureRecovery(subscription, view)
+		start, end := max(subscription.Start, c.history.WarmupEnd), min(subscription.End, c.revokeRequested)
 		if subscription.IsLimited {
+			c.slowSwitches.addView(view, start, end)
 			continue
 		}
-		c.measureOperation(&c.joinFirstFrame, subscription.Start, view.findFirstPicture())
-		c.measureOperation(&c.joinLive, subscription.Start, view.findLive(subscription.Start))
-		live.addFrames(view, max(subscription.Start, c.history.WarmupEnd), min(subscription.End.Add(-bound.OnTimeLimit), c.revokeRequested))
+		for _, totals := range live.totals {
+			totals.switches.addView(view, start, end)
+		}
+		c.measureOperation(&c.joinFirstFrame, subscription.Start, c.completeAtClose(subscription, view.findFirstPicture()))
+		c.measureOperation(&c.joinLive, subscription.Start, c.completeAtClose(subscription, view.findLive(subscription.Start)))
+		live.addFrames(view, start, min(subscription.End.Add(-bound.OnTimeLimit), end))
 	}
 	live.finishCamera(countBound)
 	for _, instant := range c.camera.Devices[0].KeyframeRequests {
@@ -37,26 +42,42 @@ func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.
 	}
 }
 
-// checkOrder checks that sequences rise and that gap messages account for each jump exactly.
+// completeAtClose ends an operation that never completed when its viewer closed the feed. A feed that
+// lasts to the end of capture stays open during the drain.
+func (c *cameraChecker) completeAtClose(subscription *history.Subscription, completion media.Instant) media.Instant {
+	if completion == media.Never && subscription.End < min(c.history.CaptureEnd, c.revokeRequested) {
+		return subscription.End
+	}
+	return completion
+}
+
+// checkOrder checks that the sequences of each series rise and that gap messages account for each jump exactly.
 func (c *cameraChecker) checkOrder(subscription *history.Subscription) {
-	var highest media.Sequence
+	var states [media.SeriesCount]struct {
+		highest       media.Sequence
+		reported      media.SequenceSet
+		reportedCount uint64
+	}
 	gaps := subscription.Gaps
 	for i, delivery := range subscription.Deliveries {
-		var reported media.SequenceSet
-		var reportedCount uint64
 		for ; len(gaps) > 0 && gaps[0].DeliveryCount == i; gaps = gaps[1:] {
-			reported.Add(gaps[0].Range)
-			reportedCount += gaps[0].Range.Len()
+			state := &states[gaps[0].Range.Start.Series()]
+			state.reported.Add(gaps[0].Range)
+			state.reportedCount += gaps[0].Range.Len()
 		}
-		missing := media.SequenceRange{Start: highest + 1, End: delivery.Sequence}
+		state := &states[delivery.Sequence.Series()]
+		missing := media.SequenceRange{Start: state.highest + 1, End: delivery.Sequence}
 		switch {
-		case i == 0:
-		case delivery.Sequence <= highest:
-			c.addViolation(report.Order, delivery.Time, "viewer %d received sequence %d after %d", subscription.Viewer, delivery.Sequence, highest)
-		case missing.Len() > 0 && (reportedCount != missing.Len() || reported[0] != missing):
-			c.addViolation(report.UnreportedGap, delivery.Time, "viewer %d missed %v, and its gap messages cover %v", subscription.Viewer, missing, reported)
+		case state.highest == 0:
+		case delivery.Sequence <= state.highest:
+			c.addViolation(report.Order, delivery.Time, "viewer %d received sequence %d after %d",
+				subscription.Viewer, delivery.Sequence, state.highest)
+		case missing.Len() > 0 && (state.reportedCount != missing.Len() || state.reported[0] != missing):
+			c.addViolation(report.UnreportedGap, delivery.Time, "viewer %d missed %v, and its gap messages cover %v",
+				subscription.Viewer, missing, state.reported)
 		}
-		highest = max(highest, delivery.Sequence)
+		state.highest = max(state.highest, delivery.Sequence)
+		state.reported, state.reportedCount = nil, 0
 	}
 }
 
@@ -70,7 +91,7 @@ func (c *cameraChecker) identifyDeliveries(subscription *history.Subscription) [
 			continue
 		}
 		c.checkFencing(frame, "delivered", delivery.Epoch)
-		arrivals = append(arrivals, arrival{delivery.Time, frame, location})
+		arrivals = append(arrivals, arrival{delivery.Time, frame, location, delivery.IsHidden})
 	}
 	return arrivals
 }
@@ -95,7 +116,7 @@ func (c *cameraChecker) checkSamples(subscription *history.Subscription, view *v
 func (c *cameraChecker) measureRecovery(subscription *history.Subscription, view *view) {
 	for _, reconnect := range c.camera.Reconnects {
 		if subscription.Start <= reconnect && reconnect < subscription.End {
-			c.measureOperation(&c.reconnectLive, reconnect, view.findLive(reconnect))
+			c.measureOperation(&c.reconnectLive, reconnect, c.completeAtClose(subscription, view.findLive(reconnect)))
 		}
 	}
 	for _, node := range c.history.Nodes {

@@ -16,29 +16,31 @@ type arrival struct {
 	time     media.Instant
 	frame    *history.Frame
 	location history.FrameLocation
+	isHidden bool
 }
 
 // view is what one subscription could show over time.
 type view struct {
 	start media.Instant
-	// decodable holds every decodable frame, and pictures those that were the newest when they
-	// became decodable. Both are in order of time.
+	// decodable holds every decodable frame of any track, and pictures those that were displayed. Both
+	// are in order of time.
 	decodable, pictures []arrival
 }
 
-// newView builds the view of a subscription that began at start. It reuses the memory of arrivals.
-func newView(start media.Instant, arrivals []arrival) *view {
+// newView builds the view of a subscription to camera that began at start. It reuses the memory of arrivals.
+func newView(camera *history.Camera, start media.Instant, arrivals []arrival) *view {
 	slices.SortFunc(arrivals, func(a, b arrival) int {
-		return cmp.Or(cmp.Compare(a.location.Device, b.location.Device), cmp.Compare(a.location.Index, b.location.Index), cmp.Compare(a.time, b.time))
+		return cmp.Or(cmp.Compare(a.location.Device, b.location.Device), cmp.Compare(a.location.Series, b.location.Series),
+			cmp.Compare(a.location.Index, b.location.Index), cmp.Compare(a.time, b.time))
 	})
 	v := &view{start: start, decodable: arrivals[:0]}
 	var previous arrival // The last decodable frame.
 	for _, next := range arrivals {
-		if previous.frame != nil && next.location == previous.location {
+		if next.frame == previous.frame || next.frame.Track == media.TrackPosition {
 			continue
 		}
 		if !next.frame.IsKeyframe {
-			if previous.frame == nil || next.location != (history.FrameLocation{Device: previous.location.Device, Index: previous.location.Index + 1}) {
+			if previous.frame == nil || previous.frame != findPredecessor(camera, next.location) {
 				continue
 			}
 			next.time = max(next.time, previous.time)
@@ -47,11 +49,41 @@ func newView(start media.Instant, arrivals []arrival) *view {
 	}
 	slices.SortStableFunc(v.decodable, func(a, b arrival) int { return cmp.Compare(a.time, b.time) })
 	for _, next := range v.decodable {
-		if len(v.pictures) == 0 || next.frame.Captured > v.pictures[len(v.pictures)-1].frame.Captured {
+		if next.frame.Track.IsVideo() && !next.isHidden {
 			v.pictures = append(v.pictures, next)
 		}
 	}
 	return v
+}
+
+// findPredecessor returns the previous frame of the same track and device, or nil.
+func findPredecessor(camera *history.Camera, location history.FrameLocation) *history.Frame {
+	frames := camera.Devices[location.Device].Series[location.Series]
+	for i := location.Index - 1; i >= 0; i-- {
+		if frames[i].Track == frames[location.Index].Track {
+			return &frames[i]
+		}
+	}
+	return nil
+}
+
+// isFullRate reports whether a decodable main frame was displayed, or passed over for a newer main frame.
+func (v *view) isFullRate(main arrival) bool {
+	if !main.isHidden {
+		return true
+	}
+	count := v.countPictures(main.time)
+	return count > 0 && v.pictures[count-1].frame.Track == media.TrackVideo && v.pictures[count-1].frame.Captured > main.frame.Captured
+}
+
+// countSwitches returns the number of changes of the displayed track from start to end.
+func (v *view) countSwitches(start, end media.Instant) (count int) {
+	for i, endIndex := max(v.countPictures(start), 1), v.countPictures(end); i < endIndex; i++ {
+		if v.pictures[i].frame.Track != v.pictures[i-1].frame.Track {
+			count++
+		}
+	}
+	return count
 }
 
 // countPictures returns the number of pictures at or before instant.

@@ -7,7 +7,7 @@ import (
 )
 
 func (h *History) writeRunEvents(w *lineWriter) {
-	w.beginEvent("run").addInteger("version", formatVersion).addInteger("origin_utc_us", int64(h.Origin)).
+	w.beginEvent("run").addInteger("version", h.selectVersion()).addInteger("origin_utc_us", int64(h.Origin)).
 		addInstant("warmup_end_ns", h.WarmupEnd).addInstant("capture_end_ns", h.CaptureEnd).addInstant("end_ns", h.End).
 		addInteger("node_memory_bytes", h.NodeMemoryBytes).endEvent()
 	for _, camera := range h.Cameras {
@@ -19,6 +19,10 @@ func (h *History) writeRunEvents(w *lineWriter) {
 	for _, revocation := range h.Revocations {
 		w.beginEvent("revoke").addValue("cameras", revocation.Cameras).
 			addInstant("time_ns", revocation.Requested).addInstant("success_ns", revocation.Succeeded).endEvent()
+	}
+	for _, cell := range h.Cells {
+		w.beginEvent("cell").addValue("name", cell.Name).
+			addInteger("served_bytes", cell.ServedBytes).addInteger("capacity_bytes", cell.CapacityBytes).endEvent()
 	}
 	for index, node := range h.Nodes {
 		begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("node", int64(index)) }
@@ -54,18 +58,28 @@ func (d *Device) writeEvents(begin func(eventType string) *lineWriter) {
 	for _, instant := range d.KeyframeRequests {
 		begin("keyframe_request").addInstant("time_ns", instant).endEvent()
 	}
-	for index, frame := range d.Frames {
-		begin("capture").addInteger("frame", int64(index)).addInstant("time_ns", frame.Captured).addInteger("size", int64(frame.Size)).
-			addBool("keyframe", frame.IsKeyframe).addDecimalString("hash", uint64(frame.Hash)).endEvent()
-		if frame.FirstSent != media.Never {
-			begin("send").addInteger("frame", int64(index)).addInstant("time_ns", frame.FirstSent).
-				addDecimalString("sequence", uint64(frame.Sequence)).endEvent()
+	var index int64
+	for _, frames := range d.Series {
+		for i := range frames {
+			frames[i].writeEvents(func(eventType string) *lineWriter { return begin(eventType).addInteger("frame", index) })
+			index++
 		}
-		if frame.Acknowledged != media.Never {
-			begin("ack").addInteger("frame", int64(index)).addInstant("time_ns", frame.Acknowledged).
-				addDecimalString("sequence", uint64(frame.Sequence)).addInteger("epoch", int64(frame.AckEpoch)).
-				addInteger("copies", int64(frame.CopyCount)).endEvent()
-		}
+	}
+}
+
+func (f *Frame) writeEvents(begin func(eventType string) *lineWriter) {
+	capture := begin("capture").addInstant("time_ns", f.Captured).addInteger("size", int64(f.Size)).
+		addBool("keyframe", f.IsKeyframe).addDecimalString("hash", uint64(f.Hash))
+	if f.Track != media.TrackVideo {
+		capture.addValue("track", f.Track.String())
+	}
+	capture.endEvent()
+	if f.FirstSent != media.Never {
+		begin("send").addInstant("time_ns", f.FirstSent).addDecimalString("sequence", uint64(f.Sequence)).endEvent()
+	}
+	if f.Acknowledged != media.Never {
+		begin("ack").addInstant("time_ns", f.Acknowledged).addDecimalString("sequence", uint64(f.Sequence)).
+			addInteger("epoch", int64(f.AckEpoch)).addInteger("copies", int64(f.CopyCount)).endEvent()
 	}
 }
 
@@ -91,7 +105,7 @@ func (s *Subscription) writeEvents(begin func(eventType string) *lineWriter) {
 		}
 		begin("deliver").addInstant("time_ns", delivery.Time).addDecimalString("sequence", uint64(delivery.Sequence)).
 			addInteger("epoch", int64(delivery.Epoch)).addBool("keyframe", delivery.IsKeyframe).
-			addDecimalString("hash", uint64(delivery.Hash)).endEvent()
+			addDecimalString("hash", uint64(delivery.Hash)).addBool("hidden", delivery.IsHidden).endEvent()
 	}
 	for _, sample := range s.Samples {
 		begin("sample").addInstant("time_ns", sample.Time).addBool("live", sample.IsLive).endEvent()
@@ -109,7 +123,8 @@ func (h *History) writeReplayEvents(w *lineWriter) {
 			for _, frame := range replay.Frames {
 				w.beginEvent("replay_frame").addInteger("replay", id).addDecimalString("sequence", uint64(frame.Sequence)).
 					addInteger("capture_utc_us", int64(frame.CaptureTime)).addBool("keyframe", frame.IsKeyframe).
-					addDecimalString("hash", uint64(frame.Hash)).endEvent()
+					addDecimalString("hash", uint64(frame.Hash)).addBool("estimated", frame.IsEstimated).
+					addInteger("uncertainty_ms", int64(frame.UncertaintyMs)).endEvent()
 			}
 			for _, gap := range replay.Gaps {
 				w.beginEvent("replay_gap").addInteger("replay", id).addInteger("start_utc_us", int64(gap.Start)).

@@ -24,6 +24,7 @@ type History struct {
 	Cameras     []*Camera
 	Revocations []*Revocation
 	Nodes       []*Node
+	Cells       []Cell
 }
 
 // IsMeasured reports whether instant is in the measured time.
@@ -47,8 +48,8 @@ type Camera struct {
 
 // Device is one spool and the successive agents that ran on it.
 type Device struct {
-	// Frames are in capture order.
-	Frames   []Frame
+	// Series holds the frames of each sequence series in capture order.
+	Series   [media.SeriesCount][]Frame
 	Sessions []Session
 	Refusals []Refusal
 	// KeyframeRequests are those that came from outside the agent.
@@ -71,6 +72,7 @@ type Frame struct {
 	Sequence   media.Sequence
 	AckEpoch   media.Epoch
 	Size       int32
+	Track      media.Track
 	IsKeyframe bool
 	// CopyCount is the number of running nodes whose data directories hold the frame after the drain.
 	CopyCount uint8
@@ -113,6 +115,8 @@ type Delivery struct {
 	Hash       Hash
 	Epoch      media.Epoch
 	IsKeyframe bool
+	// IsHidden is set for a video frame that the viewer client chose not to display.
+	IsHidden bool
 }
 
 // Gap is a gap message that came after DeliveryCount deliveries and before the next.
@@ -143,6 +147,9 @@ type ReplayedFrame struct {
 	Hash        Hash
 	CaptureTime media.Timestamp
 	IsKeyframe  bool
+	// IsEstimated is the frame's flag, and UncertaintyMs its stated bound on the error of CaptureTime.
+	IsEstimated   bool
+	UncertaintyMs uint32
 }
 
 // ReplayedGap is a range for which a replay reported no footage.
@@ -164,6 +171,12 @@ type Node struct {
 	PeakRSSBytes int64
 	// CPUTime covers the measured time.
 	CPUTime time.Duration
+}
+
+// Cell is the use of one shared uplink in the measured time.
+type Cell struct {
+	Name                       string
+	ServedBytes, CapacityBytes int64
 }
 
 // Fault is a node event.

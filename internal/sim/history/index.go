@@ -2,8 +2,12 @@ package history
 
 import "example.com/fieldcam/internal/media"
 
-// FrameLocation is the position of a frame in a Camera: Devices[Device].Frames[Index].
-type FrameLocation struct{ Device, Index int32 }
+// FrameLocation is the position of a frame in a Camera: Devices[Device].Series[Series][Index].
+type FrameLocation struct {
+	Device int16
+	Series media.Series
+	Index  int32
+}
 
 // FrameIndex finds a camera's frames by sequence. It is safe for concurrent use.
 type FrameIndex struct {
@@ -18,23 +22,29 @@ type frameSpan struct {
 }
 
 // NewFrameIndex indexes the frames of camera that have a sequence. A camera has about one span for
-// each agent run.
+// each agent run and series.
 func NewFrameIndex(camera *Camera) *FrameIndex {
 	index := &FrameIndex{camera: camera}
 	for deviceIndex, device := range camera.Devices {
-		var previous media.Sequence
-		for i := range device.Frames {
-			sequence := device.Frames[i].Sequence
-			if previous != 0 && sequence == previous+1 {
-				index.spans[len(index.spans)-1].sequences.End++
-			} else if sequence != 0 {
-				sequences := media.SequenceRange{Start: sequence, End: sequence + 1}
-				index.spans = append(index.spans, frameSpan{sequences, FrameLocation{int32(deviceIndex), int32(i)}})
-			}
-			previous = sequence
+		for series, frames := range device.Series {
+			index.addFrames(frames, FrameLocation{Device: int16(deviceIndex), Series: media.Series(series)})
 		}
 	}
 	return index
+}
+
+func (x *FrameIndex) addFrames(frames []Frame, location FrameLocation) {
+	var previous media.Sequence
+	for i := range frames {
+		sequence := frames[i].Sequence
+		if previous != 0 && sequence == previous+1 {
+			x.spans[len(x.spans)-1].sequences.End++
+		} else if sequence != 0 {
+			location.Index = int32(i)
+			x.spans = append(x.spans, frameSpan{sequence.ToRange(), location})
+		}
+		previous = sequence
+	}
 }
 
 // Find returns the frame that was captured under sequence, or nil if there is none or if its hash
@@ -44,8 +54,10 @@ func (x *FrameIndex) Find(sequence media.Sequence, hash Hash, isKeyframe bool) (
 		if !span.sequences.Contains(sequence) {
 			continue
 		}
-		location := FrameLocation{span.first.Device, span.first.Index + int32(sequence-span.sequences.Start)}
-		if frame := &x.camera.Devices[location.Device].Frames[location.Index]; frame.Hash == hash && frame.IsKeyframe == isKeyframe {
+		location := span.first
+		location.Index += int32(sequence - span.sequences.Start)
+		frame := &x.camera.Devices[location.Device].Series[location.Series][location.Index]
+		if frame.Hash == hash && frame.IsKeyframe == isKeyframe {
 			return frame, location
 		}
 		break

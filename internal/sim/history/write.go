@@ -7,13 +7,23 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"example.com/fieldcam/internal/media"
 )
 
-// formatVersion is the version of the files that docs/history.md describes.
-const formatVersion = 1
+// selectVersion returns the lowest version of docs/history.md whose rules apply to h.
+func (h *History) selectVersion() int64 {
+	for _, camera := range h.Cameras {
+		for _, frames := range camera.Devices[0].Series {
+			if slices.ContainsFunc(frames, func(frame Frame) bool { return frame.Track != media.TrackVideo }) {
+				return 2
+			}
+		}
+	}
+	return 1
+}
 
 // Write creates directory and writes the history there as JSON Lines.
 func (h *History) Write(directory string) error {

@@ -9,19 +9,20 @@ const MaxLagMs = 100
 
 // Report is the result of one run. A nil figure had no sample.
 type Report struct {
-	Run         Run             `json:"run"`
-	Live        Live            `json:"live"`
-	SlowViewers PictureAge      `json:"slow_viewers"`
-	Groups      map[string]Live `json:"groups"`
-	Join        Join            `json:"join"`
-	Reconnect   Reconnect       `json:"reconnect"`
-	Failover    PictureAge      `json:"failover"`
-	Revoke      Revoke          `json:"revoke"`
-	Recording   Recording       `json:"recording"`
-	Replay      Replay          `json:"replay"`
-	Uplink      Uplink          `json:"uplink"`
-	Cost        Cost            `json:"cost"`
-	Simulator   Simulator       `json:"simulator"`
+	Run         Run              `json:"run"`
+	Live        Live             `json:"live"`
+	SlowViewers SlowViewers      `json:"slow_viewers"`
+	Groups      map[string]Group `json:"groups"`
+	Cells       map[string]Cell  `json:"cells"`
+	Join        Join             `json:"join"`
+	Reconnect   Reconnect        `json:"reconnect"`
+	Failover    PictureAge       `json:"failover"`
+	Revoke      Revoke           `json:"revoke"`
+	Recording   Recording        `json:"recording"`
+	Replay      Replay           `json:"replay"`
+	Uplink      Uplink           `json:"uplink"`
+	Cost        Cost             `json:"cost"`
+	Simulator   Simulator        `json:"simulator"`
 	// Violations has a count for every Violation.
 	Violations map[Violation]int `json:"violations"`
 	// ViolationExamples describes the first few occurrences of each violation.
@@ -49,6 +50,26 @@ type Live struct {
 	OnTimeKbps          *float64     `json:"on_time_kbps"`
 	DegradedRatio       *float64     `json:"degraded_ratio"`
 	FalseDegradedRatio  *float64     `json:"false_degraded_ratio"`
+	FullRateRatio       *float64     `json:"full_rate_ratio"`
+	SwitchesPerMinute   *float64     `json:"switches_per_minute"`
+	AudioOnTimeRatio    *float64     `json:"audio_on_time_ratio"`
+}
+
+// Group holds the figures of one camera group.
+type Group struct {
+	Live
+	AckMs *Percentiles `json:"ack_ms"`
+}
+
+// SlowViewers holds the figures of the viewers with a limited downlink.
+type SlowViewers struct {
+	PictureAgeMs      *Percentiles `json:"picture_age_ms"`
+	SwitchesPerMinute *float64     `json:"switches_per_minute"`
+}
+
+// Cell holds the figures of one shared uplink.
+type Cell struct {
+	Utilization *float64 `json:"utilization"`
 }
 
 // PictureAge holds a distribution of picture ages.

@@ -15,7 +15,18 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addOnTimeRow("on time", r.Live)
 	if len(r.Groups) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
-			table.addOnTimeRow(fmt.Sprintf("  group %q", name), r.Groups[name])
+			table.addOnTimeRow(fmt.Sprintf("  group %q", name), r.Groups[name].Live)
+		}
+	}
+	if live := r.Live; live.FullRateRatio != nil && *live.FullRateRatio != *live.OnTimeRatio {
+		table.addRow("at the full rate", "%.2f%%, with %.1f switches a minute", *live.FullRateRatio*100, *live.SwitchesPerMinute)
+	}
+	if r.Live.AudioOnTimeRatio != nil {
+		table.addRow("audio on time", "%.3f%%", *r.Live.AudioOnTimeRatio*100)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Cells)) {
+		if utilization := r.Cells[name].Utilization; utilization != nil {
+			table.addRow(fmt.Sprintf("cell %q", name), "%.1f%% used", *utilization*100)
 		}
 	}
 	if r.Live.DegradedRatio != nil {
@@ -39,7 +50,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		r.Recording.Captured, r.Recording.Acknowledged, r.Recording.Replayed, r.Recording.DrainS)
 	table.addRow("epoch changes", "%d", r.Reconnect.EpochChanges)
 	if r.Uplink.OverheadRatio != nil {
-		table.addRow("uplink bytes", "%.3f times the video", *r.Uplink.OverheadRatio)
+		table.addRow("uplink bytes", "%.3f times the recording", *r.Uplink.OverheadRatio)
 	}
 	if r.Cost.CamerasPerCore != nil {
 		table.addRow("nodes", "%.2f cores, %.0f cameras per core, peak RSS %.0f MiB", r.Cost.NodeCores, *r.Cost.CamerasPerCore, r.Cost.NodePeakRSSMiB)

@@ -31,7 +31,7 @@ const maxExamples = 5
 
 // New returns a report in which every violation has the count 0.
 func New() *Report {
-	r := &Report{Groups: map[string]Live{}, Violations: map[Violation]int{}, ViolationExamples: map[Violation][]string{}}
+	r := &Report{Groups: map[string]Group{}, Cells: map[string]Cell{}, Violations: map[Violation]int{}, ViolationExamples: map[Violation][]string{}}
 	for _, violation := range allViolations {
 		r.Violations[violation] = 0
 	}
