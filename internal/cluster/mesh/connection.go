@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// protocolName is the ALPN name of message connections. It carries the format version.
-	protocolName = "fieldcam-mesh/1"
 	// connectTimeout limits dialing, the TLS handshake and the preface.
 	connectTimeout = 2 * time.Second
 	// socketBufferSize is the most that one system call reads or writes.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ func (m *Mesh) sendWithClient(ctx context.Context, client *http.Client, node Nod
 	}
 	// net/http repeats a request with this key if a pooled connection turns out to be closed.
 	request.Header["Idempotency-Key"] = nil
+	request.Header[protocolHeader] = supportedProtocols
 	response, err := client.Do(request)
 	if err != nil {
 		return err
@@ -77,7 +79,7 @@ func newHTTPClient(dialer *net.Dialer, config *tls.Config, usesHTTP2 bool) *http
 // serve accepts HTTP and message connections until ctx ends, and waits for all of them to close.
 func (m *Mesh) serve(ctx context.Context) error {
 	config := m.config.ServerTLS.Clone()
-	config.NextProtos = []string{protocolName, "h2", "http/1.1"}
+	config.NextProtos = append(slices.Clone(supportedProtocols), "h2", "http/1.1")
 	var connections sync.WaitGroup
 	// An HTTP/2 handler can outlive its connection.
 	var handlers sync.RWMutex
@@ -91,19 +93,14 @@ func (m *Mesh) serve(ctx context.Context) error {
 				panic(http.ErrAbortHandler)
 			}
 			defer handlers.RUnlock()
-			m.mux.ServeHTTP(w, r)
+			requireCommonProtocol(m.mux).ServeHTTP(w, r)
 		}),
 		Protocols:         protocols,
 		ReadHeaderTimeout: httpIdleTimeout,
 		IdleTimeout:       2 * httpIdleTimeout,
 		ErrorLog:          slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			protocolName: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				err := m.readConnection(conn)
-				m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
-			},
-		},
+		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){},
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			switch state {
 			case http.StateNew:
@@ -112,6 +109,12 @@ func (m *Mesh) serve(ctx context.Context) error {
 				connections.Done()
 			}
 		},
+	}
+	for _, protocol := range supportedProtocols {
+		server.TLSNextProto[protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			err := m.readConnection(conn)
+			m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
+		}
 	}
 	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
 	defer stop()

@@ -71,7 +71,7 @@ func TestRestartIsReportedWithANewProcess(t *testing.T) {
 	require.False(t, cluster.Meshes[0].Send(2, mesh.KindOwnership))
 }
 
-func TestPeerHTTPRequiresAClientCertificate(t *testing.T) {
+func TestPeerHTTPRequiresAClientCertificateAndACommonVersion(t *testing.T) {
 	meshes := meshtest.New(t, 2).Meshes
 	meshes[1].Mux().HandleFunc("GET /name", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "second") })
 	getName := func(client *http.Client) (string, error) {
@@ -85,7 +85,7 @@ func TestPeerHTTPRequiresAClientCertificate(t *testing.T) {
 	}
 	name, err := getName(meshes[0].HTTPClient())
 	require.NoError(t, err)
-	require.Equal(t, "second", name)
+	require.Contains(t, name, "no protocol version in common", "a request that names no version")
 
 	anonymous := meshes[0].HTTPClient().Transport.(*http.Transport).Clone()
 	anonymous.TLSClientConfig.Certificates = nil

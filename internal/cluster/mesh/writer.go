@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/chunkqueue"
@@ -34,8 +37,12 @@ func getWriteInterval(l lane, peerCount int) time.Duration {
 
 // runWriter keeps one lane to p connected until p is removed.
 func (m *Mesh) runWriter(p *peer, l lane) {
+	incompatibility := rate.Sometimes{Interval: time.Minute}
 	for p.ctx.Err() == nil {
 		err := m.writeConnection(p, l)
+		if l == laneControl && errors.Is(err, errNoCommonProtocol) {
+			incompatibility.Do(func() { m.config.Logger.Error("peer runs an incompatible release", "peer", p.node, "error", err) })
+		}
 		m.config.Logger.Debug("peer connection ended", "peer", p.node, "lane", l.String(), "error", err)
 		_ = wait.Sleep(p.ctx, redialInterval)
 	}
@@ -100,7 +107,7 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 // openLane runs the TLS handshake and exchanges the preface.
 func (m *Mesh) openLane(socket net.Conn, address string, opening preface) (*tls.Conn, error) {
 	config := m.config.ClientTLS.Clone()
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = supportedProtocols
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
@@ -110,7 +117,7 @@ func (m *Mesh) openLane(socket net.Conn, address string, opening preface) (*tls.
 		return nil, err
 	}
 	if err := binary.Write(conn, binary.BigEndian, opening); err != nil {
-		return nil, fmt.Errorf("write preface to %s: %w", address, err)
+		return nil, fmt.Errorf("write preface to %s: %w", address, explainHandshakeError(err))
 	}
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
 		return nil, fmt.Errorf("read answer to preface from %s: %w", address, err)
