@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	maxAttempts    = 4
+	maxAttempts = 4
+	// attemptTimeout is how long a Hello waits for a decision.
 	attemptTimeout = 5 * time.Second
+	// maxRoundTrip is how long an answered attempt waits for its session's first packet.
+	maxRoundTrip = time.Minute
 	// restartTimeout is how long a run must be silent before another run of its spool replaces it.
 	// Two runs that both keep sending are copies of one disk.
 	restartTimeout = time.Second
@@ -166,7 +169,7 @@ func (c *camera) answerAttempt(a *attempt, welcome wire.Welcome) *wire.Session {
 	if welcome.Refusal != 0 {
 		s.metrics.refusedHandshakes.Inc()
 	}
-	a.isAnswered, a.expiresAt = true, s.now.Add(attemptTimeout)
+	a.isAnswered, a.expiresAt = true, s.now.Add(maxRoundTrip)
 	for path := range a.routes {
 		if a.routes[path].edge != 0 {
 			s.sendReply(&a.routes[path], a.handshake.AppendWelcome(s.datagram[:0], wire.PathID(path)))

@@ -38,9 +38,6 @@ type camera struct {
 	sessionCount uint64
 	nextPolicyAt media.Instant
 	isConnected  bool
-	// lastLive is the newest frame that any session submitted as live under lastLiveEpoch.
-	lastLive      media.Sequence
-	lastLiveEpoch media.Epoch
 
 	lastContactAt media.Instant
 	// status lacks the fields that getStatus computes.
@@ -148,9 +145,7 @@ func (c *camera) updateConnected() {
 		c.queue = datagramQueue{}
 	}
 	c.isConnected = isConnected
-	if c.session != nil {
-		c.shard.config.Viewers.SetConnected(c.id, isConnected)
-	}
+	c.shard.config.Viewers.SetConnected(c.id, isConnected)
 }
 
 // applyPolicy ends a session whose grant is outdated, so that the agent handshakes for a new one, and

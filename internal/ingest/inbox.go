@@ -13,16 +13,18 @@ type eventKind uint8
 const (
 	eventDurable eventKind = iota
 	eventDropped
+	eventRefused
 	eventEpochEnd
 	eventRecord
 )
 
 // event is a callback from ownership.
 type event struct {
-	kind   eventKind
-	camera media.CameraID
-	epoch  media.Epoch
-	frames media.SequenceRange
+	kind    eventKind
+	camera  media.CameraID
+	epoch   media.Epoch
+	frames  media.SequenceRange
+	refusal media.FrameRefusal
 }
 
 // inboundBatch is one relay message. Its entries are in inboxContents.data.

@@ -31,7 +31,7 @@ var dropReasonNames = [...]string{
 }
 
 type metrics struct {
-	receivedDatagrams, startedSessions, refusedHandshakes, refusedFrames prometheus.Counter
+	receivedDatagrams, startedSessions, refusedHandshakes, refusedFrames, invalidFrames prometheus.Counter
 
 	connectedCameras prometheus.Gauge
 	drops            [len(dropReasonNames)]prometheus.Counter
@@ -57,6 +57,7 @@ func newMetrics(registerer prometheus.Registerer, budget *bond.Budget, shedder *
 		startedSessions:   newCounter("started_sessions_total", "Handshakes that led to a session."),
 		refusedHandshakes: newCounter("refused_handshakes_total", "Handshakes refused for a wrong, revoked or cloned key."),
 		refusedFrames:     newCounter("refused_frames_total", "Complete frames that the agent was asked to send again later."),
+		invalidFrames:     newCounter("invalid_frames_total", "Frames refused permanently: malformed, undecryptable, or with an invalid time or track."),
 		connectedCameras:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "connected_cameras", Help: "Cameras that are connected to this node as their owner."}),
 	}
 	drops := factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "dropped_datagrams_total", Help: "Datagrams that were dropped."}, []string{"reason"})

@@ -88,12 +88,12 @@ func (s *Service) IsOverloaded() bool { return s.shedder.isSheddingLive() }
 
 // HandleDurable acknowledges frames that are on two disks. It does not block.
 func (s *Service) HandleDurable(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
-	s.getShard(camera).inbox.pushEvent(event{eventDurable, camera, epoch, frames})
+	s.getShard(camera).inbox.pushEvent(event{kind: eventDurable, camera: camera, epoch: epoch, frames: frames})
 }
 
 // HandleDropped asks the agent to send frames again later. It does not block.
 func (s *Service) HandleDropped(camera media.CameraID, epoch media.Epoch, frames media.SequenceRange) {
-	s.getShard(camera).inbox.pushEvent(event{eventDropped, camera, epoch, frames})
+	s.getShard(camera).inbox.pushEvent(event{kind: eventDropped, camera: camera, epoch: epoch, frames: frames})
 }
 
 // HandleEpochEnd ends the camera's session under epoch. It does not block.

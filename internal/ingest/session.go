@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -25,6 +24,8 @@ type session struct {
 	decrypter    wire.BacklogDecrypter
 	createdAt    media.Instant
 	nextNoticeAt media.Instant
+	// loggedRefusals has a bit for each media.FrameRefusal that this session has logged.
+	loggedRefusals uint16
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
@@ -33,7 +34,7 @@ func newSession(c *camera, keys *wire.Session, hello wire.Hello, grant ownership
 		camera: c, hello: hello, grant: grant, keys: keys, createdAt: c.shard.now,
 		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: c.shard.config.ClusterKey},
 	}
-	s.receiver = bond.NewReceiver(c.shard.now, bond.ReceiverConfig{Camera: c.id, Budget: c.shard.budget, LastLive: grant.LastLive[media.SeriesMain], Deliver: s.submitFrame})
+	s.receiver = bond.NewReceiver(c.shard.now, bond.ReceiverConfig{Camera: c.id, Budget: c.shard.budget, ResumeAfter: grant.LastLive, Deliver: s.submitFrame})
 	return s
 }
 
@@ -80,14 +81,16 @@ func (s *session) handleAgentStatus(message []byte) {
 // submitFrame is called by the receiver, so it reports a failure through the inbox.
 func (s *session) submitFrame(delivery media.Delivery) {
 	c := s.camera
-	err := s.prepareFrame(&delivery)
-	if err == nil {
-		err = c.shard.ownership.Submit(s.grant.Epoch, delivery)
+	if reason := s.prepareFrame(&delivery); reason != 0 {
+		s.refuseFrame(delivery.Sequence, reason)
+		return
 	}
-	switch {
+	switch err := c.shard.ownership.Submit(s.grant.Epoch, delivery); {
 	case err == nil:
 		now, _ := c.shard.config.Mesh.ClusterTime()
 		c.status.observeFrame(now, &delivery.Frame)
+	case errors.Is(err, ownership.ErrUnissuedSequence):
+		s.refuseFrame(delivery.Sequence, media.RefusedMalformed)
 	case errors.Is(err, ownership.ErrStaleEpoch):
 		c.shard.HandleEpochEnd(c.id, s.grant.Epoch)
 	default:
@@ -96,31 +99,46 @@ func (s *session) submitFrame(delivery media.Delivery) {
 	}
 }
 
-// prepareFrame sets the fields that the cluster, not the agent, decides, and decrypts the payload.
-func (s *session) prepareFrame(delivery *media.Delivery) (err error) {
+// refuseFrame reports a frame that no resend can make acceptable. A session logs each reason once.
+func (s *session) refuseFrame(sequence media.Sequence, reason media.FrameRefusal) {
 	c := s.camera
-	if !delivery.CaptureTime.HasTextForm() {
-		return fmt.Errorf("capture time of %d microseconds is outside the years 0 to 9999", int64(delivery.CaptureTime))
+	c.shard.metrics.invalidFrames.Inc()
+	c.shard.inbox.pushEvent(event{kind: eventRefused, camera: c.id, epoch: s.grant.Epoch, frames: sequence.ToRange(), refusal: reason})
+	if s.loggedRefusals&(1<<reason) == 0 {
+		s.loggedRefusals |= 1 << reason
+		c.shard.config.Logger.Warn("refusing frames permanently", "camera", c.id, "first_sequence", sequence, "reason", reason.String())
 	}
-	// A session that replaces another within an epoch can repeat that one's last frames.
-	delivery.Live = delivery.Live && (c.lastLiveEpoch != s.grant.Epoch || delivery.Sequence > c.lastLive)
-	if delivery.Live {
-		c.lastLive, c.lastLiveEpoch = delivery.Sequence, s.grant.Epoch
+}
+
+// prepareFrame decrypts the payload and sets the fields that the cluster, not the agent, decides. It
+// returns zero, or the reason for which the frame can never be stored.
+func (s *session) prepareFrame(delivery *media.Delivery) media.FrameRefusal {
+	if !delivery.HasValidTrack() {
+		return media.RefusedInvalidTrack
+	}
+	if !delivery.CaptureTime.HasTextForm() {
+		return media.RefusedInvalidTime
 	}
 	if delivery.Flags&media.FlagEncrypted != 0 {
-		delivery.Payload, err = s.decrypter.Decrypt(delivery.Payload)
+		var err error
+		if delivery.Payload, err = s.decrypter.Decrypt(delivery.Payload); err != nil {
+			return media.RefusedUndecryptable
+		}
 	}
-	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional
+	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional | media.FlagContinuous
 	if s.grant.Provisional {
 		delivery.Flags |= media.FlagProvisional
 	}
-	return err
+	return 0
 }
 
 func (s *session) reportOutcome(e event) {
-	if now := s.camera.shard.ackClock.getTime(); e.kind == eventDurable {
+	switch now := s.camera.shard.ackClock.getTime(); e.kind {
+	case eventDurable:
 		s.receiver.MarkDurable(now, e.frames)
-	} else {
+	case eventRefused:
+		s.receiver.MarkRefused(now, e.frames, e.refusal)
+	default:
 		s.receiver.MarkDropped(now, e.frames)
 	}
 }

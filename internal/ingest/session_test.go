@@ -14,9 +14,9 @@ import (
 func TestCaptureTimeWithoutATextFormIsRefused(t *testing.T) {
 	s := &session{camera: &camera{}}
 	for _, captureTime := range []media.Timestamp{math.MinInt64, 1 << 61, math.MaxInt64} {
-		require.ErrorContains(t, s.prepareFrame(&media.Delivery{Frame: media.Frame{CaptureTime: captureTime}}), "capture time")
+		require.Equal(t, media.RefusedInvalidTime, s.prepareFrame(&media.Delivery{Frame: media.Frame{CaptureTime: captureTime}}))
 	}
-	require.NoError(t, s.prepareFrame(&media.Delivery{}))
+	require.Zero(t, s.prepareFrame(&media.Delivery{}))
 }
 
 func TestFutureFrameDoesNotHideLaterVideo(t *testing.T) {

@@ -11,7 +11,7 @@ type CameraStatus struct {
 	Connected bool           `cbor:"2,keyasint,omitempty"`
 	// LastContact is the cluster time of the last authenticated packet.
 	LastContact media.Timestamp `cbor:"3,keyasint"`
-	// LastVideo is the capture time of the newest video frame, or zero.
+	// LastVideo is the capture time of the newest video frame of either rate, or zero.
 	LastVideo media.Timestamp `cbor:"4,keyasint,omitempty"`
 	// Position is valid if PositionTime is not zero.
 	Position     media.Position  `cbor:"5,keyasint,omitzero"`
@@ -29,7 +29,7 @@ func (s *CameraStatus) observeFrame(now media.Timestamp, frame *media.Frame) {
 	if frame.CaptureTime.Sub(now) > connectedTimeout {
 		return
 	}
-	if frame.Track == media.TrackVideo {
+	if frame.Track.IsVideo() {
 		s.LastVideo = max(s.LastVideo, frame.CaptureTime)
 	} else if frame.Track == media.TrackPosition && frame.CaptureTime > s.PositionTime {
 		if position, err := media.ParsePosition(frame.Payload); err == nil {

@@ -50,7 +50,7 @@ func TestReplicaContinuesTheStreamOfAKilledOwner(t *testing.T) {
 	grant, err := owner.Admit(testCamera, newRequest(1, incarnation))
 	require.NoError(t, err)
 	assert.Equal(t, incarnation, grant.Incarnation)
-	assert.Equal(t, media.NewSequence(incarnation, 4), grant.LastLive)
+	assert.Equal(t, media.NewSequence(incarnation, 4), grant.LastLive[media.SeriesMain])
 	assert.ErrorIs(t, owner.Submit(first.Epoch, newLiveFrame(incarnation, 5)), ownership.ErrStaleEpoch)
 	c.waitUntil("keyframe is published again", func() bool { return owner.hasPublished(media.NewSequence(incarnation, 0)) })
 }

@@ -46,9 +46,10 @@ func (w workload) newPayload(camera client.CameraID, index uint32) []byte {
 // Each payload starts with the frame's index among all of the camera's captures.
 type testCamera struct {
 	workload
-	id    client.CameraID
-	key   string
-	spool vfs.FS
+	id           client.CameraID
+	key          string
+	spool        vfs.FS
+	subscription *client.Subscription
 	// stopAgent ends the current run and waits for it.
 	stopAgent func()
 

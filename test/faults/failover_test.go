@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
@@ -21,6 +22,16 @@ func TestOneWayCutBetweenOwnerAndReplica(t *testing.T) {
 	require.NoError(t, c.Heal())
 	require.NoError(t, c.WaitUntilReady(t.Context()))
 	c.checkRecordings()
+}
+
+func TestCameraThatGoesSilentBeforeItsReplicaIsReplacedIsOffline(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, 1)
+	camera := c.cameras[0]
+	replicaIndex := c.getMemberIndexes(camera)[1]
+	camera.stopAgent()
+	require.NoError(t, c.Kill(replicaIndex))
+	c.waitUntil("the view is marked offline", func() bool { return camera.subscription.Mark() == client.MarkOffline })
 }
 
 func TestWholeClusterIsKilledAndRestarted(t *testing.T) {

@@ -47,7 +47,7 @@ func startCameras(t *testing.T, cluster *localcluster.Cluster, cameraCount int, 
 	for _, key := range keys {
 		camera := &testCamera{workload: load, id: key.ID, spool: vfs.NewMem(), stopAgent: func() {}}
 		camera.startAgent(t, key.StreamKey)
-		viewer.Subscribe(key.ID, func(frame *client.LiveFrame) { camera.checkLiveFrame(t, frame) })
+		camera.subscription = viewer.Subscribe(key.ID, func(frame *client.LiveFrame) { camera.checkLiveFrame(t, frame) })
 		c.cameras = append(c.cameras, camera)
 	}
 	c.waitUntilLive(c.cameras...)

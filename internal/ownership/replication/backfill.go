@@ -21,9 +21,6 @@ func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
 // submitBackfill sends frame once. A frame that is lost on the way is reported as dropped, since the
 // camera still has it.
 func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
-	if s.isWithheld(frame.CaptureTime) {
-		return ErrWithheld
-	}
 	if s.ledger.unacknowledged.Contains(frame.Sequence) {
 		return nil
 	}

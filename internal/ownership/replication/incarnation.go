@@ -14,7 +14,7 @@ type Grant struct {
 	Epoch       media.Epoch
 	Incarnation media.Incarnation
 	Provisional bool
-	LastLive    LastSequences
+	LastLive    media.SeriesSequences
 	Held        []media.SequenceRange
 	Withheld    []media.TimeRange
 	// WasWatched says that the camera had a viewer at its last live frame, even in the preceding epoch.

@@ -58,7 +58,7 @@ type message struct {
 	liveCount uint64
 	// attempt matches a resume to its probe.
 	attempt         uint32
-	lastAccepted    LastSequences
+	lastAccepted    media.SeriesSequences
 	isWatched       bool
 	earliestCapture media.Instant
 	sequences       media.SequenceRange

@@ -15,9 +15,7 @@ type ownerState struct {
 	sentCount int
 	isBlocked bool
 	// lastLive holds the newest live frames that are accepted or pending.
-	lastLive LastSequences
-	// needsKeyframe is set from a refused live frame of a series to its next accepted keyframe.
-	needsKeyframe [media.SeriesCount]bool
+	lastLive media.SeriesSequences
 	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
 	attempt    uint32
 	progressAt media.Instant
@@ -45,24 +43,26 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 		return ErrStaleEpoch
 	case !s.isIssued(delivery.Sequence.Incarnation()):
 		return ErrUnissuedSequence
-	case delivery.Live && delivery.Sequence > s.lastLive[delivery.Sequence.Series()]:
+	case s.isWithheld(delivery.CaptureTime):
+		return ErrWithheld
+	case delivery.Live && s.isDecodableLive(&delivery.Frame):
 		return r.submitLive(now, s, delivery)
 	default:
 		return r.submitBackfill(s, delivery.Frame)
 	}
 }
 
+// isDecodableLive reports whether frame directly follows the last live frame of its series, or is a later
+// keyframe. The frames between a refused live frame and the next keyframe are thus only stored.
+func (s *stream) isDecodableLive(frame *media.Frame) bool {
+	last := s.lastLive[frame.Sequence.Series()]
+	return frame.Sequence == last+1 || frame.Sequence > last && frame.IsKeyframe()
+}
+
 func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Delivery) error {
-	needsKeyframe := &s.needsKeyframe[delivery.Sequence.Series()]
-	if s.isWithheld(delivery.CaptureTime) {
-		*needsKeyframe = true
-		return ErrWithheld
-	}
 	s.isWatched = r.config.IsWatched(delivery.Camera)
-	isUndecodable := *needsKeyframe && !delivery.IsKeyframe()
 	isStalled := len(s.pending) > 0 && now.Sub(s.pending[0].receivedAt) > pendingTimeout
-	*needsKeyframe = isUndecodable || isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched)
-	if *needsKeyframe {
+	if isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched) {
 		r.statistics.ShedLiveFrames++
 		return ErrOverloaded
 	}

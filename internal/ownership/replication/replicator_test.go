@@ -145,8 +145,10 @@ func TestSheddingOrderIsBackfillThenUnwatchedThenWatched(t *testing.T) {
 	assert.Equal(t, []string{"backfill", "unwatched", "watched"}, order)
 
 	c.deliverMessages()
-	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 1999, true)), ErrOverloaded, "a delta frame after a gap is undecodable")
-	c.submitLive(t, 2000, 2002)
+	c.first.published = nil
+	c.submitLive(t, 1999, 2002)
+	c.deliverMessages()
+	assert.Equal(t, []uint32{2000, 2001}, c.first.published, "a delta frame after a gap is undecodable")
 }
 
 func TestFillingQueueHoldsBackUnwatchedCamerasFirst(t *testing.T) {

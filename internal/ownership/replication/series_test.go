@@ -51,7 +51,7 @@ func TestPromotedReplicaContinuesEverySeries(t *testing.T) {
 	grant, err := c.third.GrantSession(watchedCamera, wire.Hello{Run: 1, Incarnation: firstIncarnation})
 	require.NoError(t, err)
 	assert.Equal(t, firstIncarnation, grant.Incarnation)
-	assert.Equal(t, LastSequences{
+	assert.Equal(t, media.SeriesSequences{
 		media.SeriesMain:  newLiveDelivery(media.TrackVideo, 1).Sequence,
 		media.SeriesLow:   newLiveDelivery(media.TrackLowVideo, 51).Sequence,
 		media.SeriesAudio: newLiveDelivery(media.TrackAudio, 101).Sequence,

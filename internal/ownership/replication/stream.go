@@ -6,9 +6,6 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// LastSequences holds the newest frame of each series, or zero where that is unknown.
-type LastSequences = [media.SeriesCount]media.Sequence
-
 // stream is this process's state for one epoch of one camera.
 type stream struct {
 	record  *record.Record
@@ -20,7 +17,7 @@ type stream struct {
 	isLinked bool
 	// lastAccepted holds the newest live frames that a replica accepted in this or an inherited epoch,
 	// so no viewer has newer ones.
-	lastAccepted LastSequences
+	lastAccepted media.SeriesSequences
 	// acceptedCount is the number of live frames, of all series, that the replica accepted in this epoch.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
