@@ -1,6 +1,7 @@
 package bond
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -25,6 +26,7 @@ const (
 // frame that stays there to backlog. No other bookkeeping is needed for delivery.
 type backfillQueue struct {
 	readFrame      func(media.Sequence) (media.Frame, error)
+	format         Format
 	unacknowledged media.SequenceSet
 	// backlog are the frames to read from the spool.
 	backlog media.SequenceSet
@@ -35,20 +37,32 @@ type backfillQueue struct {
 	nextTimeoutCheck media.Instant
 }
 
-func (q *backfillQueue) startSession(now media.Instant, session *Session, liveFrames []*outgoingFrame) {
+func (q *backfillQueue) startSession(now media.Instant, session *Session, live *liveQueues) {
 	q.frames = nil
+	q.format = session.Format
 	q.unacknowledged = media.NewSequenceSet(session.Unacknowledged...)
+	for series := range media.Series(media.SeriesCount) {
+		if !session.Format.Series().Contains(series) {
+			q.unacknowledged.Remove(series.Sequences())
+		}
+	}
 	q.backlog = slices.Clone(q.unacknowledged)
 	for _, held := range session.Held {
 		q.backlog.Remove(held)
 	}
-	q.excludeFromBacklog(liveFrames)
+	q.excludeLiveFrames(live)
 	q.startTimeout(now)
+}
+
+func (q *backfillQueue) excludeLiveFrames(live *liveQueues) {
+	for series := range live {
+		q.excludeFromBacklog(live[series].frames.items())
+	}
 }
 
 func (q *backfillQueue) excludeFromBacklog(frames []*outgoingFrame) {
 	for _, frame := range frames {
-		q.backlog.Remove(media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1})
+		q.backlog.Remove(frame.Sequence.ToRange())
 	}
 }
 
@@ -61,14 +75,14 @@ func (q *backfillQueue) startTimeout(now media.Instant) {
 }
 
 // requeueOverdue returns the frames whose durable ack is overdue to the backlog.
-func (q *backfillQueue) requeueOverdue(now media.Instant, liveFrames []*outgoingFrame) {
+func (q *backfillQueue) requeueOverdue(now media.Instant, live *liveQueues) {
 	if now < q.nextTimeoutCheck {
 		return
 	}
 	for _, sequences := range q.awaited {
 		q.backlog.Add(sequences)
 	}
-	q.excludeFromBacklog(liveFrames)
+	q.excludeLiveFrames(live)
 	q.excludeFromBacklog(q.frames)
 	q.startTimeout(now)
 }
@@ -91,7 +105,7 @@ func (q *backfillQueue) removeFrames(shouldRemove func(*outgoingFrame) bool) {
 			return false
 		}
 		frame.state = frameRetired
-		q.awaited.Remove(media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1})
+		q.awaited.Remove(frame.Sequence.ToRange())
 		return true
 	})
 }
@@ -110,18 +124,18 @@ func (q *backfillQueue) applyOutcome(entry outcome) {
 }
 
 // findPending returns a frame with bytes that p may send, reading one from the spool if necessary.
-func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *outgoingFrame {
+func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, mayStartFrame bool) *outgoingFrame {
 	lacksCredit := credit == 0
 	for _, frame := range q.frames {
 		switch {
-		case frame.pending.isEmpty():
+		case frame.pending.isEmpty(), !frame.wasSent && !mayStartFrame:
 		case !frame.fitsCredit(credit):
 			lacksCredit = true
 		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
 			return frame
 		}
 	}
-	if lacksCredit || len(q.frames) >= maxBackfillFrames {
+	if lacksCredit || !mayStartFrame || len(q.frames) >= maxBackfillFrames {
 		return nil
 	}
 	frame := q.loadFrame()
@@ -132,17 +146,32 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *out
 	return frame
 }
 
-// loadFrame moves the lowest readable frame of the backlog into memory.
+// loadFrame moves a frame of the backlog into memory, from the series with the highest priority that has one ready.
 func (q *backfillQueue) loadFrame() *outgoingFrame {
-	for attempt := 0; attempt < maxFailedReads && len(q.backlog) > 0; attempt++ {
-		sequence := q.backlog[0].Start
+	for _, series := range media.SeriesByPriority {
+		if frame := q.loadLowestFrame(series); frame != nil {
+			return frame
+		}
+	}
+	return nil
+}
+
+func (q *backfillQueue) loadLowestFrame(series media.Series) *outgoingFrame {
+	for range maxFailedReads {
+		index, isFound := slices.BinarySearchFunc(q.backlog, series, func(sequences media.SequenceRange, target media.Series) int {
+			return cmp.Compare(sequences.Start.Series(), target)
+		})
+		if !isFound {
+			return nil
+		}
+		sequence := q.backlog[index].Start
 		source, err := q.readFrame(sequence)
 		if errors.Is(err, ErrFramePending) {
 			return nil
 		}
-		q.backlog.Remove(media.SequenceRange{Start: sequence, End: sequence + 1})
+		q.backlog.Remove(sequence.ToRange())
 		if err == nil {
-			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill)
+			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill, q.format)
 			q.frames = append(q.frames, frame)
 			return frame
 		}

@@ -19,88 +19,74 @@ const (
 	keyframeRequestInterval = time.Second
 )
 
-// streamModel predicts the encoder's next frames from its previous ones.
-type streamModel struct {
-	lastSequence                 media.Sequence
-	lastFrameAt, lastKeyframeAt  media.Instant
-	frameInterval, gopDuration   time.Duration
-	deltaFrameSize, keyframeSize int
-}
-
-func (m *streamModel) observeFrame(frame *LiveFrame) {
-	m.lastSequence = frame.Sequence
-	if frame.Track != media.TrackVideo {
-		return
-	}
-	if m.keyframeSize > 0 {
-		m.frameInterval += (min(frame.CapturedAt.Sub(m.lastFrameAt), time.Second) - m.frameInterval) / 16
-	}
-	m.lastFrameAt = frame.CapturedAt
-	if !frame.IsKeyframe() {
-		m.deltaFrameSize += (frame.EncodedSize() - m.deltaFrameSize) / 16
-		return
-	}
-	if m.keyframeSize > 0 {
-		m.gopDuration = frame.CapturedAt.Sub(m.lastKeyframeAt)
-	}
-	m.lastKeyframeAt, m.keyframeSize = frame.CapturedAt, frame.EncodedSize()
-}
-
-// deltaRate returns the bytes per second that the encoder produces between keyframes.
-func (m *streamModel) deltaRate() float64 {
-	return float64(m.deltaFrameSize) / max(m.frameInterval, time.Millisecond).Seconds()
-}
-
-// applyDeadlinePolicy moves the rest of a GOP to backfill when skipping to the next keyframe puts
-// more frames on time than catching up. It decides as late as it can, since capacity may return.
+// applyDeadlinePolicy decides which of the queued frames are still sent live.
 func (s *Sender) applyDeadlinePolicy(now media.Instant) {
-	for s.live.frames.len() > 0 {
-		frames := s.live.frames.items()
-		isOverLimit := s.isOverMemoryLimit()
+	for series := range s.live {
+		s.skipLateFrames(now, &s.live[series])
+	}
+	s.updateHolds(now)
+}
+
+// skipLateFrames moves the rest of a GOP to backfill when skipping to the next keyframe puts
+// more frames on time than catching up. It decides as late as it can, since capacity may return.
+func (s *Sender) skipLateFrames(now media.Instant, q *liveQueue) {
+	for q.frames.len() > 0 {
+		frames := q.frames.items()
+		isOverLimit := s.isOverMemoryLimit(q)
 		if frames[0].isDecodable && now.Sub(frames[0].CapturedAt) < minSkipAge && !isOverLimit {
 			return
 		}
 		start, end := 0, 1+slices.IndexFunc(frames[1:], (*outgoingFrame).IsKeyframe)
 		switch {
 		case isOverLimit && end == 0:
-			end, s.live.isDecodable = len(frames), false
+			end, q.isDecodable = len(frames), false
 		case end == 0:
-			s.requestKeyframeIfBehind(now)
+			s.requestKeyframeIfBehind(now, q)
 			return
 		case !isOverLimit:
-			start = s.findSkipStart(now, end)
+			start = s.findSkipStart(now, q, end)
 		}
 		if start == end {
 			return
 		}
-		s.live.hasSkipped = true
-		s.live.removeFrames(start, end, s.backfill.adoptFrame)
+		q.hasSkipped = q.hasSkipped || !q.isHeld()
+		q.removeFrames(start, end, s.backfill.adoptFrame)
 	}
 }
 
-// isOverMemoryLimit reports whether live frames need more memory than the sender has, or than the
+// isOverMemoryLimit reports whether the frames of q need more memory than the sender has, or than the
 // receiver grants an unwatched camera. As backfill they need none here and little there.
-func (s *Sender) isOverMemoryLimit() bool {
-	frames := s.live.frames.items()
-	lacksCredit := s.hasSession && !s.feedback.isWatched && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
-	return lacksCredit || s.live.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
+func (s *Sender) isOverMemoryLimit(q *liveQueue) bool {
+	frames := q.frames.items()
+	lacksCredit := s.hasSession && !s.feedback.isWatched && !q.isHeld() && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
+	return lacksCredit || q.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
 }
 
 // findSkipStart returns the index from which to skip the frames before keyframeIndex, or
 // keyframeIndex to skip none.
-func (s *Sender) findSkipStart(now media.Instant, keyframeIndex int) int {
-	frames := s.live.frames.items()
-	if !frames[0].isDecodable || now.Sub(frames[0].CapturedAt) > maxCatchUpAge+s.clock.ackLag && !frames[0].pending.isEmpty() {
+func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex int) int {
+	frames := q.frames.items()
+	if q.series == media.SeriesLow {
+		// The old frames of this series are sent for the sake of later ones, so their own age says nothing.
+		if !frames[0].isDecodable || now.Sub(frames[keyframeIndex].CapturedAt) > time.Second {
+			return 0
+		}
+		if q.isHeld() {
+			return keyframeIndex
+		}
+	} else if frames[0].CapturedAt >= q.heldFrom {
+		return 0
+	} else if !frames[0].isDecodable || now.Sub(frames[0].CapturedAt) > maxCatchUpAge+s.clock.ackLag && !frames[0].pending.isEmpty() {
 		return 0
 	}
 	start := slices.IndexFunc(frames[:keyframeIndex], func(frame *outgoingFrame) bool { return !frame.pending.isEmpty() })
 	if start < 0 {
 		return keyframeIndex
 	}
-	spareBytes := s.computeSpareBytes(now, frames[keyframeIndex:])
+	spareBytes := s.computeSpareBytes(now, q, frames[keyframeIndex])
 	pendingBytes, onTimeBytes := 0.0, 0.0
 	for _, frame := range frames[start:keyframeIndex] {
-		if pendingBytes += float64(frame.pending.size()); pendingBytes > s.forecastBytes(now, frame.CapturedAt.Add(LiveDeadline)) {
+		if pendingBytes += float64(frame.pending.size()); pendingBytes > s.forecastBytes(now, q, frame.CapturedAt.Add(LiveDeadline)) {
 			continue
 		}
 		// Frames that are mostly sent are cheaper to finish than any frame of the next GOP.
@@ -111,23 +97,22 @@ func (s *Sender) findSkipStart(now media.Instant, keyframeIndex int) int {
 	return start
 }
 
-// computeSpareBytes returns how many bytes can precede frames, which start with a keyframe, before
-// one of them or of their predicted successors is late.
-func (s *Sender) computeSpareBytes(now media.Instant, frames []*outgoingFrame) float64 {
-	keyframe := frames[0]
+// computeSpareBytes returns how many bytes can precede keyframe before it or one of its predicted
+// successors is late.
+func (s *Sender) computeSpareBytes(now media.Instant, q *liveQueue, keyframe *outgoingFrame) float64 {
 	keyframeBytes := float64(keyframe.pending.size())
-	spareBytes := s.forecastGOPBytes(now, keyframe.CapturedAt.Add(LiveDeadline)) - keyframeBytes
+	spareBytes := s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(LiveDeadline)) - keyframeBytes
 	// The GOP has to stay on time only until the keyframe after it can take over the links.
-	if span := s.live.stream.gopDuration - LiveDeadline; span > 0 {
-		neededBytes := keyframeBytes + s.live.stream.deltaRate()*span.Seconds()
-		spareBytes = min(spareBytes, s.forecastGOPBytes(now, keyframe.CapturedAt.Add(span+LiveDeadline))-neededBytes)
+	if span := q.stream.gopDuration - LiveDeadline; span > 0 {
+		neededBytes := keyframeBytes + q.stream.deltaRate()*span.Seconds()
+		spareBytes = min(spareBytes, s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(span+LiveDeadline))-neededBytes)
 	}
 	return spareBytes
 }
 
-// forecastBytes returns the frame bytes that can still reach the receiver by deadline. While every
+// forecastBytes returns the bytes of q that can still reach the receiver by deadline. While every
 // path is stalled it assumes that they all return now, so that a short silence skips nothing.
-func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
+func (s *Sender) forecastBytes(now media.Instant, q *liveQueue, deadline media.Instant) float64 {
 	hasUsablePath := s.findFastestPath() != nil
 	deadline = s.toMappedDeadline(deadline)
 	total := 0.0
@@ -136,20 +121,20 @@ func (s *Sender) forecastBytes(now, deadline media.Instant) float64 {
 			total += p.forecastBytes(now, deadline)
 		}
 	}
-	return total
+	return max(total-s.sumHigherRates(now, q)*toSeconds(max(deadline.Sub(now), 0)), 0)
 }
 
 // forecastGOPBytes is forecastBytes for a deadline in the next GOP. It leaves a margin for falling
 // capacity, which costs nothing in a lasting shortage and therefore grows in one. It counts on
 // half of a path that is probably in a handover.
-func (s *Sender) forecastGOPBytes(now, deadline media.Instant) float64 {
-	total := s.forecastBytes(now, deadline)
+func (s *Sender) forecastGOPBytes(now media.Instant, q *liveQueue, deadline media.Instant) float64 {
+	total := s.forecastBytes(now, q, deadline)
 	for _, p := range s.paths {
 		if p.isDown && p.wasAcked && now.Sub(p.stalledAt) < min(maxHandoverDuration, p.stalledAt.Sub(p.upSince)) {
 			total += p.forecastBytes(now, deadline) / 2
 		}
 	}
-	return total * (s.tuning.SkipCapacityFactor - s.tuning.RepeatedSkipDiscount*s.live.skipRatio)
+	return total * (s.tuning.SkipCapacityFactor - s.tuning.RepeatedSkipDiscount*q.skipRatio)
 }
 
 // toMappedDeadline converts the time by which a viewer needs a frame to the mapped time (see
@@ -163,15 +148,18 @@ func (s *Sender) toMappedDeadline(deadline media.Instant) media.Instant {
 }
 
 // requestKeyframeIfBehind asks for a keyframe when the queued frames are undecodable or too late.
-func (s *Sender) requestKeyframeIfBehind(now media.Instant) {
+func (s *Sender) requestKeyframeIfBehind(now media.Instant, q *liveQueue) {
+	if q.series != media.SeriesMain || q.isHeld() {
+		return
+	}
 	if s.config.OnKeyframeRequest == nil || now < s.nextKeyframeRequest || !s.hasSession || s.findFastestPath() == nil {
 		return
 	}
-	pendingBytes := s.live.countPendingBytes()
-	oldest := s.live.frames.items()[0]
-	isLate := float64(oldest.pending.size()) > s.forecastBytes(now, oldest.CapturedAt.Add(LiveDeadline)) ||
-		float64(pendingBytes) > s.forecastBytes(now, now.Add(LiveDeadline))
-	if !s.live.isDecodable || isLate && pendingBytes > 2*s.live.stream.keyframeSize {
+	pendingBytes := q.countPendingBytes()
+	oldest := q.frames.items()[0]
+	isLate := float64(oldest.pending.size()) > s.forecastBytes(now, q, oldest.CapturedAt.Add(LiveDeadline)) ||
+		float64(pendingBytes) > s.forecastBytes(now, q, now.Add(LiveDeadline))
+	if !q.isDecodable || isLate && pendingBytes > 2*q.stream.keyframeSize {
 		s.nextKeyframeRequest = now.Add(keyframeRequestInterval)
 		s.config.OnKeyframeRequest()
 	}

@@ -41,6 +41,13 @@ func (d *decoder) readUint16() uint16 {
 	return 0
 }
 
+func (d *decoder) readUint64() uint64 {
+	if field := d.readBytes(8); field != nil {
+		return binary.BigEndian.Uint64(field)
+	}
+	return 0
+}
+
 func (d *decoder) readUvarint(maximum uint64) uint64 {
 	value, size := binary.Uvarint(d.data)
 	if size <= 0 || value > maximum {

@@ -92,7 +92,6 @@ func (f Format) countOutcomeKinds() uint64 {
 type outcome struct {
 	sequences media.SequenceRange
 	kind      outcomeKind
-	isDropped bool
 }
 
 func (o outcome) append(buffer []byte, format Format) []byte {
@@ -102,7 +101,7 @@ func (o outcome) append(buffer []byte, format Format) []byte {
 func (d *decoder) readOutcome() outcome {
 	start := d.readSequence()
 	value, kindCount := d.readUvarint(math.MaxUint64), d.format.countOutcomeKinds()
-	return outcome{media.SequenceRange{Start: start, End: start + media.Sequence(value/kindCount)}, outcomeKind(value % kindCount), value%kindCount != 0}
+	return outcome{media.SequenceRange{Start: start, End: start + media.Sequence(value/kindCount)}, outcomeKind(value % kindCount)}
 }
 
 // arrivalStatus says what became of one packet.

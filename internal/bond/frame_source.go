@@ -9,36 +9,76 @@ import (
 
 // The scheduler decides which path may send now. The methods in this file decide which bytes it sends.
 
-// findLiveFrame returns the live frame to send next among those that match query, or nil.
+// maxFillDelay is how long a few bytes wait for the next frame, to share its packet.
+const maxFillDelay = 80 * time.Millisecond
+
+// pendingQuery selects the live frame from which a path sends.
+type pendingQuery struct {
+	// skipBytes is the number of pending bytes to leave to other paths.
+	skipBytes     int
+	capturedAfter media.Instant
+	// credit does not apply to the first frame of a series, since that one releases memory at the receiver.
+	credit int
+}
+
+// findLiveFrame returns the live frame with the highest priority among those that match query, or nil.
 func (s *Sender) findLiveFrame(_ media.Instant, query pendingQuery) *outgoingFrame {
-	return s.live.findPending(query)
+	for _, series := range media.SeriesByPriority {
+		for index, frame := range s.live[series].listSendable() {
+			if frame.pending.isEmpty() {
+				continue
+			}
+			if index > 0 && !frame.fitsCredit(query.credit) {
+				break
+			}
+			if query.skipBytes -= frame.pending.size(); query.skipBytes < 0 && frame.CapturedAt > query.capturedAfter {
+				return frame
+			}
+		}
+	}
+	return nil
 }
 
-// findBackfillFrame returns the backfill frame to send next on p, or nil.
-func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
-	return s.backfill.findPending(now, p, s.feedback.backfillCredit)
+func (s *Sender) countPendingLiveBytes() int {
+	total := 0
+	for series := range s.live {
+		total += countPendingBytes(s.live[series].listSendable())
+	}
+	return total
 }
-
-func (s *Sender) countPendingLiveBytes() int { return s.live.countPendingBytes() }
 
 // findOldestLiveCapture returns the capture time of the oldest live frame with no transport ack, or media.Never.
 func (s *Sender) findOldestLiveCapture() media.Instant {
-	if s.live.frames.len() == 0 {
-		return media.Never
+	oldest := media.Never
+	for series := range s.live {
+		if frames := s.live[series].listSendable(); len(frames) > 0 {
+			oldest = min(oldest, frames[0].CapturedAt)
+		}
 	}
-	return s.live.frames.items()[0].CapturedAt
+	return oldest
 }
 
 // estimateMainRate returns the bytes per second of the main video between its keyframes.
-func (s *Sender) estimateMainRate() float64 { return s.live.stream.deltaRate() }
+func (s *Sender) estimateMainRate() float64 { return s.live[media.SeriesMain].stream.deltaRate() }
 
-// isWaitingToFillPacket reports whether first is the newest frame of an unwatched camera, and has so few
-// pending bytes that they wait to share a packet with the next frame.
+// isWaitingToFillPacket reports whether the pending live bytes, which start in first, are so few that
+// they wait to share a packet with the next video frame. Of a watched camera only audio waits, and
+// only for as long as the picture that it accompanies takes to be captured.
 func (s *Sender) isWaitingToFillPacket(now media.Instant, first *outgoingFrame) bool {
-	const maxFillDelay = 80 * time.Millisecond
-	frames, dueAt := s.live.frames.items(), first.CapturedAt.Add(maxFillDelay)
-	if s.feedback.isWatched || now >= dueAt || first != frames[len(frames)-1] || first.pending.size() >= wire.MaxPlaintextSize-minFragmentSpace {
+	dueAt, pendingBytes := first.CapturedAt.Add(maxFillDelay), 0
+	if s.feedback.isWatched {
+		dueAt = first.CapturedAt.Add(maxFillDelay / 2)
+	}
+	if now >= dueAt {
 		return false
+	}
+	for series := range s.live {
+		size := countPendingBytes(s.live[series].listSendable())
+		pendingBytes += size
+		isUrgent := size > 0 && s.feedback.isWatched && media.Series(series) != media.SeriesAudio
+		if isUrgent || pendingBytes >= wire.MaxPlaintextSize-minFragmentSpace {
+			return false
+		}
 	}
 	s.lowerDeadline(dueAt)
 	return true
@@ -46,10 +86,13 @@ func (s *Sender) isWaitingToFillPacket(now media.Instant, first *outgoingFrame) 
 
 // updateQueues retires the frames that an ack has completed, and applies its outcomes.
 func (s *Sender) updateQueues(now media.Instant, firstOutcomeIndex uint16, outcomes []outcome) {
-	s.live.removeAcked()
+	for series := range s.live {
+		s.live[series].removeAcked()
+	}
 	s.backfill.removeFrames((*outgoingFrame).isAcked)
 	s.applyOutcomeWindow(firstOutcomeIndex, outcomes)
-	s.backfill.requeueOverdue(now, s.live.frames.items())
+	s.backfill.requeueOverdue(now, &s.live)
+	s.updateHolds(now)
 }
 
 func (s *Sender) applyOutcomeWindow(firstIndex uint16, outcomes []outcome) {
@@ -62,8 +105,8 @@ func (s *Sender) applyOutcomeWindow(firstIndex uint16, outcomes []outcome) {
 		s.backfill.applyOutcome(entry)
 		switch entry.kind {
 		case outcomeDropped:
-			s.live.restartFrames(entry.sequences)
-			s.backfill.excludeFromBacklog(s.live.frames.items())
+			s.live[entry.sequences.Start.Series()].restartFrames(entry.sequences)
+			s.backfill.excludeLiveFrames(&s.live)
 		case outcomeDurable:
 			s.config.OnDurable(entry.sequences)
 		default:

@@ -11,8 +11,15 @@ import (
 // queue, so that the next session can resume from it.
 const resumeWindow = 2 * time.Second
 
-// liveQueue holds the frames that are being sent live.
+// liveQueue holds the frames of one series that are being sent live.
+//
+// A held queue sends no new frame, but keeps its newest GOP. Its series can thus go live at any moment,
+// although the encoder gives no keyframe on request.
 type liveQueue struct {
+	series media.Series
+	format Format
+	// heldFrom is the capture time from which frames are held, or media.Never.
+	heldFrom media.Instant
 	// frames rise in sequence. The first one lacks a transport ack.
 	frames queue[*outgoingFrame]
 	// size is the total encoded size of frames.
@@ -27,8 +34,27 @@ type liveQueue struct {
 	stream     streamModel
 }
 
+func (q *liveQueue) isHeld() bool { return q.heldFrom != media.Never }
+
+func (q *liveQueue) holdFrom(capturedAt media.Instant) { q.heldFrom = min(q.heldFrom, capturedAt) }
+
+func (q *liveQueue) release() { q.heldFrom = media.Never }
+
+// listSendable returns the frames that are not held.
+func (q *liveQueue) listSendable() []*outgoingFrame {
+	frames := q.frames.items()
+	if !q.isHeld() {
+		return frames
+	}
+	count := 0
+	for count < len(frames) && frames[count].CapturedAt < q.heldFrom {
+		count++
+	}
+	return frames[:count]
+}
+
 func (q *liveQueue) push(source LiveFrame) {
-	frame := newOutgoingFrame(source, frameLive)
+	frame := newOutgoingFrame(source, frameLive, q.format)
 	if frame.IsKeyframe() {
 		if q.skipRatio *= 0.75; q.hasSkipped {
 			q.skipRatio += 0.25
@@ -65,7 +91,8 @@ func (q *liveQueue) trimRecent(now media.Instant, unacknowledged media.SequenceS
 	for q.recent.len() > 0 {
 		oldest := q.recent.items()[0]
 		isQueued := q.frames.len() > 0 && oldest.CapturedAt >= q.frames.items()[0].CapturedAt
-		if isQueued || now.Sub(oldest.CapturedAt) < resumeWindow && unacknowledged.Contains(oldest.Sequence) {
+		isDurable := q.series.IsBackfilled() && !unacknowledged.Contains(oldest.Sequence)
+		if isQueued || now.Sub(oldest.CapturedAt) < resumeWindow && !isDurable {
 			return
 		}
 		q.recent.dropFirst(1)
@@ -78,22 +105,24 @@ func (q *liveQueue) restartFrames(sequences media.SequenceRange) {
 	for index, frame := range frames {
 		if sequences.Contains(frame.Sequence) {
 			frame.state = frameRetired
-			frames[index] = newOutgoingFrame(frame.LiveFrame, frameLive)
+			frames[index] = newOutgoingFrame(frame.LiveFrame, frameLive, q.format)
 			frames[index].isDecodable = frame.isDecodable
 		}
 	}
 }
 
-// resumeAfter rebuilds the queue for a new receiver from the recent frames after lastLive.
-func (q *liveQueue) resumeAfter(lastLive media.Sequence, stamp func(uint64, *media.Frame)) {
+// startSession rebuilds the queue for a new receiver from the recent frames that it lacks.
+func (q *liveQueue) startSession(session *Session) {
+	q.format = session.Format
+	lastLive := session.ResumeAfter[q.series]
 	recent := slices.Clone(q.recent.items())
 	q.recent.dropFirst(len(recent))
 	q.removeFrames(0, q.frames.len(), nil)
 	q.isDecodable = lastLive != 0 && (len(recent) > 0 || q.stream.lastSequence == lastLive)
 	previous := lastLive
 	for _, frame := range recent {
-		if stamp != nil {
-			stamp(frame.Index, &frame.Frame)
+		if session.Stamp != nil {
+			session.Stamp(frame.Index, &frame.Frame)
 		}
 		if frame.Sequence > previous {
 			q.isDecodable = q.isDecodable && frame.Sequence == previous+1
@@ -103,35 +132,15 @@ func (q *liveQueue) resumeAfter(lastLive media.Sequence, stamp func(uint64, *med
 	}
 }
 
-// pendingQuery selects the live frame from which a path sends.
-type pendingQuery struct {
-	// skipBytes is the number of pending bytes to leave to other paths.
-	skipBytes     int
-	capturedAfter media.Instant
-	// credit does not apply to the first frame, since that one releases memory at the receiver.
-	credit int
-}
+func (q *liveQueue) countPendingBytes() int { return countPendingBytes(q.frames.items()) }
 
-// findPending returns the first frame with pending bytes that matches query, or nil.
-func (q *liveQueue) findPending(query pendingQuery) *outgoingFrame {
-	for index, frame := range q.frames.items() {
-		if frame.pending.isEmpty() {
-			continue
-		}
-		if index > 0 && !frame.fitsCredit(query.credit) {
-			return nil
-		}
-		if query.skipBytes -= frame.pending.size(); query.skipBytes < 0 && frame.CapturedAt > query.capturedAfter {
-			return frame
-		}
-	}
-	return nil
-}
-
-func (q *liveQueue) countPendingBytes() int {
+func countPendingBytes(frames []*outgoingFrame) int {
 	total := 0
-	for _, frame := range q.frames.items() {
+	for _, frame := range frames {
 		total += frame.pending.size()
 	}
 	return total
 }
+
+// liveQueues holds the queue of each series, indexed by media.Series.
+type liveQueues [media.SeriesCount]liveQueue

@@ -36,7 +36,7 @@ func (l *outcomeLog) fillWindow() []outcome {
 			continue
 		}
 		for _, sequences := range (*waiting)[:count] {
-			l.window.push(outcome{sequences: sequences, kind: outcomeKind(kind)})
+			l.window.push(outcome{sequences, outcomeKind(kind)})
 		}
 		*waiting = append((*waiting)[:0], (*waiting)[count:]...)
 	}

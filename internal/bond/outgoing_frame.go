@@ -25,6 +25,9 @@ const (
 type outgoingFrame struct {
 	LiveFrame
 	state frameState
+	// header precedes the payload in the encoded frame. inlineHeader backs it.
+	header       []byte
+	inlineHeader [media.FrameHeaderSize]byte
 	// isDecodable is false for a live frame whose GOP has a gap before it.
 	isDecodable bool
 	wasSent     bool
@@ -37,12 +40,16 @@ type outgoingFrame struct {
 	inlineRanges [4]media.SequenceRange
 }
 
-func newOutgoingFrame(source LiveFrame, state frameState) *outgoingFrame {
+func newOutgoingFrame(source LiveFrame, state frameState, format Format) *outgoingFrame {
 	frame := &outgoingFrame{LiveFrame: source, state: state}
+	frame.header = format.appendFrameHeader(frame.inlineHeader[:0], &frame.Frame)
 	frame.inlineRanges[0].End = media.Sequence(frame.EncodedSize())
 	frame.pending.ranges, frame.acked.ranges = frame.inlineRanges[:1:1], frame.inlineRanges[1:1]
 	return frame
 }
+
+// EncodedSize returns the size of f in its session's format.
+func (f *outgoingFrame) EncodedSize() int { return len(f.header) + len(f.Payload) }
 
 func (f *outgoingFrame) isAcked() bool { return f.acked.contains(byteRange{0, int32(f.EncodedSize())}) }
 
@@ -64,10 +71,9 @@ func (f *outgoingFrame) markLost(bytes byteRange) {
 
 // appendBytes appends a range of the frame's encoding.
 func (f *outgoingFrame) appendBytes(buffer []byte, bytes byteRange) []byte {
-	const headerSize = media.FrameHeaderSize
+	headerSize := int32(len(f.header))
 	if bytes.start < headerSize {
-		var header [headerSize]byte
-		buffer = append(buffer, f.AppendHeader(header[:0])[bytes.start:min(bytes.end, headerSize)]...)
+		buffer = append(buffer, f.header[bytes.start:min(bytes.end, headerSize)]...)
 	}
 	return append(buffer, f.Payload[max(bytes.start-headerSize, 0):max(bytes.end-headerSize, 0)]...)
 }

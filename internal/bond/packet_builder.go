@@ -19,6 +19,9 @@ func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, fram
 		buffer = s.parity.appendDataHeader(buffer)
 	}
 	for sizeLimit := p.mtu.packetSize(); frame != nil; frame = findNext() {
+		if !frame.wasSent {
+			s.startFrame(now, frame)
+		}
 		var bytes byteRange
 		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
@@ -33,15 +36,21 @@ func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, fram
 	return p.finishPacket(now, &record, buffer)
 }
 
-// appendFragment appends the first pending bytes of frame that keep buffer within sizeLimit.
-func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, byteRange) {
-	if !frame.wasSent && s.config.OnFirstSend != nil {
+func (s *Sender) startFrame(now media.Instant, frame *outgoingFrame) {
+	frame.wasSent = true
+	if frame.state == frameBackfill {
+		s.chargeBackfillFrame(now, frame)
+	}
+	if s.config.OnFirstSend != nil {
 		s.config.OnFirstSend(frame.Sequence)
 	}
-	frame.wasSent = true
+}
+
+// appendFragment appends the first pending bytes of frame that keep buffer within sizeLimit.
+func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, byteRange) {
 	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: frame.pending.firstOffset()}
 	if frame.state == frameLive {
-		header.isLive, header.liveFloor = true, s.live.frames.items()[0].Sequence
+		header.isLive, header.liveFloor = true, s.live[frame.Sequence.Series()].frames.items()[0].Sequence
 		header.earliestCapture = s.clock.toEarliestSessionTime(frame.CapturedAt)
 	}
 	buffer = header.append(buffer)

@@ -90,8 +90,9 @@ func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, d
 		if r.delivered[0].Contains(fragment.sequence) || r.delivered[1].Contains(fragment.sequence) {
 			return true, nil
 		}
-		if fragment.isLive {
-			index -= r.dropSkippedFrames(index)
+		if fragment.isLive && r.isAtCameraLimit() {
+			r.dropSkippedFrames()
+			index, _ = r.findFrame(fragment.sequence)
 		}
 		if !r.reserveMemory(fragment) {
 			r.config.Budget.refusals.Add(1)
@@ -160,12 +161,10 @@ func (r *reassembler) releaseLiveFrames(cursor *liveCursor, index int) error {
 func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
 	incoming := *r.frames[index]
 	r.removeFrame(index)
-	frame, rest, err := media.ParseFrame(incoming.encoded)
+	frame, err := r.config.Format.parseFrame(incoming.sequence, incoming.encoded)
 	if err != nil {
+		r.outcomes.add(outcome{incoming.sequence.ToRange(), newRefusedKind(media.RefusedMalformed)})
 		return fmt.Errorf("reassemble frame %d: %w", incoming.sequence, err)
-	}
-	if frame.Sequence != incoming.sequence || len(rest) > 0 {
-		return fmt.Errorf("reassemble frame %d: header has sequence %d and leaves %d extra bytes", incoming.sequence, frame.Sequence, len(rest))
 	}
 	frame.Camera = r.config.Camera
 	delivery := media.Delivery{Frame: frame}

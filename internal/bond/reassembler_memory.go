@@ -29,13 +29,15 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 	return live, backfill
 }
 
-// dropSkippedFrames makes room for a live frame at the camera's limit. It drops frames that are no
-// longer live from among the first maxCount, and returns their number.
-func (r *reassembler) dropSkippedFrames(maxCount int) (count int) {
-	for ; count < maxCount && r.isAtCameraLimit() && r.frames[0].sequence < r.findCursor(r.frames[0].sequence).next; count++ {
-		r.dropFrame(0)
+// dropSkippedFrames drops frames that are no longer live, until the camera is under its limit.
+func (r *reassembler) dropSkippedFrames() {
+	for index := 0; index < len(r.frames) && r.isAtCameraLimit(); {
+		if sequence := r.frames[index].sequence; sequence < r.findCursor(sequence).next {
+			r.dropFrame(index)
+		} else {
+			index++
+		}
 	}
-	return count
 }
 
 // reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
@@ -82,7 +84,7 @@ func (r *reassembler) removeFrame(index int) {
 
 // dropFrame removes a frame whose fragments were acknowledged, and asks the sender for all of it.
 func (r *reassembler) dropFrame(index int) {
-	r.outcomes.add(outcome{sequences: r.frames[index].sequence.ToRange(), kind: outcomeDropped})
+	r.outcomes.add(outcome{r.frames[index].sequence.ToRange(), outcomeDropped})
 	r.removeFrame(index)
 }
 

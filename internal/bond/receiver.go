@@ -165,7 +165,7 @@ func (r *Receiver) Deadline() media.Instant {
 
 // MarkDurable tells the sender, reliably, that sequences are stored on two nodes.
 func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange) {
-	r.outcomes.add(outcome{sequences: sequences, kind: outcomeDurable})
+	r.outcomes.add(outcome{sequences, outcomeDurable})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
@@ -173,7 +173,7 @@ func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange)
 // them as backfill.
 func (r *Receiver) MarkDropped(now media.Instant, sequences media.SequenceRange) {
 	r.frames.forgetDelivered(sequences)
-	r.outcomes.add(outcome{sequences: sequences, kind: outcomeDropped})
+	r.outcomes.add(outcome{sequences, outcomeDropped})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
@@ -181,7 +181,7 @@ func (r *Receiver) MarkDropped(now media.Instant, sequences media.SequenceRange)
 // reason must not be zero. FormatInitial has no such outcome: its sender goes on with the other
 // frames, and resends these after durableTimeout.
 func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange, reason media.FrameRefusal) {
-	r.outcomes.add(outcome{sequences: sequences, kind: newRefusedKind(reason)})
+	r.outcomes.add(outcome{sequences, newRefusedKind(reason)})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 

@@ -35,12 +35,15 @@ type SenderConfig struct {
 type Sender struct {
 	messageSlots
 	pathSet
-	config   SenderConfig
-	tuning   Tuning
-	live     liveQueue
-	backfill backfillQueue
-	bitrate  bitrateController
-	parity   parityEncoder
+	config           SenderConfig
+	tuning           Tuning
+	live             liveQueues
+	fallback         fallbackController
+	limiter          rateLimiter
+	reportedCapacity movingAverage
+	backfill         backfillQueue
+	bitrate          bitrateController
+	parity           parityEncoder
 
 	hasSession   bool
 	format       Format
@@ -59,20 +62,29 @@ func NewSender(config SenderConfig) *Sender {
 	if config.Tuning != nil {
 		s.tuning = *config.Tuning
 	}
+	s.format = LatestFormat
+	s.limiter.expiresAt = distantPast
+	s.fallback.tuning = newFallbackTuning()
+	for series := range s.live {
+		s.live[series] = liveQueue{series: media.Series(series), heldFrom: media.Never}
+	}
+	s.live[media.SeriesLow].holdFrom(distantPast)
 	s.backfill.readFrame = config.ReadFrame
 	return s
 }
 
-// Submit queues a newly captured frame. Call it for every frame in order, with or without a
-// session. The frame's sequence may be zero while there is no session.
+// Submit queues a newly captured frame. Call it for every frame of every series, in the order of that
+// series, with or without a session. The frame's sequence may be zero while there is no session.
 func (s *Sender) Submit(now media.Instant, frame LiveFrame) {
-	if s.hasSession {
+	series := frame.Track.Series()
+	if s.hasSession && series.IsBackfilled() && s.format.Series().Contains(series) {
 		s.backfill.unacknowledged.AddSequence(frame.Sequence)
 	}
-	s.live.stream.observeFrame(&frame)
-	s.live.push(frame)
+	live := &s.live[series]
+	live.stream.observeFrame(&frame)
+	live.push(frame)
 	s.applyDeadlinePolicy(now)
-	s.live.trimRecent(now, s.backfill.unacknowledged)
+	live.trimRecent(now, s.backfill.unacknowledged)
 	s.updateBitrateTarget(now)
 }
 

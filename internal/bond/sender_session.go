@@ -44,7 +44,7 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 		s.catchUpUntil = now.Add(maxCatchUpDuration)
 	}
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
-	s.feedback = ackHeader{isWatched: true, liveCredit: maxCredit}
+	s.feedback = ackHeader{demand: s.feedback.demand, isWatched: true, liveCredit: maxCredit}
 	s.appliedOutcomeCount = 0
 	s.parity = parityEncoder{}
 	for _, p := range s.pathsByID {
@@ -52,8 +52,16 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 			p.startSession(now)
 		}
 	}
-	s.live.resumeAfter(session.ResumeAfter[media.SeriesMain], session.Stamp)
-	s.backfill.startSession(now, &session, s.live.frames.items())
+	for series := range media.Series(media.SeriesCount) {
+		live := &s.live[series]
+		live.startSession(&session)
+		if !s.format.Series().Contains(series) {
+			live.holdFrom(distantPast)
+		} else if series.IsBackfilled() && series != media.SeriesMain {
+			live.release()
+		}
+	}
+	s.backfill.startSession(now, &session, &s.live)
 	s.applyDeadlinePolicy(now)
 	s.deadline = now
 }

@@ -120,7 +120,7 @@ func TestSenderMemoryIsBoundedOfflineWithoutKeyframes(t *testing.T) {
 	for index := range 10_000 {
 		now := media.Instant(time.Duration(index) * 40 * time.Millisecond)
 		sender.Submit(now, LiveFrame{Frame: media.Frame{Payload: payload}, CapturedAt: now})
-		require.LessOrEqual(t, sender.live.recent.len()*len(payload), maxLiveQueueSize)
+		require.LessOrEqual(t, sender.live[media.SeriesMain].recent.len()*len(payload), maxLiveQueueSize)
 	}
 }
 

@@ -103,7 +103,7 @@ func (d *decoder) hasFragment() bool { return len(d.data) > 0 && d.data[0] != 0 
 // readFragment returns a fragment whose data is not empty and lies inside its frame.
 func (d *decoder) readFragment() (header fragmentHeader, data []byte) {
 	header.sequence = d.readSequence()
-	if liveDistance := d.readUvarint(uint64(header.sequence)); liveDistance > 0 {
+	if liveDistance := d.readUvarint(uint64(header.sequence - header.sequence.Series().Sequences().Start)); liveDistance > 0 {
 		header.isLive, header.liveFloor = true, header.sequence-media.Sequence(liveDistance-1)
 	}
 	header.frameSize = int(d.readUvarint(maxFrameSize))

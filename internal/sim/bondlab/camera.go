@@ -7,6 +7,7 @@ import (
 
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/bound"
 	"example.com/fieldcam/internal/sim/encoder"
 	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
@@ -24,6 +25,14 @@ var (
 	controlMessage [controlMessageSize]byte
 )
 
+type capturedFrame struct {
+	encoder.Frame
+	// liveAt is when the frame reached the viewers, or media.Never.
+	liveAt media.Instant
+}
+
+func (f *capturedFrame) isOnTime() bool { return f.liveAt <= f.CaptureTime.Add(bound.OnTimeLimit) }
+
 // camera is the event loop of one agent, its links and its owner.
 type camera struct {
 	schedule *plan.Plan
@@ -35,13 +44,13 @@ type camera struct {
 	now      media.Instant
 	err      error
 
-	encoder *encoder.Encoder
+	encoder *encoder.Camera
 	sender  *bond.Sender
-	// frames is the spool, indexed by counter.
-	frames         []encoder.Frame
-	unacknowledged media.SequenceSet
-	lastDurableAt  media.Instant
-	durableBytes   int
+	// frames is indexed by series and counter.
+	frames                     [media.SeriesCount][]capturedFrame
+	unacknowledged             media.SequenceSet
+	lastDurableAt              media.Instant
+	spooledBytes, durableBytes int
 	// session is the number of the sender's session, and helloSession of the one it is asking for.
 	session, helloSession int
 	nextHello, nextStatus media.Instant
@@ -53,8 +62,8 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuni
 	c.nextHello = c.plan.Runs[0].Start
 	c.network = network{cluster: nodes, random: c.plan.Seed.NewRandom("nodes")}
 	c.owner = owner{camera: c, nextCommit: media.Never}
-	c.viewer = viewer{camera: c, nextSample: schedule.Measured.Start, reconnects: c.plan.ListReconnects(), failoverPeaks: make([]time.Duration, len(nodes.faults))}
-	c.encoder = encoder.New(c.plan.Encoder, 0)
+	c.viewer = viewer{camera: c, feeds: listFeeds(schedule, index)}
+	c.encoder = encoder.NewCamera(c.plan.Encoder, c.plan.Tracks, 0)
 	c.encoder.Restart(c.nextHello)
 	c.sender = bond.NewSender(bond.SenderConfig{
 		ReadFrame:         c.readFrame,
@@ -119,9 +128,13 @@ func (c *camera) runUntil(end media.Instant) error {
 
 func (c *camera) captureFrame() {
 	encoded := c.encoder.NextFrame()
-	sequence := media.NewSequence(incarnation, uint32(len(c.frames)))
-	c.frames = append(c.frames, encoded)
-	c.unacknowledged.AddSequence(sequence)
+	series := encoded.Track.Series()
+	sequence := media.NewSequence(incarnation.WithSeries(series), uint32(len(c.frames[series])))
+	c.frames[series] = append(c.frames[series], capturedFrame{encoded, media.Never})
+	if series.IsBackfilled() {
+		c.unacknowledged.AddSequence(sequence)
+		c.spooledBytes += encoded.Size
+	}
 	c.sender.Submit(c.now, bond.LiveFrame{Frame: c.buildFrame(sequence), CapturedAt: c.now})
 	if target := c.sender.BitrateTarget(); target > 0 {
 		c.encoder.SetTarget(c.now, float64(target)/1000)
@@ -132,9 +145,13 @@ func (c *camera) captureFrame() {
 	}
 }
 
+func (c *camera) findFrame(sequence media.Sequence) *capturedFrame {
+	return &c.frames[sequence.Series()][sequence.Counter()]
+}
+
 func (c *camera) buildFrame(sequence media.Sequence) media.Frame {
-	encoded := c.frames[sequence.Counter()]
-	frame := media.Frame{Sequence: sequence, Payload: encoded.Payload()}
+	encoded := c.findFrame(sequence)
+	frame := media.Frame{Track: encoded.Track, Sequence: sequence, Payload: encoded.Payload()}
 	if encoded.IsKeyframe {
 		frame.Flags = media.FlagKeyframe
 	}
@@ -154,10 +171,10 @@ func (c *camera) markDurable(sequences media.SequenceRange) {
 		c.recordError(fmt.Errorf("sender reported %v as durable, but only %v is stored", sequences, c.owner.stored))
 	}
 	for _, acked := range c.unacknowledged.Intersect(sequences) {
-		for _, frame := range c.frames[acked.Start.Counter():acked.End.Counter()] {
+		for _, frame := range c.frames[acked.Start.Series()][acked.Start.Counter():acked.End.Counter()] {
 			c.durableBytes += frame.Size
 			if c.schedule.Measured.Contains(frame.CaptureTime) {
-				c.result.AckDelay.add(c.now.Sub(frame.CaptureTime))
+				c.result.addAckDelay(c.plan.Group, c.now.Sub(frame.CaptureTime))
 			}
 		}
 		c.lastDurableAt = c.now
@@ -190,7 +207,12 @@ func (c *camera) handleDatagram(message *datagram) {
 		c.helloSession, c.nextHello = c.session+1, c.now
 	case message.kind == kindWelcome && message.session == c.helloSession && isHandshaking:
 		c.session, c.nextHello = c.helloSession, media.Never
-		c.sender.StartSession(c.now, bond.Session{LastLive: c.viewer.lastSequence, Held: c.owner.listHeld(), Unacknowledged: c.unacknowledged})
+		c.sender.StartSession(c.now, bond.Session{
+			Format:         bond.LatestFormat,
+			ResumeAfter:    c.viewer.lastLive,
+			Held:           c.owner.listHeld(),
+			Unacknowledged: c.unacknowledged,
+		})
 	}
 }
 

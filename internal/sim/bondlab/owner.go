@@ -44,6 +44,7 @@ func (o *owner) handleDatagram(message *datagram) {
 		c.network.send(c.now, reply)
 	default:
 		o.addresses[message.Path] = message.address
+		o.receiver.SetDemand(c.viewer.findDemand(c.now))
 		c.recordError(o.receiver.HandlePacket(c.now+ownerClockOffset, message.Packet))
 	}
 }
@@ -56,11 +57,11 @@ func (o *owner) startSession(session int) {
 	node := c.network.cluster.drawNode(c.now, 0, c.network.random)
 	o.session, o.epochEnd = session, c.network.cluster.findEpochEnd(c.now, node)
 	o.receiver = bond.NewReceiver(c.now+ownerClockOffset, bond.ReceiverConfig{
-		Budget:   c.network.cluster.budgets[node],
-		LastLive: c.viewer.lastSequence,
-		Deliver:  o.acceptFrame,
+		Budget:      c.network.cluster.budgets[node],
+		Format:      bond.LatestFormat,
+		ResumeAfter: c.viewer.lastLive,
+		Deliver:     o.acceptFrame,
 	})
-	o.receiver.SetWatched(c.viewer.isWatched)
 	// The surviving member acknowledges again what the pair had.
 	for _, sequences := range o.stored {
 		o.uncommitted.Add(sequences)

@@ -14,13 +14,15 @@ import (
 
 const fullPacketSize = wire.MaxPlaintextSize + wire.PacketOverhead + link.HeaderSize
 
-// Result accumulates the figures of one or more runs. Live figures cover the watched cameras, each
-// with the same weight.
+// Result accumulates the figures of one or more runs. Live figures are summed over subscriptions.
 type Result struct {
 	FrameCount, OnTimeCount, BoundCount, HeaderBoundCount, OnTimeBytes int
-	// WatchedSeconds and CameraSeconds are summed over cameras.
-	WatchedSeconds, CameraSeconds               float64
-	Delay, PictureAge, ReconnectDelay, AckDelay Distribution
+	FullRateCount, SwitchCount, AudioFrameCount, AudioOnTimeCount      int
+	// WatchedSeconds is the part of FeedSeconds whose frames are counted.
+	FeedSeconds, WatchedSeconds, CameraSeconds             float64
+	Delay, PictureAge, JoinDelay, ReconnectDelay, AckDelay Distribution
+	// GroupAckDelays is AckDelay by camera group.
+	GroupAckDelays map[string]*Distribution
 	// FailoverPictureAge holds each camera's peak picture age after each node fault.
 	FailoverPictureAge                           Distribution
 	VideoBytes, UplinkBytes                      int
@@ -36,6 +38,17 @@ type Result struct {
 // OnTimeRatio returns the share of frames that were decodable within the live deadline.
 func (r *Result) OnTimeRatio() float64 { return float64(r.OnTimeCount) / float64(r.FrameCount) }
 
+// FullRateRatio returns the share of main frames that were on time and displayed.
+func (r *Result) FullRateRatio() float64 { return float64(r.FullRateCount) / float64(r.FrameCount) }
+
+// AudioOnTimeRatio returns the share of audio frames that arrived within the live deadline.
+func (r *Result) AudioOnTimeRatio() float64 {
+	return float64(r.AudioOnTimeCount) / float64(r.AudioFrameCount)
+}
+
+// SwitchesPerMinute returns the changes of the displayed track per subscription-minute.
+func (r *Result) SwitchesPerMinute() float64 { return float64(r.SwitchCount) * 60 / r.FeedSeconds }
+
 // OnTimeBound returns the on-time ratio of an ideal sender.
 func (r *Result) OnTimeBound() float64 { return float64(r.BoundCount) / float64(r.FrameCount) }
 
@@ -45,7 +58,7 @@ func (r *Result) HeaderBound() float64 { return float64(r.HeaderBoundCount) / fl
 // OnTimeKbps returns the mean on-time video rate of a watched camera.
 func (r *Result) OnTimeKbps() float64 { return float64(r.OnTimeBytes) * 8 / 1000 / r.WatchedSeconds }
 
-// OverheadRatio returns the bytes put on the uplinks over the video bytes captured.
+// OverheadRatio returns the bytes put on the uplinks over the bytes of main video and audio captured.
 func (r *Result) OverheadRatio() float64 { return float64(r.UplinkBytes) / float64(r.VideoBytes) }
 
 // CameraP5OnTimeRatio returns the 5th percentile of the watched cameras' on-time ratios.
@@ -57,34 +70,52 @@ func (r *Result) CameraP5OnTimeRatio() float64 {
 	return r.cameraRatios[len(r.cameraRatios)/20]
 }
 
+func (r *Result) addAckDelay(group string, delay time.Duration) {
+	if r.GroupAckDelays == nil {
+		r.GroupAckDelays = map[string]*Distribution{}
+	}
+	if r.GroupAckDelays[group] == nil {
+		r.GroupAckDelays[group] = &Distribution{}
+	}
+	r.GroupAckDelays[group].add(delay)
+	r.AckDelay.add(delay)
+}
+
 // addTotals adds the figures that are known only at the end of a run.
 func (c *camera) addTotals() {
 	r, measured := c.result, c.schedule.Measured
-	frameCount := 0
-	for _, frame := range c.frames {
-		r.VideoBytes += frame.Size
-		frameCount += c.viewer.getWeight(frame.CaptureTime)
-	}
+	r.VideoBytes += c.spooledBytes
 	r.CameraSeconds += c.now.Sub(c.plan.Runs[0].Start).Seconds()
 	r.UnacknowledgedCount += int(c.unacknowledged.Count())
 	r.DrainTime = max(r.DrainTime, c.lastDurableAt.Sub(measured.End))
-	if !c.viewer.isWatched {
-		return
+	earlierFrameCount, earlierOnTimeCount := r.FrameCount, r.OnTimeCount
+	var feeds []*feed
+	for _, interval := range c.viewer.feeds {
+		f := newFeed(c, interval)
+		f.measureVideo(r)
+		f.measureAudio(r)
+		f.measurePictures(r)
+		feeds = append(feeds, f)
 	}
-	c.viewer.sampleUntil(measured.End)
-	for _, peak := range c.viewer.failoverPeaks {
-		r.FailoverPictureAge.add(peak)
+	if frameCount := r.FrameCount - earlierFrameCount; frameCount > 0 {
+		r.cameraRatios = append(r.cameraRatios, float64(r.OnTimeCount-earlierOnTimeCount)/float64(frameCount))
+		c.addBounds(feeds)
 	}
-	r.FrameCount += frameCount
-	r.OnTimeCount += c.viewer.onTimeCount
-	frames := c.plan.ListNominalFrames(measured.End)
-	r.BoundCount += bound.CountOnTime(frames, c.plan.Paths, c.viewer.getWeight)
+}
+
+func (c *camera) addBounds(feeds []*feed) {
+	sumWeights := func(captureTime media.Instant) (total int) {
+		for _, f := range feeds {
+			total += f.getWeight(captureTime)
+		}
+		return total
+	}
+	frames := c.plan.ListNominalFrames(c.schedule.Measured.End)
+	c.result.BoundCount += bound.CountOnTime(frames, c.plan.Paths, sumWeights)
 	for index := range frames {
 		frames[index].Size = (frames[index].Size + media.FrameHeaderSize) * fullPacketSize / wire.MaxPlaintextSize
 	}
-	r.HeaderBoundCount += bound.CountOnTime(frames, c.plan.Paths, c.viewer.getWeight)
-	r.WatchedSeconds += (measured.End.Sub(measured.Start) - bound.OnTimeLimit).Seconds()
-	r.cameraRatios = append(r.cameraRatios, float64(c.viewer.onTimeCount)/float64(frameCount))
+	c.result.HeaderBoundCount += bound.CountOnTime(frames, c.plan.Paths, sumWeights)
 }
 
 // Distribution is a histogram of durations. The zero value is empty.

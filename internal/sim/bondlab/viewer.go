@@ -3,84 +3,70 @@ package bondlab
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/sim/bound"
+	"example.com/fieldcam/internal/sim/plan"
 )
 
-const (
-	sampleInterval = 100 * time.Millisecond
-	// clusterDelay stands for relay, replication and fan-out.
-	clusterDelay = 8 * time.Millisecond
-	// failoverWindow is how long after a node fault a picture age counts toward its peak.
-	failoverWindow = 10 * time.Second
-)
+// clusterDelay stands for relay, replication and fan-out.
+const clusterDelay = 8 * time.Millisecond
 
-// viewer checks one camera's deliveries and measures them as a viewer of the whole run would.
+// viewer checks one camera's deliveries and logs the live ones, from which each feed is measured after the run.
 type viewer struct {
-	camera       *camera
-	isWatched    bool
-	lastSequence media.Sequence
-	lastCapture  media.Instant
-	nextSample   media.Instant
-	onTimeCount  int
-	// reconnects are the camera's returns that no on-time frame has followed yet.
-	reconnects []media.Instant
-	// failoverPeaks is parallel to cluster.faults.
-	failoverPeaks []time.Duration
+	camera *camera
+	// feeds are the times of the camera's subscriptions.
+	feeds     []plan.Interval
+	isWatched bool
+	lastLive  media.SeriesSequences
+	// lastCapture is the capture time of the newest live picture of either rate.
+	lastCapture media.Instant
+	// liveSequences is in order of arrival.
+	liveSequences []media.Sequence
 }
 
-func (v *viewer) observeDelivery(delivery *media.Delivery) error {
-	c := v.camera
-	frame := c.frames[delivery.Sequence.Counter()]
-	switch {
-	case !bytes.Equal(delivery.Payload, frame.Payload()):
-		return fmt.Errorf("frame %d has a corrupt payload", delivery.Sequence)
-	case !delivery.Live:
-		return nil
-	case delivery.Sequence <= v.lastSequence || delivery.Sequence != v.lastSequence+1 && !frame.IsKeyframe:
-		return fmt.Errorf("live frame %d is not decodable after frame %d", delivery.Sequence, v.lastSequence)
-	case delivery.EarliestCapture > frame.CaptureTime:
-		return fmt.Errorf("frame %d has earliest capture %d, after its capture at %d", delivery.Sequence, delivery.EarliestCapture, frame.CaptureTime)
+// listFeeds returns a camera's subscriptions. Those that open in the warm-up count as open from its start.
+func listFeeds(schedule *plan.Plan, cameraIndex int) (feeds []plan.Interval) {
+	for _, viewer := range schedule.Viewers {
+		for _, feed := range viewer.Feeds {
+			if feed.Camera != cameraIndex {
+				continue
+			}
+			if feed.Start < schedule.Measured.Start {
+				feed.Start = 0
+			}
+			feeds = append(feeds, feed.Interval)
+		}
 	}
-	now := c.now.Add(clusterDelay)
-	delay := now.Sub(frame.CaptureTime)
-	v.sampleUntil(now)
-	v.lastSequence, v.lastCapture = delivery.Sequence, frame.CaptureTime
-	if !v.isWatched || !c.schedule.Measured.Contains(frame.CaptureTime) {
-		return nil
-	}
-	for delay <= bound.OnTimeLimit && len(v.reconnects) > 0 && v.reconnects[0] <= now {
-		c.result.ReconnectDelay.add(now.Sub(v.reconnects[0]))
-		v.reconnects = v.reconnects[1:]
-	}
-	if v.getWeight(frame.CaptureTime) == 0 {
-		return nil
-	}
-	c.result.Delay.add(delay)
-	if delay <= bound.OnTimeLimit {
-		v.onTimeCount++
-		c.result.OnTimeBytes += frame.Size
-	}
-	return nil
+	return feeds
 }
 
-// getWeight returns 1 for the frames that the on-time ratio counts, else 0.
-func (v *viewer) getWeight(captureTime media.Instant) int {
-	if measured := v.camera.schedule.Measured; captureTime >= measured.Start && captureTime.Add(bound.OnTimeLimit) < measured.End {
-		return 1
+func (v *viewer) findDemand(now media.Instant) media.Demand {
+	if slices.ContainsFunc(v.feeds, func(feed plan.Interval) bool { return feed.Contains(now) }) {
+		return media.DemandWatched | media.DemandEitherRate
 	}
 	return 0
 }
 
-func (v *viewer) sampleUntil(now media.Instant) {
-	for index, fault := range v.camera.network.cluster.faults {
-		if now >= fault.Start && v.lastCapture < fault.Start.Add(failoverWindow) {
-			v.failoverPeaks[index] = max(v.failoverPeaks[index], now.Sub(v.lastCapture))
-		}
+func (v *viewer) observeDelivery(delivery *media.Delivery) error {
+	sequence := delivery.Sequence
+	frame, previous := v.camera.findFrame(sequence), v.lastLive[sequence.Series()]
+	switch {
+	case !bytes.Equal(delivery.Payload, frame.Payload()) || delivery.Track != frame.Track:
+		return fmt.Errorf("frame %d has a corrupt payload or track", sequence)
+	case !delivery.Live:
+		return nil
+	case sequence <= previous || sequence != previous+1 && !frame.IsKeyframe:
+		return fmt.Errorf("live frame %d is not decodable after frame %d", sequence, previous)
+	case delivery.EarliestCapture > frame.CaptureTime:
+		return fmt.Errorf("frame %d has earliest capture %d, after its capture at %d", sequence, delivery.EarliestCapture, frame.CaptureTime)
 	}
-	for end := min(now, v.camera.schedule.Measured.End); v.isWatched && v.nextSample < end; v.nextSample = v.nextSample.Add(sampleInterval) {
-		v.camera.result.PictureAge.add(v.nextSample.Sub(v.lastCapture))
+	frame.liveAt = v.camera.now.Add(clusterDelay)
+	v.lastLive.Advance(sequence)
+	v.liveSequences = append(v.liveSequences, sequence)
+	if frame.Track.IsVideo() {
+		v.lastCapture = max(v.lastCapture, frame.CaptureTime)
 	}
+	return nil
 }

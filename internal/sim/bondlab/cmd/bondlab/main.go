@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/goccy/go-yaml"
@@ -31,6 +30,7 @@ type options struct {
 	scale                    float64
 	tunings                  []string
 	sweepPattern             *regexp.Regexp
+	columnPattern            regexp.Regexp
 }
 
 type row struct {
@@ -54,6 +54,7 @@ func main() {
 		config.sweepPattern, err = regexp.Compile(value)
 		return err
 	})
+	flag.TextVar(&config.columnPattern, "columns", regexp.MustCompile("."), "print the columns whose names match this regular expression")
 	flag.IntVar(&config.plotCamera, "plot", -1, "print an SVG plot of the camera with this index in the first scenario, not a table")
 	flag.Parse()
 	if err := printResults(config, flag.Args()); err != nil {
@@ -119,12 +120,7 @@ func printTable(config options, specs []*scenario.Scenario) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "scenario\ton_time\tbound/headers\tp5\tp50\tp99\tage_p99/max\tkbps\tbytes\tack_p50/p99\tdrain_s\tunacked\treconnect\tfailover\treorder_mib\tpackets/acks/polls\ttuning")
-	for _, r := range rows {
-		fmt.Fprintln(table, r.format())
-	}
-	return table.Flush()
+	return writeTable(rows, &config.columnPattern)
 }
 
 func (r *row) runSeeds(config options) error {
@@ -140,17 +136,4 @@ func (r *row) runSeeds(config options) error {
 		}
 	}
 	return nil
-}
-
-func (r *row) format() string {
-	result, failover := &r.result, &r.result.FailoverPictureAge
-	toRate := func(count int) float64 { return float64(count) / result.CameraSeconds }
-	return fmt.Sprintf("%s\t%.5f\t%.4f/%.4f\t%.3f\t%d\t%d\t%d/%d\t%.0f\t%.3f\t%d/%d\t%.1f\t%d\t%d/%d\t%d/%d/%d/%d\t%.1f\t%.0f/%.0f/%.0f\t%s",
-		r.spec.Name, result.OnTimeRatio(), result.OnTimeBound(), result.HeaderBound(), result.CameraP5OnTimeRatio(),
-		result.Delay.Milliseconds(50), result.Delay.Milliseconds(99),
-		result.PictureAge.Milliseconds(99), result.PictureAge.Milliseconds(100), result.OnTimeKbps(), result.OverheadRatio(),
-		result.AckDelay.Milliseconds(50), result.AckDelay.Milliseconds(99), result.DrainTime.Seconds(), result.UnacknowledgedCount,
-		result.ReconnectDelay.Milliseconds(50), result.ReconnectDelay.Milliseconds(99),
-		failover.Milliseconds(50), failover.Milliseconds(99), failover.Milliseconds(99.9), failover.Milliseconds(100), float64(result.ReorderPeakBytes)/(1<<20),
-		toRate(result.UplinkPacketCount), toRate(result.AckCount), toRate(result.SenderPollCount), r.override)
 }

@@ -1,0 +1,174 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// FallbackTuning holds the parameters of the switch between main and low-rate video.
+// journal/tracks-switching.md has the measurements behind each default.
+type FallbackTuning struct {
+	// FallbackDelay is the predicted delay of the main video above which the low-rate video replaces it.
+	FallbackDelay time.Duration
+	// PredictionHorizon is how far ahead that delay is predicted.
+	PredictionHorizon time.Duration
+	// EntryWeight is the share of the time to send the low-rate GOP so far that counts toward FallbackDelay.
+	EntryWeight float64
+	// ReturnDelay is the predicted delay, beyond that of a keyframe, below which the main video may return.
+	ReturnDelay time.Duration
+	// ReturnMargin is the capacity, over the rate of the main video, that its return needs.
+	ReturnMargin float64
+	// FlapPenalty is added to ReturnMargin at each return, and decays with the time constant flapMemory.
+	FlapPenalty float64
+	// CapacityWindow is the time constant of the capacity that is compared with ReturnMargin.
+	CapacityWindow time.Duration
+	// EarlyLowMargin is the capacity, over the rate of the main video, below which the low-rate video is sent
+	// beside it. That shortens the freeze when capacity collapses, but costs bytes and full-rate time, so it
+	// is zero. Raise it for links that collapse often and are not metered (journal/tracks-switching.md).
+	EarlyLowMargin float64
+}
+
+func newFallbackTuning() FallbackTuning {
+	return FallbackTuning{
+		FallbackDelay:     1300 * time.Millisecond,
+		PredictionHorizon: 500 * time.Millisecond,
+		EntryWeight:       0.5,
+		ReturnDelay:       200 * time.Millisecond,
+		ReturnMargin:      0.95,
+		FlapPenalty:       0.1,
+		CapacityWindow:    200 * time.Millisecond,
+	}
+}
+
+const flapMemory = 20 * time.Second
+
+// fallbackController decides when the low-rate video stands in for the main video.
+type fallbackController struct {
+	tuning   FallbackTuning
+	isActive bool
+	// lowSince is the capture time from which the low-rate video has been sent without a break.
+	lowSince              media.Instant
+	capacity, flapPenalty movingAverage
+}
+
+// updateHolds decides which of the two videos are sent live.
+func (s *Sender) updateHolds(now media.Instant) {
+	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
+	f, demand, goodput := &s.fallback, s.feedback.demand, s.sumGoodput()
+	s.reportedCapacity.update(now, goodput, reportedCapacityWindow)
+	hasLow := s.format.Series().Contains(media.SeriesLow) && low.stream.isFlowing(now) && low.isDecodable
+	needsLow := hasLow && demand.Has(media.DemandLow)
+	if !hasLow || !demand.Has(media.DemandEitherRate) {
+		f.isActive = false
+	} else {
+		// With no usable path, neither video would arrive sooner.
+		if goodput > 0 && s.hasSession {
+			s.updateFallback(now, goodput)
+		}
+		needsLow = needsLow || f.isActive || f.capacity.value < f.tuning.EarlyLowMargin*main.stream.estimateRate(now)
+	}
+
+	if !needsLow {
+		low.holdFrom(now)
+	} else if low.isHeld() {
+		s.releaseLow(now)
+	}
+	switch {
+	case s.isRateLimited(now) && main.stream.isFlowing(now):
+		main.holdFrom(distantPast)
+	case f.isActive && !demand.Has(media.DemandMainOnly):
+		main.holdFrom(f.lowSince)
+	default:
+		main.release()
+	}
+}
+
+// updateFallback judges by the time to send the main video's backlog, not by its age: the low-rate video
+// shortens neither a long path nor an outage.
+func (s *Sender) updateFallback(now media.Instant, goodput float64) {
+	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
+	f := &s.fallback
+	capacity := goodput - s.sumHigherRates(now, low)
+	if s.feedback.demand.Has(media.DemandLow) {
+		capacity -= low.stream.estimateRate(now)
+	}
+	capacity = max(capacity, minRate)
+	f.capacity.update(now, capacity, f.tuning.CapacityWindow)
+	f.flapPenalty.update(now, 0, flapMemory)
+	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
+	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*toSeconds(f.tuning.PredictionHorizon)
+	if !f.isActive {
+		_, entryBytes := s.findLowEntry(now)
+		f.isActive = !main.isDecodable ||
+			predictedBacklog+f.tuning.EntryWeight*float64(entryBytes) > capacity*toSeconds(f.tuning.FallbackDelay)
+		return
+	}
+	hasMargin := min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*main.stream.estimateRate(now)
+	if main.isDecodable && hasMargin && predictedBacklog < float64(main.stream.keyframeSize)+capacity*toSeconds(f.tuning.ReturnDelay) {
+		f.isActive = false
+		f.flapPenalty.value += f.tuning.FlapPenalty
+	}
+}
+
+func (s *Sender) releaseLow(now media.Instant) {
+	low := &s.live[media.SeriesLow]
+	entryIndex, _ := s.findLowEntry(now)
+	low.removeFrames(0, entryIndex, nil)
+	low.release()
+	s.fallback.lowSince = now
+	if low.frames.len() > 0 {
+		s.fallback.lowSince = low.frames.items()[0].CapturedAt
+	}
+}
+
+// findLowEntry returns the index in the held low-rate queue from which to send, and the bytes that
+// the viewer then needs to have a picture for every instant: the low-rate frames from that index on,
+// and the main frames before it. It selects the entry with the fewest bytes.
+func (s *Sender) findLowEntry(now media.Instant) (entryIndex, entryBytes int) {
+	frames := s.live[media.SeriesLow].frames.items()
+	lowBytes := 0
+	entryBytes = maxLiveQueueSize
+	for index := len(frames) - 1; index >= 0; index-- {
+		lowBytes += frames[index].pending.size()
+		if index > 0 && !frames[index].IsKeyframe() {
+			continue
+		}
+		total := lowBytes
+		for _, frame := range s.live[media.SeriesMain].frames.items() {
+			if frame.CapturedAt < frames[index].CapturedAt && now.Sub(frame.CapturedAt) < LiveDeadline {
+				total += frame.pending.size()
+			}
+		}
+		if total < entryBytes {
+			entryIndex, entryBytes = index, total
+		}
+	}
+	return entryIndex, min(entryBytes, lowBytes)
+}
+
+// sumModemQueues returns the frame bytes that are predicted to wait in the queues of the usable paths.
+func (s *Sender) sumModemQueues(now media.Instant) float64 {
+	total := 0.0
+	for _, p := range s.paths {
+		if !p.isStalled {
+			total += p.goodput * toSeconds(max(p.busyUntil.Sub(now), 0))
+		}
+	}
+	return total
+}
+
+// sumHigherRates returns the bytes per second of the series that are sent live before q.
+func (s *Sender) sumHigherRates(now media.Instant, q *liveQueue) float64 {
+	total := 0.0
+	for _, series := range media.SeriesByPriority {
+		higher := &s.live[series]
+		if higher == q {
+			break
+		}
+		if !higher.isHeld() {
+			total += higher.stream.estimateRate(now)
+		}
+	}
+	return total
+}

@@ -1,0 +1,57 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// reportedCapacityWindow is the time constant of UplinkStats.Capacity.
+const reportedCapacityWindow = 700 * time.Millisecond
+
+// UplinkStats sets what a camera captures against what its paths carry. Rates are in bits per second,
+// without packet headers.
+type UplinkStats struct {
+	// CaptureRate is the mean rate of the series that are spooled.
+	CaptureRate int
+	// Capacity is the recent mean of what the usable paths could carry.
+	Capacity int
+	// RateLimit is the limit in force, or zero.
+	RateLimit int
+	// IsLowRate says that the low-rate video stands in for the main video.
+	IsLowRate bool
+}
+
+// UplinkStats returns the sender's current figures.
+func (s *Sender) UplinkStats(now media.Instant) UplinkStats {
+	stats := UplinkStats{
+		CaptureRate: int(8 * s.estimateCaptureRate(now)),
+		Capacity:    int(8 * s.reportedCapacity.value),
+		IsLowRate:   s.fallback.isActive,
+	}
+	if s.isRateLimited(now) {
+		stats.RateLimit = s.limiter.rate
+	}
+	return stats
+}
+
+func (s *Sender) estimateCaptureRate(now media.Instant) float64 {
+	total := 0.0
+	for series := range media.Series(media.SeriesCount) {
+		if series.IsBackfilled() {
+			total += s.live[series].stream.estimateRate(now)
+		}
+	}
+	return total
+}
+
+// movingAverage is an exponential average over time.
+type movingAverage struct {
+	value     float64
+	updatedAt media.Instant
+}
+
+func (a *movingAverage) update(now media.Instant, sample float64, timeConstant time.Duration) {
+	a.value += (sample - a.value) * min(float64(now.Sub(a.updatedAt).Abs())/float64(timeConstant), 1)
+	a.updatedAt = now
+}

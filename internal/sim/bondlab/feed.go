@@ -1,0 +1,143 @@
+package bondlab
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/bound"
+	"example.com/fieldcam/internal/sim/plan"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// failoverWindow is how long after a node fault a picture age counts toward its peak.
+	failoverWindow = 10 * time.Second
+)
+
+// feed measures one subscription by the definitions of docs/simulator.md.
+type feed struct {
+	plan.Interval
+	camera *camera
+	// pictures are the displayed frames, in order.
+	pictures []*capturedFrame
+}
+
+func newFeed(c *camera, interval plan.Interval) *feed {
+	f := &feed{Interval: interval, camera: c}
+	var newest [media.TrackCount]media.Instant
+	track, shown := media.TrackVideo, media.Instant(-1)
+	for _, sequence := range c.viewer.liveSequences {
+		frame := c.findFrame(sequence)
+		newest[frame.Track] = frame.CaptureTime
+		if lag := newest[media.TrackLowVideo].Sub(newest[media.TrackVideo]); lag > DownLag {
+			track = media.TrackLowVideo
+		} else if lag < UpLag {
+			track = media.TrackVideo
+		}
+		if frame.Track == track && frame.CaptureTime > shown {
+			shown = frame.CaptureTime
+			f.pictures = append(f.pictures, frame)
+		}
+	}
+	return f
+}
+
+var DownLag, UpLag = 500 * time.Millisecond, 200 * time.Millisecond
+
+// getWeight returns 1 for the frames that the ratios count, else 0.
+func (f *feed) getWeight(captureTime media.Instant) int {
+	if captureTime >= max(f.Start, f.camera.schedule.Measured.Start) && captureTime.Add(bound.OnTimeLimit) < f.End {
+		return 1
+	}
+	return 0
+}
+
+// measureVideo adds the figures that count main frames.
+func (f *feed) measureVideo(r *Result) {
+	lowFrames, pictures := f.camera.frames[media.SeriesLow], f.pictures
+	isLowOnTime := false
+	for index := range f.camera.frames[media.SeriesMain] {
+		frame := &f.camera.frames[media.SeriesMain][index]
+		for ; len(lowFrames) > 0 && lowFrames[0].CaptureTime <= frame.CaptureTime; lowFrames = lowFrames[1:] {
+			isLowOnTime = lowFrames[0].isOnTime()
+		}
+		for len(pictures) > 0 && pictures[0].CaptureTime < frame.CaptureTime {
+			pictures = pictures[1:]
+		}
+		if frame.Track != media.TrackVideo || f.getWeight(frame.CaptureTime) == 0 {
+			continue
+		}
+		r.FrameCount++
+		if frame.liveAt != media.Never {
+			r.Delay.add(frame.liveAt.Sub(frame.CaptureTime))
+		}
+		if frame.isOnTime() || isLowOnTime {
+			r.OnTimeCount++
+		}
+		if frame.isOnTime() {
+			r.OnTimeBytes += frame.Size
+			if len(pictures) > 0 && pictures[0] == frame {
+				r.FullRateCount++
+			}
+		}
+	}
+}
+
+func (f *feed) measureAudio(r *Result) {
+	for _, frame := range f.camera.frames[media.SeriesAudio] {
+		weight := f.getWeight(frame.CaptureTime)
+		r.AudioFrameCount += weight
+		if frame.isOnTime() {
+			r.AudioOnTimeCount += weight
+		}
+	}
+}
+
+// measurePictures adds the figures that follow the displayed picture.
+func (f *feed) measurePictures(r *Result) {
+	measured := plan.Interval{Start: max(f.Start, f.camera.schedule.Measured.Start), End: f.End}
+	r.FeedSeconds += max(measured.End.Sub(measured.Start), 0).Seconds()
+	r.WatchedSeconds += max(measured.End.Sub(measured.Start)-bound.OnTimeLimit, 0).Seconds()
+	displayed, pictures := &capturedFrame{}, f.pictures
+	for now := measured.Start; now < measured.End; now = now.Add(sampleInterval) {
+		for ; len(pictures) > 0 && pictures[0].liveAt <= now; displayed, pictures = pictures[0], pictures[1:] {
+			if pictures[0].Track != displayed.Track && pictures[0].liveAt > measured.Start {
+				r.SwitchCount++
+			}
+		}
+		r.PictureAge.add(now.Sub(displayed.CaptureTime))
+	}
+	if measured.Contains(f.Start) {
+		r.JoinDelay.add(f.findTimeToLive(f.Start))
+	}
+	for _, reconnect := range f.camera.plan.ListReconnects() {
+		if measured.Contains(reconnect) {
+			r.ReconnectDelay.add(f.findTimeToLive(reconnect))
+		}
+	}
+	for _, fault := range f.camera.network.cluster.faults {
+		if measured.Contains(fault.Start) {
+			r.FailoverPictureAge.add(f.findPeakAge(fault.Start))
+		}
+	}
+}
+
+// findTimeToLive returns how long after start the picture is first within the live deadline.
+func (f *feed) findTimeToLive(start media.Instant) time.Duration {
+	for _, picture := range f.pictures {
+		if shownAt := max(picture.liveAt, start); shownAt.Sub(picture.CaptureTime) <= bound.OnTimeLimit {
+			return min(shownAt, f.End).Sub(start)
+		}
+	}
+	return f.End.Sub(start)
+}
+
+func (f *feed) findPeakAge(faultStart media.Instant) (peak time.Duration) {
+	for index := 1; index < len(f.pictures); index++ {
+		previous, picture := f.pictures[index-1], f.pictures[index]
+		if picture.liveAt >= faultStart && previous.CaptureTime < faultStart.Add(failoverWindow) {
+			peak = max(peak, picture.liveAt.Sub(previous.CaptureTime))
+		}
+	}
+	return peak
+}
