@@ -188,3 +188,16 @@ func TestSaturatedTraceCarriesItsScaledMean(t *testing.T) {
 	}
 	assert.InDelta(t, 1600/8*50, deliveredCount, 1)
 }
+
+func TestPolicerPassesItsBucketWithoutDelayAndDropsTheRest(t *testing.T) {
+	path := NewPath(newProfile(func(spec *scenario.Path) { spec.PolicerKB, spec.QueueKB = new(10.0), 0.5 }))
+	for _, burst := range []struct {
+		now           media.Instant
+		expectedCount int
+	}{{0, 10}, {7 * millisecond / 2, 3}, {second, 10}} {
+		for range burst.expectedCount {
+			require.Equal(t, Transit{1, burst.now + 40*millisecond}, path.SendUplink(burst.now, payloadSize))
+		}
+		assert.Zero(t, path.SendUplink(burst.now, payloadSize).Copies)
+	}
+}

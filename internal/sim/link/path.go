@@ -24,14 +24,16 @@ type Transit struct {
 	Arrival media.Instant
 }
 
-// Path carries packets under a Profile. The whole schedule of a profile is known in advance, so a
-// packet's Transit is decided when it is sent. The now of successive calls must not decrease.
+// Path carries packets under a Profile. The whole schedule of a profile is known in advance, so outside
+// a cell a packet's Transit is decided when it is sent. The now of successive calls must not decrease.
 type Path struct {
 	spec             scenario.Path
 	jitter           time.Duration
 	conditions       conditionsCursor
 	capacity         *Capacity
 	uplink, downlink direction
+	policer          *tokenBucket // nil without policer_kb
+	cellQueue        *cellQueue   // nil outside a cell; else it replaces queue
 
 	queue       []queuedPacket // Entries from queueHead on are in the modem queue.
 	queueHead   int
@@ -52,10 +54,10 @@ type direction struct {
 	lastArrival media.Instant
 }
 
-// NewPath returns a path with an empty queue.
+// NewPath returns a path with an empty queue, outside any cell.
 func NewPath(profile *Profile) *Path {
 	cursor := conditionsCursor{profile: profile}
-	return &Path{
+	path := &Path{
 		spec:       profile.spec,
 		jitter:     scenario.Milliseconds(profile.spec.JitterMs),
 		conditions: cursor,
@@ -63,6 +65,28 @@ func NewPath(profile *Profile) *Path {
 		uplink:     direction{random: profile.seed.NewRandom("uplink"), conditions: cursor},
 		downlink:   direction{random: profile.seed.NewRandom("downlink"), conditions: cursor},
 	}
+	if sizeKB := profile.spec.PolicerKB; sizeKB != nil {
+		path.policer = &tokenBucket{capacity: path.capacity, size: *sizeKB * 1000, tokens: *sizeKB * 1000}
+	}
+	return path
+}
+
+// NewPath returns a path with an empty queue, in the cell that profile names, if any. The now of
+// successive calls must not decrease across all paths of a cell.
+func (c Cells) NewPath(profile *Profile) *Path {
+	path := NewPath(profile)
+	if cell := c[profile.Cell()]; cell != nil {
+		path.cellQueue = &cellQueue{cell: cell, path: path}
+	}
+	return path
+}
+
+// Cell returns the path's cell, or nil.
+func (p *Path) Cell() *Cell {
+	if p.cellQueue == nil {
+		return nil
+	}
+	return p.cellQueue.cell
 }
 
 // AddressCount returns how often the path has returned from an outage with a new source address.
@@ -70,6 +94,10 @@ func (p *Path) AddressCount(now media.Instant) int { return p.conditions.seek(no
 
 // QueuedBytes returns the depth of the modem queue.
 func (p *Path) QueuedBytes(now media.Instant) int {
+	if p.cellQueue != nil {
+		p.cellQueue.cell.Advance(now)
+		return p.cellQueue.queuedBytes
+	}
 	for ; p.queueHead < len(p.queue) && p.queue[p.queueHead].departure <= now; p.queueHead++ {
 		p.queuedBytes -= p.queue[p.queueHead].size
 	}
@@ -79,12 +107,39 @@ func (p *Path) QueuedBytes(now media.Instant) int {
 	return p.queuedBytes
 }
 
-// SendUplink passes a UDP payload of payloadSize bytes from the camera to the modem.
+// EnqueueUplink passes a UDP payload of payloadSize bytes from the camera to the modem, and calls
+// onTransit once. In a cell, that call comes when the packet leaves the modem: from Cell.Advance, or
+// from a later call on any path of the cell. onTransit must not call the cell or its paths.
+func (p *Path) EnqueueUplink(now media.Instant, payloadSize int, onTransit func(Transit)) {
+	size := payloadSize + HeaderSize
+	if p.cellQueue == nil {
+		onTransit(p.SendUplink(now, payloadSize))
+	} else if outageStart, isAdmitted := p.admitPacket(now, size); isAdmitted {
+		p.cellQueue.addPacket(now, cellPacket{size, outageStart, onTransit})
+	} else {
+		onTransit(Transit{})
+	}
+}
+
+// admitPacket applies outages, the MTU, the queue limit and the policer to a packet of size bytes.
+func (p *Path) admitPacket(now media.Instant, size int) (outageStart media.Instant, isAdmitted bool) {
+	outageStart = p.conditions.seek(now).OutageStart
+	hasQueue := p.policer == nil || p.cellQueue != nil
+	if now >= outageStart || size > p.spec.MTU || hasQueue && float64(p.QueuedBytes(now)+size) > p.spec.QueueKB*1000 {
+		return outageStart, false
+	}
+	return outageStart, p.policer == nil || p.policer.takeTokens(now, size)
+}
+
+// SendUplink is EnqueueUplink for a path outside any cell, where the Transit is known at once.
 func (p *Path) SendUplink(now media.Instant, payloadSize int) Transit {
 	size := payloadSize + HeaderSize
-	outageStart := p.conditions.seek(now).OutageStart
-	if now >= outageStart || size > p.spec.MTU || float64(p.QueuedBytes(now)+size) > p.spec.QueueKB*1000 {
+	outageStart, isAdmitted := p.admitPacket(now, size)
+	if !isAdmitted {
 		return Transit{}
+	}
+	if p.policer != nil {
+		return p.propagate(&p.uplink, now)
 	}
 	discardTime := min(outageStart, now.Add(maxQueueDelay))
 	p.busyUntil = p.findDeparture(max(now, p.busyUntil), discardTime, size)

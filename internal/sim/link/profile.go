@@ -1,4 +1,5 @@
-// Package link models one cellular modem: its capacity, drop-tail queue, delay, loss and outages.
+// Package link models cellular modems: their capacity, drop-tail queue or policer, delay, loss and
+// outages, and the cells that they share.
 //
 // It does no I/O, reads no clock and starts no goroutine: time is a parameter, and instant 0 is the
 // start of the simulation. It imports media and scenario.
@@ -77,6 +78,9 @@ func (p *Profile) AddChange(change Change) { p.changes = append(p.changes, chang
 
 // Outages returns the merged outages in order. The caller must not modify them.
 func (p *Profile) Outages() []Outage { return p.outages }
+
+// Cell returns the name of the path's cell, or "".
+func (p *Profile) Cell() string { return p.spec.Cell }
 
 // MinDelay returns the lowest one-way delay that a packet can have.
 func (p *Profile) MinDelay() time.Duration { return p.delay }
