@@ -46,7 +46,8 @@ type sentPacket struct {
 
 // path is the sender's state for one modem.
 type path struct {
-	id wire.PathID
+	id    wire.PathID
+	modem *Modem
 	estimator
 	reorderTracker
 	portSearch

@@ -14,13 +14,19 @@ type pathSet struct {
 	pathsByID [wire.MaxPaths]*path
 }
 
-// AddPath starts using a modem. id must be less than wire.MaxPaths.
+// AddPath starts using a metered modem that no other Sender uses.
 func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
+	s.AddModemPath(now, id, NewModem(ModemConfig{}))
+}
+
+// AddModemPath starts using modem. id must be less than wire.MaxPaths.
+func (s *Sender) AddModemPath(now media.Instant, id wire.PathID, modem *Modem) {
 	previous := s.pathsByID[id]
 	if slices.Contains(s.paths, previous) {
 		return
 	}
 	added := newPath(now, id, &s.tuning)
+	added.modem = modem
 	if previous != nil {
 		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
 		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
