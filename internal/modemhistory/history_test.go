@@ -1,0 +1,161 @@
+package modemhistory
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/media"
+)
+
+// fixture drives the nodes step by step on a clock of its own.
+type fixture struct {
+	t       testing.TB
+	cluster *meshtest.Cluster
+	nodes   []*History
+	clock   atomic.Int64
+}
+
+func newFixture(t testing.TB, nodeCount int) *fixture {
+	f := &fixture{t: t, cluster: meshtest.New(t, nodeCount), nodes: make([]*History, nodeCount)}
+	f.clock.Store(int64(media.NewTimestamp(time.Date(2027, time.January, 20, 0, 0, 0, 0, time.UTC))))
+	for index := range nodeCount {
+		f.openNode(index, vfs.NewMem(), "/history")
+	}
+	return f
+}
+
+func (f *fixture) now() media.Timestamp { return media.Timestamp(f.clock.Load()) }
+
+func (f *fixture) advanceClock(step time.Duration) { f.clock.Store(int64(f.now().Add(step))) }
+
+func (f *fixture) openNode(index int, disk vfs.FS, directory string) {
+	logger := slog.New(slog.DiscardHandler)
+	f.nodes[index] = Open(Config{Directory: directory, FS: disk, Mesh: f.cluster.Meshes[index], Now: f.now, Logger: logger})
+	f.t.Cleanup(f.nodes[index].database.close)
+}
+
+func (f *fixture) sendReport(ownerIndex int, run uint64, modems ...ModemReport) {
+	f.nodes[ownerIndex].collector.addReports(slices.Values([]Report{{Camera: 7, Run: run, Time: f.now(), Modems: modems}}))
+	f.nodes[ownerIndex].flushRows(f.t.Context())
+}
+
+func (f *fixture) readCamera(index int) CameraHistory {
+	history, err := f.nodes[index].ReadCamera(f.t.Context(), 7)
+	require.NoError(f.t, err)
+	return history
+}
+
+func (f *fixture) countRows(index int) (count int) {
+	require.NoError(f.t, f.nodes[index].database.scanRows([][]byte{{}}, func(row) error {
+		count++
+		return nil
+	}))
+	return count
+}
+
+func TestMinuteCombinesItsOwnersAndSurvivesTheLossOfOne(t *testing.T) {
+	f := newFixture(t, 3)
+	start := f.now()
+	f.sendReport(0, 1, ModemReport{Name: "wwan0", IsUp: true, RateKbps: 100, CapacityKbps: 3000, RTTMs: 40, Loss: 0.25})
+	f.sendReport(0, 1, ModemReport{Name: "a repeated report is ignored"})
+	f.advanceClock(time.Second)
+	f.sendReport(1, 1, ModemReport{Name: "wwan0", RTTMs: 9000})
+	f.advanceClock(time.Second)
+	f.sendReport(1, 1, ModemReport{Name: "wwan0", IsUp: true, RateKbps: 300, CapacityKbps: 1000, RTTMs: 80})
+	f.cluster.Stop(0)
+
+	history := f.readCamera(2)
+	require.Len(t, history.UnreachableNodes, 1)
+	require.Equal(t, map[string][]Minute{"wwan0": {
+		{Start: start, UpShare: 2.0 / 3, Loss: 0.125, RateKbps: 200, CapacityKbps: 2000, MinCapacityKbps: 1000, RTTMs: 60, MaxRTTMs: 80},
+	}}, history.Minutes)
+	f.advanceClock(Window)
+	require.Empty(t, f.readCamera(2).Minutes)
+}
+
+func TestMonthlyBytesAreExactAcrossFailoversRestartsAndReplacedDisks(t *testing.T) {
+	f, random := newFixture(t, 3), rand.New(rand.NewPCG(1, 2))
+	expected := Usage{}
+	run, counts := random.Uint64(), ByteCounts{}
+	for step := range 600 {
+		f.advanceClock(time.Duration(1+random.IntN(8*3600)) * time.Second)
+		if random.IntN(4) == 0 {
+			run, counts = random.Uint64(), ByteCounts{}
+		}
+		added := ByteCounts{Sent: random.Uint64N(1e9), Received: random.Uint64N(1e6)}
+		counts = ByteCounts{Sent: counts.Sent + added.Sent, Received: counts.Received + added.Received}
+		expected.addCounts(NewMonth(f.now().Time()), "wwan0", added)
+		f.sendReport(random.IntN(3), run, ModemReport{Name: "wwan0", Bytes: counts})
+		if step%5 == 0 {
+			require.True(t, f.nodes[random.IntN(3)].maintainRows(t.Context()))
+		}
+		if index := step / 200; step%200 == 150 {
+			f.cluster.Restart(index)
+			f.openNode(index, vfs.NewMem(), "/history")
+			_, err := f.nodes[index].ListUsage(NewMonth(f.now().Time()))
+			require.ErrorContains(t, err, "still fetching")
+			require.True(t, f.nodes[index].maintainRows(t.Context()))
+		}
+	}
+
+	require.Len(t, expected, 4)
+	for index, node := range f.nodes {
+		require.Equal(t, expected, f.readCamera(index).Usage)
+		require.True(t, node.maintainRows(t.Context()))
+		for month, modems := range expected {
+			byCamera, err := node.ListUsage(month)
+			require.NoError(t, err)
+			require.Equal(t, modems, byCamera[7])
+		}
+		require.Less(t, f.countRows(index), 20)
+	}
+}
+
+// BenchmarkDay stores a day of 10,000 cameras with three modems each on one node's disk, and reads them.
+func BenchmarkDay(b *testing.B) {
+	const cameraCount = 10_000
+	f, random := newFixture(b, 1), rand.New(rand.NewPCG(1, 2))
+	f.openNode(0, vfs.Default, b.TempDir())
+	node, start := f.nodes[0], time.Now()
+	for minute := range uint64(Window / time.Minute) {
+		f.advanceClock(time.Minute)
+		node.collector.addReports(func(yield func(Report) bool) {
+			for camera := range media.CameraID(cameraCount) {
+				modems := make([]ModemReport, 3)
+				for index := range modems {
+					// These are as large as the sums of 60 reports.
+					rate, capacity, rtt := random.Uint32N(90_000), random.Uint32N(180_000), random.Uint32N(9000)
+					modems[index] = ModemReport{fmt.Sprint("wwan", index), true, rate, capacity, rtt, random.Float32(), ByteCounts{Sent: minute << 22}}
+				}
+				yield(Report{Camera: camera, Run: 1 + minute/480, Time: f.now(), Modems: modems})
+			}
+		})
+		node.flushRows(b.Context())
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.Logf("%v per flush, %d MB on disk, %d MB of heap",
+		time.Since(start)/(Window/time.Minute), node.database.pebble.Metrics().DiskSpaceUsage()/1e6, memory.HeapAlloc/1e6)
+	b.Run("camera", func(b *testing.B) {
+		for b.Loop() {
+			f.readCamera(0)
+		}
+	})
+	b.Run("usage", func(b *testing.B) {
+		for b.Loop() {
+			_, err := node.ListUsage(NewMonth(f.now().Time()))
+			require.NoError(b, err)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package modemhistory
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// rowsPath takes and returns a CBOR sequence of rows. A GET returns all rows of the camera in its
+	// query, or else the usage rows of all cameras.
+	rowsPath = "/modem-history/v1/rows"
+
+	requestTimeout  = 2 * time.Second
+	syncTimeout     = time.Minute
+	rowsPerBatch    = 1000
+	cameraKeyOffset = 5
+)
+
+func (h *History) listReachablePeers() (nodes []mesh.NodeID) {
+	for _, peer := range h.config.Mesh.Peers() {
+		if peer.Reachable {
+			nodes = append(nodes, peer.Member.Node)
+		}
+	}
+	return nodes
+}
+
+// flushRows stores the collected rows and pushes them. A failed push is not repeated: the next reading
+// or syncUsage replaces it, and a minute then has one copy.
+func (h *History) flushRows(ctx context.Context) {
+	rows, peers := h.collector.takeRows(), h.listReachablePeers()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	for index, peer := range peers {
+		var body bytes.Buffer
+		for _, r := range rows {
+			if r.Key[0] == keyUsage || binary.BigEndian.Uint32(r.Key[cameraKeyOffset:])%uint32(len(peers)) == uint32(index) {
+				_ = cbor.MarshalToBuffer(r, &body) // A row holds only bytes and a number.
+			}
+		}
+		if body.Len() == 0 {
+			continue
+		}
+		pushes.Go(func() {
+			if err := h.config.Mesh.SendRequest(ctx, peer, http.MethodPost, rowsPath, &body, func(io.Reader) error { return nil }); err != nil {
+				h.config.Logger.Debug("cannot replicate the modem history", "peer", peer, "error", err)
+			}
+		})
+	}
+	_, _ = h.database.mergeRows(rows), h.database.sync() // The sync also covers the peers' rows. The monitor logs a failure.
+}
+
+// readBatches passes the rows of a stream to consume, rowsPerBatch at a time.
+func readBatches(stream io.Reader, consume func([]row) error) error {
+	var batch []row
+	for decoder := cbor.NewDecoder(stream); ; {
+		var next row
+		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+			return consume(batch)
+		} else if err != nil {
+			return err
+		}
+		if batch = append(batch, next); len(batch) == rowsPerBatch {
+			if err := consume(batch); err != nil {
+				return err
+			}
+			batch = nil
+		}
+	}
+}
+
+func (h *History) mergeStream(stream io.Reader) error {
+	return readBatches(stream, func(rows []row) error { return h.database.mergeRows(rows) })
+}
+
+func (h *History) handlePush(w http.ResponseWriter, r *http.Request) {
+	if err := h.mergeStream(r.Body); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (h *History) handleRead(w http.ResponseWriter, r *http.Request) {
+	prefixes := [][]byte{{keyUsage}}
+	if camera, err := strconv.ParseUint(r.FormValue("camera"), 10, 32); err == nil {
+		prefixes = h.listCameraPrefixes(media.CameraID(camera))
+	}
+	encoder := cbor.NewEncoder(w)
+	if h.database.scanRows(prefixes, func(r row) error { return encoder.Encode(r) }) != nil {
+		panic(http.ErrAbortHandler) // The peer must not take a part for the whole.
+	}
+}
+
+func (h *History) listCameraPrefixes(camera media.CameraID) (prefixes [][]byte) {
+	now := h.config.Now()
+	for hour := now.Add(-Window); hour <= now; hour = hour.Add(time.Hour) {
+		prefixes = append(prefixes, appendIntegers(encodeHourPrefix(hour), uint32(camera)))
+	}
+	return append(prefixes, encodeUsagePrefix(camera))
+}
+
+func (h *History) isSynced() bool { return h.syncedOpenCount.Load() == h.database.openCount.Load() }
+
+// syncUsage merges the usage rows of every reachable peer into a newly opened database, and later
+// those of one peer. It reports whether it succeeded.
+func (h *History) syncUsage(ctx context.Context) bool {
+	openCount, peers := h.database.openCount.Load(), h.listReachablePeers()
+	if len(peers) == 0 && len(h.config.Mesh.Peers()) > 0 {
+		return false
+	}
+	if h.isSynced() && len(peers) > 0 {
+		peers = []mesh.NodeID{peers[rand.IntN(len(peers))]}
+	}
+	isSynced := len(peers) == 0
+	for _, peer := range peers {
+		attempt, cancel := context.WithTimeout(ctx, syncTimeout)
+		if h.config.Mesh.SendRequest(attempt, peer, http.MethodGet, rowsPath, nil, h.mergeStream) == nil {
+			isSynced = true
+		}
+		cancel()
+	}
+	if isSynced {
+		h.syncedOpenCount.Store(openCount)
+	}
+	return isSynced
+}
+
+// CameraHistory is the history of one camera's modems.
+type CameraHistory struct {
+	// Minutes has, by modem name and oldest first, each minute in which the camera reported.
+	Minutes map[string][]Minute
+	Usage   Usage
+	// UnreachableNodes did not answer. The minutes that only they hold are missing.
+	UnreachableNodes []mesh.NodeID
+}
+
+// ReadCamera merges what all nodes know of camera.
+func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result CameraHistory, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	rowByKey := map[string]row{}
+	keepNewest := func(rows []row) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, r := range rows {
+			if r.Version > rowByKey[string(r.Key)].Version {
+				rowByKey[string(r.Key)] = r
+			}
+		}
+		return nil
+	}
+	peers := slices.Clone(h.config.Mesh.Peers())
+	var requests sync.WaitGroup
+	for index, peer := range peers {
+		requests.Go(func() {
+			path := fmt.Sprintf("%s?camera=%d", rowsPath, camera)
+			readBody := func(body io.Reader) error { return readBatches(body, keepNewest) }
+			peers[index].Reachable = peer.Reachable && h.config.Mesh.SendRequest(ctx, peer.Member.Node, http.MethodGet, path, nil, readBody) == nil
+		})
+	}
+	err = h.database.scanRows(h.listCameraPrefixes(camera), func(r row) error { return keepNewest([]row{r}) })
+	requests.Wait()
+	if err != nil {
+		return result, err
+	}
+	rows := slices.SortedFunc(maps.Values(rowByKey), func(a, b row) int { return bytes.Compare(a.Key, b.Key) })
+	result, err = decodeHistory(rows, h.config.Now())
+	for _, peer := range peers {
+		if !peer.Reachable {
+			result.UnreachableNodes = append(result.UnreachableNodes, peer.Member.Node)
+		}
+	}
+	return result, err
+}
+
+func decodeHistory(rows []row, now media.Timestamp) (CameraHistory, error) {
+	minuteCount, _ := slices.BinarySearchFunc(rows, []byte{keyUsage}, func(r row, key []byte) int { return bytes.Compare(r.Key, key) })
+	minutes, minutesErr := computeMinutes(rows[:minuteCount], now.Add(-Window))
+	usage, err := decodeUsage(rows[minuteCount:])
+	return CameraHistory{Minutes: minutes, Usage: usage.settleRuns(len(usage.runs), now)}, errors.Join(minutesErr, err)
+}
