@@ -102,6 +102,8 @@ type UserUpdate struct {
 	Groups   []string `json:"groups,omitzero"`
 	Password string   `json:"password,omitempty"`
 	Disabled *bool    `json:"disabled,omitempty"`
+	// ExpectedGroups, if set, makes the update fail with a conflict unless the user has exactly these groups.
+	ExpectedGroups []string `json:"expected_groups,omitzero"`
 }
 
 // NewToken describes an API token to create. A zero ExpiresAt means that it never expires.
@@ -115,6 +117,7 @@ type Token struct {
 	NewToken
 	CreatedBy string    `json:"created_by"`
 	CreatedAt Timestamp `json:"created_at"`
+	Expired   bool      `json:"expired,omitempty"`
 	Secret    string    `json:"secret,omitempty"`
 }
 
@@ -133,9 +136,12 @@ func (c *Client) GetSession(ctx context.Context) (Session, error) {
 	return fetchJSON[Session](ctx, c, newQuery("/session", nil))
 }
 
-// SignOut ends the client's session on every node.
+// SignOut ends the client's session on every node. Without a quorum it fails, but every reachable
+// node then refuses the session.
 func (c *Client) SignOut(ctx context.Context) error {
-	return c.sendCommand(ctx, newRequest(http.MethodDelete, "/session", nil))
+	r := newRequest(http.MethodDelete, "/session", nil)
+	r.idempotent = true
+	return c.sendCommand(ctx, r)
 }
 
 // ChangePassword changes the caller's password, ends all of the caller's sessions and starts one.

@@ -20,6 +20,10 @@ type AuditEvent struct {
 	CameraName string   `json:"camera_name,omitempty"`
 	Group      string   `json:"group,omitempty"`
 	Detail     string   `json:"detail,omitempty"`
+	// Until is the end of a live view or a replay. If Unfinished, it is still open or its node failed, and
+	// Until is the last time at which it is known to have been open.
+	Until      Timestamp `json:"until,omitzero"`
+	Unfinished bool      `json:"unfinished,omitempty"`
 }
 
 // AuditPage holds events, newest first.
@@ -33,9 +37,12 @@ type AuditPage struct {
 
 // AuditFilter selects events. Zero fields match every event.
 type AuditFilter struct {
+	// Since and Until also select the views that started earlier and lasted into the period.
 	Since, Until  Timestamp
 	Actor, Action string
 	Camera        CameraID
+	// CameraName selects the cameras that have or had this name, including deleted ones.
+	CameraName string
 	// Text matches any part of any text field, in any letter case.
 	Text string
 }
@@ -61,6 +68,7 @@ func (f AuditFilter) encodeQuery() url.Values {
 	setParameter(query, "actor", f.Actor)
 	setParameter(query, "action", f.Action)
 	setParameter(query, "camera_id", f.Camera)
+	setParameter(query, "camera_name", f.CameraName)
 	setParameter(query, "text", f.Text)
 	return query
 }

@@ -13,6 +13,7 @@ type CameraState string
 // The states of a camera.
 const (
 	CameraLive           CameraState = "live"
+	CameraWeakLink       CameraState = "weak_link" // It captures video, which does not arrive in time.
 	CameraNoVideo        CameraState = "no_video"
 	CameraOffline        CameraState = "offline"
 	CameraNeverConnected CameraState = "never_connected"
@@ -25,6 +26,11 @@ type Camera struct {
 	Name  string      `json:"name"`
 	Group string      `json:"group"`
 	State CameraState `json:"state"`
+	// AwaitingKey means that the camera is offline because no device has used its new key.
+	AwaitingKey bool `json:"awaiting_key,omitempty"`
+	// SourceError is why the agent got no video from its source when it last reported.
+	SourceError  string `json:"source_error,omitempty"`
+	AgentVersion string `json:"agent_version,omitempty"`
 	// Provisional means that the latest video comes from a device that is not the enrolled one.
 	Provisional bool `json:"provisional,omitempty"`
 	// ProvisionalDevices have used the camera's key and await ApproveDevice.

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -36,17 +38,45 @@ type CameraKey struct {
 	Pending bool `json:"pending,omitempty"`
 }
 
+// CameraMove is a camera that an import moves to another group.
+type CameraMove struct {
+	ID       CameraID `json:"id"`
+	Name     string   `json:"name"`
+	OldGroup string   `json:"old_group"`
+	Group    string   `json:"group"`
+}
+
 // ImportResult reports what adding or importing cameras changed.
 type ImportResult struct {
 	// Added is in the order of the request. A dry run leaves ID and StreamKey empty.
-	Added          []CameraKey `json:"added"`
-	UpdatedCount   int         `json:"updated_count"`
-	UnchangedCount int         `json:"unchanged_count"`
+	Added          []CameraKey  `json:"added"`
+	Moved          []CameraMove `json:"moved,omitempty"`
+	UpdatedCount   int          `json:"updated_count"`
+	UnchangedCount int          `json:"unchanged_count"`
 	// NewGroups are the groups that had no camera before, among which a misspelled one shows.
 	NewGroups []string `json:"new_groups,omitempty"`
 	// IgnoredColumns are the headings of a CSV file that are neither the name nor the group.
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
+	// PreviewDigest identifies the changes of a dry run. An import with it makes these changes or none.
+	PreviewDigest string `json:"preview_digest,omitempty"`
+	// UnusedKeyCameras lists, in a dry run, the file's registered cameras whose key no device has used.
+	UnusedKeyCameras []CameraID `json:"unused_key_cameras,omitempty"`
 	// Interrupted is the failure that stopped the operation after the changes listed here.
+	Interrupted string `json:"interrupted,omitempty"`
+}
+
+// MaxReissuedKeys is the largest number of cameras in one ReissueRequest.
+const MaxReissuedKeys = 5000
+
+// ReissueRequest is the body of ReissueKeys.
+type ReissueRequest struct {
+	Cameras []CameraID `json:"cameras"`
+}
+
+// ReissueResult holds the new keys of the cameras that were not skipped.
+type ReissueResult struct {
+	Keys []CameraKey `json:"keys"`
+	// Interrupted is the failure that kept the other cameras from getting a key.
 	Interrupted string `json:"interrupted,omitempty"`
 }
 
@@ -88,10 +118,14 @@ func (c *Client) ImportCameras(ctx context.Context, csv []byte, dryRun bool) (Im
 
 func (c *Client) fetchImportResult(ctx context.Context, r request) (ImportResult, error) {
 	result, err := fetchJSON[ImportResult](ctx, c, r)
-	if result.Interrupted != "" {
-		err = &apierror.Error{Code: apierror.Unavailable, Message: result.Interrupted}
+	return result, cmp.Or(err, convertInterruption(result.Interrupted))
+}
+
+func convertInterruption(message string) error {
+	if message == "" {
+		return nil
 	}
-	return result, err
+	return &apierror.Error{Code: apierror.Unavailable, Message: message}
 }
 
 // UpdateCamera renames a camera or moves it to another group.
@@ -108,6 +142,19 @@ func (c *Client) DeleteCameras(ctx context.Context, cameras ...CameraID) error {
 // RotateKey replaces a camera's stream key, whether or not it was revoked.
 func (c *Client) RotateKey(ctx context.Context, camera CameraID) (CameraKey, error) {
 	return fetchJSON[CameraKey](ctx, c, newRequest(http.MethodPost, formatCameraPath(camera, "/rotate"), nil))
+}
+
+// ReissueKeys replaces lost stream keys. It skips each camera whose key is revoked or was used by a
+// device. If the cluster fails midway, it returns the keys issued and an error.
+func (c *Client) ReissueKeys(ctx context.Context, cameras ...CameraID) (keys []CameraKey, err error) {
+	for batch := range slices.Chunk(cameras, MaxReissuedKeys) {
+		result, err := fetchJSON[ReissueResult](ctx, c, newRequest(http.MethodPost, "/cameras/reissue-keys", ReissueRequest{batch}))
+		keys = append(keys, result.Keys...)
+		if err := cmp.Or(err, convertInterruption(result.Interrupted)); err != nil {
+			return keys, err
+		}
+	}
+	return keys, nil
 }
 
 // RevokeCameras revokes stream keys and returns nil once no node can accept them. It tries another

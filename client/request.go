@@ -173,7 +173,7 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelFunc, bas
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
-		return attempt{err: err, retryable: r.idempotent || !connected.Load()}
+		return attempt{err: fmt.Errorf("no answer from %s: %w", baseURL, errors.Unwrap(err)), retryable: r.idempotent || !connected.Load()}
 	}
 	if response.StatusCode >= http.StatusBadRequest {
 		apiError := readError(response)

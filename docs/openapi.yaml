@@ -27,6 +27,7 @@ paths:
         - $ref: "#/components/parameters/query.actor"
         - $ref: "#/components/parameters/query.action"
         - $ref: "#/components/parameters/query.camera_id"
+        - $ref: "#/components/parameters/query.camera_name"
         - $ref: "#/components/parameters/query.text"
         - $ref: "#/components/parameters/query.before"
         - $ref: "#/components/parameters/query.limit"
@@ -49,6 +50,7 @@ paths:
         - $ref: "#/components/parameters/query.actor"
         - $ref: "#/components/parameters/query.action"
         - $ref: "#/components/parameters/query.camera_id"
+        - $ref: "#/components/parameters/query.camera_name"
         - $ref: "#/components/parameters/query.text"
       responses:
         "200":
@@ -121,6 +123,7 @@ paths:
     post:
       parameters:
         - $ref: "#/components/parameters/query.dry_run"
+        - $ref: "#/components/parameters/query.preview_digest"
       requestBody:
         content:
           text/csv:
@@ -137,6 +140,25 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       summary: Add and regroup the cameras of a CSV file.
+      x-role: administrator
+  /api/v1/cameras/reissue-keys:
+    post:
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/ReissueRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ReissueResult"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Replace up to 5,000 lost stream keys, except those that are revoked or that a device has used.
       x-role: administrator
   /api/v1/cameras/revoke:
     post:
@@ -208,6 +230,7 @@ paths:
     post:
       parameters:
         - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.reviewed_until"
       responses:
         "204":
           description: Success.
@@ -215,6 +238,21 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Accept the footage that a camera captured while its key was revoked.
       x-role: supervisor
+  /api/v1/cameras/{id}/modems:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/CameraModems"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Each modem's bytes per month, and its capacity, round trip and loss in each minute of the last 24 hours.
+      x-role: viewer
   /api/v1/cameras/{id}/positions:
     get:
       parameters:
@@ -408,6 +446,24 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Upgrade to the live WebSocket, which viewer-protocol.md describes.
       x-role: viewer
+  /api/v1/modem-usage:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.month"
+        - $ref: "#/components/parameters/query.search"
+        - $ref: "#/components/parameters/query.offset"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ModemUsageList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Each modem's bytes in one month, the largest first.
+      x-role: viewer
   /api/v1/nodes/{node}:
     delete:
       parameters:
@@ -455,6 +511,38 @@ paths:
           $ref: "#/components/responses/Error"
       security: []
       summary: Redirect a browser to the single sign-on provider.
+  /api/v1/parse/retention:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.input"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/RetentionRequest"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Convert a typed retention period, such as 7 years, to seconds.
+      x-role: viewer
+  /api/v1/parse/time:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.input"
+        - $ref: "#/components/parameters/query.zone"
+        - $ref: "#/components/parameters/query.is_start"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TypedTime"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Convert a typed time, such as yesterday 14:00, as the commands do.
+      x-role: viewer
   /api/v1/positions:
     get:
       responses:
@@ -827,6 +915,12 @@ components:
       name: camera_id
       schema:
         type: integer
+    query.camera_name:
+      description: Only the cameras that have or had this name, including deleted ones.
+      in: query
+      name: camera_name
+      schema:
+        type: string
     query.case_number:
       description: A case number for the manifest and the audit log.
       in: query
@@ -877,6 +971,18 @@ components:
       name: group
       schema:
         type: string
+    query.input:
+      description: The typed text.
+      in: query
+      name: input
+      schema:
+        type: string
+    query.is_start:
+      description: Refuse a time without a date that is in the future today.
+      in: query
+      name: is_start
+      schema:
+        type: boolean
     query.latitude:
       description: The center of the area in degrees north.
       in: query
@@ -901,6 +1007,12 @@ components:
       name: min_backlog_bytes
       schema:
         type: integer
+    query.month:
+      description: A calendar month of UTC, such as 2027-01. The default is the current one.
+      in: query
+      name: month
+      schema:
+        type: string
     query.name:
       description: The whole camera name, in any letter case.
       in: query
@@ -919,12 +1031,25 @@ components:
       name: offset
       schema:
         type: integer
+    query.preview_digest:
+      description: The preview_digest of a dry run. The import fails with 409 if it would make other changes.
+      in: query
+      name: preview_digest
+      schema:
+        type: string
     query.radius_m:
       description: The distance in meters from the center to each side of a square area.
       in: query
       name: radius_m
       schema:
         type: number
+    query.reviewed_until:
+      description: Fail with 409 if any withheld footage ends after this time.
+      in: query
+      name: reviewed_until
+      schema:
+        format: date-time
+        type: string
     query.search:
       description: A part of the name or group, in any letter case.
       in: query
@@ -971,7 +1096,7 @@ components:
         format: date-time
         type: string
     query.state:
-      description: live, no_video, offline, never_connected or revoked.
+      description: live, weak_link, no_video, offline, never_connected or revoked.
       in: query
       name: state
       schema:
@@ -988,6 +1113,12 @@ components:
       name: until
       schema:
         format: date-time
+        type: string
+    query.zone:
+      description: The IANA time zone of a time that names none.
+      in: query
+      name: zone
+      schema:
         type: string
   responses:
     Error:
@@ -1061,6 +1192,11 @@ components:
         time:
           format: date-time
           type: string
+        unfinished:
+          type: boolean
+        until:
+          format: date-time
+          type: string
       required:
         - time
         - node
@@ -1085,6 +1221,10 @@ components:
       type: object
     Camera:
       properties:
+        agent_version:
+          type: string
+        awaiting_key:
+          type: boolean
         backlog_bytes:
           type: integer
         group:
@@ -1110,11 +1250,14 @@ components:
           items:
             type: string
           type: array
+        source_error:
+          type: string
         spool_full:
           type: boolean
         state:
           enum:
             - live
+            - weak_link
             - no_video
             - offline
             - never_connected
@@ -1132,6 +1275,10 @@ components:
       type: object
     CameraDetail:
       properties:
+        agent_version:
+          type: string
+        awaiting_key:
+          type: boolean
         backlog_bytes:
           type: integer
         backlog_frames:
@@ -1173,11 +1320,14 @@ components:
           type: array
         replica_node:
           type: integer
+        source_error:
+          type: string
         spool_full:
           type: boolean
         state:
           enum:
             - live
+            - weak_link
             - no_video
             - offline
             - never_connected
@@ -1229,6 +1379,35 @@ components:
       required:
         - cameras
         - total_count
+      type: object
+    CameraModems:
+      properties:
+        modems:
+          items:
+            $ref: "#/components/schemas/ModemHistory"
+          type: array
+        unreachable_nodes:
+          items:
+            type: string
+          type: array
+      required:
+        - modems
+      type: object
+    CameraMove:
+      properties:
+        group:
+          type: string
+        id:
+          type: integer
+        name:
+          type: string
+        old_group:
+          type: string
+      required:
+        - id
+        - name
+        - old_group
+        - group
       type: object
     CameraUpdate:
       properties:
@@ -1324,6 +1503,7 @@ components:
         state:
           enum:
             - live
+            - weak_link
             - no_video
             - offline
             - never_connected
@@ -1439,12 +1619,22 @@ components:
           type: array
         interrupted:
           type: string
+        moved:
+          items:
+            $ref: "#/components/schemas/CameraMove"
+          type: array
         new_groups:
           items:
             type: string
           type: array
+        preview_digest:
+          type: string
         unchanged_count:
           type: integer
+        unused_key_cameras:
+          items:
+            type: integer
+          type: array
         updated_count:
           type: integer
       required:
@@ -1483,6 +1673,105 @@ components:
         - estimate_kbps
         - rtt_ms
         - loss
+      type: object
+    ModemHistory:
+      properties:
+        minutes:
+          items:
+            $ref: "#/components/schemas/ModemMinute"
+          type: array
+        months:
+          items:
+            $ref: "#/components/schemas/ModemMonth"
+          type: array
+        name:
+          type: string
+      required:
+        - name
+        - months
+        - minutes
+      type: object
+    ModemMinute:
+      properties:
+        capacity_kbps:
+          type: integer
+        loss:
+          type: number
+        max_rtt_ms:
+          type: integer
+        min_capacity_kbps:
+          type: integer
+        rate_kbps:
+          type: integer
+        rtt_ms:
+          type: integer
+        start:
+          format: date-time
+          type: string
+        up_share:
+          type: number
+      required:
+        - start
+        - up_share
+        - loss
+        - rate_kbps
+        - capacity_kbps
+        - min_capacity_kbps
+        - rtt_ms
+        - max_rtt_ms
+      type: object
+    ModemMonth:
+      properties:
+        month:
+          type: string
+        received_bytes:
+          type: integer
+        sent_bytes:
+          type: integer
+      required:
+        - month
+        - sent_bytes
+        - received_bytes
+      type: object
+    ModemUsage:
+      properties:
+        camera:
+          type: integer
+        camera_name:
+          type: string
+        group:
+          type: string
+        modem:
+          type: string
+        month:
+          type: string
+        received_bytes:
+          type: integer
+        sent_bytes:
+          type: integer
+      required:
+        - camera
+        - camera_name
+        - group
+        - modem
+        - month
+        - sent_bytes
+        - received_bytes
+      type: object
+    ModemUsageList:
+      properties:
+        modems:
+          items:
+            $ref: "#/components/schemas/ModemUsage"
+          type: array
+        total_bytes:
+          type: integer
+        total_count:
+          type: integer
+      required:
+        - modems
+        - total_count
+        - total_bytes
       type: object
     NewCamera:
       properties:
@@ -1638,6 +1927,26 @@ components:
         - longitude
         - speed_mps
         - heading_degrees
+      type: object
+    ReissueRequest:
+      properties:
+        cameras:
+          items:
+            type: integer
+          type: array
+      required:
+        - cameras
+      type: object
+    ReissueResult:
+      properties:
+        interrupted:
+          type: string
+        keys:
+          items:
+            $ref: "#/components/schemas/CameraKey"
+          type: array
+      required:
+        - keys
       type: object
     RetentionRequest:
       properties:
@@ -1830,6 +2139,8 @@ components:
           type: string
         created_by:
           type: string
+        expired:
+          type: boolean
         expires_at:
           format: date-time
           type: string
@@ -1862,6 +2173,14 @@ components:
           type: array
       required:
         - tokens
+      type: object
+    TypedTime:
+      properties:
+        time:
+          format: date-time
+          type: string
+      required:
+        - time
       type: object
     User:
       properties:
@@ -1905,6 +2224,10 @@ components:
       properties:
         disabled:
           type: boolean
+        expected_groups:
+          items:
+            type: string
+          type: array
         groups:
           items:
             type: string

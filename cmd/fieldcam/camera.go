@@ -11,7 +11,8 @@ import (
 
 func init() {
 	rootCommand.AddCommand(newCommandGroup("camera", "Register, list and change cameras; CAMERA is a name or id:NUMBER",
-		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newCameraRevokeCommand(), newCameraApproveDeviceCommand(),
+		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newReissueKeysCommand(),
+		newCameraRevokeCommand(), newCameraApproveDeviceCommand(),
 		newClientCommand("show CAMERA", "Show a camera's state, backlog and modems", cobra.ExactArgs(1), runOnCamera(showCamera)),
 		newClientCommand("rename CAMERA NAME", "Rename a camera", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
 			return updateCamera(in, id, client.CameraUpdate{Name: in.arguments[1]})
@@ -41,11 +42,8 @@ func newCameraListCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&filter.Search, "search", "", "only names or groups that contain `text`")
 	flags.StringVar(&filter.Group, "group", "", "only this `group`")
-	addChoiceFlag(command, &filter.State, "state", "only this `state`", "live", "no_video", "offline", "never_connected", "revoked")
-	flags.Func("silent-for", "only cameras with no contact for this `duration`, such as 10m or 7d", func(text string) (err error) {
-		filter.SilentFor, err = parseDurationArgument(text)
-		return err
-	})
+	addChoiceFlag(command, &filter.State, "state", "only this `state`", "live", "weak_link", "no_video", "offline", "never_connected", "revoked")
+	addDurationFlag(command, &filter.SilentFor, "silent-for", "only cameras with no contact for this `duration`, such as 10m or 7d")
 	flags.Int64Var(&filter.MinBacklogBytes, "min-backlog-bytes", 0, "only cameras with at least this many `bytes` to upload")
 	flags.BoolVar(&filter.SpoolFull, "spool-full", false, "only cameras whose spool is full")
 	flags.BoolVar(&filter.NeedsApproval, "needs-approval", false, "only cameras with a provisional device or withheld footage")
@@ -57,8 +55,8 @@ func newCameraListCommand() *cobra.Command {
 func addCameraRows(table textTable, cameras ...client.Camera) {
 	table.addRow("ID", "NAME", "GROUP", "STATE", "LAST CONTACT", "BACKLOG", "NOTES")
 	for _, camera := range cameras {
-		notes := joinConditions([]string{"spool full", "provisional device", "withheld footage"},
-			camera.SpoolFull, len(camera.ProvisionalDevices) > 0, len(camera.Withheld) > 0)
+		notes := joinConditions([]string{"spool full", "provisional device", "withheld footage", "waiting for its new key", camera.SourceError},
+			camera.SpoolFull, len(camera.ProvisionalDevices) > 0, len(camera.Withheld) > 0, camera.AwaitingKey, camera.SourceError != "")
 		table.addRow(camera.ID, camera.Name, camera.Group, camera.State, formatTimestamp(camera.LastContact), formatByteCount(camera.BacklogBytes), notes)
 	}
 }
@@ -71,6 +69,7 @@ func showCamera(in invocation, id client.CameraID) error {
 	return in.printResult(camera, func(table textTable) {
 		addCameraRows(table, camera.Camera)
 		table.addRow()
+		table.addRow("Agent version:", camera.AgentVersion)
 		table.addRow("Last video:", formatTimestamp(camera.LastVideo))
 		table.addRow("Bitrate target:", fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps))
 		table.addRow("Lost frames:", camera.LostFrames)

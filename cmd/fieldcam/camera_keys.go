@@ -95,12 +95,16 @@ func newCameraImportCommand() *cobra.Command {
 		if isDryRun {
 			result, err = in.client.ImportCameras(in.ctx, sheet, true)
 		} else {
-			result, err = importAndSaveKeys(in, sheet, keysPath)
+			err = saveIssuedKeys(keysPath, func() ([]client.CameraKey, error) {
+				result, err = in.client.ImportCameras(in.ctx, sheet, false)
+				return result.Added, err
+			})
 		}
 		if err != nil {
 			return err
 		}
 		return in.printResult(result, func(table textTable) {
+			addChangeRows(table, result, isDryRun)
 			table.addRow("New cameras:", len(result.Added))
 			table.addRow("Moved to another group:", result.UpdatedCount)
 			table.addRow("Unchanged:", result.UnchangedCount)
@@ -123,32 +127,88 @@ func newCameraImportCommand() *cobra.Command {
 	return command
 }
 
-// importAndSaveKeys opens the keys file first, because keys that cannot be saved are lost. It
-// appends, so that repeating an import keeps the keys of the earlier one.
-func importAndSaveKeys(in invocation, sheet []byte, keysPath string) (client.ImportResult, error) {
+// addChangeRows lists each move, and in a dry run each new camera too.
+func addChangeRows(table textTable, result client.ImportResult, isDryRun bool) {
+	if !isDryRun {
+		result.Added = nil
+	}
+	if len(result.Moved)+len(result.Added) == 0 {
+		return
+	}
+	table.addRow("CHANGE", "NAME", "FROM GROUP", "TO GROUP")
+	for _, move := range result.Moved {
+		table.addRow("move", move.Name, move.OldGroup, move.Group)
+	}
+	for _, camera := range result.Added {
+		table.addRow("add", camera.Name, "", camera.Group)
+	}
+	table.addRow()
+}
+
+// saveIssuedKeys opens the keys file first, because keys that cannot be saved are lost. It appends,
+// so that repeating a command keeps the keys of the earlier one.
+func saveIssuedKeys(keysPath string, issueKeys func() ([]client.CameraKey, error)) error {
 	file, err := os.OpenFile(keysPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return client.ImportResult{}, fmt.Errorf("open --keys-file: %w", err)
+		return fmt.Errorf("open --keys-file: %w", err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return client.ImportResult{}, err
+		return err
 	}
-	result, err := in.client.ImportCameras(in.ctx, sheet, false)
-	if len(result.Added) > 0 {
-		err = errors.Join(err, writeKeysCSV(file, result.Added, info.Size() == 0), file.Sync())
+	keys, err := issueKeys()
+	if len(keys) > 0 {
+		err = errors.Join(err, writeKeysCSV(file, keys, info.Size() == 0), file.Sync())
 	}
-	return result, err
+	return err
+}
+
+func newReissueKeysCommand() *cobra.Command {
+	var keysPath string
+	filter := client.CameraFilter{State: client.CameraNeverConnected}
+	const summary = "Replace lost stream keys that no device has used: of the named cameras, or of those that never connected"
+	command := newClientCommand("reissue-keys [CAMERA...]", summary, cobra.ArbitraryArgs, func(in invocation) error {
+		ids, err := in.selectCameras(filter)
+		if err != nil {
+			return err
+		}
+		var keys []client.CameraKey
+		err = saveIssuedKeys(keysPath, func() ([]client.CameraKey, error) {
+			keys, err = in.client.ReissueKeys(in.ctx, ids...)
+			return keys, err
+		})
+		return in.printConfirmation(err, "New stream keys in %s: %d. Skipped as used or revoked: %d.", keysPath, len(keys), len(ids)-len(keys))
+	})
+	flags := command.Flags()
+	flags.Bool("all", false, "all cameras that never connected")
+	flags.StringVar(&filter.Group, "group", "", "the cameras of this `group` that never connected")
+	flags.StringVar(&keysPath, "keys-file", "reissued-keys.csv", "CSV `file` to which the keys are appended")
+	return command
+}
+
+// selectCameras returns the cameras that the arguments name or, with --all or a group, those that match filter.
+func (in invocation) selectCameras(filter client.CameraFilter) (ids []client.CameraID, err error) {
+	if selectsAll, _ := in.Flags().GetBool("all"); (selectsAll || filter.Group != "") == (len(in.arguments) > 0) {
+		return nil, errors.New("give either camera names, or one of --group and --all")
+	}
+	if len(in.arguments) > 0 {
+		return in.resolveCameras(in.arguments...)
+	}
+	list, err := in.client.ListCameras(in.ctx, filter)
+	for _, camera := range list.Cameras {
+		ids = append(ids, camera.ID)
+	}
+	return ids, err
 }
 
 func newCameraRevokeCommand() *cobra.Command {
-	var timeout time.Duration
+	timeout := 30 * time.Second
 	command := newClientCommand("revoke CAMERA...", "Revoke stream keys; saved footage stays", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
 		ctx, cancel := context.WithTimeout(in.ctx, timeout)
 		defer cancel()
 		return in.printConfirmation(in.client.RevokeCameras(ctx, ids...), "Revoked stream keys: %d. No node accepts them any more.", len(ids))
 	}))
-	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for a pending revocation")
+	addDurationFlag(command, &timeout, "timeout", "`duration` to wait for a pending revocation (default 30s)")
 	return command
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,7 +44,7 @@ func newClientCommand(use, short string, validate cobra.PositionalArgs, run func
 		return nil
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		apiClient, err := newClient()
+		apiClient, err := connectClient(command.Context())
 		if err != nil {
 			return err
 		}
@@ -73,12 +74,12 @@ func addChoiceFlag[T ~string](command *cobra.Command, value *T, name, usage stri
 }
 
 func completeCameras(command *cobra.Command, _ []string, prefix string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	apiClient, err := newClient()
+	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
+	defer cancel()
+	apiClient, err := connectClient(ctx)
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
 	}
-	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
-	defer cancel()
 	list, err := apiClient.ListCameras(ctx, client.CameraFilter{Search: prefix, Limit: maxCompletions})
 	if err != nil {
 		return nil, cobra.ShellCompDirectiveError
@@ -105,16 +106,23 @@ func (in invocation) resolveCameras(references ...string) ([]client.CameraID, er
 	}
 	ids := make([]client.CameraID, len(references))
 	for index, reference := range references {
-		digits, isID := strings.CutPrefix(reference, "id:")
-		if id, err := strconv.ParseUint(digits, 10, 32); isID && err == nil {
-			ids[index] = client.CameraID(id)
-		} else if ids[index] = idByName[reference]; ids[index] == 0 {
+		if ids[index] = cmp.Or(parseCameraID(reference), idByName[reference]); ids[index] == 0 {
+			var err error
 			if ids[index], err = in.findCameraByName(reference); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return ids, nil
+}
+
+// parseCameraID returns 0 unless reference is "id:" and a number.
+func parseCameraID(reference string) client.CameraID {
+	digits, isID := strings.CutPrefix(reference, "id:")
+	if id, err := strconv.ParseUint(digits, 10, 32); isID && err == nil {
+		return client.CameraID(id)
+	}
+	return 0
 }
 
 func (in invocation) findCameraByName(name string) (client.CameraID, error) {

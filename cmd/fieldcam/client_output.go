@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"unicode"
@@ -60,11 +61,31 @@ func (in invocation) printConfirmation(err error, format string, arguments ...an
 	return in.printResult(map[string]string{"message": message}, func(table textTable) { table.addRow(message) })
 }
 
+func (in invocation) warnOfUnreachableNodes(names []string) {
+	if len(names) > 0 {
+		in.PrintErrf("The result may be incomplete: no answer from %s.\n", strings.Join(names, ", "))
+	}
+}
+
 func formatTimestamp(timestamp client.Timestamp) string {
 	if timestamp == 0 {
 		return ""
 	}
 	return timestamp.Time().Local().Format("2006-01-02 15:04:05 MST")
+}
+
+// utcTimePattern leaves out a quoted time, which is the user's own text.
+var utcTimePattern = regexp.MustCompile(` \d{4}-\d\d-\d\dT[\d:.]+Z`)
+
+// localizeTimes writes the UTC times in a message of the API as the tables do.
+func localizeTimes(message string) string {
+	return utcTimePattern.ReplaceAllStringFunc(message, func(text string) string {
+		var timestamp client.Timestamp
+		if timestamp.UnmarshalText([]byte(text[1:])) != nil || timestamp == 0 {
+			return text
+		}
+		return " " + formatTimestamp(timestamp)
+	})
 }
 
 func formatByteCount(count int64) string { return humanize.Bytes(uint64(max(count, 0))) }

@@ -67,7 +67,11 @@ Sign in at %s (the password is shown only now):
 
 `, node.Name, startHint, founded.JoinToken, node.API.PublicURL, founded.Administrator.Username, founded.Administrator.Password)
 		path, err := saveProfile(profile{
-			Addresses: []string{node.API.PublicURL}, Token: founded.Administrator.APIToken, CertificateAuthority: string(founded.AuthorityPEM),
+			Addresses:            []string{node.API.PublicURL},
+			AnnouncedAddresses:   []string{node.API.PublicURL},
+			Token:                founded.Administrator.APIToken,
+			CertificateAuthority: string(founded.AuthorityPEM),
+			ControlDirectory:     node.ControlDirectory(),
 		})
 		if err != nil {
 			return fmt.Errorf("the cluster is founded, but this account must run `fieldcam login`: %w", err)
@@ -112,13 +116,19 @@ func newJoinTokenCommand() *cobra.Command {
 }
 
 func newAuthorityCommand() *cobra.Command {
-	return runWithConfig(&cobra.Command{
-		Use: "ca", Short: "Print the certificate of the cluster's authority, for browsers and clients to trust", Args: cobra.NoArgs,
-	}, func(command *cobra.Command, node config.Node, _ []string) error {
-		certificate, err := cluster.GetAuthorityPEM(node)
-		if err == nil {
-			_, err = command.OutOrStdout().Write(certificate)
+	command := &cobra.Command{
+		Use:   "ca",
+		Short: "Print a root certificate for browsers and clients, valid only in the nodes' domains and subnets",
+		Args:  cobra.NoArgs,
+	}
+	additions := command.Flags().StringSlice("permit", nil, "further `domains and subnets` in which nodes will be, such as 10.1.0.0/16")
+	return runWithConfig(command, func(command *cobra.Command, node config.Node, _ []string) error {
+		certificate, scope, err := cluster.IssueBrowserRoot(node, *additions)
+		if err != nil {
+			return err
 		}
+		command.PrintErrf("This certificate is valid only for: %s.\n", &scope)
+		_, err = command.OutOrStdout().Write(certificate)
 		return err
 	})
 }

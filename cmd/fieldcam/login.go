@@ -50,11 +50,7 @@ func logIn(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	connection.Token = session.Token
-	for _, address := range session.Addresses {
-		if !slices.Contains(connection.Addresses, address) {
-			connection.Addresses = append(connection.Addresses, address)
-		}
-	}
+	connection.replaceAnnounced(session.Addresses)
 	path, err := saveProfile(connection)
 	return in.printConfirmation(err, "Signed in as %s (%s). Saved in %s.", session.User.Name, session.User.Role, path)
 }

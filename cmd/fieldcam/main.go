@@ -32,12 +32,13 @@ type exitError struct {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	refuseRepeatedFlags(rootCommand)
 	err := rootCommand.ExecuteContext(ctx)
 	stop()
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, "fieldcam:", err)
+	fmt.Fprintln(os.Stderr, "fieldcam:", localizeTimes(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
 	}

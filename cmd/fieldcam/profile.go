@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
@@ -27,6 +29,10 @@ type profile struct {
 	Token     string   `json:"token"`
 	// CertificateAuthority is PEM text, trusted in addition to the system's authorities.
 	CertificateAuthority string `json:"certificate_authority,omitempty"`
+	// AnnouncedAddresses are those of Addresses that the cluster last announced.
+	AnnouncedAddresses []string `json:"announced_addresses,omitempty"`
+	// ControlDirectory belongs to the node on this host that founded the cluster.
+	ControlDirectory string `json:"control_directory,omitempty"`
 }
 
 // clientFlags holds the flags that addClientFlags declares. One command runs per process.
@@ -44,8 +50,8 @@ func addClientFlags(command *cobra.Command) {
 	flags.BoolVar(&clientFlags.json, "json", false, "print JSON instead of text")
 }
 
-// newClient returns a client for the connection given by flags, environment and saved profile.
-func newClient() (*client.Client, error) {
+// connectClient returns a client for the connection given by flags, environment and saved profile.
+func connectClient(ctx context.Context) (*client.Client, error) {
 	connection, err := resolveProfile()
 	if err != nil {
 		return nil, err
@@ -53,7 +59,11 @@ func newClient() (*client.Client, error) {
 	if connection.Token == "" {
 		return nil, errors.New("no credential: run `fieldcam login`, pass --token-file, or set FIELDCAM_TOKEN")
 	}
-	return connection.newClient()
+	apiClient, err := connection.newClient()
+	if err != nil {
+		return nil, err
+	}
+	return apiClient, refreshProfile(ctx, connection, apiClient)
 }
 
 func (p profile) newClient() (*client.Client, error) {
@@ -77,6 +87,7 @@ func resolveProfile() (profile, error) {
 	if err != nil {
 		return profile{}, err
 	}
+	connection.addLocalAddresses()
 	if server := cmp.Or(clientFlags.server, os.Getenv("FIELDCAM_SERVER")); server != "" {
 		addresses := strings.FieldsFunc(server, func(r rune) bool { return r == ',' || r == ' ' })
 		// The saved token must not be sent to a server that it was not issued by.
@@ -148,7 +159,7 @@ func saveProfile(connection profile) (string, error) {
 		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	if err == nil {
-		err = os.WriteFile(path, append(data, '\n'), 0o600)
+		err = renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
 	}
 	if err != nil {
 		return "", fmt.Errorf("save profile: %w", err)

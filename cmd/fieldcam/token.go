@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/timetext"
 )
 
 func init() {
@@ -32,7 +33,7 @@ func newTokenCreateCommand() *cobra.Command {
 		return in.printResult(token, func(table textTable) { table.addRow(token.Secret) })
 	})
 	command.Flags().Func("expires-in", "lifetime, a `duration` such as 12h or 90d (default unlimited)", func(text string) error {
-		lifetime, err := parseDurationArgument(text)
+		lifetime, err := timetext.ParseDuration(text)
 		request.ExpiresAt = client.NewTimestamp(time.Now().Add(lifetime))
 		return err
 	})
@@ -45,9 +46,10 @@ func listTokens(in invocation) error {
 		return err
 	}
 	return in.printResult(tokens, func(table textTable) {
-		table.addRow("NAME", "ROLE", "GROUPS", "CREATED", "CREATED BY", "EXPIRES")
+		table.addRow("NAME", "ROLE", "GROUPS", "CREATED", "CREATED BY", "EXPIRES", "NOTES")
 		for _, token := range tokens {
-			table.addRow(token.Name, token.Role, strings.Join(token.Groups, ", "), formatTimestamp(token.CreatedAt), token.CreatedBy, formatTimestamp(token.ExpiresAt))
+			table.addRow(token.Name, token.Role, strings.Join(token.Groups, ", "),
+				formatTimestamp(token.CreatedAt), token.CreatedBy, formatTimestamp(token.ExpiresAt), joinConditions([]string{"expired"}, token.Expired))
 		}
 	})
 }

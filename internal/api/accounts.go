@@ -32,7 +32,7 @@ func (s *Server) updateUser(c *call, request client.UserUpdate) (client.User, er
 	if err != nil {
 		return client.User{}, err
 	}
-	update := auth.UserUpdate{Grant: grant, Disabled: request.Disabled}
+	update := auth.UserUpdate{Grant: grant, Disabled: request.Disabled, ExpectedGroups: request.ExpectedGroups}
 	if request.Password != "" {
 		update.Password = &request.Password
 	}
@@ -117,6 +117,7 @@ func describeUser(user auth.User) client.User {
 func describeToken(token auth.Token) client.Token {
 	return client.Token{
 		NewToken:  client.NewToken{Identity: describeIdentity(token.Name, token.Grant), ExpiresAt: convertOptionalTime(token.ExpiresAt)},
+		Expired:   token.IsExpired(),
 		CreatedBy: token.CreatedBy,
 		CreatedAt: media.NewTimestamp(token.CreatedAt),
 	}

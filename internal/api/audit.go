@@ -1,35 +1,47 @@
 package api
 
 import (
-	"cmp"
 	"context"
-	"encoding/hex"
 	"fmt"
-	"math"
 	"net/http"
-	"strings"
-	"time"
 
-	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
 
-const (
-	defaultAuditPageSize = 100
-	maxAuditPageSize     = 10_000
-	auditPageTimeLimit   = 3 * time.Second
-)
-
-// auditActions lists the actions that can be searched for, so that a misspelled one is an error and
-// not an empty result.
-var auditActions = []string{
-	"audit.export", "camera.add", "camera.delete", "camera.revoke", "camera.rotate", "camera.update", "device.approve",
-	"footage.approve", "footage.export", "footage.replay", "footage.view", "hold.add", "hold.release", "node.drain", "node.remove",
-	"positions.search", "request.deny", "request.fail", "retention.set", "session.end", "session.link", "session.refuse", "session.start",
-	"token.create", "token.revoke", "user.add", "user.delete", "user.update",
+// auditActionLabels holds the actions that can be searched for, so that a misspelled one is an error
+// and not an empty result. A text search also matches the labels, which the console shows.
+var auditActionLabels = map[string]string{
+	"footage.view":     "Viewed live",
+	"footage.replay":   "Replayed",
+	"footage.export":   "Exported",
+	"footage.approve":  "Approved footage",
+	"positions.search": "Searched positions",
+	"camera.add":       "Added camera",
+	"camera.update":    "Changed camera",
+	"camera.rotate":    "Issued new key",
+	"camera.revoke":    "Revoked key",
+	"camera.delete":    "Deleted camera",
+	"device.approve":   "Approved device",
+	"hold.add":         "Added hold",
+	"hold.release":     "Released hold",
+	"retention.set":    "Set retention",
+	"session.start":    "Signed in",
+	"session.end":      "Signed out",
+	"session.refuse":   "Sign-in refused",
+	"session.link":     "Created sign-in link",
+	"user.add":         "Added user",
+	"user.update":      "Changed user",
+	"user.delete":      "Deleted user",
+	"token.create":     "Created token",
+	"token.revoke":     "Revoked token",
+	"node.drain":       "Drained node",
+	"node.remove":      "Removed node",
+	"audit.export":     "Exported audit log",
+	"request.deny":     "Access denied",
+	"request.fail":     "Change unconfirmed",
 }
 
 // newEvent describes an action of the caller. camera may be nil, or hold only a group.
@@ -86,65 +98,4 @@ func (c *call) auditFailure(apiError *apierror.Error) {
 
 func formatPeriod(period media.TimeRange) string {
 	return period.Start.String() + " to " + period.End.String()
-}
-
-func (c *call) readAuditQuery() audit.Query {
-	return audit.Query{
-		Period:      media.TimeRange{Start: c.query.readTime("since"), End: c.query.readTime("until")},
-		Actor:       strings.ToLower(c.query.readString("actor")),
-		Action:      readChoice(&c.query, "action", auditActions),
-		Camera:      media.CameraID(c.query.readInteger("camera_id", math.MaxUint32)),
-		Text:        c.query.readString("text"),
-		CoversGroup: c.principal.CoversGroup,
-	}
-}
-
-func (s *Server) searchAudit(c *call) (client.AuditPage, error) {
-	query := c.readAuditQuery()
-	query.Before = readParameter(&c.query, "before", "the next field of an earlier page", func(text string) ([]byte, bool) {
-		id, err := hex.DecodeString(text)
-		return id, err == nil
-	})
-	pageSize := cmp.Or(int(c.query.readInteger("limit", maxAuditPageSize)), defaultAuditPageSize)
-	if c.query.err != nil {
-		return client.AuditPage{}, c.query.err
-	}
-	unreachableNodes, err := s.catchUpAudit(c.ctx)
-	if err != nil {
-		return client.AuditPage{}, err
-	}
-	page, err := s.Audit.SearchPage(c.ctx, query, pageSize, auditPageTimeLimit)
-	events := convertSlice(page.Events, func(event audit.Event) client.AuditEvent { return client.AuditEvent(event) })
-	return client.AuditPage{Events: events, Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes}, err
-}
-
-func (s *Server) exportAudit(c *call) error {
-	query := c.readAuditQuery()
-	if c.query.err != nil {
-		return c.query.err
-	}
-	unreachableNodes, err := s.catchUpAudit(c.ctx)
-	if err != nil {
-		return err
-	}
-	c.auditChange("audit.export", nil, c.query.values.Encode())
-	c.waitForAudit()
-	c.setFileName("fieldcam-audit-" + s.getClusterTime().Time().Format(fileTimeLayout) + ".csv")
-	return audit.WriteCSV(streamWriter{c}, func(yield func(audit.Event, error) bool) {
-		warning := c.newEvent("audit.incomplete", nil, "this file may be incomplete: no answer from "+strings.Join(unreachableNodes, ", "))
-		if len(unreachableNodes) == 0 || yield(warning, nil) {
-			s.Audit.Search(c.ctx, query)(yield)
-		}
-	})
-}
-
-// catchUpAudit is audit.Log.WaitUntilCaughtUp with node names.
-func (s *Server) catchUpAudit(ctx context.Context) (unreachableNodes []string, err error) {
-	ids, err := s.Audit.WaitUntilCaughtUp(ctx)
-	for _, id := range ids {
-		if node, isMember := s.Nodes.Get(id); isMember {
-			unreachableNodes = append(unreachableNodes, node.Name)
-		}
-	}
-	return unreachableNodes, err
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -13,9 +12,6 @@ import (
 )
 
 func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.ImportResult, error) {
-	if len(request.Cameras) > fleet.MaxCameraCount {
-		return client.ImportResult{}, apierror.Errorf(apierror.TooLarge, "cameras has %d entries, more than the limit of %d", len(request.Cameras), fleet.MaxCameraCount)
-	}
 	entries := make([]fleet.Entry, len(request.Cameras))
 	for index, camera := range request.Cameras {
 		entries[index] = fleet.Entry{Row: index + 1, Name: camera.Name, Group: camera.Group}
@@ -24,15 +20,16 @@ func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.I
 }
 
 func (s *Server) importCameras(c *call) (client.ImportResult, error) {
-	options := fleet.ImportOptions{Scope: c.principal, UpdateExisting: true, DryRun: c.query.readBool("dry_run")}
+	options := fleet.ImportOptions{
+		Scope:          c.principal,
+		UpdateExisting: true,
+		DryRun:         c.query.readBool("dry_run"),
+		ExpectedDigest: c.query.readString("preview_digest"),
+	}
 	if c.query.err != nil {
 		return client.ImportResult{}, c.query.err
 	}
-	data, err := io.ReadAll(c.request.Body)
-	if err != nil {
-		return client.ImportResult{}, err
-	}
-	sheet, err := fleet.ParseCSV(data)
+	sheet, err := fleet.ParseCSV(c.body)
 	if err != nil {
 		return client.ImportResult{}, err
 	}
@@ -51,16 +48,18 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		result.UnchangedCount = len(sheet.Entries) - len(changes)
 	case len(changes) > 0:
 		// The stream keys of the committed cameras exist only here, so they must be returned.
-		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v", len(changes), err)
+		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v", len(changes), classifyError(err))
 	default:
 		return result, err
 	}
 	for _, change := range changes {
 		action, detail := "camera.add", ""
 		if change.OldGroup == "" {
-			result.Added = append(result.Added, client.CameraKey{ID: change.ID, Name: change.Name, Group: change.Group, StreamKey: change.StreamKey})
+			key := client.CameraKey{ID: change.ID, Name: change.Name, Group: change.Group, StreamKey: change.StreamKey}
+			result.Added = append(result.Added, key)
 		} else {
 			result.UpdatedCount++
+			result.Moved = append(result.Moved, client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
 			action, detail = "camera.update", formatOldCamera(change.Name, change.OldGroup)
 		}
 		if cameraCounts[change.Group]++; cameraCounts[change.Group] == 1 {
@@ -68,6 +67,14 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		}
 		if !options.DryRun {
 			c.auditChange(action, &change.Camera, detail)
+		}
+	}
+	if options.DryRun {
+		result.PreviewDigest = fleet.ComputeDigest(changes)
+		for _, entry := range sheet.Entries {
+			if camera := s.Fleet.FindCamera(entry.Name); camera != nil && s.hasUnusedKey(camera.ID) {
+				result.UnusedKeyCameras = append(result.UnusedKeyCameras, camera.ID)
+			}
 		}
 	}
 	return result, nil
@@ -88,20 +95,6 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 
 func formatOldCamera(name, group string) string {
 	return fmt.Sprintf("was %q in group %q", name, group)
-}
-
-func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
-	camera, err := c.findPathCamera()
-	if err != nil {
-		return client.CameraKey{}, err
-	}
-	key := s.Fleet.NewStreamKey(camera.ID)
-	isPending, err := s.Ownership.RotateKey(c.ctx, camera.ID, key.Private.Public())
-	if err != nil {
-		return client.CameraKey{}, err
-	}
-	c.auditChange("camera.rotate", camera, "")
-	return client.CameraKey{ID: camera.ID, Name: camera.Name, Group: camera.Group, StreamKey: key.Encode(), Pending: isPending}, nil
 }
 
 func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.RevokeResult, error) {
@@ -142,6 +135,7 @@ func (s *Server) approveDevice(c *call) (noContent, error) {
 }
 
 func (s *Server) approveFootage(c *call) (noContent, error) {
+	reviewedUntil := c.query.readTime("reviewed_until")
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return noContent{}, err
@@ -152,6 +146,9 @@ func (s *Server) approveFootage(c *call) (noContent, error) {
 	}
 	if !exists || len(record.Withheld) == 0 {
 		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no withheld footage", camera.Name)
+	}
+	if reviewedUntil != 0 && slices.ContainsFunc(record.Withheld, func(period media.TimeRange) bool { return period.End > reviewedUntil }) {
+		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q now has more withheld footage; review it again", camera.Name)
 	}
 	detail := strings.Join(convertSlice(record.Withheld, formatPeriod), ", ")
 	return c.auditSuccess(s.Ownership.ApproveWithheld(c.ctx, camera.ID), "footage.approve", camera, detail)

@@ -17,8 +17,8 @@ const maxDeletedCameras = 5000
 
 // deleteCameras leaves each camera's revoked ownership record, which goes on refusing its key.
 func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (noContent, error) {
-	if len(request.Cameras) > maxDeletedCameras {
-		return noContent{}, apierror.Errorf(apierror.TooLarge, "cameras has %d entries, more than the limit of %d", len(request.Cameras), maxDeletedCameras)
+	if err := checkCameraCount(request.Cameras, maxDeletedCameras); err != nil {
+		return noContent{}, err
 	}
 	cameras, err := c.findCameras(request.Cameras)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/textmatch"
 )
 
 // cameraOrders are applied, stably, to a list that is sorted by name.
@@ -23,8 +24,7 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	candidates := s.listCandidates(c.query.readString("name"))
 	matchesFilter := s.readCameraFilter(&c.query)
 	compare := cameraOrders[readChoice(&c.query, "sort", slices.Sorted(maps.Keys(cameraOrders)))]
-	offset := int(c.query.readInteger("offset", fleet.MaxCameraCount))
-	limit := cmp.Or(int(c.query.readInteger("limit", fleet.MaxCameraCount)), fleet.MaxCameraCount)
+	offset, limit := c.query.readPage()
 	if c.query.err != nil {
 		return client.CameraList{}, c.query.err
 	}
@@ -42,8 +42,8 @@ func (s *Server) listCameras(c *call) (client.CameraList, error) {
 	if compare != nil {
 		slices.SortStableFunc(matches, compare)
 	}
-	page := matches[min(offset, len(matches)):min(offset+limit, len(matches))]
-	return client.CameraList{Cameras: convertSlice(page, func(camera *client.Camera) client.Camera { return *camera }), TotalCount: totalCount}, nil
+	page := convertSlice(selectPage(matches, offset, limit), func(camera *client.Camera) client.Camera { return *camera })
+	return client.CameraList{Cameras: page, TotalCount: totalCount}, nil
 }
 
 // listCandidates returns the camera called name, or all cameras if name is empty.
@@ -54,11 +54,18 @@ func (s *Server) listCandidates(name string) []*fleet.Camera {
 	if camera := s.Fleet.FindCamera(name); camera != nil {
 		return []*fleet.Camera{camera}
 	}
-	return nil
+	folded := textmatch.Fold(name)
+	similar := slices.DeleteFunc(slices.Clone(s.Fleet.ListCameras()), func(camera *fleet.Camera) bool {
+		return textmatch.Fold(camera.Name) != folded
+	})
+	if len(similar) > 1 {
+		return nil // A guess could select the wrong camera for a revocation.
+	}
+	return similar
 }
 
 func (s *Server) readCameraFilter(query *queryParser) func(client.Camera) bool {
-	search := strings.ToLower(query.readString("search"))
+	search := textmatch.Fold(query.readString("search"))
 	group := strings.ToLower(query.readString("group"))
 	state := readChoice(query, "state", cameraStates)
 	silentFor := query.readDuration("silent_for")
@@ -74,6 +81,11 @@ func (s *Server) readCameraFilter(query *queryParser) func(client.Camera) bool {
 			camera.BacklogBytes >= minBacklogBytes &&
 			(!spoolFull || camera.SpoolFull) &&
 			(!needsApproval || len(camera.ProvisionalDevices)+len(camera.Withheld) > 0) &&
-			(strings.Contains(camera.Group, search) || strings.Contains(strings.ToLower(camera.Name), search))
+			matchesSearch(search, camera.Name, camera.Group)
 	}
+}
+
+// matchesSearch takes a search text that is already folded.
+func matchesSearch(search, name, group string) bool {
+	return search == "" || strings.Contains(textmatch.Fold(name), search) || strings.Contains(textmatch.Fold(group), search)
 }

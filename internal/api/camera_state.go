@@ -22,7 +22,9 @@ const (
 	registrySyncTimeout = time.Second
 )
 
-var cameraStates = []client.CameraState{client.CameraLive, client.CameraNoVideo, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked}
+var cameraStates = []client.CameraState{
+	client.CameraLive, client.CameraWeakLink, client.CameraNoVideo, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
+}
 
 // findCamera returns a camera of the caller's groups.
 func (c *call) findCamera(id media.CameraID) (*fleet.Camera, error) {
@@ -117,11 +119,14 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	switch {
 	case record.Revoked:
 		description.State = client.CameraRevoked
+	case record.EnrolledSpool == 0 && record.KeyGeneration > 1 && status.LastContact != 0:
+		description.State = client.CameraOffline
+		description.AwaitingKey = true
 	case status.Connected && status.LastContact.Sub(status.LastVideo) < noVideoTimeout:
 		description.State = client.CameraLive
 	case status.Connected:
 		description.State = client.CameraNoVideo
-	case record.EnrolledSpool != 0:
+	case record.EnrolledSpool != 0 || status.LastContact != 0:
 		description.State = client.CameraOffline
 	}
 	return description
@@ -138,7 +143,7 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 	status := s.Directory.Statuses(c.ctx)[camera.ID]
 	detail := client.CameraDetail{
 		Camera:            s.describeCamera(camera, status),
-		Modems:            convertSlice(status.Agent.Modems, func(modem wire.ModemStatus) client.Modem { return client.Modem(modem) }),
+		Modems:            convertSlice(status.Agent.Modems, describeModem),
 		BitrateTargetKbps: status.Agent.BitrateTargetKbps,
 		BacklogFrames:     status.Agent.BacklogFrames,
 		LostFrames:        status.Agent.LostFrames,
@@ -147,4 +152,15 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		detail.Epoch, detail.OwnerNode, detail.ReplicaNode = record.Epoch, int(record.Owner.Node), int(record.Replica.Node)
 	}
 	return detail, nil
+}
+
+func describeModem(modem wire.ModemStatus) client.Modem {
+	return client.Modem{
+		Name:         modem.Name,
+		State:        modem.State,
+		RateKbps:     modem.RateKbps,
+		EstimateKbps: modem.EstimateKbps,
+		RTTMs:        modem.RTTMs,
+		Loss:         modem.Loss,
+	}
 }

@@ -28,6 +28,7 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/recording/export"
@@ -53,6 +54,7 @@ type Config struct {
 	Mesh      Mesh
 	Fleet     *fleet.Registry
 	Audit     *audit.Log
+	Modems    *modemhistory.History
 	Ownership Ownership
 	Recording Recording
 	Directory Directory

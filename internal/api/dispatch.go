@@ -15,10 +15,6 @@ import (
 
 const (
 	requestTimeout = 50 * time.Second
-	// Routes that anyone or a viewer may call take only small bodies.
-	maxViewerBodySize = 16 << 10
-	maxJSONBodySize   = 4 << 20
-	maxFileBodySize   = 16 << 20
 
 	// bearerProtocolPrefix carries the token of a browser's WebSocket, which cannot set headers.
 	bearerProtocolPrefix = "fieldcam.bearer."
@@ -30,6 +26,7 @@ type call struct {
 	server    *Server
 	ctx       context.Context
 	request   *http.Request
+	body      []byte
 	response  *responseWriter
 	query     queryParser
 	source    netip.Addr
@@ -63,7 +60,7 @@ func (s *Server) serveRoute(route route, w http.ResponseWriter, r *http.Request)
 	}
 	apiError := classifyError(err)
 	// The query is not logged: it may hold a ticket or an authorization code.
-	s.Logger.Debug("request failed", "route", route.pattern, "user", c.principal.Name, "source", c.source, "error", apiError.Message)
+	s.Logger.Debug("request failed", "route", route.pattern, "user", c.principal.Name, "source", c.source, "error", err)
 	c.auditFailure(apiError)
 	if c.response.status != 0 {
 		// Breaking the connection keeps a client from taking a partial download for a whole one.
@@ -98,7 +95,17 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 	}
 	defer release()
 	c.request = c.request.WithContext(c.ctx)
-	c.request.Body = http.MaxBytesReader(c.response, c.request.Body, route.getBodyLimit())
+	releaseBody, err := c.readBody(route.bodyLimit())
+	defer releaseBody()
+	if err != nil {
+		return err
+	}
+	if route.role != anonymous {
+		// Access may have been withdrawn while the body arrived.
+		if c.principal, err = s.refreshPrincipal(c.principal); err != nil {
+			return err
+		}
+	}
 	if route.contentType != "" {
 		c.response.Header().Set("Content-Type", route.contentType)
 	}
@@ -106,17 +113,6 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 		return context.Cause(c.ctx)
 	}
 	return route.handle(c)
-}
-
-func (r route) getBodyLimit() int64 {
-	switch {
-	case !r.role.Includes(supervisor):
-		return maxViewerBodySize
-	case r.requestType != nil:
-		return maxJSONBodySize
-	default:
-		return maxFileBodySize
-	}
 }
 
 func (s *Server) authenticateCall(c *call) (auth.Principal, error) {

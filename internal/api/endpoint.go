@@ -2,12 +2,8 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"reflect"
-
-	"example.com/fieldcam/client/apierror"
 )
 
 const jsonContentType = "application/json"
@@ -22,6 +18,8 @@ type endpoint struct {
 	contentType               string
 	// isStream lifts the request timeout. The handler is canceled when its credential is withdrawn.
 	isStream bool
+	// takesFile allows a body of up to maxFileBodySize.
+	takesFile bool
 	// isRedirect marks a step of single sign-on, whose query parameters the provider chooses.
 	isRedirect bool
 }
@@ -30,7 +28,7 @@ type endpoint struct {
 type noContent struct{}
 
 func serveJSON[Response any](handle func(*call) (Response, error), parameters ...string) endpoint {
-	return endpoint{parameters: parameters, responseType: reflect.TypeFor[Response](), contentType: jsonContentType, handle: func(c *call) error {
+	writeResponse := func(c *call) error {
 		response, err := handle(c)
 		if err != nil {
 			return err
@@ -41,18 +39,25 @@ func serveJSON[Response any](handle func(*call) (Response, error), parameters ..
 			return nil
 		}
 		return json.NewEncoder(c.response).Encode(response)
-	}}
+	}
+	return endpoint{handle: writeResponse, parameters: parameters, responseType: reflect.TypeFor[Response](), contentType: jsonContentType}
 }
 
 func exchangeJSON[Request, Response any](handle func(*call, Request) (Response, error)) endpoint {
 	result := serveJSON(func(c *call) (response Response, err error) {
 		var request Request
-		if err := decodeBody(c.request.Body, &request); err != nil {
+		if err := decodeBody(c.body, &request); err != nil {
 			return response, err
 		}
 		return handle(c, request)
 	})
 	result.requestType = reflect.TypeFor[Request]()
+	return result
+}
+
+func receiveFile[Response any](handle func(*call) (Response, error), parameters ...string) endpoint {
+	result := serveJSON(handle, parameters...)
+	result.takesFile = true
 	return result
 }
 
@@ -70,19 +75,6 @@ func serveRedirect(findLocation func(*call) string) endpoint {
 		c.response.WriteHeader(http.StatusSeeOther)
 		return nil
 	}}
-}
-
-func decodeBody(body io.Reader, value any) error {
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(value)
-	if err == nil && decoder.More() {
-		err = errors.New("text follows the JSON value")
-	}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); err == nil || isTooLarge {
-		return err
-	}
-	return apierror.Errorf(apierror.Invalid, "parse request body: %v", err)
 }
 
 // convertSlice never returns nil, so an empty list is [] in JSON.

@@ -69,3 +69,13 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 	}
 	return c.auditSuccess(s.Nodes.Remove(c.ctx, name), "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced))
 }
+
+// listNodeNames leaves out the nodes that were removed.
+func (s *Server) listNodeNames(ids []mesh.NodeID) (names []string) {
+	for _, id := range ids {
+		if node, isMember := s.Nodes.Get(id); isMember {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}

@@ -44,34 +44,37 @@ func (s *Server) startSingleSignOn(c *call) (location string) {
 }
 
 func (s *Server) finishSingleSignOn(c *call) (location string) {
-	code, err := s.verifyCallback(c)
+	user, err := s.verifyCallback(c)
 	c.setAttemptCookie("", -1)
 	if err != nil {
 		return formatSignInFailureURL(err)
 	}
-	return formatSignInURL(code)
+	return formatSignInURL(s.oidc.NewSignInCode(user))
 }
 
-func (s *Server) verifyCallback(c *call) (signInCode string, err error) {
+func (s *Server) verifyCallback(c *call) (user auth.User, err error) {
 	if s.oidc == nil {
-		return "", errNoSingleSignOn
+		return user, errNoSingleSignOn
 	}
 	cookie, err := c.request.Cookie(oidcCookieName)
 	if err != nil {
-		return "", apierror.Errorf(apierror.Unauthenticated, "the single sign-on attempt has expired or was started in another browser")
+		return user, apierror.Errorf(apierror.Unauthenticated, "the single sign-on attempt has expired or was started in another browser")
 	}
 	if refusal := c.query.values.Get("error"); refusal != "" {
-		return "", apierror.Errorf(apierror.Unauthenticated, "the single sign-on provider answered %q", refusal)
+		return user, apierror.Errorf(apierror.Unauthenticated, "the single sign-on provider answered %q; ask its administrator", refusal)
 	}
-	signInCode, err = s.oidc.FinishSignIn(c.ctx, cookie.Value, c.query.values.Get("state"), c.query.values.Get("code"))
+	user, err = s.oidc.VerifyCallback(c.ctx, cookie.Value, c.query.values.Get("state"), c.query.values.Get("code"))
 	if apierror.HasCode(err, apierror.Forbidden) {
+		c.principal.Name = user.Name
 		c.auditAccess("session.refuse", nil, "single sign-on: "+err.Error())
 	}
-	return signInCode, err
+	return user, err
 }
 
 // formatSignInFailureURL returns the user to the sign-in form, which shows the message.
-func formatSignInFailureURL(err error) string { return "/#error=" + url.QueryEscape(err.Error()) }
+func formatSignInFailureURL(err error) string {
+	return "/#error=" + url.QueryEscape(classifyError(err).Message)
+}
 
 func (c *call) setAttemptCookie(value string, maxAgeSeconds int) {
 	http.SetCookie(c.response, &http.Cookie{

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
@@ -113,8 +114,22 @@ func (q *queryParser) readTime(name string) media.Timestamp {
 func (q *queryParser) readPeriod() media.TimeRange {
 	q.requireParameters("start", "end")
 	period := media.TimeRange{Start: q.readTime("start"), End: q.readTime("end")}
+	q.checkPeriod(period)
+	return period
+}
+
+func (q *queryParser) checkPeriod(period media.TimeRange) {
 	if period.End <= period.Start {
 		q.reportProblem("end %s is not after start %s", period.End, period.Start)
 	}
-	return period
+}
+
+// readPage reads the parameters offset and limit. Without them, the page is the whole list.
+func (q *queryParser) readPage() (offset, limit int) {
+	const maxPosition = 1_000_000
+	return int(q.readInteger("offset", maxPosition)), cmp.Or(int(q.readInteger("limit", maxPosition)), maxPosition)
+}
+
+func selectPage[T any](list []T, offset, limit int) []T {
+	return list[min(offset, len(list)):min(offset+limit, len(list))]
 }

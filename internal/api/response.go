@@ -41,6 +41,12 @@ var codeByCause = map[error]apierror.Code{
 	recording.ErrNotFound:        apierror.NotFound,
 }
 
+var (
+	errNoQuorum = apierror.Errorf(apierror.Unavailable,
+		"the cluster has no quorum, so it cannot confirm a change; start the nodes that are down, then check whether it took effect")
+	errTimedOut = apierror.Errorf(apierror.Unavailable, "the node could not finish the request in time; a change may still take effect")
+)
+
 // classifyError treats an error that the request did not cause as a failure of this node.
 func classifyError(err error) *apierror.Error {
 	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
@@ -54,7 +60,14 @@ func classifyError(err error) *apierror.Error {
 			return apierror.Errorf(code, "%v", err)
 		}
 	}
-	return apierror.Errorf(apierror.Unavailable, "%v", err)
+	switch {
+	case errors.Is(err, control.ErrUnavailable):
+		return errNoQuorum
+	case errors.Is(err, context.DeadlineExceeded):
+		return errTimedOut
+	default:
+		return apierror.Errorf(apierror.Unavailable, "%v", err)
+	}
 }
 
 func writeError(w http.ResponseWriter, apiError *apierror.Error) {

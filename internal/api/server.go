@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/media"
@@ -24,6 +25,8 @@ const (
 	idleTimeout     = 2 * time.Minute
 	shutdownTimeout = 2 * time.Second
 	maxHeaderSize   = 32 << 10
+	// streamReceiveWindow bounds the memory of a request body that waits for a slot.
+	streamReceiveWindow = 64 << 10
 	// connectionsPerMiB limits open connections by the memory budget. Others wait in the kernel.
 	connectionsPerMiB = 8
 )
@@ -33,11 +36,12 @@ type Server struct {
 	Config
 	auth *auth.Service
 	// oidc is nil unless single sign-on is configured.
-	oidc        *auth.OIDC
-	httpServer  *http.Server
-	streams     streamSet
-	cameraLists listCache
-	metrics     requestMetrics
+	oidc           *auth.OIDC
+	httpServer     *http.Server
+	streams        streamSet
+	cameraLists    listCache
+	metrics        requestMetrics
+	largeBodySlots *semaphore.Weighted
 }
 
 // New returns a Server. Connections wait in the listener's queue until Run.
@@ -47,7 +51,13 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Config: config, metrics: newRequestMetrics(config.Registry)}
-	s.auth, err = auth.New(auth.Config{Store: config.Store, SigningKey: config.SigningKey, SessionLifetime: config.Settings.API.SessionLifetime, Logger: config.Logger})
+	s.largeBodySlots = semaphore.NewWeighted(int64(max(1, config.Settings.MemoryMiB/memoryMiBPerLargeBody)))
+	s.auth, err = auth.New(auth.Config{
+		Store:           config.Store,
+		SigningKey:      config.SigningKey,
+		SessionLifetime: config.Settings.API.SessionLifetime,
+		Logger:          config.Logger,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +76,7 @@ func New(config Config) (*Server, error) {
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: streamReceiveWindow},
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
 	return s, nil
@@ -97,6 +108,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer s.auth.Close()
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
+	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)

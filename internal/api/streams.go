@@ -91,13 +91,19 @@ func (s *streamSet) cancelUnauthorized(checkAccess func(*stream) error) {
 	}
 }
 
+// refreshPrincipal returns the current permissions of principal, or fails if it has lost any.
+func (s *Server) refreshPrincipal(principal auth.Principal) (auth.Principal, error) {
+	current, err := s.auth.Refresh(principal)
+	if err == nil && !current.Includes(principal.Grant) {
+		err = apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", current.Name)
+	}
+	return current, err
+}
+
 func (s *Server) checkStreamAccess(open *stream) error {
-	current, err := s.auth.Refresh(open.principal)
+	current, err := s.refreshPrincipal(open.principal)
 	if err != nil {
 		return err
-	}
-	if !current.Includes(open.principal.Grant) {
-		return apierror.Errorf(apierror.Forbidden, "the role or camera groups of %s were reduced", current.Name)
 	}
 	return s.checkCameraAccess(current, open.cameras...)
 }

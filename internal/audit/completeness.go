@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -29,10 +30,14 @@ func (l *Log) WaitUntilCaughtUp(ctx context.Context) (unreachable []mesh.NodeID,
 		for origin, count := range requiredCounts {
 			missingCount += count - min(count, localCounts[origin])
 		}
-		if missingCount == 0 {
+		hasMergedCopies := l.hasMergedCopies.Load()
+		if missingCount == 0 && hasMergedCopies {
 			return unreachable, nil
 		}
 		if wait.Sleep(ctx, coalescingInterval/4) != nil {
+			if !hasMergedCopies {
+				return nil, errors.New("search the audit log: this node is still moving its copy to a data directory")
+			}
 			return nil, fmt.Errorf("search the audit log: this node has yet to receive %d events from the other nodes", missingCount)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +17,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/pebblemonitor"
+	"example.com/fieldcam/internal/textmatch"
 )
 
 // The first byte of each key. Integers are big-endian. An event ID is its time, its origin and its
@@ -28,14 +30,20 @@ import (
 //	'u' length, actor, event ID      -> empty
 //	'a' length, action, event ID     -> empty
 //	'c' camera, event ID             -> empty
+//	'm' length, camera name, camera  -> empty; each folded name that a camera has had
+//	'x' process, number              -> time at which a viewing ended
+//	'h' process                      -> time of the process's last record about a viewing
 const (
-	keyVersion = 'v'
-	keyCount   = 'n'
-	keyOrigin  = 'o'
-	keyEvent   = 'e'
-	keyActor   = 'u'
-	keyAction  = 'a'
-	keyCamera  = 'c'
+	keyVersion    = 'v'
+	keyCount      = 'n'
+	keyOrigin     = 'o'
+	keyEvent      = 'e'
+	keyActor      = 'u'
+	keyAction     = 'a'
+	keyCamera     = 'c'
+	keyCameraName = 'm'
+	keyViewingEnd = 'x'
+	keyHeartbeat  = 'h'
 )
 
 var errClosed = errors.New("the audit log is closed")
@@ -89,7 +97,7 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 		defer d.insertMutex.Unlock()
 		origin := uint64(batch.Origin)
 		countKey := encodeIntegers([]byte{keyCount}, origin)
-		count, err = readInteger(db, countKey)
+		count, err = pebblemonitor.ReadInteger(db, countKey)
 		if err != nil || count < batch.FirstIndex || count-batch.FirstIndex >= uint64(len(batch.Events)) {
 			return err
 		}
@@ -107,6 +115,10 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 			for _, prefix := range listIndexPrefixes(event.Camera, event.Actor, event.Action) {
 				_ = writes.Set(slices.Concat(prefix, id), nil, nil)
 			}
+			if event.CameraName != "" {
+				_ = writes.Set(binary.BigEndian.AppendUint32(encodeNamePrefix(event.CameraName), uint32(event.Camera)), nil, nil)
+			}
+			indexViewing(writes, &event)
 			count++
 		}
 		_ = writes.Set(countKey, encodeIntegers(nil, count), nil)
@@ -160,12 +172,20 @@ func listIndexPrefixes(camera media.CameraID, actor, action string) [][]byte {
 		prefixes = append(prefixes, binary.BigEndian.AppendUint32([]byte{keyCamera}, uint32(camera)))
 	}
 	if actor != "" {
-		prefixes = append(prefixes, append(binary.AppendUvarint([]byte{keyActor}, uint64(len(actor))), actor...))
+		prefixes = append(prefixes, encodeTextPrefix(keyActor, actor))
 	}
 	if action != "" {
-		prefixes = append(prefixes, append(binary.AppendUvarint([]byte{keyAction}, uint64(len(action))), action...))
+		prefixes = append(prefixes, encodeTextPrefix(keyAction, action))
 	}
 	return prefixes
+}
+
+func encodeTextPrefix(kind byte, text string) []byte {
+	return append(binary.AppendUvarint([]byte{kind}, uint64(len(text))), text...)
+}
+
+func encodeNamePrefix(cameraName string) []byte {
+	return encodeTextPrefix(keyCameraName, strings.Join(strings.Fields(textmatch.Fold(cameraName)), " "))
 }
 
 func readEvent(db *pebble.DB, id []byte) (Event, error) {
@@ -177,19 +197,6 @@ func readEvent(db *pebble.DB, id []byte) (Event, error) {
 	defer closer.Close()
 	err = json.Unmarshal(value, &event)
 	return event, err
-}
-
-// readInteger returns 0 for an absent key.
-func readInteger(db *pebble.DB, key []byte) (uint64, error) {
-	value, closer, err := db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	}
-	if err != nil {
-		return 0, err
-	}
-	defer closer.Close()
-	return binary.BigEndian.Uint64(value), nil
 }
 
 func encodeIntegers(buffer []byte, values ...uint64) []byte {

@@ -28,6 +28,13 @@ type Event struct {
 	CameraName string         `json:"camera_name,omitempty"`
 	Group      string         `json:"group,omitempty"`
 	Detail     string         `json:"detail,omitempty"`
+
+	// Viewing is set by Log.StartViewing.
+	Viewing viewingID `json:"viewing,omitzero"`
+	// A search sets Until to the end of a viewing. If IsUnfinished, the viewing is still open or its
+	// node failed, and Until is the last time at which it is known to have been open.
+	Until        media.Timestamp `json:"-"`
+	IsUnfinished bool            `json:"-"`
 }
 
 func truncateText(text string) string {
@@ -40,18 +47,17 @@ func truncateText(text string) string {
 // WriteCSV writes events as a spreadsheet, with a byte order mark that identifies it as UTF-8.
 func WriteCSV(output io.Writer, events iter.Seq2[Event, error]) error {
 	writer := csv.NewWriter(output)
-	if err := writer.Write([]string{"\ufefftime", "actor", "action", "camera_id", "camera_name", "group", "detail", "source", "node"}); err != nil {
+	headings := []string{
+		"\ufefftime", "actor", "action", "camera_id", "camera_name", "group", "detail", "source", "node", "until", "unfinished",
+	}
+	if err := writer.Write(headings); err != nil {
 		return err
 	}
 	for event, err := range events {
 		if err != nil {
 			return err
 		}
-		cameraID := ""
-		if event.Camera != 0 {
-			cameraID = strconv.FormatUint(uint64(event.Camera), 10)
-		}
-		fields := []string{event.Time.String(), event.Actor, event.Action, cameraID, event.CameraName, event.Group, event.Detail, event.Source, event.Node}
+		fields := event.formatFields()
 		for index, field := range fields {
 			fields[index] = escapeFormula(field)
 		}
@@ -61,6 +67,17 @@ func WriteCSV(output io.Writer, events iter.Seq2[Event, error]) error {
 	}
 	writer.Flush()
 	return writer.Error()
+}
+
+func (e *Event) formatFields() []string {
+	var cameraID, until, unfinished string
+	if e.Camera != 0 {
+		cameraID = strconv.FormatUint(uint64(e.Camera), 10)
+	}
+	if e.Until != 0 {
+		until, unfinished = e.Until.String(), strconv.FormatBool(e.IsUnfinished)
+	}
+	return []string{e.Time.String(), e.Actor, e.Action, cameraID, e.CameraName, e.Group, e.Detail, e.Source, e.Node, until, unfinished}
 }
 
 // escapeFormula keeps a spreadsheet from evaluating field.

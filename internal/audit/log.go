@@ -4,11 +4,12 @@
 // under a random origin ID and pushes them to all peers; peers also relay each other's events. The
 // log therefore needs no quorum, is searched locally, and survives as long as any node does.
 //
-// It imports media, mesh and pebblemonitor. Run owns one writer goroutine, one that syncs the disk, and one per
-// peer. The other methods of a Log are safe for concurrent use.
+// It imports media, mesh, pebblemonitor and textmatch. Run owns the goroutines that write, sync, merge other
+// copies and record heartbeats, and one per peer. The other methods of a Log are safe for concurrent use.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -44,8 +47,13 @@ type Peers interface {
 
 // Config configures a Log.
 type Config struct {
-	// Directory belongs on the disk of the control state, which recordings never fill.
-	Directory string
+	// Directories has one directory on each disk of recordings. The log is in one of them, and moves
+	// to another when that one cannot be opened.
+	Directories []string
+	// FormerDirectories may hold a log, whose events are merged into this one.
+	FormerDirectories []string
+	// Now returns the cluster time.
+	Now func() media.Timestamp
 	// FS defaults to the operating system's file system.
 	FS         vfs.FS
 	Mesh       Peers
@@ -58,6 +66,9 @@ type Log struct {
 	config   Config
 	origin   originID
 	database *database
+	viewings viewingSet
+	// hasMergedCopies is set once mergeOtherCopies has run to its end.
+	hasMergedCopies atomic.Bool
 
 	recordedEvents, droppedEvents prometheus.Counter
 
@@ -71,20 +82,31 @@ type Log struct {
 
 // Open opens the log and registers its replication route. Run closes it.
 func Open(config Config) (*Log, error) {
-	database, err := openDatabase(config.Directory, config.FS, config.Logger)
-	if err != nil {
-		return nil, fmt.Errorf("open audit log %q: %w", config.Directory, err)
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	database := newDatabase(config.FS, config.Logger)
+	if err := database.openAny(config); err != nil {
+		return nil, err
 	}
 	metrics := promauto.With(config.Registerer)
 	l := &Log{
-		config:         config,
-		origin:         originID(rand.Uint64()),
-		database:       database,
-		advanced:       make(chan struct{}),
-		recordedEvents: metrics.NewCounter(prometheus.CounterOpts{Name: "fieldcam_audit_events_total", Help: "Audit events recorded by this node."}),
-		droppedEvents:  metrics.NewCounter(prometheus.CounterOpts{Name: "fieldcam_audit_dropped_events_total", Help: "Audit events that went to the process log because the audit log could not take them."}),
+		config:   config,
+		origin:   originID(rand.Uint64()),
+		database: database,
+		viewings: viewingSet{lastID: viewingID{Process: rand.Uint64()}, open: map[*Event]struct{}{}},
+		advanced: make(chan struct{}),
+		recordedEvents: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "fieldcam_audit_events_total",
+			Help: "Audit events recorded by this node.",
+		}),
+		droppedEvents: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "fieldcam_audit_dropped_events_total",
+			Help: "Audit events that went to the process log because the audit log could not take them.",
+		}),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_audit_unreplicated_events", Help: "Audit events of this process that no other node has stored."}, func() float64 {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fieldcam_audit_unreplicated_events",
+		Help: "Audit events of this process that no other node has stored.",
+	}, func() float64 {
 		current, _ := l.getProgress()
 		return float64(current.queued - current.replicated)
 	})
@@ -102,7 +124,7 @@ func (l *Log) Run(ctx context.Context) error {
 		}
 		for err != nil && ctx.Err() == nil {
 			_ = wait.Sleep(ctx, reopenInterval)
-			err = l.database.open()
+			err = l.database.openAny(l.config)
 		}
 		if err != nil {
 			l.mutex.Lock()

@@ -25,7 +25,7 @@ const (
 )
 
 func openLog(t testing.TB, peers Peers, fs vfs.FS) *Log {
-	log, err := Open(Config{Directory: testDirectory, FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
+	log, err := Open(Config{Directories: []string{testDirectory}, FS: fs, Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	return log
 }
@@ -137,10 +137,10 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	disk, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
 	database, err := openDatabase("/", disk, logger)
 	require.NoError(t, err)
-	require.NoError(t, database.pebble.Set([]byte{keyVersion}, encodeIntegers(nil, 2), pebble.Sync))
+	require.NoError(t, database.pebble.Set([]byte{keyVersion}, encodeIntegers(nil, 3), pebble.Sync))
 	require.NoError(t, database.close())
 	_, err = openDatabase("/", disk, logger)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 // BenchmarkRecord times what one of 300 concurrent callers waits for on a cluster of three nodes.
@@ -149,7 +149,7 @@ func BenchmarkRecord(b *testing.B) {
 	var log *Log
 	for _, mesh := range meshtest.New(b, 3).Meshes {
 		var err error
-		log, err = Open(Config{Directory: b.TempDir(), Mesh: mesh, Logger: slog.Default()})
+		log, err = Open(Config{Directories: []string{b.TempDir()}, Mesh: mesh, Logger: slog.Default()})
 		require.NoError(b, err)
 		runLog(b, log)
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"syscall"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion 2 adds viewings and camera names. A log of version 1 is only ever merged into another.
+	formatVersion = 2
 	memTableSize  = 1 << 20
 	cacheSize     = 4 << 20
 	// maxMemTables exceeds the largest batch. A write that waited for a failing flush would never return.
@@ -25,41 +26,66 @@ const (
 
 var errUnsupportedVersion = errors.New("unsupported format version")
 
-func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*database, error) {
-	d := &database{fs: cmp.Or(fileSystem, vfs.Default), directory: directory, logger: logger.With("database", "audit log")}
-	err := d.open()
-	if isCorruption(err) {
-		err = d.open()
-	}
-	return d, err
+func newDatabase(fileSystem vfs.FS, logger *slog.Logger) *database {
+	return &database{fs: fileSystem, logger: logger.With("database", "audit log")}
 }
 
-// isCorruption reports whether err is about the content of the files, so that opening them again cannot
-// help. Pebble does not mark all such errors, but the others come from a system call.
+func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*database, error) {
+	d := newDatabase(fileSystem, logger)
+	return d, d.openOrReplace(directory)
+}
+
+// listExisting returns those of directories that exist.
+func (c Config) listExisting(directories []string) []string {
+	return slices.DeleteFunc(slices.Clone(directories), func(directory string) bool {
+		_, err := c.FS.Stat(directory)
+		return err != nil
+	})
+}
+
+// openAny opens the closed database in the first usable directory, and prefers one that has a log.
+func (d *database) openAny(config Config) error {
+	failure := errors.New("open audit log: there is no data directory")
+	for _, directory := range append(config.listExisting(config.Directories), config.Directories...) {
+		err := d.openOrReplace(directory)
+		if err == nil {
+			return nil
+		}
+		if failure = fmt.Errorf("open audit log %q: %w", directory, err); errors.Is(err, errUnsupportedVersion) {
+			break
+		}
+	}
+	return failure
+}
+
+func (d *database) openOrReplace(directory string) error {
+	err := d.open(directory)
+	if isCorruption(err) {
+		err = d.open(directory)
+	}
+	return err
+}
+
 func isCorruption(err error) bool {
-	if pathError, ok := errors.AsType[*fs.PathError](err); ok && pathError.Op == "read" {
-		return errors.Is(err, syscall.EIO)
-	}
-	if errno, ok := errors.AsType[syscall.Errno](err); ok {
-		return errno == syscall.ENOENT
-	}
-	return err != nil && !errors.Is(err, errUnsupportedVersion)
+	return pebblemonitor.IsCorruption(err) && !errors.Is(err, errUnsupportedVersion)
 }
 
 // open opens the closed database. If it failed through corruption, open renames its directory and
 // starts an empty one, which the peers fill.
-func (d *database) open() error {
+func (d *database) open(directory string) error {
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
-	if d.monitor != nil && isCorruption(d.monitor.Err()) {
+	if d.directory == directory && isCorruption(d.monitor.Err()) {
 		keptDirectory := fmt.Sprintf("%s.corrupt-%d", d.directory, time.Now().UnixMilli())
 		if err := d.fs.Rename(d.directory, keptDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		d.logger.Error("replacing the corrupt audit log with the other nodes' copies", "kept_directory", keptDirectory)
 	}
+	d.directory = directory
 	d.monitor = pebblemonitor.New(d.logger)
-	db, err := d.monitor.OpenDatabase(d.fs, d.directory, &pebble.Options{MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTables, CacheSize: cacheSize})
+	options := &pebble.Options{MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTables, CacheSize: cacheSize}
+	db, err := d.monitor.OpenDatabase(d.fs, directory, options)
 	if err != nil {
 		return err
 	}
@@ -75,8 +101,8 @@ func (d *database) open() error {
 
 // checkVersion also stores the version in a new database.
 func checkVersion(db *pebble.DB) error {
-	switch version, err := readInteger(db, []byte{keyVersion}); {
-	case err != nil || version == formatVersion:
+	switch version, err := pebblemonitor.ReadInteger(db, []byte{keyVersion}); {
+	case err != nil || version == formatVersion || version == 1:
 		return err
 	case version == 0:
 		return db.Set([]byte{keyVersion}, encodeIntegers(nil, formatVersion), pebble.Sync)

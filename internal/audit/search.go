@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -16,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/textmatch"
 )
 
 // keysPerScan bounds the time for which a search holds the database open.
@@ -25,12 +28,13 @@ var errReopened = errors.New("the audit log was reopened after a disk fault duri
 
 // Query selects events. Zero fields match every event.
 type Query struct {
-	// A zero Period.End means no upper bound.
+	// Period selects the events in it and the viewings that overlap it. A zero End means no upper bound.
 	Period        media.TimeRange
 	Actor, Action string
-	Camera        media.CameraID
-	// Text matches any part of any text field, in any letter case.
-	Text string
+	Cameras       []media.CameraID
+	// Text matches any part of any text field, or of the action's entry in ActionLabels, under textmatch.Fold.
+	Text         string
+	ActionLabels map[string]string
 	// Before is the Page.Next of an earlier search.
 	Before []byte
 	// CoversGroup, if set, limits the events by Event.Group.
@@ -84,18 +88,35 @@ func (l *Log) Search(ctx context.Context, query Query) iter.Seq2[Event, error] {
 	}
 }
 
+// FindCameras returns every camera that has had name in an event, including renamed and deleted ones.
+func (l *Log) FindCameras(name string) (cameras []media.CameraID, err error) {
+	prefix := encodeNamePrefix(name)
+	upper := encodeIntegers(slices.Clone(prefix), math.MaxUint64)
+	err = l.database.scanRange(prefix, upper, func(_ *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			cameras = append(cameras, media.CameraID(binary.BigEndian.Uint32(iterator.Key()[len(prefix):])))
+		}
+		return nil
+	})
+	return cameras, err
+}
+
 // searchCursor walks the keys in [lower, upper) of one index backward.
 type searchCursor struct {
 	Query
 	prefix, lower, upper []byte
-	// encodedText is Text as it appears inside a JSON string.
+	// encodedText is Text as it appears inside a JSON string. It is nil if Text also matches a label.
 	encodedText []byte
 	matches     []Event
 }
 
 func newSearchCursor(query Query) *searchCursor {
-	query.Text = strings.ToLower(query.Text)
-	prefix := append(listIndexPrefixes(query.Camera, query.Actor, query.Action), []byte{keyEvent})[0]
+	query.Text = textmatch.Fold(query.Text)
+	var indexedCamera media.CameraID
+	if len(query.Cameras) == 1 {
+		indexedCamera = query.Cameras[0]
+	}
+	prefix := append(listIndexPrefixes(indexedCamera, query.Actor, query.Action), []byte{keyEvent})[0]
 	if query.Period.End == 0 {
 		query.Period.End = math.MaxInt64
 	}
@@ -104,12 +125,16 @@ func newSearchCursor(query Query) *searchCursor {
 		end = query.Before
 	}
 	quotedText, _ := json.Marshal(query.Text) // A string always encodes.
+	encodedText := quotedText[1 : len(quotedText)-1]
+	if slices.ContainsFunc(slices.Collect(maps.Values(query.ActionLabels)), query.matchesText) {
+		encodedText = nil
+	}
 	return &searchCursor{
 		Query:       query,
 		prefix:      prefix,
-		lower:       encodeIntegers(slices.Clone(prefix), uint64(max(query.Period.Start, 0))),
+		lower:       encodeIntegers(slices.Clone(prefix), uint64(max(query.Period.Start.Add(-maxViewingLength), 0))),
 		upper:       slices.Concat(prefix, end),
-		encodedText: quotedText[1 : len(quotedText)-1],
+		encodedText: encodedText,
 	}
 }
 
@@ -143,18 +168,30 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	switch {
 	case len(value) == 0:
 		event, err = readEvent(db, id)
-	case c.Text != "" && !bytes.Contains(bytes.ToLower(value), c.encodedText):
+	case c.encodedText != nil && textmatch.IsASCII(value) && !bytes.Contains(bytes.ToLower(value), c.encodedText):
 		return Event{}, false, nil // Most of the cost of a scan is the decoding that this avoids.
 	default:
 		err = json.Unmarshal(value, &event)
 	}
-	return event, c.matchesEvent(event), err
+	if err != nil || !c.matchesEvent(&event) {
+		return Event{}, false, err
+	}
+	err = readViewingEnd(db, &event)
+	return event, event.latestEnd() >= c.Period.Start, err
 }
 
-func (q Query) matchesEvent(event Event) bool {
-	containsText := func(field string) bool { return strings.Contains(strings.ToLower(field), q.Text) }
-	return (q.Actor == "" || q.Actor == event.Actor) &&
+func (q *Query) matchesEvent(event *Event) bool {
+	texts := []string{
+		event.Actor, event.Action, q.ActionLabels[event.Action], event.CameraName, event.Group, event.Detail, event.Source, event.Node,
+	}
+	return !event.isViewingRecord() &&
+		(q.Actor == "" || q.Actor == event.Actor) &&
 		(q.Action == "" || q.Action == event.Action) &&
+		(len(q.Cameras) == 0 || slices.Contains(q.Cameras, event.Camera)) &&
 		(q.CoversGroup == nil || q.CoversGroup(event.Group)) &&
-		slices.ContainsFunc([]string{event.Actor, event.Action, event.CameraName, event.Group, event.Detail, event.Source, event.Node}, containsText)
+		slices.ContainsFunc(texts, q.matchesText)
+}
+
+func (q *Query) matchesText(field string) bool {
+	return strings.Contains(textmatch.Fold(field), q.Text)
 }

@@ -37,11 +37,14 @@ func TestSearchAppliesEveryFilter(t *testing.T) {
 		"none":             {Query{}, []string{quoted, "b", "a"}},
 		"actor":            {Query{Actor: "desk1"}, []string{"b", "a"}},
 		"action":           {Query{Action: "footage.export"}, []string{quoted, "b"}},
-		"camera and actor": {Query{Camera: 1, Actor: "desk1"}, []string{"a"}},
+		"camera and actor": {Query{Cameras: []media.CameraID{1}, Actor: "desk1"}, []string{"a"}},
 		"actor and action": {Query{Actor: "desk1", Action: "footage.export"}, []string{"b"}},
 		"period":           {Query{Period: media.TimeRange{Start: 20, End: 30}}, []string{"b"}},
 		"reversed period":  {Query{Period: media.TimeRange{Start: 30, End: 20}}, nil},
 		"escaped text":     {Query{Text: `case "é<7`}, []string{quoted}},
+		"two cameras":      {Query{Cameras: []media.CameraID{2, 3}}, []string{"b"}},
+		"folded text":      {Query{Text: "“e<7"}, []string{quoted}},
+		"action label":     {Query{Text: "Viewed", ActionLabels: map[string]string{"footage.view": "Viewed live"}}, []string{"a"}},
 		"JSON field name":  {Query{Text: "detail"}, nil},
 		"group":            {Query{CoversGroup: func(group string) bool { return group == "fire" }}, []string{"b"}},
 	} {
@@ -72,14 +75,14 @@ func TestCSVKeepsFormulasAsText(t *testing.T) {
 	log := newFilledLog(t, Event{Time: 1e6, Node: "n1", Actor: "desk1", Action: "hold.add", Camera: 7, CameraName: `A, "B"`, Detail: " =1+1"})
 	var output strings.Builder
 	require.NoError(t, WriteCSV(&output, log.Search(t.Context(), Query{})))
-	require.Equal(t, "\ufefftime,actor,action,camera_id,camera_name,group,detail,source,node\n"+
-		`1970-01-01T00:00:01Z,desk1,hold.add,7,"A, ""B""",,' =1+1,,n1`+"\n", output.String())
+	require.Equal(t, "\ufefftime,actor,action,camera_id,camera_name,group,detail,source,node,until,unfinished\n"+
+		`1970-01-01T00:00:01Z,desk1,hold.add,7,"A, ""B""",,' =1+1,,n1,,`+"\n", output.String())
 }
 
 // BenchmarkSearch reads the first 100 matches among a million events on disk.
 func BenchmarkSearch(b *testing.B) {
 	const eventCount = 1_000_000
-	log, err := Open(Config{Directory: b.TempDir(), Mesh: meshtest.New(b, 1).Meshes[0], Logger: slog.Default()})
+	log, err := Open(Config{Directories: []string{b.TempDir()}, Mesh: meshtest.New(b, 1).Meshes[0], Logger: slog.Default()})
 	require.NoError(b, err)
 	runLog(b, log)
 	for index := range eventCount {
@@ -92,7 +95,9 @@ func BenchmarkSearch(b *testing.B) {
 	requireProgress(b, log, func(p progress) bool { return p.synced == eventCount })
 	b.Logf("%d bytes per event on disk", log.database.pebble.Metrics().Total().TablesSize/eventCount)
 
-	for name, query := range map[string]Query{"newest": {}, "actor": {Actor: "desk7"}, "camera": {Camera: 214}, "absent text": {Text: "27-00431"}} {
+	for name, query := range map[string]Query{
+		"newest": {}, "actor": {Actor: "desk7"}, "camera": {Cameras: []media.CameraID{214}}, "absent text": {Text: "27-00431"},
+	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				matchCount := 0

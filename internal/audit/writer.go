@@ -21,6 +21,8 @@ func (l *Log) writeEvents(ctx context.Context) error {
 	defer stopWriting()
 	workers.Go(func() { l.syncEvents(workerContext) })
 	workers.Go(func() { l.replicateEvents(workerContext) })
+	workers.Go(func() { l.mergeOtherCopies(workerContext) })
+	workers.Go(func() { l.sendHeartbeats(workerContext) })
 	workers.Go(func() {
 		select {
 		case <-l.database.monitor.Failed():

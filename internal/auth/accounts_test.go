@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client/apierror"
@@ -123,8 +124,72 @@ func TestClaimMapsToHighestRoleWithOnlyThatRolesGroups(t *testing.T) {
 		{"dispatch", Grant{RoleViewer, []string{AllGroups}}},
 		{"air-command", Grant{RoleSupervisor, []string{"drone", "fire"}}},
 	}}}
-	require.Equal(t, Grant{RoleViewer, []string{AllGroups}}, provider.mapGrant("dispatch"))
-	require.Equal(t, Grant{RoleSupervisor, []string{"drone", "fire"}}, provider.mapGrant([]any{"dispatch", "fire-command", "air-command"}))
-	require.Zero(t, provider.mapGrant(nil))
-	require.Zero(t, provider.mapGrant([]any{map[string]any{}, 1.0, "payroll"}))
+	mapClaim := func(claim any) Grant { return mapGrant(provider.config.Roles, provider.matchGroups(claim)) }
+	require.Equal(t, Grant{RoleViewer, []string{AllGroups}}, mapClaim("dispatch"))
+	require.Equal(t, Grant{RoleSupervisor, []string{"drone", "fire"}}, mapClaim([]any{"dispatch", "fire-command", "air-command"}))
+	require.Zero(t, mapClaim(nil))
+	require.Zero(t, mapClaim([]any{map[string]any{}, 1.0, "payroll"}))
+}
+
+func TestGroupsEditedFromAStaleListAreRefused(t *testing.T) {
+	f := newFixture(t)
+	f.addAndSignIn(t, "desk1", patrolViewer)
+	update := UserUpdate{Grant: Grant{Groups: []string{"patrol", "fire", "air"}}, ExpectedGroups: []string{"patrol", "fire"}}
+	_, err := f.UpdateUser(t.Context(), f.admin, "desk1", update)
+	requireCode(t, apierror.Conflict, err)
+	update.ExpectedGroups = patrolViewer.Groups
+	_, err = f.UpdateUser(t.Context(), f.admin, "desk1", update)
+	require.NoError(t, err)
+}
+
+func TestOpenSingleSignOnSessionFollowsTheConfiguredRoles(t *testing.T) {
+	f := newFixture(t)
+	roles := []RoleMapping{{"dispatch", patrolViewer}, {"command", Grant{RoleSupervisor, []string{AllGroups}}}}
+	provider, err := NewOIDC(f.Service, OIDCConfig{Roles: roles})
+	require.NoError(t, err)
+	user, err := provider.provisionUser(t.Context(), &oidc.IDToken{Subject: "1"}, map[string]any{"groups": []any{"dispatch", "command"}})
+	require.NoError(t, err)
+	session, err := f.SignInWithCode(t.Context(), provider.NewSignInCode(user))
+	require.NoError(t, err)
+
+	restarted := f.newNode(t, "k")
+	_, err = restarted.Authenticate(t.Context(), session.Token)
+	requireCode(t, apierror.Unauthenticated, err)
+	_, err = NewOIDC(restarted, OIDCConfig{Roles: roles[:1]})
+	require.NoError(t, err)
+	principal, err := restarted.Authenticate(t.Context(), session.Token)
+	require.NoError(t, err)
+	require.Equal(t, patrolViewer, principal.Grant)
+}
+
+func TestSignOutWithoutQuorumAppliesAtOnceAndSpreadsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		session := f.addAndSignIn(t, "desk1", patrolViewer)
+		go f.RetrySignOuts(t.Context())
+		f.store.SetQuorum(false)
+		require.Error(t, f.SignOut(t.Context(), session.Principal))
+		_, err := f.Authenticate(t.Context(), session.Token)
+		requireCode(t, apierror.Unauthenticated, err)
+
+		f.store.SetQuorum(true)
+		time.Sleep(2 * signOutRetryInterval)
+		_, err = f.newNode(t, "k").Authenticate(t.Context(), session.Token)
+		requireCode(t, apierror.Unauthenticated, err)
+	})
+}
+
+func TestEntraUserKeepsTheAccountAfterANewAppRegistration(t *testing.T) {
+	provider, err := NewOIDC(newFixture(t).Service, OIDCConfig{Roles: []RoleMapping{{"dispatch", patrolViewer}}})
+	require.NoError(t, err)
+	signIn := func(issuer, subject, objectID string) error {
+		claims := map[string]any{"groups": "dispatch", "email": "desk1@example.org", "tid": "tenant", "oid": objectID}
+		_, err := provider.provisionUser(t.Context(), &oidc.IDToken{Issuer: issuer, Subject: subject}, claims)
+		return err
+	}
+	const issuer = "https://login.example/tenant/v2.0"
+	require.NoError(t, signIn(issuer, "first registration", "1"))
+	require.NoError(t, signIn(issuer, "second registration", "1"))
+	require.ErrorContains(t, signIn(issuer, "another user", "2"), "delete that account")
+	require.ErrorContains(t, signIn("https://other.example", "another provider", "1"), "delete that account")
 }

@@ -56,7 +56,7 @@ type oidcAttempt struct {
 	RedirectURL string `json:"redirect_url"`
 }
 
-// NewOIDC validates config. It does not contact the provider.
+// NewOIDC validates config. It must precede any use of service, and does not contact the provider.
 func NewOIDC(service *Service, config OIDCConfig) (*OIDC, error) {
 	for _, mapping := range config.Roles {
 		if err := mapping.validate(); err != nil {
@@ -64,6 +64,7 @@ func NewOIDC(service *Service, config OIDCConfig) (*OIDC, error) {
 		}
 	}
 	config.GroupsClaim = cmp.Or(config.GroupsClaim, "groups")
+	service.roleMappings = config.Roles
 	return &OIDC{service: service, config: config, httpClient: &http.Client{Timeout: oidcRequestTimeout}}, nil
 }
 
@@ -78,45 +79,46 @@ func (o *OIDC) StartSignIn(ctx context.Context, redirectURL string) (providerURL
 	return providerURL, signClaim(o.service, purposeOIDCState, attempt, OIDCAttemptLifetime), nil
 }
 
-// FinishSignIn verifies the provider's callback and returns a code for Service.SignInWithCode.
-func (o *OIDC) FinishSignIn(ctx context.Context, signedAttempt, state, authorizationCode string) (string, error) {
+// NewSignInCode returns a code for Service.SignInWithCode, for a user that VerifyCallback accepted.
+func (o *OIDC) NewSignInCode(user User) string {
+	return signClaim(o.service, purposeSignInCode, credential{Account: user.Name, Generation: user.Generation}, oidcCodeLifetime)
+}
+
+// VerifyCallback returns the user of the provider's callback. It also returns a known user who is refused.
+func (o *OIDC) VerifyCallback(ctx context.Context, signedAttempt, state, authorizationCode string) (User, error) {
 	attempt, err := verifyClaim[oidcAttempt](o.service, purposeOIDCState, signedAttempt)
 	if err != nil {
-		return "", err
+		return User{}, err
 	}
 	if state != attempt.State {
-		return "", apierror.Errorf(apierror.Unauthenticated, "parameter state belongs to another single sign-on attempt")
+		return User{}, apierror.Errorf(apierror.Unauthenticated, "parameter state belongs to another single sign-on attempt")
 	}
 	ctx = oidc.ClientContext(ctx, o.httpClient)
 	provider, err := o.discoverProvider(ctx)
 	if err != nil {
-		return "", err
+		return User{}, err
 	}
 	tokens, err := o.newOAuthConfig(provider, attempt.RedirectURL).Exchange(ctx, authorizationCode, oauth2.VerifierOption(attempt.Verifier))
 	if err != nil {
-		return "", apierror.Errorf(apierror.Unauthenticated, "exchange the authorization code: %v", err)
+		return User{}, apierror.Errorf(apierror.Unauthenticated, "exchange the authorization code: %v", err)
 	}
 	rawIDToken, _ := tokens.Extra("id_token").(string)
 	idToken, err := provider.Verifier(&oidc.Config{ClientID: o.config.ClientID}).Verify(ctx, rawIDToken)
 	if err != nil {
-		return "", apierror.Errorf(apierror.Unauthenticated, "verify the ID token: %v", err)
+		return User{}, apierror.Errorf(apierror.Unauthenticated, "verify the ID token: %v", err)
 	}
 	if idToken.Nonce != attempt.Nonce {
-		return "", apierror.Errorf(apierror.Unauthenticated, "the ID token's nonce belongs to another single sign-on attempt")
+		return User{}, apierror.Errorf(apierror.Unauthenticated, "the ID token's nonce belongs to another single sign-on attempt")
 	}
 	// go-oidc accepts a token without a subject, and all such users would share one account.
 	if idToken.Subject == "" {
-		return "", apierror.Errorf(apierror.Unauthenticated, `the ID token has no claim "sub"`)
+		return User{}, apierror.Errorf(apierror.Unauthenticated, `the ID token has no claim "sub"`)
 	}
 	claims, err := o.readClaims(ctx, provider, tokens, idToken)
 	if err != nil {
-		return "", err
+		return User{}, err
 	}
-	user, err := o.provisionUser(ctx, idToken, claims)
-	if err != nil {
-		return "", err
-	}
-	return signClaim(o.service, purposeSignInCode, credential{Account: user.Name, Generation: user.Generation}, oidcCodeLifetime), nil
+	return o.provisionUser(ctx, idToken, claims)
 }
 
 func (o *OIDC) discoverProvider(ctx context.Context) (*oidc.Provider, error) {

@@ -29,7 +29,7 @@ func (o *OIDC) readClaims(ctx context.Context, provider *oidc.Provider, tokens *
 	case err == nil:
 		maps.Copy(merged, claims)
 		return merged, nil
-	case hasGroups:
+	case hasGroups || o.hasGroupOverage(claims):
 		return claims, nil
 	default:
 		return nil, apierror.Errorf(apierror.Unauthenticated, "the ID token has no claim %q, and the UserInfo request failed: %v", o.config.GroupsClaim, err)
@@ -66,4 +66,38 @@ func findAccountName(claims map[string]any, claimNames ...string) string {
 func chooseAccountName(claims map[string]any, subject string) string {
 	const digestLength = 12
 	return cmp.Or(findAccountName(claims, nameClaims...), findAccountName(claims, "sub"), "sso-"+strings.ToLower(computeDigest(subject)[:digestLength]))
+}
+
+// findObjectID returns the tenant and object ID of a token of Microsoft Entra ID, or "". Another
+// provider may use the claim "oid" for something that many users share.
+func findObjectID(issuer string, claims map[string]any) string {
+	tenant, _ := claims["tid"].(string)
+	object, _ := claims["oid"].(string)
+	if object == "" || !strings.HasSuffix(issuer, "/"+tenant+"/v2.0") && issuer != "https://sts.windows.net/"+tenant+"/" {
+		return ""
+	}
+	return tenant + " " + object
+}
+
+// hasGroupOverage reports whether the provider has replaced the groups claim by a reference to its own API.
+func (o *OIDC) hasGroupOverage(claims map[string]any) bool {
+	distributedClaims, _ := claims["_claim_names"].(map[string]any)
+	return distributedClaims[o.config.GroupsClaim] != nil || claims["hasgroups"] != nil
+}
+
+// explainMissingRole returns the cause and the remedy for claims that match no role.
+func (o *OIDC) explainMissingRole(claims map[string]any) error {
+	name := o.config.GroupsClaim
+	switch {
+	case claims[name] != nil:
+		return apierror.Errorf(apierror.Forbidden,
+			"claim %q of your account matches no role in oidc.roles; ask your administrator to add you to a group that has one", name)
+	case o.hasGroupOverage(claims):
+		return apierror.Errorf(apierror.Forbidden, "the provider left out claim %q because your account is in too many groups "+
+			`(group overage); have your administrator send only the groups assigned to the application, or use app roles `+
+			`and set oidc.groups_claim to "roles"`, name)
+	default:
+		return apierror.Errorf(apierror.Forbidden, "the provider sent no claim %q, so your account matches no role; have your "+
+			"administrator add you to a group, and check that the app registration sends the claim named in oidc.groups_claim", name)
+	}
 }

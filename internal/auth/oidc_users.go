@@ -1,8 +1,11 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"reflect"
 	"slices"
 	"time"
 
@@ -12,46 +15,103 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// provisionUser creates or updates the account of a verified ID token. Accounts are matched by
-// subject, never by name, so a rename at the provider neither takes over another account nor
-// escapes a disabled one. An unchanged account needs no quorum.
+// provisionUser creates or updates the account of a verified ID token. Accounts are matched by the
+// provider's identifiers, never by name, so a rename at the provider neither takes over another
+// account nor escapes a disabled one. An unchanged account needs no quorum. If a known user is
+// refused, the result holds the account, for the audit log.
 func (o *OIDC) provisionUser(ctx context.Context, idToken *oidc.IDToken, claims map[string]any) (User, error) {
-	subject := idToken.Issuer + " " + idToken.Subject
-	grant := o.mapGrant(claims[o.config.GroupsClaim])
-	if grant.Role == "" {
-		return User{}, apierror.Errorf(apierror.Forbidden, "claim %q of your account matches no role in oidc.roles", o.config.GroupsClaim)
-	}
-
+	subject, object := idToken.Issuer+" "+idToken.Subject, findObjectID(idToken.Issuer, claims)
 	o.service.syncAccounts(ctx)
-	rows := o.service.users.Rows()
-	index := slices.IndexFunc(rows, func(row control.Row[User]) bool { return row.Value.OIDCSubject == subject })
-	if index < 0 {
-		user := User{Account: Account{Name: chooseAccountName(claims, subject), Grant: grant, CreatedBy: "single sign-on", CreatedAt: time.Now()}, OIDCSubject: subject, Generation: rand.Text()}
-		return user, insertAccount(ctx, o.service.store, userSchema, user)
-	}
-
-	user := rows[index].Value
-	if user.Disabled {
-		return User{}, apierror.Errorf(apierror.Forbidden, "account %q is disabled", user.Name)
-	}
-	if user.Role == grant.Role && slices.Equal(user.Groups, grant.Groups) {
+	row := o.findUser(subject, object)
+	user := row.Value
+	user.OIDCSubject, user.OIDCObject = subject, cmp.Or(object, user.OIDCObject)
+	user.OIDCGroups = o.matchGroups(claims[o.config.GroupsClaim])
+	user.Grant = mapGrant(o.config.Roles, user.OIDCGroups)
+	switch {
+	case user.Disabled:
+		return user, apierror.Errorf(apierror.Forbidden, "account %q is disabled; a fieldcam administrator can enable it", user.Name)
+	case user.Role == "":
+		return user, errors.Join(o.explainMissingRole(claims), o.withdrawAccess(ctx, row))
+	case !row.Exists():
+		user.Name = chooseAccountName(claims, subject)
+		return o.createUser(ctx, user)
+	case reflect.DeepEqual(user, row.Value):
 		return user, nil
 	}
-	user.Grant = grant
-	_, err := o.service.store.Commit(ctx, userSchema.PutOp(user.Name, user).IfRevision(rows[index].Revision))
+	_, err := o.service.store.Commit(ctx, userSchema.PutOp(user.Name, user).IfRevision(row.Revision))
+	if reflect.DeepEqual(user.Grant, o.service.computeGrant(row.Value)) {
+		return user, nil // The stored account gives the right permissions, so a failed update need not keep the user out.
+	}
 	return user, err
 }
 
-// mapGrant returns the highest role that claim, a string or a list, matches. Only mappings of that
-// role contribute groups: merging the others would raise the role on their groups.
-func (o *OIDC) mapGrant(claim any) Grant {
+// findUser returns the row with either identifier. It does not exist at a first sign-in.
+func (o *OIDC) findUser(subject, object string) control.Row[User] {
+	for _, row := range o.service.users.Rows() {
+		if row.Value.OIDCSubject == subject || object != "" && row.Value.OIDCObject == object {
+			return row
+		}
+	}
+	return control.Row[User]{}
+}
+
+func (o *OIDC) createUser(ctx context.Context, user User) (User, error) {
+	user.CreatedBy, user.CreatedAt = "single sign-on", time.Now()
+	user.Generation = rand.Text()
+	err := insertAccount(ctx, o.service.store, userSchema, user)
+	if apierror.HasCode(err, apierror.Conflict) {
+		return User{}, apierror.Errorf(apierror.Forbidden, "name %q is already in use, by a local account or by another identity of the "+
+			"provider, as after a new app registration; have a fieldcam administrator delete that account, then sign in again", user.Name)
+	}
+	return user, err
+}
+
+// withdrawAccess ends the sessions of a user to whom the provider no longer gives a role.
+func (o *OIDC) withdrawAccess(ctx context.Context, row control.Row[User]) error {
+	if !row.Exists() {
+		return nil
+	}
+	// The user must not be able to keep the sessions by abandoning the request.
+	_, err := userSchema.Modify(context.WithoutCancel(ctx), o.service.store, row.Name, func(user *User, exists bool) error {
+		if !exists {
+			return newNotFoundError(row.Name)
+		}
+		user.Groups, user.OIDCGroups = []string{}, nil
+		user.Generation = rand.Text()
+		return nil
+	})
+	return err
+}
+
+// computeGrant applies the present oidc.roles, so that a removed entry also ends in open sessions.
+func (s *Service) computeGrant(user User) Grant {
+	// An account from an earlier release has no OIDCGroups until its next sign-in.
+	if user.OIDCSubject == "" || user.OIDCGroups == nil && s.roleMappings != nil {
+		return user.Grant
+	}
+	return mapGrant(s.roleMappings, user.OIDCGroups)
+}
+
+// matchGroups returns the values of claim, a string or a list, that have a role.
+func (o *OIDC) matchGroups(claim any) (matches []string) {
 	values, isList := claim.([]any)
 	if !isList {
 		values = []any{claim}
 	}
-	var grant Grant
 	for _, mapping := range o.config.Roles {
-		if !slices.Contains(values, any(mapping.ClaimValue)) || !mapping.Role.Includes(grant.Role) {
+		if slices.Contains(values, any(mapping.ClaimValue)) {
+			matches = append(matches, mapping.ClaimValue)
+		}
+	}
+	return matches
+}
+
+// mapGrant returns the highest role that claimValues match. Only mappings of that role contribute
+// groups: merging the others would raise the role on their groups.
+func mapGrant(mappings []RoleMapping, claimValues []string) Grant {
+	var grant Grant
+	for _, mapping := range mappings {
+		if !slices.Contains(claimValues, mapping.ClaimValue) || !mapping.Role.Includes(grant.Role) {
 			continue
 		}
 		if mapping.Role != grant.Role {

@@ -96,9 +96,14 @@ func (p Principal) checkDelegation(grant Grant) error {
 	return nil
 }
 
-// parseAccountName returns the canonical, lower-case form of a user or token name.
+// NormalizeName returns the canonical form of a typed account name. Phones type a curly apostrophe.
+func NormalizeName(name string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimSpace(name)), "’", "'")
+}
+
+// parseAccountName normalizes and validates a user or token name.
 func parseAccountName(name string) (string, error) {
-	name = strings.ToLower(strings.TrimSpace(name))
+	name = NormalizeName(name)
 	if length := utf8.RuneCountInString(name); length == 0 || length > maxNameLength {
 		return "", apierror.Errorf(apierror.Invalid, "name has %d characters, expected 1 to %d", length, maxNameLength)
 	}

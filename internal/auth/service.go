@@ -2,7 +2,7 @@
 //
 // Accounts live in the control state, which every node caches, and a session is a claim signed
 // with the cluster's key. Any node therefore authenticates a request, and signs a local user in,
-// without a quorum. The package imports control and apierror, and starts no goroutine; a Service is
+// without a quorum. The package imports control, wait and apierror, and starts no goroutine; a Service is
 // safe for concurrent use.
 package auth
 
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -49,6 +50,10 @@ type Service struct {
 	users    *control.Table[User]
 	tokens   *control.Table[Token]
 	signOuts *control.Table[signOut]
+	// pendingSignOuts maps a session ID to its signOut until that is committed.
+	pendingSignOuts sync.Map
+	// roleMappings is set by NewOIDC.
+	roleMappings []RoleMapping
 
 	syncGroup singleflight.Group
 	failures  *failureLimiter
@@ -113,9 +118,8 @@ func (s *Service) resolveLatest(ctx context.Context, subject credential) (Princi
 }
 
 func (s *Service) resolveCredential(subject credential) (Principal, error) {
-	now := time.Now()
 	if subject.SessionID != "" {
-		if _, signedOut := s.signOuts.Get(subject.SessionID); signedOut || now.After(subject.ExpiresAt) {
+		if s.isSignedOut(subject.SessionID) || time.Now().After(subject.ExpiresAt) {
 			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the session has ended; sign in again")
 		}
 	}
@@ -124,16 +128,21 @@ func (s *Service) resolveCredential(subject credential) (Principal, error) {
 		if !exists || !row.Value.matchesDigest(subject.Generation) {
 			return Principal{}, errUnknownToken
 		}
-		if expiry := row.Value.ExpiresAt; !expiry.IsZero() && now.After(expiry) {
-			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "API token %q expired at %s", row.Name, expiry.Format(time.RFC3339))
+		if row.Value.IsExpired() {
+			expiry := row.Value.ExpiresAt.UTC().Format(time.RFC3339)
+			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "API token %q expired at %s", row.Name, expiry)
 		}
 		return Principal{Name: "token:" + row.Name, Grant: row.Value.Grant, credential: subject}, nil
 	}
 	row, exists := s.users.Get(subject.Account)
 	if !exists || row.Value.Disabled || row.Value.Generation != subject.Generation {
-		return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the account was disabled or its password was changed; sign in again")
+		return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the account was disabled, lost its role or has a new password; sign in again")
 	}
-	return Principal{Name: row.Name, Grant: row.Value.Grant, HasPassword: row.Value.Password != nil, credential: subject}, nil
+	grant := s.computeGrant(row.Value)
+	if grant.Role == "" {
+		return Principal{}, apierror.Errorf(apierror.Unauthenticated, "oidc.roles no longer gives your account a role")
+	}
+	return Principal{Name: row.Name, Grant: grant, HasPassword: row.Value.Password != nil, credential: subject}, nil
 }
 
 // syncAccounts waits briefly for the latest commits. Concurrent callers share one read, so invalid

@@ -8,22 +8,12 @@ import (
 	"time"
 
 	"example.com/fieldcam/client/apierror"
-	"example.com/fieldcam/internal/cluster/control"
 )
 
 const (
 	maxSignInCodeLifetime  = 7 * 24 * time.Hour
 	downloadTicketLifetime = time.Minute
-	// maxPurgedSignOuts bounds the expired rows that one sign-out deletes.
-	maxPurgedSignOuts = 1000
 )
-
-// signOut marks a session as ended until it would have expired.
-type signOut struct {
-	ExpiresAt time.Time `json:"expires_at"`
-}
-
-var signOutSchema = control.Schema[signOut]{Prefix: "auth/sign-outs/", Version: 1}
 
 // Session is the result of a sign-in.
 type Session struct {
@@ -86,23 +76,6 @@ func (s *Service) startSession(ctx context.Context, subject credential) (Session
 		return Session{}, err
 	}
 	return Session{Principal: principal, Token: signClaim(s, purposeSession, subject, s.sessionLifetime)}, nil
-}
-
-// SignOut ends the principal's session on every node.
-func (s *Service) SignOut(ctx context.Context, principal Principal) error {
-	sessionID := principal.credential.SessionID
-	if sessionID == "" {
-		return apierror.Errorf(apierror.Invalid, "an API token has no session to end; revoke the token instead")
-	}
-	ops := []control.Op{signOutSchema.PutOp(sessionID, signOut{principal.credential.ExpiresAt})}
-	for _, row := range s.signOuts.Rows() {
-		// The extra hour allows for a node whose clock is behind.
-		if len(ops) <= maxPurgedSignOuts && time.Since(row.Value.ExpiresAt) > time.Hour {
-			ops = append(ops, signOutSchema.DeleteOp(row.Name))
-		}
-	}
-	_, err := s.store.Commit(ctx, ops...)
-	return err
 }
 
 // ChangePassword replaces the principal's own password, which ends all of its sessions, and starts

@@ -40,7 +40,7 @@ func (s *Service) CreateToken(ctx context.Context, actor Principal, name string,
 		return Token{}, "", err
 	}
 	if !expiresAt.IsZero() && expiresAt.Before(account.CreatedAt) {
-		return Token{}, "", apierror.Errorf(apierror.Invalid, "expires_at %s is in the past", expiresAt.Format(time.RFC3339))
+		return Token{}, "", apierror.Errorf(apierror.Invalid, "the expiry %s is in the past", expiresAt.UTC().Format(time.RFC3339))
 	}
 	secret := newTokenSecret(account.Name)
 	token := Token{Account: account, ExpiresAt: expiresAt, Digest: computeDigest(secret)}
@@ -51,6 +51,9 @@ func (s *Service) CreateToken(ctx context.Context, actor Principal, name string,
 func (s *Service) RevokeToken(ctx context.Context, actor Principal, name string) error {
 	return deleteAccount(ctx, s.store, tokenSchema, actor, name, actor.credential.IsToken)
 }
+
+// IsExpired reports whether the token's lifetime has passed.
+func (t Token) IsExpired() bool { return !t.ExpiresAt.IsZero() && time.Now().After(t.ExpiresAt) }
 
 func (t Token) matchesDigest(digest string) bool {
 	return subtle.ConstantTimeCompare([]byte(t.Digest), []byte(digest)) == 1

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
@@ -16,6 +17,10 @@ type User struct {
 	// Password is nil, and OIDCSubject is set, for a single sign-on account.
 	Password    *passwordHash `json:"password,omitempty"`
 	OIDCSubject string        `json:"oidc_subject,omitempty"`
+	// OIDCObject identifies a user of Microsoft Entra ID, whose subject differs in each app registration.
+	OIDCObject string `json:"oidc_object,omitempty"`
+	// OIDCGroups are the values of the groups claim that matched a role at the last sign-in.
+	OIDCGroups []string `json:"oidc_groups,omitempty"`
 	// Generation is random. Replacing it ends all of the user's sessions.
 	Generation string `json:"generation"`
 }
@@ -27,6 +32,8 @@ type UserUpdate struct {
 	Grant
 	Password *string
 	Disabled *bool
+	// ExpectedGroups are the groups from which Groups was edited. If set, the user must still have them.
+	ExpectedGroups []string
 }
 
 // ListUsers returns the users that actor may manage, by name.
@@ -65,6 +72,9 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 		}
 		if user.OIDCSubject != "" && (hash != nil || update.Role != "" || update.Groups != nil) {
 			return apierror.Errorf(apierror.Invalid, "the single sign-on provider sets the password, role and groups of user %q", name)
+		}
+		if update.ExpectedGroups != nil && !slices.Equal(update.ExpectedGroups, user.Groups) {
+			return apierror.Errorf(apierror.Conflict, "someone has changed the camera groups of %s to %q; edit them again", name, user.Groups)
 		}
 		user.applyUpdate(update, hash)
 		// No one can reduce their own permissions, so the last administrator cannot be lost.

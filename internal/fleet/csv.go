@@ -20,9 +20,9 @@ import (
 const (
 	// maxHeaderRow is the number of non-empty rows that are searched for the header.
 	maxHeaderRow = 20
-	// maxLineLength bounds the memory for one row's fields.
-	maxLineLength = 64 << 10
-	separators    = ",;\t|"
+	// maxRowSize bounds the memory for one row's fields.
+	maxRowSize = 64 << 10
+	separators = ",;\t|"
 )
 
 // Column headings, as normalizeHeading returns them.
@@ -57,11 +57,6 @@ func ParseCSV(data []byte) (Sheet, error) {
 		return Sheet{}, apierror.Errorf(apierror.Invalid, `the file is not UTF-8 text; save it from the spreadsheet as "CSV UTF-8"`)
 	}
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	for line := range bytes.Lines(text) {
-		if len(line) > maxLineLength {
-			return Sheet{}, apierror.Errorf(apierror.TooLarge, "a line has %d bytes, more than the limit of %d", len(line), maxLineLength)
-		}
-	}
 	columns, err := findHeader(text)
 	if err != nil {
 		return Sheet{}, err
@@ -116,10 +111,14 @@ func (h header) readEntries(text []byte) ([]Entry, error) {
 	reader := newReader(text, h.separator)
 	// A line break inside a cell starts a line of the file but no row of the spreadsheet.
 	embeddedLineCount := 0
+	lastRow := h.line
 	for len(entries) <= MaxCameraCount {
 		fields, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return entries, nil
+		}
+		if errors.Is(err, errLongRow) {
+			return nil, apierror.Errorf(apierror.TooLarge, "the row after row %d %v", lastRow, err)
 		}
 		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
 			if parseError.Line >= h.line {
@@ -128,8 +127,9 @@ func (h header) readEntries(text []byte) ([]Entry, error) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
+		lastRow = line - embeddedLineCount
 		if line > h.line && slices.ContainsFunc(fields, hasText) && !slices.Equal(fields, h.headings) {
-			entries = append(entries, h.parseEntry(line-embeddedLineCount, fields))
+			entries = append(entries, h.parseEntry(lastRow, fields))
 		}
 		for _, field := range fields {
 			embeddedLineCount += strings.Count(field, "\n")
@@ -155,8 +155,26 @@ func (h header) parseEntry(row int, fields []string) Entry {
 	return entry
 }
 
-func newReader(text []byte, separator rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(text))
+// rowReader applies maxRowSize, also to a row whose quoted cells continue over many lines.
+type rowReader struct {
+	*csv.Reader
+	input *io.LimitedReader
+}
+
+var errLongRow = fmt.Errorf("has more than the limit of %d bytes, or a quotation mark that is not closed", maxRowSize)
+
+func (r rowReader) Read() ([]string, error) {
+	r.input.N = maxRowSize
+	fields, err := r.Reader.Read()
+	if r.input.N == 0 {
+		return nil, errLongRow
+	}
+	return fields, err
+}
+
+func newReader(text []byte, separator rune) rowReader {
+	input := &io.LimitedReader{R: bytes.NewReader(text)}
+	reader := rowReader{csv.NewReader(input), input}
 	reader.Comma = separator
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = !unicode.IsSpace(separator) // It would merge empty tab-separated fields.

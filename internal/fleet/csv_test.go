@@ -60,7 +60,8 @@ func TestUnreadableSheetNamesTheCause(t *testing.T) {
 		{"name,group\nA,x\nExported on Friday\n", "row 3: found 1 fields"},
 		{"name,group\n\"Unit 1,patrol\nUnit 2,patrol\n", `row 2: extraneous or missing "`},
 		{"name,note\nA,\"two\nlines\"\n\n,x\n", "row 4: name is empty"},
-		{"name\n" + strings.Repeat(",", maxLineLength+1), "more than the limit"},
+		{"name\n" + strings.Repeat(",", 2*maxRowSize), "more than the limit"},
+		{"name\n" + strings.Repeat("\"\n\",,,,", maxRowSize), "the row after row 1 has more than the limit"},
 		{"name\n" + strings.Repeat("a\n", MaxCameraCount+1), "more than the limit"},
 	} {
 		rows, err := importSheet(t, test.text)

@@ -3,6 +3,8 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,6 +42,8 @@ type ImportOptions struct {
 	// UpdateExisting accepts names that are registered, so that an import can be repeated.
 	UpdateExisting bool
 	DryRun         bool
+	// ExpectedDigest, if set, must equal ComputeDigest of the changes, as it did in a dry run.
+	ExpectedDigest string
 }
 
 // Change is one added or regrouped camera.
@@ -61,6 +65,9 @@ func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOp
 			applied = changes
 			return err
 		}
+		if options.ExpectedDigest != "" && options.ExpectedDigest != ComputeDigest(changes) {
+			return apierror.Errorf(apierror.Conflict, "the cameras have changed since the preview, so nothing was imported; preview the file again")
+		}
 		for batch := range slices.Chunk(changes, camerasPerCommit) {
 			err := t.commitOps(ctx, r.buildOps(t, batch)...)
 			if errors.Is(err, control.ErrConflict) && len(applied) > 0 {
@@ -74,6 +81,15 @@ func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOp
 		return nil
 	})
 	return applied, err
+}
+
+// ComputeDigest identifies a list of planned changes.
+func ComputeDigest(changes []Change) string {
+	digest := sha256.New()
+	for _, change := range changes {
+		fmt.Fprintf(digest, "%q %q %q\n", change.Name, change.OldGroup, change.Group)
+	}
+	return hex.EncodeToString(digest.Sum(nil))
 }
 
 // buildOps gives each added camera of batch its ID and stream key.

@@ -6,6 +6,7 @@ import (
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/web"
 )
 
@@ -14,18 +15,36 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
-	auditLog, err := audit.Open(audit.Config{Directory: filepath.Join(n.settings.StateDirectory, "audit"), Mesh: n.mesh, Logger: n.logger, Registerer: n.registry})
+	auditLog, err := n.openAuditLog()
 	if err != nil {
 		return err
 	}
 	server, err := api.New(api.Config{
-		Settings: n.settings, Version: n.version, Listener: listener, DefaultCertificate: n.cluster.GetHTTPSCertificate,
-		SigningKey: n.cluster.Secrets().SignInKey, Store: n.cluster.Store(), Nodes: n.cluster.Nodes(), HasQuorum: n.cluster.HasQuorum,
-		Health: n.getHealth, Mesh: n.mesh, Fleet: n.fleet, Audit: auditLog, Ownership: n.ownership, Recording: n.recording,
-		Directory: n.directory, Console: web.Files, Logger: n.logger, Registry: n.registry,
+		Settings:           n.settings,
+		Version:            n.version,
+		Listener:           listener,
+		DefaultCertificate: n.cluster.GetHTTPSCertificate,
+		SigningKey:         n.cluster.Secrets().SignInKey,
+		Store:              n.cluster.Store(),
+		Nodes:              n.cluster.Nodes(),
+		HasQuorum:          n.cluster.HasQuorum,
+		Health:             n.getHealth,
+		Mesh:               n.mesh,
+		Fleet:              n.fleet,
+		Audit:              auditLog,
+		Modems:             n.buildModemHistory(),
+		Ownership:          n.ownership,
+		Recording:          n.recording,
+		Directory:          n.directory,
+		Console:            web.Files,
+		Logger:             n.logger,
+		Registry:           n.registry,
 		Live: live.NewHandler(live.Config{
-			Hub: n.hub, Addresses: func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
-			MaxConnections: int(n.budget.viewers / live.ConnectionBytes), Logger: n.logger, Registerer: n.registry,
+			Hub:            n.hub,
+			Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+			MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
+			Logger:         n.logger,
+			Registerer:     n.registry,
 		}),
 	})
 	if err != nil {
@@ -34,4 +53,24 @@ func (n *node) buildAPI() error {
 	n.addComponent("audit log", auditLog.Run)
 	n.addComponent("API", server.Run)
 	return nil
+}
+
+// openAuditLog keeps the log with the recordings, so that it survives whenever they do.
+func (n *node) openAuditLog() (*audit.Log, error) {
+	config := audit.Config{
+		FormerDirectories: []string{filepath.Join(n.settings.StateDirectory, "audit")},
+		Now:               n.readClusterTime,
+		Mesh:              n.mesh,
+		Logger:            n.logger,
+		Registerer:        n.registry,
+	}
+	for _, directory := range n.settings.Storage.DataDirectories {
+		config.Directories = append(config.Directories, filepath.Join(directory, "audit-log"))
+	}
+	return audit.Open(config)
+}
+
+func (n *node) readClusterTime() media.Timestamp {
+	now, _ := n.mesh.ClusterTime()
+	return now
 }

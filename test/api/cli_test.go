@@ -135,6 +135,7 @@ func TestCommands(t *testing.T) {
 		w, spoolDirectory := f.newWorkstation(t), t.TempDir()
 		stopAgent := startAgent(t, w.runCommand("camera add body-7"), spoolDirectory)
 		w.waitForOutput("camera show body-7", "body-7 default live")
+		require.Contains(t, w.runCommand("camera reissue-keys body-7"), "Skipped as used or revoked: 1.")
 		w.requireFailure("camera revoke 2", "write an ID as id:NUMBER")
 		w.runCommand("camera revoke BODY-7")
 		w.waitForOutput("camera list --state revoked", "body-7")
@@ -142,6 +143,7 @@ func TestCommands(t *testing.T) {
 		stopAgent()
 
 		newKey := w.runCommand("camera rotate body-7")
+		w.waitForOutput("camera list --state offline", "waiting for its new key")
 		stopAgent = startAgent(t, newKey, spoolDirectory)
 		w.waitForOutput("camera list --needs-approval", "withheld footage")
 		w.runCommand("camera approve-footage body-7")
@@ -174,7 +176,15 @@ func TestCommands(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 0o600, info.Mode())
 
+		w.requireFailure("agent --key-file a.key --key-file b.key --source clip.mp4", "--key-file is given more than once")
+		w.requireFailure("camera list --group a --group b", "--group is given more than once")
+		w.requireFailure("camera reissue-keys", "--all")
+		require.Contains(t, w.runCommand("camera reissue-keys --all"), "reissued-keys.csv: 4000.")
+		w.writeFile("moves.csv", "name,group\nunit-3,jail\nunit-0,jail")
+		w.waitForOutput("camera import moves.csv --dry-run", "move unit-3 district 2 jail add unit-0 - jail")
+
 		w.runCommand("camera delete unit-1 unit-2")
+		w.waitForOutput("audit unit-2 --text Deleted", "camera.delete unit-2")
 		w.runCommand("camera rename unit-9 drone-9")
 		w.waitForOutput("camera move drone-9 air", "drone-9 air")
 		w.waitForOutput("__complete camera show dro", "drone-9 air")

@@ -95,14 +95,16 @@ func TestSingleSignOn(t *testing.T) {
 	require.Equal(t, client.Identity{Name: "desk1@example.org", Role: supervisor, Groups: []string{"patrol"}}, session.User)
 
 	for expected, overrides := range map[string]claims{
-		"parameter state": {"state": "other"},
-		"nonce":           {"nonce": "other"},
-		"audience":        {"aud": "other"},
-		"expired":         {"exp": 1},
-		"matches no role": {"groups": "payroll"},
-		`no claim "sub"`:  {"sub": nil},
-		"subject differs": {"groups": nil, "userinfo": claims{"sub": "2", "groups": "command"}},
-		"already in use":  {"sub": "2", "preferred_username": "admin"},
+		"parameter state":        {"state": "other"},
+		"nonce":                  {"nonce": "other"},
+		"audience":               {"aud": "other"},
+		"expired":                {"exp": 1},
+		"matches no role":        {"sub": "6", "groups": "payroll"},
+		"group overage":          {"sub": "6", "groups": nil, "_claim_names": claims{"groups": "a"}, "_claim_sources": claims{"a": claims{}}},
+		"app registration sends": {"sub": "6", "groups": nil, "userinfo": claims{"sub": "6"}},
+		`no claim "sub"`:         {"sub": nil},
+		"subject differs":        {"groups": nil, "userinfo": claims{"sub": "2", "groups": "command"}},
+		"already in use":         {"sub": "2", "preferred_username": "admin"},
 	} {
 		require.Contains(t, f.runSingleSignOn(t, overrides).Get("error"), expected)
 	}
@@ -116,6 +118,14 @@ func TestSingleSignOn(t *testing.T) {
 		require.NoError(t, err)
 		require.Regexp(t, expectedName, other.User.Name)
 	}
+
+	require.Contains(t, f.runSingleSignOn(t, claims{"groups": "payroll"}).Get("error"), "add you to a group")
+	require.NotEmpty(t, f.runSingleSignOn(t, nil).Get("code"))
+	_, err = f.newClient(t, 0, session.Token).GetSession(ctx)
+	requireCode(t, apierror.Unauthenticated, err)
+	waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: session.User.Name, Action: "session.refuse"})
+	session, err = f.newClient(t, 0, "").SignIn(ctx, client.SignInRequest{Code: f.runSingleSignOn(t, nil).Get("code")})
+	require.NoError(t, err)
 
 	_, err = f.admin.UpdateUser(ctx, session.User.Name, client.UserUpdate{Disabled: new(true)})
 	require.NoError(t, err)

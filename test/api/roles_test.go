@@ -40,6 +40,10 @@ var routeCases = []struct {
 
 	{"GET /metrics", "", viewer, 200, 200},
 	{"GET /api/v1/alarms", "", viewer, 200, 200},
+	{"GET /api/v1/parse/time", "?input=9am&zone=America/Chicago", viewer, 200, 200},
+	{"GET /api/v1/parse/retention", "?input=2w", viewer, 200, 200},
+	{"GET /api/v1/cameras/{id}/modems", "", viewer, 200, 404},
+	{"GET /api/v1/modem-usage", "", viewer, 200, 200},
 	{"GET /api/v1/status", "", viewer, 200, 200},
 	{"GET /api/v1/session", "", viewer, 200, 200},
 	{"PUT /api/v1/session/password", ` {"current_password":"PASSWORD","new_password":"PASSWORD"}`, viewer, 200, 200},
@@ -68,6 +72,7 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras", ` {"cameras":[{"name":"Added"}]}`, administrator, 200, 400},
 	{"POST /api/v1/cameras/import", " name\nImported", administrator, 200, 400},
 	{"PATCH /api/v1/cameras/{id}", ` {"name":"Unit 1 front"}`, administrator, 200, 404},
+	{"POST /api/v1/cameras/reissue-keys", ` {"cameras":[1]}`, administrator, 200, 404},
 	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
 	{"PUT /api/v1/groups/{group}/retention", ` {"retention_s":86400}`, administrator, 204, 404},

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/config"
+)
+
+// addAddresses appends those of addresses that the profile lacks.
+func (p *profile) addAddresses(addresses []string) {
+	for _, address := range addresses {
+		if !slices.Contains(p.Addresses, address) {
+			p.Addresses = append(p.Addresses, address)
+		}
+	}
+}
+
+// replaceAnnounced updates the addresses that the cluster announced, and keeps those that a user gave.
+// The token is thus no longer sent to a node that was removed.
+func (p *profile) replaceAnnounced(announced []string) {
+	p.Addresses = slices.DeleteFunc(p.Addresses, func(address string) bool {
+		return slices.Contains(p.AnnouncedAddresses, address) && !slices.Contains(announced, address)
+	})
+	p.addAddresses(announced)
+	p.AnnouncedAddresses = announced
+}
+
+// addLocalAddresses adds the addresses that a node of the profile's cluster on this host knows. The
+// profile of `cluster init` is older than every other node, and may not have been used since.
+func (p *profile) addLocalAddresses() {
+	defaults := config.NewDefault()
+	nodes, authorityPEM, err := cluster.ReadLocalNodes(cmp.Or(p.ControlDirectory, defaults.ControlDirectory()))
+	if err == nil && string(authorityPEM) == p.CertificateAuthority {
+		p.addAddresses(api.ListAddresses(nodes))
+	}
+}
+
+// refreshProfile saves the cluster's current addresses if apiClient uses the saved token. Its request
+// also makes apiClient prefer a node that answers, to which a change can then be sent once.
+func refreshProfile(ctx context.Context, connection profile, apiClient *client.Client) error {
+	session, err := apiClient.GetSession(ctx)
+	if err != nil {
+		return err
+	}
+	saved, err := loadProfile()
+	if err == nil && saved.Token == connection.Token && !slices.Equal(saved.AnnouncedAddresses, session.Addresses) {
+		saved.replaceAnnounced(session.Addresses)
+		_, _ = saveProfile(saved) // A read-only profile still works.
+	}
+	return err
+}

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+)
+
+// maxConcurrentRotations is large enough for the ownership coordinator to commit them in batches.
+const maxConcurrentRotations = 256
+
+func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
+	camera, err := c.findPathCamera()
+	if err != nil {
+		return client.CameraKey{}, err
+	}
+	key, err := s.issueKey(c.ctx, camera)
+	if err == nil {
+		c.auditChange("camera.rotate", camera, "")
+	}
+	return key, err
+}
+
+func (s *Server) issueKey(ctx context.Context, camera *fleet.Camera) (client.CameraKey, error) {
+	key := s.Fleet.NewStreamKey(camera.ID)
+	isPending, err := s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
+	if err != nil {
+		return client.CameraKey{}, err
+	}
+	return client.CameraKey{ID: camera.ID, Name: camera.Name, Group: camera.Group, StreamKey: key.Encode(), Pending: isPending}, nil
+}
+
+// reissueKeys replaces lost keys. It skips every key that a device has used, so it stops no camera.
+func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.ReissueResult, error) {
+	if err := cmp.Or(checkCameraCount(request.Cameras, client.MaxReissuedKeys), s.Store.Sync(c.ctx)); err != nil {
+		return client.ReissueResult{}, err
+	}
+	cameras, err := c.findCameras(request.Cameras)
+	if err != nil {
+		return client.ReissueResult{}, err
+	}
+	keys := make([]client.CameraKey, len(cameras))
+	var rotations errgroup.Group
+	rotations.SetLimit(maxConcurrentRotations)
+	for index, camera := range cameras {
+		rotations.Go(func() (err error) {
+			if err = c.ctx.Err(); err == nil && s.hasUnusedKey(camera.ID) {
+				keys[index], err = s.issueKey(c.ctx, camera)
+			}
+			return err
+		})
+	}
+	err = rotations.Wait()
+	result := client.ReissueResult{Keys: []client.CameraKey{}}
+	for index, key := range keys {
+		if key.StreamKey != "" {
+			result.Keys = append(result.Keys, key)
+			c.auditChange("camera.rotate", cameras[index], "the earlier key was never used")
+		}
+	}
+	if err != nil && len(result.Keys) > 0 {
+		result.Interrupted, err = fmt.Sprintf("only %d keys were issued: %v", len(result.Keys), classifyError(err)), nil
+	}
+	return result, err
+}
+
+func (s *Server) hasUnusedKey(id media.CameraID) bool {
+	record, exists := s.Ownership.Lookup(id)
+	return exists && !record.Revoked && record.EnrolledSpool == 0
+}
+
+func checkCameraCount(ids []media.CameraID, limit int) error {
+	if len(ids) > limit {
+		return apierror.Errorf(apierror.TooLarge, "the request names %d cameras, more than the limit of %d", len(ids), limit)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package audit
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/pebblemonitor"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	// heartbeatInterval is the time between two records that a process with open viewings is running.
+	heartbeatInterval = 30 * time.Second
+	// heartbeatValidity is how long after its last record a process may have gone on sending video.
+	heartbeatValidity = 2 * heartbeatInterval
+	// viewingRenewalAge is the age at which an open viewing is ended and recorded again, which bounds
+	// how far before its period a search must read.
+	viewingRenewalAge = 6 * time.Hour
+	maxViewingLength  = viewingRenewalAge + heartbeatValidity
+)
+
+// These records replicate as events do. A search merges them into the event that started the viewing.
+const (
+	actionViewingEnd = "viewing.end"
+	actionHeartbeat  = "viewing.heartbeat"
+)
+
+// viewingID names one viewing by the random ID of the serving process and a counter.
+type viewingID struct {
+	Process uint64 `json:"process"`
+	Number  uint64 `json:"number,omitempty"`
+}
+
+// viewingSet holds the open viewings of this process. Its mutex is taken before the Log's.
+type viewingSet struct {
+	mutex  sync.Mutex
+	lastID viewingID
+	open   map[*Event]struct{}
+}
+
+// StartViewing is Record for an action that lasts until end is called. A search lists the event for
+// every period that overlaps the viewing, even if this process never records its end.
+func (l *Log) StartViewing(event Event) (end func()) {
+	l.viewings.mutex.Lock()
+	defer l.viewings.mutex.Unlock()
+	l.viewings.open[&event] = struct{}{}
+	l.recordViewingStart(&event)
+	return sync.OnceFunc(func() {
+		l.viewings.mutex.Lock()
+		defer l.viewings.mutex.Unlock()
+		delete(l.viewings.open, &event)
+		l.Record(Event{Time: l.config.Now(), Action: actionViewingEnd, Viewing: event.Viewing})
+	})
+}
+
+func (l *Log) recordViewingStart(event *Event) {
+	l.viewings.lastID.Number++
+	event.Viewing = l.viewings.lastID
+	l.Record(*event)
+}
+
+func (l *Log) sendHeartbeats(ctx context.Context) {
+	for wait.Sleep(ctx, heartbeatInterval) == nil {
+		l.confirmViewings()
+	}
+}
+
+// confirmViewings records one heartbeat for all open viewings, and renews the old ones.
+func (l *Log) confirmViewings() {
+	l.viewings.mutex.Lock()
+	defer l.viewings.mutex.Unlock()
+	if len(l.viewings.open) == 0 {
+		return
+	}
+	now := l.config.Now()
+	l.Record(Event{Time: now, Action: actionHeartbeat, Viewing: viewingID{Process: l.viewings.lastID.Process}})
+	for event := range l.viewings.open {
+		if now.Sub(event.Time) >= viewingRenewalAge {
+			l.Record(Event{Time: now, Action: actionViewingEnd, Viewing: event.Viewing})
+			event.Time = now
+			l.recordViewingStart(event)
+		}
+	}
+}
+
+func (e *Event) isViewingRecord() bool {
+	return e.Action == actionViewingEnd || e.Action == actionHeartbeat
+}
+
+func (id viewingID) endKey() []byte {
+	return encodeIntegers([]byte{keyViewingEnd}, id.Process, id.Number)
+}
+
+func (id viewingID) heartbeatKey() []byte { return encodeIntegers([]byte{keyHeartbeat}, id.Process) }
+
+// indexViewing relies on a process's records arriving in the order of their recording.
+func indexViewing(writes *pebble.Batch, event *Event) {
+	if event.Viewing == (viewingID{}) {
+		return
+	}
+	value := encodeIntegers(nil, uint64(event.Time))
+	_ = writes.Set(event.Viewing.heartbeatKey(), value, nil)
+	if event.Action == actionViewingEnd {
+		_ = writes.Set(event.Viewing.endKey(), value, nil)
+	}
+}
+
+// readViewingEnd sets Until and IsUnfinished of an event that started a viewing.
+func readViewingEnd(db *pebble.DB, event *Event) error {
+	if event.Viewing == (viewingID{}) {
+		return nil
+	}
+	end, err := pebblemonitor.ReadInteger(db, event.Viewing.endKey())
+	if event.IsUnfinished = end == 0; event.IsUnfinished && err == nil {
+		end, err = pebblemonitor.ReadInteger(db, event.Viewing.heartbeatKey())
+	}
+	event.Until = max(event.Time, media.Timestamp(end))
+	return err
+}
+
+// latestEnd returns the last time at which the action of a search result may have been going on.
+func (e *Event) latestEnd() media.Timestamp {
+	if e.IsUnfinished {
+		return e.Until.Add(heartbeatValidity)
+	}
+	return max(e.Time, e.Until)
+}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/modemhistory"
+)
+
+func (n *node) buildModemHistory() *modemhistory.History {
+	history := modemhistory.Open(modemhistory.Config{
+		Directory:     filepath.Join(n.settings.StateDirectory, "modem-history"),
+		FS:            vfs.Default,
+		Mesh:          n.mesh,
+		Now:           n.readClusterTime,
+		LatestReports: n.yieldModemReports,
+		Logger:        n.logger,
+	})
+	n.addComponent("modem history", history.Run)
+	return history
+}
+
+func (n *node) yieldModemReports(yield func(modemhistory.Report) bool) {
+	for _, status := range n.ingest.Statuses() {
+		if status.AgentReportedAt != 0 && !yield(newModemReport(status)) {
+			return
+		}
+	}
+}
+
+func newModemReport(status ingest.CameraStatus) modemhistory.Report {
+	report := modemhistory.Report{Camera: status.Camera, Time: status.AgentReportedAt}
+	for _, modem := range status.Agent.Modems {
+		report.Modems = append(report.Modems, modemhistory.ModemReport{
+			Name:         modem.Name,
+			IsUp:         modem.State != string(bond.PathDown),
+			RateKbps:     modem.RateKbps,
+			CapacityKbps: modem.EstimateKbps,
+			RTTMs:        modem.RTTMs,
+			Loss:         modem.Loss,
+		})
+	}
+	return report
+}
