@@ -7,5 +7,5 @@ import "embed"
 
 // Files holds the console, with index.html at its root.
 //
-//go:embed *.html *.svg */*
+//go:embed *.html *.js *.svg */*
 var Files embed.FS

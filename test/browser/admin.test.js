@@ -102,7 +102,7 @@ test("a new user changes the password and is signed out when disabled", async (t
   await clickButton(userPage, "Change password");
   await submitForm(userPage, { "Current password": PASSWORD, "New password": "another password", Confirmation: "another password" }, "Change");
   await userPage.getByText("Your password was changed").waitFor();
-  assert.deepEqual(await userPage.getByRole("navigation", { name: "Administration" }).getByRole("link").allTextContents(), ["Cluster", "Your account"]);
+  assert.deepEqual(await userPage.getByRole("navigation", { name: "Administration" }).getByRole("link").allTextContents(), ["Cluster", "Modems", "Your account"]);
 
   await clickButton(getRow(page, "desk1"), "Disable");
   await userPage.getByRole("heading", { name: "Sign in" }).waitFor();
@@ -116,6 +116,7 @@ test("a token works until it is revoked", async (t) => {
   const getMetricsStatus = async () => (await fetch(`${cluster.addresses[0]}/metrics`, { headers, method: "HEAD" })).status;
   assert.equal(await getMetricsStatus(), 200);
   await clickButton(page, "Done");
+  await clickButton(page, "Discard");
   await clickButton(getRow(page, "prometheus", "None"), "Revoke");
   await clickButton(page, "Revoke token");
   await waitUntil("the token is refused", async () => await getMetricsStatus() === 401);
@@ -142,10 +143,126 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g), ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
 });
 
-test("the cluster page shows the loss of the node that served it", async (t) => {
+test("a form keeps what another administrator has changed in its other fields", async (t) => {
+  await cluster.requestJSON("POST", "/users", { name: "desk2", password: PASSWORD, role: "administrator", groups: ["patrol", "fire"] });
+  const page = await openAdministration(t, "Users");
+  const dialog = page.getByRole("dialog");
+  await clickButton(getRow(page, "desk2"), "Edit");
+  await cluster.requestJSON("PATCH", "/users/desk2", { role: "viewer", groups: ["patrol"] });
+  await submitForm(dialog, { "Camera groups": "patrol, fire, patrl" }, "Save");
+  await dialog.getByText("Group “patrl” has no cameras.").waitFor();
+  await dialog.getByText("someone has changed the camera groups").waitFor();
+  await submitForm(dialog, { "Camera groups": "patrol, fire", "New password": "another password" }, "Save");
+  await getRow(page, "desk2", /viewerpatrolPassword/).locator("button:focus", { hasText: "Edit" }).waitFor();
+
+  const { added: [camera] } = await cluster.requestJSON("POST", "/cameras", { cameras: [{ name: "Boat 1", group: "lake" }] });
+  await page.getByRole("link", { name: "Cameras", exact: true }).click();
+  await page.getByLabel("Search").fill("Boat");
+  await clickButton(getRow(page, "Boat 1"), "Edit");
+  await cluster.requestJSON("PATCH", `/cameras/${camera.id}`, { group: "river" });
+  await submitForm(dialog, { Name: "O'Brien's boat" }, "Save");
+  await getRow(page, "O'Brien's boat", "river").waitFor();
+  await page.getByLabel("Search").fill("O’Brien");
+  await page.reload();
+  await page.getByText("1 camera", { exact: true }).waitFor();
+});
+
+test("a form cannot be canceled while its request is in flight", async (t) => {
+  const page = await openAdministration(t, "API tokens");
+  await clickButton(page, "Create token");
+  await page.goBack();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await page.goForward();
+
+  await clickButton(page, "Create token");
+  const heldRoutes = [];
+  await page.route("**/tokens", (route) => (route.request().method() === "POST" ? heldRoutes.push(route) : route.continue()));
+  await submitForm(page.getByRole("dialog"), { Name: "temporary", Expires: "in 2 weeks" }, "Create");
+  await page.keyboard.press("Escape");
+  await page.keyboard.press("Escape");
+  assert.ok(await page.getByRole("button", { name: "Cancel" }).isDisabled());
+  await (await waitUntil("the request is sent", () => heldRoutes[0])).continue();
+  await readDownload(page, "Download");
+});
+
+test("an import lists its changes, and its keys survive Escape, Done and a lost response", async (t) => {
+  const page = await openAdministration(t, "Cameras");
+  const sheet = ["name,group", "Unit 216,harbor", ...Array.from({ length: 51 }, (_, index) => `Buoy ${index + 1},sea`)].join("\n");
+  await clickButton(page, "Import CSV");
+  await page.getByLabel("CSV file").setInputFiles({ name: "fleet.csv", mimeType: "text/csv", buffer: Buffer.from(sheet) });
+  await getRow(page, "Unit 216", /Move from \w+ to harbor/).waitFor();
+  await cluster.requestJSON("PATCH", "/cameras/6", { group: "air" });
+  await clickButton(page, "Import");
+  await page.getByText("have changed since the preview").waitFor();
+  await getRow(page, "Unit 216", "Move from air to harbor").waitFor();
+
+  await page.route("**/import?preview_digest=*", (route) => cluster.requestJSON("POST", "/cameras", {
+    cameras: Array.from({ length: 51 }, (_, index) => ({ name: `Buoy ${index + 1}`, group: "sea" })),
+  }).then(() => route.abort()));
+  await clickButton(page, "Import");
+  await clickButton(page, "Reissue 51 unused keys");
+  await clickButton(page, "Issue keys");
+  await page.getByRole("heading", { name: "Stream keys of 51 cameras" }).waitFor();
+  for (let count = 0; count < 3; count++) await page.keyboard.press("Escape");
+  await clickButton(page, "Done");
+  await clickButton(page.getByRole("dialog", { name: "Close without saving?" }), "Cancel");
+  assert.equal((await readDownload(page, "Download")).match(/fieldcam1_/g).length, 51);
+  await clickButton(page, "Done");
+  await clickButton(page, "Cancel");
+
+  await page.getByLabel("Search").fill("buoy");
+  await page.getByText("1–50 of 51 cameras").waitFor();
+  await clickButton(page, "Next");
+  await clickButton(getRow(page, "Buoy 51"), "Revoke");
+  await clickButton(page, "Revoke key");
+  await clickButton(getRow(page, "Buoy 51"), "Delete");
+  await clickButton(page, "Delete camera");
+  await page.getByText("50 cameras", { exact: true }).waitFor();
+});
+
+test("an audit search finds deleted cameras and labels, explains bad filters and survives a reload", async (t) => {
+  const page = await openAdministration(t, "Audit log");
+  await submitForm(page, { From: "1/28/2020 9:15", To: "1/27/2020 9am" }, "Search");
+  await page.getByText("Jan 27, 2020, 09:00:00 CST is not after start Jan 28, 2020, 09:15:00 CST").waitFor();
+  await submitForm(page, { From: "1/2/2020", To: "" }, "Search");
+  await page.getByText("January 2 or February 1").waitFor();
+  await submitForm(page, { From: "yesterday 14:00", Camera: "Buoy 52" }, "Search");
+  await page.getByText("is or was named").waitFor();
+  await submitForm(page, { Camera: "buoy 51", Text: "Issued new" }, "Search");
+  await page.reload();
+  await getRow(page, "Issued new key", "Buoy 51").waitFor();
+  assert.equal(await page.getByRole("row").count(), 2);
+});
+
+test("every window follows a sign-out and the next sign-in", async (t) => {
+  await cluster.requestJSON("POST", "/users", { name: "desk3", password: PASSWORD, role: "viewer", groups: [] });
+  const page = await openAdministration(t, "Users");
+  const otherPage = await page.context().newPage();
+  await otherPage.goto(page.url());
+  await getRow(otherPage, "desk3").waitFor();
+  await clickButton(page, "Sign out");
+  await otherPage.getByRole("heading", { name: "Sign in" }).waitFor();
+  await submitForm(page, { Username: "desk3", Password: PASSWORD }, "Sign in");
+  await otherPage.getByText("desk3 · viewer").waitFor();
+});
+
+test("a node that the browser cannot use is named at sign-in", async (t) => {
+  const page = await openTestPage(t, browser);
+  await page.route(`${cluster.addresses[2]}/**`, (route) => route.abort());
+  await signInWithLink(page, cluster, "/admin/");
+  const warning = page.getByRole("status").filter({ hasText: "cannot connect to every node" });
+  assert.equal(await warning.getByRole("link").textContent(), cluster.addresses[2]);
+});
+
+test("the cluster page shows the loss of the node that served it, and loads again from another", async (t) => {
   const page = await openAdministration(t, "Cluster");
+  await page.evaluate(() => navigator.serviceWorker.ready);
   await page.getByText("3 of 3").waitFor();
   await cluster.callMethod("killNode", 0);
   await getRow(page, "node1", "Down").waitFor();
   await page.getByRole("alert").getByText("Node down or unreachable: node1").waitFor();
+  await page.reload();
+  await getRow(page, "node1", "Down").waitFor();
+  await page.goto(`${cluster.addresses[0]}/?cameras=4`);
+  await page.getByText("Unit 214").first().waitFor();
 });

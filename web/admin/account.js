@@ -1,5 +1,5 @@
 import { createElement, showToast } from "../lib/dom.js";
-import { requestJSON, setToken } from "../lib/request.js";
+import { requestSession } from "../lib/request.js";
 import { createButton, createHeading, createTable, createTime } from "./elements.js";
 import { createField, openForm } from "./forms.js";
 import { ACCOUNT_COLUMNS } from "./grants.js";
@@ -20,8 +20,7 @@ function openPasswordForm() {
   const confirmation = createElement("input", { type: "password", autocomplete: "new-password", required: true });
   const submit = async () => {
     if (replacement.value !== confirmation.value) throw new Error("The new password and its confirmation differ.");
-    const session = await requestJSON("PUT", "/session/password", { current_password: current.value, new_password: replacement.value });
-    setToken(session.token);
+    await requestSession("PUT", "/session/password", { current_password: current.value, new_password: replacement.value });
     showToast("Your password was changed, and your other sessions have ended.");
   };
   openForm({ title: "Change password", submitText: "Change", submit },

@@ -1,12 +1,16 @@
 import { createElement, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
-import { formatDateTime, formatError } from "../lib/format.js";
+import { formatDateTime, formatError, localizeTimes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { findCameraId } from "./cameras.js";
-import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
-import { createField, createSelect, readTime } from "./forms.js";
+import { createTimeInput, parseTimeInput } from "../lib/typed-time.js";
+import { createActions, createButton, createHeading, createIncompleteWarnings, createRegion, createTable, createTime } from "./elements.js";
+import { restoreFilters } from "./filters.js";
+import { createField, createSelect } from "./forms.js";
 
-/** @typedef {{time: string, actor: string, action: string, source: string, camera_name?: string, group?: string, detail?: string}} AuditEvent */
+/**
+ * @typedef {Record<"time" | "actor" | "action" | "source", string> & {unfinished?: boolean}
+ *   & Partial<Record<"camera_name" | "group" | "detail" | "until", string>>} AuditEvent
+ */
 
 /** @type {Record<string, string>} */
 const ACTION_LABELS = {
@@ -39,21 +43,21 @@ const ACTION_LABELS = {
   "request.deny": "Access denied",
   "request.fail": "Change unconfirmed",
 };
-const UTC_TIME_PATTERN = /\d{4}-\d\d-\d\dT[\d:.]+Z/g;
 
 export function createAuditPage() {
   const text = createElement("input", { type: "search", placeholder: "Any text" });
   const actor = createElement("input", { type: "text" });
   const camera = createElement("input", { type: "text" });
   const action = createSelect({ "": "All actions", ...ACTION_LABELS });
-  const since = createElement("input", { type: "datetime-local" });
-  const until = createElement("input", { type: "datetime-local" });
+  const since = createTimeInput();
+  const until = createTimeInput();
+  const saveFilters = restoreFilters({ text, actor, camera, action, since, until });
   /** The cursor of each page up to the current one. */
   let cursors = [""];
 
   const buildQuery = async () => new URLSearchParams({
-    text: text.value, actor: actor.value, action: action.value, since: readTime(since), until: readTime(until),
-    camera_id: camera.value.trim() && String(await findCameraId(camera.value)),
+    text: text.value, actor: actor.value, action: action.value, camera_name: camera.value,
+    since: await parseTimeInput(since, { isStart: true }), until: await parseTimeInput(until),
   });
   const { element, refresh } = createRegion(async (signal) => {
     /** @type {{events: AuditEvent[], next?: string, unreachable_nodes?: string[]}} */
@@ -63,8 +67,7 @@ export function createAuditPage() {
     newer.disabled = cursors.length === 1;
     older.disabled = !page.next;
     const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
-    const warnings = page.unreachable_nodes ? [createElement("p", { className: "error", role: "status" }, `The result may be incomplete: no answer from ${page.unreachable_nodes.join(", ")}.`)] : [];
-    return [...warnings, createEventTable(page.events, emptyText), createActions(newer, older)];
+    return [...createIncompleteWarnings(page.unreachable_nodes), createEventTable(page.events, emptyText), createActions(newer, older)];
   });
 
   /** @param {string[]} newCursors */
@@ -76,6 +79,7 @@ export function createAuditPage() {
   /** @param {SubmitEvent} event */
   const onsubmit = (event) => {
     event.preventDefault();
+    saveFilters();
     showPage([""]);
   };
   return [
@@ -96,11 +100,12 @@ export function createAuditPage() {
 function createEventTable(events, emptyText) {
   return createTable(events, emptyText, {
     Time: (event) => createTime(event.time),
+    Until: (event) => event.until && `${formatDateTime(event.until)}${event.unfinished ? " or later" : ""}`,
     User: (event) => event.actor,
     Action: (event) => createElement("span", { className: "nowrap", title: event.action }, ACTION_LABELS[event.action] ?? event.action),
     Camera: (event) => createElement("span", { className: "nowrap" }, event.camera_name),
     Group: (event) => event.group,
-    Detail: (event) => event.detail?.replace(UTC_TIME_PATTERN, (time) => (Number.isNaN(Date.parse(time)) ? time : formatDateTime(time))),
+    Detail: (event) => localizeTimes(event.detail ?? ""),
     Address: (event) => event.source,
   });
 }

@@ -1,7 +1,7 @@
 import { createElement } from "../lib/dom.js";
 import { formatDateTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { createField, createSelect, openForm, showSecret } from "./forms.js";
+import { createField, createSelect, openForm, showSecret, trackEdits } from "./forms.js";
 
 /** @typedef {import("./cameras.js").Camera} Camera */
 
@@ -44,9 +44,10 @@ export function openAddForm(onChange) {
  */
 export function openEditForm(camera, onChange) {
   const { fields, readValues } = createCameraFields(camera);
-  const submit = () => requestJSON("PATCH", `/cameras/${camera.id}`, readValues()).then(onChange);
+  const readEdits = trackEdits(readValues);
+  const submit = () => requestJSON("PATCH", `/cameras/${camera.id}`, readEdits()).then(onChange);
   openForm({ title: `Edit ${camera.name}`, submitText: "Save", submit }, ...fields,
-    createElement("p", { className: "muted" }, "The group decides who can see this camera and how long all of its footage, old and new, is kept."));
+    createElement("p", { className: "muted" }, "The group decides who can see this camera and how long its new footage is kept."));
 }
 
 /**
@@ -100,7 +101,8 @@ export function openDeviceApproval(camera, onChange) {
  * @param {() => void} onChange
  */
 export function openFootageApproval(camera, onChange) {
-  const submit = () => requestJSON("POST", `/cameras/${camera.id}/approve-footage`).then(onChange);
+  const query = new URLSearchParams({ reviewed_until: camera.withheld?.at(-1)?.end ?? "" });
+  const submit = () => requestJSON("POST", `/cameras/${camera.id}/approve-footage?${query}`).finally(onChange);
   openForm({ title: `Approve footage of ${camera.name}`, submitText: "Approve", submit },
     "The camera will upload what it may have captured while its key was revoked:",
     ...(camera.withheld ?? []).map(({ start, end }) => createElement("strong", {}, `${formatDateTime(start)} to ${formatDateTime(end)}`)));

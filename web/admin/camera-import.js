@@ -1,11 +1,15 @@
-import { createElement } from "../lib/dom.js";
-import { formatCount } from "../lib/format.js";
+import { createElement, showToast } from "../lib/dom.js";
+import { formatCount, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
+import { createButton, createPagedRegion, createTable, PAGE_SIZE } from "./elements.js";
 import { createErrorReport, createField, openForm, showSecret } from "./forms.js";
 
 /**
  * @typedef {object} ImportResult
  * @property {{id: number, name: string, group: string, stream_key: string}[]} added
+ * @property {{name: string, old_group: string, group: string}[]} [moved]
+ * @property {string} [preview_digest]
+ * @property {number[]} [unused_key_cameras]
  * @property {number} updated_count
  * @property {number} unchanged_count
  * @property {string[]} [new_groups]
@@ -13,22 +17,35 @@ import { createErrorReport, createField, openForm, showSecret } from "./forms.js
  * @property {string} [interrupted]
  */
 
+const MAX_REISSUED_KEYS = 5000;
+
 /**
  * Opens the form that checks a spreadsheet and then imports it.
  * @param {() => void} onChange
  */
 export function openImportForm(onChange) {
   const input = createElement("input", { type: "file", accept: ".csv,.tsv,.txt" });
-  const preview = createElement("div", { hidden: true });
-  const submit = async () => {
+  const preview = createElement("div", { className: "stack", hidden: true });
+  let previewDigest = "";
+  const showPreview = async () => {
+    const file = input.files?.[0];
+    const result = await requestJSON("POST", "/cameras/import?dry_run=true", file).catch((error) => ({ error }));
+    if (file !== input.files?.[0]) return;
+    previewDigest = result.preview_digest ?? previewDigest;
+    preview.replaceChildren(...result.error ? [createErrorReport(result.error)] : createPreview(result));
+    preview.hidden = false;
+    submitButton.disabled = Boolean(result.error);
+  };
+  const importFile = async () => {
     /** @type {ImportResult} */
-    const result = await requestJSON("POST", "/cameras/import", input.files?.[0]);
-    onChange();
-    if (result.added.length > 0) showStreamKeys(result.added);
+    const result = await requestJSON("POST", `/cameras/import?preview_digest=${previewDigest}`, input.files?.[0]);
+    showStreamKeys(result.added);
     if (result.interrupted) throw new Error(result.interrupted);
   };
-  const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit },
-    createField("CSV file", input, "One row per camera, under the headings “name” and “group”. Cameras that exist keep their keys."), preview);
+  // After a failure the preview shows what is left to do, and offers new keys if the answer was lost.
+  const submit = () => importFile().catch((error) => showPreview().then(() => Promise.reject(error))).finally(onChange);
+  const hint = "One row per camera, under the headings “name” and “group”. Cameras that exist keep their keys.";
+  const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit }, createField("CSV file", input, hint), preview);
   submitButton.disabled = true;
 
   // Choosing the same file again after correcting it fires no change event unless it is cleared.
@@ -36,22 +53,67 @@ export function openImportForm(onChange) {
     input.value = "";
     submitButton.disabled = preview.hidden = true;
   };
-  input.onchange = async () => {
-    const content = await requestJSON("POST", "/cameras/import?dry_run=true", input.files?.[0]).then((result) => {
-      submitButton.disabled = false;
-      return createSummary(result);
-    }, createErrorReport);
-    preview.replaceChildren(content);
-    preview.hidden = false;
-  };
+  input.onchange = showPreview;
 }
 
 /** @param {ImportResult} result */
-function createSummary({ added, updated_count: updatedCount, unchanged_count: unchangedCount, new_groups: newGroups, ignored_columns: ignoredColumns }) {
-  return createElement("p", { role: "status" },
-    `${formatCount(added.length, "new camera")}, ${updatedCount.toLocaleString()} to move to another group, ${unchangedCount.toLocaleString()} unchanged.`,
+function createPreview(result) {
+  const { added, moved = [], new_groups: newGroups, ignored_columns: ignoredColumns, unused_key_cameras: unusedIds } = result;
+  /** @type {{name: string, old_group?: string, group: string}[]} */
+  const changes = [...moved, ...added];
+  const changeList = createPagedRegion("change", async (offset) => ({
+    totalCount: changes.length,
+    table: createTable(changes.slice(offset, offset + PAGE_SIZE), "The file changes nothing.", {
+      Camera: (change) => change.name,
+      Change: (change) => (change.old_group ? `Move from ${change.old_group} to ${change.group}` : `Add to ${change.group}`),
+    }),
+  }));
+  const summary = createElement("p", { role: "status" },
+    `${formatCount(added.length, "new camera")}, ${moved.length.toLocaleString()} to move to another group, `,
+    `${result.unchanged_count.toLocaleString()} unchanged.`,
     newGroups && ` New groups: ${newGroups.join(", ")}.`,
     ignoredColumns && ` Ignored columns: ${ignoredColumns.join(", ")}.`);
+  if (!unusedIds) return [summary, changeList.element];
+  return [summary, createButton(`Reissue ${formatCount(unusedIds.length, "unused key")}`, () => openReissueForm(unusedIds)), changeList.element];
+}
+
+/**
+ * Offers new keys for the cameras that match search and have never connected.
+ * @param {string} search
+ */
+export async function openUnusedKeysForm(search) {
+  try {
+    /** @type {{cameras: {id: number}[]}} */
+    const { cameras } = await requestJSON("GET", `/cameras?${new URLSearchParams({ search, state: "never_connected" })}`);
+    if (cameras.length === 0) throw new Error("Keys are reissued for cameras that have never connected, and none matches the search.");
+    openReissueForm(cameras.map((camera) => camera.id));
+  } catch (error) {
+    showToast(formatError(error));
+  }
+}
+
+/** @param {number[]} cameraIds */
+function openReissueForm(cameraIds) {
+  let remainingIds = cameraIds;
+  const submit = async () => {
+    /** @type {ImportResult["added"]} */
+    const keys = [];
+    try {
+      for (let offset = 0; offset < remainingIds.length; offset += MAX_REISSUED_KEYS) {
+        const result = await requestJSON("POST", "/cameras/reissue-keys", { cameras: remainingIds.slice(offset, offset + MAX_REISSUED_KEYS) });
+        keys.push(...result.keys);
+        if (result.interrupted) throw new Error(result.interrupted);
+      }
+      if (keys.length === 0) throw new Error("No key was replaced: all of them are now used or revoked.");
+    } finally {
+      // Another attempt must not replace the keys that are shown now.
+      const issuedIds = new Set(keys.map((key) => key.id));
+      remainingIds = remainingIds.filter((id) => !issuedIds.has(id));
+      showStreamKeys(keys);
+    }
+  };
+  openForm({ title: `Reissue ${formatCount(cameraIds.length, "key")}`, submitText: "Issue keys", isDestructive: true, submit },
+    "Use this if the keys were lost. Each key that no device has used is replaced, even if it is installed on one that has yet to connect.");
 }
 
 /**
@@ -59,9 +121,10 @@ function createSummary({ added, updated_count: updatedCount, unchanged_count: un
  * @param {ImportResult["added"]} keys
  */
 function showStreamKeys(keys) {
+  if (keys.length === 0) return;
   const rows = [["id", "name", "group", "stream_key"], ...keys.map((key) => [String(key.id), key.name, key.group, key.stream_key])];
   showSecret({
-    title: `Added ${formatCount(keys.length, "camera")}`,
+    title: `Stream keys of ${formatCount(keys.length, "camera")}`,
     description: "Download the stream keys now and store the file safely. They are not shown again.",
     secret: `\uFEFF${rows.map((fields) => fields.map((field) => `"${field.replaceAll("\"", "\"\"")}"`).join(",")).join("\n")}`,
     fileName: "stream-keys.csv",

@@ -1,9 +1,12 @@
 import { createElement } from "../lib/dom.js";
-import { formatBytes, formatCount } from "../lib/format.js";
+import { formatBytes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm, openRotateForm } from "./camera-forms.js";
-import { openImportForm } from "./camera-import.js";
-import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
+import { openImportForm, openUnusedKeysForm } from "./camera-import.js";
+import {
+  createActions, createBadge, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE,
+} from "./elements.js";
+import { restoreFilters } from "./filters.js";
 import { createField, createSelect } from "./forms.js";
 
 /**
@@ -12,6 +15,9 @@ import { createField, createSelect } from "./forms.js";
  * @property {string} name
  * @property {string} group
  * @property {string} state
+ * @property {boolean} [awaiting_key]
+ * @property {string} [source_error]
+ * @property {string} [agent_version]
  * @property {string} [last_contact]
  * @property {number} [backlog_bytes]
  * @property {boolean} [spool_full]
@@ -19,17 +25,17 @@ import { createField, createSelect } from "./forms.js";
  * @property {{start: string, end: string}[]} [withheld]
  */
 
-const PAGE_SIZE = 50;
-
 /** @type {Record<string, Parameters<typeof createBadge>>} */
 const STATE_BADGES = {
-  live: ["Live", "success"], no_video: ["No video", "warning"], offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
+  live: ["Live", "success"], weak_link: ["Weak link", "warning"], no_video: ["No video", "warning"],
+  offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
 };
 
 /** Labels by query parameter. */
 const FILTERS = {
   "": "All cameras",
   "state=live": "Live",
+  "state=weak_link": "Weak link",
   "state=no_video": "Connected without video",
   "state=offline": "Offline",
   "silent_for=24h": "No contact for 24 h",
@@ -44,7 +50,10 @@ export const CAMERA_COLUMNS = {
   Name: (camera) => createElement("a", { href: `/?cameras=${camera.id}`, title: `Watch camera ${camera.id}` }, camera.name),
   Group: (camera) => camera.group,
   State: (camera) => createElement("div", { className: "row" },
-    createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger")),
+    createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger"),
+    camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
+    camera.source_error && createElement("small", { className: "error" }, camera.source_error)),
+  Agent: (camera) => camera.agent_version,
   "Last contact": (camera) => createTime(camera.last_contact),
   Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0),
 };
@@ -54,32 +63,18 @@ export function createCamerasPage({ isAdministrator }) {
   const search = createElement("input", { type: "search", placeholder: "Name or group" });
   const filter = createSelect(FILTERS);
   const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
-  let offset = 0;
-
-  const { element, refresh } = createRegion(async (signal) => {
+  const saveFilters = restoreFilters({ search, filter, sort });
+  const { element, refresh, showFirstPage } = createPagedRegion("camera", async (offset, signal) => {
     const query = new URLSearchParams({ search: search.value, sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
     /** @type {{cameras: Camera[], total_count: number}} */
     const list = await requestJSON("GET", `/cameras?${query}&${filter.value}`, undefined, signal);
     const emptyText = search.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
-    return [createTable(list.cameras, emptyText, { ...CAMERA_COLUMNS, "": createCameraActions }), createPager(list.total_count)];
+    return { table: createTable(list.cameras, emptyText, { ...CAMERA_COLUMNS, "": createCameraActions }), totalCount: list.total_count };
   });
-
-  /** @param {number} newOffset */
-  function showOffset(newOffset) {
-    offset = newOffset;
-    refresh();
-  }
-
-  /** @param {number} totalCount */
-  function createPager(totalCount) {
-    if (totalCount <= PAGE_SIZE && offset === 0) return createActions(createElement("span", { className: "muted" }, formatCount(totalCount, "camera")));
-    const previous = createButton("Previous", () => showOffset(offset - PAGE_SIZE));
-    const next = createButton("Next", () => showOffset(offset + PAGE_SIZE));
-    previous.disabled = offset === 0;
-    next.disabled = offset + PAGE_SIZE >= totalCount;
-    const position = `${offset + 1}–${Math.min(offset + PAGE_SIZE, totalCount)} of ${formatCount(totalCount, "camera")}`;
-    return createActions(createElement("span", { className: "muted" }, position), previous, next);
-  }
+  const oninput = () => {
+    saveFilters();
+    showFirstPage();
+  };
 
   /**
    * @param {Camera} camera
@@ -88,6 +83,7 @@ export function createCamerasPage({ isAdministrator }) {
   function createCameraActions(camera) {
     const isRevoked = camera.state === "revoked";
     return createActions(
+      camera.last_contact && createElement("a", { href: `#modems?camera=${camera.id}` }, "Modem history"),
       !isRevoked && camera.provisional_devices && createButton("Approve device", () => openDeviceApproval(camera, refresh), "primary"),
       !isRevoked && camera.withheld && createButton("Approve footage", () => openFootageApproval(camera, refresh), "primary"),
       isAdministrator && createButton("Edit", () => openEditForm(camera, refresh)),
@@ -99,9 +95,10 @@ export function createCamerasPage({ isAdministrator }) {
   return [
     createHeading("Cameras", "Each camera streams with its own key and belongs to one group.",
       createButton("Refresh", refresh),
+      isAdministrator && createButton("Reissue keys", () => openUnusedKeysForm(search.value)),
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),
       isAdministrator && createButton("Add camera", () => openAddForm(refresh), "primary")),
-    createElement("div", { className: "row filters", oninput: () => showOffset(0) },
+    createElement("div", { className: "row filters", oninput },
       createField("Search", search), createField("Show", filter), createField("Sort by", sort)),
     element,
   ];

@@ -1,5 +1,6 @@
 import { createElement } from "../lib/dom.js";
-import { formatDateTime, formatError } from "../lib/format.js";
+import { formatCount, formatDateTime, formatError } from "../lib/format.js";
+import { trackFocus } from "./focus.js";
 
 /** @typedef {import("../lib/dom.js").Child} Child */
 
@@ -55,6 +56,44 @@ export function createTable(rows, emptyText, columns) {
   return createElement("div", { className: "table-frame" }, rows.length > 0 ? table : createElement("p", { className: "muted" }, emptyText));
 }
 
+export const PAGE_SIZE = 50;
+
+/**
+ * Returns a region that shows one page of a list, and the buttons for the others.
+ * @param {string} noun What the list holds, in the singular.
+ * @param {(offset: number, signal: AbortSignal) => Promise<{table: Node, totalCount: number}>} loadPage
+ */
+export function createPagedRegion(noun, loadPage) {
+  let offset = 0;
+  const region = createRegion(async (signal) => {
+    let page = await loadPage(offset, signal);
+    while (offset > 0 && offset >= page.totalCount) {
+      offset = Math.max(0, Math.ceil(page.totalCount / PAGE_SIZE) - 1) * PAGE_SIZE;
+      page = await loadPage(offset, signal);
+    }
+    return [page.table, createPager(page.totalCount)];
+  });
+
+  /** @param {number} newOffset */
+  function showOffset(newOffset) {
+    offset = Math.max(0, newOffset);
+    region.refresh();
+  }
+
+  /** @param {number} totalCount */
+  function createPager(totalCount) {
+    if (totalCount <= PAGE_SIZE) return createActions(createElement("span", { className: "muted" }, formatCount(totalCount, noun)));
+    const previous = createButton("Previous", () => showOffset(offset - PAGE_SIZE));
+    const next = createButton("Next", () => showOffset(offset + PAGE_SIZE));
+    previous.disabled = offset === 0;
+    next.disabled = offset + PAGE_SIZE >= totalCount;
+    const position = `${offset + 1}–${Math.min(offset + PAGE_SIZE, totalCount)} of ${formatCount(totalCount, noun)}`;
+    return createActions(createElement("span", { className: "muted" }, position), previous, next);
+  }
+
+  return { ...region, showFirstPage: () => showOffset(0) };
+}
+
 /**
  * Returns a region that shows the result or the error of loadContent, now and after each refresh.
  * A refresh cancels the preceding one, so a slow response never replaces a newer one.
@@ -62,12 +101,15 @@ export function createTable(rows, emptyText, columns) {
  */
 export function createRegion(loadContent) {
   const element = createElement("div", { className: "stack" });
+  const restoreFocus = trackFocus(element);
   let controller = new AbortController();
   const refresh = async () => {
     controller.abort();
     const { signal } = controller = new AbortController();
     const children = await loadContent(signal).catch((error) => [createErrorText(error)]);
-    if (!signal.aborted) element.replaceChildren(...children);
+    if (signal.aborted) return;
+    element.replaceChildren(...children);
+    restoreFocus();
   };
   queueMicrotask(refresh); // loadContent may refer to the region that this call returns.
   return { element, refresh };
@@ -76,4 +118,10 @@ export function createRegion(loadContent) {
 /** @param {unknown} error */
 export function createErrorText(error) {
   return createElement("p", { className: "error", role: "alert" }, formatError(error));
+}
+
+/** @param {string[] | undefined} unreachableNodes The nodes that did not contribute to a result. */
+export function createIncompleteWarnings(unreachableNodes) {
+  const text = `The result may be incomplete: no answer from ${unreachableNodes?.join(", ")}.`;
+  return unreachableNodes ? [createElement("p", { className: "error", role: "status" }, text)] : [];
 }

@@ -1,10 +1,10 @@
-import { createElement, openDialog } from "../lib/dom.js";
+import { createElement, lockDialog, openDialog } from "../lib/dom.js";
 import { RequestError } from "../lib/request.js";
 import { createActions, createButton, createErrorText, createTable } from "./elements.js";
 
 /** @typedef {import("../lib/dom.js").Child} Child */
 
-export const TIME_ZONE = new Intl.DateTimeFormat().resolvedOptions().timeZone;
+export { TIME_ZONE } from "../lib/typed-time.js";
 
 /**
  * @param {string} label
@@ -40,6 +40,19 @@ export function splitList(text, separator) {
 }
 
 /**
+ * Returns a function that gives only the values that were edited since this call. Sending the others
+ * would undo what someone else has changed since the page was loaded.
+ * @template {Record<string, unknown>} Values
+ * @param {() => Values} readValues
+ * @returns {() => Partial<Values>}
+ */
+export function trackEdits(readValues) {
+  const initial = readValues();
+  const isEdited = (/** @type {[string, unknown]} */ [name, value]) => JSON.stringify(value) !== JSON.stringify(initial[name]);
+  return () => /** @type {Partial<Values>} */ (Object.fromEntries(Object.entries(readValues()).filter(isEdited)));
+}
+
+/**
  * Shows an error with the invalid rows that it lists.
  * @param {unknown} error
  */
@@ -58,43 +71,61 @@ export function createErrorReport(error) {
 export function openForm({ title, submitText, isDestructive, submit }, ...fields) {
   const errorRegion = createElement("div", { hidden: true });
   const submitButton = createElement("button", { className: isDestructive ? "danger" : "primary" }, submitText);
+  const cancelButton = createButton("Cancel", () => dialog.close());
   const form = createElement("form", { className: "stack", autocomplete: "off" },
-    ...fields, errorRegion, createActions(createButton("Cancel", () => dialog.close()), submitButton));
+    ...fields, errorRegion, createActions(cancelButton, submitButton));
   /** @type {HTMLDialogElement} */
   const dialog = openDialog(title, form);
   form.onsubmit = async (event) => {
     event.preventDefault();
-    submitButton.disabled = true;
+    // A request that was sent cannot be withdrawn.
+    submitButton.disabled = cancelButton.disabled = true;
+    const unlock = lockDialog(dialog);
     try {
       await submit();
       dialog.close();
     } catch (error) {
       errorRegion.replaceChildren(createErrorReport(error));
-      errorRegion.hidden = submitButton.disabled = false;
+      errorRegion.hidden = submitButton.disabled = cancelButton.disabled = false;
+      if (!dialog.contains(document.activeElement)) submitButton.focus();
     }
+    unlock();
   };
   return submitButton;
 }
 
 /**
- * Shows a secret that the cluster does not keep. Escape does not close the dialog.
+ * Shows a secret that the cluster does not keep. Closing it asks for confirmation until it is copied or downloaded.
  * @param {{title: string, description: string, secret: string, fileName: string}} options
  */
 export function showSecret({ title, description, secret, fileName }) {
   const fileUrl = URL.createObjectURL(new Blob([secret, "\n"], { type: "application/octet-stream" }));
   const isSingleLine = !secret.includes("\n");
+  let isSaved = false;
+  const markSaved = () => {
+    isSaved = true;
+    unlock();
+  };
+  const downloadButton = createButton("Download", () => {
+    markSaved();
+    createElement("a", { href: fileUrl, download: fileName }).click();
+  }, "primary");
+  const confirmDiscard = () => openForm(
+    { title: "Close without saving?", submitText: "Discard", isDestructive: true, submit: async () => dialog.close() },
+    "This is the only copy, and it has not been downloaded. If you discard it, you must issue a replacement.");
   const copyButton = createButton("Copy", async () => {
     await navigator.clipboard.writeText(secret);
     copyButton.textContent = "Copied";
+    markSaved();
   });
   /** @type {HTMLDialogElement} */
   const dialog = openDialog(title, createElement("div", { className: "stack" },
     createElement("p", {}, description),
-    isSingleLine && createElement("code", { className: "secret" }, secret),
+    isSingleLine && createElement("code", { className: "secret", oncopy: markSaved }, secret),
     createActions(
       isSingleLine && copyButton,
-      createButton("Download", () => createElement("a", { href: fileUrl, download: fileName }).click(), "primary"),
-      createButton("Done", () => dialog.close()))));
-  dialog.oncancel = (event) => event.preventDefault();
+      downloadButton,
+      createButton("Done", () => (isSaved ? dialog.close() : confirmDiscard())))));
+  const unlock = lockDialog(dialog);
   dialog.onclose = () => URL.revokeObjectURL(fileUrl);
 }

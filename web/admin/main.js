@@ -5,6 +5,7 @@ import { createAuditPage } from "./audit.js";
 import { createCamerasPage } from "./cameras.js";
 import { createClusterPage } from "./cluster.js";
 import { createHoldsPage } from "./holds.js";
+import { createModemsPage } from "./modems.js";
 import { createRetentionPage } from "./retention.js";
 import { createTokensPage } from "./tokens.js";
 import { createUsersPage } from "./users.js";
@@ -27,6 +28,7 @@ const PAGES = [
   { id: "tokens", title: "API tokens", role: "administrator", createPage: createTokensPage },
   { id: "audit", title: "Audit log", role: "administrator", createPage: createAuditPage },
   { id: "cluster", title: "Cluster", role: "viewer", createPage: createClusterPage },
+  { id: "modems", title: "Modems", role: "viewer", createPage: createModemsPage },
   { id: "account", title: "Your account", role: "viewer", createPage: createAccountPage },
 ];
 
@@ -39,7 +41,7 @@ let pageController = new AbortController();
 function showPage() {
   pageController.abort();
   pageController = new AbortController();
-  const page = pages.find(({ id }) => location.hash === `#${id}`) ?? pages[0];
+  const page = pages.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? pages[0];
   for (const link of links) link.ariaCurrent = link.hash === `#${page.id}` ? "page" : null;
   document.title = `${page.title} · fieldcam`;
   content.replaceChildren(...page.createPage({ session, isAdministrator: session.user.role === "administrator", signal: pageController.signal }));

@@ -1,10 +1,14 @@
 import { createElement } from "../lib/dom.js";
 import { requestJSON } from "../lib/request.js";
-import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
-import { createField, openForm, readTime, showSecret, TIME_ZONE } from "./forms.js";
+import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
+import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
+import { createField, openForm, showSecret } from "./forms.js";
 import { ACCOUNT_COLUMNS, createGrantFields } from "./grants.js";
 
-/** @typedef {import("./grants.js").Grant & {name: string, created_by: string, created_at: string, expires_at?: string}} Token */
+/**
+ * @typedef {import("./grants.js").Grant
+ *   & {name: string, created_by: string, created_at: string, expires_at?: string, expired?: boolean}} Token
+ */
 
 /** @param {import("./main.js").PageContext} context */
 export function createTokensPage({ session }) {
@@ -16,6 +20,7 @@ export function createTokensPage({ session }) {
       Created: (token) => createTime(token.created_at),
       By: (token) => token.created_by,
       Expires: (token) => createTime(token.expires_at) ?? "Never",
+      State: (token) => (token.expired ? createBadge("Expired", "danger") : createBadge("Valid", "success")),
       "": (token) => createActions(createButton("Revoke", () => openRevokeForm(token, refresh), "danger")),
     })];
   });
@@ -32,14 +37,19 @@ export function createTokensPage({ session }) {
  */
 function openCreateForm(groups, onChange) {
   const name = createElement("input", { required: true, autocapitalize: "none" });
-  const expiry = createElement("input", { type: "datetime-local" });
-  const { fields, readGrant } = createGrantFields({ role: "viewer", groups });
+  const expiry = createTimeInput();
+  expiry.placeholder = "in 90 days";
+  const { fields, readGrant, announceWarning } = createGrantFields({ role: "viewer", groups });
   const submit = async () => {
-    const token = await requestJSON("POST", "/tokens", { name: name.value, expires_at: readTime(expiry) || undefined, ...readGrant() });
-    showSecret({ title: `API token ${token.name}`, description: "Store this token safely. It is not shown again.", secret: token.secret, fileName: `${token.name}.token` });
+    const expiresAt = await parseTimeInput(expiry) || undefined;
+    const token = await requestJSON("POST", "/tokens", { name: name.value, expires_at: expiresAt, ...readGrant() });
+    const description = "Store this token safely. It is not shown again.";
+    showSecret({ title: `API token ${token.name}`, description, secret: token.secret, fileName: `${token.name}.token` });
+    announceWarning();
     onChange();
   };
-  openForm({ title: "Create token", submitText: "Create", submit }, createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry));
+  openForm({ title: "Create token", submitText: "Create", submit },
+    createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry));
 }
 
 /**

@@ -2,7 +2,7 @@ import { createElement, showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { createActions, createBadge, createButton, createHeading, createRegion, createTable } from "./elements.js";
-import { createField, openForm } from "./forms.js";
+import { createField, openForm, trackEdits } from "./forms.js";
 import { ACCOUNT_COLUMNS, createGrantFields } from "./grants.js";
 
 /** @typedef {import("./grants.js").Grant & {name: string, disabled: boolean, single_sign_on: boolean}} User */
@@ -35,7 +35,7 @@ export function createUsersPage({ session }) {
 function createUserActions(user, onChange) {
   const path = `/users/${encodeURIComponent(user.name)}`;
   /** @param {object} update */
-  const updateUser = (update) => requestJSON("PATCH", path, update).then(onChange);
+  const updateUser = (update) => requestJSON("PATCH", path, update).finally(onChange);
   const deleteUser = () => requestJSON("DELETE", path).then(onChange);
   const deletionNote = user.single_sign_on
     ? "The account returns at the user's next single sign-on. Disable it to keep the user out."
@@ -53,8 +53,9 @@ function createUserActions(user, onChange) {
 function openAddForm(groups, onChange) {
   const name = createElement("input", { required: true, autocapitalize: "none" });
   const password = createElement("input", { type: "password", autocomplete: "new-password", required: true });
-  const { fields, readGrant } = createGrantFields({ role: "viewer", groups });
-  const submit = () => requestJSON("POST", "/users", { name: name.value, password: password.value, ...readGrant() }).then(onChange);
+  const { fields, readGrant, announceWarning } = createGrantFields({ role: "viewer", groups });
+  const submit = () => requestJSON("POST", "/users", { name: name.value, password: password.value, ...readGrant() })
+    .then(announceWarning).then(onChange);
   openForm({ title: "Add user", submitText: "Add", submit }, createField("Username", name), createField("Password", password, PASSWORD_HINT), ...fields);
 }
 
@@ -64,7 +65,12 @@ function openAddForm(groups, onChange) {
  */
 function openEditForm(user, updateUser) {
   const password = createElement("input", { type: "password", autocomplete: "new-password" });
-  const { fields, readGrant } = createGrantFields(user);
-  openForm({ title: `Edit ${user.name}`, submitText: "Save", submit: () => updateUser({ password: password.value, ...readGrant() }) },
+  const { fields, readGrant, announceWarning } = createGrantFields(user);
+  const readEdits = trackEdits(() => ({ password: password.value, ...readGrant() }));
+  const submit = () => {
+    const edits = readEdits();
+    return updateUser({ ...edits, expected_groups: edits.groups && user.groups }).then(announceWarning);
+  };
+  openForm({ title: `Edit ${user.name}`, submitText: "Save", submit },
     ...fields, createField("New password (optional)", password, `${PASSWORD_HINT} A new password ends the user's sessions.`));
 }

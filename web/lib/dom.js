@@ -41,16 +41,38 @@ export function setText(element, text) {
 }
 
 /**
- * Opens a modal dialog, which is removed when it closes.
+ * Opens a modal dialog, which is removed when it closes. The browser's Back button acts as Escape.
  * @param {string} title
  * @param {...Child} children
  */
 export function openDialog(title, ...children) {
   const dialog = createElement("dialog", { "aria-label": title }, createElement("h2", {}, title), ...children);
-  dialog.addEventListener("close", () => dialog.remove());
+  const cancel = () => dialog.dispatchEvent(new Event("cancel", { cancelable: true })) && dialog.close();
+  addEventListener("popstate", cancel);
+  dialog.addEventListener("close", () => {
+    removeEventListener("popstate", cancel);
+    dialog.remove();
+  });
   document.body.append(dialog);
   dialog.showModal();
   return dialog;
+}
+
+/**
+ * Keeps Escape and Back from closing dialog, and has the browser ask before it leaves the page.
+ * @param {HTMLDialogElement} dialog
+ * @returns {() => void} Ends the lock.
+ */
+export function lockDialog(dialog) {
+  const controller = new AbortController();
+  const { signal } = controller;
+  const preventDefault = (/** @type {Event} */ event) => dialog.isConnected && event.preventDefault();
+  dialog.addEventListener("cancel", preventDefault, { signal });
+  addEventListener("beforeunload", preventDefault, { signal });
+  // Browsers let a page refuse only one "cancel" event in a row.
+  addEventListener("keydown", (event) => event.key === "Escape" && preventDefault(event), { signal });
+  dialog.addEventListener("close", () => controller.abort(), { signal });
+  return () => controller.abort();
 }
 
 const TOAST_DURATION_MS = 5000;

@@ -52,7 +52,15 @@ export function formatCount(count, noun) {
   return `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+/**
+ * Rewrites the UTC times in a text of the API as local ones. A quoted time is the user's own, and stays.
+ * @param {string} text
+ */
+export function localizeTimes(text) {
+  return text.replace(/(?<!")\d{4}-\d\d-\d\dT[\d:.]+Z/g, (time) => (Number.isNaN(Date.parse(time)) ? time : formatDateTime(time)));
+}
+
 /** @param {unknown} error */
 export function formatError(error) {
-  return error instanceof Error ? error.message : String(error);
+  return localizeTimes(error instanceof Error ? error.message : String(error));
 }

@@ -2,11 +2,21 @@ import { raceAddresses } from "./async.js";
 
 export const API_PREFIX = "/api/v1";
 const TOKEN_KEY = "fieldcam.token";
+const ADDRESSES_KEY = "fieldcam.addresses";
 const READ_OPTIONS = { delayMs: 700, timeoutMs: 10_000 };
 const WRITE_OPTIONS = { delayMs: 0, timeoutMs: 60_000 };
 
 /** Base URLs of the nodes. The one that answered last is first. */
-let addresses = [location.origin];
+let addresses = [...new Set([location.origin, ...localStorage.getItem(ADDRESSES_KEY)?.split(" ") ?? []])];
+/** The page's own copy of the stored token, so that it never acts as a user other than the one that it shows. */
+let token = localStorage.getItem(TOKEN_KEY);
+/** @type {Promise<unknown>} Settles when no request that replaces the token is in flight. */
+let tokenReplacement = Promise.resolve();
+
+// "pageshow" covers a page that returns from the back-forward cache.
+for (const type of ["storage", "pageshow"]) {
+  addEventListener(type, () => tokenReplacement.then(() => localStorage.getItem(TOKEN_KEY) !== token && restartPage()));
+}
 
 /** An unsuccessful response. A status of 0 means that no node answered. */
 export class RequestError extends Error {
@@ -23,17 +33,45 @@ export class RequestError extends Error {
 }
 
 export function getToken() {
-  return localStorage.getItem(TOKEN_KEY);
+  return token;
 }
 
-/** @param {string} token */
-export function setToken(token) {
-  localStorage.setItem(TOKEN_KEY, token);
+/**
+ * Sends a request that starts a session, which every window of this address then uses.
+ * @param {string} method
+ * @param {string} path
+ * @param {object} body
+ */
+export function requestSession(method, path, body) {
+  const result = requestJSON(method, path, body).then((session) => {
+    token = session.token;
+    localStorage.setItem(TOKEN_KEY, session.token);
+    return session;
+  });
+  tokenReplacement = result.catch(() => {});
+  return result;
 }
 
-/** Discards the token and reloads the page, which then shows the sign-in form. */
-export function endSession() {
+/** Goes on to the other nodes, so that the session ends even while a node is down or the cluster has no quorum. */
+export async function signOut() {
+  const request = { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true };
   localStorage.removeItem(TOKEN_KEY);
+  document.body.replaceChildren();
+  tokenReplacement = raceAddresses(addresses, (address, signal) => fetchFromNode(address, "/session", { ...request, signal }), READ_OPTIONS)
+    .catch(() => {});
+  await tokenReplacement;
+  restartPage();
+}
+
+/** Discards the token, unless another window has replaced it, and reloads the page. */
+export function endSession() {
+  if (localStorage.getItem(TOKEN_KEY) === token) localStorage.removeItem(TOKEN_KEY);
+  restartPage();
+}
+
+/** The data leaves the screen first, since a reload can be slow. */
+function restartPage() {
+  document.body.replaceChildren();
   location.reload();
 }
 
@@ -45,6 +83,7 @@ export function getAddresses() {
 export function learnAddresses(announced) {
   const known = [location.origin, ...announced];
   addresses = [...new Set([...addresses.filter((address) => known.includes(address)), ...known])];
+  localStorage.setItem(ADDRESSES_KEY, known.join(" "));
 }
 
 /** @param {string} address The base URL to try first from now on. */
@@ -61,7 +100,7 @@ export function preferAddress(address) {
  * @param {AbortSignal} [signal]
  */
 export async function sendRequest(method, path, body, signal) {
-  const token = getToken();
+  const sentToken = token;
   const request = {
     method,
     headers: new Headers(token ? { Authorization: `Bearer ${token}` } : {}),
@@ -74,7 +113,7 @@ export async function sendRequest(method, path, body, signal) {
     isRead ? READ_OPTIONS : WRITE_OPTIONS,
   );
   preferAddress(address);
-  if (response.status === 401 && token) endSession();
+  if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
   if (!response.ok) throw await readError(response);
   return response;
 }
@@ -91,7 +130,10 @@ export async function requestJSON(method, path, body, signal) {
   // This timeout also covers a node that stops in the middle of the body.
   const timeout = AbortSignal.timeout(2 * (method === "GET" ? READ_OPTIONS : WRITE_OPTIONS).timeoutMs);
   const response = await sendRequest(method, path, body, AbortSignal.any([timeout, signal ?? timeout]));
-  return response.status === 204 ? undefined : response.json();
+  if (response.status === 204) return undefined;
+  return response.json().catch(() => {
+    throw new RequestError(0, { message: "The server's answer was interrupted." });
+  });
 }
 
 /**
@@ -102,7 +144,8 @@ export async function requestJSON(method, path, body, signal) {
  */
 async function fetchFromNode(baseUrl, path, request) {
   const response = await fetch(baseUrl + API_PREFIX + path, request).catch(() => {
-    throw new RequestError(0, { message: `The server at ${baseUrl} did not answer.` });
+    const outcome = request.method === "GET" ? "" : " The request may still have taken effect.";
+    throw new RequestError(0, { message: `The server at ${baseUrl} did not answer.${outcome}` });
   });
   if (response.status >= 500) throw await readError(response);
   return response;

@@ -1,8 +1,9 @@
 import { createAlarmBanner } from "./alarms.js";
 import { getClusterTime } from "./clock.js";
 import { createElement, setText } from "./dom.js";
+import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
-import { endSession, learnAddresses, sendRequest } from "./request.js";
+import { learnAddresses, signOut } from "./request.js";
 import { createBrand, obtainSession, showCard } from "./sign-in.js";
 
 const CLOCK_INTERVAL_MS = 250;
@@ -20,7 +21,7 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
-  document.body.prepend(createHeader(session.user), createAlarmBanner());
+  document.body.prepend(createHeader(session.user), createAlarmBanner(), startFailoverChecks());
   document.querySelector("main")?.removeAttribute("hidden");
   return session;
 }
@@ -29,7 +30,6 @@ export async function startShell() {
 function createHeader(user) {
   const clock = createElement("time", { className: "header-clock" }, formatTime(getClusterTime()));
   setInterval(() => setText(clock, formatTime(getClusterTime())), CLOCK_INTERVAL_MS);
-  const signOut = () => sendRequest("DELETE", "/session").finally(endSession);
   return createElement("header", { className: "app-header" },
     createBrand(),
     createElement("nav", { className: "tabs", "aria-label": "Main" },
@@ -44,5 +44,8 @@ function createHeader(user) {
  * @param {string} text
  */
 function createPageLink(href, text) {
-  return createElement("a", { href, "aria-current": location.pathname === href ? "page" : "false" }, text);
+  const isCurrent = location.pathname === href;
+  // Following the link of the current page would drop the state that its URL holds.
+  const onclick = (/** @type {MouseEvent} */ event) => !isCurrent || event.ctrlKey || event.metaKey || event.shiftKey;
+  return createElement("a", { href, onclick, "aria-current": isCurrent ? "page" : "false" }, text);
 }

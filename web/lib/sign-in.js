@@ -1,6 +1,6 @@
 import { createElement } from "./dom.js";
 import { formatError } from "./format.js";
-import { API_PREFIX, getToken, requestJSON, setToken } from "./request.js";
+import { API_PREFIX, getAddresses, getToken, requestJSON, requestSession } from "./request.js";
 
 const RETURN_URL_KEY = "fieldcam.return-url";
 
@@ -19,6 +19,7 @@ export async function obtainSession() {
   if (code || signOnError) history.replaceState(null, "", location.pathname + location.search);
   try {
     if (code) {
+      await requestJSON("GET", "/sign-in-methods"); // This finds a node that answers.
       const session = await createSession({ code });
       restoreReturnUrl();
       return session;
@@ -48,15 +49,13 @@ export function createBrand() {
  * @param {{code: string} | {username: string, password: string}} credentials
  * @returns {Promise<Session>}
  */
-async function createSession(credentials) {
-  const session = await requestJSON("POST", "/session", credentials);
-  setToken(session.token);
-  return session;
+function createSession(credentials) {
+  return requestSession("POST", "/session", credentials);
 }
 
 function startSingleSignOn() {
   sessionStorage.setItem(RETURN_URL_KEY, location.href);
-  location.assign(`${API_PREFIX}/oidc/start`);
+  location.assign(`${getAddresses()[0]}${API_PREFIX}/oidc/start`);
 }
 
 function restoreReturnUrl() {
