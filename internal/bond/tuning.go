@@ -8,6 +8,7 @@ const LiveDeadline = 1500 * time.Millisecond
 // Tuning holds the sender's parameters that trade delay against bytes or CPU time.
 // The journal/transport*.md entries have the measurements behind each default.
 type Tuning struct {
+	FallbackTuning `yaml:",inline"`
 	// QueueTarget is the modem queue delay up to which a path accepts live data.
 	QueueTarget time.Duration
 	// CatchUpQueueTarget replaces QueueTarget while a watched camera catches up after a failover.
@@ -50,6 +51,7 @@ type Tuning struct {
 // DefaultTuning returns the parameters that agents use.
 func DefaultTuning() Tuning {
 	return Tuning{
+		FallbackTuning:        newFallbackTuning(),
 		QueueTarget:           100 * time.Millisecond,
 		CatchUpQueueTarget:    40 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,

@@ -8,6 +8,7 @@ package bondlab
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/bond"
@@ -25,6 +26,7 @@ type Options struct {
 	Tuning *bond.Tuning
 	// HostPause is how long every node freezes, once per PauseInterval, while packets wait for it.
 	HostPause, PauseInterval time.Duration
+	CrossTraffic             CrossTraffic
 	// OnSample gets the state of each camera every 100 ms of the measured time.
 	OnSample func(Sample)
 }
@@ -42,13 +44,12 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	for index := range cameras {
 		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)
 	}
-	for _, viewer := range schedule.Viewers {
-		for _, feed := range viewer.Feeds {
-			cameras[feed.Camera].viewer.isWatched = true
-		}
+	groups := connectCameras(schedule, cameras, options.CrossTraffic)
+	if err := runSteps(schedule, cameras, groups, options.OnSample); err != nil {
+		return fmt.Errorf("seed %d, %w", spec.Seed, err)
 	}
-	if err := runCameras(schedule, cameras, options.OnSample); err != nil {
-		return err
+	for _, group := range groups {
+		group.addTotals(schedule, &result.LinkResult)
 	}
 	for _, c := range cameras {
 		c.addTotals()
@@ -59,19 +60,17 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	return nil
 }
 
-func runCameras(schedule *plan.Plan, cameras []*camera, onSample func(Sample)) error {
-	for now, isRunning := media.Instant(0), true; isRunning && now < schedule.DrainEnd; {
-		now, isRunning = now.Add(stepDuration), false
-		isSampleDue := onSample != nil && schedule.Measured.Contains(now) && time.Duration(now)%sampleInterval == 0
-		for index, c := range cameras {
-			if c.isDrained() {
-				continue
+func runSteps(schedule *plan.Plan, cameras []*camera, groups []*linkGroup, onSample func(Sample)) error {
+	isRunning := func(c *camera) bool { return !c.isDrained() }
+	for now := media.Instant(0); now < schedule.DrainEnd && slices.ContainsFunc(cameras, isRunning); {
+		now = now.Add(stepDuration)
+		for _, group := range groups {
+			if err := group.runUntil(now); err != nil {
+				return err
 			}
-			isRunning = true
-			if err := c.runUntil(now); err != nil {
-				return fmt.Errorf("seed %d, camera %d, time %v: %w", schedule.Scenario.Seed, index, time.Duration(c.now), err)
-			}
-			if isSampleDue {
+		}
+		if onSample != nil && schedule.Measured.Contains(now) && time.Duration(now)%sampleInterval == 0 {
+			for index, c := range cameras {
 				onSample(c.takeSample(now, index))
 			}
 		}

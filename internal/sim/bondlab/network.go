@@ -88,27 +88,45 @@ func (n *network) isReceiving(now media.Instant, path wire.PathID, target addres
 // An uplink message needs only the port of its address.
 func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 	size := len(message.Payload) + wire.PacketOverhead
-	var transit link.Transit
+	clone := n.cloneDatagram(&message)
 	if path := n.modems[message.Path].link; message.kind.isUplink() {
-		message.address, transit = n.getAddress(now, message.Path, message.address.port), path.SendUplink(now, size)
-		transit.Arrival = n.cluster.findReadTime(transit.Arrival, message.address.edge)
+		clone.address = n.getAddress(now, message.Path, message.address.port)
+		path.EnqueueUplink(now, size, func(transit link.Transit) {
+			transit.Arrival = n.cluster.findReadTime(transit.Arrival, clone.address.edge)
+			n.scheduleArrival(clone, transit)
+		})
 	} else {
-		transit = path.SendDownlink(now, size)
-	}
-	for range transit.Copies {
-		var clone *datagram
-		if last := len(n.spare) - 1; last >= 0 {
-			clone, n.spare = n.spare[last], n.spare[:last]
-		} else {
-			clone = &datagram{}
-		}
-		clone.Payload = append(clone.Payload[:0], message.Payload...)
-		n.sentCount++
-		message.Payload, message.arrivesAt, message.order = clone.Payload, transit.Arrival, n.sentCount
-		*clone = message
-		heap.Push(&n.inTransit, clone)
+		n.scheduleArrival(clone, path.SendDownlink(now, size))
 	}
 	return size + link.HeaderSize
+}
+
+func (n *network) cloneDatagram(message *datagram) *datagram {
+	var clone *datagram
+	if last := len(n.spare) - 1; last >= 0 {
+		clone, n.spare = n.spare[last], n.spare[:last]
+	} else {
+		clone = &datagram{}
+	}
+	payload := append(clone.Payload[:0], message.Payload...)
+	*clone = *message
+	clone.Payload = payload
+	return clone
+}
+
+// scheduleArrival takes ownership of message.
+func (n *network) scheduleArrival(message *datagram, transit link.Transit) {
+	if transit.Copies == 0 {
+		n.spare = append(n.spare, message)
+	}
+	for index := range transit.Copies {
+		if index > 0 {
+			message = n.cloneDatagram(message)
+		}
+		n.sentCount++
+		message.arrivesAt, message.order = transit.Arrival, n.sentCount
+		heap.Push(&n.inTransit, message)
+	}
 }
 
 func (n *network) getNextArrival() media.Instant {

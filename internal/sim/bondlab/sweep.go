@@ -2,6 +2,7 @@ package bondlab
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/fieldcam/internal/sim/scenario"
@@ -11,9 +12,10 @@ import (
 type SweepCase struct {
 	Name string
 	// Encoder has the camera group's fields, and each of Paths has one path's fields.
-	Encoder string
-	Paths   []string
-	Events  string
+	Encoder      string
+	Paths        []string
+	Events       string
+	CrossTraffic CrossTraffic
 }
 
 // Build returns the case as a scenario.
@@ -94,6 +96,51 @@ func ListSweepCases() []SweepCase {
 		{Name: "keyframe-30", Encoder: `"keyframe_ratio":30`, Paths: pair(modem)},
 		{Name: "size-jitter-1", Encoder: `"size_jitter":1`, Paths: pair(modem)},
 	}
+}
+
+// ListSharedLinkCases returns cases with policers, with several cameras on each modem, and with TCP uploads.
+func ListSharedLinkCases() []SweepCase {
+	const (
+		modem     = SwingingModem
+		wideModem = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
+		outage    = `{"at_s":5,"type":"link_outage","duration_s":20}`
+	)
+	repeat := func(count int, fields string) []string { return slices.Repeat([]string{fields}, count) }
+	uploads := func(count int, algorithm TCPAlgorithm) CrossTraffic {
+		return CrossTraffic{Uploads: slices.Repeat([]TCPAlgorithm{algorithm}, count)}
+	}
+	cases := []SweepCase{
+		{Name: "policer-2", Paths: repeat(2, `"kbps":1200,"policer_kb":2`)},
+		{Name: "policer-10", Paths: repeat(2, `"kbps":1200,"policer_kb":10`)},
+		{Name: "policer-tight", Paths: repeat(2, `"kbps":900,"policer_kb":16`)},
+		{Name: "policer-narrow", Paths: []string{`"kbps":1800`, `"kbps":128,"policer_kb":8`}},
+		{Name: "policer-deep", Paths: []string{`"kbps":600,"policer_kb":500,"delay_ms":30`, `"kbps":1500,"policer_kb":100`}},
+		{Name: "policer-lossy", Paths: repeat(2, `"kbps":1200,"policer_kb":10,"loss":0.1`)},
+		{Name: "policer-far", Paths: repeat(2, `"kbps":1200,"policer_kb":10,"delay_ms":200`)},
+		{Name: "policer-backlog", Paths: repeat(2, `"kbps":1500,"policer_kb":10`), Events: outage},
+		{Name: "policer-adaptive", Encoder: `"min_bitrate_kbps":400`, Paths: repeat(2, `"kbps":600,"policer_kb":10`)},
+		{Name: "policer-walk-5", Paths: repeat(3, modem+`,"policer_kb":5`)},
+		{Name: "policer-walk-30", Paths: repeat(3, modem+`,"policer_kb":30`)},
+		{Name: "fast-lossy-backlog", Paths: []string{`"kbps":30000,"loss":0.15`}, Events: outage},
+		{Name: "cubic-one", Paths: []string{modem + `,"queue_kb":800,"loss":0`, modem, modem}, CrossTraffic: uploads(1, CUBIC)},
+		{Name: "cubic-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, CUBIC)},
+		{Name: "cubic-lossless", Paths: repeat(2, `"kbps":2500,"loss":0`), CrossTraffic: uploads(2, CUBIC)},
+		{Name: "cubic-backlog", Paths: repeat(2, `"kbps":2000`), Events: outage, CrossTraffic: uploads(2, CUBIC)},
+		{Name: "bbr-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, BBR)},
+		{Name: "bbr-shallow", Paths: repeat(2, `"kbps":2000,"queue_kb":20`), CrossTraffic: uploads(2, BBR)},
+	}
+	for _, vehicle := range []SweepCase{
+		{Name: "vehicle-2", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(3, modem)},
+		{Name: "vehicle-3", Encoder: `"cameras_per_vehicle":3`, Paths: repeat(3, wideModem)},
+		{Name: "vehicle-backlog", Encoder: `"cameras_per_vehicle":4`, Paths: repeat(2, `"kbps":4000`), Events: outage},
+		{Name: "vehicle-policed", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(2, `"kbps":2400,"policer_kb":10`)},
+	} {
+		separate := vehicle
+		separate.Name += "-separate"
+		separate.CrossTraffic.HasSeparateAgents = true
+		cases = append(cases, vehicle, separate)
+	}
+	return cases
 }
 
 // ListBadModemCases returns the cases "reference" and "below-video-rate" with a random third modem.
