@@ -9,7 +9,6 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/bound"
 	"example.com/fieldcam/internal/sim/encoder"
-	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/wire"
 )
@@ -71,10 +70,6 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuni
 		OnKeyframeRequest: c.encoder.RequestKeyframe,
 		Tuning:            tuning,
 	})
-	for path, profile := range c.plan.Paths {
-		c.network.modems = append(c.network.modems, modem{link: link.NewPath(profile)})
-		c.sender.AddPath(0, wire.PathID(path))
-	}
 	return c
 }
 
@@ -95,9 +90,13 @@ func (c *camera) getNextCapture() media.Instant {
 	return media.Never
 }
 
+func (c *camera) nextEventTime() media.Instant {
+	return min(c.getNextCapture(), c.network.getNextArrival(), c.sender.Deadline(), c.nextHello, c.owner.getDeadline())
+}
+
 func (c *camera) runUntil(end media.Instant) error {
 	for c.err == nil {
-		next := min(c.getNextCapture(), c.network.getNextArrival(), c.sender.Deadline(), c.nextHello, c.owner.getDeadline())
+		next := c.nextEventTime()
 		if next >= end {
 			break
 		}

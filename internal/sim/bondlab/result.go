@@ -16,6 +16,7 @@ const fullPacketSize = wire.MaxPlaintextSize + wire.PacketOverhead + link.Header
 
 // Result accumulates the figures of one or more runs. Live figures are summed over subscriptions.
 type Result struct {
+	LinkResult
 	FrameCount, OnTimeCount, BoundCount, HeaderBoundCount, OnTimeBytes int
 	FullRateCount, SwitchCount, AudioFrameCount, AudioOnTimeCount      int
 	// WatchedSeconds is the part of FeedSeconds whose frames are counted.

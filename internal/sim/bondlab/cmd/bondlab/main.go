@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,7 @@ type options struct {
 
 type row struct {
 	spec     *scenario.Scenario
+	traffic  bondlab.CrossTraffic
 	override string
 	result   bondlab.Result
 }
@@ -63,16 +65,16 @@ func main() {
 	}
 }
 
-func loadScenarios(config options, paths []string) ([]*scenario.Scenario, error) {
-	var specs []*scenario.Scenario
+func loadScenarios(config options, paths []string) ([]row, error) {
+	var cases []row
 	for _, path := range paths {
 		spec, err := scenario.Load(path)
 		if err != nil {
 			return nil, err
 		}
-		specs = append(specs, spec)
+		cases = append(cases, row{spec: spec})
 	}
-	for _, sweepCase := range append(bondlab.ListSweepCases(), bondlab.ListBadModemCases()...) {
+	for _, sweepCase := range slices.Concat(bondlab.ListSweepCases(), bondlab.ListSharedLinkCases(), bondlab.ListBadModemCases()) {
 		if config.sweepPattern == nil || !config.sweepPattern.MatchString(sweepCase.Name) {
 			continue
 		}
@@ -80,36 +82,36 @@ func loadScenarios(config options, paths []string) ([]*scenario.Scenario, error)
 		if err != nil {
 			return nil, err
 		}
-		specs = append(specs, spec)
+		cases = append(cases, row{spec: spec, traffic: sweepCase.CrossTraffic})
 	}
-	if len(specs) == 0 {
+	if len(cases) == 0 {
 		return nil, errors.New("expected a scenario file, or a -sweep pattern that matches a case")
 	}
-	return specs, nil
+	return cases, nil
 }
 
 func printResults(config options, paths []string) error {
-	specs, err := loadScenarios(config, paths)
+	cases, err := loadScenarios(config, paths)
 	if err != nil {
 		return err
 	}
 	if config.plotCamera >= 0 {
-		return printPlot(specs[0], config.plotCamera)
+		return printPlot(cases[0].spec, config.plotCamera)
 	}
-	return printTable(config, specs)
+	return printTable(config, cases)
 }
 
-func printTable(config options, specs []*scenario.Scenario) error {
+func printTable(config options, cases []row) error {
 	if len(config.tunings) == 0 {
 		config.tunings = []string{""}
 	}
 	var rows []*row
-	for _, spec := range specs {
-		if err := spec.Scale(config.scale); err != nil {
+	for _, c := range cases {
+		if err := c.spec.Scale(config.scale); err != nil {
 			return err
 		}
 		for _, override := range config.tunings {
-			rows = append(rows, &row{spec: spec, override: override})
+			rows = append(rows, &row{spec: c.spec, traffic: c.traffic, override: override})
 		}
 	}
 	var group errgroup.Group
@@ -128,10 +130,11 @@ func (r *row) runSeeds(config options) error {
 	if err := yaml.UnmarshalWithOptions([]byte("{"+strings.ReplaceAll(r.override, "=", ": ")+"}"), &tuning, yaml.Strict()); err != nil {
 		return fmt.Errorf("parse tuning %q: %w", r.override, err)
 	}
+	labOptions := bondlab.Options{Tuning: &tuning, HostPause: config.hostPause, PauseInterval: config.pauseInterval, CrossTraffic: r.traffic}
 	for index := range config.seedCount {
 		spec := *r.spec
 		spec.Seed += scenario.Seed(seedStride * (config.firstSeed + index))
-		if err := bondlab.Run(&spec, bondlab.Options{Tuning: &tuning, HostPause: config.hostPause, PauseInterval: config.pauseInterval}, &r.result); err != nil {
+		if err := bondlab.Run(&spec, labOptions, &r.result); err != nil {
 			return fmt.Errorf("run %s: %w", spec.Name, err)
 		}
 	}

@@ -50,6 +50,8 @@ func listCells(r *bondlab.Result) []cell {
 		{"age_p99/max", formatPercentiles(&r.PictureAge, 99, 100)},
 		{"kbps", fmt.Sprintf("%.0f", r.OnTimeKbps())},
 		{"bytes", fmt.Sprintf("%.3f", r.OverheadRatio())},
+		{"cell_use", fmt.Sprintf("%.3f", r.MinCellUtilization())},
+		{"tcp", fmt.Sprintf("%.0f", r.UploadKbps())},
 		{"ack_p50/p99", formatPercentiles(&r.AckDelay, 50, 99)},
 		{"group_ack_p99", strings.Join(groupAckDelays, ",")},
 		{"drain_s", fmt.Sprintf("%.1f", r.DrainTime.Seconds())},
