@@ -13,8 +13,6 @@ type FallbackTuning struct {
 	FallbackDelay time.Duration
 	// PredictionHorizon is how far ahead that delay is predicted.
 	PredictionHorizon time.Duration
-	// EntryWeight is the share of the time to send the low-rate GOP so far that counts toward FallbackDelay.
-	EntryWeight float64
 	// ReturnDelay is the predicted delay, beyond that of a keyframe, below which the main video may return.
 	ReturnDelay time.Duration
 	// ReturnMargin is the capacity, over the rate of the main video, that its return needs.
@@ -32,10 +30,9 @@ type FallbackTuning struct {
 func newFallbackTuning() FallbackTuning {
 	return FallbackTuning{
 		FallbackDelay:     1300 * time.Millisecond,
-		PredictionHorizon: 500 * time.Millisecond,
-		EntryWeight:       0.5,
-		ReturnDelay:       200 * time.Millisecond,
-		ReturnMargin:      0.95,
+		PredictionHorizon: 200 * time.Millisecond,
+		ReturnDelay:       400 * time.Millisecond,
+		ReturnMargin:      0.9,
 		FlapPenalty:       0.1,
 		CapacityWindow:    200 * time.Millisecond,
 	}
@@ -101,7 +98,7 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	if !f.isActive {
 		_, entryBytes := s.findLowEntry(now)
 		f.isActive = !main.isDecodable ||
-			predictedBacklog+f.tuning.EntryWeight*float64(entryBytes) > capacity*toSeconds(f.tuning.FallbackDelay)
+			predictedBacklog+float64(entryBytes) > capacity*toSeconds(f.tuning.FallbackDelay)
 		return
 	}
 	hasMargin := min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*main.stream.estimateRate(now)

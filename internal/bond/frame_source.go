@@ -23,6 +23,9 @@ type pendingQuery struct {
 
 // findLiveFrame returns the live frame with the highest priority among those that match query, or nil.
 func (s *Sender) findLiveFrame(_ media.Instant, query pendingQuery) *outgoingFrame {
+	// Each of two equal paths is ahead of the other by part of a packet. Both would go on skipping a small
+	// frame for as long as the main series has a backlog.
+	isTied := query.skipBytes < wire.MaxPlaintextSize
 	for _, series := range media.SeriesByPriority {
 		for index, frame := range s.live[series].listSendable() {
 			if frame.pending.isEmpty() {
@@ -31,7 +34,8 @@ func (s *Sender) findLiveFrame(_ media.Instant, query pendingQuery) *outgoingFra
 			if index > 0 && !frame.fitsCredit(query.credit) {
 				break
 			}
-			if query.skipBytes -= frame.pending.size(); query.skipBytes < 0 && frame.CapturedAt > query.capturedAfter {
+			query.skipBytes -= frame.pending.size()
+			if (query.skipBytes < 0 || isTied && series != media.SeriesMain) && frame.CapturedAt > query.capturedAfter {
 				return frame
 			}
 		}

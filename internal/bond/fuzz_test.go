@@ -23,6 +23,7 @@ func addSessionPackets(f *testing.F, isUplinkCorpus bool) {
 		return routeAll(packet, isUplink)
 	}
 	p.submitFrame(20, media.FlagKeyframe)
+	p.submitTrack(media.TrackAudio, 20, media.FlagKeyframe)
 	p.streamGOP(2)
 	p.advance(400 * time.Millisecond)
 }
@@ -42,7 +43,8 @@ func FuzzReceiver(f *testing.F) {
 	addSessionPackets(f, true)
 	f.Fuzz(func(t *testing.T, first, second []byte, number uint32) {
 		budget := NewBudget(1 << 20)
-		receiver := NewReceiver(0, ReceiverConfig{Camera: testCamera, Budget: budget, Deliver: func(delivery media.Delivery) {
+		format := LatestFormat - Format(number>>31)
+		receiver := NewReceiver(0, ReceiverConfig{Camera: testCamera, Budget: budget, Format: format, Deliver: func(delivery media.Delivery) {
 			require.Equal(t, testCamera, delivery.Camera)
 		}})
 		for index, packet := range []wire.Packet{{Number: 5, Payload: first}, {Number: wire.PacketNumber(number), Payload: second}} {
@@ -70,13 +72,40 @@ func FuzzSender(f *testing.F) {
 			sender.AddPath(0, path)
 			sender.NotePathAlive(0, path, 0)
 		}
-		sender.StartSession(0, Session{})
+		sender.StartSession(0, Session{Format: LatestFormat - Format(intervalNs>>31)})
 		sender.Submit(0, LiveFrame{Frame: frame})
 		requireFiniteOutput(t, 0, sender.NextPacket)
 		for index, payload := range [][]byte{first, second} {
 			now := media.Instant(index+1) * media.Instant(intervalNs)
 			_ = sender.HandlePacket(now, wire.Packet{Payload: payload})
 			requireFiniteOutput(t, now, sender.NextPacket)
+		}
+	})
+}
+
+// FuzzFrameEncoding expects every frame that one format decodes to pass unchanged through the other.
+func FuzzFrameEncoding(f *testing.F) {
+	seed := media.Frame{
+		Sequence:           firstSequence,
+		Track:              media.TrackAudio,
+		Flags:              media.FlagKeyframe,
+		Run:                1 << 63,
+		CaptureTime:        -5,
+		TimeUncertainty:    time.Hour,
+		PresentationOffset: -time.Second,
+	}
+	f.Add(FormatInitial.appendFrameHeader(nil, &seed))
+	f.Add(append(FormatSeries.appendFrameHeader(nil, &seed), "payload"...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for source, target := range map[Format]Format{FormatInitial: FormatSeries, FormatSeries: FormatInitial} {
+			frame, err := source.parseFrame(firstSequence, data)
+			if err != nil {
+				continue
+			}
+			frame.Camera = 0
+			decoded, err := target.parseFrame(firstSequence, append(target.appendFrameHeader(nil, &frame), frame.Payload...))
+			require.NoError(t, err)
+			require.Equal(t, frame.Append(nil), decoded.Append(nil))
 		}
 	})
 }

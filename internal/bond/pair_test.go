@@ -46,10 +46,14 @@ type testPair struct {
 	onDeliver   func(media.SequenceRange)
 	isReadReady func() bool
 
+	format Format
+	// frames holds the main series, and otherFrames the others.
 	frames                 []media.Frame
+	otherFrames            [media.SeriesCount][]media.Frame
+	refusals               map[media.Sequence]media.FrameRefusal
 	deliveries             []media.Delivery
 	undecided              []media.SequenceRange
-	lastLive               media.Sequence
+	lastLive               media.SeriesSequences
 	unacknowledged, stored media.SequenceSet
 	keyframeRequestCount   int
 }
@@ -60,15 +64,23 @@ func routeNone(wire.Packet, bool) []time.Duration { return nil }
 func newTestPair(t require.TestingT, budgetBytes int64) *testPair {
 	p := &testPair{t: t, budget: NewBudget(budgetBytes), route: routeAll, isReadReady: func() bool { return true }}
 	p.onDeliver = p.storeFrames
+	p.format = LatestFormat
+	p.refusals = map[media.Sequence]media.FrameRefusal{}
 	p.sender = NewSender(SenderConfig{
 		ReadFrame: func(sequence media.Sequence) (media.Frame, error) {
 			if !p.isReadReady() {
 				return media.Frame{}, ErrFramePending
 			}
-			return p.frames[sequence.Counter()], nil
+			return (*p.selectFrames(sequence.Series()))[sequence.Counter()], nil
 		},
 		OnDurable: func(sequences media.SequenceRange) {
 			require.Equal(t, sequences.Len(), p.stored.Intersect(sequences).Count(), "durable ack for %v", sequences)
+			p.unacknowledged.Remove(sequences)
+		},
+		OnRefused: func(sequences media.SequenceRange, reason media.FrameRefusal) {
+			for sequence := sequences.Start; sequence < sequences.End; sequence++ {
+				p.refusals[sequence] = reason
+			}
 			p.unacknowledged.Remove(sequences)
 		},
 		OnKeyframeRequest: func() { p.keyframeRequestCount++ },
@@ -97,34 +109,63 @@ func (p *testPair) startSession(session Session) {
 		p.receiver.Close()
 	}
 	p.inTransit = nil
-	p.receiver = NewReceiver(p.now.Add(-testDelay), ReceiverConfig{Camera: testCamera, Budget: p.budget, LastLive: p.lastLive, Deliver: p.checkDelivery})
-	p.receiver.SetWatched(true)
-	session.LastLive, session.Unacknowledged = p.lastLive, p.unacknowledged
+	p.receiver = NewReceiver(p.now.Add(-testDelay), ReceiverConfig{
+		Camera:      testCamera,
+		Budget:      p.budget,
+		Format:      p.format,
+		ResumeAfter: p.lastLive,
+		Deliver:     p.checkDelivery,
+	})
+	p.receiver.SetDemand(media.DemandWatched | media.DemandEitherRate)
+	session.Format = p.format
+	session.ResumeAfter = p.lastLive
+	session.Unacknowledged = p.unacknowledged
 	p.sender.StartSession(p.now, session)
 }
 
 // checkDelivery holds every delivery to the contract of media.Delivery.
 func (p *testPair) checkDelivery(delivery media.Delivery) {
-	expected := p.frames[delivery.Sequence.Counter()]
+	series := delivery.Sequence.Series()
+	expected := (*p.selectFrames(series))[delivery.Sequence.Counter()]
 	expected.Camera = testCamera
 	require.Equal(p.t, expected, delivery.Frame)
 	if delivery.Live {
-		require.Greater(p.t, delivery.Sequence, p.lastLive)
-		require.True(p.t, delivery.Sequence == p.lastLive+1 || delivery.IsKeyframe())
+		require.Greater(p.t, delivery.Sequence, p.lastLive[series])
+		require.True(p.t, delivery.Sequence == p.lastLive[series]+1 || delivery.IsKeyframe())
 		require.LessOrEqual(p.t, delivery.EarliestCapture, media.Instant(expected.CaptureTime))
-		p.lastLive = delivery.Sequence
+		p.lastLive[series] = delivery.Sequence
 	}
 	p.deliveries = append(p.deliveries, delivery)
 	p.undecided = append(p.undecided, media.SequenceRange{Start: delivery.Sequence, End: delivery.Sequence + 1})
 }
 
-// spoolFrame adds a frame to the spool only. Its CaptureTime holds the capture instant.
+func (p *testPair) selectFrames(series media.Series) *[]media.Frame {
+	if series == media.SeriesMain {
+		return &p.frames
+	}
+	return &p.otherFrames[series]
+}
+
+// captureFrame creates a frame without submitting it. Its CaptureTime holds the capture instant.
+func (p *testPair) captureFrame(track media.Track, size int, flags media.Flags) *media.Frame {
+	frames := p.selectFrames(track.Series())
+	frame := media.Frame{
+		Track:       track,
+		Sequence:    media.NewSequence(firstSequence.Incarnation().WithSeries(track.Series()), uint32(len(*frames))),
+		Flags:       flags,
+		CaptureTime: media.Timestamp(p.now),
+		Payload:     bytes.Repeat([]byte{byte(len(*frames)), 0, 1, 2, 3, 4, 5}, size/7+1)[:size],
+	}
+	*frames = append(*frames, frame)
+	if track.Series().IsBackfilled() {
+		p.unacknowledged.AddSequence(frame.Sequence)
+	}
+	return &(*frames)[len(*frames)-1]
+}
+
+// spoolFrame adds a main frame to the spool only.
 func (p *testPair) spoolFrame(size int, flags media.Flags) *media.Frame {
-	frame := media.Frame{Sequence: firstSequence + media.Sequence(len(p.frames)), Flags: flags, CaptureTime: media.Timestamp(p.now)}
-	frame.Payload = bytes.Repeat([]byte{byte(len(p.frames)), 0, 1, 2, 3, 4, 5}, size/7+1)[:size]
-	p.frames = append(p.frames, frame)
-	p.unacknowledged.AddSequence(frame.Sequence)
-	return &p.frames[len(p.frames)-1]
+	return p.captureFrame(media.TrackVideo, size, flags)
 }
 
 func (p *testPair) submitFrame(size int, flags media.Flags) {
@@ -185,10 +226,10 @@ func (p *testPair) advanceUntilDurable(timeout time.Duration) {
 	require.Empty(p.t, p.unacknowledged)
 }
 
-// listCounters returns the counters of the live or the backfill deliveries, in delivery order.
+// listCounters returns the counters of the live or the backfill deliveries of the main series, in delivery order.
 func (p *testPair) listCounters(isLive bool) (counters []int) {
 	for _, delivery := range p.deliveries {
-		if delivery.Live == isLive {
+		if delivery.Live == isLive && delivery.Sequence.Series() == media.SeriesMain {
 			counters = append(counters, int(delivery.Sequence.Counter()))
 		}
 	}

@@ -31,7 +31,7 @@ func TestEveryFrameBecomesDurableAfterRandomFaults(t *testing.T) {
 					p.storeFrames(sequences)
 				}
 			}
-			for range 150 {
+			for range 220 {
 				applyRandomAction(p, random)
 			}
 
@@ -47,7 +47,7 @@ func TestEveryFrameBecomesDurableAfterRandomFaults(t *testing.T) {
 }
 
 func applyRandomAction(p *testPair, random *rand.Rand) {
-	switch random.IntN(40) {
+	switch random.IntN(60) {
 	case 0:
 		p.startSession(Session{})
 	case 1:
@@ -55,7 +55,7 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 	case 2, 3:
 		p.sender.AddPath(p.now, wire.PathID(random.IntN(wire.MaxPaths)))
 	case 4:
-		p.receiver.SetWatched(random.IntN(2) == 0)
+		p.receiver.SetDemand(media.Demand(random.IntN(int(media.AllDemands) + 1)))
 		p.receiver.SetBackfillPaused(random.IntN(2) == 0)
 		p.receiver.SetLivePaused(random.IntN(2) == 0)
 	case 5, 6:
@@ -64,6 +64,16 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 		p.advance(time.Duration(random.IntN(5000)) * time.Millisecond)
 	case 8, 9, 10:
 		p.submitFrame(random.IntN(30_000), media.FlagKeyframe)
+	case 11, 12, 13:
+		p.submitTrack(media.TrackLowVideo, random.IntN(10_000), media.FlagKeyframe)
+	case 14, 15, 16, 17, 18, 19, 20, 21:
+		p.submitTrack(media.TrackLowVideo, random.IntN(2000), 0)
+	case 22, 23, 24, 25, 26, 27, 28:
+		p.submitTrack(media.TrackAudio, random.IntN(500), media.FlagKeyframe)
+	case 29:
+		p.submitTrack(media.TrackEvent, random.IntN(100), media.FlagKeyframe)
+	case 30:
+		p.sender.SetRateLimit(p.now, RateLimit{random.IntN(200_000), time.Hour}, emptySpool)
 	default:
 		p.submitFrame(random.IntN(1<<random.IntN(15)), 0)
 		p.advance(30 * time.Millisecond)

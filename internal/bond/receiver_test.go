@@ -26,10 +26,15 @@ func TestReceiverRejectsMalformedPackets(t *testing.T) {
 		"frame above the limit":     encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: maxFrameSize + 1}, otherFrame),
 		"frame shorter than header": encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: 1}, []byte{1}),
 		"two sequences":             encodeFragment(valid, otherFrame),
-		"shard index out of range":  append(shardHeader{index: 200}.append(uplinkHeader{isShard: true}.append(nil)), 0),
+		"floor in another series": encodeFragment(fragmentHeader{
+			sequence: firstSequence + media.SeriesLow.Sequences().Start, isLive: true, liveFloor: firstSequence, frameSize: 100,
+		}, otherFrame),
+		"shard index out of range": append(shardHeader{index: 200}.append(uplinkHeader{isShard: true}.append(nil)), 0),
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := newConnectedPair(t)
+			p := newTestPair(t, 64<<20)
+			p.format = FormatInitial
+			p.startSession(Session{})
 			require.Error(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: 100, Payload: payload}))
 			assert.Empty(t, p.deliveries)
 			assert.Zero(t, p.budget.Used())
@@ -51,7 +56,7 @@ func TestPausedBackfillLeavesLiveFramesAlone(t *testing.T) {
 
 func TestShedCameraSendsNoVideoAndLaterUploadsAll(t *testing.T) {
 	p := newConnectedPair(t)
-	p.receiver.SetWatched(false)
+	p.receiver.SetDemand(0)
 	p.receiver.SetLivePaused(true)
 	p.receiver.SetBackfillPaused(true)
 	p.advance(time.Second)
@@ -60,7 +65,7 @@ func TestShedCameraSendsNoVideoAndLaterUploadsAll(t *testing.T) {
 	for _, stats := range p.sender.AppendPathStats(nil) {
 		assert.Equal(t, PathActive, stats.State)
 	}
-	p.receiver.SetWatched(true)
+	p.receiver.SetDemand(media.DemandWatched)
 	p.advance(time.Second)
 	p.streamGOP(25)
 	assert.Equal(t, listRange(25, 50), p.listCounters(true))
@@ -76,13 +81,13 @@ func TestFrameLargerThanTheBudgetIsUploaded(t *testing.T) {
 }
 
 func TestWatchedCameraGetsMemoryThatOthersAreRefused(t *testing.T) {
-	for _, isWatched := range []bool{true, false} {
+	for _, demand := range []media.Demand{media.DemandWatched, 0} {
 		p := newTestPair(t, 1_000_000)
 		p.budget.used.Store(900_000)
 		p.startSession(Session{})
-		p.receiver.SetWatched(isWatched)
+		p.receiver.SetDemand(demand)
 		p.streamGOP(25)
-		assert.Equal(t, isWatched, len(p.deliveries) > 0)
+		assert.Equal(t, demand != 0, len(p.deliveries) > 0)
 		p.budget.release(900_000)
 		p.advanceUntilDurable(2 * time.Second)
 	}
@@ -146,7 +151,7 @@ func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
 	}
 	// Frame 1 is skipped, and the ack for frame 0 reaches the sender only after it has sent frame 4.
 	for _, step := range []struct{ counter, floor media.Sequence }{{0, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 5}} {
-		encoded := p.frames[step.counter].Append(nil)
+		encoded := append(p.format.appendFrameHeader(nil, &p.frames[step.counter]), p.frames[step.counter].Payload...)
 		header := fragmentHeader{sequence: firstSequence + step.counter, isLive: true, liveFloor: firstSequence + step.floor, frameSize: len(encoded)}
 		require.NoError(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: wire.PacketNumber(100 + step.counter), Payload: encodeFragment(header, encoded)}))
 	}

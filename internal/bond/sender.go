@@ -64,7 +64,7 @@ func NewSender(config SenderConfig) *Sender {
 	}
 	s.format = LatestFormat
 	s.limiter.expiresAt = distantPast
-	s.fallback.tuning = newFallbackTuning()
+	s.fallback.tuning = s.tuning.FallbackTuning
 	for series := range s.live {
 		s.live[series] = liveQueue{series: media.Series(series), heldFrom: media.Never}
 	}

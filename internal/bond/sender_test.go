@@ -69,7 +69,8 @@ func TestNewSessionResumesAfterLastLive(t *testing.T) {
 	p.onDeliver = func(media.SequenceRange) {}
 	p.streamGOP(20)
 	// The failed owner acknowledged the packets of all 20 frames, but its replica has only 10.
-	p.lastLive, p.deliveries = firstSequence+9, nil
+	p.lastLive[media.SeriesMain] = firstSequence + 9
+	p.deliveries = nil
 	p.startSession(Session{Held: media.SequenceSet{{Start: firstSequence + 5, End: firstSequence + 10}}})
 	p.advance(time.Second)
 	assert.Equal(t, listRange(10, 20), p.listCounters(true))

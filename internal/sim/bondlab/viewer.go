@@ -17,9 +17,8 @@ const clusterDelay = 8 * time.Millisecond
 type viewer struct {
 	camera *camera
 	// feeds are the times of the camera's subscriptions.
-	feeds     []plan.Interval
-	isWatched bool
-	lastLive  media.SeriesSequences
+	feeds    []plan.Interval
+	lastLive media.SeriesSequences
 	// lastCapture is the capture time of the newest live picture of either rate.
 	lastCapture media.Instant
 	// liveSequences is in order of arrival.
