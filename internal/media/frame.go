@@ -24,6 +24,9 @@ const (
 	// FlagContinuous marks a video frame that can be decoded after the previous one of a replay although
 	// the sequence has jumped between them. It is set only in replays.
 	FlagContinuous
+	// FlagDamaged marks a picture that is incomplete, or may refer to a missing picture, because data was lost
+	// between the encoder and the agent. It is stored, but never shown or exported, and is never a keyframe.
+	FlagDamaged
 )
 
 const (
@@ -62,6 +65,9 @@ type Delivery struct {
 
 // IsKeyframe reports whether decoding can start at f.
 func (f *Frame) IsKeyframe() bool { return f.Flags&FlagKeyframe != 0 }
+
+// IsDamaged reports whether f has FlagDamaged.
+func (f *Frame) IsDamaged() bool { return f.Flags&FlagDamaged != 0 }
 
 // EncodedSize returns the number of bytes that Append adds.
 func (f *Frame) EncodedSize() int { return FrameHeaderSize + len(f.Payload) }

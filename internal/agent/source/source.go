@@ -31,13 +31,17 @@ const (
 	queueLength = 16
 )
 
-// Frame is one access unit in the format of media.TrackVideo.
+// Frame is one picture or one audio packet.
 type Frame struct {
-	// Captured is the decoding timestamp on Config.Now's clock. It rises from frame to frame.
+	// Track is media.TrackVideo or media.TrackAudio, and defines the format of Payload.
+	Track media.Track
+	// Captured is the decoding timestamp on Config.Now's clock. It rises within each track.
 	Captured           media.Instant
 	PresentationOffset time.Duration
 	Keyframe           bool
-	Payload            []byte
+	// Damaged stands for media.FlagDamaged.
+	Damaged bool
+	Payload []byte
 }
 
 // Config configures Run.
@@ -47,10 +51,18 @@ type Config struct {
 	Location string
 	Stdin    io.Reader
 	// Loop repeats a file for ever.
-	Loop   bool
-	Now    func() media.Instant
-	Emit   func(Frame) error
-	Logger *slog.Logger
+	Loop bool
+	// NoAudio leaves the source's audio unread.
+	NoAudio bool
+	// ModemInterfaces names the network interfaces on which a source listens only if Location says so. An empty
+	// name stands for the interfaces that have a default route.
+	ModemInterfaces []string
+	Now             func() media.Instant
+	Emit            func(Frame) error
+	// OnError, if set, receives the reason why the source gives no usable video, and nil once it does again. The
+	// error holds no secret. Calls come from one goroutine.
+	OnError func(error)
+	Logger  *slog.Logger
 }
 
 // CodecError reports video that is not H.264.
@@ -83,9 +95,12 @@ func Run(ctx context.Context, config Config) error {
 		// The error must not cancel ctx, so that the frames before it are still emitted.
 		defer close(queue)
 		readOnce := func() (frameCount int, err error) {
-			s := &stream{now: config.Now, queue: queue, logger: logger}
+			s := &stream{now: config.Now, queue: queue, logger: logger, onError: config.OnError}
 			if err = read(ctx, s); err == nil && s.frameCount == 0 {
 				err = errors.New("it ended before its first H.264 keyframe")
+			}
+			if err != nil && ctx.Err() == nil {
+				s.reportError(err)
 			}
 			return s.frameCount, err
 		}

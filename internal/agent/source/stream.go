@@ -32,6 +32,7 @@ type stream struct {
 	now                 func() media.Instant
 	queue               chan<- timedFrame
 	logger              *slog.Logger
+	onError             func(error)
 	isRecorded, isPiped bool
 
 	normalizer      h264.Normalizer
@@ -53,12 +54,19 @@ func (s *stream) writeAccessUnit(ctx context.Context, units [][]byte, decodeTime
 func (s *stream) writeFrame(ctx context.Context, frame Frame, decodeTime time.Duration) error {
 	if s.frameCount++; s.frameCount == 1 && !s.isRecorded {
 		s.logger.Info("receiving video")
+		s.reportError(nil)
 	}
 	select {
 	case s.queue <- timedFrame{frame, decodeTime, s.now(), s.frameCount == 1, s.isRecorded, s.isPiped}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+func (s *stream) reportError(err error) {
+	if s.onError != nil {
+		s.onError(err)
 	}
 }
 
