@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -127,7 +128,7 @@ func (d *Directory) fetchPeerStatuses(ctx context.Context, node mesh.NodeID, sta
 func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, reported []CameraStatus) map[media.CameraID]CameraStatus {
 	merged := maps.Clone(known)
 	for camera, status := range merged {
-		if status.Connected && now.Sub(status.LastContact) > connectedTimeout {
+		if status.Connected && now.Sub(status.LastContact) > shard.ConnectedTimeout {
 			status.Connected = false
 			merged[camera] = status
 		}

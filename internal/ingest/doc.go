@@ -1,7 +1,6 @@
-// Package ingest is a node's camera-facing side: the UDP edge, the relay of unopened datagrams to a
-// camera's owner, and the owner's handshakes and sessions.
+// Package ingest runs a node's data plane, the state machines of package shard, on the UDP port and the mesh. It
+// also merges the camera statuses of all nodes.
 //
-// It imports bond, media, mesh, ownership and wire. Cameras are divided among shards. Run polls every
-// shard on one timer, on one goroutine or, under load, on one per shard. Other goroutines reach a
-// shard only through its inbox and its mutex.
+// It imports shard, udpsocket, media, mesh and wire. Run owns one timer and the goroutines that poll the shards.
+// Other goroutines reach a shard through its inbox, and take its mutex only to read statuses and metrics.
 package ingest

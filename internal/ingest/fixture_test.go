@@ -10,14 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -39,56 +41,43 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 // fixture is three ingest services on real meshes, with one camera whose record the test controls.
 type fixture struct {
-	t           *testing.T
-	key         wire.StreamKey
-	meshes      *meshtest.Cluster
-	services    []*Service
-	record      atomic.Pointer[ownership.Record]
-	isUnwatched atomic.Bool
+	t        *testing.T
+	key      wire.StreamKey
+	meshes   *meshtest.Cluster
+	services []*Service
+	record   atomic.Pointer[ownership.Record]
 }
 
-// fakeNode stands in for ownership and fanout on one node.
-type fakeNode struct {
-	*fixture
-	index int
-}
+// fakeFanout discards a shard's effects.
+type fakeFanout struct{}
 
-func (n fakeNode) Lookup(camera media.CameraID) (*ownership.Record, bool) {
-	if camera != testCamera {
-		return nil, false
-	}
-	return n.record.Load(), true
-}
-
-func (n fakeNode) Admit(_ media.CameraID, request ownership.Request) (ownership.Grant, error) {
-	record := n.record.Load()
-	if record.Owner != n.meshes.Meshes[n.index].Self() {
-		return ownership.Grant{}, ownership.ErrRetry
-	}
-	return ownership.Grant{Epoch: record.Epoch, Incarnation: media.NewIncarnation(record.Epoch, 1), Provisional: request.Spool != enrolledSpool}, nil
-}
-
-func (fakeNode) Claim(media.CameraID, media.SpoolID)      {}
-func (fakeNode) Submit(media.Epoch, media.Delivery) error { return nil }
-func (fakeNode) AcceptsBackfill(media.CameraID) bool      { return true }
-func (n fakeNode) IsWatched(media.CameraID) bool          { return !n.isUnwatched.Load() }
-func (fakeNode) SetConnected(media.CameraID, bool)        {}
+func (fakeFanout) Publish(media.Epoch, media.Delivery)               {}
+func (fakeFanout) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}
+func (fakeFanout) SetConnected(media.CameraID, bool)                 {}
 
 func newFixture(t *testing.T) *fixture {
 	clusterKey := wire.NewPrivateKey()
 	f := &fixture{t: t, key: wire.NewStreamKey(testCamera, clusterKey.Public(), nil), meshes: meshtest.New(t, 3)}
 	f.record.Store(&ownership.Record{Camera: testCamera, PublicKey: f.key.Private.Public(), EnrolledSpool: enrolledSpool})
-	f.assignPair(ownerIndex, replicaIndex)
 	for index, m := range f.meshes.Meshes {
 		service, err := New(Config{
-			ListenAddress: "127.0.0.1:0", ClusterKey: clusterKey, Mesh: m, Viewers: fakeNode{f, index},
-			GetAddresses: func() []string { return nil }, ReorderBytes: 1 << 20, InboxBytes: 1 << 20, QueueBytes: 1 << 20,
-			Logger: slog.New(slog.DiscardHandler),
+			Config: shard.Config{
+				ShardCount: 3 + index,
+				Limits:     shard.Limits{Reorder: 1 << 20, Inbox: 1 << 20, Replication: 1 << 20},
+				ClusterKey: clusterKey,
+				Demand:     func(media.CameraID) media.Demand { return media.DemandWatched },
+				Health:     func() mesh.Health { return mesh.Health{} },
+				Addresses:  func() []string { return nil },
+				Logger:     slog.New(slog.DiscardHandler),
+			},
+			Outputs:       shard.Outputs{Fanout: fakeFanout{}, HandleReport: func(coordinator.Report) {}},
+			ListenAddress: "127.0.0.1:0",
+			Mesh:          m,
 		})
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var group sync.WaitGroup
-		group.Go(func() { assert.NoError(t, service.Run(ctx, fakeNode{f, index})) })
+		group.Go(func() { assert.NoError(t, service.Run(ctx)) })
 		t.Cleanup(func() {
 			cancel()
 			group.Wait()
@@ -96,6 +85,7 @@ func newFixture(t *testing.T) *fixture {
 		})
 		f.services = append(f.services, service)
 	}
+	f.assignPair(ownerIndex, replicaIndex)
 	return f
 }
 
@@ -104,7 +94,7 @@ func (f *fixture) editRecord(edit func(*ownership.Record)) {
 	edit(&record)
 	f.record.Store(&record)
 	for _, service := range f.services {
-		service.HandleRecord(testCamera)
+		service.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: &record})
 	}
 }
 
@@ -145,11 +135,10 @@ func (p path) sendUntil(request []byte, isDone func(reply []byte) bool) {
 }
 
 // sendUntilDropped sends request until the node at index counts another drop for reason.
-func (p path) sendUntilDropped(request []byte, index int, reason dropReason) {
+func (p path) sendUntilDropped(request []byte, index int, reason shard.DropReason) {
 	p.t.Helper()
-	counter := p.services[index].metrics.drops[reason]
-	before := testutil.ToFloat64(counter)
-	p.sendUntil(request, func([]byte) bool { return testutil.ToFloat64(counter) > before })
+	before := p.services[index].Drops(reason)
+	p.sendUntil(request, func([]byte) bool { return p.services[index].Drops(reason) > before })
 }
 
 type handshakeResult struct {
@@ -181,7 +170,7 @@ func (p path) completeHandshake(key wire.StreamKey, hello wire.Hello) (result ha
 		var err error
 		result.firstPacket, err = result.keys.Seal(nil, wire.Packet{})
 		require.NoError(p.t, err)
-		p.sendUntilDropped(result.firstPacket, int(result.welcome.OwnerNode-1), dropReplayed)
+		p.sendUntilDropped(result.firstPacket, int(result.welcome.OwnerNode-1), shard.DropReplayed)
 	}
 	return result
 }

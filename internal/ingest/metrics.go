@@ -1,70 +1,82 @@
 package ingest
 
 import (
-	"math"
-	"time"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/ingest/shard"
 )
 
-type dropReason uint8
-
-const (
-	dropMalformed dropReason = iota
-	dropUnauthenticated
-	dropUnknownSession
-	dropReplayed
-	dropStaleToken
-	dropRateLimited
-	dropNoOwner
-	dropQueueFull
-	dropSendError
-)
-
-var dropReasonNames = [...]string{
-	dropMalformed: "malformed", dropUnauthenticated: "unauthenticated", dropUnknownSession: "unknown_session",
-	dropReplayed: "replayed", dropStaleToken: "stale_token", dropRateLimited: "rate_limited", dropNoOwner: "no_owner",
-	dropQueueFull: "queue_full", dropSendError: "send_error",
+// sample is one value of a counter, if its name ends in _total, or of a gauge.
+type sample struct {
+	name   string
+	value  float64
+	help   string
+	labels prometheus.Labels
 }
 
-type metrics struct {
-	receivedDatagrams, startedSessions, refusedHandshakes, refusedFrames, invalidFrames prometheus.Counter
-
-	connectedCameras prometheus.Gauge
-	drops            [len(dropReasonNames)]prometheus.Counter
+func newSample[T int | int64 | uint64 | float64](name string, value T, help string) sample {
+	return sample{name: "fieldcam_" + name, value: float64(value), help: help}
 }
 
-func newMetrics(registerer prometheus.Registerer, budget *bond.Budget, shedder *shedder) *metrics {
-	const prefix = "fieldcam_ingest_"
-	factory := promauto.With(registerer)
-	newCounter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
-	}
-	addGauge := func(name, help string, getValue func() int64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue()) })
-	}
-	addGauge("reorder_bytes", "Memory in reorder buffers.", budget.Used)
-	addGauge("reorder_peak_bytes", "Highest memory in reorder buffers since the node started.", budget.Peak)
-	addGauge("shed_level", "0 without overload; up to 20 pauses backfill; each level above sheds 1% of unwatched cameras.", func() int64 { return int64(math.Ceil(shedder.getLevel())) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "queue_delay_seconds", Help: "Mean time that recent datagrams waited in the cluster."},
-		func() float64 { return time.Duration(shedder.meanDelay.Load()).Seconds() })
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "reorder_refusals_total", Help: "Requests for reorder memory that the budget refused."}, func() float64 { return float64(budget.Refusals()) })
-	m := &metrics{
-		receivedDatagrams: newCounter("received_datagrams_total", "Datagrams read from the ingest port."),
-		startedSessions:   newCounter("started_sessions_total", "Handshakes that led to a session."),
-		refusedHandshakes: newCounter("refused_handshakes_total", "Handshakes refused for a wrong, revoked or cloned key."),
-		refusedFrames:     newCounter("refused_frames_total", "Complete frames that the agent was asked to send again later."),
-		invalidFrames:     newCounter("invalid_frames_total", "Frames refused permanently: malformed, undecryptable, or with an invalid time or track."),
-		connectedCameras:  factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "connected_cameras", Help: "Cameras that are connected to this node as their owner."}),
-	}
-	drops := factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "dropped_datagrams_total", Help: "Datagrams that were dropped."}, []string{"reason"})
-	for reason, name := range dropReasonNames {
-		m.drops[reason] = drops.WithLabelValues(name)
-	}
-	return m
+func (s sample) withLabel(name, value string) sample {
+	s.labels = prometheus.Labels{name: value}
+	return s
 }
 
-func (m *metrics) countDrops(reason dropReason, count int) { m.drops[reason].Add(float64(count)) }
+func listShardSamples(s shard.Statistics) []sample {
+	const shedHelp = "Frames refused under overload. The camera sends them again."
+	r := s.Replication
+	return []sample{
+		newSample("ingest_received_datagrams_total", s.ReceivedDatagrams, "Datagrams read from the ingest port."),
+		newSample("ingest_handled_datagrams_total", s.HandledDatagrams, "Datagrams of this node's cameras, from all edges."),
+		newSample("ingest_queue_delay_seconds_total", s.QueueDelay.Seconds(), "Time that the handled datagrams waited in the cluster."),
+		newSample("ingest_started_sessions_total", s.StartedSessions, "Handshakes that led to a session."),
+		newSample("ingest_refused_handshakes_total", s.RefusedHandshakes, "Handshakes that were answered with a refusal."),
+		newSample("ingest_refused_frames_total", s.RefusedFrames, "Complete frames that the agent was asked to send again later."),
+		newSample("ingest_invalid_frames_total", s.InvalidFrames, "Frames refused permanently, such as undecryptable ones."),
+		newSample("ingest_connected_cameras", s.ConnectedCameras, "Cameras that are connected to this node as their owner."),
+		newSample("ingest_shed_cameras", s.ShedCameras, "Connected cameras whose backfill is paused for lack of CPU."),
+		newSample("replication_malformed_messages_total", r.MalformedMessages, "Replication messages that could not be decoded."),
+		newSample("ownership_stale_messages_total", r.StaleMessages, "Replication messages whose epoch is not running here."),
+		newSample("ownership_accepted_frames_total", r.AcceptedFrames, "Frames of this owner that the replica accepted."),
+		newSample("ownership_durable_frames_total", r.DurableFrames, "Frames of this owner that both members synced."),
+		newSample("ownership_dropped_frames_total", r.DroppedFrames, "Frames that a member did not store. The camera sends them again."),
+		newSample("ownership_shed_frames_total", r.ShedLiveFrames, shedHelp).withLabel("class", "live"),
+		newSample("ownership_shed_frames_total", r.ShedBackfillFrames, shedHelp).withLabel("class", "backfill"),
+		newSample("ownership_retransmissions_total", r.Retransmissions, "Times that a replica asked for live frames again."),
+		newSample("ownership_truncated_histories_total", r.TruncatedHistories, "GOPs not retained for failover for lack of memory."),
+		newSample("ownership_memory_bytes", r.MemoryBytes, "Unaccepted frames and retained GOPs."),
+	}
+}
+
+func (s *Service) listSamples() []sample {
+	samples := listShardSamples(shard.Statistics{})
+	s.readShards(func(sh *shard.Shard) {
+		for index, part := range listShardSamples(sh.Statistics()) {
+			samples[index].value += part.value
+		}
+	})
+	for reason := range shard.DropReasonCount {
+		drops := newSample("ingest_dropped_datagrams_total", s.Drops(reason), "Datagrams that were dropped.")
+		samples = append(samples, drops.withLabel("reason", reason.String()))
+	}
+	reorder := s.ReorderBudget()
+	return append(samples,
+		newSample("ingest_reorder_bytes", reorder.Used(), "Memory in reorder buffers."),
+		newSample("ingest_reorder_peak_bytes", reorder.Peak(), "Highest memory in reorder buffers since the node started."),
+		newSample("ingest_reorder_refusals_total", reorder.Refusals(), "Requests for reorder memory that the budget refused."),
+	)
+}
+
+// collectMetrics reads the shards' plain counters, once per scrape.
+func (s *Service) collectMetrics(metrics chan<- prometheus.Metric) {
+	for _, sample := range s.listSamples() {
+		valueType := prometheus.GaugeValue
+		if strings.HasSuffix(sample.name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(sample.name, sample.help, nil, sample.labels), valueType, sample.value)
+	}
+}

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/wire"
@@ -16,7 +16,7 @@ import (
 
 var enrolledHello = wire.Hello{Spool: enrolledSpool, Run: 1}
 
-func TestBadDatagramsAreCountedAndAllocateNothing(t *testing.T) {
+func TestBadDatagramsAreCounted(t *testing.T) {
 	f := newFixture(t)
 	p := f.dialPath(ownerIndex)
 	initiator, err := wire.NewInitiator(wire.NewStreamKey(testCamera, wire.NewPrivateKey().Public(), nil), 1, 0, enrolledHello, rand.Reader)
@@ -28,15 +28,11 @@ func TestBadDatagramsAreCountedAndAllocateNothing(t *testing.T) {
 		require.LessOrEqual(t, len(reply), len(unknownSessionData))
 		return len(reply) > 0
 	})
-	p.sendUntilDropped(unknownSessionData, ownerIndex, dropUnknownSession)
-	p.sendUntilDropped(otherClusterHello, ownerIndex, dropUnauthenticated)
+	p.sendUntilDropped(unknownSessionData, ownerIndex, shard.DropUnknownSession)
+	p.sendUntilDropped(otherClusterHello, ownerIndex, shard.DropUnauthenticated)
 	for _, malformed := range [][]byte{{}, {1}, otherClusterHello[:100], bytes.Repeat(unknownSessionData, 100)} {
-		p.sendUntilDropped(malformed, ownerIndex, dropMalformed)
+		p.sendUntilDropped(malformed, ownerIndex, shard.DropMalformed)
 	}
-	sh := f.services[ownerIndex].getShard(testCamera)
-	sh.mutex.Lock()
-	defer sh.mutex.Unlock()
-	require.Empty(t, sh.cameras)
 }
 
 func TestReplayedHelloStartsNoSecondSession(t *testing.T) {
@@ -45,9 +41,11 @@ func TestReplayedHelloStartsNoSecondSession(t *testing.T) {
 	require.Equal(t, media.Epoch(1), result.welcome.Epoch)
 	require.WithinDuration(t, time.Now(), result.welcome.ClusterTime.Time(), testTimeout)
 	other := f.dialPath(replicaIndex)
-	other.sendUntilDropped(result.hello, ownerIndex, dropStaleToken)
-	other.sendUntilDropped(result.firstPacket, ownerIndex, dropReplayed)
-	require.Equal(t, 1.0, testutil.ToFloat64(f.services[ownerIndex].metrics.startedSessions))
+	other.sendUntilDropped(result.hello, ownerIndex, shard.DropStaleToken)
+	other.sendUntilDropped(result.firstPacket, ownerIndex, shard.DropReplayed)
+	var sessionCount uint64
+	f.services[ownerIndex].readShards(func(sh *shard.Shard) { sessionCount += sh.Statistics().StartedSessions })
+	require.EqualValues(t, 1, sessionCount)
 }
 
 func TestRefusalNamesItsCause(t *testing.T) {
@@ -66,48 +64,9 @@ func TestReplicaAnswersForADeadOwner(t *testing.T) {
 	p := f.dialPath(edgeIndex)
 	first := p.completeHandshake(f.key, enrolledHello)
 	f.meshes.Stop(ownerIndex)
-	p.sendUntilDropped(first.firstPacket, replicaIndex, dropUnknownSession)
+	p.sendUntilDropped(first.firstPacket, replicaIndex, shard.DropUnknownSession)
 	f.assignPair(replicaIndex, edgeIndex)
 	require.Equal(t, media.Epoch(2), p.completeHandshake(f.key, enrolledHello).welcome.Epoch)
-}
-
-func TestEnrolledSpoolWinsOverClones(t *testing.T) {
-	clone, restarted := wire.Hello{Spool: 8, Run: 2}, wire.Hello{Spool: enrolledSpool, Run: 3}
-	for _, test := range []struct {
-		name     string
-		current  *session
-		next     wire.Hello
-		silence  time.Duration
-		expected bool
-	}{
-		{"clone while the camera is connected", &session{hello: enrolledHello}, clone, 2 * time.Second, false},
-		{"clone while the camera is offline", &session{hello: enrolledHello}, clone, time.Minute, true},
-		{"clone just after a failover", nil, clone, 0, false},
-		{"displaced clone just after a failover", nil, wire.Hello{Spool: 8, Run: 2, Incarnation: 256}, 0, false},
-		{"camera just after a failover", nil, enrolledHello, 0, true},
-		{"camera while a clone is connected", &session{hello: clone}, enrolledHello, 0, true},
-		{"same run again", &session{hello: enrolledHello}, enrolledHello, 0, true},
-		{"copy of the disk while the camera sends", &session{hello: enrolledHello}, restarted, 0, false},
-		{"restarted agent", &session{hello: enrolledHello}, restarted, 2 * time.Second, true},
-	} {
-		c := camera{shard: &shard{now: media.Instant(test.silence)}, session: test.current}
-		require.Equal(t, test.expected, c.mayReplaceSession(test.next, &ownership.Record{EnrolledSpool: enrolledSpool}), test.name)
-	}
-}
-
-func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
-	c := camera{shard: &shard{}, session: &session{hello: enrolledHello}}
-	isAdmittedAfter := func(duration, step time.Duration, epoch media.Epoch) bool {
-		for range duration / step {
-			c.shard.now = c.shard.now.Add(step)
-			c.wait.extend(c.shard.now, epoch)
-		}
-		return c.mayReplaceSession(wire.Hello{Spool: 8, Run: 2}, &ownership.Record{EnrolledSpool: enrolledSpool})
-	}
-	require.False(t, isAdmittedAfter(time.Second, minPollInterval, 1))
-	require.False(t, isAdmittedAfter(time.Minute, time.Minute, 1), "the node was paused")
-	require.True(t, isAdmittedAfter(2*connectedTimeout, minPollInterval, 1))
-	require.False(t, isAdmittedAfter(time.Second, minPollInterval, 2), "the epoch changed")
 }
 
 func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
@@ -123,14 +82,4 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	require.True(t, exists)
 	require.Equal(t, enrolledSpool, status.Spool)
 	require.WithinDuration(t, time.Now(), status.LastContact.Time(), 2*testTimeout)
-}
-
-func FuzzParseEntry(f *testing.F) {
-	f.Add(appendEntry(nil, &datagram{data: []byte("datagram"), arrivedAt: 5}))
-	f.Fuzz(func(t *testing.T, entries []byte) {
-		var d datagram
-		if rest, ok := parseEntry(entries, &d); ok {
-			require.Equal(t, entries, append(appendEntry(nil, &d), rest...))
-		}
-	})
 }

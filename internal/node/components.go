@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -10,7 +9,10 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/ingest/shard"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -64,35 +66,53 @@ func (n *node) buildFanout() (err error) {
 	return nil
 }
 
+func (n *node) readDemand(camera media.CameraID) media.Demand {
+	if n.hub.IsWatched(camera) {
+		return media.DemandWatched | media.DemandMainOnly
+	}
+	return 0
+}
+
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
-		ListenAddress: n.settings.Ingest.Listen, ClusterKey: n.getClusterKey(), Mesh: n.mesh, Viewers: n.hub,
-		GetAddresses: n.getIngestAddresses, ReorderBytes: n.budget.reorder,
-		InboxBytes: int(n.budget.inbox), QueueBytes: int(n.budget.datagrams), Logger: n.logger, Registerer: n.registry,
+		Config: shard.Config{
+			ShardCount: n.budget.chooseShardCount(),
+			Limits:     shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
+			ClusterKey: n.getClusterKey(),
+			Demand:     n.readDemand,
+			Health:     n.getHealth,
+			Addresses:  n.getIngestAddresses,
+			Logger:     n.logger,
+		},
+		Outputs: shard.Outputs{
+			AppendFrame:  n.store.Append,
+			Fanout:       n.hub,
+			HandleReport: func(report coordinator.Report) { n.ownership.HandleReport(report) },
+		},
+		ListenAddress: n.settings.Ingest.Listen,
+		Mesh:          n.mesh,
+		Registerer:    n.registry,
 	})
 	if err != nil {
 		return fmt.Errorf("ingest.listen: %w", err)
 	}
 	n.directory = ingest.NewDirectory(n.ingest, n.settings.StateDirectory)
 	n.addCleanup(n.ingest.Close)
+	n.addComponent("ingest", n.ingest.Run)
 	n.addComponent("camera directory", n.directory.Run)
 	return nil
 }
 
-func (n *node) buildOwnership() (err error) {
-	n.ownership, err = ownership.New(ownership.Config{
-		Control: n.cluster.Store(), Mesh: n.mesh, Store: n.store, MemoryLimitBytes: n.budget.replication, GetHealth: n.getHealth,
-		OnRecord: func(record *ownership.Record) {
-			n.hub.SetRoute(record.Camera, record.Epoch, record.Owner.Node)
-			n.ingest.HandleRecord(record.Camera)
-		},
-		OnDurable: n.ingest.HandleDurable, OnDropped: n.ingest.HandleDropped, OnEpochEnd: n.ingest.HandleEpochEnd,
-		Publish: n.hub.Publish, IsWatched: n.hub.IsWatched, Logger: n.logger, Registerer: n.registry,
+func (n *node) buildOwnership() error {
+	n.ownership = ownership.New(ownership.Config{
+		Control:     n.cluster.Store(),
+		Mesh:        n.mesh,
+		Health:      n.getHealth,
+		ApplyUpdate: n.ingest.ApplyUpdate,
+		Logger:      n.logger,
+		Registerer:  n.registry,
 	})
-	if err != nil {
-		return err
-	}
+	n.ownership.HandleCommit = n.ingest.HandleCommit
 	n.addComponent("ownership", n.ownership.Run)
-	n.addComponent("ingest", func(ctx context.Context) error { return n.ingest.Run(ctx, n.ownership) })
 	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"example.com/fieldcam/internal/config"
@@ -17,6 +18,8 @@ const (
 	// smallPageBytes of the heap keep small pages, which the runtime can return to stay within its limit.
 	smallPageBytes   = 160 * mebibyte
 	maxHugePageBytes = 1536 * mebibyte
+	// minShardBytes of replication memory hold a few frames of the largest size.
+	minShardBytes = 16 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
 )
@@ -24,19 +27,24 @@ const (
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
 // and fan-out refer to the same payloads, so their shares overlap.
 type memoryBudget struct {
-	heap, mesh, inbox, datagrams, reorder, replication, store, fanout, viewers, exports int64
+	heap, mesh, inbox, reorder, replication, store, fanout, viewers, exports int64
 }
 
 func divideMemory(settings config.Node) memoryBudget {
 	total := int64(settings.MemoryMiB) * mebibyte
 	budget := memoryBudget{
-		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 20, datagrams: total / 64, reorder: total / 12,
+		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 8, reorder: total / 12,
 		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {
 		budget.reorder = int64(settings.Ingest.ReorderBudgetMiB * mebibyte)
 	}
 	return budget
+}
+
+// chooseShardCount returns one shard per core, as far as memory allows.
+func (b memoryBudget) chooseShardCount() int {
+	return max(1, min(runtime.GOMAXPROCS(0), int(b.replication/minShardBytes)))
 }
 
 func (b memoryBudget) configureRuntime() {

@@ -22,6 +22,7 @@ import (
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/store"
@@ -116,7 +117,10 @@ func (n *node) handOver() {
 func (n *node) getHealth() mesh.Health {
 	disks := n.store.Health()
 	return mesh.Health{
-		DiskStalled: disks.Stalled, DiskFull: disks.Full,
-		Overloaded: n.ownership.IsOverloaded() || n.ingest.IsOverloaded(), Stopping: n.isStopping.Load(),
+		DiskStalled: disks.Stalled,
+		DiskFull:    disks.Full,
+		Overloaded:  n.ingest.IsOverloaded(media.Now()),
+		Stopping:    n.isStopping.Load(),
+		Degraded:    n.mesh.IsDegraded(),
 	}
 }

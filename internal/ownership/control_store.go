@@ -8,16 +8,9 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/wait"
 )
 
 const requestTimeout = 3 * time.Second
-
-// queueRequest runs under s.mutex.
-func (s *Service) queueRequest(request *coordinator.Request) {
-	s.queuedRequests = append(s.queuedRequests, request)
-	wait.Notify(s.wakeup)
-}
 
 func (s *Service) executeRequest(ctx context.Context, request *coordinator.Request) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -32,9 +25,7 @@ func (s *Service) executeRequest(ctx context.Context, request *coordinator.Reque
 	s.config.Logger.Debug("ownership request ended", "cameras", len(request.Cameras), "is_commit", request.Proposals != nil,
 		"duration", media.Now().Sub(startedAt), "error", err)
 
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.coordinator.HandleResponse(media.Now(), request, results, err)
+	s.runStep(func(now media.Instant) { s.coordinator.HandleResponse(now, request, results, err) })
 }
 
 func (s *Service) callControlStore(ctx context.Context, request *coordinator.Request) ([]control.Result, error) {
@@ -87,7 +78,5 @@ func (s *Service) applyUpdate(update control.Update) {
 			changed = append(changed, committed)
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.coordinator.ApplyUpdate(media.Now(), update.Revision, changed, deleted)
+	s.runStep(func(now media.Instant) { s.coordinator.ApplyUpdate(now, update.Revision, changed, deleted) })
 }

@@ -1,7 +1,8 @@
-// Package ownership decides which two processes serve each camera, replicates frames between them,
-// and fences stale epochs and revoked keys. docs/guarantees.md states what it guarantees.
+// Package ownership decides which two processes serve each camera, and fences stale epochs and revoked keys.
+// docs/guarantees.md states what it guarantees.
 //
-// Service is a lock, a timer and control store I/O around the state machines in the subpackages
-// coordinator and replication. It imports media, wire, store, control and mesh. Run owns the timer and
-// one goroutine per open request to the control store. All methods are safe for concurrent use.
+// Service is a lock, a timer and control store I/O around the state machine of package coordinator. No frame
+// passes through it: the data plane's shards run package replication. It imports media, wire, control and mesh.
+// Run owns the timer and one goroutine per open request to the control store. All methods are safe for
+// concurrent use.
 package ownership

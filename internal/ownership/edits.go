@@ -49,11 +49,11 @@ func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...me
 		err    error
 	}
 	outcomes := make(chan outcome, len(cameras))
-	s.mutex.Lock()
-	for _, camera := range cameras {
-		s.coordinator.SubmitEdit(media.Now(), camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
-	}
-	s.mutex.Unlock()
+	s.runStep(func(now media.Instant) {
+		for _, camera := range cameras {
+			s.coordinator.SubmitEdit(now, camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
+		}
+	})
 	wait.Notify(s.wakeup)
 
 	var unsealed []media.CameraID

@@ -20,7 +20,9 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
-	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -33,44 +35,24 @@ var testKey = wire.PublicKey{1}
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testNode is a Service on a real mesh, with a store that commits when the test says so.
+// testNode is a Service on a real mesh, with a data plane that synchronizes every epoch at once.
 type testNode struct {
 	*ownership.Service
-	registry *prometheus.Registry
-	stop     func()
-	health   atomic.Pointer[mesh.Health]
-
-	mutex     sync.Mutex
-	appended  []store.Commit
-	published []media.Sequence
-	durable   media.SequenceSet
+	stop   func()
+	health atomic.Pointer[mesh.Health]
+	// sealedEpoch is the last epoch that the data plane was told to seal.
+	sealedEpoch atomic.Uint32
 }
 
-func (n *testNode) Append(frame media.Frame, epoch media.Epoch) error {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.appended = append(n.appended, store.Commit{Camera: frame.Camera, Epoch: epoch, Range: media.SequenceRange{Start: frame.Sequence, End: frame.Sequence + 1}})
-	return nil
-}
-
-func (n *testNode) commitAppended() {
-	n.mutex.Lock()
-	commits := n.appended
-	n.appended = nil
-	n.mutex.Unlock()
-	n.HandleCommit(commits, nil)
-}
-
-func (n *testNode) hasPublished(sequence media.Sequence) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return slices.Contains(n.published, sequence)
-}
-
-func (n *testNode) isDurable(sequence media.Sequence) bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.durable.Contains(sequence)
+func (n *testNode) runDataPlane(ctx context.Context, updates <-chan coordinator.Update) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case update := <-updates:
+			n.HandleReport(coordinator.Report{Record: update.Record, Status: replication.Status{IsSynchronized: true}})
+		}
+	}
 }
 
 type testCluster struct {
@@ -101,27 +83,27 @@ func newTestCluster(t testing.TB, nodeCount int, cameraCount media.CameraID) *te
 }
 
 func (c *testCluster) startNode(id mesh.NodeID) {
-	node := &testNode{registry: prometheus.NewPedanticRegistry()}
+	node := &testNode{}
 	node.health.Store(&mesh.Health{})
-	service, err := ownership.New(ownership.Config{
-		Control: c.control, Mesh: c.meshes.Meshes[id-1], Store: node, Logger: slog.New(slog.DiscardHandler), Registerer: node.registry,
-		GetHealth: func() mesh.Health { return *node.health.Load() },
-		Publish: func(_ media.Epoch, delivery media.Delivery) {
-			node.mutex.Lock()
-			defer node.mutex.Unlock()
-			node.published = append(node.published, delivery.Sequence)
-		},
-		OnDurable: func(_ media.CameraID, _ media.Epoch, sequences media.SequenceRange) {
-			node.mutex.Lock()
-			defer node.mutex.Unlock()
-			node.durable.Add(sequences)
+	updates := make(chan coordinator.Update, 1000)
+	node.Service = ownership.New(ownership.Config{
+		Control:    c.control,
+		Mesh:       c.meshes.Meshes[id-1],
+		Health:     func() mesh.Health { return *node.health.Load() },
+		Logger:     slog.New(slog.DiscardHandler),
+		Registerer: prometheus.NewPedanticRegistry(),
+		ApplyUpdate: func(update coordinator.Update) {
+			if update.IsSealed {
+				node.sealedEpoch.Store(uint32(update.Record.Epoch))
+			}
+			updates <- update
 		},
 	})
-	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { assert.NoError(c.t, service.Run(ctx)) })
-	node.Service, node.stop = service, func() { cancel(); group.Wait() }
+	group.Go(func() { assert.NoError(c.t, node.Run(ctx)) })
+	group.Go(func() { node.runDataPlane(ctx, updates) })
+	node.stop = func() { cancel(); group.Wait() }
 	c.t.Cleanup(node.stop)
 	c.nodes[id] = node
 }
@@ -177,30 +159,6 @@ func (c *testCluster) waitForRecord(camera media.CameraID, condition func(*owner
 }
 
 func (c *testCluster) claimCamera(camera media.CameraID) *ownership.Record {
-	c.getNonMember(ownership.Pair{}).Claim(camera, testSpool)
+	c.getNonMember(ownership.Pair{}).HandleReport(coordinator.Report{Record: record.New(camera, testKey), Spool: testSpool})
 	return c.waitForRecord(camera, (*ownership.Record).IsAssigned)
-}
-
-func newRequest(run media.RunID, incarnation media.Incarnation) ownership.Request {
-	return ownership.Request{PublicKey: testKey, Hello: wire.Hello{Spool: testSpool, Run: run, Incarnation: incarnation}}
-}
-
-func newLiveFrame(incarnation media.Incarnation, counter uint32) media.Delivery {
-	frame := media.Frame{Camera: testCamera, Sequence: media.NewSequence(incarnation, counter), Payload: []byte{1, 2, 3}}
-	if counter == 0 {
-		frame.Flags = media.FlagKeyframe
-	}
-	return media.Delivery{Frame: frame, Live: true}
-}
-
-// startStream admits testCamera on its owner and waits until frameCount live frames are published.
-func (c *testCluster) startStream(record *ownership.Record, frameCount uint32) ownership.Grant {
-	owner := c.nodes[record.Owner.Node]
-	grant, err := owner.Admit(testCamera, newRequest(1, 0))
-	require.NoError(c.t, err)
-	for counter := range frameCount {
-		require.NoError(c.t, owner.Submit(grant.Epoch, newLiveFrame(grant.Incarnation, counter)))
-	}
-	c.waitUntil("frames are published", func() bool { return owner.hasPublished(media.NewSequence(grant.Incarnation, frameCount-1)) })
-	return grant
 }

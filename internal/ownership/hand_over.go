@@ -18,7 +18,7 @@ func (s *Service) HandOver(ctx context.Context) error {
 	var timeWithoutSuccessor time.Duration
 	for {
 		s.mutex.Lock()
-		cameraCount, hasSuccessor := s.coordinator.GetStatistics().MemberCameras, s.coordinator.View().CanReplaceSelf()
+		cameraCount, hasSuccessor := s.coordinator.Statistics().MemberCameras, s.coordinator.View().CanReplaceSelf()
 		s.mutex.Unlock()
 		switch {
 		case cameraCount == 0:

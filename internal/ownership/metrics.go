@@ -5,19 +5,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/ownership/coordinator"
-	"example.com/fieldcam/internal/ownership/replication"
 )
 
 type statistics struct {
 	control coordinator.Statistics
-	frames  replication.Statistics
 	load    Load
 }
 
 func (s *Service) getStatistics() statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return statistics{s.coordinator.GetStatistics(), s.replicator.GetStatistics(), s.coordinator.View().GetLoads()[s.config.Mesh.Self().Node]}
+	return statistics{s.coordinator.Statistics(), s.coordinator.View().GetLoads()[s.config.Mesh.Self().Node]}
 }
 
 // logChanges writes one line for the record changes since previous, and returns the current counters.
@@ -38,7 +36,7 @@ func (s *Service) logChanges(previous coordinator.Statistics) coordinator.Statis
 	return current
 }
 
-// registerMetrics exposes the state machines' plain counters, which are read only when scraped.
+// registerMetrics exposes the coordinator's plain counters, which are read only when scraped.
 func (s *Service) registerMetrics() {
 	factory := promauto.With(s.config.Registerer)
 	addCounter := func(name, help string, labels prometheus.Labels, getValue func(statistics) uint64) {
@@ -59,26 +57,8 @@ func (s *Service) registerMetrics() {
 	addCounter("failed_requests_total", "Requests to the control store that failed.", nil,
 		func(v statistics) uint64 { return v.control.FailedRequests })
 	addCounter("malformed_messages_total", "Messages from other nodes that could not be decoded.", nil,
-		func(v statistics) uint64 { return v.control.MalformedMessages + v.frames.MalformedMessages })
-	addCounter("stale_messages_total", "Replication messages refused because their epoch is not running here.", nil,
-		func(v statistics) uint64 { return v.frames.StaleMessages })
-	addCounter("accepted_frames_total", "Frames of this owner that the replica accepted.", nil,
-		func(v statistics) uint64 { return v.frames.AcceptedFrames })
-	addCounter("durable_frames_total", "Frames of this owner that both members synced.", nil,
-		func(v statistics) uint64 { return v.frames.DurableFrames })
-	addCounter("dropped_frames_total", "Submitted frames that a member did not store. The camera sends them again.", nil,
-		func(v statistics) uint64 { return v.frames.DroppedFrames })
-	const shedHelp = "Frames refused under overload. The camera sends them again."
-	addCounter("shed_frames_total", shedHelp, prometheus.Labels{"class": "live"},
-		func(v statistics) uint64 { return v.frames.ShedLiveFrames })
-	addCounter("shed_frames_total", shedHelp, prometheus.Labels{"class": "backfill"},
-		func(v statistics) uint64 { return v.frames.ShedBackfillFrames })
-	addCounter("retransmissions_total", "Times that a replica asked for live frames again.", nil,
-		func(v statistics) uint64 { return v.frames.Retransmissions })
-	addCounter("truncated_histories_total", "GOPs that were not retained for failover for lack of memory.", nil,
-		func(v statistics) uint64 { return v.frames.TruncatedHistories })
+		func(v statistics) uint64 { return v.control.MalformedMessages })
 
-	addGauge("memory_bytes", "Unaccepted frames and retained GOPs.", func(v statistics) int64 { return v.frames.MemoryBytes })
 	addGauge("owned_cameras", "Cameras that this node owns.", func(v statistics) int64 { return int64(v.load.Owned) })
 	addGauge("replicated_cameras", "Cameras for which this node is the replica.", func(v statistics) int64 { return int64(v.load.Replicated) })
 	addGauge("unsealed_cameras", "Cameras with an epoch that was replaced while both members were unreachable.",

@@ -25,6 +25,7 @@ type heartbeat struct {
 	EchoReceivedAt media.Instant `cbor:"5,keyasint"`
 	Health         Health        `cbor:"6,keyasint,omitzero"`
 	Reaches        []NodeID      `cbor:"7,keyasint"`
+	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
 }
 
 func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
@@ -49,17 +50,21 @@ func (m *Mesh) sendHeartbeats() {
 	if m.config.GetHealth != nil {
 		next.Health = m.config.GetHealth()
 	}
+	var reachable []*peer
 	for _, state := range m.Peers() {
 		if state.Reachable {
 			next.Reaches = append(next.Reaches, state.Member.Node)
+			reachable = append(reachable, m.getPeer(state.Member.Node))
 		}
 	}
+	m.slowPeers = m.judgePeers(reachable)
+	next.SlowPeers = m.slowPeers
 	m.metrics.reachablePeers.Set(float64(len(next.Reaches)))
 	for _, p := range *m.peers.Load() {
 		p.advanceTick(&next)
 		next.SentAt = media.Now()
 		message, _ := cbor.Marshal(next) // Every field is encodable.
-		p.queues[laneControl].push(kindHeartbeat, [][]byte{message})
+		p.queues[laneControl].push(kindHeartbeat, message)
 	}
 }
 
@@ -89,6 +94,7 @@ func (m *Mesh) publishStates() {
 			}
 		}
 	}
+	m.markDegraded(states)
 	previous := m.Peers()
 	if slices.EqualFunc(previous, states, PeerState.equals) {
 		return

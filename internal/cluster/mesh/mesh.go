@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -27,7 +26,7 @@ type Config struct {
 	Listener net.Listener
 	// ServerTLS and ClientTLS authenticate both ends as nodes of this cluster.
 	ServerTLS, ClientTLS *tls.Config
-	// QueueBytes is divided among the send queues. Each holds at least one message of MaxMessageSize.
+	// QueueBytes limits all send queues together. The last message to enter may exceed it.
 	QueueBytes int64
 	// GetHealth is called for every heartbeat. It may be nil.
 	GetHealth  func() Health
@@ -42,7 +41,11 @@ type Mesh struct {
 	mux                         *http.ServeMux
 	requestClient, streamClient *http.Client
 	clock                       clusterClock
-	handlers                    [kindCount]atomic.Pointer[Handler]
+	budget                      queueBudget
+	isDegraded                  atomic.Bool
+	// Only the heartbeat goroutine uses slowPeers, this node's report, and degradedNodes.
+	slowPeers, degradedNodes []NodeID
+	handlers                 [kindCount]atomic.Pointer[Handler]
 	// peers and states are immutable snapshots that the heartbeat goroutine replaces.
 	peers  atomic.Pointer[map[NodeID]*peer]
 	states atomic.Pointer[[]PeerState]
@@ -61,6 +64,7 @@ func New(config Config) *Mesh {
 		requestClient: newHTTPClient(newDialer(config.Listener), config.ClientTLS, true),
 		streamClient:  newHTTPClient(newDialer(config.Listener), config.ClientTLS, false),
 	}
+	m.budget.limitBytes = config.QueueBytes
 	m.peers.Store(&map[NodeID]*peer{})
 	m.states.Store(&[]PeerState{})
 	m.clock.update([]wallOffset{readWallOffset()}, 1)
@@ -104,6 +108,14 @@ func (m *Mesh) IsLate(node NodeID) bool {
 	return p != nil && p.isLate.Load()
 }
 
+// RoundTrip returns the duration of the latest heartbeat round trip with node.
+func (m *Mesh) RoundTrip(node NodeID) time.Duration {
+	if p := m.getPeer(node); p != nil {
+		return p.estimateRoundTrip()
+	}
+	return 0
+}
+
 // IsReachable reports whether node is this node or a reachable peer.
 func (m *Mesh) IsReachable(node NodeID) bool {
 	p := m.getPeer(node)
@@ -113,41 +125,28 @@ func (m *Mesh) IsReachable(node NodeID) bool {
 // Send copies the concatenation of parts into the queue for another node. It never blocks. It
 // returns false, and sends nothing, if the lane is disconnected or its queue is full.
 func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
-	if p := m.getPeer(to); p != nil && p.queues[kind.getLane()].push(kind, parts) {
+	if p := m.getPeer(to); p != nil && p.queues[kind.LaneIndex()].push(kind, parts...) {
 		return true
 	}
-	m.metrics.refusedMessages[kind.getLane()].Inc()
+	m.metrics.refusedMessages[kind.LaneIndex()].Inc()
 	return false
 }
 
-// Flush starts the writes of the coalesced lanes that are due. Ingest calls it after each poll, so that
-// the writes share that wake-up.
+// Flush starts the writes of the urgent lanes. Ingest calls it after its polls, so that their messages share
+// one write and one wake-up.
 func (m *Mesh) Flush() {
-	now := media.Now()
 	for _, p := range *m.peers.Load() {
-		p.queues[laneLive].flush(now)
-		p.queues[laneBulk].flush(now)
+		p.queues[laneUrgent].flush()
 	}
 }
 
-// GetQueueUsage returns the filled share, from 0 to 1, of the queue that Send would use. Senders of
+// QueueUsage returns the filled share, from 0 to 1, of the queue that Send would use. Senders of
 // lower priority use it to leave room for others.
-func (m *Mesh) GetQueueUsage(to NodeID, kind Kind) float64 {
+func (m *Mesh) QueueUsage(to NodeID, kind Kind) float64 {
 	if p := m.getPeer(to); p != nil {
-		return p.queues[kind.getLane()].getUsage()
+		return p.queues[kind.LaneIndex()].readUsage()
 	}
 	return 1
-}
-
-// GetIdleDelay returns the mean age, by EarliestLocal, of a live message from node in an idle cluster.
-func (m *Mesh) GetIdleDelay(node NodeID) time.Duration {
-	delay := getWriteInterval(laneLive, len(m.Peers())) / 2
-	if p := m.getPeer(node); p != nil {
-		if clock := p.clock.Load(); clock != nil {
-			delay += clock.greatestOffset - clock.leastOffset
-		}
-	}
-	return delay
 }
 
 func (m *Mesh) getPeer(node NodeID) *peer { return (*m.peers.Load())[node] }
@@ -180,16 +179,10 @@ func (m *Mesh) reconcilePeers(ctx context.Context, group *sync.WaitGroup) {
 		if node == m.config.Self.Node || peers[node] != nil {
 			continue
 		}
-		p := newPeer(ctx, node)
+		p := newPeer(ctx, node, &m.budget)
 		peers[node] = p
 		for l := range laneCount {
 			group.Go(func() { m.runWriter(p, l) })
-		}
-	}
-	for _, p := range peers {
-		for l := range laneCount {
-			// The live and bulk lanes each have a filling buffer and one that is being written.
-			p.queues[l].configure(int(m.config.QueueBytes)/(4*len(peers)), getWriteInterval(l, len(peers)))
 		}
 	}
 	m.peers.Store(&peers)

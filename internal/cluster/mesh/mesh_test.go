@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	meshes := meshtest.New(t, 2).Meshes
-	for _, kind := range []mesh.Kind{mesh.KindOwnership, mesh.KindReplication, mesh.KindBackfill} {
+	for _, kind := range []mesh.Kind{mesh.KindOwnership, mesh.KindFanout, mesh.KindReplication, mesh.KindBackfill} {
 		sizes := []int{0, 1, 70_000, 3, media.MaxPayloadSize, 1200}
 		received := make(chan []byte, len(sizes))
 		meshes[1].Handle(kind, func(from mesh.Member, message []byte) {

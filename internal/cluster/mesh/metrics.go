@@ -6,19 +6,27 @@ import (
 )
 
 type metrics struct {
-	sentBytes, refusedMessages [laneCount]prometheus.Counter
-	suspicions                 prometheus.Counter
-	reachablePeers             prometheus.Gauge
+	sentBytes, refusedMessages    [laneCount]prometheus.Counter
+	suspicions                    prometheus.Counter
+	reachablePeers, degradedNodes prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
+	const prefix = "fieldcam_mesh_"
 	factory := promauto.With(registerer)
-	m := metrics{
-		suspicions:     factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_mesh_suspicions_total", Help: "Times that a reachable peer became unreachable."}),
-		reachablePeers: factory.NewGauge(prometheus.GaugeOpts{Name: "fieldcam_mesh_reachable_peers", Help: "Peers with which heartbeat round trips complete."}),
+	newGauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
 	}
-	sentBytes := factory.NewCounterVec(prometheus.CounterOpts{Name: "fieldcam_mesh_sent_bytes_total", Help: "Message bytes written to peers."}, []string{"lane"})
-	refusedMessages := factory.NewCounterVec(prometheus.CounterOpts{Name: "fieldcam_mesh_refused_messages_total", Help: "Messages refused by a full or disconnected queue."}, []string{"lane"})
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	m := metrics{
+		suspicions:     newCounters("suspicions_total", "Times that a reachable peer became unreachable.").WithLabelValues(),
+		reachablePeers: newGauge("reachable_peers", "Peers with which heartbeat round trips complete."),
+		degradedNodes:  newGauge("degraded_nodes", "Nodes that most of their peers find much slower than the rest."),
+	}
+	sentBytes := newCounters("sent_bytes_total", "Message bytes written to peers.", "lane")
+	refusedMessages := newCounters("refused_messages_total", "Messages refused by a full or disconnected queue.", "lane")
 	for l := range laneCount {
 		m.sentBytes[l], m.refusedMessages[l] = sentBytes.WithLabelValues(l.String()), refusedMessages.WithLabelValues(l.String())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -30,6 +31,10 @@ type peer struct {
 	reachable     atomic.Bool
 	isLate        atomic.Bool
 	clock         atomic.Pointer[peerClock]
+	// recentSentBytes counts the bytes written since the last heartbeat tick.
+	recentSentBytes atomic.Int64
+	// Only the heartbeat goroutine uses slowness.
+	slowness slownessReport
 
 	mutex sync.Mutex // Taken after a reader mutex and before a queue's.
 	// outbound and inbound close the current connections. An outbound entry is nil while disconnected.
@@ -40,13 +45,15 @@ type peer struct {
 	receivedAt        media.Instant
 	// silentTicks counts ticks since the last completed round trip.
 	silentTicks int
+	// roundTrip is the duration of that round trip, without the wait for the peer's tick.
+	roundTrip time.Duration
 }
 
-func newPeer(ctx context.Context, node NodeID) *peer {
+func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
 	p := &peer{node: node, silentTicks: suspectAfterTicks + 1}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	for l := range laneCount {
-		p.queues[l] = newSendQueue()
+		p.queues[l] = newSendQueue(l, budget)
 	}
 	return p
 }
@@ -84,9 +91,11 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 		p.process, p.latest, p.silentTicks = process, heartbeat{}, suspectAfterTicks+1
 		p.clock.Store(nil)
 	}
-	hasChanged := p.silentTicks > suspectAfterTicks || received.Health != p.latest.Health || !slices.Equal(received.Reaches, p.latest.Reaches)
+	hasChanged := p.silentTicks > suspectAfterTicks || received.Health != p.latest.Health ||
+		!slices.Equal(received.Reaches, p.latest.Reaches) || !slices.Equal(received.SlowPeers, p.latest.SlowPeers)
 	if received.EchoProcess == self && received.EchoSentAt != p.latest.EchoSentAt {
 		p.silentTicks = 0
+		p.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
 		p.isLate.Store(false)
 		p.clock.Store(p.clock.Load().addSample(now, process, received))
 	}
@@ -111,12 +120,19 @@ func (p *peer) advanceTick(next *heartbeat) {
 	}
 }
 
+// estimateRoundTrip returns the last round trip, or the least that the outstanding one can take.
+func (p *peer) estimateRoundTrip() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(p.roundTrip, time.Duration(p.silentTicks-1)*heartbeatInterval)
+}
+
 func (p *peer) getState() PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isConnected := !slices.ContainsFunc(p.outbound[:], func(closeConnection context.CancelFunc) bool { return closeConnection == nil })
 	return PeerState{
 		Member: Member{p.node, p.process}, Reachable: isConnected && p.silentTicks <= suspectAfterTicks,
-		Health: p.latest.Health, Reaches: p.latest.Reaches, Disconnects: p.disconnects,
+		Health: p.latest.Health, Reaches: p.latest.Reaches, Disconnects: p.disconnects, slowPeers: p.latest.SlowPeers,
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
 	const self, remote = 1, 2
-	p := newPeer(t.Context(), 2)
+	p := newPeer(t.Context(), 2, &queueBudget{})
 	closeCount := 0
 	for l := range laneCount {
 		p.setOutbound(l, func() { closeCount++ })
@@ -42,6 +42,30 @@ func TestClusterTimeIgnoresAMinorityOfWrongClocks(t *testing.T) {
 		clock.update(step.offsets, 3)
 		require.Equal(t, step.expected, *clock.estimate.Load(), step.name)
 	}
+}
+
+func TestQueuesOfManyBlockedPeersStayWithinOneBudget(t *testing.T) {
+	const peerCount = 19
+	budget := &queueBudget{limitBytes: 32 << 20}
+	message := make([]byte, 64<<10)
+	openQueue := func(l lane) *sendQueue {
+		q := newSendQueue(l, budget)
+		q.setOpen(true)
+		t.Cleanup(func() { q.setOpen(false) })
+		return q
+	}
+	t.Cleanup(func() { require.Zero(t, budget.usedBytes.Load()) })
+	for index := range peerCount {
+		for l := laneUrgent; l < laneCount; l++ {
+			for q := openQueue(l); q.push(KindBackfill, message); {
+				require.LessOrEqual(t, budget.usedBytes.Load(), budget.limitBytes+int64(messageHeaderSize+len(message)))
+			}
+		}
+		if index == 0 {
+			require.True(t, openQueue(laneUrgent).push(KindFanout, make([]byte, MaxMessageSize)), "one blocked peer leaves room")
+		}
+	}
+	require.True(t, openQueue(laneControl).push(KindOwnership, message))
 }
 
 func FuzzReadMessages(f *testing.F) {

@@ -46,9 +46,12 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 		return err
 	}
 	return readMessages(conn, func(kind Kind, message []byte) {
-		if kind == kindHeartbeat {
+		switch handler := m.handlers[kind].Load(); {
+		case kind == kindHeartbeat:
 			m.handleHeartbeat(p, opening.From.Process, message)
-		} else if handler := m.handlers[kind].Load(); handler != nil {
+		case kind == kindLoadProbe:
+			p.queues[laneBulk].push(kindLoadProbeEcho, message)
+		case handler != nil:
 			(*handler)(opening.From, message)
 		}
 	})

@@ -21,49 +21,6 @@ type Member struct {
 	Process ProcessID `json:"process,string"`
 }
 
-// Kind selects a message's handler and its lane.
-type Kind uint8
-
-// Message kinds. Kinds that share a lane are delivered in the order in which they were sent.
-const (
-	// The control lane is written at once. It is not for per-frame messages.
-	kindHeartbeat Kind = iota
-	KindOwnership
-	KindFanoutControl
-	// The live lane is coalesced for a few milliseconds.
-	KindReplication
-	KindFanout
-	KindUplink
-	KindDownlink
-	// The bulk lane is coalesced for longer.
-	KindBackfill
-	kindCount
-)
-
-// lane is one TCP connection to a peer. Separate lanes keep a backlog of lower priority from
-// delaying messages of higher priority.
-type lane uint8
-
-const (
-	laneControl lane = iota
-	laneLive
-	laneBulk
-	laneCount
-)
-
-func (l lane) String() string { return [...]string{"control", "live", "bulk"}[l] }
-
-func (k Kind) getLane() lane {
-	switch {
-	case k < KindReplication:
-		return laneControl
-	case k < KindBackfill:
-		return laneLive
-	default:
-		return laneBulk
-	}
-}
-
 // Health is what a node says of itself in every heartbeat.
 type Health struct {
 	// DiskStalled is set while the node cannot complete an fdatasync.
@@ -74,7 +31,12 @@ type Health struct {
 	Overloaded bool
 	// Stopping is set while the node hands over its cameras before it exits.
 	Stopping bool
+	// Degraded is set while the node is much slower than the rest. Each node computes it from all nodes' reports.
+	Degraded bool `cbor:"-"`
 }
+
+// IsWritable reports whether the node's store accepts frames.
+func (h Health) IsWritable() bool { return !h.DiskFull && !h.DiskStalled }
 
 // PeerState is this node's view of another node.
 type PeerState struct {
@@ -88,6 +50,9 @@ type PeerState struct {
 	Reaches []NodeID
 	// Disconnects rises whenever messages to or from the peer may have been lost.
 	Disconnects uint64
+
+	// slowPeers lists the nodes that the peer reports as slow.
+	slowPeers []NodeID
 }
 
 // Handler receives a message on its connection's reader goroutine. It must not block, and message

@@ -22,19 +22,6 @@ const redialInterval = 100 * time.Millisecond
 
 var writeBuffers = bufconn.NewPool(socketBufferSize)
 
-// getWriteInterval returns the least time between two writes on a lane. A write costs about the same
-// whatever its size, so the live interval grows with the peer count to bound writes per second.
-func getWriteInterval(l lane, peerCount int) time.Duration {
-	switch l {
-	case laneControl:
-		return 0
-	case laneLive:
-		return min(time.Duration(peerCount)*time.Millisecond, 14*time.Millisecond)
-	default:
-		return 20 * time.Millisecond
-	}
-}
-
 // runWriter keeps one lane to p connected until p is removed.
 func (m *Mesh) runWriter(p *peer, l lane) {
 	incompatibility := rate.Sometimes{Interval: time.Minute}
@@ -80,6 +67,7 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	defer p.setOutbound(l, nil)
 
 	var buffer chunkqueue.Queue
+	defer p.queues[l].release(&buffer)
 	writeBuffer := func() error {
 		for _, chunk := range buffer.Chunks() {
 			if _, err := conn.Write(chunk); err != nil {
@@ -94,13 +82,14 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 			return net.ErrClosed
 		case <-p.queues[l].ready:
 		}
-		buffer = p.queues[l].swap(buffer)
+		p.queues[l].swap(&buffer)
 		// The failure detector closes the connection of a peer that stops reading.
 		if err := socket.WriteBatch(writeBuffers, writeBuffer); err != nil {
 			return err
 		}
 		m.metrics.sentBytes[l].Add(float64(buffer.Len()))
-		buffer.Reset()
+		p.recentSentBytes.Add(int64(buffer.Len()))
+		p.queues[l].release(&buffer)
 	}
 }
 

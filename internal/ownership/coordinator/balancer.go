@@ -30,11 +30,11 @@ type balancer struct {
 // planHandOver returns a pair without this member's working partner if a fitter node can replace it.
 // The member that stays makes the change, so a hand-over is a takeover from a live partner.
 func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
-	member := camera.record.GetPartner(c.config.Self)
+	member := camera.record.GetPartner(c.self)
 	if !c.view.IsAlive(member) {
 		return record.Pair{}
 	}
-	own, partner := c.view.GetNode(c.config.Self.Node), c.view.GetNode(member.Node)
+	own, partner := c.view.GetNode(c.self.Node), c.view.GetNode(member.Node)
 	penalty := partner.GetPartnerPenalty(own)
 	if penalty == 0 || (member == camera.record.Owner && own.GetPenalty() >= partner.GetPenalty()) {
 		return record.Pair{}
@@ -43,11 +43,10 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	if successor == nil || successor.GetPartnerPenalty(own) >= penalty {
 		return record.Pair{}
 	}
-	if !c.isDue(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.isDue(successor.GetStableAt())) {
+	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.checkOrSchedule(successor.GetStableAt())) {
 		return record.Pair{}
 	}
-	if !c.replicator.GetStatus(camera.id).IsSynchronized {
-		c.scheduleScan(c.nextMoveAt)
+	if !camera.status.IsSynchronized {
 		return record.Pair{}
 	}
 	return camera.newPair(own, successor)
@@ -86,7 +85,7 @@ func (c *Coordinator) runBalancer() {
 		if move.NewReplica == nil {
 			c.requestPair(camera, c.completePair(camera, move.Replica), ReasonRebalance)
 		} else {
-			c.requestPair(camera, camera.newPair(c.view.GetNode(c.config.Self.Node), move.NewReplica), ReasonRebalance)
+			c.requestPair(camera, camera.newPair(c.view.GetNode(c.self.Node), move.NewReplica), ReasonRebalance)
 		}
 	}
 }
@@ -97,16 +96,15 @@ func (c *Coordinator) findMovableCameras() (movable map[mesh.Member][]*cameraSta
 	movable = map[mesh.Member][]*cameraState{}
 	var watched []*cameraState
 	for _, camera := range c.orderedCameras {
-		if camera.record == nil || camera.record.Owner != c.config.Self {
+		if camera.record == nil || camera.record.Owner != c.self {
 			continue
 		}
-		status := c.replicator.GetStatus(camera.id)
 		switch {
 		case camera.requestedPair.IsAssigned():
 			requestedCount++
 		// A camera catches up after one epoch change before it gets the next.
-		case camera.phase != phaseIdle || !status.IsSynchronized || c.now.Sub(camera.pairAppliedAt) < placement.StableDuration:
-		case status.IsWatched:
+		case camera.phase != phaseIdle || !camera.status.IsSynchronized || c.now.Sub(camera.pairAppliedAt) < placement.StableDuration:
+		case camera.isWatched():
 			watched = append(watched, camera)
 		default:
 			movable[camera.record.Replica] = append(movable[camera.record.Replica], camera)

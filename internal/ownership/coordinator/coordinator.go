@@ -6,7 +6,7 @@
 // shows that a quorum exists, so no working pair is sealed while the control state is unavailable.
 //
 // A Coordinator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
-// depend on map order. It is not safe for concurrent use, and no effect may call back into it.
+// depend on map order. It is not safe for concurrent use. TakeEffects returns its effects.
 package coordinator
 
 import (
@@ -17,15 +17,6 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
 )
-
-// Config configures a Coordinator and its Replicator. Every field is required.
-type Config struct {
-	replication.Config
-	// StartRequest starts a request to the control store. HandleResponse must follow, once.
-	StartRequest func(*Request)
-	// OnRecord reports a camera's newer record, or nil if the record was deleted.
-	OnRecord func(media.CameraID, *record.Record)
-}
 
 // Statistics holds a Coordinator's counters and gauges.
 type Statistics struct {
@@ -51,6 +42,8 @@ type cameraState struct {
 	// sealedEpoch is the highest epoch that this process has sealed. It may be ahead of record.
 	sealedEpoch media.Epoch
 	sealedAt    media.Instant
+	// status is from the latest Report.
+	status replication.Status
 
 	intents
 	change
@@ -58,8 +51,8 @@ type cameraState struct {
 
 // Coordinator is one process's part in changing ownership.
 type Coordinator struct {
-	config     Config
-	replicator *replication.Replicator
+	self       mesh.Member
+	effects    Effects
 	view       *placement.View
 	statistics Statistics
 
@@ -78,33 +71,28 @@ type Coordinator struct {
 	balancer
 }
 
-// New returns a Coordinator that knows no nodes and no records.
-func New(now media.Instant, config Config) *Coordinator {
-	c := &Coordinator{
-		config: config, view: placement.NewView(config.Self), now: now, startedAt: now,
-		cameras: map[media.CameraID]*cameraState{}, nextScanAt: media.Never,
+// New returns the Coordinator of the process self. It knows no nodes and no records.
+func New(now media.Instant, self mesh.Member) *Coordinator {
+	return &Coordinator{
+		self:       self,
+		view:       placement.NewView(self),
+		now:        now,
+		startedAt:  now,
+		cameras:    map[media.CameraID]*cameraState{},
+		nextScanAt: media.Never,
+		pipeline:   pipeline{outbox: map[mesh.NodeID]*message{}},
 	}
-	c.outbox = map[mesh.NodeID]*message{}
-	c.replicator = replication.New(config.Config, func(camera media.CameraID, epoch media.Epoch) {
-		c.sealLocally(c.getCamera(camera), epoch)
-	})
-	return c
 }
-
-// Replicator returns the state machine that handles this process's frames.
-func (c *Coordinator) Replicator() *replication.Replicator { return c.replicator }
 
 // View returns this process's view of the nodes. The caller must not modify it.
 func (c *Coordinator) View() *placement.View { return c.view }
 
-// GetStatistics returns the current counters.
-func (c *Coordinator) GetStatistics() Statistics { return c.statistics }
+// Statistics returns the current counters.
+func (c *Coordinator) Statistics() Statistics { return c.statistics }
 
-// Tick runs the timeouts of the Coordinator and its Replicator, and starts the queued changes. Call
-// it about every 10 ms.
+// Tick runs the timeouts and starts the queued changes. Call it about every 10 ms.
 func (c *Coordinator) Tick(now media.Instant) {
 	c.now = now
-	c.replicator.Tick(now)
 	c.runBalancer()
 	if now >= c.nextScanAt {
 		c.nextScanAt = media.Never
@@ -131,7 +119,6 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 	}
 	for _, id := range deleted {
 		if camera := c.cameras[id]; camera != nil && camera.record != nil {
-			c.replicator.RemoveCamera(id)
 			c.setRecord(camera, nil)
 		}
 	}
@@ -140,20 +127,17 @@ func (c *Coordinator) ApplyUpdate(now media.Instant, revision control.Revision, 
 
 // applyRecord applies a committed record from any source, unless a newer state is known.
 func (c *Coordinator) applyRecord(committed *record.Record) {
-	camera := c.getCamera(committed.Camera)
+	camera := c.getOrCreateCamera(committed.Camera)
 	if committed.Revision <= c.watchRevision || (camera.record != nil && committed.Revision <= camera.record.Revision) {
 		return
 	}
 	if camera.record == nil || camera.record.Pair != committed.Pair {
 		camera.pairAppliedAt = c.now
+		camera.status.IsSynchronized = false
 		camera.isClaimed, camera.requestedPair = false, record.Pair{}
 	}
 	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
 		camera.isClaimed, camera.newSpool = false, 0
-	}
-	c.replicator.ApplyRecord(c.now, committed)
-	if committed.Epoch <= camera.sealedEpoch {
-		c.replicator.Seal(camera.id)
 	}
 	c.setRecord(camera, committed)
 	c.evaluateCamera(camera)
@@ -164,11 +148,11 @@ func (c *Coordinator) setRecord(camera *cameraState, committed *record.Record) {
 	c.countRecord(committed, 1)
 	camera.record = committed
 	c.updateLoad(camera)
-	c.config.OnRecord(camera.id, committed)
+	c.emitUpdate(camera)
 }
 
 func (c *Coordinator) countRecord(counted *record.Record, count int) {
-	if counted != nil && counted.HasMember(c.config.Self) {
+	if counted != nil && counted.HasMember(c.self) {
 		c.statistics.MemberCameras += count
 	}
 	if counted != nil && len(counted.Unsealed) > 0 {
@@ -192,7 +176,7 @@ func (c *Coordinator) updateLoad(camera *cameraState) {
 	camera.countedPair = pair
 }
 
-func (c *Coordinator) getCamera(id media.CameraID) *cameraState {
+func (c *Coordinator) getOrCreateCamera(id media.CameraID) *cameraState {
 	camera := c.cameras[id]
 	if camera == nil {
 		camera = &cameraState{id: id}
@@ -203,8 +187,8 @@ func (c *Coordinator) getCamera(id media.CameraID) *cameraState {
 	return camera
 }
 
-// isDue reports whether deadline has passed. If not, it schedules a scan for then.
-func (c *Coordinator) isDue(deadline media.Instant) bool {
+// checkOrSchedule reports whether deadline has passed. If not, it schedules a scan for then.
+func (c *Coordinator) checkOrSchedule(deadline media.Instant) bool {
 	if c.now < deadline {
 		c.scheduleScan(deadline)
 	}

@@ -6,20 +6,10 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/ownership/replication"
-	"example.com/fieldcam/internal/wire"
 )
 
-// maxRequestedEpoch is the highest epoch that an agent can make the cluster skip to, so that no agent
-// can exhaust its camera's epochs.
-const maxRequestedEpoch = media.MaxEpoch / 2
-
-var (
-	// ErrUnknownCamera reports a camera that has no record.
-	ErrUnknownCamera = errors.New("camera does not exist")
-	// ErrWrongKey reports a key that is not the camera's current one.
-	ErrWrongKey = errors.New("stream key is not the camera's current key")
-)
+// ErrUnknownCamera reports a camera that has no record.
+var ErrUnknownCamera = errors.New("camera does not exist")
 
 // intents are the changes that this process has been asked to make to one camera's record.
 type intents struct {
@@ -40,67 +30,6 @@ type command struct {
 	onDone func(*record.Record, error)
 }
 
-// Claim asks for an unassigned camera to be assigned, after spool has authenticated with its key.
-func (c *Coordinator) Claim(now media.Instant, id media.CameraID, spool media.SpoolID) {
-	c.now = now
-	camera := c.cameras[id]
-	if camera == nil || camera.record == nil || camera.record.IsAssigned() || camera.record.Revoked || camera.isClaimed {
-		return
-	}
-	camera.isClaimed, camera.newSpool = true, spool
-	c.evaluateCamera(camera)
-}
-
-// Admit authorizes a Hello that was authenticated with publicKey, and returns the terms of its session.
-func (c *Coordinator) Admit(now media.Instant, id media.CameraID, publicKey wire.PublicKey, hello wire.Hello) (replication.Grant, error) {
-	c.now = now
-	camera := c.cameras[id]
-	switch {
-	case camera == nil || camera.record == nil:
-		return replication.Grant{}, ErrUnknownCamera
-	case camera.record.PublicKey != publicKey:
-		return replication.Grant{}, ErrWrongKey
-	case camera.record.Revoked:
-		return replication.Grant{}, record.ErrRevoked
-	case camera.record.Owner != c.config.Self:
-		c.Claim(now, id, hello.Spool)
-		return replication.Grant{}, replication.ErrRetry
-	}
-	// Either this process's record is stale, which the read shows, or the control state was restored.
-	if seen := max(hello.HighestEpoch, hello.Incarnation.Epoch()); seen > camera.record.Epoch {
-		if seen < maxRequestedEpoch {
-			c.requestRenewal(camera, seen+1)
-		}
-		return replication.Grant{}, replication.ErrRetry
-	}
-	grant, err := c.replicator.GrantSession(id, hello)
-	if errors.Is(err, replication.ErrIncarnationsExhausted) {
-		c.requestRenewal(camera, camera.record.Epoch+1)
-		return grant, replication.ErrRetry
-	}
-	if err == nil && !camera.record.KnowsSpool(hello.Spool) {
-		camera.newSpool = hello.Spool
-		c.evaluateCamera(camera)
-	}
-	return grant, err
-}
-
-// AcceptsBackfill reports whether both members can store the camera's backfill now.
-func (c *Coordinator) AcceptsBackfill(id media.CameraID) bool {
-	if !c.replicator.AcceptsBackfill(id) {
-		return false
-	}
-	pair := c.cameras[id].record.Pair
-	owner, replica := c.view.GetNode(pair.Owner.Node), c.view.GetNode(pair.Replica.Node)
-	return owner != nil && replica != nil && owner.IsWritable() && replica.IsWritable()
-}
-
-func (c *Coordinator) requestRenewal(camera *cameraState, epoch media.Epoch) {
-	pair := camera.record.Pair
-	pair.Epoch = epoch
-	c.requestPair(camera, pair, ReasonRenewal)
-}
-
 func (c *Coordinator) requestPair(camera *cameraState, pair record.Pair, reason Reason) {
 	camera.requestedPair, camera.requestedReason = pair, reason
 	c.updateLoad(camera)
@@ -111,7 +40,7 @@ func (c *Coordinator) requestPair(camera *cameraState, pair record.Pair, reason 
 // edit, or an error. After an error from the control store, the edit may still take effect.
 func (c *Coordinator) SubmitEdit(now media.Instant, id media.CameraID, edit record.Edit, onDone func(*record.Record, error)) {
 	c.now = now
-	camera := c.getCamera(id)
+	camera := c.getOrCreateCamera(id)
 	camera.commands = append(camera.commands, command{edit, onDone})
 	c.evaluateCamera(camera)
 }
@@ -131,6 +60,7 @@ func (c *Coordinator) completeCommands(camera *cameraState, exists bool, respons
 			}
 		}
 		camera.commands = camera.commands[1:]
-		first.onDone(camera.record, err)
+		result := camera.record
+		c.effects.Completions = append(c.effects.Completions, func() { first.onDone(result, err) })
 	}
 }

@@ -41,8 +41,8 @@ func (c *Coordinator) HandleMessage(now media.Instant, from mesh.Member, data []
 		c.applyRecord(&announced)
 	}
 	for _, request := range received.SealRequests {
-		c.sealLocally(c.getCamera(request.Camera), request.Epoch)
-		outgoing := c.getOutgoing(from.Node)
+		c.sealLocally(c.getOrCreateCamera(request.Camera), request.Epoch)
+		outgoing := c.getOrCreateOutgoing(from.Node)
 		outgoing.SealConfirmations = append(outgoing.SealConfirmations, request)
 	}
 	for _, sealed := range received.SealConfirmations {
@@ -51,22 +51,21 @@ func (c *Coordinator) HandleMessage(now media.Instant, from mesh.Member, data []
 	c.flushEffects()
 }
 
-// getOutgoing returns the message that the next flush sends to node.
-func (c *Coordinator) getOutgoing(node mesh.NodeID) *message {
+// getOrCreateOutgoing returns the message that the next flush sends to node.
+func (c *Coordinator) getOrCreateOutgoing(node mesh.NodeID) *message {
 	if c.outbox[node] == nil {
 		c.outbox[node] = &message{Version: messageVersion}
 	}
 	return c.outbox[node]
 }
 
-// sendOutbox ignores lost messages: seal requests are repeated, and the watch repeats announcements.
 func (c *Coordinator) sendOutbox() {
 	if len(c.outbox) == 0 {
 		return
 	}
 	for _, node := range slices.Sorted(maps.Keys(c.outbox)) {
 		data, _ := cbor.Marshal(c.outbox[node]) // Every field is encodable.
-		c.config.Network.Send(node, mesh.KindOwnership, data)
+		c.effects.Messages = append(c.effects.Messages, Message{node, data})
 	}
 	clear(c.outbox)
 }

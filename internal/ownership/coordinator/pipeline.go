@@ -74,7 +74,7 @@ type pipeline struct {
 
 // evaluateCamera queues a read if the camera's record should change.
 func (c *Coordinator) evaluateCamera(camera *cameraState) {
-	if camera.phase != phaseIdle || !c.isDue(camera.retryAt) {
+	if camera.phase != phaseIdle || !c.checkOrSchedule(camera.retryAt) {
 		return
 	}
 	if len(camera.commands) == 0 {
@@ -84,9 +84,9 @@ func (c *Coordinator) evaluateCamera(camera *cameraState) {
 		}
 	}
 	queue := &c.readQueues[priorityIdle]
-	if status := c.replicator.GetStatus(camera.id); status.IsWatched || len(camera.commands) > 0 {
+	if camera.isWatched() || len(camera.commands) > 0 {
 		queue = &c.readQueues[priorityUrgent]
-	} else if status.IsActive || camera.isClaimed {
+	} else if camera.status.IsActive || camera.isClaimed {
 		queue = &c.readQueues[priorityActive]
 	}
 	camera.phase = phaseReading
@@ -131,7 +131,7 @@ func (c *Coordinator) flushEffects() {
 
 func (c *Coordinator) startRequest(request *Request) {
 	c.openRequestCount++
-	c.config.StartRequest(request)
+	c.effects.Requests = append(c.effects.Requests, request)
 }
 
 // HandleResponse continues the changes of request. If err is nil, results has one element per camera.
@@ -183,7 +183,7 @@ func (c *Coordinator) finishCommit(camera *cameraState, result Result) {
 	if result.IsApplied {
 		c.statistics.Changes[camera.reason]++
 		for _, node := range c.view.GetReachablePeers() {
-			outgoing := c.getOutgoing(node)
+			outgoing := c.getOrCreateOutgoing(node)
 			outgoing.Announcements = append(outgoing.Announcements, *result.Record)
 		}
 	} else {

@@ -71,7 +71,7 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 // A member's node knows: it has either applied that newer record or restarted. A node that was removed
 // from the cluster no longer serves it.
 func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
-	if pair.HasNode(c.config.Self.Node) {
+	if pair.HasNode(c.self.Node) {
 		return true
 	}
 	return current.Revision <= c.observedRevision && c.view.GetNode(pair.Owner.Node) == nil && c.view.GetNode(pair.Replica.Node) == nil
@@ -80,17 +80,17 @@ func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
 // planPair returns the pair that should follow the camera's current one, or an unassigned pair.
 func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 	switch {
-	case c.view.GetNode(c.config.Self.Node) == nil:
+	case c.view.GetNode(c.self.Node) == nil:
 		return record.Pair{}, 0
 	case !camera.record.IsAssigned():
 		if !camera.isClaimed || camera.record.Revoked {
 			return record.Pair{}, 0
 		}
 		return c.completePair(camera, c.view.ChooseOwner(camera.id)), ReasonClaim
-	case !camera.record.HasMember(c.config.Self):
+	case !camera.record.HasMember(c.self):
 		return c.planRecovery(camera), ReasonTakeover
 	case c.needsTakeover(camera):
-		return c.completePair(camera, c.view.GetNode(c.config.Self.Node)), ReasonTakeover
+		return c.completePair(camera, c.view.GetNode(c.self.Node)), ReasonTakeover
 	}
 	if requested := camera.requestedPair; requested.IsAssigned() {
 		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) {

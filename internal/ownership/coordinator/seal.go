@@ -22,7 +22,7 @@ func (c *Coordinator) sealLocally(camera *cameraState, epoch media.Epoch) {
 	}
 	camera.sealedEpoch, camera.sealedAt = epoch, c.now
 	if camera.record != nil && camera.record.Epoch <= epoch {
-		c.replicator.Seal(camera.id)
+		c.emitUpdate(camera)
 	}
 	c.scheduleScan(c.now.Add(abandonedSealTimeout))
 }
@@ -33,7 +33,7 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 	switch {
 	case !ending.IsAssigned() || ending == camera.proposal.Pair:
 		c.queueCommit(camera)
-	case ending.HasNode(c.config.Self.Node):
+	case ending.HasNode(c.self.Node):
 		c.sealLocally(camera, ending.Epoch)
 		c.queueCommit(camera)
 	default:
@@ -52,7 +52,7 @@ func (c *Coordinator) sealAndCommit(camera *cameraState) {
 func (c *Coordinator) requestSeal(camera *cameraState) {
 	camera.sealRetryAt = c.now.Add(sealRetryInterval)
 	for _, member := range [...]mesh.Member{camera.endingPair.Owner, camera.endingPair.Replica} {
-		outgoing := c.getOutgoing(member.Node)
+		outgoing := c.getOrCreateOutgoing(member.Node)
 		outgoing.SealRequests = append(outgoing.SealRequests, cameraEpoch{Camera: camera.id, Epoch: camera.endingPair.Epoch})
 	}
 }

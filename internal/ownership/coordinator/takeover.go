@@ -25,24 +25,24 @@ const (
 // needsTakeover reports whether this member should seal the epoch and continue with another partner.
 func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	roleFactor := time.Duration(1)
-	if camera.record.Replica == c.config.Self {
+	if camera.record.Replica == c.self {
 		roleFactor = 2
 	}
-	if camera.sealedEpoch >= camera.record.Epoch && c.isDue(camera.sealedAt.Add(roleFactor*abandonedSealTimeout)) {
+	if camera.sealedEpoch >= camera.record.Epoch && c.checkOrSchedule(camera.sealedAt.Add(roleFactor*abandonedSealTimeout)) {
 		return true
 	}
-	partner := camera.record.GetPartner(c.config.Self)
+	partner := camera.record.GetPartner(c.self)
 	if c.view.IsAlive(partner) {
 		return false
 	}
 	node := c.view.GetNode(partner.Node)
 	switch {
 	case node == nil || node.Reachable:
-		return c.isDue(camera.pairAppliedAt.Add(restartDelay))
+		return c.checkOrSchedule(camera.pairAppliedAt.Add(restartDelay))
 	case c.view.IsReachedByPeer(partner.Node):
-		return c.isDue(max(node.ChangedAt, camera.pairAppliedAt).Add(node.GetSuspicionDelay() + roleFactor*partialPartitionDelay))
+		return c.checkOrSchedule(max(node.ChangedAt, camera.pairAppliedAt).Add(node.GetSuspicionDelay() + roleFactor*partialPartitionDelay))
 	default:
-		return c.isDue(node.ChangedAt.Add(node.GetSuspicionDelay()))
+		return c.checkOrSchedule(node.ChangedAt.Add(node.GetSuspicionDelay()))
 	}
 }
 
@@ -52,7 +52,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 	current := camera.record.Pair
 	ownerFailedAt, replicaFailedAt := c.getFailureTime(camera, current.Owner), c.getFailureTime(camera, current.Replica)
 	firstFailedAt, lastFailedAt := min(ownerFailedAt, replicaFailedAt), max(ownerFailedAt, replicaFailedAt)
-	if firstFailedAt == media.Never || (!c.view.IsComplete() && !c.isDue(c.startedAt.Add(startupTimeout))) {
+	if firstFailedAt == media.Never || (!c.view.IsComplete() && !c.checkOrSchedule(c.startedAt.Add(startupTimeout))) {
 		return record.Pair{}
 	}
 	if lastFailedAt == media.Never {
@@ -60,7 +60,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 		if ownerFailedAt != media.Never {
 			survivor = current.Replica
 		}
-		if !c.view.IsAlive(survivor) || !c.isDue(firstFailedAt.Add(recoveryDelay)) {
+		if !c.view.IsAlive(survivor) || !c.checkOrSchedule(firstFailedAt.Add(recoveryDelay)) {
 			return record.Pair{}
 		}
 		return c.completePair(camera, c.view.GetNode(survivor.Node))
@@ -72,7 +72,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 	if !c.view.IsResponsible(camera.id) {
 		deadline = deadline.Add(recoveryDelay)
 	}
-	if !c.isDue(deadline) {
+	if !c.checkOrSchedule(deadline) {
 		return record.Pair{}
 	}
 	// After a restart of both nodes, the former placement is balanced and holds the camera's recordings.

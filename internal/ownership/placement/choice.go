@@ -32,7 +32,7 @@ func (n *Node) GetPenalty() int {
 	switch {
 	case n.Health.Stopping:
 		return penaltyStopping
-	case !n.IsWritable():
+	case !n.Health.IsWritable():
 		return penaltyUnwritable
 	case n.Info.Draining:
 		return penaltyDraining
@@ -40,9 +40,6 @@ func (n *Node) GetPenalty() int {
 		return 0
 	}
 }
-
-// IsWritable reports whether the node's store accepts frames.
-func (n *Node) IsWritable() bool { return !n.Health.DiskFull && !n.Health.DiskStalled }
 
 // GetPartnerPenalty returns the penalty of n as the other member of a pair with partner.
 func (n *Node) GetPartnerPenalty(partner *Node) int {

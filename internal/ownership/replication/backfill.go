@@ -14,8 +14,8 @@ const backfillPause = time.Second
 // AcceptsBackfill reports whether memory, the stores and the link to the replica have room for the camera's backfill.
 func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
 	s := r.getOwnedStream(camera)
-	return s != nil && s.isLinked && !s.isBlocked && s.backfillPauseSweeps == 0 && r.memory.fitsBackfill(0) &&
-		r.config.Network.GetQueueUsage(s.partner.Node, mesh.KindBackfill) < backfillQueueLimit
+	return s != nil && s.IsSynchronized && s.sentCount == len(s.pending) && s.backfillPauseSweeps == 0 &&
+		r.memory.fitsBackfill(0) && !r.isCongested(s, mesh.KindBackfill)
 }
 
 // submitBackfill sends frame once. A frame that is lost on the way is reported as dropped, since the
@@ -24,10 +24,11 @@ func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
 	if s.ledger.unacknowledged.Contains(frame.Sequence) {
 		return nil
 	}
-	if !s.isLinked || !r.memory.fitsBackfill(getFrameBytes(&frame)) || !r.sendMessage(s, &message{kind: typeBackfill, frame: frame}) {
+	if !s.IsSynchronized || !r.memory.fitsBackfill(getFrameBytes(&frame)) {
 		r.statistics.ShedBackfillFrames++
 		return ErrOverloaded
 	}
+	r.sendMessage(s, &message{kind: typeBackfill, frame: frame})
 	s.backfill = append(s.backfill, frame)
 	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.backfillBytes += getFrameBytes(&frame)

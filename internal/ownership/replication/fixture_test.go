@@ -31,6 +31,7 @@ type testProcess struct {
 	*Replicator
 	cluster *testCluster
 
+	effects          Effects
 	appendErr        error
 	appended         []store.Commit
 	published        []uint32
@@ -44,7 +45,7 @@ type testCluster struct {
 	now                  media.Instant
 	first, second, third *testProcess
 	inFlight             []func()
-	queueUsage           float64
+	congestedKinds       []mesh.Kind
 	sentFrameCount       int
 }
 
@@ -57,19 +58,13 @@ func newTestCluster(t testing.TB) *testCluster {
 		_, err := c.first.GrantSession(camera, wire.Hello{Run: 1})
 		require.NoError(t, err)
 	}
+	c.first.SetDemand(c.now, watchedCamera, media.DemandWatched)
 	return c
 }
 
 func (c *testCluster) newProcess(node mesh.NodeID) *testProcess {
 	p := &testProcess{cluster: c}
-	p.Replicator = New(Config{
-		Self: mesh.Member{Node: node, Process: 1}, Network: p, Store: p, MemoryLimitBytes: testMemoryBytes,
-		OnDurable:  func(_ media.CameraID, _ media.Epoch, sequences media.SequenceRange) { p.durable.Add(sequences) },
-		OnDropped:  func(_ media.CameraID, _ media.Epoch, sequences media.SequenceRange) { p.dropped.Add(sequences) },
-		OnEpochEnd: func(_ media.CameraID, epoch media.Epoch) { p.endedEpochs = append(p.endedEpochs, epoch) },
-		Publish:    func(_ media.Epoch, d media.Delivery) { p.published = append(p.published, d.Sequence.Counter()) },
-		IsWatched:  func(camera media.CameraID) bool { return camera == watchedCamera },
-	}, func(camera media.CameraID, _ media.Epoch) { p.Seal(camera) })
+	p.Replicator = New(Config{Self: mesh.Member{Node: node, Process: 1}, Network: p, MemoryLimitBytes: testMemoryBytes}, &p.effects)
 	return p
 }
 
@@ -77,31 +72,64 @@ func (c *testCluster) listProcesses() []*testProcess {
 	return []*testProcess{c.first, c.second, c.third}
 }
 
-func (p *testProcess) Send(to mesh.NodeID, _ mesh.Kind, parts ...[]byte) bool {
-	c, data := p.cluster, slices.Concat(parts...)
-	if CarriesFrame(data) {
-		c.sentFrameCount++
-	}
-	c.inFlight = append(c.inFlight, func() { c.listProcesses()[to-1].HandleMessage(c.now, p.config.Self, data) })
-	return true
+// Submit also applies the effects.
+func (p *testProcess) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
+	defer p.applyEffects()
+	return p.Replicator.Submit(now, epoch, delivery)
 }
 
-func (p *testProcess) GetQueueUsage(mesh.NodeID, mesh.Kind) float64 { return p.cluster.queueUsage }
+func (p *testProcess) applyEffects() {
+	for _, a := range p.effects.Appends {
+		if commit := (store.Commit{Camera: a.Frame.Camera, Epoch: a.Epoch, Range: a.Frame.Sequence.ToRange()}); p.appendErr == nil {
+			p.appended = append(p.appended, commit)
+		} else {
+			p.HandleCommit(commit, false)
+		}
+	}
+	for _, m := range p.effects.Messages {
+		c, data := p.cluster, slices.Concat(m.Header, m.Payload)
+		if _, hasFrame := ParseRouting(data); hasFrame {
+			c.sentFrameCount++
+		}
+		receiver := c.listProcesses()[m.To-1]
+		c.inFlight = append(c.inFlight, func() {
+			receiver.HandleMessage(c.now, p.config.Self, data)
+			receiver.applyEffects()
+		})
+	}
+	for _, publication := range p.effects.Publications {
+		p.published = append(p.published, publication.Delivery.Sequence.Counter())
+	}
+	for _, event := range p.effects.Events {
+		switch event.Kind {
+		case EventDurable:
+			p.durable.Add(event.Sequences)
+		case EventDropped:
+			p.dropped.Add(event.Sequences)
+		case EventEpochEnded:
+			p.endedEpochs = append(p.endedEpochs, event.Epoch)
+		}
+	}
+	p.effects.Reset()
+}
+
+func (p *testProcess) QueueUsage(_ mesh.NodeID, kind mesh.Kind) float64 {
+	if slices.Contains(p.cluster.congestedKinds, kind) {
+		return 1
+	}
+	return 0
+}
 
 func (p *testProcess) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {
 	return instant, true
 }
 
-func (p *testProcess) Append(frame media.Frame, epoch media.Epoch) error {
-	if p.appendErr == nil {
-		p.appended = append(p.appended, store.Commit{Camera: frame.Camera, Epoch: epoch, Range: frame.Sequence.ToRange()})
-	}
-	return p.appendErr
-}
-
 func (p *testProcess) commitAppended(err error) {
-	p.HandleCommit(p.appended, err)
+	for _, commit := range p.appended {
+		p.HandleCommit(commit, err == nil)
+	}
 	p.appended = nil
+	p.applyEffects()
 }
 
 func newRecord(camera media.CameraID, epoch media.Epoch, owner, replica *testProcess) *record.Record {
@@ -112,6 +140,7 @@ func (c *testCluster) applyPair(epoch media.Epoch, owner, replica *testProcess) 
 	for _, p := range c.listProcesses() {
 		p.ApplyRecord(c.now, newRecord(watchedCamera, epoch, owner, replica))
 		p.ApplyRecord(c.now, newRecord(unwatchedCamera, epoch, owner, replica))
+		p.applyEffects()
 	}
 }
 
@@ -126,6 +155,7 @@ func (c *testCluster) runFor(duration time.Duration) {
 		c.now = c.now.Add(50 * time.Millisecond)
 		for _, p := range c.listProcesses() {
 			p.Tick(c.now)
+			p.applyEffects()
 		}
 		c.deliverMessages()
 	}

@@ -74,7 +74,7 @@ func (r *Replicator) retainFrame(s *stream, frame liveFrame) {
 	}
 	h := &s.histories[frame.Sequence.Series()]
 	previousBytes := h.bytes
-	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched)) {
+	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched())) {
 		r.statistics.TruncatedHistories++
 	}
 	r.memory.historyBytes += h.bytes - previousBytes

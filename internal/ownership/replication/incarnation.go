@@ -9,6 +9,10 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+// maxRequestedEpoch is the highest epoch that an agent can make the cluster skip to, so that no agent
+// can exhaust its camera's epochs.
+const maxRequestedEpoch = media.MaxEpoch / 8 * 7
+
 // Grant holds the terms of a session. See wire.Welcome for the fields that it shares.
 type Grant struct {
 	Epoch       media.Epoch
@@ -17,8 +21,8 @@ type Grant struct {
 	LastLive    media.SeriesSequences
 	Held        []media.SequenceRange
 	Withheld    []media.TimeRange
-	// WasWatched says that the camera had a viewer at its last live frame, even in the preceding epoch.
-	WasWatched bool
+	// Demand is that of Status at the time of the grant.
+	Demand media.Demand
 }
 
 // GrantSession returns the terms of a session for an authorized Hello. Repeated calls for one run
@@ -30,6 +34,13 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 	}
 	if s.record.Epoch > media.MaxEpoch {
 		return Grant{}, fmt.Errorf("epoch %d exceeds the limit of %d: %w", s.record.Epoch, media.MaxEpoch, ErrEpochLimit)
+	}
+	// Either this process's record is stale, which the coordinator's read shows, or the control state was restored.
+	if seen := max(hello.HighestEpoch, hello.Incarnation.Epoch()); seen > s.record.Epoch {
+		if seen >= maxRequestedEpoch {
+			return Grant{}, fmt.Errorf("agent's epoch %d exceeds the limit of %d: %w", seen, maxRequestedEpoch, ErrEpochLimit)
+		}
+		return Grant{}, EpochTooLowError{seen + 1}
 	}
 	incarnation, err := s.chooseIncarnation(hello)
 	if err != nil {
@@ -43,8 +54,14 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 		LastLive:    s.lastLive,
 		Held:        s.listHeld(),
 		Withheld:    s.record.Withheld,
-		WasWatched:  s.isWatched,
+		Demand:      s.Demand,
 	}, nil
+}
+
+// IsLastLiveRun reports whether run is known to have sent the camera's newest live frame.
+func (r *Replicator) IsLastLiveRun(camera media.CameraID, run media.RunID) bool {
+	s := r.streams[camera]
+	return s != nil && s.lastRun == run && run != 0
 }
 
 // listHeld returns the wire.MaxRanges ranges of the ledger that spare the agent the most resends.
@@ -62,7 +79,7 @@ func (s *stream) chooseIncarnation(hello wire.Hello) (media.Incarnation, error) 
 		return s.getNextIncarnation() - 1, nil
 	}
 	if s.issuedCount > media.MaxIncarnationIndex {
-		return 0, ErrIncarnationsExhausted
+		return 0, EpochTooLowError{s.record.Epoch + 1}
 	}
 	incarnation := s.getNextIncarnation()
 	s.issuedCount++

@@ -64,3 +64,17 @@ func TestFrameOfAnUnissuedIncarnationIsRefused(t *testing.T) {
 		assert.ErrorIs(t, c.first.Submit(c.now, 1, delivery), ErrUnissuedSequence)
 	}
 }
+
+func TestHelloThatTheEpochCannotServeNamesTheEpochThatCan(t *testing.T) {
+	owner := newTestCluster(t).first
+	_, err := owner.GrantSession(watchedCamera, wire.Hello{Run: 1, HighestEpoch: 40})
+	assert.Equal(t, EpochTooLowError{41}, err)
+	_, err = owner.GrantSession(watchedCamera, wire.Hello{Run: 1, HighestEpoch: media.MaxEpoch})
+	assert.ErrorIs(t, err, ErrEpochLimit)
+
+	for index := range media.Incarnation(media.MaxIncarnationIndex + 1) {
+		require.Equal(t, firstIncarnation+index, owner.grantIncarnation(t, media.RunID(index+1), 0))
+	}
+	_, err = owner.GrantSession(watchedCamera, wire.Hello{Run: 1000})
+	assert.Equal(t, EpochTooLowError{2}, err)
+}

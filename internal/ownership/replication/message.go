@@ -7,12 +7,12 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// A mesh message is one frame message or a concatenation of other messages. Integers are big-endian.
+// Integers are big-endian.
 //
 //	0                       1        5       9
 //	| version (4), type (4) | camera | epoch | body |
 //
-//	live:     | live count (8) | earliest capture (8) | watched (1) | frame |
+//	live:     | live count (8) | earliest capture (8) | demand (1) | frame |
 //	backfill: | frame |
 //	probe:    | live count (8) | attempt (4) | last accepted of each series (8 each) |
 //	resume:   | live count (8) | attempt (4) |
@@ -59,7 +59,7 @@ type message struct {
 	// attempt matches a resume to its probe.
 	attempt         uint32
 	lastAccepted    media.SeriesSequences
-	isWatched       bool
+	demand          media.Demand
 	earliestCapture media.Instant
 	sequences       media.SequenceRange
 	frame           media.Frame
@@ -67,8 +67,13 @@ type message struct {
 
 func (t messageType) hasFrame() bool { return t == typeLive || t == typeBackfill }
 
-// CarriesFrame reports whether HandleMessage keeps a reference to data.
-func CarriesFrame(data []byte) bool { return len(data) > 0 && messageType(data[0]&0xf).hasFrame() }
+// ParseRouting returns the camera of a message, or zero if it is too short, and whether it has a frame.
+func ParseRouting(data []byte) (camera media.CameraID, hasFrame bool) {
+	if len(data) < messageHeaderSize {
+		return 0, false
+	}
+	return media.CameraID(binary.BigEndian.Uint32(data[1:])), messageType(data[0] & 0xf).hasFrame()
+}
 
 // appendHeader appends the encoding of m without the frame's payload.
 func (m *message) appendHeader(buffer []byte) []byte {
@@ -79,7 +84,7 @@ func (m *message) appendHeader(buffer []byte) []byte {
 	case typeLive:
 		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.earliestCapture))
-		return m.frame.AppendHeader(appendBool(buffer, m.isWatched))
+		return m.frame.AppendHeader(append(buffer, byte(m.demand)))
 	case typeBackfill:
 		return m.frame.AppendHeader(buffer)
 	case typeLiveAccepted:
@@ -101,34 +106,26 @@ func (m *message) appendHeader(buffer []byte) []byte {
 	}
 }
 
-func appendBool(buffer []byte, value bool) []byte {
-	if value {
-		return append(buffer, 1)
-	}
-	return append(buffer, 0)
-}
-
-// parseMessage decodes the message at the start of data and returns the bytes after it. A frame's
-// payload aliases data.
-func parseMessage(data []byte) (m message, rest []byte, err error) {
+// parseMessage decodes data. A frame's payload aliases data.
+func parseMessage(data []byte) (m message, err error) {
 	if len(data) < messageHeaderSize {
-		return m, nil, fmt.Errorf("parse replication message: %d bytes is shorter than the header", len(data))
+		return m, fmt.Errorf("parse replication message: %d bytes is shorter than the header", len(data))
 	}
 	m.kind = messageType(data[0] & 0xf)
 	if version := data[0] >> 4; version != messageVersion || m.kind >= messageTypeCount {
-		return m, nil, fmt.Errorf("parse replication message: version %d, type %d is not supported", version, m.kind)
+		return m, fmt.Errorf("parse replication message: version %d, type %d is not supported", version, m.kind)
 	}
 	m.camera = media.CameraID(binary.BigEndian.Uint32(data[1:]))
 	m.epoch = media.Epoch(binary.BigEndian.Uint32(data[5:]))
 	body := data[messageHeaderSize:]
 	if len(body) < bodySizes[m.kind] {
-		return m, nil, fmt.Errorf("parse replication message: type %d has %d body bytes, expected %d", m.kind, len(body), bodySizes[m.kind])
+		return m, fmt.Errorf("parse replication message: type %d has %d body bytes, expected %d", m.kind, len(body), bodySizes[m.kind])
 	}
 	switch m.kind {
 	case typeLive:
 		m.liveCount = binary.BigEndian.Uint64(body)
 		m.earliestCapture = media.Instant(binary.BigEndian.Uint64(body[8:]))
-		m.isWatched = body[16] != 0
+		m.demand = media.Demand(body[16])
 	case typeLiveAccepted:
 		m.liveCount = binary.BigEndian.Uint64(body)
 	case typeProbe, typeResume:
@@ -144,9 +141,8 @@ func parseMessage(data []byte) (m message, rest []byte, err error) {
 		m.sequences.Start = media.Sequence(binary.BigEndian.Uint64(body))
 		m.sequences.End = media.Sequence(binary.BigEndian.Uint64(body[8:]))
 	}
-	rest = body[bodySizes[m.kind]:]
 	if m.kind.hasFrame() {
-		m.frame, rest, err = media.ParseFrame(rest)
+		m.frame, _, err = media.ParseFrame(body[bodySizes[m.kind]:])
 	}
-	return m, rest, err
+	return m, err
 }

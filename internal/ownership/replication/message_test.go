@@ -8,17 +8,16 @@ import (
 
 func FuzzHandleMessage(f *testing.F) {
 	for kind := range messageTypeCount {
-		m := message{kind: kind, camera: watchedCamera, epoch: 1, attempt: 1, sequences: newRange(0, 1), isWatched: true}
+		m := message{kind: kind, camera: watchedCamera, epoch: 1, attempt: 1, sequences: newRange(0, 1), demand: 1}
 		if kind.hasFrame() {
 			m.frame.Payload = []byte{1, 2, 3}
 		}
 		f.Add(append(m.appendHeader(nil), m.frame.Payload...))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if parsed, _, err := parseMessage(data); err == nil {
-			reparsed, rest, err := parseMessage(append(parsed.appendHeader(nil), parsed.frame.Payload...))
+		if parsed, err := parseMessage(data); err == nil {
+			reparsed, err := parseMessage(append(parsed.appendHeader(nil), parsed.frame.Payload...))
 			require.NoError(t, err)
-			require.Empty(t, rest)
 			require.Equal(t, parsed, reparsed)
 		}
 		c := newTestCluster(t)
@@ -29,7 +28,7 @@ func FuzzHandleMessage(f *testing.F) {
 		for _, p := range c.listProcesses() {
 			p.RemoveCamera(watchedCamera)
 			p.RemoveCamera(unwatchedCamera)
-			require.Zero(t, p.GetStatistics().MemoryBytes)
+			require.Zero(t, p.Statistics().MemoryBytes)
 		}
 	})
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"slices"
 
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -13,12 +12,12 @@ type ownerState struct {
 	// sentCount of them have been sent.
 	pending   []liveFrame
 	sentCount int
-	isBlocked bool
 	// lastLive holds the newest live frames that are accepted or pending.
 	lastLive media.SeriesSequences
 	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
-	attempt    uint32
-	progressAt media.Instant
+	attempt uint32
+	// progressAt and reportedAt start the waits for an acceptance and for a commit report.
+	progressAt, reportedAt media.Instant
 	// backfill holds the sent backfill frames that the replica has not accepted, in the order sent.
 	backfill []media.Frame
 	// backfillPauseSweeps counts the sweeps until backfill resumes after dropped frames.
@@ -34,8 +33,8 @@ type ownerState struct {
 // countSent returns the number of live frames that the owner has sent in this epoch.
 func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCount) }
 
-// Submit replicates a frame that arrived in a session of epoch. After a nil result, OnDurable or
-// OnDropped reports the frame unless the epoch ends first. After an error, neither does.
+// Submit replicates a frame that arrived in a session of epoch. After a nil result, EventDurable or
+// EventDropped reports the frame unless the epoch ends first. After an error, neither does.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
 	s := r.getOwnedStream(delivery.Camera)
 	switch {
@@ -60,13 +59,13 @@ func (s *stream) isDecodableLive(frame *media.Frame) bool {
 }
 
 func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Delivery) error {
-	s.isWatched = r.config.IsWatched(delivery.Camera)
 	isStalled := len(s.pending) > 0 && now.Sub(s.pending[0].receivedAt) > pendingTimeout
-	if isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched) {
+	if isStalled || !r.memory.fitsLive(getFrameBytes(&delivery.Frame), s.isWatched()) {
 		r.statistics.ShedLiveFrames++
 		return ErrOverloaded
 	}
-	s.lastFrameAt, s.isActive = now, true
+	s.lastFrameAt = now
+	setStatusField(r, s, &s.IsActive, true)
 	r.enqueueLive(s, liveFrame{delivery, now})
 	r.sendPending(now, s)
 	return nil
@@ -83,42 +82,30 @@ func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
 	r.memory.liveBytes += getFrameBytes(&frame.Frame)
 }
 
-// sendPending sends the stream's unsent live frames as far as the mesh has room.
+// sendPending sends the stream's unsent live frames, unless their lane is congested.
 func (r *Replicator) sendPending(now media.Instant, s *stream) {
-	for s.isLinked && !s.isSealed && !s.isBlocked && s.sentCount < len(s.pending) {
-		frame := &s.pending[s.sentCount]
-		queueLimit := getLiveQueueLimit(s.isWatched, s.sentCount == len(s.pending)-1)
-		m := message{kind: typeLive, liveCount: s.countSent(), earliestCapture: frame.EarliestCapture, isWatched: s.isWatched, frame: frame.Frame}
-		if r.config.Network.GetQueueUsage(s.partner.Node, mesh.KindReplication) > queueLimit || !r.sendMessage(s, &m) {
-			s.isBlocked = true
-			r.blockedStreams = append(r.blockedStreams, s)
-			return
-		}
-		if s.sentCount == 0 {
-			s.progressAt = now
-		}
-		s.sentCount++
+	if !s.IsSynchronized || s.sentCount == len(s.pending) || r.isCongested(s, s.selectLiveKind()) {
+		return
 	}
-}
-
-// sendBlocked retries the blocked streams, watched ones first.
-func (r *Replicator) sendBlocked(now media.Instant) {
-	blocked := r.blockedStreams
-	r.blockedStreams = nil
-	for _, isWatched := range [...]bool{true, false} {
-		for _, s := range blocked {
-			if s.isWatched == isWatched {
-				s.isBlocked = false
-				r.sendPending(now, s)
-			}
-		}
+	if s.sentCount == 0 {
+		s.progressAt = now
+	}
+	for ; s.sentCount < len(s.pending); s.sentCount++ {
+		frame := &s.pending[s.sentCount]
+		r.sendMessage(s, &message{
+			kind:            typeLive,
+			liveCount:       s.countSent(),
+			earliestCapture: frame.EarliestCapture,
+			demand:          s.Demand,
+			frame:           frame.Frame,
+		})
 	}
 }
 
 // sendProbe asks the replica what it has accepted. The probe follows the frames on their lane, so a slow
 // replica is told apart from lost frames and causes no retransmission.
 func (r *Replicator) sendProbe(now media.Instant, s *stream) {
-	s.progressAt = now
+	s.progressAt, s.reportedAt = now, now
 	r.sendMessage(s, &message{kind: typeProbe, attempt: s.attempt, liveCount: s.countSent(), lastAccepted: s.lastAccepted})
 }
 
@@ -133,7 +120,7 @@ func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *messa
 	case typeDropped:
 		r.dropFrames(s, m.sequences)
 	case typeReady:
-		if !s.isLinked {
+		if !s.IsSynchronized {
 			r.sendProbe(now, s)
 		}
 	case typeResume:
@@ -141,7 +128,7 @@ func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *messa
 			r.resumeTransfer(now, s, m.liveCount)
 		}
 	case typeSealed:
-		r.onReplicaSealed(m.camera, m.epoch)
+		r.Seal(m.camera)
 	default:
 		r.statistics.MalformedMessages++
 	}
@@ -149,12 +136,13 @@ func (r *Replicator) handleReplicaMessage(now media.Instant, s *stream, m *messa
 
 // resumeTransfer sends every pending frame after the replica's first acceptedCount.
 func (r *Replicator) resumeTransfer(now media.Instant, s *stream, acceptedCount uint64) {
-	if s.isLinked {
+	if s.IsSynchronized {
 		r.statistics.Retransmissions++
 	}
 	r.releaseAccepted(now, s, acceptedCount)
 	s.attempt++
-	s.isLinked, s.sentCount = true, 0
+	s.sentCount = 0
+	setStatusField(r, s, &s.IsSynchronized, true)
 	r.sendPending(now, s)
 }
 
@@ -163,11 +151,10 @@ func (r *Replicator) releaseAccepted(now media.Instant, s *stream, acceptedCount
 	count := 0
 	for ; count < len(s.pending) && s.acceptedCount < acceptedCount; count++ {
 		frame := s.pending[count]
-		r.config.Publish(s.record.Epoch, frame.Delivery)
+		r.effects.Publications = append(r.effects.Publications, Publication{s.record.Epoch, frame.Delivery})
 		r.storeOnOwner(s, frame.Frame)
 		r.memory.liveBytes -= getFrameBytes(&frame.Frame)
-		s.lastAccepted[frame.Sequence.Series()] = frame.Sequence
-		s.acceptedCount++
+		s.countAccepted(&frame.Frame)
 		s.progressAt = now
 	}
 	s.pending = slices.Delete(s.pending, 0, count)
@@ -176,7 +163,5 @@ func (r *Replicator) releaseAccepted(now media.Instant, s *stream, acceptedCount
 
 func (r *Replicator) storeOnOwner(s *stream, frame media.Frame) {
 	r.statistics.AcceptedFrames++
-	if r.config.Store.Append(frame, s.record.Epoch) != nil {
-		r.dropFrames(s, frame.Sequence.ToRange())
-	}
+	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, frame})
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -16,7 +17,7 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 		r.acceptLive(now, s, m)
 	case typeBackfill:
 		r.sendMessage(s, &message{kind: typeBackfillAccepted, sequences: m.frame.Sequence.ToRange()})
-		r.storeOnReplica(s, m.frame)
+		r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, m.frame})
 	case typeProbe:
 		r.answerProbe(s, m)
 	default:
@@ -25,7 +26,8 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 }
 
 // acceptLive accepts live frames only in the order sent and with none missing, so that one count
-// acknowledges all of them and the history is complete.
+// acknowledges all of them and the history is complete. It does not depend on the store, so live video goes
+// on with a full disk.
 func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 	if m.liveCount != s.acceptedCount {
 		return
@@ -34,23 +36,21 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 	if !isMapped {
 		earliestCapture = now.Add(-unknownAge)
 	}
-	s.acceptedCount++
-	s.lastAccepted[m.frame.Sequence.Series()] = m.frame.Sequence
-	s.lastFrameAt, s.isActive, s.isWatched = now, true, m.isWatched
+	s.countAccepted(&m.frame)
+	s.lastFrameAt = now
+	setStatusField(r, s, &s.IsActive, true)
+	setStatusField(r, s, &s.Demand, m.demand)
 	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture}, now})
 	r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
-	r.storeOnReplica(s, m.frame)
+	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, m.frame})
 }
 
-// storeOnReplica follows the acceptance of frame, so that live video goes on with a full disk.
-func (r *Replicator) storeOnReplica(s *stream, frame media.Frame) {
-	if r.config.Store.Append(frame, s.record.Epoch) != nil {
-		r.sendMessage(s, &message{kind: typeDropped, sequences: frame.Sequence.ToRange()})
-	}
-}
-
+// answerProbe repeats every answer that the owner may have missed.
 func (r *Replicator) answerProbe(s *stream, probe *message) {
-	s.isLinked = true
+	setStatusField(r, s, &s.IsSynchronized, true)
+	for _, synced := range slices.Concat(s.reported[:]...) {
+		r.sendMessage(s, &message{kind: typeDurable, sequences: synced})
+	}
 	for series, sequence := range probe.lastAccepted {
 		s.lastAccepted[series] = max(s.lastAccepted[series], sequence)
 	}

@@ -7,69 +7,60 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// Replicator is one process's side of every camera for which it is owner or replica.
+// Replicator is one process's side of a set of cameras for which it is owner or replica.
 type Replicator struct {
-	config          Config
-	onReplicaSealed func(media.CameraID, media.Epoch)
+	config  Config
+	effects *Effects
 
 	streams map[media.CameraID]*stream
 	// orderedStreams fixes the order of sweeps. It holds removed streams until the next sweep.
 	orderedStreams []*stream
-	// blockedStreams have frames for which the mesh had no room.
-	blockedStreams []*stream
 	memory         memoryBudget
 	statistics     Statistics
 
 	nextSweepAt, nextSettleAt media.Instant
-	// parts is reused by sendMessage, so that sending allocates nothing.
-	parts [2][]byte
 }
 
-// New returns a Replicator with no cameras. onReplicaSealed reports an epoch of this owner whose
-// replica says that it is sealed; unlike the other effects, it may call Seal.
-func New(config Config, onReplicaSealed func(media.CameraID, media.Epoch)) *Replicator {
+// New returns a Replicator with no cameras, which appends to effects.
+func New(config Config, effects *Effects) *Replicator {
 	return &Replicator{
-		config: config, onReplicaSealed: onReplicaSealed,
-		streams: map[media.CameraID]*stream{}, memory: memoryBudget{limitBytes: config.MemoryLimitBytes},
+		config:  config,
+		effects: effects,
+		streams: map[media.CameraID]*stream{},
+		memory:  memoryBudget{limitBytes: config.MemoryLimitBytes},
 	}
 }
 
-// GetStatistics returns the current counters.
-func (r *Replicator) GetStatistics() Statistics {
+// Statistics returns the current counters.
+func (r *Replicator) Statistics() Statistics {
 	r.statistics.MemoryBytes = r.memory.getUsedBytes()
 	return r.statistics
 }
 
-// HandleMessage processes a mesh message of KindReplication or KindBackfill. If CarriesFrame(data),
-// the caller must never modify data afterward.
+// HandleMessage processes the body of a Message. The caller must never modify data afterward if ParseRouting
+// says that it has a frame.
 func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
-	for isFirst := true; len(data) > 0; isFirst = false {
-		m, rest, err := parseMessage(data)
-		if err != nil || (m.kind.hasFrame() && !isFirst) {
-			r.statistics.MalformedMessages++
-			return
+	m, err := parseMessage(data)
+	s := r.streams[m.camera]
+	switch {
+	case err != nil:
+		r.statistics.MalformedMessages++
+	case s == nil || s.record.Epoch != m.epoch || s.partner != from:
+		r.statistics.StaleMessages++
+	case s.IsSealed:
+		r.statistics.StaleMessages++
+		if m.kind == typeProbe {
+			r.sendMessage(s, &message{kind: typeSealed})
 		}
-		data = rest
-		s := r.streams[m.camera]
-		switch {
-		case s == nil || s.record.Epoch != m.epoch || s.partner != from:
-			r.statistics.StaleMessages++
-		case s.isSealed:
-			r.statistics.StaleMessages++
-			if m.kind == typeProbe {
-				r.sendMessage(s, &message{kind: typeSealed})
-			}
-		case s.role == roleOwner:
-			r.handleReplicaMessage(now, s, &m)
-		default:
-			r.handleOwnerMessage(now, s, &m)
-		}
+	case s.role == roleOwner:
+		r.handleReplicaMessage(now, s, &m)
+	default:
+		r.handleOwnerMessage(now, s, &m)
 	}
 }
 
-// Tick retries blocked sends and runs the timeouts. Call it about every 10 ms.
+// Tick runs the timeouts.
 func (r *Replicator) Tick(now media.Instant) {
-	r.sendBlocked(now)
 	if now < r.nextSweepAt {
 		return
 	}
@@ -80,30 +71,30 @@ func (r *Replicator) Tick(now media.Instant) {
 	}
 	r.orderedStreams = slices.DeleteFunc(r.orderedStreams, func(s *stream) bool { return s.isRemoved })
 	for _, s := range r.orderedStreams {
-		if s.isActive && now.Sub(s.lastFrameAt) > idleTimeout {
-			s.isActive = false
+		if s.IsActive && now.Sub(s.lastFrameAt) > idleTimeout {
+			setStatusField(r, s, &s.IsActive, false)
 			r.releaseHistory(s)
 		}
-		if s.role != roleOwner || s.isSealed {
-			continue
-		}
-		s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)
-		if (!s.isLinked || s.sentCount > 0) && now.Sub(s.progressAt) >= probeTimeout {
-			r.sendProbe(now, s)
-		}
 		if isSettleDue {
-			r.dropExpired(s)
+			s.reported[0], s.reported[1] = s.reported[1][:0], s.reported[0]
+		}
+		if s.role == roleOwner && !s.IsSealed {
+			r.sweepOwnedStream(now, s, isSettleDue)
 		}
 	}
 }
 
-// sendMessage fills in m's camera and epoch and sends it to the stream's partner.
-func (r *Replicator) sendMessage(s *stream, m *message) bool {
-	m.camera, m.epoch = s.record.Camera, s.record.Epoch
-	kind := mesh.KindReplication
-	if m.kind == typeBackfill {
-		kind = mesh.KindBackfill
+func (r *Replicator) sweepOwnedStream(now media.Instant, s *stream, isSettleDue bool) {
+	s.backfillPauseSweeps = max(s.backfillPauseSweeps-1, 0)
+	r.sendPending(now, s)
+	if len(s.ledger.synced[roleOwner]) == 0 {
+		s.reportedAt = now
 	}
-	r.parts = [2][]byte{m.appendHeader(r.parts[0][:0]), m.frame.Payload}
-	return r.config.Network.Send(s.partner.Node, kind, r.parts[:]...)
+	isAcceptanceOverdue := (!s.IsSynchronized || s.sentCount > 0) && now.Sub(s.progressAt) >= probeTimeout
+	if isAcceptanceOverdue || now.Sub(s.reportedAt) >= reportTimeout {
+		r.sendProbe(now, s)
+	}
+	if isSettleDue {
+		r.dropExpired(s)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -55,6 +56,7 @@ func TestSlowReplicaCausesNoRetransmission(t *testing.T) {
 	for range 5 {
 		c.now = c.now.Add(probeTimeout)
 		c.first.Tick(c.now)
+		c.first.applyEffects()
 	}
 	c.deliverMessages()
 	assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
@@ -67,7 +69,6 @@ func TestFrameThatAMemberDoesNotStoreIsPublishedAndDropped(t *testing.T) {
 		"replica is full":      func(c *testCluster) { c.second.appendErr = store.ErrFull },
 		"owner's sync fails":   func(c *testCluster) { c.deliverMessages(); c.first.commitAppended(syscall.EIO) },
 		"replica's sync fails": func(c *testCluster) { c.deliverMessages(); c.second.commitAppended(syscall.EIO) },
-		"report is lost":       func(c *testCluster) { c.deliverMessages(); c.second.commitAppended(nil); c.inFlight = nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
@@ -101,9 +102,9 @@ func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 		c.runFor(100 * time.Millisecond)
 	}
 	c.applyPair(2, c.second, c.third)
-	assert.False(t, c.third.GetStatus(watchedCamera).IsSynchronized)
+	assert.False(t, c.third.Status(watchedCamera).IsSynchronized)
 	c.deliverMessages()
-	assert.True(t, c.third.GetStatus(watchedCamera).IsSynchronized)
+	assert.True(t, c.third.Status(watchedCamera).IsSynchronized)
 	assert.Equal(t, []uint32{8, 9, 10, 11}, c.second.published)
 
 	c.second.commitAppended(nil)
@@ -140,7 +141,7 @@ func TestSheddingOrderIsBackfillThenUnwatchedThenWatched(t *testing.T) {
 				order = append(order, name)
 			}
 		}
-		require.LessOrEqual(t, c.first.GetStatistics().MemoryBytes, int64(testMemoryBytes))
+		require.LessOrEqual(t, c.first.Statistics().MemoryBytes, int64(testMemoryBytes))
 	}
 	assert.Equal(t, []string{"backfill", "unwatched", "watched"}, order)
 
@@ -153,33 +154,53 @@ func TestSheddingOrderIsBackfillThenUnwatchedThenWatched(t *testing.T) {
 
 func TestFillingQueueHoldsBackUnwatchedCamerasFirst(t *testing.T) {
 	c := newTestCluster(t)
-	c.queueUsage = 0.6
+	c.congestedKinds = []mesh.Kind{mesh.KindReplication, mesh.KindBackfill}
 	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, 20, true)))
 	c.submitLive(t, 10, 11)
 	c.runFor(time.Second)
 	assert.Equal(t, []uint32{10}, c.first.published)
 	assert.False(t, c.first.AcceptsBackfill(watchedCamera))
 
-	c.queueUsage = 0
-	c.runFor(50 * time.Millisecond)
+	c.congestedKinds = nil
+	c.runFor(sweepInterval)
 	assert.Equal(t, []uint32{10, 20}, c.first.published)
 }
 
-// BenchmarkLiveFrame measures both members' work for one frame, including the test network's copy.
-func BenchmarkLiveFrame(b *testing.B) {
-	c := newTestCluster(b)
-	for counter := uint32(0); b.Loop(); counter++ {
-		c.now = c.now.Add(33 * time.Millisecond)
-		if err := c.first.Submit(c.now, 1, newDelivery(watchedCamera, counter, true)); err != nil {
-			b.Fatal(err)
-		}
-		c.deliverMessages()
-		if counter%15 == 14 {
-			commits := []store.Commit{{Camera: watchedCamera, Epoch: 1, Range: newRange(counter-14, counter+1)}}
-			for _, p := range c.listProcesses() {
-				p.HandleCommit(commits, nil)
-				p.appended, p.published = p.appended[:0], p.published[:0]
-			}
-		}
+func TestLostCommitReportIsRepeated(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitLive(t, 0, 2)
+	c.deliverMessages()
+	c.first.commitAppended(nil)
+	c.second.commitAppended(nil)
+	c.inFlight = nil
+	c.runFor(2 * reportTimeout)
+	assert.Equal(t, media.SequenceSet{newRange(0, 2)}, c.first.durable)
+	assert.Equal(t, 2, c.sentFrameCount)
+}
+
+func TestNewViewerDoesNotWaitForFramesOnTheBatchedLane(t *testing.T) {
+	c := newTestCluster(t)
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, 0, true)))
+	delayed := c.inFlight
+	c.inFlight = nil
+	c.first.SetDemand(c.now, unwatchedCamera, media.DemandWatched)
+	require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, 1, true)))
+	c.inFlight = append(c.inFlight, delayed...)
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1}, c.first.published)
+	assert.Len(t, c.second.appended, 2)
+}
+
+func TestFrameOfAWithheldTimeIsNotAccepted(t *testing.T) {
+	c := newTestCluster(t)
+	withholding := newRecord(watchedCamera, 1, c.first, c.second)
+	withholding.Withheld = []media.TimeRange{{Start: 10, End: 20}}
+	c.first.ApplyRecord(c.now, withholding)
+	for _, isLive := range []bool{false, true} {
+		delivery := newDelivery(watchedCamera, 0, isLive)
+		delivery.CaptureTime = 10
+		assert.ErrorIs(t, c.first.Submit(c.now, 1, delivery), ErrWithheld)
+		delivery.CaptureTime = 9
+		assert.NoError(t, c.first.Submit(c.now, 1, delivery))
 	}
 }

@@ -1,5 +1,7 @@
 package replication
 
+import "example.com/fieldcam/internal/cluster/mesh"
+
 // memoryBudget divides Config.MemoryLimitBytes. As memory fills, the order of shedding is: backfill,
 // GOPs of unwatched cameras, GOPs of watched cameras, all history, unwatched live frames, watched
 // live frames.
@@ -39,19 +41,8 @@ func (b *memoryBudget) fitsLive(frameBytes int64, isWatched bool) bool {
 	return b.isWithinPercent(b.getUsedBytes()+frameBytes, 90)
 }
 
-// backfillQueueLimit is the filled share of a mesh queue at which backfill pauses.
-const backfillQueueLimit = 0.5
-
-// getLiveQueueLimit returns the filled share of the mesh's live queue up to which a frame is sent.
-// Relayed packets and fan-out share that queue, so the burst of unaccepted frames after a takeover leaves
-// room for them and for the cameras that are up to date.
-func getLiveQueueLimit(isWatched, isNewestFrame bool) float64 {
-	limit := 0.2
-	if isWatched {
-		limit += 0.3
-	}
-	if isNewestFrame {
-		limit += 0.25
-	}
-	return limit
+// isCongested reports whether the mesh queue for kind is half full. The other half takes the frames that are
+// already on their way, and the other messages of that lane.
+func (r *Replicator) isCongested(s *stream, kind mesh.Kind) bool {
+	return r.config.Network.QueueUsage(s.partner.Node, kind) >= 0.5
 }

@@ -12,37 +12,66 @@ type stream struct {
 	role    role
 	partner mesh.Member
 
-	isSealed, isRemoved, isWatched, isActive bool
-	// isLinked is set once a probe has been answered (owner) or received (replica).
-	isLinked bool
+	Status
+	isRemoved bool
 	// lastAccepted holds the newest live frames that a replica accepted in this or an inherited epoch,
 	// so no viewer has newer ones.
 	lastAccepted media.SeriesSequences
+	// lastRun is the agent run of the newest of those frames, or zero if that is unknown.
+	lastRun media.RunID
 	// acceptedCount is the number of live frames, of all series, that the replica accepted in this epoch.
 	acceptedCount uint64
 	lastFrameAt   media.Instant
 	// histories are empty on the owner, whose fan-out has the frames.
 	histories [media.SeriesCount]history
+	// reported holds the frames that the replica has reported as synced in this settleInterval and the last.
+	reported [2]media.SequenceSet
 
 	ownerState
 }
 
 // Status is what takeover and hand-over need to know about a camera of this process.
 type Status struct {
-	IsWatched bool
+	// Demand is the viewers' latest, even if that was in the preceding epoch.
+	Demand media.Demand
 	// IsActive is set while the camera sends live frames.
 	IsActive bool
-	// IsSynchronized is set once the replica knows where the live sequence continues.
+	// IsSynchronized is set once a probe has been answered (owner) or received (replica), so that the replica
+	// knows where the live sequences continue.
 	IsSynchronized bool
+	IsSealed       bool
 }
 
-// GetStatus returns the zero Status if this process is not a member for camera.
-func (r *Replicator) GetStatus(camera media.CameraID) Status {
-	s := r.streams[camera]
-	if s == nil {
-		return Status{}
+func (s *stream) isWatched() bool { return s.Demand.Has(media.DemandWatched) }
+
+// setStatusField sets field, which is in s.Status, and reports a change.
+func setStatusField[T comparable](r *Replicator, s *stream, field *T, value T) {
+	if *field != value {
+		*field = value
+		r.emitEvent(s, EventStatusChanged, media.SequenceRange{})
 	}
-	return Status{IsWatched: s.isWatched, IsActive: s.isActive, IsSynchronized: s.isLinked}
+}
+
+// Status returns the zero Status if this process is not a member for camera.
+func (r *Replicator) Status(camera media.CameraID) Status {
+	if s := r.streams[camera]; s != nil {
+		return s.Status
+	}
+	return Status{}
+}
+
+// SetDemand sets the priority of a camera that this process owns.
+func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand media.Demand) {
+	s := r.getOwnedStream(camera)
+	if s == nil {
+		return
+	}
+	wasWatched := s.isWatched()
+	if setStatusField(r, s, &s.Demand, demand); s.isWatched() != wasWatched {
+		// The next frames could overtake those in flight on the other lane. The replica ignores second copies.
+		s.sentCount = 0
+		r.sendPending(now, s)
+	}
 }
 
 // ApplyRecord starts and ends epochs according to a committed record. A camera's records must be
@@ -81,14 +110,15 @@ func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
 // frames to its new replica. The camera resends the accepted frames that have no acknowledgement;
 // journal/failover.md has the cost of copying them between the nodes instead.
 func (r *Replicator) inheritFrames(s, previous *stream) {
-	s.lastAccepted, s.isWatched, s.isActive = previous.lastAccepted, previous.isWatched, previous.isActive
+	s.lastAccepted, s.lastRun = previous.lastAccepted, previous.lastRun
+	s.Status = Status{Demand: previous.Demand, IsActive: previous.IsActive}
 	if s.role != roleOwner {
 		return
 	}
 	s.lastLive = s.lastAccepted
 	for _, series := range media.SeriesByPriority {
 		for _, frame := range previous.histories[series].frames {
-			r.config.Publish(previous.record.Epoch, frame.Delivery)
+			r.effects.Publications = append(r.effects.Publications, Publication{previous.record.Epoch, frame.Delivery})
 		}
 	}
 	for _, frame := range previous.pending {
@@ -100,12 +130,12 @@ func (r *Replicator) inheritFrames(s, previous *stream) {
 // more under it. Its frames are kept for the next epoch.
 func (r *Replicator) Seal(camera media.CameraID) {
 	s := r.streams[camera]
-	if s == nil || s.isSealed {
+	if s == nil || s.IsSealed {
 		return
 	}
-	s.isSealed = true
+	setStatusField(r, s, &s.IsSealed, true)
 	if s.role == roleOwner {
-		r.config.OnEpochEnd(camera, s.record.Epoch)
+		r.emitEvent(s, EventEpochEnded, media.SequenceRange{})
 	}
 }
 
@@ -127,8 +157,15 @@ func (r *Replicator) RemoveCamera(camera media.CameraID) {
 
 // getOwnedStream returns the camera's stream if this process owns it and it is not sealed.
 func (r *Replicator) getOwnedStream(camera media.CameraID) *stream {
-	if s := r.streams[camera]; s != nil && s.role == roleOwner && !s.isSealed {
+	if s := r.streams[camera]; s != nil && s.role == roleOwner && !s.IsSealed {
 		return s
 	}
 	return nil
+}
+
+// countAccepted records that the replica has accepted the next live frame.
+func (s *stream) countAccepted(frame *media.Frame) {
+	s.acceptedCount++
+	s.lastAccepted.Advance(frame.Sequence)
+	s.lastRun = frame.Run
 }

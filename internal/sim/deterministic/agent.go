@@ -17,11 +17,14 @@ const (
 	pathLoss      = 0.01
 	frameInterval = 100 * time.Millisecond
 	gopLength     = 10
+	// pollInterval is the least time between two polls of an agent by its timer.
+	pollInterval = 4 * time.Millisecond
 )
 
 // agent is one device that holds a camera's key.
 type agent struct {
 	sim           *Simulation
+	index         int
 	camera        *camera
 	fileSystem    *vfs.MemFS
 	key           wire.StreamKey
@@ -43,6 +46,7 @@ type agent struct {
 
 func newAgent(c *camera) *agent {
 	a := &agent{sim: c.sim, camera: c, fileSystem: vfs.NewCrashableMem(), key: c.key, keyGeneration: c.keyGeneration, timerAt: media.Never}
+	a.index, a.sim.agents = len(a.sim.agents), append(a.sim.agents, a)
 	edgeIndex := a.sim.random.IntN(len(a.sim.nodes))
 	for path := range pathCount {
 		a.firstEdgeIndexes[path], a.delays[path] = edgeIndex+path, a.sim.drawDuration(30*time.Millisecond, 60*time.Millisecond)
@@ -118,7 +122,7 @@ func (a *agent) sendDatagrams() {
 		edge, data := a.getEdge(datagram.Path, datagram.Port), bytes.Clone(datagram.Payload)
 		a.crossPath(datagram.Path, func() {
 			if p := edge.process; p != nil {
-				p.deliverInput(func() { p.ingest.handleDatagram(route{edge.info.ID, a, datagram.Port}, data) })
+				p.receiveDatagram(a, datagram.Port, data)
 			}
 		})
 	}

@@ -129,10 +129,9 @@ func (s *Simulation) checkRecovery(n *node, reopened *store.Store) {
 	}
 }
 
-func (s *Simulation) checkMemory(p *process) {
-	used := p.coordinator.Replicator().GetStatistics().MemoryBytes
+func (s *Simulation) checkMemory(p *process, used int64) {
 	if limit := s.config.MemoryLimitBytes; used < 0 || (limit > 0 && used > limit) {
-		s.reportViolation("memory_budget", "node %d uses %d bytes, limit %d", p.self.Node, used, limit)
+		s.reportViolation("memory_budget", "a shard of node %d uses %d bytes, limit %d", p.self.Node, used, limit)
 	}
 }
 

@@ -82,6 +82,7 @@ func (c *controlStore) startRequest(p *process, request *coordinator.Request) {
 			p.deliverInput(func() {
 				p.losesAnnouncements = c.announcementLosses > 0 && request.Proposals != nil
 				p.coordinator.HandleResponse(p.getNow(), request, results, err)
+				p.applyCoordinatorEffects()
 				p.losesAnnouncements = false
 			})
 		})

@@ -2,12 +2,16 @@ package deterministic
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
 
-const suspectAfterHeartbeats = 6
+const (
+	lateAfterHeartbeats    = 2
+	suspectAfterHeartbeats = 6
+)
 
 // detector models the mesh's failure detector. Its slices are parallel.
 type detector struct {
@@ -61,15 +65,26 @@ func (p *process) exchangeHeartbeats() (hasChanged bool) {
 	return hasChanged
 }
 
-func (p *process) isAlive(member mesh.Member) bool {
-	return member == p.self || slices.ContainsFunc(p.peers, func(state mesh.PeerState) bool { return state.Member == member && state.Reachable })
+func (p *process) findPeer(node mesh.NodeID) int {
+	return slices.IndexFunc(p.peers, func(state mesh.PeerState) bool { return state.Member.Node == node })
 }
+
+// IsLate models mesh.Mesh.IsLate.
+func (p *process) IsLate(node mesh.NodeID) bool {
+	return p.missedHeartbeats[p.findPeer(node)] > lateAfterHeartbeats
+}
+
+// RoundTrip models mesh.Mesh.RoundTrip.
+func (p *process) RoundTrip(mesh.NodeID) time.Duration { return laneDelays[0] }
+
+// ClusterTime models mesh.Mesh.ClusterTime.
+func (p *process) ClusterTime() (media.Timestamp, time.Duration) { return p.sim.getClusterTime(), 0 }
 
 // Peers models mesh.Mesh.Peers.
 func (p *process) Peers() []mesh.PeerState { return p.peers }
 
 // EarliestLocal models mesh.Mesh.EarliestLocal.
 func (p *process) EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool) {
-	index := slices.IndexFunc(p.peers, func(state mesh.PeerState) bool { return state.Member.Node == member.Node })
+	index := p.findPeer(member.Node)
 	return instant + p.peerStartedAt[index] - p.startedAt, p.peers[index].Member == member
 }

@@ -75,11 +75,10 @@ func (p *process) handleCommit(commits []store.Commit, err error) {
 			p.node.disk.reported[commit.Camera] = reported
 		}
 	}
-	p.coordinator.Replicator().HandleCommit(commits, err)
+	p.shards.HandleCommit(commits, err)
 }
 
-// Append implements replication.Store.
-func (p *process) Append(frame media.Frame, epoch media.Epoch) error {
+func (p *process) appendFrame(frame media.Frame, epoch media.Epoch) error {
 	p.sim.getCamera(frame.Camera).checkFencing(frame.Sequence, epoch, "stored")
 	return p.store.Append(frame, epoch)
 }

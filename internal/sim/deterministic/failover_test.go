@@ -229,7 +229,9 @@ func TestIdleCamerasHoldNoReplicationMemory(t *testing.T) {
 	}
 	s.runFor(20 * time.Second)
 	for _, n := range s.nodes {
-		assert.Zero(t, n.process.coordinator.Replicator().GetStatistics().MemoryBytes)
+		for _, sh := range n.process.shards.Shards() {
+			assert.Zero(t, sh.Statistics().Replication.MemoryBytes)
+		}
 	}
 	require.NoError(t, s.err)
 }

@@ -20,6 +20,7 @@ var faults = []fault{
 	{"kill all", 1, func(s *Simulation, _ *node) func() { return s.killCluster() }},
 	{"disk loss", 1, (*Simulation).loseDisk},
 	{"pause", 4, func(_ *Simulation, n *node) func() { return n.pauseProcess() }},
+	{"stall shards", 2, func(_ *Simulation, n *node) func() { return raiseCounters(&n.shardStalls) }},
 	{"graceful restart", 2, func(_ *Simulation, n *node) func() { n.stopGracefully(n.startProcess); return func() {} }},
 	{"drain", 1, func(_ *Simulation, n *node) func() { n.setDraining(true); return func() { n.setDraining(false) } }},
 

@@ -8,25 +8,12 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 )
 
-const laneCount = 3
-
-// laneDelays holds the longest ordinary delay of the control, live and bulk lanes.
-var laneDelays = [laneCount]time.Duration{time.Millisecond, 6 * time.Millisecond, 20 * time.Millisecond}
-
-func getLaneIndex(kind mesh.Kind) int {
-	switch kind {
-	case mesh.KindOwnership, mesh.KindFanoutControl:
-		return 0
-	case mesh.KindBackfill:
-		return 2
-	default:
-		return 1
-	}
-}
+// laneDelays holds the longest ordinary delay of each lane.
+var laneDelays = [mesh.LaneCount]time.Duration{time.Millisecond, 2 * time.Millisecond, 20 * time.Millisecond, 20 * time.Millisecond}
 
 // link is one direction between two nodes. The fault fields count overlapping faults.
 type link struct {
-	lanes [laneCount]lane
+	lanes [mesh.LaneCount]lane
 	// cuts holds back every lane, and heartbeatLosses only the heartbeats.
 	cuts, heartbeatLosses int
 }
@@ -72,10 +59,10 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 	if receiver == nil {
 		return destination.isPoweredOff
 	}
-	if p.GetQueueUsage(to, kind) >= 1 {
+	if p.QueueUsage(to, kind) >= 1 {
 		return false
 	}
-	l, laneIndex := p.node.getLink(destination), getLaneIndex(kind)
+	l, laneIndex := p.node.getLink(destination), kind.LaneIndex()
 	ln := &l.lanes[laneIndex]
 	ln.queue = append(ln.queue, queuedMessage{int64(size), func() { receiver.deliverInput(func() { input(receiver) }) }})
 	ln.queuedBytes += int64(size)
@@ -92,9 +79,9 @@ func (p *process) Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
 	return p.sendInput(to, kind, len(data), func(receiver *process) { receiver.handlers[kind](p.self, data) })
 }
 
-// GetQueueUsage models mesh.Mesh.GetQueueUsage.
-func (p *process) GetQueueUsage(to mesh.NodeID, kind mesh.Kind) float64 {
-	queuedBytes := p.node.getLink(p.sim.getNode(to)).lanes[getLaneIndex(kind)].queuedBytes
+// QueueUsage models mesh.Mesh.QueueUsage.
+func (p *process) QueueUsage(to mesh.NodeID, kind mesh.Kind) float64 {
+	queuedBytes := p.node.getLink(p.sim.getNode(to)).lanes[kind.LaneIndex()].queuedBytes
 	return min(1, float64(queuedBytes)/float64(cmp.Or(p.sim.config.QueueBytes, unlimitedBytes)))
 }
 

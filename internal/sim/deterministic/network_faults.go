@@ -1,6 +1,10 @@
 package deterministic
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+)
 
 // cutLinks holds back links. When they heal, each connection either delivers its backlog or is reset.
 func (s *Simulation) cutLinks(links ...*link) (heal func()) {
@@ -34,7 +38,7 @@ func (s *Simulation) isolateNodes(isolated ...*node) (heal func()) {
 // stallLane holds back one connection while the heartbeats go on.
 func (s *Simulation) stallLane(n *node) func() {
 	l := n.getLink(s.drawOtherNode(n))
-	lower := raiseCounters(&l.lanes[s.random.IntN(laneCount)].stalls)
+	lower := raiseCounters(&l.lanes[s.random.IntN(mesh.LaneCount)].stalls)
 	return func() {
 		lower()
 		s.cutLinks(l)()

@@ -19,7 +19,7 @@ type node struct {
 	// links holds the outgoing link to each node, by index.
 	links []link
 
-	pauses, controlOutages, watchStalls int
+	pauses, controlOutages, watchStalls, shardStalls int
 }
 
 func newNode(s *Simulation, index int) *node {

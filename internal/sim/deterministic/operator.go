@@ -80,7 +80,7 @@ func (n *node) stopGracefully(onStopped func()) {
 		if n.process != p {
 			return false
 		}
-		if p.coordinator.GetStatistics().MemberCameras > 0 && n.sim.now < deadline {
+		if p.coordinator.Statistics().MemberCameras > 0 && n.sim.now < deadline {
 			return true
 		}
 		n.killProcess(false)

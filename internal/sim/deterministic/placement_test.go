@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -23,7 +24,7 @@ func startClaimedCluster(t *testing.T, nodeCount, cameraCount int) *Simulation {
 		s.scheduleAfter(s.drawDuration(500*time.Millisecond, 1500*time.Millisecond), func() {
 			for range 3 {
 				p := s.drawNode().process
-				p.coordinator.Claim(p.getNow(), index+1, 1)
+				p.outputs.HandleReport(coordinator.Report{Record: record.New(index+1, [32]byte{}), Spool: 1})
 			}
 		})
 	}

@@ -9,11 +9,10 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/placement"
-	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/ownership/replication"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -40,10 +39,11 @@ type process struct {
 	coordinator *coordinator.Coordinator
 	hub         *fanout.Hub
 	store       *store.Store
-	ingest      *ingest
+	shards      *shard.Group
+	outputs     shard.Outputs
+	reports     []coordinator.Report
 	handlers    map[mesh.Kind]mesh.Handler
 	detector
-	records            map[media.CameraID]*record.Record
 	watchRevision      control.Revision
 	losesAnnouncements bool
 
@@ -58,7 +58,7 @@ func newProcess(n *node) *process {
 	s := n.sim
 	p := &process{
 		sim: s, node: n, self: mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)}, startedAt: s.now, committedAt: s.now,
-		handlers: map[mesh.Kind]mesh.Handler{}, records: map[media.CameraID]*record.Record{}, detector: newDetector(n),
+		handlers: map[mesh.Kind]mesh.Handler{}, detector: newDetector(n),
 		tickCount: s.random.IntN(ticksPerCommit), isViewStale: true,
 	}
 	var storeErr, hubErr error
@@ -68,31 +68,41 @@ func newProcess(n *node) *process {
 		return nil
 	}
 	s.checkRecovery(n, p.store)
-	p.ingest = newIngest(p)
-	p.coordinator = coordinator.New(0, coordinator.Config{
-		Config: replication.Config{
-			Self: p.self, Network: p, Store: p, MemoryLimitBytes: cmp.Or(s.config.MemoryLimitBytes, unlimitedBytes),
-			OnDurable: p.ingest.handleDurable, OnDropped: p.ingest.handleDropped, OnEpochEnd: p.ingest.handleEpochEnd,
-			Publish: p.publishFrame, IsWatched: p.hub.IsWatched,
-		},
-		StartRequest: func(request *coordinator.Request) { s.control.startRequest(p, request) },
-		OnRecord: func(id media.CameraID, committed *record.Record) {
-			p.records[id] = committed
-			p.hub.SetRoute(id, committed.Epoch, committed.Owner.Node)
-		},
+	p.startDataPlane()
+	p.coordinator = coordinator.New(0, p.self)
+	p.Handle(mesh.KindOwnership, func(from mesh.Member, data []byte) {
+		p.coordinator.HandleMessage(p.getNow(), from, data)
+		p.applyCoordinatorEffects()
 	})
-	p.Handle(mesh.KindOwnership, func(from mesh.Member, data []byte) { p.coordinator.HandleMessage(p.getNow(), from, data) })
-	handleReplication := func(from mesh.Member, data []byte) { p.coordinator.Replicator().HandleMessage(p.getNow(), from, data) }
-	p.Handle(mesh.KindReplication, handleReplication)
-	p.Handle(mesh.KindBackfill, handleReplication)
-
-	s.scheduleEvery(tickInterval, func() bool {
-		if n.process == p && n.pauses == 0 {
-			p.runTick()
-		}
-		return n.process == p
-	})
+	p.scheduleWhileRunning(tickInterval, p.runTick)
+	p.scheduleWhileRunning(shard.PollInterval, p.pollShards)
 	return p
+}
+
+// scheduleWhileRunning calls run at each interval in which the process is neither paused nor ended.
+func (p *process) scheduleWhileRunning(interval time.Duration, run func()) {
+	p.sim.scheduleEvery(interval, func() bool {
+		if p.node.process == p && p.node.pauses == 0 {
+			run()
+		}
+		return p.node.process == p
+	})
+}
+
+func (p *process) applyCoordinatorEffects() {
+	effects := p.coordinator.TakeEffects()
+	for _, update := range effects.Updates {
+		p.shards.ApplyUpdate(update)
+	}
+	for _, message := range effects.Messages {
+		p.Send(message.To, mesh.KindOwnership, message.Body)
+	}
+	for _, request := range effects.Requests {
+		p.sim.control.startRequest(p, request)
+	}
+	for _, complete := range effects.Completions {
+		complete()
+	}
 }
 
 func (p *process) getNow() media.Instant { return p.sim.now - p.startedAt }
@@ -105,7 +115,6 @@ func (p *process) deliverInput(input func()) {
 		p.deferred = append(p.deferred, input)
 	default:
 		input()
-		p.sim.checkMemory(p)
 	}
 }
 
@@ -138,8 +147,12 @@ func (p *process) runTick() {
 		}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}
+	for _, report := range p.reports {
+		p.coordinator.HandleReport(p.getNow(), report)
+	}
+	p.reports = nil
 	p.coordinator.Tick(p.getNow())
-	p.ingest.answerHellos()
+	p.applyCoordinatorEffects()
 }
 
 func (p *process) updateHealth() {
@@ -148,9 +161,4 @@ func (p *process) updateHealth() {
 	health := mesh.Health{DiskFull: stored.Full, DiskStalled: stored.Stalled || isStalled, Stopping: p.isStopping}
 	p.isViewStale = p.isViewStale || health != p.health
 	p.health = health
-}
-
-func (p *process) publishFrame(epoch media.Epoch, delivery media.Delivery) {
-	p.sim.getCamera(delivery.Camera).checkFencing(delivery.Sequence, epoch, "published")
-	p.hub.Publish(epoch, delivery)
 }

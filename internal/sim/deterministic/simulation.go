@@ -2,8 +2,8 @@
 // store and crash-simulating file system, and checks the promises after every step. A seed fixes the
 // run, so a failure replays exactly.
 //
-// The agent core, spool, handshake, bonding, coordinator, replication, store and fan-out are the real
-// code. The mesh, its failure detector, etcd and ingest's session table are models, and there is no
+// The agent core, spool, handshake, bonding, shards, coordinator, store and fan-out are the real
+// code. The mesh, its failure detector and etcd are models, and there is no
 // repair. A Simulation is not safe for concurrent use; separate ones share nothing.
 package deterministic
 
@@ -31,7 +31,7 @@ type Config struct {
 	// IsLoadBalanced lands each new source port on a random node, failed ones included, so the time to
 	// reach a working node has no bound. Otherwise a path moves on to the next node.
 	IsLoadBalanced bool
-	// MemoryLimitBytes and QueueBytes limit each node's replication memory and each mesh queue. Zero
+	// MemoryLimitBytes and QueueBytes limit each shard's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.
 	MemoryLimitBytes, QueueBytes int64
 	// Trace, if set, receives a line for each fault, record change and session.
@@ -50,6 +50,7 @@ type Simulation struct {
 
 	nodes   []*node
 	cameras []*camera
+	agents  []*agent
 	control *controlStore
 	summary Summary
 	// onCommitRequest, if set, is called once, between the next seal and its compare-and-swap.

@@ -1,4 +1,4 @@
-package ingest
+package shard
 
 import (
 	"example.com/fieldcam/internal/media"
@@ -22,11 +22,14 @@ type CameraStatus struct {
 	// Agent is valid if AgentReportedAt is not zero.
 	Agent           wire.AgentStatus `cbor:"9,keyasint"`
 	AgentReportedAt media.Timestamp  `cbor:"10,keyasint,omitempty"`
+	// HasSession and Demand are known only on the owner.
+	HasSession bool         `cbor:"-"`
+	Demand     media.Demand `cbor:"-"`
 }
 
 // observeFrame ignores a frame with a capture time in the future, which would hide all later ones.
 func (s *CameraStatus) observeFrame(now media.Timestamp, frame *media.Frame) {
-	if frame.CaptureTime.Sub(now) > connectedTimeout {
+	if frame.CaptureTime.Sub(now) > ConnectedTimeout {
 		return
 	}
 	if frame.Track.IsVideo() {
@@ -38,25 +41,18 @@ func (s *CameraStatus) observeFrame(now media.Timestamp, frame *media.Frame) {
 	}
 }
 
-// Statuses returns the status of every camera that has had a session with this process.
-func (s *Service) Statuses() []CameraStatus {
-	var statuses []CameraStatus
-	for _, sh := range s.shards {
-		sh.mutex.Lock()
-		now := media.Now()
-		clusterTime, _ := s.config.Mesh.ClusterTime()
-		for _, c := range sh.cameraList {
-			if c.sessionCount > 0 {
-				statuses = append(statuses, c.getStatus(now, clusterTime))
-			}
+// AppendStatuses appends the status of each camera that has, or recently had, a session with this shard.
+func (s *Shard) AppendStatuses(statuses []CameraStatus, now media.Instant) []CameraStatus {
+	clusterTime, _ := s.config.Network.ClusterTime()
+	for _, c := range s.cameras {
+		if c.hasHadSession() {
+			status := c.status
+			status.Connected = c.isConnected
+			status.LastContact = clusterTime.Add(c.lastContactAt.Sub(now))
+			status.HasSession = c.session != nil
+			status.Demand = s.replicator.Status(c.id).Demand
+			statuses = append(statuses, status)
 		}
-		sh.mutex.Unlock()
 	}
 	return statuses
-}
-
-func (c *camera) getStatus(now media.Instant, clusterTime media.Timestamp) CameraStatus {
-	status := c.status
-	status.Camera, status.Connected, status.LastContact = c.id, c.isConnected, clusterTime.Add(c.lastContactAt.Sub(now))
-	return status
 }

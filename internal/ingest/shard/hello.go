@@ -1,4 +1,4 @@
-package ingest
+package shard
 
 import (
 	"bytes"
@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"time"
 
-	"example.com/fieldcam/internal/ownership"
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -29,40 +32,43 @@ type queuedHello struct {
 	isWatched bool
 }
 
-// getToken returns the token that a Hello must carry. It changes with every session and process, so
+// computeToken returns the token that a Hello must carry. It changes with every session and process, so
 // a Hello that led to a session cannot be replayed. A camera without an owner needs none, since its
 // Hello leads only to a claim or a refusal.
-func (s *shard) getToken(record *ownership.Record) wire.Token {
-	if !hasOwner(record) {
+func (s *Shard) computeToken(e *entry) wire.Token {
+	if !e.hasOwner() {
 		return 0
 	}
 	var input [len(s.tokenKey) + 12]byte
+	binary.BigEndian.PutUint32(input[:], uint32(e.record.Camera))
+	binary.BigEndian.PutUint64(input[4:], e.sessionCount)
 	copy(input[12:], s.tokenKey[:])
-	binary.BigEndian.PutUint32(input[:], uint32(record.Camera))
-	if c := s.cameras[record.Camera]; c != nil {
-		binary.BigEndian.PutUint64(input[4:], c.sessionCount)
-	}
 	digest := sha256.Sum256(input[:])
 	return wire.Token(binary.BigEndian.Uint64(digest[:]))
 }
 
+// takeRateToken runs limiter on the shard's time.
+func (s *Shard) takeRateToken(limiter *rate.Limiter) bool {
+	return limiter.AllowN(time.Unix(0, int64(s.now)), 1)
+}
+
 // handleHello does the checks that need no public-key operation, and queues the Hello for the rest.
-func (s *shard) handleHello(d *datagram) {
-	record, _ := s.ownership.Lookup(d.header.Camera)
-	if record == nil || !wire.VerifyHelloMAC(d.data, record.PublicKey) {
-		s.queueHello(d, nil, s.unknownKeyLimit.Allow())
+func (s *Shard) handleHello(e *entry, d *datagram) {
+	if e == nil || !wire.VerifyHelloMAC(d.data, e.record.PublicKey) {
+		s.queueHello(d, nil, s.takeRateToken(s.unknownKeyLimit))
 		return
 	}
-	if token, _ := wire.ParseHelloToken(d.data); hasOwner(record) && token != s.getToken(record) {
-		s.metrics.countDrops(dropStaleToken, 1)
-		s.sendReset(d, wire.ResetStaleToken, s.getToken(record))
+	if token, _ := wire.ParseHelloToken(d.data); e.hasOwner() && token != s.computeToken(e) {
+		s.group.CountDrops(DropStaleToken, 1)
+		s.sendReset(d, wire.ResetStaleToken, s.computeToken(e))
 		return
 	}
-	c := s.getOrAddCamera(record.Camera)
+	c := s.getOrCreateCamera(e)
+	c.lastHelloAt = s.now
 	a := c.findAttempt(d.data)
 	if a == nil {
-		a = &attempt{helloBody: bytes.Clone(d.data[wire.HeaderSize:]), expiresAt: s.now.Add(attemptTimeout)}
-		if !s.queueHello(d, a, c.helloLimit.Allow()) {
+		a = &attempt{camera: c, helloBody: bytes.Clone(d.data[wire.HeaderSize:]), expiresAt: s.now.Add(attemptTimeout)}
+		if !s.queueHello(d, a, s.takeRateToken(c.helloLimit)) {
 			return
 		}
 		c.addAttempt(a)
@@ -73,12 +79,13 @@ func (s *shard) handleHello(d *datagram) {
 	}
 }
 
-func (s *shard) queueHello(d *datagram, a *attempt, isWithinRate bool) bool {
+func (s *Shard) queueHello(d *datagram, a *attempt, isWithinRate bool) bool {
 	if !isWithinRate || len(s.queuedHellos) == maxQueuedHellos {
-		s.metrics.countDrops(dropRateLimited, 1)
+		s.group.CountDrops(DropRateLimited, 1)
 		return false
 	}
-	queued := queuedHello{*d, a, a != nil && s.config.Viewers.IsWatched(d.header.Camera)}
+	demand := s.config.Demand(d.header.Camera) | s.replicator.Status(d.header.Camera).Demand
+	queued := queuedHello{*d, a, a != nil && demand.Has(media.DemandWatched)}
 	queued.data = bytes.Clone(d.data)
 	index := len(s.queuedHellos)
 	if queued.isWatched {
@@ -88,16 +95,16 @@ func (s *shard) queueHello(d *datagram, a *attempt, isWithinRate bool) bool {
 	return true
 }
 
-func (s *shard) readQueuedHellos() {
+func (s *Shard) readQueuedHellos() {
 	count := min(len(s.queuedHellos), maxHellosPerPoll)
 	for _, hello := range s.queuedHellos[:count] {
-		switch handshake, err := s.responder.ReadHello(hello.data); {
+		switch handshake, err := s.group.responder.ReadHello(hello.data); {
 		case err != nil:
-			s.metrics.countDrops(dropUnauthenticated, 1)
+			s.group.CountDrops(DropUnauthenticated, 1)
 			s.sendReset(&hello.datagram, wire.ResetUnknownKey, 0)
 		case hello.attempt != nil:
 			hello.attempt.handshake = handshake
-			s.cameras[hello.header.Camera].deadline = s.now
+			hello.attempt.camera.deadline = s.now
 		default:
 			s.refuseUnknownKey(&hello.datagram, handshake)
 		}
@@ -106,16 +113,16 @@ func (s *shard) readQueuedHellos() {
 }
 
 // refuseUnknownKey tells an agent with another key than the camera's why it is refused. It keeps no state.
-func (s *shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
+func (s *Shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 	refusal := wire.RefusalWrongKey
-	if record, exists := s.ownership.Lookup(hello.header.Camera); !exists {
+	if e := s.entries[hello.header.Camera]; e == nil {
 		refusal = wire.RefusalUnknownCamera
-	} else if record.PublicKey == handshake.PublicKey {
-		s.metrics.countDrops(dropUnauthenticated, 1)
+	} else if e.record.PublicKey == handshake.PublicKey {
+		s.group.CountDrops(DropUnauthenticated, 1)
 		return
 	}
 	if _, err := handshake.Answer(wire.Welcome{Refusal: refusal}); err == nil {
-		s.metrics.refusedHandshakes.Inc()
+		s.statistics.RefusedHandshakes++
 		s.sendReply(&hello.route, handshake.AppendWelcome(s.datagram[:0], hello.header.Path))
 	}
 }

@@ -1,4 +1,4 @@
-package ingest
+package shard
 
 import "example.com/fieldcam/internal/cluster/mesh"
 

@@ -1,12 +1,15 @@
-package ingest
+package shard
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -16,36 +19,21 @@ const (
 	attemptTimeout = 5 * time.Second
 	// maxRoundTrip is how long an answered attempt waits for its session's first packet.
 	maxRoundTrip = time.Minute
-	// restartTimeout is how long a run must be silent before another run of its spool replaces it.
-	// Two runs that both keep sending are copies of one disk.
-	restartTimeout = time.Second
 )
 
 // attempt is a handshake from its first Hello to its session's first data packet.
 type attempt struct {
+	camera    *camera
 	helloBody []byte
 	routes    [wire.MaxPaths]route
 	expiresAt media.Instant
 	// handshake is nil while the Hello is queued.
-	handshake  *wire.Handshake
-	hasClaimed bool
-	isAnswered bool
+	handshake *wire.Handshake
+	// reportedRecord is the last record that the attempt asked the coordinator to change.
+	reportedRecord *record.Record
+	isAnswered     bool
 	// session is set if the answer granted one.
 	session *session
-}
-
-// waitPeriod is an unbroken period, within one epoch, in which Hellos have waited for a decision.
-type waitPeriod struct {
-	epoch      media.Epoch
-	start, end media.Instant
-}
-
-// extend starts a new period after an epoch change, or after a break such as a pause of this node.
-func (w *waitPeriod) extend(now media.Instant, epoch media.Epoch) {
-	if epoch != w.epoch || now.Sub(w.end) > restartTimeout {
-		w.epoch, w.start = epoch, now
-	}
-	w.end = now
 }
 
 func (c *camera) findAttempt(hello []byte) *attempt {
@@ -81,72 +69,61 @@ func (c *camera) advanceAttempts() media.Instant {
 
 // decideAttempt grants or refuses a, or leaves it waiting.
 func (c *camera) decideAttempt(a *attempt) {
-	owners, hello := c.shard.ownership, a.handshake.Hello
-	record, exists := owners.Lookup(c.id)
-	if exists {
-		c.wait.extend(c.shard.now, record.Epoch)
-	}
+	record, hello := c.entry.record, a.handshake.Hello
+	c.wait.extend(c.shard.now, record.Epoch)
 	switch {
-	case !exists:
-		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})
 	case record.PublicKey != a.handshake.PublicKey:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case record.Revoked:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})
-	case !hasOwner(record):
-		if !a.hasClaimed {
-			a.hasClaimed = true
-			owners.Claim(c.id, hello.Spool)
-		}
-	case a.handshake.Token != c.shard.getToken(record):
+	case !record.IsAssigned():
+		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
+	case a.handshake.Token != c.shard.computeToken(c.entry):
 		// The Hello arrived before the camera had an owner. Its next copy gets the owner's token.
 		a.expiresAt = c.shard.now
-	case c.mayReplaceSession(hello, record):
-		if grant, err := owners.Admit(c.id, ownership.Request{PublicKey: a.handshake.PublicKey, Hello: hello}); err == nil {
-			c.grantAttempt(a, grant)
-		}
-	case c.isHeldAgainst(hello):
+	case record.Owner != c.shard.self:
+	case c.mayReplaceSession(hello):
+		c.admitAttempt(a)
+	case c.shouldRejectHello(hello):
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }
 
-// mayReplaceSession decides between agents that hold the same key. The enrolled spool always wins.
-func (c *camera) mayReplaceSession(hello wire.Hello, record *ownership.Record) bool {
-	isEnrolled := hello.Spool == record.EnrolledSpool || record.EnrolledSpool == 0
-	silence := c.shard.now.Sub(c.lastContactAt)
-	// The silence may be this node's doing, so the enrolled agent gets time to return.
-	hasWaited := c.shard.now.Sub(c.wait.start) > connectedTimeout
-	switch {
-	case c.session == nil:
-		return isEnrolled || hasWaited
-	case c.session.hello.Run == hello.Run:
-		return true
-	case c.session.hello.Spool == hello.Spool:
-		return silence > restartTimeout
-	default:
-		return isEnrolled || silence > connectedTimeout && hasWaited
+// admitAttempt grants a if the current epoch can, and otherwise asks for one that can.
+func (c *camera) admitAttempt(a *attempt) {
+	record, hello := c.entry.record, a.handshake.Hello
+	grant, err := c.shard.replicator.GrantSession(c.id, hello)
+	if required, ok := errors.AsType[replication.EpochTooLowError](err); ok {
+		c.requestChange(a, coordinator.Report{MinEpoch: required.MinEpoch})
+	}
+	if errors.Is(err, replication.ErrEpochLimit) {
+		c.shard.config.Logger.Error("refusing a camera", "camera", c.id, "error", err)
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})
+	}
+	if err != nil {
+		return
+	}
+	if !record.KnowsSpool(hello.Spool) {
+		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
+	}
+	c.grantAttempt(a, grant)
+}
+
+// requestChange sends report once per attempt and record.
+func (c *camera) requestChange(a *attempt, report coordinator.Report) {
+	if a.reportedRecord != c.entry.record {
+		a.reportedRecord = c.entry.record
+		c.shard.sendReport(c.entry, report)
 	}
 }
 
-// isHeldAgainst reports whether the current session is active enough to refuse hello.
-func (c *camera) isHeldAgainst(hello wire.Hello) bool {
-	switch {
-	case c.session == nil:
-		return false
-	case c.session.hello.Spool == hello.Spool:
-		return c.lastContactAt.Sub(c.wait.start) > restartTimeout
-	default:
-		return c.shard.now.Sub(c.lastContactAt) <= connectedTimeout
-	}
-}
-
-func (c *camera) grantAttempt(a *attempt, grant ownership.Grant) {
-	self := c.shard.peers.self
+func (c *camera) grantAttempt(a *attempt, grant replication.Grant) {
+	self := c.shard.self
 	welcome := wire.Welcome{
 		Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive[media.SeriesMain],
 		Held: limitRanges(grant.Held), Withheld: limitRanges(grant.Withheld), OwnerNode: uint16(self.Node), OwnerProcess: uint64(self.Process),
 	}
-	welcome.ClusterTime, welcome.TimeUncertainty = c.shard.config.Mesh.ClusterTime()
+	welcome.ClusterTime, welcome.TimeUncertainty = c.shard.config.Network.ClusterTime()
 	if keys := c.answerAttempt(a, welcome); keys != nil {
 		a.session = newSession(c, keys, a.handshake.Hello, grant)
 	}
@@ -167,7 +144,7 @@ func (c *camera) answerAttempt(a *attempt, welcome wire.Welcome) *wire.Session {
 		return nil
 	}
 	if welcome.Refusal != 0 {
-		s.metrics.refusedHandshakes.Inc()
+		s.statistics.RefusedHandshakes++
 	}
 	a.isAnswered, a.expiresAt = true, s.now.Add(maxRoundTrip)
 	for path := range a.routes {

@@ -1,0 +1,116 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+)
+
+// Each node reports, in its heartbeats, the peers whose round trips are much slower than its others'. A node
+// that most of its peers report is degraded. See journal/degraded-nodes.md.
+const (
+	// A round trip is slow above slowMargin plus slowFactor times the median of the other peers' round trips.
+	slowMargin = 100 * time.Millisecond
+	slowFactor = 3
+	// reportAfterTicks consecutive slow ticks start a report, which lasts for reportTicks after the last one.
+	reportAfterTicks = 4
+	reportTicks      = 100
+	// In the last loadProbeTicks of a report the peer gets a normal node's traffic, because a slow port is
+	// fast while it is idle.
+	loadProbeTicks = 20
+)
+
+// slownessReport is this node's judgement of one peer.
+type slownessReport struct {
+	slowTicks, remainingTicks int
+}
+
+func (r *slownessReport) observeTick(isSlow bool) {
+	r.remainingTicks = max(r.remainingTicks-1, 0)
+	if r.slowTicks++; !isSlow {
+		r.slowTicks = 0
+	}
+	if r.slowTicks >= reportAfterTicks {
+		r.remainingTicks = reportTicks
+	}
+}
+
+func (r *slownessReport) isActive() bool { return r.remainingTicks > 0 }
+
+func (r *slownessReport) needsLoadProbe() bool {
+	return r.isActive() && r.remainingTicks <= loadProbeTicks
+}
+
+// isSlowRoundTrip compares roundTrips[index] with the others. A slow observer sees no slow peer.
+func isSlowRoundTrip(roundTrips []time.Duration, index int) bool {
+	if roundTrips[index] <= slowMargin || len(roundTrips) < 2 {
+		return false
+	}
+	others := slices.Concat(roundTrips[:index], roundTrips[index+1:])
+	slices.Sort(others)
+	return roundTrips[index] > slowMargin+slowFactor*others[(len(others)-1)/2]
+}
+
+// judgePeers advances the report on each reachable peer by one tick, and returns the reported ones.
+func (m *Mesh) judgePeers(reachable []*peer) (slow []NodeID) {
+	roundTrips := make([]time.Duration, len(reachable))
+	var normalBytes int64
+	for index, p := range reachable {
+		roundTrips[index] = p.estimateRoundTrip()
+	}
+	for index, p := range reachable {
+		sentBytes := p.recentSentBytes.Swap(0)
+		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index)); p.slowness.isActive() {
+			slow = append(slow, p.node)
+		} else {
+			normalBytes += sentBytes
+		}
+	}
+	for _, p := range reachable {
+		if p.slowness.needsLoadProbe() {
+			p.queues[laneBulk].push(kindLoadProbe, make([]byte, min(normalBytes/int64(len(reachable)), MaxMessageSize)))
+		}
+	}
+	return slow
+}
+
+// selectDegraded returns the nodes that most of the other reachable nodes report. ownReport is that of self.
+// Degraded and unreachable nodes together stay a minority.
+func selectDegraded(self NodeID, ownReport []NodeID, peers []PeerState) (degraded []NodeID) {
+	reachable := []NodeID{self}
+	reported := slices.Clone(ownReport)
+	for _, state := range peers {
+		if state.Reachable {
+			reachable = append(reachable, state.Member.Node)
+			reported = append(reported, state.slowPeers...)
+		}
+	}
+	reportCounts := map[NodeID]int{}
+	for _, node := range reported {
+		reportCounts[node]++
+	}
+	slices.Sort(reachable)
+	for _, node := range reachable {
+		leavesMajority := 2*(len(reachable)-len(degraded)-1) > len(peers)+1
+		if leavesMajority && 2*reportCounts[node] > len(reachable)-1 {
+			degraded = append(degraded, node)
+		}
+	}
+	return degraded
+}
+
+// IsDegraded reports whether the peers find this node much slower than the rest.
+func (m *Mesh) IsDegraded() bool { return m.isDegraded.Load() }
+
+// markDegraded sets Health.Degraded in states, and the result of IsDegraded.
+func (m *Mesh) markDegraded(states []PeerState) {
+	degraded := selectDegraded(m.config.Self.Node, m.slowPeers, states)
+	for index := range states {
+		states[index].Health.Degraded = slices.Contains(degraded, states[index].Member.Node)
+	}
+	m.isDegraded.Store(slices.Contains(degraded, m.config.Self.Node))
+	if !slices.Equal(degraded, m.degradedNodes) {
+		m.degradedNodes = degraded
+		m.metrics.degradedNodes.Set(float64(len(degraded)))
+		m.config.Logger.Warn("the set of degraded nodes changed", "degraded", degraded)
+	}
+}

@@ -1,0 +1,68 @@
+package mesh
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestOnlyAMuchSlowerMinorityIsDegraded(t *testing.T) {
+	const unreachable = -1
+	for name, test := range map[string]struct {
+		// delaysMs holds the delay that each node adds to its round trips.
+		delaysMs []int
+		expected []NodeID
+	}{
+		"one slow node":             {[]int{0, 200, 0}, []NodeID{2}},
+		"this node is slow":         {[]int{200, 0, 0, 0}, []NodeID{1}},
+		"two of five":               {[]int{0, 200, 0, 300, 0}, []NodeID{2, 4}},
+		"two of four":               {[]int{0, 200, 0, 300}, []NodeID{2}},
+		"two of three":              {[]int{0, 200, 300}, nil},
+		"uniform overload":          {[]int{300, 200, 250, 400}, nil},
+		"a distant site":            {[]int{0, 0, 70}, nil},
+		"the majority needs it":     {[]int{0, 200, 0, unreachable}, nil},
+		"one down and one slow":     {[]int{0, 200, 0, unreachable, 0}, []NodeID{2}},
+		"no third node to judge by": {[]int{0, 200}, nil},
+	} {
+		states := make([]PeerState, len(test.delaysMs))
+		for observer, ownDelay := range test.delaysMs {
+			states[observer] = PeerState{Member: Member{Node: NodeID(observer + 1)}, Reachable: ownDelay != unreachable}
+			var nodes []NodeID
+			var roundTrips []time.Duration
+			for index, delay := range test.delaysMs {
+				if index != observer && delay != unreachable {
+					nodes = append(nodes, NodeID(index+1))
+					roundTrips = append(roundTrips, time.Duration(ownDelay+delay)*time.Millisecond)
+				}
+			}
+			for index, node := range nodes {
+				if isSlowRoundTrip(roundTrips, index) {
+					states[observer].slowPeers = append(states[observer].slowPeers, node)
+				}
+			}
+		}
+		assert.Equal(t, test.expected, selectDegraded(1, states[0].slowPeers, states[1:]), name)
+	}
+}
+
+func TestReportNeedsLastingSlownessAndEndsAfterALoadProbe(t *testing.T) {
+	var report slownessReport
+	observeTicks := func(count int, isSlow bool) {
+		for range count {
+			report.observeTick(isSlow)
+		}
+	}
+	for range 10 {
+		observeTicks(reportAfterTicks-1, true)
+		observeTicks(1, false)
+	}
+	assert.False(t, report.isActive())
+
+	observeTicks(reportAfterTicks, true)
+	assert.False(t, report.needsLoadProbe())
+	observeTicks(reportTicks-1, false)
+	assert.True(t, report.needsLoadProbe())
+	observeTicks(1, false)
+	assert.False(t, report.isActive())
+}

@@ -1,0 +1,79 @@
+package mesh
+
+import "time"
+
+// Kind selects a message's handler and its lane.
+type Kind uint8
+
+// Message kinds. Kinds that share a lane are delivered in the order in which they were sent.
+const (
+	// The control lane is written at once. It is not for per-frame messages.
+	kindHeartbeat Kind = iota
+	KindOwnership
+	KindFanoutControl
+	KindCellReport
+
+	// The urgent lane carries what a viewer waits for. It is written at each Flush.
+	KindUrgentReplication
+	KindUrgentUplink
+	KindDownlink
+	KindPriorityHint
+	KindFanout
+
+	// The batched lane carries the live video that nobody watches.
+	KindReplication
+	KindUplink
+
+	// The bulk lane carries the rest.
+	KindBackfill
+	kindLoadProbe
+	kindLoadProbeEcho
+	kindCount
+)
+
+// lane is one TCP connection to a peer. Separate lanes keep a backlog of lower priority from
+// delaying messages of higher priority.
+type lane uint8
+
+const (
+	laneControl lane = iota
+	laneUrgent
+	laneBatched
+	laneBulk
+	laneCount
+)
+
+// LaneCount is the number of connections to each peer.
+const LaneCount = int(laneCount)
+
+// batchDelay trades delay against system calls, whose cost hardly depends on their size.
+const batchDelay = 20 * time.Millisecond
+
+var lanes = [laneCount]struct {
+	name string
+	// maxDelay is how long a message waits for others to share its write.
+	maxDelay time.Duration
+	// budgetShare is the queue's limit, as a share of the free bytes of the queueBudget.
+	budgetShare float64
+}{
+	laneControl: {name: "control"},
+	laneUrgent:  {name: "urgent", maxDelay: batchDelay / 2, budgetShare: 1},
+	laneBatched: {name: "batched", maxDelay: batchDelay, budgetShare: 0.5},
+	laneBulk:    {name: "bulk", maxDelay: batchDelay, budgetShare: 0.25},
+}
+
+func (l lane) String() string { return lanes[l].name }
+
+// LaneIndex returns the index of the kind's lane. A lower index is a higher priority.
+func (k Kind) LaneIndex() int {
+	switch {
+	case k < KindUrgentReplication:
+		return int(laneControl)
+	case k < KindReplication:
+		return int(laneUrgent)
+	case k < KindBackfill:
+		return int(laneBatched)
+	default:
+		return int(laneBulk)
+	}
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// A camera gets less than one datagram per poll, so its state has always left the CPU cache. The datagrams of
+// cameras that nobody watches therefore wait, and are handled camera by camera. See journal/data-plane.md.
+const (
+	batchInterval = 16 * PollInterval
+	// maxBatchStep is the number of datagrams of a batch that one poll handles, in about a millisecond.
+	maxBatchStep = 256
+)
+
+// batch holds the deferred datagrams that arrived before closedAt.
+type batch struct {
+	datagramList
+	// order holds each datagram's camera in the high half and its index in the low half, sorted.
+	order        []uint64
+	handledCount int
+	closedAt     media.Instant
+	isRunning    bool
+	// phase staggers the batches of a node's shards.
+	phase time.Duration
+}
+
+// HasBacklog reports whether the last Poll left work for the next.
+func (s *Shard) HasBacklog() bool { return s.batch.isRunning }
+
+// closeBatch starts to handle the deferred datagrams, once per batchInterval.
+func (s *Shard) closeBatch() {
+	b := &s.batch
+	toInterval := func(instant media.Instant) time.Duration { return (instant.Sub(0) + b.phase) / batchInterval }
+	if b.isRunning || toInterval(s.now) == toInterval(b.closedAt) {
+		return
+	}
+	s.inbox.swapDeferred(&b.datagramList)
+	for index := range b.datagrams {
+		b.order = append(b.order, uint64(b.datagrams[index].header.Camera)<<32|uint64(index))
+	}
+	slices.Sort(b.order)
+	b.closedAt, b.isRunning = s.now, true
+}
+
+// advanceBatch handles the next datagrams of the batch. After the last, it reviews every camera.
+func (s *Shard) advanceBatch() {
+	b := &s.batch
+	if !b.isRunning {
+		return
+	}
+	for end := min(b.handledCount+maxBatchStep, len(b.order)); b.handledCount < end; b.handledCount++ {
+		s.handleDatagram(&b.datagrams[uint32(b.order[b.handledCount])], true)
+	}
+	if b.handledCount < len(b.order) {
+		return
+	}
+	b.reset()
+	b.order, b.handledCount, b.isRunning = b.order[:0], 0, false
+
+	s.health = s.config.Health()
+	if s.shedder.adjustShare(); s.shedder.isSheddingLive() {
+		s.markOverloaded()
+	}
+	for _, c := range slices.Backward(s.cameras) {
+		c.updateConnected()
+		c.applyPolicy()
+		if c.deadline <= s.now {
+			c.runTimers()
+		}
+		if c.isUnused() {
+			s.removeCamera(c)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func newCameraWithSession(t *testing.T, current *session) *camera {
+	owner := newTestCluster(t).owner
+	c := owner.getOrCreateCamera(owner.entries[testCamera])
+	c.session = current
+	return c
+}
+
+func TestEnrolledSpoolWinsOverClones(t *testing.T) {
+	clone, restarted := wire.Hello{Spool: 8, Run: 2}, wire.Hello{Spool: enrolledSpool, Run: 3}
+	for _, test := range []struct {
+		name     string
+		current  *session
+		next     wire.Hello
+		silence  time.Duration
+		expected bool
+	}{
+		{"clone while the camera is connected", &session{hello: enrolledHello}, clone, 2 * time.Second, false},
+		{"clone while the camera is offline", &session{hello: enrolledHello}, clone, time.Minute, true},
+		{"clone just after a failover", nil, clone, 0, false},
+		{"displaced clone just after a failover", nil, wire.Hello{Spool: 8, Run: 2, Incarnation: 256}, 0, false},
+		{"camera just after a failover", nil, enrolledHello, 0, true},
+		{"camera while a clone is connected", &session{hello: clone}, enrolledHello, 0, true},
+		{"same run again", &session{hello: enrolledHello}, enrolledHello, 0, true},
+		{"copy of the disk while the camera sends", &session{hello: enrolledHello}, restarted, 0, false},
+		{"restarted agent", &session{hello: enrolledHello}, restarted, 2 * time.Second, true},
+	} {
+		c := newCameraWithSession(t, test.current)
+		c.shard.now = media.Instant(test.silence)
+		require.Equal(t, test.expected, c.mayReplaceSession(test.next), test.name)
+	}
+}
+
+func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
+	c := newCameraWithSession(t, &session{hello: enrolledHello})
+	isAdmittedAfter := func(duration, step time.Duration, epoch media.Epoch) bool {
+		for range duration / step {
+			c.shard.now = c.shard.now.Add(step)
+			c.wait.extend(c.shard.now, epoch)
+		}
+		return c.mayReplaceSession(wire.Hello{Spool: 8, Run: 2})
+	}
+	require.False(t, isAdmittedAfter(time.Second, PollInterval, 1))
+	require.False(t, isAdmittedAfter(time.Minute, time.Minute, 1), "the node was paused")
+	require.True(t, isAdmittedAfter(2*ConnectedTimeout, PollInterval, 1))
+	require.False(t, isAdmittedAfter(time.Second, PollInterval, 2), "the epoch changed")
+}

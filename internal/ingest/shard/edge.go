@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// route is the way back to the sender of a datagram. The zero value means none.
+type route struct {
+	edge     mesh.NodeID
+	endpoint udpsocket.Endpoint
+}
+
+// datagram is one datagram of a camera, read from this node's socket or relayed by another node.
+type datagram struct {
+	data      []byte
+	header    wire.Header
+	route     route
+	arrivedAt media.Instant
+	// networkDelay is the part of its age that no shedding would remove.
+	networkDelay time.Duration
+}
+
+// ReceiveDatagram takes a datagram from this node's socket. The next Poll handles or relays a copy.
+func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
+	s.statistics.ReceivedDatagrams++
+	header, err := wire.ParseHeader(received.Data)
+	if err != nil || s.group.SelectShard(header.Camera) != s {
+		s.group.CountDrops(DropMalformed, 1)
+		return
+	}
+	d := datagram{data: received.Data, header: header, route: route{s.self.Node, received.From}, arrivedAt: received.ArrivedAt}
+	e, kind := s.entries[header.Camera], mesh.KindUrgentUplink
+	if e != nil && e.isDeferred && header.Type == wire.TypeData {
+		kind = mesh.KindUplink
+	}
+	switch handler := s.chooseHandler(e); {
+	case handler == 0 || handler != s.self.Node && s.health.Degraded:
+		s.group.CountDrops(DropNoOwner, 1)
+	case handler != s.self.Node:
+		s.relayDatagram(handler, kind, &d)
+	case !s.inbox.pushDatagram(kind, &d):
+		s.group.CountDrops(DropQueueFull, 1)
+	}
+}
+
+// chooseHandler returns the node that answers the camera of e, which may be nil. It returns zero if this node
+// should stay silent, so that the agent moves the path to another edge.
+func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
+	if s.isPartitioned || mesh.IsIsolated(s.peers) {
+		return 0
+	}
+	if !e.hasOwner() {
+		return s.self.Node
+	}
+	// The replica of a failed owner is about to take over. Its handshake overlaps the compare-and-swap.
+	for _, member := range [...]mesh.Member{e.Owner, e.Replica} {
+		if s.findHealth(member) != nil {
+			return member.Node
+		}
+	}
+	return 0
+}
+
+// findHealth returns nil unless member is this process or a reachable one.
+func (s *Shard) findHealth(member mesh.Member) *mesh.Health {
+	if member == s.self {
+		return &s.health
+	}
+	for index := range s.peers {
+		if peer := &s.peers[index]; peer.Member == member && peer.Reachable {
+			return &peer.Health
+		}
+	}
+	return nil
+}
+
+func (e *entry) hasOwner() bool { return e != nil && e.IsAssigned() }
+
+// handleDatagram answers a datagram whose edge chose this node. wasDeferred says that it waited for a batch.
+func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
+	d.arrivedAt = min(d.arrivedAt, s.now)
+	delay := s.now.Sub(d.arrivedAt)
+	s.shedder.observeDelay(delay - d.networkDelay)
+	s.statistics.HandledDatagrams++
+	s.statistics.QueueDelay += delay
+	switch e := s.entries[d.header.Camera]; {
+	case s.chooseHandler(e) != s.self.Node:
+		s.group.CountDrops(DropNoOwner, 1)
+	case d.header.Type == wire.TypeHello:
+		s.handleHello(e, d)
+	case d.header.Type != wire.TypeData:
+		s.group.CountDrops(DropMalformed, 1)
+	case e == nil || e.camera == nil || !e.camera.handleData(d):
+		s.group.CountDrops(DropUnknownSession, 1)
+		s.sendReset(d, wire.ResetUnknownSession, s.computeToken(e))
+	case e.camera.isDeferred != wasDeferred:
+		e.camera.sendPriorityHint(d.route.edge)
+	}
+}
+
+func (s *Shard) sendReset(answered *datagram, reason wire.ResetReason, token wire.Token) {
+	s.sendReply(&answered.route, wire.AppendReset(s.datagram[:0], answered.header, reason, token))
+}
+
+// sendReply sends a copy of data to a camera through the edge that received its path.
+func (s *Shard) sendReply(to *route, data []byte) {
+	if e := &s.effects; to.edge == s.self.Node {
+		e.replies = append(e.replies, reply{to.endpoint, e.replyData.AppendContiguous(data)})
+	} else {
+		s.relayDatagram(to.edge, mesh.KindDownlink, &datagram{data: data, route: *to})
+	}
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"example.com/fieldcam/internal/chunkqueue"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/store"
+)
+
+// Effects lists what the caller of Poll must do. Shard.ApplyEffects does it.
+type Effects struct {
+	replication.Effects
+	// outboxes holds the relay messages that have an entry.
+	outboxes []*outbox
+	// replies are datagrams for this node's socket. replyData backs them.
+	replies   []reply
+	replyData chunkqueue.Queue
+	// routes and connections are changes for fan-out.
+	routes      []coordinator.Update
+	connections []connection
+	reports     []coordinator.Report
+}
+
+type reply struct {
+	to   udpsocket.Endpoint
+	data []byte
+}
+
+type connection struct {
+	camera      media.CameraID
+	isConnected bool
+}
+
+// Outputs are the receivers of a shard's effects. None of them blocks or calls a Shard.
+type Outputs struct {
+	// SendDatagram and SendMessage keep no reference to their data.
+	SendDatagram func(to *udpsocket.Endpoint, data []byte)
+	SendMessage  func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
+	// AppendFrame is that of a store that reports its commits to Group.HandleCommit.
+	AppendFrame  func(media.Frame, media.Epoch) error
+	Fanout       Fanout
+	HandleReport func(coordinator.Report)
+}
+
+// Fanout is the part of fanout.Hub that receives effects.
+type Fanout interface {
+	Publish(media.Epoch, media.Delivery)
+	SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID)
+	SetConnected(media.CameraID, bool)
+}
+
+// ApplyEffects passes e, the result of the last Poll, to outputs, and empties it.
+func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
+	for _, m := range e.Messages {
+		s.messageParts = [2][]byte{m.Header, m.Payload}
+		outputs.SendMessage(m.To, m.Kind, s.messageParts[:]...)
+	}
+	for _, box := range e.outboxes {
+		s.messageParts = [2][]byte{box.message}
+		if !outputs.SendMessage(box.to, box.kind, s.messageParts[:]...) {
+			s.group.CountDrops(DropQueueFull, box.entryCount)
+		}
+		box.message, box.entryCount = box.message[:0], 0
+	}
+	for index := range e.replies {
+		outputs.SendDatagram(&e.replies[index].to, e.replies[index].data)
+	}
+	// A promoted replica's history precedes the route that ends its epoch.
+	for _, p := range e.Publications {
+		outputs.Fanout.Publish(p.Epoch, p.Delivery)
+	}
+	for _, route := range e.routes {
+		if route.Record != nil {
+			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node)
+		}
+	}
+	for _, c := range e.connections {
+		outputs.Fanout.SetConnected(c.camera, c.isConnected)
+	}
+	for _, a := range e.Appends {
+		if err := outputs.AppendFrame(a.Frame, a.Epoch); err != nil {
+			s.group.HandleCommit([]store.Commit{{Camera: a.Frame.Camera, Epoch: a.Epoch, Range: a.Frame.Sequence.ToRange()}}, err)
+		}
+	}
+	for _, report := range e.reports {
+		outputs.HandleReport(report)
+	}
+	e.reset()
+}
+
+func (e *Effects) reset() {
+	e.Reset()
+	e.outboxes = truncate(e.outboxes)
+	e.replies = truncate(e.replies)
+	e.replyData.Reset()
+	e.routes = truncate(e.routes)
+	e.connections = truncate(e.connections)
+	e.reports = truncate(e.reports)
+}

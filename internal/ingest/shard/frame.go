@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"errors"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/replication"
+)
+
+// submitFrame passes a complete frame to replication, or tells the agent what became of it.
+func (s *session) submitFrame(delivery *media.Delivery) {
+	if reason := s.prepareFrame(delivery); reason != 0 {
+		s.refuseFrame(delivery.Sequence, reason)
+		return
+	}
+	sh := s.camera.shard
+	switch err := sh.replicator.Submit(sh.now, s.grant.Epoch, *delivery); {
+	case err == nil:
+		clusterTime, _ := sh.config.Network.ClusterTime()
+		s.camera.status.observeFrame(clusterTime, &delivery.Frame)
+	case errors.Is(err, replication.ErrUnissuedSequence):
+		s.refuseFrame(delivery.Sequence, media.RefusedMalformed)
+	default:
+		if delivery.Live && errors.Is(err, replication.ErrOverloaded) {
+			sh.markOverloaded()
+		}
+		sh.statistics.RefusedFrames++
+		s.receiver.MarkDropped(sh.now, delivery.Sequence.ToRange())
+	}
+}
+
+// refuseFrame reports a frame that no resend can make acceptable. A session logs each reason once.
+func (s *session) refuseFrame(sequence media.Sequence, reason media.FrameRefusal) {
+	c := s.camera
+	c.shard.statistics.InvalidFrames++
+	s.receiver.MarkRefused(c.shard.now, sequence.ToRange(), reason)
+	if s.loggedRefusals&(1<<reason) == 0 {
+		s.loggedRefusals |= 1 << reason
+		c.shard.config.Logger.Warn("refusing frames permanently", "camera", c.id, "first_sequence", sequence, "reason", reason.String())
+	}
+}
+
+// prepareFrame decrypts the payload and sets the fields that the cluster, not the agent, decides. It
+// returns zero, or the reason for which the frame can never be stored.
+func (s *session) prepareFrame(delivery *media.Delivery) media.FrameRefusal {
+	if !delivery.HasValidTrack() {
+		return media.RefusedInvalidTrack
+	}
+	if !delivery.CaptureTime.HasTextForm() {
+		return media.RefusedInvalidTime
+	}
+	if delivery.Flags&media.FlagEncrypted != 0 {
+		var err error
+		if delivery.Payload, err = s.decrypter.Decrypt(delivery.Payload); err != nil {
+			return media.RefusedUndecryptable
+		}
+	}
+	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional | media.FlagContinuous
+	if s.grant.Provisional {
+		delivery.Flags |= media.FlagProvisional
+	}
+	return 0
+}

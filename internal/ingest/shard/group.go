@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wire"
+)
+
+// MessageKinds lists the mesh messages for Group.HandleMessage.
+var MessageKinds = []mesh.Kind{
+	mesh.KindUrgentUplink, mesh.KindUplink, mesh.KindDownlink, mesh.KindPriorityHint,
+	mesh.KindUrgentReplication, mesh.KindReplication, mesh.KindBackfill,
+}
+
+// Network is the state of mesh.Mesh that shards read.
+type Network interface {
+	replication.Network
+	Self() mesh.Member
+	Peers() []mesh.PeerState
+	IsLate(mesh.NodeID) bool
+	RoundTrip(mesh.NodeID) time.Duration
+	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
+}
+
+// Limits holds the memory of all shards together, in bytes.
+type Limits struct {
+	// Reorder limits the frames that are being reassembled.
+	Reorder int64
+	// Inbox limits the datagrams and messages that wait for a poll.
+	Inbox int64
+	// Replication limits the unaccepted frames and the GOPs that are kept for a failover.
+	Replication int64
+}
+
+// Config configures a Group. Every field is required. The functions only read, and do not block.
+type Config struct {
+	ShardCount int
+	Limits     Limits
+	ClusterKey wire.PrivateKey
+	Random     io.Reader
+	Network    Network
+	// Demand returns what the viewers of a camera that this node owns need.
+	Demand func(media.CameraID) media.Demand
+	// Health returns this node's own.
+	Health func() mesh.Health
+	// Addresses returns the ingest addresses that agents should know.
+	Addresses func() []string
+	Logger    *slog.Logger
+}
+
+// Group is the shards of one process. Its methods are safe for concurrent use and do not block. Their input
+// takes effect in the next Poll of the camera's shard.
+type Group struct {
+	config        Config
+	responder     *wire.Responder
+	reorderBudget *bond.Budget
+	shards        []*Shard
+	// overloadedUntil is a media.Instant.
+	overloadedUntil atomic.Int64
+	drops           [DropReasonCount]atomic.Uint64
+}
+
+// NewGroup returns config.ShardCount shards that know no camera.
+func NewGroup(config Config) *Group {
+	g := &Group{
+		config:        config,
+		responder:     wire.NewResponder(config.ClusterKey, config.Random),
+		reorderBudget: bond.NewBudget(config.Limits.Reorder),
+	}
+	for index := range config.ShardCount {
+		g.shards = append(g.shards, newShard(g, index))
+	}
+	return g
+}
+
+// Shards returns the shards by index.
+func (g *Group) Shards() []*Shard { return g.shards }
+
+// SelectShard returns the shard whose index is camera modulo the shard count.
+func (g *Group) SelectShard(camera media.CameraID) *Shard {
+	return g.shards[camera%media.CameraID(len(g.shards))]
+}
+
+// IsOverloaded reports whether a shard has recently refused live video.
+func (g *Group) IsOverloaded(now media.Instant) bool { return int64(now) < g.overloadedUntil.Load() }
+
+// ApplyUpdate passes on a record or a seal. A shard applies it before any input that it receives later.
+func (g *Group) ApplyUpdate(update coordinator.Update) {
+	g.SelectShard(update.Camera).inbox.edit(func(in *input) { in.updates = append(in.updates, update) })
+}
+
+// HandleCommit passes on the store's report of appended frames: synced if err is nil, lost otherwise.
+func (g *Group) HandleCommit(commits []store.Commit, err error) {
+	for _, commit := range commits {
+		g.SelectShard(commit.Camera).inbox.edit(func(in *input) { in.commits = append(in.commits, commitResult{commit, err == nil}) })
+	}
+}
+
+// SendNotice sends notice, unreliably, to the camera's agent if it has a session with this node.
+func (g *Group) SendNotice(camera media.CameraID, notice wire.Notice) {
+	g.SelectShard(camera).inbox.edit(func(in *input) { in.notices = append(in.notices, queuedNotice{camera, notice}) })
+}
+
+// HandleMessage passes on a mesh message of one of MessageKinds. It keeps no reference to message.
+func (g *Group) HandleMessage(from mesh.Member, kind mesh.Kind, message []byte) {
+	switch kind {
+	case mesh.KindUrgentUplink, mesh.KindUplink, mesh.KindDownlink:
+		g.receiveRelayed(from, kind, message)
+	case mesh.KindPriorityHint:
+		if hint, ok := parsePriorityHint(message); ok {
+			g.SelectShard(hint.camera).inbox.edit(func(in *input) { in.hints = append(in.hints, hint) })
+		}
+	default:
+		camera, hasFrame := replication.ParseRouting(message)
+		if hasFrame {
+			message = bytes.Clone(message)
+		}
+		if camera == 0 {
+			g.CountDrops(DropMalformed, 1)
+		} else if !g.SelectShard(camera).inbox.pushMessage(from, kind, message, hasFrame) {
+			g.CountDrops(DropQueueFull, 1)
+		}
+	}
+}

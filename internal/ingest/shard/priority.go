@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/replication"
+)
+
+// viewerArrivalTimeout is how long after a failover the camera's viewers may take to reach its new owner.
+const viewerArrivalTimeout = time.Second
+
+// priorityHint tells an edge on which lane to relay a camera's datagrams. The owner sends one for each datagram
+// that took the wrong lane, so a lost hint needs no repair.
+//
+//	0                    4             5
+//	| camera, big-endian | is deferred |
+type priorityHint struct {
+	camera     media.CameraID
+	isDeferred bool
+}
+
+const priorityHintSize = 5
+
+func (h priorityHint) encode() []byte {
+	data := make([]byte, priorityHintSize)
+	binary.BigEndian.PutUint32(data, uint32(h.camera))
+	if h.isDeferred {
+		data[4] = 1
+	}
+	return data
+}
+
+func parsePriorityHint(data []byte) (priorityHint, bool) {
+	if len(data) != priorityHintSize || data[4] > 1 {
+		return priorityHint{}, false
+	}
+	return priorityHint{media.CameraID(binary.BigEndian.Uint32(data)), data[4] == 1}, true
+}
+
+func (c *camera) sendPriorityHint(edge mesh.NodeID) {
+	switch s := c.shard; edge {
+	case 0:
+	case s.self.Node:
+		c.entry.isDeferred = c.isDeferred
+	default:
+		hint := replication.Message{To: edge, Kind: mesh.KindPriorityHint, Header: priorityHint{c.id, c.isDeferred}.encode()}
+		s.effects.Messages = append(s.effects.Messages, hint)
+	}
+}
+
+// applyPolicy ends a session whose grant is outdated, so that the agent handshakes for a new one. Otherwise it
+// sets the session's priority and credit from its viewers and the load.
+func (c *camera) applyPolicy() {
+	if c.session != nil && !c.session.matchesRecord(c.entry.record) {
+		c.endSession()
+	}
+	if c.session == nil {
+		return
+	}
+	s, receiver := c.shard, c.session.receiver
+	demand := s.config.Demand(c.id)
+	if s.now.Sub(c.session.startedAt) < viewerArrivalTimeout {
+		demand |= c.session.grant.Demand
+	}
+	receiver.SetDemand(demand)
+	s.replicator.SetDemand(s.now, c.id, demand)
+
+	isWatched := demand.Has(media.DemandWatched)
+	pausesBackfill, pausesLive := s.shedder.selectPauses(s.now, c.id)
+	receiver.SetLivePaused(pausesLive && !isWatched)
+	receiver.SetBackfillPaused(pausesBackfill || !s.acceptsBackfill(c.entry))
+
+	// An agent expects prompt acks until the first one tells it that nobody watches.
+	if isDeferred := !isWatched && c.session.hasSentPacket; isDeferred != c.isDeferred {
+		c.isDeferred = isDeferred
+		for path := range c.session.routes {
+			c.sendPriorityHint(c.session.routes[path].edge)
+		}
+	}
+}
+
+// acceptsBackfill reports whether both members can store the camera's backfill now.
+func (s *Shard) acceptsBackfill(e *entry) bool {
+	replica := s.findHealth(e.Replica)
+	return replica != nil && replica.IsWritable() && s.health.IsWritable() && s.replicator.AcceptsBackfill(e.record.Camera)
+}

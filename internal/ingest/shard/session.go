@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/wire"
+)
+
+const noticeInterval = 10 * time.Second
+
+// session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
+type session struct {
+	camera    *camera
+	hello     wire.Hello
+	grant     replication.Grant
+	keys      *wire.Session
+	routes    [wire.MaxPaths]route
+	receiver  *bond.Receiver
+	decrypter wire.BacklogDecrypter
+	// startedAt is when the first packet arrived.
+	startedAt     media.Instant
+	hasSentPacket bool
+	nextNoticeAt  media.Instant
+	// loggedRefusals has a bit for each media.FrameRefusal that this session has logged.
+	loggedRefusals uint16
+}
+
+// newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
+func newSession(c *camera, keys *wire.Session, hello wire.Hello, grant replication.Grant) *session {
+	sh := c.shard
+	return &session{
+		camera:    c,
+		hello:     hello,
+		grant:     grant,
+		keys:      keys,
+		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: sh.config.ClusterKey},
+		receiver: bond.NewReceiver(sh.now, bond.ReceiverConfig{
+			Camera:      c.id,
+			Budget:      sh.group.reorderBudget,
+			ResumeAfter: grant.LastLive,
+			Deliver:     func(delivery media.Delivery) { sh.deliveries = append(sh.deliveries, delivery) },
+		}),
+	}
+}
+
+func (s *session) matchesRecord(record *record.Record) bool {
+	return record.Epoch == s.grant.Epoch && slices.Equal(record.Withheld, s.grant.Withheld) &&
+		s.grant.Provisional == (record.EnrolledSpool != s.hello.Spool)
+}
+
+func (s *session) handlePacket(d *datagram, packet wire.Packet) {
+	c := s.camera
+	if s.keys.IsNewest(packet) {
+		s.routes[packet.Path] = d.route
+	}
+	c.lastContactAt, c.deadline = c.shard.now, c.shard.now
+	if err := s.receiver.HandlePacket(d.arrivedAt, packet); err != nil {
+		c.shard.group.CountDrops(DropMalformed, 1)
+	}
+	for index := range c.shard.deliveries {
+		s.submitFrame(&c.shard.deliveries[index])
+	}
+	c.shard.deliveries = truncate(c.shard.deliveries)
+	if message := s.receiver.Message(); message != nil {
+		s.handleAgentStatus(message)
+	}
+}
+
+func (s *session) handleAgentStatus(message []byte) {
+	sh := s.camera.shard
+	status, err := wire.ParseAgentStatus(message)
+	if err != nil {
+		sh.group.CountDrops(DropMalformed, 1)
+		return
+	}
+	clusterTime, uncertainty := sh.config.Network.ClusterTime()
+	s.camera.status.Agent, s.camera.status.AgentReportedAt = status, clusterTime
+	if sh.now < s.nextNoticeAt {
+		return
+	}
+	s.nextNoticeAt = sh.now.Add(noticeInterval)
+	s.sendNotice(wire.Notice{
+		StatusSentAt:    status.SentAt,
+		ClusterTime:     clusterTime,
+		TimeUncertainty: uncertainty,
+		Addresses:       sh.config.Addresses(),
+	})
+}
+
+func (s *session) sendNotice(notice wire.Notice) {
+	for len(notice.Addresses) > 0 && len(notice.Encode()) > bond.MaxMessageSize {
+		notice.Addresses = notice.Addresses[1:]
+	}
+	s.receiver.SendMessage(notice.Encode())
+	s.camera.deadline = s.camera.shard.now
+}
+
+func (s *session) reportOutcome(event replication.Event) {
+	if now := s.camera.shard.now; event.Kind == replication.EventDurable {
+		s.receiver.MarkDurable(now, event.Sequences)
+	} else {
+		s.receiver.MarkDropped(now, event.Sequences)
+	}
+}
+
+// sendPackets sends what the receiver has for the agent at now, and returns when to call it again.
+func (s *session) sendPackets(now media.Instant) media.Instant {
+	sh := s.camera.shard
+	for {
+		packet, ok := s.receiver.NextPacket(now, sh.plaintext[:0])
+		if !ok {
+			return s.receiver.Deadline()
+		}
+		s.hasSentPacket = true
+		if data, err := s.keys.Seal(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
+			sh.sendReply(&s.routes[packet.Path], data)
+		} else {
+			sh.group.CountDrops(DropSendError, 1)
+		}
+	}
+}

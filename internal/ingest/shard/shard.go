@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/ownership/replication"
+	"example.com/fieldcam/internal/wire"
+)
+
+// PollInterval is the time between the polls of a shard. A watched frame waits for at most four polls on its way
+// through the cluster.
+const PollInterval = 4 * time.Millisecond
+
+// Shard serves the cameras whose ID modulo the shard count is its index.
+type Shard struct {
+	group  *Group
+	config *Config
+	self   mesh.Member
+	inbox  inbox
+
+	// now, peers and health are those of the latest poll.
+	now           media.Instant
+	peers         []mesh.PeerState
+	health        mesh.Health
+	isPartitioned bool
+
+	entries map[media.CameraID]*entry
+	// cameras holds the cameras of entries, in the order of their creation.
+	cameras    []*camera
+	replicator *replication.Replicator
+	input      input
+	batch      batch
+	shedder    shedder
+	statistics Statistics
+
+	tokenKey        [32]byte
+	queuedHellos    []queuedHello
+	unknownKeyLimit *rate.Limiter
+
+	effects  Effects
+	outboxes map[outboxKey]*outbox
+	// The remaining fields are scratch space.
+	deliveries   []media.Delivery
+	messageParts [2][]byte
+	plaintext    [wire.MaxPlaintextSize]byte
+	datagram     [wire.MaxDatagramSize]byte
+}
+
+// entry is what every node knows of a camera that exists.
+type entry struct {
+	// Pair repeats that of record, which saves a cache miss per datagram.
+	record.Pair
+	// isDeferred is set while the camera's owner handles its datagrams in batches.
+	isDeferred bool
+	record     *record.Record
+	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
+	camera *camera
+	// sessionCount counts the camera's sessions with this process.
+	sessionCount uint64
+}
+
+func newShard(g *Group, index int) *Shard {
+	config, shardCount := &g.config, int64(g.config.ShardCount)
+	s := &Shard{
+		group:           g,
+		config:          config,
+		self:            config.Network.Self(),
+		entries:         map[media.CameraID]*entry{},
+		outboxes:        map[outboxKey]*outbox{},
+		unknownKeyLimit: rate.NewLimiter(unknownKeyHellosPerSecond, unknownKeyHellosPerSecond),
+	}
+	s.inbox.limitBytes = int(config.Limits.Inbox / shardCount / 4)
+	s.batch.phase = batchInterval * time.Duration(index) / time.Duration(shardCount)
+	s.replicator = replication.New(replication.Config{
+		Self:             s.self,
+		Network:          config.Network,
+		MemoryLimitBytes: config.Limits.Replication / shardCount,
+	}, &s.effects.Effects)
+	_, _ = io.ReadFull(config.Random, s.tokenKey[:]) // Random sources do not fail.
+	return s
+}
+
+// Poll handles the waiting input in strict order of priority, and a bounded part of the batch. Pass its result
+// to ApplyEffects. Call it every PollInterval, and again at once while HasBacklog is true.
+func (s *Shard) Poll(now media.Instant) *Effects {
+	s.now, s.peers = now, s.config.Network.Peers()
+	s.isPartitioned = detectPartition(s.isPartitioned, s.peers, s.config.Network.IsLate)
+
+	// One swap takes the updates and the frames, and the updates go first: no frame overtakes a seal.
+	s.closeBatch()
+	s.inbox.swapInput(&s.input)
+	s.handleControlInput(&s.input)
+	for index := range s.input.replies.datagrams {
+		d := &s.input.replies.datagrams[index]
+		s.sendReply(&route{s.self.Node, d.route.endpoint}, d.data)
+	}
+	for index := range s.input.urgent.datagrams {
+		s.handleDatagram(&s.input.urgent.datagrams[index], false)
+	}
+	s.input.reset()
+	s.readQueuedHellos()
+	for _, c := range s.cameras {
+		if c.deadline <= now && (!c.isDeferred || len(c.attempts) > 0) {
+			c.runTimers()
+		}
+	}
+
+	s.advanceBatch()
+	s.replicator.Tick(now)
+	s.handleEvents()
+	return &s.effects
+}
+
+func (s *Shard) handleControlInput(in *input) {
+	for _, update := range in.updates {
+		s.applyUpdate(update)
+	}
+	for _, m := range in.messages {
+		s.replicator.HandleMessage(s.now, m.from, m.data)
+	}
+	for _, commit := range in.commits {
+		s.replicator.HandleCommit(commit.Commit, commit.isSynced)
+	}
+	s.handleEvents()
+	for _, hint := range in.hints {
+		if e := s.entries[hint.camera]; e != nil {
+			e.isDeferred = hint.isDeferred
+		}
+	}
+	for _, queued := range in.notices {
+		if e := s.entries[queued.camera]; e != nil && e.camera != nil && e.camera.session != nil {
+			e.camera.session.sendNotice(queued.notice)
+		}
+	}
+}
+
+func (s *Shard) applyUpdate(update coordinator.Update) {
+	s.effects.routes = append(s.effects.routes, update)
+	e := s.entries[update.Camera]
+	if update.Record == nil {
+		s.replicator.RemoveCamera(update.Camera)
+		if e != nil && e.camera != nil {
+			s.removeCamera(e.camera)
+		}
+		delete(s.entries, update.Camera)
+		return
+	}
+	if e == nil {
+		e = &entry{}
+		s.entries[update.Camera] = e
+	}
+	e.isDeferred = e.isDeferred && e.Pair == update.Record.Pair
+	e.Pair, e.record = update.Record.Pair, update.Record
+	s.replicator.ApplyRecord(s.now, update.Record)
+	if update.IsSealed {
+		s.replicator.Seal(update.Camera)
+	}
+}
+
+// handleEvents consumes the replicator's events.
+func (s *Shard) handleEvents() {
+	for _, event := range s.effects.Events {
+		switch e := s.entries[event.Camera]; {
+		case e == nil:
+		case event.Kind == replication.EventStatusChanged:
+			s.sendReport(e, coordinator.Report{})
+		case e.camera != nil:
+			e.camera.handleEvent(event)
+		}
+	}
+	s.effects.Events = s.effects.Events[:0]
+}
+
+// sendReport completes report with the camera's current state.
+func (s *Shard) sendReport(e *entry, report coordinator.Report) {
+	report.Record, report.Status = e.record, s.replicator.Status(e.record.Camera)
+	s.effects.reports = append(s.effects.reports, report)
+}

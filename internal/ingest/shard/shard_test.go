@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/wire"
+)
+
+func TestLanesFollowTheViewers(t *testing.T) {
+	c := newTestCluster(t)
+	agent := c.connectAgent()
+	for _, step := range []struct {
+		demand       media.Demand
+		used, unused mesh.Kind
+	}{
+		{0, mesh.KindUplink, mesh.KindUrgentUplink},
+		{media.DemandWatched, mesh.KindUrgentUplink, mesh.KindReplication},
+		{0, mesh.KindReplication, mesh.KindPriorityHint},
+	} {
+		c.demand = step.demand
+		agent.streamFor(5 * batchInterval)
+		c.sentKinds = nil
+		agent.streamFor(5 * batchInterval)
+		assert.Contains(t, c.sentKinds, step.used)
+		assert.NotContains(t, c.sentKinds, step.unused)
+	}
+	last := agent.sendKeyframe()
+	agent.streamFor(5 * batchInterval)
+	assert.Equal(t, last, c.published[last.Counter()], "no frame is missing")
+}
+
+func TestWatchedFrameOvertakesTheBatch(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand = media.DemandWatched
+	agent := c.connectAgent()
+	agent.streamFor(batchInterval)
+	other := datagram{data: []byte{0}, header: wire.Header{Type: wire.TypeReset, Camera: testCamera + 1}, arrivedAt: c.now}
+	for range 30 * maxBatchStep {
+		require.True(t, c.owner.inbox.pushDatagram(mesh.KindUplink, &other))
+	}
+	c.runFor(batchInterval)
+	sequence := agent.sendKeyframe()
+	c.runFor(4 * PollInterval)
+	assert.True(t, c.owner.HasBacklog())
+	assert.Contains(t, c.published, sequence)
+}
+
+func TestNoFrameOvertakesASeal(t *testing.T) {
+	for memberIndex := range 2 {
+		c := newTestCluster(t)
+		c.demand = media.DemandWatched
+		agent := c.connectAgent()
+		agent.streamFor(batchInterval)
+		member := c.nodes[memberIndex]
+		member.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: member.entries[testCamera].record, IsSealed: true})
+		sequence := agent.sendKeyframe()
+		c.edge.pollShard()
+		c.runFor(batchInterval)
+		assert.Equal(t, sequence-1, c.published[len(c.published)-1])
+	}
+}
+
+func TestSessionStartsAfterARoundTripOfManySeconds(t *testing.T) {
+	c := newTestCluster(t)
+	_, keys := c.completeHandshake(enrolledHello)
+	c.runFor(20 * time.Second)
+	data, err := keys.Seal(nil, wire.Packet{})
+	require.NoError(t, err)
+	c.sendDatagram(data)
+	c.runFor(2 * PollInterval)
+	assert.EqualValues(t, 1, c.owner.Statistics().StartedSessions)
+}
+
+func TestRecordAboveTheEpochLimitGetsARefusal(t *testing.T) {
+	c := newTestCluster(t)
+	c.applyEpoch(testCamera, media.MaxEpoch+1)
+	welcome, _ := c.completeHandshake(enrolledHello)
+	assert.Equal(t, wire.RefusalUnknownCamera, welcome.Refusal)
+}
+
+func TestDegradedEdgeIsSilent(t *testing.T) {
+	c := newTestCluster(t)
+	agent := c.connectAgent()
+	c.edge.health.Degraded = true
+	c.runFor(batchInterval)
+	agent.streamFor(batchInterval)
+	assert.Zero(t, c.owner.Statistics().StartedSessions)
+}
+
+func TestUnauthenticatedHelloAllocatesNoCamera(t *testing.T) {
+	c := newTestCluster(t)
+	initiator, err := wire.NewInitiator(wire.NewStreamKey(testCamera, c.key.Cluster, nil), 1, 0, enrolledHello, rand.Reader)
+	require.NoError(t, err)
+	c.exchangeDatagram(initiator.AppendHello(nil, 0))
+	assert.Empty(t, c.owner.cameras)
+}
+
+func TestShedderPausesBackfillFirstRotatesAndRecovers(t *testing.T) {
+	var s shedder
+	runBatches := func(count int, delay time.Duration) (backfillCount, liveCount int) {
+		for range count {
+			s.observeDelay(delay)
+			s.adjustShare()
+		}
+		for step := range time.Duration(100) {
+			pausesBackfill, pausesLive := s.selectPauses(media.Instant(rotationPeriod*step/100), testCamera)
+			if pausesBackfill {
+				backfillCount++
+			}
+			if pausesLive {
+				liveCount++
+			}
+		}
+		return backfillCount, liveCount
+	}
+	backfillCount, liveCount := runBatches(3, time.Second)
+	assert.InDelta(t, 100*3*shedShareRise, backfillCount, 1)
+	assert.Zero(t, liveCount)
+	_, liveCount = runBatches(100, time.Second)
+	assert.Equal(t, 100, liveCount)
+	backfillCount, _ = runBatches(500, batchInterval)
+	assert.Zero(t, backfillCount)
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	reset := wire.AppendReset(nil, wire.Header{Camera: testCamera}, wire.ResetUnknownSession, 0)
+	f.Add(appendEntry(nil, &datagram{data: reset, arrivedAt: 5}))
+	f.Add(priorityHint{testCamera, true}.encode())
+	c := newTestCluster(f)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var d datagram
+		if rest, ok := parseEntry(message, &d); ok {
+			require.Equal(t, message, append(appendEntry(nil, &d), rest...))
+		}
+		if hint, ok := parsePriorityHint(message); ok {
+			require.Equal(t, message, hint.encode())
+		}
+		for _, kind := range MessageKinds {
+			c.owner.group.HandleMessage(c.replica.member, kind, message)
+		}
+		c.runFor(batchInterval)
+	})
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// Effects lists what a Coordinator's caller must do, in the order of the fields.
+type Effects struct {
+	// Updates go to the data plane. It must apply an Update before it handles any frame that it receives
+	// after it was given that Update, because the later effects rely on the seals among them.
+	Updates []Update
+	// Messages are of mesh.KindOwnership. They may be lost: seal requests are repeated, and the watch repeats
+	// announcements.
+	Messages []Message
+	// Requests go to the control store. HandleResponse must follow each, once.
+	Requests []*Request
+	// Completions call the onDone functions of SubmitEdit.
+	Completions []func()
+}
+
+// Update is the new state of one camera.
+type Update struct {
+	Camera media.CameraID
+	// Record is nil if the camera was deleted.
+	Record *record.Record
+	// IsSealed forbids this process to serve Record's epoch.
+	IsSealed bool
+}
+
+// Message is a mesh message for HandleMessage on another node.
+type Message struct {
+	To   mesh.NodeID
+	Body []byte
+}
+
+// TakeEffects returns the effects of all calls since the last TakeEffects.
+func (c *Coordinator) TakeEffects() Effects {
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+func (c *Coordinator) emitUpdate(camera *cameraState) {
+	isSealed := camera.record != nil && camera.record.Epoch <= camera.sealedEpoch
+	c.effects.Updates = append(c.effects.Updates, Update{camera.id, camera.record, isSealed})
+}

@@ -1,0 +1,90 @@
+package deterministic
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"log/slog"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/ingest/shard"
+	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/wire"
+)
+
+// startDataPlane gives the process one to three shards, so that nodes differ in their shard count.
+func (p *process) startDataPlane() {
+	s := p.sim
+	shardCount := 1 + s.random.IntN(3)
+	p.shards = shard.NewGroup(shard.Config{
+		ShardCount: shardCount,
+		Limits: shard.Limits{
+			Reorder:     unlimitedBytes,
+			Inbox:       unlimitedBytes,
+			Replication: int64(shardCount) * cmp.Or(s.config.MemoryLimitBytes, unlimitedBytes),
+		},
+		ClusterKey: s.clusterKey,
+		Random:     s.keyRandom,
+		Network:    p,
+		Demand:     p.readDemand,
+		Health:     func() mesh.Health { return p.health },
+		Addresses:  func() []string { return nil },
+		Logger:     slog.New(slog.DiscardHandler),
+	})
+	p.outputs = shard.Outputs{
+		SendDatagram: s.sendToAgent,
+		SendMessage:  p.Send,
+		AppendFrame:  p.appendFrame,
+		Fanout:       checkedFanout{p.hub, s},
+		HandleReport: func(report coordinator.Report) { p.reports = append(p.reports, report) },
+	}
+	for _, kind := range shard.MessageKinds {
+		p.Handle(kind, func(from mesh.Member, data []byte) { p.shards.HandleMessage(from, kind, data) })
+	}
+}
+
+func (p *process) readDemand(camera media.CameraID) media.Demand {
+	if p.hub.IsWatched(camera) {
+		return media.DemandWatched | media.DemandMainOnly
+	}
+	return 0
+}
+
+func (p *process) pollShards() {
+	if p.node.shardStalls > 0 {
+		return
+	}
+	for _, sh := range p.shards.Shards() {
+		sh.ApplyEffects(sh.Poll(p.getNow()), &p.outputs)
+		p.sim.checkMemory(p, sh.Statistics().Replication.MemoryBytes)
+	}
+}
+
+// receiveDatagram stands in for the socket. The endpoint holds the index of the agent and its port.
+func (p *process) receiveDatagram(from *agent, port bond.PortIndex, data []byte) {
+	received := udpsocket.Datagram{Data: data, ArrivedAt: p.getNow()}
+	binary.BigEndian.PutUint64(received.From[:], uint64(from.index))
+	binary.BigEndian.PutUint64(received.From[8:], uint64(port))
+	p.deliverInput(func() { p.shards.SelectShard(from.camera.id).ReceiveDatagram(&received) })
+}
+
+func (s *Simulation) sendToAgent(to *udpsocket.Endpoint, data []byte) {
+	if header, err := wire.ParseHeader(data); s.requireSuccess(err) {
+		s.agents[binary.BigEndian.Uint64(to[:])].receiveDatagram(header.Path, bond.PortIndex(binary.BigEndian.Uint64(to[8:])), bytes.Clone(data))
+	}
+}
+
+// checkedFanout checks each frame before the hub gets it.
+type checkedFanout struct {
+	*fanout.Hub
+	sim *Simulation
+}
+
+func (f checkedFanout) Publish(epoch media.Epoch, delivery media.Delivery) {
+	f.sim.getCamera(delivery.Camera).checkFencing(delivery.Sequence, epoch, "published")
+	f.Hub.Publish(epoch, delivery)
+}
