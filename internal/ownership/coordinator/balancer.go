@@ -52,7 +52,11 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	return camera.newPair(own, successor)
 }
 
-func (c *Coordinator) takeHandOverToken() bool {
+// takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
+func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
+	if camera.isWatched() && c.view.GetNode(camera.record.GetPartner(c.self).Node).Health.Degraded {
+		return true
+	}
 	if c.handOverTokens == 0 {
 		c.scheduleScan(c.nextMoveAt)
 		return false

@@ -79,7 +79,7 @@ func (c *Coordinator) evaluateCamera(camera *cameraState) {
 	}
 	if len(camera.commands) == 0 {
 		next, reason := c.planChange(camera)
-		if next == nil || (reason == ReasonHandOver && !c.takeHandOverToken()) {
+		if next == nil || (reason == ReasonHandOver && !c.takeHandOverToken(camera)) {
 			return
 		}
 	}

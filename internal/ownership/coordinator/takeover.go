@@ -36,14 +36,17 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 		return false
 	}
 	node := c.view.GetNode(partner.Node)
-	switch {
-	case node == nil || node.Reachable:
+	if node == nil || node.Reachable {
 		return c.checkOrSchedule(camera.pairAppliedAt.Add(restartDelay))
-	case c.view.IsReachedByPeer(partner.Node):
-		return c.checkOrSchedule(max(node.ChangedAt, camera.pairAppliedAt).Add(node.GetSuspicionDelay() + roleFactor*partialPartitionDelay))
-	default:
-		return c.checkOrSchedule(node.ChangedAt.Add(node.GetSuspicionDelay()))
 	}
+	var dampingDelay time.Duration
+	if !camera.isWatched() {
+		dampingDelay = node.GetSuspicionDelay()
+	}
+	if c.view.IsReachedByPeer(partner.Node) {
+		return c.checkOrSchedule(max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay + roleFactor*partialPartitionDelay))
+	}
+	return c.checkOrSchedule(node.ChangedAt.Add(dampingDelay))
 }
 
 // planRecovery returns a new pair for a camera of other processes if both have failed, or if the

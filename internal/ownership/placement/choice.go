@@ -23,6 +23,7 @@ type nodePair struct {
 const (
 	penaltySameDomain = 1 << iota
 	penaltyDraining
+	penaltyDegraded
 	penaltyUnwritable
 	penaltyStopping
 )
@@ -34,6 +35,8 @@ func (n *Node) GetPenalty() int {
 		return penaltyStopping
 	case !n.Health.IsWritable():
 		return penaltyUnwritable
+	case n.Health.Degraded:
+		return penaltyDegraded
 	case n.Info.Draining:
 		return penaltyDraining
 	default:

@@ -16,8 +16,8 @@ const (
 	stabilityFactor = 10
 )
 
-// damping delays takeovers from a node that keeps missing heartbeats and returning. A takeover adds
-// load to the survivors, so takeovers from a node that is only slow would spread the overload.
+// damping delays the takeovers of unwatched cameras from a node that keeps missing heartbeats and returning, and the
+// return of load to it. A takeover adds load to the survivors, so it would spread the overload of a slow node.
 type damping struct {
 	delay     time.Duration
 	updatedAt media.Instant

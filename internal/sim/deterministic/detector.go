@@ -88,3 +88,6 @@ func (p *process) EarliestLocal(member mesh.Member, instant media.Instant) (medi
 	index := p.findPeer(member.Node)
 	return instant + p.peerStartedAt[index] - p.startedAt, p.peers[index].Member == member
 }
+
+// IsDegraded models mesh.Mesh.IsDegraded.
+func (p *process) IsDegraded() bool { return p.health.Degraded }

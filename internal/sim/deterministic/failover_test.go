@@ -235,3 +235,33 @@ func TestIdleCamerasHoldNoReplicationMemory(t *testing.T) {
 	}
 	require.NoError(t, s.err)
 }
+
+func TestEarlierStallsDoNotDelayTheFailoverOfWatchedCameras(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6})
+	for range 2 {
+		s.scheduleAfter(1100*time.Millisecond, s.nodes[0].pauseProcess())
+		s.scheduleAfter(1100*time.Millisecond, s.nodes[1].pauseProcess())
+		s.runFor(3 * time.Second)
+	}
+	s.takePeakPictureAge()
+	s.summary = Summary{}
+	s.scheduleAfter(4*time.Second, s.nodes[0].pauseProcess())
+	s.runFor(5 * time.Second)
+	assert.NotZero(t, s.summary.EpochChanges)
+	assert.Less(t, s.takePeakPictureAge(), 1200*time.Millisecond)
+	assert.Zero(t, s.summary.Gaps)
+	requireRecovery(t, s)
+}
+
+func TestDegradedNodeHandsOverWithNoGapAndReturns(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6})
+	restore := s.degradeNode(s.nodes[0])
+	s.runFor(2 * time.Second)
+	assert.Zero(t, s.countCamerasOn(s.nodes[0]))
+	restore()
+	s.runFor(5 * time.Second)
+	assert.NotZero(t, s.countCamerasOn(s.nodes[0]))
+	assert.Less(t, s.takePeakPictureAge(), 1500*time.Millisecond)
+	assert.Zero(t, s.summary.Gaps)
+	requireRecovery(t, s)
+}

@@ -32,6 +32,7 @@ var faults = []fault{
 	}},
 	{"cut one way", 2, func(s *Simulation, n *node) func() { return s.cutLinks(n.getLink(s.drawOtherNode(n))) }},
 	{"stall lane", 3, (*Simulation).stallLane},
+	{"degrade", 2, (*Simulation).degradeNode},
 	{"lose heartbeats", 3, (*Simulation).loseHeartbeats},
 	{"hide records from pair", 3, func(s *Simulation, _ *node) func() { return s.drawCamera().hideRecordsFromPair() }},
 

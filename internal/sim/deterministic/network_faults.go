@@ -80,3 +80,13 @@ func (c *camera) hideRecordsFromPair() func() {
 		}
 	}
 }
+
+// degradeNode gives n the mesh's verdict of a slow node, unless another node has it. Each process learns
+// of it with its next heartbeat.
+func (s *Simulation) degradeNode(n *node) func() {
+	if s.degradedNode != nil {
+		return func() {}
+	}
+	s.degradedNode = n
+	return func() { s.degradedNode = nil }
+}

@@ -158,7 +158,12 @@ func (p *process) runTick() {
 func (p *process) updateHealth() {
 	stored := p.store.Health()
 	isStalled := p.node.disk.stalls > 0 && p.sim.now.Sub(p.committedAt) > store.DefaultStallTimeout
-	health := mesh.Health{DiskFull: stored.Full, DiskStalled: stored.Stalled || isStalled, Stopping: p.isStopping}
+	health := mesh.Health{
+		DiskFull:    stored.Full,
+		DiskStalled: stored.Stalled || isStalled,
+		Stopping:    p.isStopping,
+		Degraded:    p.sim.degradedNode == p.node,
+	}
 	p.isViewStale = p.isViewStale || health != p.health
 	p.health = health
 }

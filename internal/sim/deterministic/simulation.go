@@ -53,6 +53,8 @@ type Simulation struct {
 	agents  []*agent
 	control *controlStore
 	summary Summary
+	// degradedNode is nil or the node that its peers find slow.
+	degradedNode *node
 	// onCommitRequest, if set, is called once, between the next seal and its compare-and-swap.
 	onCommitRequest func(*node)
 	// err is the first violation. It stops the run.
