@@ -19,6 +19,17 @@ paths:
           $ref: "#/components/responses/Error"
       summary: List the active alarms.
       x-role: viewer
+  /api/v1/alerts:
+    get:
+      responses:
+        "200":
+          content:
+            application/x-ndjson: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Follow the unacknowledged alerts as one JSON object per line. See alerts.md.
+      x-role: viewer
   /api/v1/audit:
     get:
       parameters:
@@ -238,6 +249,55 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Accept the footage that a camera captured while its key was revoked.
       x-role: supervisor
+  /api/v1/cameras/{id}/events:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.start"
+        - $ref: "#/components/parameters/query.end"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/EventList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: A camera's alerts and bookmarks, oldest first.
+      x-role: viewer
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewEvent"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Event"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Add a bookmark or, as a supervisor, raise an alert.
+      x-role: viewer
+  /api/v1/cameras/{id}/events/{event}/acknowledge:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/path.event"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Remove an alert from every console.
+      x-role: viewer
   /api/v1/cameras/{id}/modems:
     get:
       parameters:
@@ -838,6 +898,13 @@ components:
       description: The name of a user or an API token.
       in: path
       name: account
+      required: true
+      schema:
+        type: string
+    path.event:
+      description: An event's ID.
+      in: path
+      name: event
       required: true
       schema:
         type: string
@@ -1453,6 +1520,50 @@ components:
         - code
         - message
       type: object
+    Event:
+      properties:
+        acknowledged_at:
+          format: date-time
+          type: string
+        acknowledged_by:
+          type: string
+        camera:
+          type: integer
+        camera_name:
+          type: string
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        id:
+          type: string
+        kind:
+          type: string
+        text:
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - id
+        - camera
+        - camera_name
+        - kind
+        - time
+        - created_at
+      type: object
+    EventList:
+      properties:
+        events:
+          items:
+            $ref: "#/components/schemas/Event"
+          type: array
+        truncated:
+          type: boolean
+      required:
+        - events
+      type: object
     ExportKey:
       properties:
         public_key:
@@ -1781,6 +1892,20 @@ components:
           type: string
       required:
         - name
+      type: object
+    NewEvent:
+      properties:
+        idempotency_key:
+          type: string
+        kind:
+          type: string
+        text:
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - kind
       type: object
     NewHold:
       properties:

@@ -14,42 +14,48 @@ import (
 // auditActionLabels holds the actions that can be searched for, so that a misspelled one is an error
 // and not an empty result. A text search also matches the labels, which the console shows.
 var auditActionLabels = map[string]string{
-	"footage.view":     "Viewed live",
-	"footage.replay":   "Replayed",
-	"footage.export":   "Exported",
-	"footage.approve":  "Approved footage",
-	"positions.search": "Searched positions",
-	"camera.add":       "Added camera",
-	"camera.update":    "Changed camera",
-	"camera.rotate":    "Issued new key",
-	"camera.revoke":    "Revoked key",
-	"camera.delete":    "Deleted camera",
-	"device.approve":   "Approved device",
-	"hold.add":         "Added hold",
-	"hold.release":     "Released hold",
-	"retention.set":    "Set retention",
-	"session.start":    "Signed in",
-	"session.end":      "Signed out",
-	"session.refuse":   "Sign-in refused",
-	"session.link":     "Created sign-in link",
-	"user.add":         "Added user",
-	"user.update":      "Changed user",
-	"user.delete":      "Deleted user",
-	"token.create":     "Created token",
-	"token.revoke":     "Revoked token",
-	"node.drain":       "Drained node",
-	"node.remove":      "Removed node",
-	"audit.export":     "Exported audit log",
-	"request.deny":     "Access denied",
-	"request.fail":     "Change unconfirmed",
+	"footage.view":      "Viewed live",
+	"footage.replay":    "Replayed",
+	"footage.export":    "Exported",
+	"footage.approve":   "Approved footage",
+	"alert.raise":       "Raised alert",
+	"alert.acknowledge": "Acknowledged alert",
+	"bookmark.add":      "Added bookmark",
+	"positions.search":  "Searched positions",
+	"camera.add":        "Added camera",
+	"camera.update":     "Changed camera",
+	"camera.rotate":     "Issued new key",
+	"camera.revoke":     "Revoked key",
+	"camera.delete":     "Deleted camera",
+	"device.approve":    "Approved device",
+	"hold.add":          "Added hold",
+	"hold.release":      "Released hold",
+	"retention.set":     "Set retention",
+	"session.start":     "Signed in",
+	"session.end":       "Signed out",
+	"session.refuse":    "Sign-in refused",
+	"session.link":      "Created sign-in link",
+	"user.add":          "Added user",
+	"user.update":       "Changed user",
+	"user.delete":       "Deleted user",
+	"token.create":      "Created token",
+	"token.revoke":      "Revoked token",
+	"node.drain":        "Drained node",
+	"node.remove":       "Removed node",
+	"audit.export":      "Exported audit log",
+	"request.deny":      "Access denied",
+	"request.fail":      "Change unconfirmed",
 }
 
 // newEvent describes an action of the caller. camera may be nil, or hold only a group.
 func (c *call) newEvent(action string, camera *fleet.Camera, detail string) audit.Event {
-	event := audit.Event{
-		Time: c.server.getClusterTime(), Node: c.server.Settings.Name,
-		Actor: c.principal.Name, Source: c.source.String(), Action: action, Detail: detail,
-	}
+	event := c.server.newEvent(action, camera, detail)
+	event.Actor, event.Source = c.principal.Name, c.source.String()
+	return event
+}
+
+func (s *Server) newEvent(action string, camera *fleet.Camera, detail string) audit.Event {
+	event := audit.Event{Time: s.getClusterTime(), Node: s.Settings.Name, Action: action, Detail: detail}
 	if camera != nil {
 		event.Camera, event.CameraName, event.Group = camera.ID, camera.Name, camera.Group
 	}
@@ -64,8 +70,12 @@ func (c *call) auditAccess(action string, camera *fleet.Camera, detail string) {
 // auditChange records an event that must be on a second node before the response is sent. It does
 // so even if the client has gone.
 func (c *call) auditChange(action string, camera *fleet.Camera, detail string) {
+	c.recordChange(c.newEvent(action, camera, detail))
+}
+
+func (c *call) recordChange(event audit.Event) {
 	c.hasAuditedChange = true
-	c.server.Audit.RecordWithBackpressure(c.newEvent(action, camera, detail))
+	c.server.Audit.RecordWithBackpressure(event)
 }
 
 // auditSuccess calls auditChange if err is nil, and returns the result of a handler with no content.

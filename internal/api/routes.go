@@ -61,6 +61,11 @@ func (s *Server) listRoutes() []route {
 		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage, "camera", "start", "end", "case_number")},
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 
+		{"GET /api/v1/alerts", viewer, serveStream("application/x-ndjson", s.streamAlerts)},
+		{"GET /api/v1/cameras/{id}/events", viewer, serveJSON(s.listEvents, "start", "end")},
+		{"POST /api/v1/cameras/{id}/events", viewer, exchangeJSON(s.addEvent)},
+		{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", viewer, serveJSON(s.acknowledgeAlert)},
+
 		{"GET /api/v1/positions", viewer, serveJSON(s.listPositions)},
 		{"GET /api/v1/positions/search", viewer, serveJSON(s.searchPositions, "bbox", "latitude", "longitude", "radius_m", "start", "end")},
 		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/media"
@@ -41,6 +42,7 @@ type Server struct {
 	streams        streamSet
 	cameraLists    listCache
 	metrics        requestMetrics
+	catchUpGroup   singleflight.Group
 	largeBodySlots *semaphore.Weighted
 }
 

@@ -33,6 +33,10 @@ import (
 //	'm' length, camera name, camera  -> empty; each folded name that a camera has had
 //	'x' process, number              -> time at which a viewing ended
 //	'h' process                      -> time of the process's last record about a viewing
+//	'k' camera, marker number        -> ID of the event that added the marker
+//	'q' camera, marker number        -> ID of the event that acknowledged it
+//	'p' camera, marker number        -> empty; an unacknowledged alert
+//	't' camera, time, marker number  -> empty
 const (
 	keyVersion    = 'v'
 	keyCount      = 'n'
@@ -44,6 +48,11 @@ const (
 	keyCameraName = 'm'
 	keyViewingEnd = 'x'
 	keyHeartbeat  = 'h'
+
+	keyMarker          = 'k'
+	keyAcknowledgement = 'q'
+	keyOpenAlert       = 'p'
+	keyMarkerTime      = 't'
 )
 
 var errClosed = errors.New("the audit log is closed")
@@ -72,7 +81,8 @@ type database struct {
 	pebble  *pebble.DB
 	monitor *pebblemonitor.Monitor
 	// openCount rises each time the database is opened, after which it may lack events that it had.
-	openCount atomic.Uint64
+	openCount  atomic.Uint64
+	openAlerts openAlertCache
 }
 
 // runOperation calls operation unless the database has failed or is closed, in which state Pebble panics.
@@ -101,30 +111,44 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 		if err != nil || count < batch.FirstIndex || count-batch.FirstIndex >= uint64(len(batch.Events)) {
 			return err
 		}
-		// Set cannot fail on a batch without an index.
-		writes := db.NewBatch()
+		writes := db.NewIndexedBatch()
 		defer writes.Close()
-		for _, event := range batch.Events[count-batch.FirstIndex:] {
-			value, err := json.Marshal(event)
-			if err != nil {
+		events := batch.Events[count-batch.FirstIndex:]
+		for _, event := range events {
+			if err := writeEvent(writes, &event, origin, count); err != nil {
 				return err
 			}
-			id := encodeIntegers(nil, uint64(event.Time), origin, count)
-			_ = writes.Set(append([]byte{keyEvent}, id...), value, nil)
-			_ = writes.Set(encodeIntegers([]byte{keyOrigin}, origin, count), id, nil)
-			for _, prefix := range listIndexPrefixes(event.Camera, event.Actor, event.Action) {
-				_ = writes.Set(slices.Concat(prefix, id), nil, nil)
-			}
-			if event.CameraName != "" {
-				_ = writes.Set(binary.BigEndian.AppendUint32(encodeNamePrefix(event.CameraName), uint32(event.Camera)), nil, nil)
-			}
-			indexViewing(writes, &event)
 			count++
+		}
+		if slices.ContainsFunc(events, func(event Event) bool { return event.Action == ActionAlert || event.Action == ActionAcknowledge }) {
+			defer d.openAlerts.invalidate()
 		}
 		_ = writes.Set(countKey, encodeIntegers(nil, count), nil)
 		return writes.Commit(pebble.NoSync)
 	})
 	return count, err
+}
+
+// writeEvent adds an event and its index entries. Set fails only on a batch of gigabytes.
+func writeEvent(writes *pebble.Batch, event *Event, origin, index uint64) error {
+	value, err := json.Marshal(event)
+	if err != nil {
+		return err
+	}
+	id := encodeIntegers(nil, uint64(event.Time), origin, index)
+	_ = writes.Set(append([]byte{keyEvent}, id...), value, nil)
+	_ = writes.Set(encodeIntegers([]byte{keyOrigin}, origin, index), id, nil)
+	for _, prefix := range listIndexPrefixes(event.Camera, event.Actor, event.Action) {
+		_ = writes.Set(slices.Concat(prefix, id), nil, nil)
+	}
+	if event.CameraName != "" {
+		_ = writes.Set(binary.BigEndian.AppendUint32(encodeNamePrefix(event.CameraName), uint32(event.Camera)), nil, nil)
+	}
+	indexViewing(writes, event)
+	if event.Marker == (MarkerReference{}) {
+		return nil
+	}
+	return indexMarker(writes, event, id)
 }
 
 // readBatch returns the events of origin with indexes in [firstIndex, endIndex).
@@ -169,7 +193,7 @@ func (d *database) scanRange(lower, upper []byte, scan func(*pebble.DB, *pebble.
 func listIndexPrefixes(camera media.CameraID, actor, action string) [][]byte {
 	var prefixes [][]byte
 	if camera != 0 {
-		prefixes = append(prefixes, binary.BigEndian.AppendUint32([]byte{keyCamera}, uint32(camera)))
+		prefixes = append(prefixes, encodeCameraKey(keyCamera, camera))
 	}
 	if actor != "" {
 		prefixes = append(prefixes, encodeTextPrefix(keyActor, actor))

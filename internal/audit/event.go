@@ -29,6 +29,8 @@ type Event struct {
 	Group      string         `json:"group,omitempty"`
 	Detail     string         `json:"detail,omitempty"`
 
+	// Marker is set for ActionAlert, ActionAcknowledge and ActionBookmark.
+	Marker MarkerReference `json:"marker,omitzero"`
 	// Viewing is set by Log.StartViewing.
 	Viewing viewingID `json:"viewing,omitzero"`
 	// A search sets Until to the end of a viewing. If IsUnfinished, the viewing is still open or its

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// formatVersion 2 adds viewings and camera names. A log of version 1 is only ever merged into another.
+	// formatVersion 2 adds viewings, markers and camera names. A log of version 1 is only ever merged into another.
 	formatVersion = 2
 	memTableSize  = 1 << 20
 	cacheSize     = 4 << 20
@@ -27,7 +27,11 @@ const (
 var errUnsupportedVersion = errors.New("unsupported format version")
 
 func newDatabase(fileSystem vfs.FS, logger *slog.Logger) *database {
-	return &database{fs: fileSystem, logger: logger.With("database", "audit log")}
+	return &database{
+		fs:         fileSystem,
+		logger:     logger.With("database", "audit log"),
+		openAlerts: openAlertCache{changed: make(chan struct{})},
+	}
 }
 
 func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*database, error) {
@@ -96,6 +100,7 @@ func (d *database) open(directory string) error {
 	}
 	d.pebble = db
 	d.openCount.Add(1)
+	d.openAlerts.invalidate()
 	return nil
 }
 
@@ -119,5 +124,6 @@ func (d *database) close() error {
 	}
 	db := d.pebble
 	d.pebble = nil
+	d.openAlerts.invalidate()
 	return db.Close()
 }

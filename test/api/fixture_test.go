@@ -3,6 +3,7 @@
 package api_test
 
 import (
+	"bufio"
 	"io"
 	"net/http"
 	"os"
@@ -151,7 +152,11 @@ func (f fixture) sendRequest(t testing.TB, token, line string, headers ...string
 	response, err := f.httpClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
+	readBody := io.ReadAll
+	if response.Header.Get("Content-Type") == "application/x-ndjson" {
+		readBody = func(endless io.Reader) ([]byte, error) { return bufio.NewReader(endless).ReadBytes('\n') }
+	}
+	text, err := readBody(response.Body)
 	require.NoError(t, err)
 	return rawResponse{response.StatusCode, response.Header, string(text)}
 }

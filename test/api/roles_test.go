@@ -44,6 +44,10 @@ var routeCases = []struct {
 	{"GET /api/v1/parse/retention", "?input=2w", viewer, 200, 200},
 	{"GET /api/v1/cameras/{id}/modems", "", viewer, 200, 404},
 	{"GET /api/v1/modem-usage", "", viewer, 200, 200},
+	{"POST /api/v1/cameras/{id}/events", ` {"kind":"bookmark"}`, viewer, 200, 404},
+	{"GET /api/v1/cameras/{id}/events", "?PERIOD", viewer, 200, 404},
+	{"GET /api/v1/alerts", "", viewer, 200, 200},
+	{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", "", viewer, 204, 404},
 	{"GET /api/v1/status", "", viewer, 200, 200},
 	{"GET /api/v1/session", "", viewer, 200, 200},
 	{"PUT /api/v1/session/password", ` {"current_password":"PASSWORD","new_password":"PASSWORD"}`, viewer, 200, 200},
@@ -126,7 +130,10 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		}
 		hold, err := f.admin.AddHold(t.Context(), client.NewHold{CaseNumber: "1", Cameras: []client.CameraID{1}, TimeRange: period})
 		require.NoError(t, err)
-		values := strings.NewReplacer("{id}", "1", "{hold}", hold.ID, "{group}", "patrol", "{account}", "target", "{profile}", "heap",
+		alert, err := f.admin.AddEvent(t.Context(), 1, client.NewEvent{Kind: client.EventAlert})
+		require.NoError(t, err)
+		values := strings.NewReplacer("{event}", alert.ID,
+			"{id}", "1", "{hold}", hold.ID, "{group}", "patrol", "{account}", "target", "{profile}", "heap",
 			"{node}", f.Nodes()[2].Name, "PASSWORD", testPassword, "PERIOD", "start="+period.Start.String()+"&end="+period.End.String())
 
 		for _, route := range routeCases {

@@ -246,6 +246,25 @@ test("every window follows a sign-out and the next sign-in", async (t) => {
   await otherPage.getByText("desk3 · viewer").waitFor();
 });
 
+test("an alert shows and sounds on every console, also in full screen, until one acknowledges it", async (t) => {
+  const [page, wallPage] = [await openAdministration(t, "Cluster"), await openTestPage(t, browser)];
+  await wallPage.addInitScript(() => {
+    const { start } = OscillatorNode.prototype;
+    OscillatorNode.prototype.start = function () {
+      window.hasSounded = true;
+      start.call(this);
+    };
+  });
+  await signInWithLink(wallPage, cluster, "/?cameras=1");
+  await wallPage.getByRole("button", { name: /full.?screen/i }).first().click();
+  await wallPage.waitForFunction(() => document.fullscreenElement);
+  await cluster.requestJSON("POST", "/cameras/4/events", { kind: "alert", text: MARKUP_NAME });
+  await page.getByRole("alert").getByText(MARKUP_NAME).waitFor();
+  await wallPage.waitForFunction(() => window.hasSounded);
+  await clickButton(wallPage, "Acknowledge");
+  await page.getByRole("alert").getByText(MARKUP_NAME).waitFor({ state: "detached" });
+});
+
 test("a node that the browser cannot use is named at sign-in", async (t) => {
   const page = await openTestPage(t, browser);
   await page.route(`${cluster.addresses[2]}/**`, (route) => route.abort());

@@ -1,4 +1,5 @@
 import { createAlarmBanner } from "./alarms.js";
+import { createAlertBanner } from "./alerts.js";
 import { getClusterTime } from "./clock.js";
 import { createElement, setText } from "./dom.js";
 import { startFailoverChecks } from "./failover.js";
@@ -21,7 +22,7 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
-  document.body.prepend(createHeader(session.user), createAlarmBanner(), startFailoverChecks());
+  document.body.prepend(createHeader(session.user), createAlarmBanner(), startFailoverChecks(), createAlertBanner());
   document.querySelector("main")?.removeAttribute("hidden");
   return session;
 }

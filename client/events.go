@@ -1,0 +1,112 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// AlertHeartbeatInterval is the longest time between two updates of an alert stream.
+const AlertHeartbeatInterval = 500 * time.Millisecond
+
+// EventKind tells an alert from a bookmark.
+type EventKind = media.MarkerKind
+
+// The kinds of event. An alert shows on every console until someone acknowledges it.
+const (
+	EventAlert    = media.MarkerAlert
+	EventBookmark = media.MarkerBookmark
+)
+
+// NewEvent describes an alert or a bookmark to add. A zero Time means now.
+type NewEvent struct {
+	Kind EventKind `json:"kind"`
+	Text string    `json:"text,omitempty"`
+	Time Timestamp `json:"time,omitzero"`
+	// IdempotencyKey is any text. Requests with the same key, caller and camera add one event.
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
+}
+
+// Event marks a moment of a camera.
+type Event struct {
+	// ID is unique for the camera.
+	ID         string    `json:"id"`
+	Camera     CameraID  `json:"camera"`
+	CameraName string    `json:"camera_name"`
+	Kind       EventKind `json:"kind"`
+	Text       string    `json:"text,omitempty"`
+	// Time is the marked moment, and CreatedAt the time at which the cluster learned of it.
+	Time      Timestamp `json:"time"`
+	CreatedAt Timestamp `json:"created_at"`
+	// CreatedBy is empty for an event of the camera itself.
+	CreatedBy      string    `json:"created_by,omitempty"`
+	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
+	AcknowledgedAt Timestamp `json:"acknowledged_at,omitzero"`
+}
+
+// EventList holds events, oldest first.
+type EventList struct {
+	Events []Event `json:"events"`
+	// Truncated means that the period has later events than the 10,000 listed.
+	Truncated bool `json:"truncated,omitempty"`
+}
+
+// AlertUpdate is one line of an alert stream. The first has all unacknowledged alerts in Opened. One
+// without changes is a heartbeat.
+type AlertUpdate struct {
+	Opened []Event `json:"opened,omitempty"`
+	// Closed alerts were acknowledged, or their camera has left the caller's groups.
+	Closed []Event `json:"closed,omitempty"`
+}
+
+// AddEvent raises an alert or adds a bookmark. It tries other nodes if one fails.
+func (c *Client) AddEvent(ctx context.Context, camera CameraID, event NewEvent) (Event, error) {
+	event.IdempotencyKey = cmp.Or(event.IdempotencyKey, rand.Text())
+	r := newRequest(http.MethodPost, formatCameraPath(camera, "/events"), event)
+	r.idempotent = true
+	return fetchJSON[Event](ctx, c, r)
+}
+
+// ListEvents returns a camera's alerts and bookmarks in period.
+func (c *Client) ListEvents(ctx context.Context, camera CameraID, period TimeRange) (EventList, error) {
+	return fetchJSON[EventList](ctx, c, newQuery(formatCameraPath(camera, "/events"), encodePeriod(period)))
+}
+
+// AcknowledgeAlert removes an alert from every console.
+func (c *Client) AcknowledgeAlert(ctx context.Context, camera CameraID, eventID string) error {
+	r := newRequest(http.MethodPost, formatCameraPath(camera, "/events/"+url.PathEscape(eventID)+"/acknowledge"), nil)
+	r.idempotent = true
+	return c.sendCommand(ctx, r)
+}
+
+// FollowAlerts yields the updates of one stream. Its last value is an error, also if the node falls silent.
+// The caller then calls it again, and replaces its alerts by those of the first update.
+func (c *Client) FollowAlerts(ctx context.Context) iter.Seq2[AlertUpdate, error] {
+	return func(yield func(AlertUpdate, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		response, err := c.sendRequest(ctx, newQuery("/alerts", nil))
+		if err != nil {
+			yield(AlertUpdate{}, err)
+			return
+		}
+		defer response.Body.Close()
+		for decoder := json.NewDecoder(response.Body); ; {
+			var update AlertUpdate
+			timeout := time.AfterFunc(3*AlertHeartbeatInterval, func() { cancel(errors.New("the alert stream has no heartbeat")) })
+			err := decoder.Decode(&update)
+			timeout.Stop()
+			if !yield(update, err) || err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// The actions of events that have a MarkerReference.
+const (
+	ActionAlert       = "alert.raise"
+	ActionAcknowledge = "alert.acknowledge"
+	ActionBookmark    = "bookmark.add"
+)
+
+// MarkerReference names an alert or a bookmark of the event's camera.
+type MarkerReference struct {
+	// Number is unique for the camera. Events that repeat it, as after a failover, add no further marker.
+	Number uint64 `json:"number"`
+	// Time is the marked moment, which is earlier than the event if the camera was offline.
+	Time media.Timestamp `json:"time"`
+}
+
+// Marker is the event that added an alert or a bookmark, and the first that acknowledged it, if any.
+type Marker struct {
+	Added        Event
+	Acknowledged *Event
+}
+
+func encodeCameraKey(kind byte, camera media.CameraID, values ...uint64) []byte {
+	return encodeIntegers(binary.BigEndian.AppendUint32([]byte{kind}, uint32(camera)), values...)
+}
+
+// indexMarker gives the same result for any order of events, so every node shows the same markers.
+func indexMarker(writes *pebble.Batch, event *Event, id []byte) error {
+	encodeKey := func(kind byte) []byte { return encodeCameraKey(kind, event.Camera, event.Marker.Number) }
+	if event.Action == ActionAcknowledge {
+		return errors.Join(keepEarliest(writes, encodeKey(keyAcknowledgement), id), writes.Delete(encodeKey(keyOpenAlert), nil))
+	}
+	acknowledgement, err := readValue(writes, encodeKey(keyAcknowledgement))
+	if err == nil && acknowledgement == nil && event.Action == ActionAlert {
+		err = writes.Set(encodeKey(keyOpenAlert), nil, nil)
+	}
+	timeKey := encodeCameraKey(keyMarkerTime, event.Camera, uint64(event.Marker.Time), event.Marker.Number)
+	return errors.Join(err, keepEarliest(writes, encodeKey(keyMarker), id), writes.Set(timeKey, nil, nil))
+}
+
+func keepEarliest(writes *pebble.Batch, key, id []byte) error {
+	stored, err := readValue(writes, key)
+	if err == nil && (stored == nil || bytes.Compare(id, stored) < 0) {
+		err = writes.Set(key, id, nil)
+	}
+	return err
+}
+
+// readValue returns nil for an absent key.
+func readValue(reader pebble.Reader, key []byte) ([]byte, error) {
+	value, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
+}
+
+// readMarker returns nil if there is no such marker.
+func readMarker(db *pebble.DB, camera media.CameraID, number uint64) (*Marker, error) {
+	readReferenced := func(kind byte) (*Event, error) {
+		id, err := readValue(db, encodeCameraKey(kind, camera, number))
+		if id == nil {
+			return nil, err
+		}
+		event, err := readEvent(db, id)
+		return &event, err
+	}
+	added, err := readReferenced(keyMarker)
+	if err != nil || added == nil {
+		return nil, err
+	}
+	acknowledged, err := readReferenced(keyAcknowledgement)
+	return &Marker{Added: *added, Acknowledged: acknowledged}, err
+}
+
+// FindMarker returns a marker in this node's copy, or nil.
+func (l *Log) FindMarker(camera media.CameraID, number uint64) (marker *Marker, err error) {
+	err = l.database.runOperation(func(db *pebble.DB) error {
+		marker, err = readMarker(db, camera, number)
+		return err
+	})
+	return marker, err
+}
+
+// ListMarkers returns the first limit markers of camera in period, oldest first.
+func (l *Log) ListMarkers(camera media.CameraID, period media.TimeRange, limit int) (markers []Marker, err error) {
+	encodeBound := func(time media.Timestamp) []byte { return encodeCameraKey(keyMarkerTime, camera, uint64(max(time, 0))) }
+	lower := encodeBound(period.Start)
+	err = l.database.scanRange(lower, encodeBound(period.End), func(db *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid() && len(markers) < limit; iterator.Next() {
+			marker, err := readMarker(db, camera, binary.BigEndian.Uint64(iterator.Key()[len(lower):]))
+			if err != nil {
+				return err
+			}
+			// A repeated event may have indexed the marker under a second time.
+			if bytes.HasPrefix(iterator.Key(), encodeBound(marker.Added.Marker.Time)) {
+				markers = append(markers, *marker)
+			}
+		}
+		return nil
+	})
+	return markers, err
+}

@@ -1,0 +1,47 @@
+import { pollRepeatedly } from "./async.js";
+import { sendRequest } from "./request.js";
+
+/**
+ * @typedef {object} CameraEvent An alert or a bookmark.
+ * @property {string} id
+ * @property {number} camera
+ * @property {string} camera_name
+ * @property {"alert" | "bookmark"} kind
+ * @property {string} time
+ * @property {string} [text]
+ */
+
+/** Three of the server's heartbeat intervals. */
+const SILENCE_TIMEOUT_MS = 1500;
+const RECONNECT_DELAY_MS = 200;
+
+/**
+ * Calls onChange with the unacknowledged alerts whenever they change. It moves to another node if one fails.
+ * @param {(alerts: CameraEvent[]) => void} onChange
+ */
+export function followAlerts(onChange) {
+  // The alarm banner reports an outage, and the last known alerts stay on screen.
+  pollRepeatedly(() => readStream(onChange), { getIntervalMs: () => RECONNECT_DELAY_MS, onError: () => {} });
+}
+
+/** @param {(alerts: CameraEvent[]) => void} onChange */
+async function readStream(onChange) {
+  const controller = new AbortController();
+  const response = await sendRequest("GET", "/alerts", undefined, controller.signal);
+  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+  /** @type {Map<string, CameraEvent>} */
+  const alerts = new Map();
+  for (let partialLine = "", isFirst = true; ;) {
+    const timer = setTimeout(() => controller.abort(), SILENCE_TIMEOUT_MS);
+    const { value, done } = await reader.read().finally(() => clearTimeout(timer));
+    if (done) return;
+    const lines = (partialLine + value).split("\n");
+    partialLine = lines.pop() ?? "";
+    for (const { opened = [], closed = [] } of lines.map((line) => JSON.parse(line))) {
+      for (const alert of closed) alerts.delete(`${alert.camera} ${alert.id}`);
+      for (const alert of opened) alerts.set(`${alert.camera} ${alert.id}`, alert);
+      if (isFirst || opened.length + closed.length > 0) onChange([...alerts.values()]);
+      isFirst = false;
+    }
+  }
+}
