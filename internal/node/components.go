@@ -42,6 +42,7 @@ func (n *node) buildMesh() error {
 	n.applyAddresses(n.cluster.Nodes().List())
 	n.addCleanup(control.NewNodeTable(n.cluster.Store(), n.logger, n.applyAddresses).Close)
 	n.addComponent("mesh", n.mesh.Run)
+	n.addComponent("etcd leader check", n.runLeaderCheck)
 	return nil
 }
 

@@ -39,6 +39,11 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 		case <-m.changed:
 			m.reconcilePeers(ctx, writers)
 		case <-ticker.C:
+			for _, p := range *m.peers.Load() {
+				p.advanceTick()
+			}
+			// Takeovers wait for every node's suspicion, so it goes out in the same tick.
+			m.publishStates()
 			m.sendHeartbeats()
 		}
 		m.updateClock()
@@ -61,7 +66,7 @@ func (m *Mesh) sendHeartbeats() {
 	next.SlowPeers = m.slowPeers
 	m.metrics.reachablePeers.Set(float64(len(next.Reaches)))
 	for _, p := range *m.peers.Load() {
-		p.advanceTick(&next)
+		p.fillEcho(&next)
 		next.SentAt = media.Now()
 		message, _ := cbor.Marshal(next) // Every field is encodable.
 		p.queues[laneControl].push(kindHeartbeat, message)

@@ -103,11 +103,17 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	return hasChanged
 }
 
-// advanceTick counts one tick of silence and fills in the echo fields of the next heartbeat to p.
-func (p *peer) advanceTick(next *heartbeat) {
+// fillEcho sets the echo fields of the next heartbeat to p.
+func (p *peer) fillEcho(next *heartbeat) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	next.EchoProcess, next.EchoSentAt, next.EchoReceivedAt = p.process, p.latest.SentAt, p.receivedAt
+}
+
+// advanceTick counts one tick of silence.
+func (p *peer) advanceTick() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.silentTicks++
 	p.isLate.Store(p.silentTicks > lateAfterTicks)
 	if p.silentTicks%reconnectAfterTicks != 0 {
@@ -124,7 +130,7 @@ func (p *peer) advanceTick(next *heartbeat) {
 func (p *peer) estimateRoundTrip() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(p.roundTrip, time.Duration(p.silentTicks-1)*heartbeatInterval)
+	return max(p.roundTrip, time.Duration(p.silentTicks-lateAfterTicks)*heartbeatInterval)
 }
 
 func (p *peer) getState() PeerState {

@@ -21,7 +21,7 @@ func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
 		p.receiveHeartbeat(0, self, remote, heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
 		require.Equal(t, tick <= suspectAfterTicks, p.getState().Reachable, "tick %d", tick)
 		require.Zero(t, closeCount)
-		p.advanceTick(&heartbeat{})
+		p.advanceTick()
 	}
 	require.Equal(t, int(laneCount), closeCount)
 	p.receiveHeartbeat(0, self, remote, heartbeat{EchoProcess: self, EchoSentAt: 101})
