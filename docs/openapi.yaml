@@ -506,6 +506,49 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Upgrade to the live WebSocket, which viewer-protocol.md describes.
       x-role: viewer
+  /api/v1/map:
+    get:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/MapSettings"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Tell whether the node has a tile server and a geocoder.
+      x-role: viewer
+  /api/v1/map/places:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.address"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/PlaceList"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Search for an address with the configured geocoder.
+      x-role: viewer
+  /api/v1/map/tile:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.z"
+        - $ref: "#/components/parameters/query.x"
+        - $ref: "#/components/parameters/query.y"
+      responses:
+        "200":
+          content:
+            application/octet-stream: {}
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Get an image from the configured tile server.
+      x-role: viewer
   /api/v1/modem-usage:
     get:
       parameters:
@@ -955,6 +998,13 @@ components:
       name: actor
       schema:
         type: string
+    query.address:
+      description: The text to search for.
+      in: query
+      name: address
+      required: true
+      schema:
+        type: string
     query.bbox:
       description: west,south,east,north in degrees. The alternative is latitude, longitude and radius_m.
       in: query
@@ -1181,6 +1231,27 @@ components:
       schema:
         format: date-time
         type: string
+    query.x:
+      description: The tile column, from the west.
+      in: query
+      name: x
+      required: true
+      schema:
+        type: integer
+    query.y:
+      description: The tile row, from the north.
+      in: query
+      name: "y"
+      required: true
+      schema:
+        type: integer
+    query.z:
+      description: The zoom level, from 0 to 22.
+      in: query
+      name: z
+      required: true
+      schema:
+        type: integer
     query.zone:
       description: The IANA time zone of a time that names none.
       in: query
@@ -1763,6 +1834,19 @@ components:
         - url
         - estimated_bytes
       type: object
+    MapSettings:
+      properties:
+        attribution:
+          type: string
+        has_geocoder:
+          type: boolean
+        has_tiles:
+          type: boolean
+      required:
+        - has_tiles
+        - has_geocoder
+        - attribution
+      type: object
     Modem:
       properties:
         estimate_kbps:
@@ -2024,6 +2108,28 @@ components:
       required:
         - current_password
         - new_password
+      type: object
+    Place:
+      properties:
+        latitude:
+          type: number
+        longitude:
+          type: number
+        name:
+          type: string
+      required:
+        - name
+        - latitude
+        - longitude
+      type: object
+    PlaceList:
+      properties:
+        places:
+          items:
+            $ref: "#/components/schemas/Place"
+          type: array
+      required:
+        - places
       type: object
     Point:
       properties:

@@ -56,6 +56,11 @@ host:
 #  groups_claim: groups
 #  roles:
 
+#map:
+#  tile_url:
+#  geocoder_url:
+#  attribution:
+
 #log:
 #  level: info
 #  format: text

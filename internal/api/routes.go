@@ -66,6 +66,10 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/{id}/events", viewer, exchangeJSON(s.addEvent)},
 		{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", viewer, serveJSON(s.acknowledgeAlert)},
 
+		{"GET /api/v1/map", viewer, serveJSON(s.getMapSettings)},
+		{"GET /api/v1/map/tile", viewer, serveStream("application/octet-stream", s.serveMapTile, "z", "x", "y")},
+		{"GET /api/v1/map/places", viewer, serveJSON(s.searchPlaces, "address")},
+
 		{"GET /api/v1/positions", viewer, serveJSON(s.listPositions)},
 		{"GET /api/v1/positions/search", viewer, serveJSON(s.searchPositions, "bbox", "latitude", "longitude", "radius_m", "start", "end")},
 		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/basemap"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -44,6 +45,7 @@ type Server struct {
 	metrics        requestMetrics
 	catchUpGroup   singleflight.Group
 	largeBodySlots *semaphore.Weighted
+	basemap        *basemap.Service
 }
 
 // New returns a Server. Connections wait in the listener's queue until Run.
@@ -69,6 +71,7 @@ func New(config Config) (*Server, error) {
 			return nil, err
 		}
 	}
+	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
 	config.Registry.MustRegister(stateCollector{s})
 	s.httpServer = &http.Server{
 		Handler:           s.applyBrowserPolicy(s.newMux()),

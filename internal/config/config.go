@@ -35,6 +35,7 @@ type Node struct {
 	Storage Storage `yaml:"storage"`
 	API     API     `yaml:"api"`
 	OIDC    OIDC    `yaml:"oidc"`
+	Map     Map     `yaml:"map"`
 }
 
 // Log configures the log on standard error.
@@ -102,6 +103,15 @@ type OIDCRole struct {
 	ClaimValue   string   `yaml:"claim_value"`
 	Role         string   `yaml:"role"`
 	CameraGroups []string `yaml:"camera_groups"`
+}
+
+// Map names the operator's map servers. Without them the console draws a grid.
+type Map struct {
+	// TileURL contains {z}, {x} and {y}.
+	TileURL string `yaml:"tile_url"`
+	// GeocoderURL is the search endpoint of a server that is compatible with Nominatim.
+	GeocoderURL string `yaml:"geocoder_url"`
+	Attribution string `yaml:"attribution"`
 }
 
 // NewDefault returns the defaults that do not depend on other settings.

@@ -44,6 +44,19 @@ func (d *decoder) validate(n *Node) {
 	}
 	d.validateAPI(&n.API)
 	d.validateOIDC(&n.OIDC)
+	d.validateMap(n.Map)
+}
+
+// validateMap does not quote the URLs, which may hold a key.
+func (d *decoder) validateMap(settings Map) {
+	lacksPlaceholder := func(placeholder string) bool { return !strings.Contains(settings.TileURL, placeholder) }
+	isTemplate := parseHTTPURL(settings.TileURL) != nil && !slices.ContainsFunc([]string{"{z}", "{x}", "{y}"}, lacksPlaceholder)
+	if settings.TileURL != "" && !isTemplate {
+		d.reportProblem("map.tile_url", "the value is not a tile URL; write it as https://tiles.example.org/{z}/{x}/{y}.png")
+	}
+	if settings.GeocoderURL != "" && parseHTTPURL(settings.GeocoderURL) == nil {
+		d.reportProblem("map.geocoder_url", "the value is not a URL; write it as https://nominatim.example.org/search")
+	}
 }
 
 // validateChoice converts value to lower case and checks it against choices.

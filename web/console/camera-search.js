@@ -87,7 +87,7 @@ export function getDistance(from, to) {
 
 /**
  * Returns the cameras that have a position, the nearest to origin first.
- * @template {Camera} T
+ * @template {{position?: Position}} T
  * @param {T[]} cameras
  * @param {Position} origin
  */

@@ -15,6 +15,7 @@ import { formatViewUrl } from "./view-url.js";
  * @property {import("./camera-panel.js").CameraPanel} cameraPanel
  * @property {import("./wall.js").Wall} wall
  * @property {import("./timeline.js").Timeline} timeline
+ * @property {import("../map/map-panel.js").MapPanel} map
  * @property {boolean} canExport
  */
 
@@ -54,7 +55,7 @@ function defineCommand(label, key, action) {
  * @param {Model} model
  * @param {Views} views
  */
-function createWallCommands(model, { cameraPanel, wall, timeline, canExport }) {
+function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport }) {
   const { directory, layout } = model;
   return {
     focusSearch: defineCommand("Search cameras", "/", () => cameraPanel.focusSearch()),
@@ -69,6 +70,7 @@ function createWallCommands(model, { cameraPanel, wall, timeline, canExport }) {
       layout.addCameras([origin, ...nearest].map((camera) => camera.id));
       cameraPanel.showNearest(origin.id);
     }),
+    toggleMap: defineCommand("Show or hide the map", "p", () => map.toggleVisibility()),
     toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
     toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
     toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullscreen(wall.getSelectedTile()?.element)),

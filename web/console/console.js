@@ -1,4 +1,5 @@
 import { createElement } from "../lib/dom.js";
+import { MapPanel } from "../map/map-panel.js";
 import { LiveViewer } from "../stream/live-viewer.js";
 import { CameraDirectory } from "./camera-directory.js";
 import { CameraPanel } from "./camera-panel.js";
@@ -28,11 +29,12 @@ export function startConsole(container, session) {
   const model = { directory: new CameraDirectory(), layout: new WallLayout(), playback: new Playback(), viewer: new LiveViewer() };
   const cameraPanel = new CameraPanel(model);
   const timeline = new Timeline(model);
+  const map = new MapPanel(model);
   /** @type {Wall} */
   const wall = new Wall(model, () => commands);
-  const commands = createCommands(model, { cameraPanel, wall, timeline, canExport: session.user.role !== "viewer" });
+  const commands = createCommands(model, { cameraPanel, wall, map, timeline, canExport: session.user.role !== "viewer" });
   const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
-  container.append(cameraPanel.element, wall.element, footer);
+  container.append(cameraPanel.element, createElement("div", { className: "stage" }, wall.element, map.element), footer);
   bindKeys(commands, model.layout);
   bindUrl(model);
   if (model.layout.cameraIds.length === 0) cameraPanel.focusSearch();

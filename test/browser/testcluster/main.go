@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/demo"
 	"example.com/fieldcam/internal/sim/emulator"
@@ -56,7 +57,13 @@ func runCluster(binary, directory string) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	f := fixture{directory: directory}
-	f.cluster, err = localcluster.Start(ctx, localcluster.Options{Binary: binary, Directory: directory, PlainHTTP: true, Partitionable: true})
+	f.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		Binary:        binary,
+		Directory:     directory,
+		PlainHTTP:     true,
+		Partitionable: true,
+		Configure:     configureMap,
+	})
 	if err != nil {
 		return err
 	}
@@ -69,6 +76,13 @@ func runCluster(binary, directory string) (err error) {
 	err = f.serveRequests(ctx)
 	cancel()
 	return errors.Join(err, group.Wait())
+}
+
+// configureMap names the test's tile server and geocoder, if it has started one.
+func configureMap(_ int, node *config.Node) {
+	if server := os.Getenv("TEST_MAP_SERVER"); server != "" {
+		node.Map = config.Map{TileURL: server + "/{z}/{x}/{y}.png", GeocoderURL: server + "/search"}
+	}
 }
 
 func (f *fixture) serveRequests(ctx context.Context) error {

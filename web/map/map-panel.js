@@ -1,0 +1,133 @@
+import { pollRepeatedly } from "../lib/async.js";
+import { createElement, setText } from "../lib/dom.js";
+import { formatTime } from "../lib/format.js";
+import { createIconButton } from "../lib/icons.js";
+import { requestJSON } from "../lib/request.js";
+import { bindGestures } from "./gestures.js";
+import { drawGrid } from "./grid-layer.js";
+import { MapCanvas } from "./map-canvas.js";
+import { PlaceCard, SEARCH_RADIUS_METERS } from "./place-card.js";
+import { PlaceSearch } from "./place-search.js";
+import { TileLayer } from "./tile-layer.js";
+import { drawUnits, findUnitAt } from "./unit-layer.js";
+import { UnitPositions } from "./unit-positions.js";
+import { projectPosition, unprojectPoint } from "./viewport.js";
+
+/**
+ * @import { Theme } from "./map-canvas.js"
+ * @import { Point } from "./viewport.js"
+ */
+
+const VISIBILITY_KEY = "fieldcam.map";
+/** Until the user has chosen, the map is shown on windows of this width. */
+const MIN_DEFAULT_WINDOW_WIDTH = 1500;
+const PLACE_ZOOM = 15;
+const SETTINGS_INTERVAL_MS = 60_000;
+const EQUATOR_METERS = 40_075_017;
+
+/** The map beside the wall. */
+export class MapPanel {
+  element = createElement("section", { className: "map", "aria-label": "Map" });
+  #canvas = new MapCanvas((context, theme) => this.#drawMap(context, theme));
+  #status = createElement("p", { className: "map-status" });
+  #attribution = createElement("p", { className: "map-attribution" });
+  /** @type {TileLayer | undefined} */
+  #tiles;
+  #hasMoved = false;
+  #layout;
+  #positions;
+  #card;
+
+  /** @param {import("../console/console.js").Model} model */
+  constructor(model) {
+    const { viewport, element: canvas } = this.#canvas;
+    const requestFrame = () => this.#canvas.requestFrame();
+    this.#layout = model.layout;
+    this.#positions = new UnitPositions(model, () => !this.element.hidden);
+    this.#card = new PlaceCard(model, this.#positions, requestFrame);
+    const search = new PlaceSearch((place) => {
+      viewport.moveTo(projectPosition(place), Math.max(viewport.zoom, PLACE_ZOOM));
+      this.#card.setPlace(place);
+      this.#card.focusButton();
+    });
+    const buttons = createElement("div", { className: "map-buttons" },
+      createIconButton("plus", "Zoom the map in", () => viewport.zoomBy(1)),
+      createIconButton("minus", "Zoom the map out", () => viewport.zoomBy(-1)),
+      createIconButton("location", "Show all units", () => viewport.fitPoints(this.#positions.units)));
+    this.element.append(canvas, search.element, buttons,
+      createElement("div", { className: "map-footer" }, this.#status, this.#card.element, this.#attribution));
+    this.element.hidden = (localStorage.getItem(VISIBILITY_KEY) ?? String(innerWidth >= MIN_DEFAULT_WINDOW_WIDTH)) !== "true";
+
+    bindGestures(canvas, viewport, {
+      onClick: (point) => this.#handleClick(point),
+      onHover: (point) => (canvas.title = this.#findUnits(point).map((unit) => unit.name).join("\n")),
+    });
+    viewport.addObserver(() => (this.#hasMoved = true));
+    this.#positions.addObserver(requestFrame);
+    model.layout.addObserver(requestFrame);
+    pollRepeatedly(async () => {
+      const settings = await requestJSON("GET", "/map");
+      this.#tiles = settings.has_tiles ? this.#tiles ?? new TileLayer(requestFrame) : undefined;
+      search.setGeocoderAvailable(settings.has_geocoder);
+      setText(this.#attribution, settings.attribution);
+      requestFrame();
+    }, { getIntervalMs: () => SETTINGS_INTERVAL_MS, onError: requestFrame });
+  }
+
+  toggleVisibility() {
+    this.element.hidden = !this.element.hidden;
+    localStorage.setItem(VISIBILITY_KEY, String(!this.element.hidden));
+  }
+
+  /**
+   * Returns the cameras at a screen point: several if they share a vehicle's position.
+   * @param {Point} point
+   */
+  #findUnits(point) {
+    const { units } = this.#positions;
+    const nearest = findUnitAt(this.#canvas.viewport, units, point, this.#canvas.fontSize);
+    return units.filter((unit) => unit.x === nearest?.x && unit.y === nearest.y);
+  }
+
+  /** @param {Point} point */
+  #handleClick(point) {
+    const units = this.#findUnits(point);
+    if (units.length > 0) this.#layout.addCameras(units.map((unit) => unit.id));
+    else this.#card.setPlace(unprojectPoint(this.#canvas.viewport.toWorld(point)));
+  }
+
+  /**
+   * @param {CanvasRenderingContext2D} context
+   * @param {Theme} theme
+   */
+  #drawMap(context, theme) {
+    const { viewport } = this.#canvas;
+    const { units, warning, time } = this.#positions;
+    if (!this.#hasMoved) viewport.fitPoints(units);
+    drawGrid(context, viewport, theme);
+    this.#tiles?.drawTiles(context, viewport);
+    this.#drawPlace(context, theme);
+    drawUnits(context, viewport, theme, units, this.#layout.cameraIds);
+    const timeText = time === undefined ? "" : `Positions at ${formatTime(time)}`;
+    setText(this.#status, [warning || timeText, this.#tiles?.errorMessage].filter(Boolean).join(" · "));
+  }
+
+  /**
+   * @param {CanvasRenderingContext2D} context
+   * @param {Theme} theme
+   */
+  #drawPlace(context, { fontSize, getColor }) {
+    const { place } = this.#card;
+    if (!place) return;
+    const { viewport } = this.#canvas;
+    const { x, y } = viewport.toScreen(projectPosition(place));
+    const searchRadius = SEARCH_RADIUS_METERS * viewport.scale / (EQUATOR_METERS * Math.cos(place.latitude * Math.PI / 180));
+    context.fillStyle = getColor("accent-fill");
+    for (const [radius, opacity] of [[searchRadius, 0.2], [fontSize / 2, 1]]) {
+      context.globalAlpha = opacity;
+      context.beginPath();
+      context.arc(x, y, radius, 0, 2 * Math.PI);
+      context.fill();
+    }
+  }
+}

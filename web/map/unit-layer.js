@@ -1,0 +1,114 @@
+import { measureDistance } from "./gestures.js";
+
+/**
+ * @import { Theme } from "./map-canvas.js"
+ * @import { Unit } from "./unit-positions.js"
+ * @import { Point, Viewport } from "./viewport.js"
+ */
+
+/** With more units in view, only those on the wall are named, and dots replace arrows. */
+const MAX_DETAILED_UNITS = 300;
+const MAX_LABEL_LENGTH = 24;
+const MIN_MOVING_SPEED_MPS = 1;
+/** Theme colors from the bottom layer to the top. */
+const COLOR_ORDER = /** @type {const} */ (["text-muted", "danger", "warning", "success", "accent"]);
+
+/** @typedef {typeof COLOR_ORDER[number]} UnitColor */
+
+/**
+ * @param {CanvasRenderingContext2D} context
+ * @param {Viewport} viewport
+ * @param {Theme} theme
+ * @param {Unit[]} units
+ * @param {number[]} watchedIds
+ */
+export function drawUnits(context, viewport, theme, units, watchedIds) {
+  const { fontSize, getColor } = theme;
+  const [first, last] = viewport.getCorners();
+  const visible = units.filter(({ x, y }) => first.x <= x && x <= last.x && first.y <= y && y <= last.y);
+  const isDetailed = visible.length <= MAX_DETAILED_UNITS;
+  const radius = fontSize * (isDetailed ? 0.45 : 0.2);
+  const watched = visible.filter((unit) => watchedIds.includes(unit.id));
+  drawLabels(context, viewport, theme, isDetailed ? new Set([...watched, ...visible]) : watched);
+  context.strokeStyle = getColor("background");
+  context.lineWidth = fontSize / 8;
+  for (const color of COLOR_ORDER) {
+    context.fillStyle = getColor(color);
+    for (const unit of visible) {
+      if (unit.color !== color) continue;
+      const point = viewport.toScreen(unit);
+      if (isDetailed) drawMarker(context, point, radius, unit);
+      else context.fillRect(point.x - radius, point.y - radius, 2 * radius, 2 * radius);
+    }
+  }
+  context.strokeStyle = getColor("text");
+  for (const { x, y } of watched.map((unit) => viewport.toScreen(unit))) {
+    context.beginPath();
+    context.arc(x, y, fontSize, 0, 2 * Math.PI);
+    context.stroke();
+  }
+}
+
+/**
+ * Draws an arrow for a moving unit, and a circle for any other.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Point} point
+ * @param {number} radius
+ * @param {Unit} unit
+ */
+function drawMarker(context, { x, y }, radius, { position, isCurrent }) {
+  context.beginPath();
+  if (isCurrent && position.speed_mps >= MIN_MOVING_SPEED_MPS) {
+    for (const [degrees, length] of [[0, 1.7], [140, 1.5], [180, 0.6], [220, 1.5]]) {
+      const angle = (position.heading_degrees + degrees) * Math.PI / 180;
+      context.lineTo(x + length * radius * Math.sin(angle), y - length * radius * Math.cos(angle));
+    }
+    context.closePath();
+  } else {
+    context.arc(x, y, radius, 0, 2 * Math.PI);
+  }
+  context.stroke();
+  context.fill();
+}
+
+/**
+ * Names each unit whose label overlaps no earlier one.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Viewport} viewport
+ * @param {Theme} theme
+ * @param {Iterable<Unit>} units
+ */
+function drawLabels(context, viewport, { fontSize, getColor }, units) {
+  const height = fontSize * 1.5;
+  const padding = fontSize / 3;
+  /** @type {{left: number, right: number, y: number}[]} */
+  const boxes = [];
+  for (const unit of units) {
+    const { x, y } = viewport.toScreen(unit);
+    const text = unit.name.length > MAX_LABEL_LENGTH ? `${unit.name.slice(0, MAX_LABEL_LENGTH)}…` : unit.name;
+    const width = context.measureText(text).width + 2 * padding;
+    const offset = fontSize + padding;
+    const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
+    if (boxes.some((box) => Math.abs(box.y - y) < height && box.left < left + width && left < box.right)) continue;
+    boxes.push({ left, right: left + width, y });
+    context.fillStyle = getColor("background");
+    context.fillRect(left, y - height / 2, width, height);
+    context.fillStyle = getColor(unit.isCurrent ? "text" : "text-muted");
+    context.fillText(text, left + padding, y);
+  }
+}
+
+/**
+ * Returns the unit nearest to a screen point, if one is within maxDistance pixels.
+ * @param {Viewport} viewport
+ * @param {Unit[]} units
+ * @param {Point} point
+ * @param {number} maxDistance
+ */
+export function findUnitAt(viewport, units, point, maxDistance) {
+  const target = viewport.toWorld(point);
+  return units
+    .filter((unit) => measureDistance(unit, target) * viewport.scale <= maxDistance)
+    .sort((first, second) => measureDistance(first, target) - measureDistance(second, target))
+    .at(0);
+}

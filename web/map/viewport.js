@@ -1,0 +1,110 @@
+// Web Mercator. World coordinates run from 0 to 1, eastward and southward.
+import { Observable } from "../console/observable.js";
+
+/**
+ * @import { Position } from "../console/camera-search.js"
+ * @typedef {{x: number, y: number}} Point
+ */
+
+export const TILE_SIZE = 256;
+const MIN_ZOOM = 2;
+const MAX_ZOOM = 19;
+const MAX_FIT_ZOOM = 15;
+/** The share of the view that fitted points take. */
+const FIT_RATIO = 0.7;
+const MAX_LATITUDE = 85.05;
+
+/**
+ * @param {number} value
+ * @param {number} minimum
+ * @param {number} maximum
+ */
+const clampValue = (value, minimum, maximum) => Math.min(Math.max(value, minimum), maximum);
+
+/**
+ * @param {Position} position
+ * @returns {Point}
+ */
+export function projectPosition({ latitude, longitude }) {
+  const radians = clampValue(latitude, -MAX_LATITUDE, MAX_LATITUDE) * Math.PI / 180;
+  return { x: longitude / 360 + 0.5, y: 0.5 - Math.asinh(Math.tan(radians)) / (2 * Math.PI) };
+}
+
+/**
+ * @param {Point} point
+ * @returns {Position}
+ */
+export function unprojectPoint({ x, y }) {
+  return { latitude: Math.atan(Math.sinh((0.5 - y) * 2 * Math.PI)) * 180 / Math.PI, longitude: (clampValue(x, 0, 1) - 0.5) * 360 };
+}
+
+/** The part of the world that the map shows. Screen coordinates are CSS pixels. */
+export class Viewport extends Observable {
+  center = { x: 0.5, y: 0.5 };
+  zoom = MIN_ZOOM;
+  /** Screen pixels per world unit. */
+  scale = TILE_SIZE * 2 ** MIN_ZOOM;
+  width = 0;
+  height = 0;
+
+  /** @param {Point} point */
+  toScreen({ x, y }) {
+    return { x: (x - this.center.x) * this.scale + this.width / 2, y: (y - this.center.y) * this.scale + this.height / 2 };
+  }
+
+  /** @param {Point} point */
+  toWorld({ x, y }) {
+    return { x: (x - this.width / 2) / this.scale + this.center.x, y: (y - this.height / 2) / this.scale + this.center.y };
+  }
+
+  /** Returns the top left and bottom right corners in world coordinates. */
+  getCorners() {
+    return [this.toWorld({ x: 0, y: 0 }), this.toWorld({ x: this.width, y: this.height })];
+  }
+
+  /**
+   * @param {Point} center
+   * @param {number} [zoom]
+   */
+  moveTo({ x, y }, zoom = this.zoom) {
+    this.center = { x: clampValue(x, 0, 1), y: clampValue(y, 0, 1) };
+    this.zoom = clampValue(zoom, MIN_ZOOM, MAX_ZOOM);
+    this.scale = TILE_SIZE * 2 ** this.zoom;
+    this.notifyObservers();
+  }
+
+  /**
+   * Moves the view by screen pixels.
+   * @param {number} deltaX
+   * @param {number} deltaY
+   */
+  panBy(deltaX, deltaY) {
+    this.moveTo({ x: this.center.x + deltaX / this.scale, y: this.center.y + deltaY / this.scale });
+  }
+
+  /**
+   * @param {number} levelCount
+   * @param {Point} [anchor] The screen point that stays fixed.
+   */
+  zoomBy(levelCount, anchor = { x: this.width / 2, y: this.height / 2 }) {
+    const fixed = this.toWorld(anchor);
+    this.moveTo(this.center, this.zoom + levelCount);
+    const moved = this.toScreen(fixed);
+    this.panBy(moved.x - anchor.x, moved.y - anchor.y);
+  }
+
+  /**
+   * Shows points, except the outermost 1% on each side: one wrong GPS fix must not shrink the county to a dot.
+   * @param {Point[]} points
+   */
+  fitPoints(points) {
+    if (points.length === 0) return;
+    const outlierCount = Math.floor(points.length / 100);
+    const [[left, right], [top, bottom]] = /** @type {const} */ (["x", "y"]).map((axis) => {
+      const values = Float64Array.from(points, (point) => point[axis]).sort();
+      return [values[outlierCount], values[values.length - 1 - outlierCount]];
+    });
+    const scale = FIT_RATIO * Math.min(this.width / (right - left), this.height / (bottom - top));
+    this.moveTo({ x: (left + right) / 2, y: (top + bottom) / 2 }, Math.min(Math.log2(scale / TILE_SIZE), MAX_FIT_ZOOM));
+  }
+}
