@@ -42,7 +42,7 @@ func (r *run) addDevice(camera *history.Camera, devicePlan *plan.Camera, streamK
 	recorder.emulated = r.emulator.AddDevice(emulator.DeviceConfig{
 		StreamKey: streamKey,
 		Plan:      devicePlan,
-		Source:    emulator.NewModelSource(devicePlan.Encoder, r.plan.Measured.End),
+		Source:    emulator.NewModelSource(devicePlan, r.plan.Measured.End),
 		Observer:  recorder.newObserver(),
 	})
 	return recorder

@@ -62,6 +62,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	r.api, r.clientConfig = r.cluster.Client(), r.cluster.ClientConfig()
 	emulatorConfig := emulator.Config{
 		DirectLanding: spec.Landing == scenario.LandingDirect,
+		Cells:         r.cells,
 		NodePorts:     map[netip.AddrPort]*link.NodePort{},
 		OnTick:        r.recordLag,
 	}

@@ -22,6 +22,7 @@ import (
 	"example.com/fieldcam/internal/sim/check"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/report"
@@ -55,6 +56,7 @@ type run struct {
 	api          *client.Client
 	clientConfig client.Config
 	emulator     *emulator.Emulator
+	cells        link.Cells
 	recorders    []*deviceRecorder // By camera index; clones are not included.
 	viewers      []*viewer
 
@@ -83,7 +85,7 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 	}
 	defer func() { err = errors.Join(err, stopProfile()) }()
 
-	r := &run{options: options, plan: plan.Build(spec)}
+	r := &run{options: options, plan: plan.Build(spec), cells: link.NewCells(spec)}
 	r.snapshotDisksOnce = sync.OnceValue(r.snapshotDisks)
 	r.history = &history.History{
 		WarmupEnd: r.plan.Measured.Start, CaptureEnd: r.plan.Measured.End, NodeMemoryBytes: int64(spec.NodeMemoryMiB) << 20,

@@ -3,12 +3,15 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/history"
 )
 
 const (
@@ -48,6 +51,9 @@ func (r *run) runWorkload(parent context.Context) error {
 	stop()
 	if err := errors.Join(group.Wait(), context.Cause(parent)); err != nil {
 		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.cells)) {
+		r.history.Cells = append(r.history.Cells, history.Cell{Name: name, Utilization: r.cells[name].Utilization()})
 	}
 	for _, index := range r.listRunningNodes() {
 		r.sampleMetrics(parent, r.nodes[index])

@@ -125,7 +125,7 @@ func (c *checker) summarize() {
 		r.Groups[name] = report.Group{Live: totals.live.summarize(), AckMs: totals.ackDelay.Summarize()}
 	}
 	for _, cell := range c.history.Cells {
-		r.Cells[cell.Name] = report.Cell{Utilization: report.Divide(cell.ServedBytes, cell.CapacityBytes)}
+		r.Cells[cell.Name] = report.Cell{Utilization: cell.Utilization}
 	}
 	r.SlowViewers.SwitchesPerMinute = c.slowSwitches.summarize()
 	r.SlowViewers.PictureAgeMs, r.Failover.PictureAgeMs = c.slowPictureAge.Summarize(), c.failoverPictureAge.Summarize()

@@ -16,7 +16,8 @@ import (
 // DeviceConfig describes one camera or clone.
 type DeviceConfig struct {
 	StreamKey string
-	// Plan gives the paths, the agent's runs, the encoder's bitrate limits and the clock offset.
+	// Plan gives the paths, the agent's runs, the encoder's bitrate limits and the clock offset. Devices
+	// with the same Plan.Vehicle share its modems.
 	Plan *plan.Camera
 	// Source produces the frames; see NewModelSource.
 	Source   Source
@@ -35,29 +36,27 @@ type Observer struct {
 	OnRemoteKeyframeRequest func(now media.Instant)
 }
 
-// Device is one camera: a source, an agent with its spool in memory, and modems.
+// Device is one camera: a source, an agent core with its spool in memory, and its ports on the
+// vehicle's modems.
 type Device struct {
-	schedule
+	*vehicle
 	config       DeviceConfig
-	loop         *loop
 	spool        *spoolFS
 	modems       []modem
-	runs         []plan.Interval // The current or next run, and those after it.
-	agent        *core.Core      // Nil between runs.
-	hasLiveGap   bool            // Since the last keyframe request.
+	agent        *core.Core // Nil between runs.
+	hasLiveGap   bool       // Since the last keyframe request.
 	linksCut     atomic.Bool
 	captureEnded atomic.Bool
 }
 
-func newDevice(config DeviceConfig, spoolMemory *blockPool) *Device {
-	device := &Device{config: config, spool: newSpoolFS(spoolMemory), runs: config.Plan.Runs}
-	device.wakeup, device.batchDelay = media.Never, maxBatchDelay
-	for i, profile := range config.Plan.Paths {
-		device.batchDelay = min(device.batchDelay, profile.MinDelay())
+func (v *vehicle) addDevice(config DeviceConfig, spoolMemory *blockPool) *Device {
+	device := &Device{vehicle: v, config: config, spool: newSpoolFS(spoolMemory)}
+	for i, path := range v.paths {
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
-		device.modems = append(device.modems, modem{device: device, index: i, path: link.NewPath(profile), random: random})
-		device.modems[i].ports.OnClose = func(port sourcePort) { delete(device.loop.modems, port.address) }
+		device.modems = append(device.modems, modem{device: device, index: i, path: path, random: random})
+		device.modems[i].ports.OnClose = func(port sourcePort) { delete(v.loop.modems, port.address) }
 	}
+	v.devices = append(v.devices, device)
 	return device
 }
 
@@ -74,49 +73,28 @@ func (d *Device) estimatePacketRate() float64 {
 	return float64(len(d.modems)*idlePacketsPerPath) + settings.FPS + settings.Kbps*1000/8/core.MaxDatagramSize
 }
 
-// advance does everything that is due at now.
-func (d *Device) advance(now media.Instant) error {
-	if len(d.runs) == 0 || now < d.runs[0].Start {
-		return nil
-	}
-	if d.agent == nil {
-		if err := d.startAgent(); err != nil {
-			return err
-		}
-	}
-	if err := d.captureFrames(now); err != nil {
-		return err
-	}
-	if now >= d.runs[0].End {
-		d.stopAgent()
-		return nil
-	}
-	d.sendDatagrams(now)
+// controlEncoder passes the agent's bitrate target and keyframe request to the source.
+func (d *Device) controlEncoder(now media.Instant) {
 	if d.config.Plan.Encoder.IsAdaptive {
 		d.config.Source.SetTarget(now, float64(d.agent.BitrateTarget())/1000)
 	}
-	d.forwardKeyframeRequest(now)
-	return nil
-}
-
-func (d *Device) findDeadline() media.Instant {
-	switch {
-	case len(d.runs) == 0:
-		return media.Never
-	case d.agent == nil:
-		return d.runs[0].Start
-	default:
-		return min(d.agent.Deadline(), d.config.Source.NextCaptureTime(), d.runs[0].End)
+	if !d.agent.TakeKeyframeRequest() {
+		return
 	}
+	d.config.Source.RequestKeyframe()
+	if onRequest := d.config.Observer.OnRemoteKeyframeRequest; !d.hasLiveGap && onRequest != nil {
+		onRequest(now)
+	}
+	d.hasLiveGap = false
 }
 
-func (d *Device) startAgent() (err error) {
+func (d *Device) startAgent(modems []*bond.Modem) (err error) {
 	start, settings := d.runs[0].Start, d.config.Plan.Encoder
 	config := core.Config{
 		Key:        d.config.StreamKey,
 		FS:         d.spool,
 		Directory:  "spool",
-		PathCount:  len(d.modems),
+		PathCount:  len(modems),
 		MaxBitrate: int(settings.Kbps * 1000),
 		WallClock:  media.NewTimestamp(time.Now()).Add(start.Sub(d.loop.readClock()) + d.config.Plan.ClockOffset),
 		Observer:   d.config.Observer.Observer,
@@ -130,14 +108,6 @@ func (d *Device) startAgent() (err error) {
 	}
 	d.config.Source.Restart(start)
 	return nil
-}
-
-// stopAgent abandons the agent, as a crash does. Only the spool remains.
-func (d *Device) stopAgent() {
-	d.agent, d.runs = nil, d.runs[1:]
-	for i := range d.modems {
-		d.modems[i].releaseAddresses()
-	}
 }
 
 func (d *Device) captureFrames(now media.Instant) error {
@@ -183,16 +153,4 @@ func (d *Device) handlePacket(now media.Instant, path int, port bond.PortIndex, 
 		d.agent.HandleDatagram(now, path, port, slices.Clone(p.data[:p.size]))
 	}
 	d.agent.HandleDatagram(now, path, port, p.data[:p.size])
-}
-
-// forwardKeyframeRequest passes the agent's keyframe request, if any, to the source.
-func (d *Device) forwardKeyframeRequest(now media.Instant) {
-	if !d.agent.TakeKeyframeRequest() {
-		return
-	}
-	d.config.Source.RequestKeyframe()
-	if onRequest := d.config.Observer.OnRemoteKeyframeRequest; !d.hasLiveGap && onRequest != nil {
-		onRequest(now)
-	}
-	d.hasLiveGap = false
 }

@@ -1,7 +1,7 @@
 // Package emulator runs real agent cores behind modelled cellular links, and exchanges their
 // datagrams with real nodes over loopback UDP.
 //
-// Devices are divided among a few event loops. Each loop is one goroutine that owns its devices and
+// Vehicles are divided among a few event loops. Each loop is one goroutine that owns its devices and
 // one socket, on which every path has its own 127.x.y.z source address. A device's Source and
 // Observer are called only from its loop. Instant 0 is the origin passed to Run.
 package emulator
@@ -20,6 +20,7 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
+	"example.com/fieldcam/internal/sim/plan"
 )
 
 const (
@@ -39,6 +40,8 @@ type Config struct {
 	Nodes []netip.AddrPort
 	// NodePorts has the port model of each node that may be degraded. It runs on media.Now.
 	NodePorts map[netip.AddrPort]*link.NodePort
+	// Cells are those that the devices' paths name.
+	Cells link.Cells
 	// DirectLanding sends packets to the node that the agent names. Otherwise each new source
 	// address reaches a random available node, as behind a load balancer.
 	DirectLanding bool
@@ -49,20 +52,28 @@ type Config struct {
 
 // Emulator is a fleet of devices.
 type Emulator struct {
-	config        Config
-	devices       []*Device
-	spoolMemory   blockPool
-	isUnavailable []atomic.Bool // By node index.
+	config         Config
+	devices        []*Device
+	vehicles       []*vehicle
+	vehiclesByPlan map[*plan.Vehicle]*vehicle
+	spoolMemory    blockPool
+	isUnavailable  []atomic.Bool // By node index.
 }
 
 // New returns an emulator with no device.
 func New(config Config) *Emulator {
-	return &Emulator{config: config, isUnavailable: make([]atomic.Bool, len(config.Nodes))}
+	return &Emulator{config: config, vehiclesByPlan: map[*plan.Vehicle]*vehicle{}, isUnavailable: make([]atomic.Bool, len(config.Nodes))}
 }
 
 // AddDevice adds a device. It must be called before Run.
 func (e *Emulator) AddDevice(config DeviceConfig) *Device {
-	device := newDevice(config, &e.spoolMemory)
+	v := e.vehiclesByPlan[config.Plan.Vehicle]
+	if v == nil {
+		v = newVehicle(config.Plan.Vehicle, e.config.Cells)
+		e.vehiclesByPlan[config.Plan.Vehicle] = v
+		e.vehicles = append(e.vehicles, v)
+	}
+	device := v.addDevice(config, &e.spoolMemory)
 	e.devices = append(e.devices, device)
 	return device
 }
@@ -85,10 +96,11 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 	}
 	loopCount := min(int(math.Ceil(packetRate/packetsPerLoop)), runtime.GOMAXPROCS(0))
 	group, ctx := errgroup.WithContext(ctx)
+	vehicleGroups := groupByCells(e.vehicles)
 	for first := range loopCount {
-		var devices []*Device
-		for i := first; i < len(e.devices); i += loopCount {
-			devices = append(devices, e.devices[i])
+		var vehicles []*vehicle
+		for i := first; i < len(vehicleGroups); i += loopCount {
+			vehicles = append(vehicles, vehicleGroups[i]...)
 		}
 		l, err := newLoop(e, origin)
 		group.Go(func() error {
@@ -96,7 +108,7 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 				return err
 			}
 			ticksPerWakeup := min(loopCount, maxTicksPerWakeup)
-			return l.run(ctx, devices, ticksPerWakeup, tickInterval*media.Instant(first*ticksPerWakeup)/media.Instant(loopCount))
+			return l.run(ctx, vehicles, ticksPerWakeup, tickInterval*media.Instant(first*ticksPerWakeup)/media.Instant(loopCount))
 		})
 	}
 	return errors.Join(group.Wait(), e.spoolMemory.close())

@@ -166,9 +166,9 @@ func TestBatchedAgentSendsAtTheSameTicks(t *testing.T) {
 		f := newFixture(t, false, `, "delay_ms": 20.5`, `{"at_s": 1, "type": "camera_restart", "duration_s": 0.5}`)
 		device := f.modem.device
 		key := wire.NewStreamKey(1, wire.NewPrivateKey().Public(), []string{f.nodes[0].LocalAddr().String()})
-		device.config.StreamKey, device.config.Source = key.Encode(), NewModelSource(device.config.Plan.Encoder, media.Never)
+		device.config.StreamKey, device.config.Source = key.Encode(), NewModelSource(device.config.Plan, media.Never)
 		device.batchDelay = min(device.batchDelay, batchDelay)
-		f.loop.scheduleWakeup(device, 0, 0)
+		f.loop.scheduleWakeup(device.vehicle, 0, 0)
 		for tick := media.Instant(0); tick < 3000*millisecond; tick += tickInterval {
 			require.NoError(t, f.loop.runTick(tick))
 			for range f.loop.duePackets {

@@ -58,9 +58,9 @@ func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *f
 	})
 	for index, camera := range plan.Build(spec).Cameras {
 		key := wire.NewStreamKey(media.CameraID(index+1), clusterKey.Public(), []string{f.socket.Address().String()})
-		device := emulator.AddDevice(DeviceConfig{StreamKey: key.Encode(), Plan: camera, Source: NewModelSource(camera.Encoder, media.Never), Observer: observer})
+		device := emulator.AddDevice(DeviceConfig{StreamKey: key.Encode(), Plan: camera, Source: NewModelSource(camera, media.Never), Observer: observer})
 		device.loop = f.loop
-		f.loop.scheduleWakeup(device, 0, 0)
+		f.loop.scheduleWakeup(device.vehicle, 0, 0)
 	}
 	return f
 }

@@ -40,22 +40,23 @@ type uplinkPacket struct {
 	nodePort *link.NodePort
 }
 
-// loop runs its devices at scheduled ticks. Agents see the scheduled time, so a loop that runs late
+// loop runs its vehicles at scheduled ticks. Agents see the scheduled time, so a loop that runs late
 // and catches up does not disturb their timers; nodes see its packets late.
 type loop struct {
 	emulator *Emulator
 	origin   media.Instant
 	socket   *udpsocket.Socket
+	cells    []*link.Cell
 
 	modems       map[sourceAddress]*modem
 	addressCount int
 	prefetchSum  byte // Keeps the compiler from removing the loads.
 
 	uplink      timingWheel[uplinkPacket]
-	wakeups     timingWheel[*Device]
+	wakeups     timingWheel[*vehicle]
 	freeBuffers []*packetBuffer
 	duePackets  []uplinkPacket
-	dueDevices  []*Device
+	dueVehicles []*vehicle
 }
 
 func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
@@ -69,13 +70,18 @@ func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
 	return &loop{emulator: emulator, origin: origin, socket: sockets[0], modems: map[sourceAddress]*modem{}}, nil
 }
 
-// run drives devices until ctx ends, and then closes the socket. It wakes phase after each multiple of
+// run drives vehicles until ctx ends, and then closes the socket. It wakes phase after each multiple of
 // ticksPerWakeup ticks. Loops that woke together would preempt every node at once.
-func (l *loop) run(ctx context.Context, devices []*Device, ticksPerWakeup int, phase media.Instant) error {
+func (l *loop) run(ctx context.Context, vehicles []*vehicle, ticksPerWakeup int, phase media.Instant) error {
 	defer l.socket.Close()
-	for _, device := range devices {
-		device.loop = l
-		l.scheduleWakeup(device, 0, 0)
+	for _, vehicle := range vehicles {
+		vehicle.loop = l
+		l.scheduleWakeup(vehicle, 0, 0)
+		for _, cell := range vehicle.cells {
+			if !slices.Contains(l.cells, cell) {
+				l.cells = append(l.cells, cell)
+			}
+		}
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
 		l.sleepUntil(phase + roundUp(tick-phase, tickInterval*media.Instant(ticksPerWakeup)))
@@ -100,16 +106,19 @@ func (l *loop) sleepUntil(tick media.Instant) {
 
 func (l *loop) runTick(tick media.Instant) error {
 	l.receiveFromNodes(tick)
-	l.dueDevices = l.wakeups.expire(tick, l.dueDevices[:0])
-	for _, device := range l.dueDevices {
-		if device.wakeup != tick {
+	l.dueVehicles = l.wakeups.expire(tick, l.dueVehicles[:0])
+	for _, vehicle := range l.dueVehicles {
+		if vehicle.wakeup != tick {
 			continue // An earlier wakeup replaced this one.
 		}
-		device.wakeup = media.Never
-		if err := device.runUntil(tick); err != nil {
+		vehicle.wakeup = media.Never
+		if err := vehicle.runUntil(tick); err != nil {
 			return err
 		}
-		l.scheduleWakeup(device, device.findNextEvent(), tick+tickInterval)
+		l.scheduleWakeup(vehicle, vehicle.findNextEvent(), tick+tickInterval)
+	}
+	for _, cell := range l.cells {
+		cell.Advance(tick)
 	}
 	return l.sendToNodes(tick)
 }
@@ -140,7 +149,7 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 				buffer := l.allocateBuffer()
 				p := packet{buffer, copy(buffer[:], datagram.Data), transit.Copies}
 				modem.device.queueDownlink(downlinkPacket{transit.Arrival, address, p})
-				l.scheduleWakeup(modem.device, transit.Arrival, tick)
+				l.scheduleWakeup(modem.device.vehicle, transit.Arrival, tick)
 			}
 		}
 		if len(datagrams) < udpsocket.BatchSize {
@@ -187,14 +196,14 @@ func (l *loop) passNodePort(tick media.Instant, p uplinkPacket) bool {
 	return false
 }
 
-// scheduleWakeup wakes device as late as it may be for an event at eventTime, and not before earliestTick.
-func (l *loop) scheduleWakeup(device *Device, eventTime, earliestTick media.Instant) {
+// scheduleWakeup wakes vehicle as late as it may be for an event at eventTime, and not before earliestTick.
+func (l *loop) scheduleWakeup(vehicle *vehicle, eventTime, earliestTick media.Instant) {
 	if eventTime == media.Never {
 		return
 	}
-	if tick := max(roundUpToTick(eventTime.Add(device.batchDelay)), earliestTick); tick < device.wakeup {
-		device.wakeup = tick
-		l.wakeups.add(tick, device)
+	if tick := max(roundUpToTick(eventTime.Add(vehicle.batchDelay)), earliestTick); tick < vehicle.wakeup {
+		vehicle.wakeup = tick
+		l.wakeups.add(tick, vehicle)
 	}
 }
 

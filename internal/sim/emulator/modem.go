@@ -11,7 +11,7 @@ import (
 	"example.com/fieldcam/internal/sim/link"
 )
 
-// modem is one path of a device: its link model and its source addresses.
+// modem is one path of a device: the vehicle's link model and the device's source addresses.
 type modem struct {
 	device       *Device
 	index        int
@@ -29,8 +29,7 @@ type sourcePort struct {
 	nodePort *link.NodePort
 }
 
-// send puts datagram, whose payload is in buffer, on the uplink. It reports whether the payload will
-// reach a node, in which case it keeps buffer.
+// send puts datagram, whose payload is in buffer, on the uplink. It reports whether it keeps buffer.
 func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Datagram) bool {
 	loop, size := m.device.loop, len(datagram.Payload)
 	if count := m.path.AddressCount(now); count != m.addressCount {
@@ -44,11 +43,29 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 		port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), node.IsValid()
 		port.nodePort = loop.emulator.config.NodePorts[node]
 	}
-	transit := m.path.SendUplink(now, size)
-	if transit.Copies == 0 || !port.hasRoute {
+	p := uplinkPacket{packet{data: buffer, size: size}, port.route, port.nodePort}
+	if m.path.Cell() != nil {
+		m.sendInCell(now, p, port.hasRoute)
+		return true
+	}
+	return loop.scheduleUplink(&p, port.hasRoute, m.path.SendUplink(now, size))
+}
+
+// sendInCell is separate because its callback costs an allocation.
+func (m *modem) sendInCell(now media.Instant, p uplinkPacket, hasRoute bool) {
+	m.path.EnqueueUplink(now, p.size, func(transit link.Transit) {
+		if loop := m.device.loop; !loop.scheduleUplink(&p, hasRoute, transit) {
+			loop.freeBuffer(p.data)
+		}
+	})
+}
+
+// scheduleUplink reports whether p will reach a node.
+func (l *loop) scheduleUplink(p *uplinkPacket, hasRoute bool, transit link.Transit) bool {
+	if p.copies = transit.Copies; p.copies == 0 || !hasRoute {
 		return false
 	}
-	loop.uplink.add(roundUpToTick(transit.Arrival), uplinkPacket{packet{buffer, size, transit.Copies}, port.route, port.nodePort})
+	l.uplink.add(roundUpToTick(transit.Arrival), *p)
 	return true
 }
 

@@ -10,11 +10,11 @@ import (
 // maxBatchDelay bounds how late an Observer hears of an event.
 const maxBatchDelay = 50 * time.Millisecond
 
-// schedule is the part of a Device that orders its events.
+// schedule is the part of a vehicle that orders its events.
 //
 // Nothing that an agent does reaches a node before the lowest delay of its paths has passed. The
 // loop therefore lets events accumulate for that long and then runs them in order, each at its own
-// tick. Agents and nodes see the same times as without batching, and a device's state is loaded into
+// tick. Agents and nodes see the same times as without batching, and a vehicle's state is loaded into
 // the CPU cache once for each batch.
 type schedule struct {
 	batchDelay time.Duration
@@ -46,28 +46,31 @@ func (s *schedule) findNextEvent() media.Instant {
 	return max(next, s.nextTick)
 }
 
-// runUntil runs the device's events up to and including lastTick.
-func (d *Device) runUntil(lastTick media.Instant) error {
-	for event := d.findNextEvent(); event <= lastTick; event = d.findNextEvent() {
+// runUntil runs the vehicle's events up to and including lastTick.
+func (v *vehicle) runUntil(lastTick media.Instant) error {
+	if len(v.cells) > 0 {
+		v.nextTick = lastTick // Its cells have advanced to the previous tick.
+	}
+	for event := v.findNextEvent(); event <= lastTick; event = v.findNextEvent() {
 		tick := roundUpToTick(event)
-		d.deliverDownlink(tick)
-		if err := d.advance(tick); err != nil {
+		v.deliverDownlink(tick)
+		if err := v.advance(tick); err != nil {
 			return err
 		}
-		d.deadline, d.nextTick = d.findDeadline(), tick+tickInterval
+		v.deadline, v.nextTick = v.findDeadline(), tick+tickInterval
 	}
 	return nil
 }
 
-func (d *Device) deliverDownlink(tick media.Instant) {
+func (v *vehicle) deliverDownlink(tick media.Instant) {
 	count := 0
-	for ; count < len(d.downlink) && d.downlink[count].arrival <= tick; count++ {
-		p := d.downlink[count]
-		if modem := d.loop.modems[p.address]; modem != nil {
+	for ; count < len(v.downlink) && v.downlink[count].arrival <= tick; count++ {
+		p := v.downlink[count]
+		if modem := v.loop.modems[p.address]; modem != nil {
 			port, _ := modem.findPort(p.address)
-			d.handlePacket(tick, modem.index, port, p.packet)
+			modem.device.handlePacket(tick, modem.index, port, p.packet)
 		}
-		d.loop.freeBuffer(p.data)
+		v.loop.freeBuffer(p.data)
 	}
-	d.downlink = slices.Delete(d.downlink, 0, count)
+	v.downlink = slices.Delete(v.downlink, 0, count)
 }

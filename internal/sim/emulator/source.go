@@ -4,6 +4,7 @@ import (
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/encoder"
+	"example.com/fieldcam/internal/sim/plan"
 )
 
 // Source is a camera's encoder.
@@ -19,17 +20,17 @@ type Source interface {
 }
 
 type modelSource struct {
-	*encoder.Encoder
+	*encoder.Camera
 	captureEnd media.Instant
 }
 
-// NewModelSource returns the encoder model as a Source that captures until captureEnd.
-func NewModelSource(config encoder.Config, captureEnd media.Instant) Source {
-	return &modelSource{encoder.New(config, 0), captureEnd}
+// NewModelSource returns the models of a camera's encoders as a Source that captures until captureEnd.
+func NewModelSource(camera *plan.Camera, captureEnd media.Instant) Source {
+	return &modelSource{encoder.NewCamera(camera.Encoder, camera.Tracks, 0), captureEnd}
 }
 
 func (s *modelSource) NextCaptureTime() media.Instant {
-	if next := s.Encoder.NextCaptureTime(); next < s.captureEnd {
+	if next := s.Camera.NextCaptureTime(); next < s.captureEnd {
 		return next
 	}
 	return media.Never
@@ -37,5 +38,5 @@ func (s *modelSource) NextCaptureTime() media.Instant {
 
 func (s *modelSource) NextSample() core.Sample {
 	frame := s.NextFrame()
-	return core.Sample{Keyframe: frame.IsKeyframe, Captured: frame.CaptureTime, Payload: frame.Payload()}
+	return core.Sample{Track: frame.Track, Keyframe: frame.IsKeyframe, Captured: frame.CaptureTime, Payload: frame.Payload()}
 }

@@ -21,8 +21,7 @@ func (h *History) writeRunEvents(w *lineWriter) {
 			addInstant("time_ns", revocation.Requested).addInstant("success_ns", revocation.Succeeded).endEvent()
 	}
 	for _, cell := range h.Cells {
-		w.beginEvent("cell").addValue("name", cell.Name).
-			addInteger("served_bytes", cell.ServedBytes).addInteger("capacity_bytes", cell.CapacityBytes).endEvent()
+		w.beginEvent("cell").addValue("name", cell.Name).addValue("utilization", cell.Utilization).endEvent()
 	}
 	for index, node := range h.Nodes {
 		begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("node", int64(index)) }

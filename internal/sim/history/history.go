@@ -175,8 +175,8 @@ type Node struct {
 
 // Cell is the use of one shared uplink in the measured time.
 type Cell struct {
-	Name                       string
-	ServedBytes, CapacityBytes int64
+	Name        string
+	Utilization float64
 }
 
 // Fault is a node event.

@@ -90,7 +90,7 @@ func (w *lineWriter) addInstant(name string, value media.Instant) *lineWriter {
 	return w.addInteger(name, int64(value))
 }
 
-// addValue adds nil, a string or a slice of integers, all of which json.Marshal accepts.
+// addValue adds nil, a string, a finite number or a slice of integers, all of which json.Marshal accepts.
 func (w *lineWriter) addValue(name string, value any) *lineWriter {
 	encoded, _ := json.Marshal(value)
 	w.line = append(w.appendName(name), encoded...)

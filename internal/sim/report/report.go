@@ -69,7 +69,7 @@ type SlowViewers struct {
 
 // Cell holds the figures of one shared uplink.
 type Cell struct {
-	Utilization *float64 `json:"utilization"`
+	Utilization float64 `json:"utilization"`
 }
 
 // PictureAge holds a distribution of picture ages.

@@ -25,9 +25,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		table.addRow("audio on time", "%.3f%%", *r.Live.AudioOnTimeRatio*100)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Cells)) {
-		if utilization := r.Cells[name].Utilization; utilization != nil {
-			table.addRow(fmt.Sprintf("cell %q", name), "%.1f%% used", *utilization*100)
-		}
+		table.addRow(fmt.Sprintf("cell %q", name), "%.1f%% used", r.Cells[name].Utilization*100)
 	}
 	if r.Live.DegradedRatio != nil {
 		table.addRow("marked degraded", "%.2f%% of samples, %.2f%% falsely", *r.Live.DegradedRatio*100, *r.Live.FalseDegradedRatio*100)
