@@ -20,6 +20,8 @@ const (
 	helloMACSize = 16
 	// helloPayloadSize leaves room for Noise IK's ephemeral key, encrypted static key and tag.
 	helloPayloadSize = HelloSize - HeaderSize - tokenSize - 32 - (32 + tagSize) - tagSize - helloMACSize
+	// maxWelcomePayloadSize leaves room for the ephemeral key and the tag.
+	maxWelcomePayloadSize = HelloSize - HeaderSize - 32 - tagSize
 )
 
 var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)

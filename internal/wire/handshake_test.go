@@ -72,8 +72,11 @@ func TestLargestWelcomeFitsAndSurvivesCorruptCopies(t *testing.T) {
 		Withheld:    slices.Repeat([]media.TimeRange{{Start: 1 << 62, End: math.MaxInt64}}, MaxRanges),
 		ClusterTime: 1 << 62, TimeUncertainty: 1 << 62, OwnerNode: math.MaxUint16, OwnerProcess: math.MaxUint64,
 	}
+	expected.SetResumeAfter(media.SeriesSequences{1<<62 - 1, 2<<62 - 1, 3<<62 - 1, math.MaxUint64})
+	withAddress := expected
+	withAddress.OwnerAddress = "an-address-that-does-not-fit.example:7400"
 	initiator, handshake := startHandshake(t)
-	_, err := handshake.Answer(expected)
+	_, err := handshake.Answer(withAddress)
 	require.NoError(t, err)
 	datagram := handshake.AppendWelcome(nil, 1)
 	zeroEphemeral := slices.Concat(datagram[:HeaderSize], make([]byte, 64))

@@ -20,6 +20,15 @@ type Hello struct {
 	Incarnation media.Incarnation `cbor:"3,keyasint"`
 	// HighestEpoch is the highest epoch that this spool has accepted.
 	HighestEpoch media.Epoch `cbor:"4,keyasint"`
+	// MinFormat to Format are the transport formats that the agent speaks. Format 0 has only the main series.
+	Format    uint8 `cbor:"5,keyasint,omitempty"`
+	MinFormat uint8 `cbor:"6,keyasint,omitempty"`
+}
+
+// SelectFormat returns the newest format that the agent shares with an owner that speaks formats 0 to latest.
+// If there is none, the owner answers with RefusalUnsupportedVersion.
+func (h Hello) SelectFormat(latest uint8) (format uint8, ok bool) {
+	return min(h.Format, latest), h.MinFormat <= min(h.Format, latest)
 }
 
 // Refusal is the authenticated reason for which a Welcome grants no session. Zero means granted.
@@ -31,6 +40,8 @@ const (
 	RefusalWrongKey
 	RefusalRevoked
 	RefusalAlreadyConnected
+	RefusalUnsupportedVersion
+	RefusalEpochLimit
 )
 
 func (r Refusal) String() string {
@@ -43,6 +54,10 @@ func (r Refusal) String() string {
 		return "the stream key is revoked"
 	case RefusalAlreadyConnected:
 		return "another agent is connected with this stream key"
+	case RefusalUnsupportedVersion:
+		return "the agent and the cluster have no protocol version in common; upgrade the older one"
+	case RefusalEpochLimit:
+		return "the camera has used all of its epochs; register it as a new camera"
 	default:
 		return fmt.Sprintf("refusal code %d", uint8(r))
 	}
@@ -56,7 +71,7 @@ type Welcome struct {
 	Incarnation media.Incarnation `cbor:"3,keyasint,omitempty"`
 	// Provisional is set while no operator has approved this spool.
 	Provisional bool `cbor:"4,keyasint,omitempty"`
-	// LastLive is the newest live frame that the owner has, or zero.
+	// LastLive is the newest live frame of the main series that the owner has, or zero.
 	LastLive media.Sequence `cbor:"5,keyasint,omitempty"`
 	// Held lists at most MaxRanges ranges that the owner has and will acknowledge.
 	Held []media.SequenceRange `cbor:"6,keyasint,omitempty"`
@@ -68,64 +83,46 @@ type Welcome struct {
 	// OwnerNode and OwnerProcess identify the process that announces Epoch.
 	OwnerNode    uint16 `cbor:"10,keyasint,omitempty"`
 	OwnerProcess uint64 `cbor:"11,keyasint,omitempty"`
+	// Format is the session's transport format, from Hello.SelectFormat.
+	Format uint8 `cbor:"12,keyasint,omitempty"`
+	// FurtherLastLive is LastLive for those further series that have one.
+	FurtherLastLive []media.Sequence `cbor:"13,keyasint,omitempty"`
+	// OwnerAddress is the owner's own ingest address, as host:port.
+	OwnerAddress string `cbor:"14,keyasint,omitempty"`
 }
 
-// ModemStatus describes one path as the agent sees it.
-type ModemStatus struct {
-	// Name is at most 32 bytes.
-	Name         string  `json:"name" cbor:"1,keyasint,omitempty"`
-	State        string  `json:"state" cbor:"2,keyasint,omitempty"`
-	RateKbps     uint32  `json:"rate_kbps" cbor:"3,keyasint,omitempty"`
-	EstimateKbps uint32  `json:"estimate_kbps" cbor:"4,keyasint,omitempty"`
-	RTTMs        uint32  `json:"rtt_ms" cbor:"5,keyasint,omitempty"`
-	Loss         float32 `json:"loss" cbor:"6,keyasint,omitempty"`
+// ResumeAfter returns the newest live frame of each series that the owner has.
+func (w *Welcome) ResumeAfter() (sequences media.SeriesSequences) {
+	sequences.Advance(w.LastLive)
+	for _, sequence := range w.FurtherLastLive {
+		sequences.Advance(sequence)
+	}
+	return sequences
 }
 
-// AgentStatus goes from the agent to the owner about once a second.
-type AgentStatus struct {
-	// SentAt is the agent's monotonic time. A Notice echoes it.
-	SentAt            media.Instant `json:"-" cbor:"1,keyasint,omitempty"`
-	Modems            []ModemStatus `json:"modems" cbor:"2,keyasint,omitempty"`
-	BitrateTargetKbps uint32        `json:"bitrate_target_kbps" cbor:"3,keyasint,omitempty"`
-	// BacklogBytes and BacklogFrames count spooled frames with no durable acknowledgement.
-	BacklogBytes  uint64 `json:"backlog_bytes" cbor:"4,keyasint,omitempty"`
-	BacklogFrames uint64 `json:"backlog_frames" cbor:"5,keyasint,omitempty"`
-	// Pending covers the capture times of the backlog in at most MaxRanges ranges.
-	Pending   []media.TimeRange `json:"pending" cbor:"6,keyasint,omitempty"`
-	SpoolFull bool              `json:"spool_full" cbor:"7,keyasint,omitempty"`
-	// LostFrames counts captured frames that the spool could not keep and the cluster never acknowledged.
-	LostFrames uint64 `json:"lost_frames" cbor:"8,keyasint,omitempty"`
+// SetResumeAfter sets LastLive and FurtherLastLive.
+func (w *Welcome) SetResumeAfter(sequences media.SeriesSequences) {
+	w.LastLive, w.FurtherLastLive = sequences[media.SeriesMain], nil
+	for _, sequence := range sequences[media.SeriesMain+1:] {
+		if sequence != 0 {
+			w.FurtherLastLive = append(w.FurtherLastLive, sequence)
+		}
+	}
 }
 
-// Notice goes from the owner to the agent in answer to a session's first AgentStatus, and about
-// every 10 s after that.
-type Notice struct {
-	// StatusSentAt echoes AgentStatus.SentAt. ClusterTime was read between that instant and the
-	// arrival of this Notice.
-	StatusSentAt    media.Instant   `cbor:"1,keyasint,omitempty"`
-	ClusterTime     media.Timestamp `cbor:"2,keyasint,omitempty"`
-	TimeUncertainty time.Duration   `cbor:"3,keyasint,omitempty"`
-	// Addresses are the cluster's current ingest addresses, as host:port.
-	Addresses []string `cbor:"4,keyasint,omitempty"`
+// encode returns the CBOR form of w. To fit maxWelcomePayloadSize it omits hints, whose absence costs only a resend or a relay.
+func (w Welcome) encode() []byte {
+	for {
+		switch data := encodeCBOR(w); {
+		case len(data) <= maxWelcomePayloadSize || len(w.Held) == 0 && w.OwnerAddress == "":
+			return data
+		case w.OwnerAddress != "":
+			w.OwnerAddress = ""
+		default:
+			w.Held = w.Held[1:]
+		}
+	}
 }
-
-// Encode returns the CBOR form of s.
-func (s AgentStatus) Encode() []byte { return encodeCBOR(s) }
-
-// Encode returns the CBOR form of n.
-func (n Notice) Encode() []byte { return encodeCBOR(n) }
-
-// ParseAgentStatus decodes the result of AgentStatus.Encode.
-func ParseAgentStatus(data []byte) (AgentStatus, error) {
-	// The limit of 64 TiB keeps the sum over all cameras within the API's signed integers.
-	const maxBacklogBytes = 1 << 46
-	status, err := decodeCBOR[AgentStatus](data)
-	status.BacklogBytes = min(status.BacklogBytes, maxBacklogBytes)
-	return status, err
-}
-
-// ParseNotice decodes the result of Notice.Encode.
-func ParseNotice(data []byte) (Notice, error) { return decodeCBOR[Notice](data) }
 
 // messageDecoder refuses NaN and infinity, which the JSON API could not pass on.
 var messageDecoder, _ = cbor.DecOptions{NaN: cbor.NaNDecodeForbidden, Inf: cbor.InfDecodeForbidden}.DecMode()

@@ -83,7 +83,7 @@ func (h *Handshake) Matches(datagram []byte) bool {
 
 // Answer completes the handshake, once. The session is nil if welcome is a refusal.
 func (h *Handshake) Answer(welcome Welcome) (*Session, error) {
-	message, toOwner, toAgent, err := h.state.WriteMessage(nil, encodeCBOR(welcome))
+	message, toOwner, toAgent, err := h.state.WriteMessage(nil, welcome.encode())
 	if err != nil {
 		return nil, fmt.Errorf("write Welcome for camera %d: %w", h.header.Camera, err)
 	}

@@ -77,14 +77,14 @@ func (c *Core) handleFirstSend(sequence media.Sequence) {
 		c.firstUnsent = max(c.firstUnsent, index+1)
 	}
 	if report := c.config.Observer.OnFirstSent; ok && report != nil {
-		report(c.now, FrameID{run, index}, sequence, c.info.Epoch)
+		report(c.now, FrameID{run, index, sequence.Series()}, sequence, c.info.Epoch)
 	}
 }
 
 func (c *Core) handleDurable(sequences media.SequenceRange) {
 	c.spool.Acknowledge(sequences, func(run media.RunID, index uint32, sequence media.Sequence) {
 		if report := c.config.Observer.OnDurable; report != nil {
-			report(c.now, FrameID{run, index}, sequence, c.info.Epoch)
+			report(c.now, FrameID{run, index, sequence.Series()}, sequence, c.info.Epoch)
 		}
 	})
 }

@@ -25,6 +25,8 @@ type Config struct {
 	PathCount int
 	// PathNames, if set, names each path in the status.
 	PathNames []string
+	// Modems, if set, holds for each path the view of its modem that the cameras of a vehicle share.
+	Modems []*bond.Modem
 	// MaxBitrate is the encoder's nominal rate in bit/s. MinBitrate is the lowest rate that it can
 	// follow, or zero for an encoder that ignores BitrateTarget and keyframe requests.
 	MinBitrate, MaxBitrate int
@@ -54,8 +56,9 @@ type Sample struct {
 // FrameID names a frame on the camera, also before it has a sequence.
 type FrameID struct {
 	Run media.RunID
-	// Index is the number of frames that the run captured before this one.
-	Index uint32
+	// Index is the number of frames of Series that the run captured before this one.
+	Index  uint32
+	Series media.Series
 }
 
 // Datagram is one UDP payload to send.

@@ -112,7 +112,7 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 		frame = c.spool.Resolve(spool.Record{Frame: frame, Index: index})
 	}
 	c.sender.Submit(now, bond.LiveFrame{Frame: frame, Index: uint64(index), CapturedAt: sample.Captured})
-	return FrameID{c.run, index}, nil
+	return FrameID{c.run, index, sample.Track.Series()}, nil
 }
 
 // HandleDatagram processes a datagram that arrived on a source port of path.

@@ -115,7 +115,13 @@ func (c *Core) startHandshake(now media.Instant) {
 	if h.sessionID++; c.session != nil && h.sessionID == c.session.ID() {
 		h.sessionID++
 	}
-	hello := wire.Hello{Spool: c.spool.ID(), Run: c.run, Incarnation: c.spool.Incarnation(), HighestEpoch: c.spool.Metadata().HighestEpoch}
+	hello := wire.Hello{
+		Spool:        c.spool.ID(),
+		Run:          c.run,
+		Incarnation:  c.spool.Incarnation(),
+		HighestEpoch: c.spool.Metadata().HighestEpoch,
+		Format:       uint8(bond.LatestFormat),
+	}
 	var err error
 	if h.initiator, err = wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random); err != nil {
 		c.postponeHandshake(now, err)
@@ -214,7 +220,8 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.session, c.nextStatusAt = granted.session, now
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.sender.StartSession(now, bond.Session{
-		LastLive:       welcome.LastLive,
+		Format:         bond.Format(welcome.Format),
+		ResumeAfter:    welcome.ResumeAfter(),
 		Held:           media.NewSequenceSet(welcome.Held...),
 		Unacknowledged: c.spool.Sendable(),
 		Stamp: func(index uint64, frame *media.Frame) {

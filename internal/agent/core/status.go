@@ -83,7 +83,9 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	if err != nil {
 		return
 	}
-	c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
+	if notice.ClusterTime != 0 {
+		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
+	}
 	if metadata := c.spool.Metadata(); len(notice.Addresses) > 0 && !slices.Equal(metadata.Addresses, notice.Addresses) {
 		metadata.Addresses = notice.Addresses
 		c.spool.SetMetadata(metadata)

@@ -1,0 +1,138 @@
+package wire
+
+import (
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// MaxStatusSize is the largest encoded AgentStatus. It leaves room in one datagram for the transport's header.
+const MaxStatusSize = MaxPlaintextSize - 24
+
+// ModemStatus describes one path as the agent sees it.
+type ModemStatus struct {
+	// Name is at most 32 bytes.
+	Name         string  `json:"name" cbor:"1,keyasint,omitempty"`
+	State        string  `json:"state" cbor:"2,keyasint,omitempty"`
+	RateKbps     uint32  `json:"rate_kbps" cbor:"3,keyasint,omitempty"`
+	EstimateKbps uint32  `json:"estimate_kbps" cbor:"4,keyasint,omitempty"`
+	RTTMs        uint32  `json:"rtt_ms" cbor:"5,keyasint,omitempty"`
+	Loss         float32 `json:"loss" cbor:"6,keyasint,omitempty"`
+}
+
+// AgentStatus goes from the agent to the owner about once a second.
+type AgentStatus struct {
+	// SentAt is the agent's monotonic time. A Notice echoes it.
+	SentAt            media.Instant `json:"-" cbor:"1,keyasint,omitempty"`
+	Modems            []ModemStatus `json:"modems" cbor:"2,keyasint,omitempty"`
+	BitrateTargetKbps uint32        `json:"bitrate_target_kbps" cbor:"3,keyasint,omitempty"`
+	// BacklogBytes and BacklogFrames count spooled frames with no durable acknowledgement.
+	BacklogBytes  uint64 `json:"backlog_bytes" cbor:"4,keyasint,omitempty"`
+	BacklogFrames uint64 `json:"backlog_frames" cbor:"5,keyasint,omitempty"`
+	// Pending covers the capture times of the backlog in at most MaxRanges ranges.
+	Pending   []media.TimeRange `json:"pending" cbor:"6,keyasint,omitempty"`
+	SpoolFull bool              `json:"spool_full" cbor:"7,keyasint,omitempty"`
+	// LostFrames counts captured frames, of all runs, that the spool could not keep and the cluster never acknowledged.
+	LostFrames uint64 `json:"lost_frames" cbor:"8,keyasint,omitempty"`
+	// RefusedFrames counts frames that the cluster refused and the spool keeps.
+	RefusedFrames uint64 `json:"refused_frames" cbor:"9,keyasint,omitempty"`
+	// CaptureAgeSeconds is the time since the newest frame of main video was captured, or since the start of the run if
+	// there is none, rounded down. It is valid only from an agent that sends Details.
+	CaptureAgeSeconds uint32 `json:"capture_age_s" cbor:"10,keyasint,omitempty"`
+	// CaptureKbps is the rate at which the sources produce frames that are spooled.
+	CaptureKbps uint32 `json:"capture_kbps" cbor:"11,keyasint,omitempty"`
+	// ShortOfCapacity is set while the paths carry less than the live stream, and LowRate while low-rate video replaces main video.
+	ShortOfCapacity bool `json:"short_of_capacity" cbor:"12,keyasint,omitempty"`
+	LowRate         bool `json:"low_rate" cbor:"13,keyasint,omitempty"`
+	// CapacityKbps is the estimated capacity of all paths.
+	CapacityKbps uint32 `json:"capacity_kbps" cbor:"17,keyasint,omitempty"`
+	// RateLimitKbps is the RateLimit that the agent applies, or zero.
+	RateLimitKbps uint32 `json:"rate_limit_kbps" cbor:"14,keyasint,omitempty"`
+	// Fix is the newest GPS fix of this run, or nil.
+	Fix *Fix `json:"-" cbor:"15,keyasint,omitempty"`
+	// Details is nil in most statuses; the receiver keeps the previous ones.
+	Details *AgentDetails `json:"-" cbor:"16,keyasint,omitempty"`
+}
+
+// Fix is a GPS fix.
+type Fix struct {
+	_ struct{} `cbor:",toarray"`
+	// Time is the capture time, in cluster time.
+	Time media.Timestamp
+	// Position is for media.ParsePosition.
+	Position []byte
+}
+
+// AgentDetails is the part of the status that is sent at the start of a session, when an error changes, and about every 10 s.
+type AgentDetails struct {
+	// Version is at most 32 bytes.
+	Version string `cbor:"1,keyasint,omitempty"`
+	// SourceError is why the main source delivers no video, and LowSourceError likewise for the low-rate source.
+	SourceError    string `cbor:"2,keyasint,omitempty"`
+	LowSourceError string `cbor:"3,keyasint,omitempty"`
+	// Run changes whenever the counters in Usage restart at zero.
+	Run media.RunID `cbor:"4,keyasint,omitempty"`
+	// Usage is indexed like AgentStatus.Modems.
+	Usage []ModemUsage `cbor:"5,keyasint,omitempty"`
+}
+
+// ModemUsage counts one camera's bytes on one modem since the start of its run, with IP and UDP headers.
+type ModemUsage struct {
+	_             struct{} `cbor:",toarray"`
+	SentBytes     uint64
+	ReceivedBytes uint64
+	Unmetered     bool
+}
+
+// RateLimit asks an agent to send at most Kbps on its metered paths for Duration from the arrival of its Notice.
+// It replaces any earlier limit, so a Duration of zero ends one.
+type RateLimit struct {
+	Kbps     uint32        `cbor:"1,keyasint,omitempty"`
+	Duration time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// Notice goes from the owner to the agent in answer to a session's first AgentStatus, and about
+// every 10 s after that.
+type Notice struct {
+	// StatusSentAt echoes AgentStatus.SentAt. ClusterTime was read between that instant and the
+	// arrival of this Notice.
+	StatusSentAt    media.Instant   `cbor:"1,keyasint,omitempty"`
+	ClusterTime     media.Timestamp `cbor:"2,keyasint,omitempty"`
+	TimeUncertainty time.Duration   `cbor:"3,keyasint,omitempty"`
+	// Addresses are the cluster's current ingest addresses, as host:port.
+	Addresses []string `cbor:"4,keyasint,omitempty"`
+	// RateLimit may also be sent alone, in a Notice whose ClusterTime is zero.
+	RateLimit *RateLimit `cbor:"5,keyasint,omitempty"`
+}
+
+// Encode returns the CBOR form of s. It shortens the error texts until that fits MaxStatusSize.
+func (s AgentStatus) Encode() []byte {
+	data := encodeCBOR(s)
+	if len(data) <= MaxStatusSize || s.Details == nil {
+		return data
+	}
+	details := *s.Details
+	s.Details = &details
+	for _, text := range []*string{&details.LowSourceError, &details.SourceError} {
+		excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
+		*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
+		data = encodeCBOR(s)
+	}
+	return data
+}
+
+// Encode returns the CBOR form of n.
+func (n Notice) Encode() []byte { return encodeCBOR(n) }
+
+// ParseAgentStatus decodes the result of AgentStatus.Encode.
+func ParseAgentStatus(data []byte) (AgentStatus, error) {
+	// The limit of 64 TiB keeps the sum over all cameras within the API's signed integers.
+	const maxBacklogBytes = 1 << 46
+	status, err := decodeCBOR[AgentStatus](data)
+	status.BacklogBytes = min(status.BacklogBytes, maxBacklogBytes)
+	return status, err
+}
+
+// ParseNotice decodes the result of Notice.Encode.
+func ParseNotice(data []byte) (Notice, error) { return decodeCBOR[Notice](data) }
