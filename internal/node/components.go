@@ -74,6 +74,14 @@ func (n *node) readDemand(camera media.CameraID) media.Demand {
 	return 0
 }
 
+// appendFrame takes each accepted frame on both members, so an event outlives the crash of either.
+func (n *node) appendFrame(frame media.Frame, epoch media.Epoch) error {
+	if frame.Track == media.TrackEvent {
+		n.api.RecordEventFrame(new(frame))
+	}
+	return n.store.Append(frame, epoch)
+}
+
 func (n *node) buildIngest() (err error) {
 	n.ingest, err = ingest.New(ingest.Config{
 		Config: shard.Config{
@@ -86,7 +94,7 @@ func (n *node) buildIngest() (err error) {
 			Logger:     n.logger,
 		},
 		Outputs: shard.Outputs{
-			AppendFrame:  n.store.Append,
+			AppendFrame:  n.appendFrame,
 			Fanout:       n.hub,
 			HandleReport: func(report coordinator.Report) { n.ownership.HandleReport(report) },
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
@@ -55,6 +56,7 @@ type node struct {
 	directory *ingest.Directory
 	fleet     *fleet.Registry
 	recording *recording.Service
+	api       *api.Server
 }
 
 // Run serves until ctx ends, and then hands the node's cameras to other nodes before it returns. It
