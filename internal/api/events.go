@@ -21,7 +21,7 @@ const maxListedEvents = 10_000
 var actionByKind = map[media.MarkerKind]string{media.MarkerAlert: audit.ActionAlert, media.MarkerBookmark: audit.ActionBookmark}
 
 // RecordEventFrame records the alert or bookmark in a frame of media.TrackEvent that this node has
-// accepted as the camera's owner. It does not block.
+// accepted as the camera's owner or replica. It does not block.
 func (s *Server) RecordEventFrame(frame *media.Frame) {
 	marker, err := media.ParseMarker(frame.Payload)
 	if err != nil {

@@ -70,6 +70,15 @@ func readValue(reader pebble.Reader, key []byte) ([]byte, error) {
 	return slices.Clone(value), nil
 }
 
+// isRepeatedMarker reports whether event adds a marker that an earlier event has added.
+func isRepeatedMarker(db *pebble.DB, event *Event, id []byte) (bool, error) {
+	if event.Action != ActionAlert && event.Action != ActionBookmark {
+		return false, nil
+	}
+	firstID, err := readValue(db, encodeCameraKey(keyMarker, event.Camera, event.Marker.Number))
+	return !bytes.Equal(id, firstID), err
+}
+
 // readMarker returns nil if there is no such marker.
 func readMarker(db *pebble.DB, camera media.CameraID, number uint64) (*Marker, error) {
 	readReferenced := func(kind byte) (*Event, error) {

@@ -26,6 +26,7 @@ func TestMarkersAreTheSameForAnyOrderOfRepeatedEvents(t *testing.T) {
 		markers, err := log.ListMarkers(1, media.TimeRange{End: 100}, 10)
 		require.NoError(t, err)
 		require.Equal(t, []Marker{{Added: bookmark}, {Added: first, Acknowledged: &acknowledgement}}, markers)
+		require.Len(t, searchDetails(t, log, Query{Action: ActionAlert}), 2)
 		alerts, _, err := log.OpenAlerts()
 		require.NoError(t, err)
 		require.Equal(t, []Event{open}, alerts)

@@ -176,6 +176,9 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	if err != nil || !c.matchesEvent(&event) {
 		return Event{}, false, err
 	}
+	if isRepeated, err := isRepeatedMarker(db, &event, id); err != nil || isRepeated {
+		return Event{}, false, err
+	}
 	err = readViewingEnd(db, &event)
 	return event, event.latestEnd() >= c.Period.Start, err
 }

@@ -19,7 +19,7 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
-	server, err := api.New(api.Config{
+	n.api, err = api.New(api.Config{
 		Settings:           n.settings,
 		Version:            n.version,
 		Listener:           listener,
@@ -51,7 +51,7 @@ func (n *node) buildAPI() error {
 		return err
 	}
 	n.addComponent("audit log", auditLog.Run)
-	n.addComponent("API", server.Run)
+	n.addComponent("API", n.api.Run)
 	return nil
 }
 
