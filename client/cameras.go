@@ -29,8 +29,11 @@ type Camera struct {
 	// AwaitingKey means that the camera is offline because no device has used its new key.
 	AwaitingKey bool `json:"awaiting_key,omitempty"`
 	// SourceError is why the agent got no video from its source when it last reported.
-	SourceError  string `json:"source_error,omitempty"`
-	AgentVersion string `json:"agent_version,omitempty"`
+	SourceError    string `json:"source_error,omitempty"`
+	LowSourceError string `json:"low_source_error,omitempty"`
+	AgentVersion   string `json:"agent_version,omitempty"`
+	// RateLimitKbps is set while the cluster slows this camera's upload for a watched camera nearby.
+	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
 	// Provisional means that the latest video comes from a device that is not the enrolled one.
 	Provisional bool `json:"provisional,omitempty"`
 	// ProvisionalDevices have used the camera's key and await ApproveDevice.
@@ -64,7 +67,9 @@ type CameraDetail struct {
 	BacklogFrames     uint64  `json:"backlog_frames"`
 	// LostFrames counts frames that the spool could not keep and the cluster never stored.
 	LostFrames uint64 `json:"lost_frames"`
-	Epoch      Epoch  `json:"epoch"`
+	// RefusedFrames counts frames that the cluster refused for good, and that the spool keeps.
+	RefusedFrames uint64 `json:"refused_frames"`
+	Epoch         Epoch  `json:"epoch"`
 	// OwnerNode and ReplicaNode are node IDs, or 0 while the camera has no owner.
 	OwnerNode   int `json:"owner_node"`
 	ReplicaNode int `json:"replica_node"`

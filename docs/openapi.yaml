@@ -1375,6 +1375,8 @@ components:
         last_video:
           format: date-time
           type: string
+        low_source_error:
+          type: string
         name:
           type: string
         position:
@@ -1388,6 +1390,8 @@ components:
           items:
             type: string
           type: array
+        rate_limit_kbps:
+          type: integer
         source_error:
           type: string
         spool_full:
@@ -1437,6 +1441,8 @@ components:
           type: string
         lost_frames:
           type: integer
+        low_source_error:
+          type: string
         modems:
           items:
             $ref: "#/components/schemas/Modem"
@@ -1456,6 +1462,10 @@ components:
           items:
             type: string
           type: array
+        rate_limit_kbps:
+          type: integer
+        refused_frames:
+          type: integer
         replica_node:
           type: integer
         source_error:
@@ -1484,6 +1494,7 @@ components:
         - bitrate_target_kbps
         - backlog_frames
         - lost_frames
+        - refused_frames
         - epoch
         - owner_node
         - replica_node

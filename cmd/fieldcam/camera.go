@@ -55,10 +55,26 @@ func newCameraListCommand() *cobra.Command {
 func addCameraRows(table textTable, cameras ...client.Camera) {
 	table.addRow("ID", "NAME", "GROUP", "STATE", "LAST CONTACT", "BACKLOG", "NOTES")
 	for _, camera := range cameras {
-		notes := joinConditions([]string{"spool full", "provisional device", "withheld footage", "waiting for its new key", camera.SourceError},
-			camera.SpoolFull, len(camera.ProvisionalDevices) > 0, len(camera.Withheld) > 0, camera.AwaitingKey, camera.SourceError != "")
-		table.addRow(camera.ID, camera.Name, camera.Group, camera.State, formatTimestamp(camera.LastContact), formatByteCount(camera.BacklogBytes), notes)
+		table.addRow(camera.ID, camera.Name, camera.Group, camera.State,
+			formatTimestamp(camera.LastContact), formatByteCount(camera.BacklogBytes), formatCameraNotes(camera))
 	}
+}
+
+func formatCameraNotes(camera client.Camera) string {
+	var notes []string
+	addNote := func(applies bool, note string) {
+		if applies {
+			notes = append(notes, note)
+		}
+	}
+	addNote(camera.SpoolFull, "spool full")
+	addNote(len(camera.ProvisionalDevices) > 0, "provisional device")
+	addNote(len(camera.Withheld) > 0, "withheld footage")
+	addNote(camera.AwaitingKey, "waiting for its new key")
+	addNote(camera.RateLimitKbps != 0, "upload waits for a watched camera nearby")
+	addNote(camera.SourceError != "", "source: "+camera.SourceError)
+	addNote(camera.LowSourceError != "", "low-rate source: "+camera.LowSourceError)
+	return strings.Join(notes, ", ")
 }
 
 func showCamera(in invocation, id client.CameraID) error {
@@ -73,6 +89,7 @@ func showCamera(in invocation, id client.CameraID) error {
 		table.addRow("Last video:", formatTimestamp(camera.LastVideo))
 		table.addRow("Bitrate target:", fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps))
 		table.addRow("Lost frames:", camera.LostFrames)
+		table.addRow("Refused frames:", camera.RefusedFrames)
 		if camera.OwnerNode != 0 {
 			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d", camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"time"
 
@@ -108,6 +109,13 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	if status.PositionTime != 0 {
 		description.Position, description.PositionTime = new(status.Position), status.PositionTime
 	}
+	if details := status.Agent.Details; details != nil {
+		description.AgentVersion = details.Version
+		description.SourceError, description.LowSourceError = details.SourceError, details.LowSourceError
+	}
+	if status.Connected {
+		description.RateLimitKbps = status.Agent.RateLimitKbps
+	}
 	record, exists := s.Ownership.Lookup(camera.ID)
 	if !exists {
 		return description
@@ -122,14 +130,35 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	case record.EnrolledSpool == 0 && record.KeyGeneration > 1 && status.LastContact != 0:
 		description.State = client.CameraOffline
 		description.AwaitingKey = true
-	case status.Connected && status.LastContact.Sub(status.LastVideo) < noVideoTimeout:
-		description.State = client.CameraLive
 	case status.Connected:
-		description.State = client.CameraNoVideo
+		description.State = classifyConnected(status)
 	case record.EnrolledSpool != 0 || status.LastContact != 0:
 		description.State = client.CameraOffline
 	}
 	return description
+}
+
+// classifyConnected tells why a connected camera's main video is missing, if it is.
+func classifyConnected(status ingest.CameraStatus) client.CameraState {
+	switch {
+	case status.LastContact.Sub(status.LastVideo) < noVideoTimeout:
+		return client.CameraLive
+	case isCapturing(status):
+		return client.CameraWeakLink
+	default:
+		return client.CameraNoVideo
+	}
+}
+
+func isCapturing(status ingest.CameraStatus) bool {
+	if details := status.Agent.Details; details != nil {
+		// The reported age is rounded down and a report old, so it lags the age of the video by up to 2 s.
+		return details.SourceError == "" && time.Duration(status.Agent.CaptureAgeSeconds)*time.Second < noVideoTimeout/2
+	}
+	// An agent of the first release reports only its backlog, which then reaches from the past to the present.
+	threshold := status.AgentReportedAt.Add(-noVideoTimeout)
+	spansThreshold := func(backlog media.TimeRange) bool { return backlog.Start <= threshold && threshold < backlog.End }
+	return slices.ContainsFunc(status.Agent.Pending, spansThreshold)
 }
 
 // formatDevice names a spool. Operators know it as the device that holds it.
@@ -147,6 +176,7 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		BitrateTargetKbps: status.Agent.BitrateTargetKbps,
 		BacklogFrames:     status.Agent.BacklogFrames,
 		LostFrames:        status.Agent.LostFrames,
+		RefusedFrames:     status.Agent.RefusedFrames,
 	}
 	if record, exists := s.Ownership.Lookup(camera.ID); exists {
 		detail.Epoch, detail.OwnerNode, detail.ReplicaNode = record.Epoch, int(record.Owner.Node), int(record.Replica.Node)

@@ -125,6 +125,7 @@ func TestMonthlyBytesAreExactAcrossFailoversRestartsAndReplacedDisks(t *testing.
 func BenchmarkDay(b *testing.B) {
 	const cameraCount = 10_000
 	f, random := newFixture(b, 1), rand.New(rand.NewPCG(1, 2))
+	f.cluster.Restart(0)
 	f.openNode(0, vfs.Default, b.TempDir())
 	node, start := f.nodes[0], time.Now()
 	for minute := range uint64(Window / time.Minute) {

@@ -43,5 +43,12 @@ func newModemReport(status ingest.CameraStatus) modemhistory.Report {
 			Loss:         modem.Loss,
 		})
 	}
+	// A provisional device is not known to be the camera's, and its runs may overlap those of the enrolled one.
+	if details := status.Agent.Details; details != nil && !status.Provisional && len(details.Usage) == len(report.Modems) {
+		report.Run = uint64(details.Run)
+		for index, usage := range details.Usage {
+			report.Modems[index].Bytes = modemhistory.ByteCounts{Sent: usage.SentBytes, Received: usage.ReceivedBytes}
+		}
+	}
 	return report
 }

@@ -17,6 +17,8 @@ import { createField, createSelect } from "./forms.js";
  * @property {string} state
  * @property {boolean} [awaiting_key]
  * @property {string} [source_error]
+ * @property {string} [low_source_error]
+ * @property {number} [rate_limit_kbps]
  * @property {string} [agent_version]
  * @property {string} [last_contact]
  * @property {number} [backlog_bytes]
@@ -52,7 +54,9 @@ export const CAMERA_COLUMNS = {
   State: (camera) => createElement("div", { className: "row" },
     createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
-    camera.source_error && createElement("small", { className: "error" }, camera.source_error)),
+    Boolean(camera.rate_limit_kbps) && createBadge("Upload waits for a watched camera nearby"),
+    camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
+    camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,
   "Last contact": (camera) => createTime(camera.last_contact),
   Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0),
