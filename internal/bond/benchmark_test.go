@@ -18,7 +18,7 @@ func BenchmarkCameraSecond(b *testing.B) {
 	receiver := NewReceiver(now, ReceiverConfig{Budget: NewBudget(1 << 20), Deliver: func(delivery media.Delivery) {
 		delivered = media.SequenceRange{Start: firstSequence, End: delivery.Sequence + 1}
 	}})
-	receiver.SetWatched(true)
+	receiver.SetDemand(media.DemandWatched)
 	for path := range wire.PathID(3) {
 		sender.AddPath(now, path)
 	}

@@ -63,7 +63,13 @@ func (s *Sender) findOldestLiveCapture() media.Instant {
 }
 
 // estimateMainRate returns the bytes per second of the main video between its keyframes.
-func (s *Sender) estimateMainRate() float64 { return s.live[media.SeriesMain].stream.deltaRate() }
+// It is zero under a rate limit, where idle paths need not be measured.
+func (s *Sender) estimateMainRate() float64 {
+	if main := &s.live[media.SeriesMain]; !main.isHeld() || s.fallback.isActive {
+		return main.stream.deltaRate()
+	}
+	return 0
+}
 
 // isWaitingToFillPacket reports whether the pending live bytes, which start in first, are so few that
 // they wait to share a packet with the next video frame. Of a watched camera only audio waits, and

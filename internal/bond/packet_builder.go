@@ -20,7 +20,7 @@ func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, fram
 	}
 	for sizeLimit := p.mtu.packetSize(); frame != nil; frame = findNext() {
 		if !frame.wasSent {
-			s.startFrame(now, frame)
+			s.startFrame(now, p, frame)
 		}
 		var bytes byteRange
 		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
@@ -36,10 +36,10 @@ func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, fram
 	return p.finishPacket(now, &record, buffer)
 }
 
-func (s *Sender) startFrame(now media.Instant, frame *outgoingFrame) {
+func (s *Sender) startFrame(now media.Instant, p *path, frame *outgoingFrame) {
 	frame.wasSent = true
 	if frame.state == frameBackfill {
-		s.chargeBackfillFrame(now, frame)
+		s.chargeBackfillFrame(now, p, frame)
 	}
 	if s.config.OnFirstSend != nil {
 		s.config.OnFirstSend(frame.Sequence)

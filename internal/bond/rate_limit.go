@@ -32,6 +32,7 @@ type rateLimiter struct {
 	// rate is in bits per second.
 	rate                   int
 	expiresAt, nextFrameAt media.Instant
+	lastPath               *path
 }
 
 // SetRateLimit replaces the sender's limit. The limit does not apply while the camera is watched, and is
@@ -52,17 +53,23 @@ func (s *Sender) isRateLimited(now media.Instant) bool {
 
 // findBackfillFrame returns the backfill frame to send next on p, or nil.
 func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
-	isPaced := s.isRateLimited(now) && now < s.limiter.nextFrameAt
+	dueAt := s.limiter.nextFrameAt
+	if p == s.limiter.lastPath {
+		// Another path gets the first turn, so that every cell carries its part and every estimate stays current.
+		dueAt = dueAt.Add(maxRateLimitBurst / 2)
+	}
+	isPaced := s.isRateLimited(now) && now < dueAt
 	if isPaced {
-		s.lowerDeadline(min(s.limiter.nextFrameAt, s.limiter.expiresAt))
+		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
 	}
 	return s.backfill.findPending(now, p, s.feedback.backfillCredit, !isPaced)
 }
 
 // chargeBackfillFrame postpones the next backfill frame by the time that frame takes at the limit.
-func (s *Sender) chargeBackfillFrame(now media.Instant, frame *outgoingFrame) {
+func (s *Sender) chargeBackfillFrame(now media.Instant, p *path, frame *outgoingFrame) {
 	if limiter := &s.limiter; s.isRateLimited(now) {
 		duration := time.Duration(8*frame.EncodedSize()) * time.Second / time.Duration(limiter.rate)
 		limiter.nextFrameAt = max(limiter.nextFrameAt, now.Add(-maxRateLimitBurst)).Add(duration)
+		limiter.lastPath = p
 	}
 }

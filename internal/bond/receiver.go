@@ -187,7 +187,12 @@ func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange,
 
 // SetDemand passes the viewers' demand on to the sender. A watched camera also gets memory first and faster acks.
 func (r *Receiver) SetDemand(demand media.Demand) {
-	r.demand, r.frames.isWatched = demand, demand.Has(media.DemandWatched)
+	if !r.demand.Has(demand) && r.hasPath {
+		// A viewer may be waiting for frames that the sender holds.
+		r.scheduleAck(r.lastAckAt)
+	}
+	r.demand = demand
+	r.frames.isWatched = demand.Has(media.DemandWatched)
 }
 
 // SetWatched is SetDemand for viewers of the main series.

@@ -70,6 +70,7 @@ func newCamera(schedule *plan.Plan, index int, nodes *cluster, tuning *bond.Tuni
 		OnKeyframeRequest: c.encoder.RequestKeyframe,
 		Tuning:            tuning,
 	})
+	nodes.cameras = append(nodes.cameras, c)
 	return c
 }
 
@@ -110,6 +111,7 @@ func (c *camera) runUntil(end media.Instant) error {
 				hasInput = true
 			}
 		})
+		c.network.cluster.limitRates(c.now)
 		c.owner.poll()
 		if c.now >= c.getNextCapture() {
 			c.captureFrame()
@@ -139,8 +141,7 @@ func (c *camera) captureFrame() {
 		c.encoder.SetTarget(c.now, float64(target)/1000)
 	}
 	if c.now >= c.nextStatus {
-		c.nextStatus = c.now.Add(time.Second)
-		c.sender.SendMessage(controlMessage[:])
+		c.sendStatus()
 	}
 }
 
@@ -202,6 +203,9 @@ func (c *camera) handleDatagram(message *datagram) {
 	switch {
 	case message.kind == kindDownlink && message.session == c.session:
 		c.recordError(c.sender.HandlePacket(c.now, message.Packet))
+		if notice := c.sender.Message(); notice != nil {
+			c.handleNotice(notice)
+		}
 	case message.kind == kindReset && message.session == c.session && !isHandshaking:
 		c.helloSession, c.nextHello = c.session+1, c.now
 	case message.kind == kindWelcome && message.session == c.helloSession && isHandshaking:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/cellshare"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
@@ -30,6 +31,9 @@ type cluster struct {
 	budgets                  []*bond.Budget
 	faults                   []nodeFault
 	hostPause, pauseInterval time.Duration
+	cameras                  []*camera
+	controller               *cellshare.Controller
+	nextRateLimits           media.Instant
 }
 
 func newCluster(schedule *plan.Plan) (*cluster, error) {
@@ -39,7 +43,7 @@ func newCluster(schedule *plan.Plan) (*cluster, error) {
 			return nil, fmt.Errorf("scenario %q: event type %q is not modeled in virtual time", spec.Name, event.Type)
 		}
 	}
-	c := &cluster{}
+	c := &cluster{controller: cellshare.NewController()}
 	for range spec.Nodes {
 		c.budgets = append(c.budgets, bond.NewBudget(int64(cmp.Or(spec.ReorderBudgetMiB, defaultBudgetMiB))<<20))
 	}

@@ -28,6 +28,9 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 	track, shown := media.TrackVideo, media.Instant(-1)
 	for _, sequence := range c.viewer.liveSequences {
 		frame := c.findFrame(sequence)
+		if frame.liveAt < interval.Start.Add(-bound.OnTimeLimit) {
+			continue
+		}
 		newest[frame.Track] = frame.CaptureTime
 		if lag := newest[media.TrackLowVideo].Sub(newest[media.TrackVideo]); lag > DownLag {
 			track = media.TrackLowVideo
@@ -98,14 +101,18 @@ func (f *feed) measurePictures(r *Result) {
 	measured := plan.Interval{Start: max(f.Start, f.camera.schedule.Measured.Start), End: f.End}
 	r.FeedSeconds += max(measured.End.Sub(measured.Start), 0).Seconds()
 	r.WatchedSeconds += max(measured.End.Sub(measured.Start)-bound.OnTimeLimit, 0).Seconds()
-	displayed, pictures := &capturedFrame{}, f.pictures
+	displayed, pictures := (*capturedFrame)(nil), f.pictures
 	for now := measured.Start; now < measured.End; now = now.Add(sampleInterval) {
 		for ; len(pictures) > 0 && pictures[0].liveAt <= now; displayed, pictures = pictures[0], pictures[1:] {
-			if pictures[0].Track != displayed.Track && pictures[0].liveAt > measured.Start {
+			if displayed != nil && pictures[0].Track != displayed.Track && pictures[0].liveAt > measured.Start {
 				r.SwitchCount++
 			}
 		}
-		r.PictureAge.add(now.Sub(displayed.CaptureTime))
+		if displayed == nil {
+			r.PictureAge.add(now.Sub(f.Start))
+		} else {
+			r.PictureAge.add(now.Sub(displayed.CaptureTime))
+		}
 	}
 	if measured.Contains(f.Start) {
 		r.JoinDelay.add(f.findTimeToLive(f.Start))

@@ -20,6 +20,7 @@ type owner struct {
 	camera    *camera
 	receiver  *bond.Receiver
 	session   int
+	status    wire.AgentStatus
 	epochEnd  media.Instant
 	addresses [wire.MaxPaths]address
 
@@ -46,6 +47,9 @@ func (o *owner) handleDatagram(message *datagram) {
 		o.addresses[message.Path] = message.address
 		o.receiver.SetDemand(c.viewer.findDemand(c.now))
 		c.recordError(o.receiver.HandlePacket(c.now+ownerClockOffset, message.Packet))
+		if status := o.receiver.Message(); status != nil {
+			o.handleStatus(status)
+		}
 	}
 }
 

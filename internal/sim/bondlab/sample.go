@@ -15,6 +15,7 @@ type Sample struct {
 	Time          time.Duration
 	PictureAge    time.Duration
 	BitrateTarget int
+	bond.UplinkStats
 	// DurableBytes is the video that has a durable ack.
 	DurableBytes int
 	Paths        []PathSample
@@ -32,6 +33,7 @@ func (c *camera) takeSample(now media.Instant, index int) Sample {
 		Time:          now.Sub(c.schedule.Measured.Start),
 		PictureAge:    now.Sub(c.viewer.lastCapture),
 		BitrateTarget: c.sender.BitrateTarget(),
+		UplinkStats:   c.sender.UplinkStats(now),
 		DurableBytes:  c.durableBytes,
 	}
 	for path, stats := range c.sender.AppendPathStats(nil) {

@@ -1,0 +1,203 @@
+package cellshare
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const captureKbps = 1500
+
+type modelCamera struct {
+	Report
+	modemKbps float64
+	isInCell  bool
+}
+
+// cellModel is a fluid model of one max-min fair cell, with cameras that always have a backlog.
+type cellModel struct {
+	now        media.Instant
+	controller *Controller
+	cellKbps   float64
+	cameras    []*modelCamera
+	limits     map[media.CameraID]wire.RateLimit
+}
+
+// newCellModel returns cameraCount cameras in a cell of 10 Mbit/s. The first two are watched.
+func newCellModel(cameraCount int) *cellModel {
+	m := &cellModel{controller: NewController(), cellKbps: 10_000}
+	for index := range cameraCount {
+		report := Report{Camera: media.CameraID(index), IsWatched: index < 2, HasBacklog: true, CaptureKbps: captureKbps}
+		m.cameras = append(m.cameras, &modelCamera{Report: report, modemKbps: 4000, isInCell: true})
+	}
+	return m
+}
+
+// computeCapacity returns the rate that camera gets while it sends as fast as it can.
+func (m *cellModel) computeCapacity(camera *modelCamera) float64 {
+	if !camera.isInCell {
+		return camera.modemKbps
+	}
+	var demands []float64
+	for _, other := range m.cameras {
+		switch {
+		case other == camera || !other.isInCell:
+		case other.IsWatched:
+			demands = append(demands, min(captureKbps, other.modemKbps))
+		case m.limits[other.Camera].Kbps > 0:
+			demands = append(demands, float64(m.limits[other.Camera].Kbps))
+		default:
+			demands = append(demands, other.modemKbps)
+		}
+	}
+	slices.Sort(demands)
+	remaining := m.cellKbps
+	for index, demand := range demands {
+		remaining -= min(demand, remaining/float64(len(demands)-index+1))
+	}
+	return min(remaining, camera.modemKbps)
+}
+
+// run returns the share of duration for which each camera was limited.
+func (m *cellModel) run(duration time.Duration) (limitedShares []float64) {
+	limitedShares = make([]float64, len(m.cameras))
+	for range duration / Interval {
+		m.now = m.now.Add(Interval)
+		limits := m.controller.Update(m.now)
+		for index, camera := range m.cameras {
+			camera.CapacityKbps = uint32(m.computeCapacity(camera))
+			m.controller.AddReports(m.now, []Report{camera.Report})
+			if limits[camera.Camera].Kbps > 0 {
+				limitedShares[index] += float64(Interval) / float64(duration)
+			}
+		}
+		m.limits = limits
+	}
+	return limitedShares
+}
+
+func TestLimitSettlesNearWhatTheWatchedCamerasLeave(t *testing.T) {
+	m := newCellModel(22)
+	m.run(30 * time.Second)
+	for range 300 {
+		m.run(Interval)
+		require.Greater(t, m.cameras[0].CapacityKbps, uint32(captureKbps*2/3))
+		require.Greater(t, m.limits[2].Kbps, uint32(100))
+		require.Zero(t, m.limits[0])
+	}
+}
+
+func TestOnlyNeighborsThatHelpAreLimited(t *testing.T) {
+	for name, test := range map[string]struct {
+		change          func(*modelCamera)
+		maxLimitedShare float64
+	}{
+		"two kilometers away":         {func(c *modelCamera) { c.Longitude = 0.018 }, 0},
+		"on a carrier with capacity":  {func(c *modelCamera) { c.isInCell = false }, 0},
+		"on a weak link of their own": {func(c *modelCamera) { *c = modelCamera{Report: c.Report, modemKbps: 800} }, 0.1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newCellModel(22)
+			test.change(m.cameras[2])
+			shares := m.run(100 * time.Second)
+			assert.LessOrEqual(t, shares[2], test.maxLimitedShare)
+			assert.Greater(t, shares[3], 0.95)
+		})
+	}
+}
+
+func TestTrialsBecomeRareWhenTheyDoNotHelp(t *testing.T) {
+	for name, outsideCount := range map[string]int{"no shared cell": 22, "watched cameras outside the cell": 2} {
+		t.Run(name, func(t *testing.T) {
+			m := newCellModel(22)
+			for _, camera := range m.cameras[:outsideCount] {
+				*camera = modelCamera{Report: camera.Report, modemKbps: 1000}
+			}
+			assert.Less(t, slices.Max(m.run(time.Hour)), 0.02)
+
+			for _, camera := range m.cameras {
+				*camera = modelCamera{Report: camera.Report, modemKbps: 4000, isInCell: true}
+			}
+			assert.Greater(t, m.run(30 * time.Second)[2], 0.9, "a cell that becomes crowded ends the backoff")
+		})
+	}
+}
+
+func TestLimitsEndWithTheirCause(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*cellModel, *modelCamera)
+		timeout time.Duration
+	}{
+		"viewers leave":               {func(_ *cellModel, c *modelCamera) { c.IsWatched = false }, 5 * time.Second},
+		"watched cameras drive away":  {func(_ *cellModel, c *modelCamera) { c.Latitude = 1 }, 5 * time.Second},
+		"watched cameras lose owner":  {func(m *cellModel, _ *modelCamera) { m.cameras = m.cameras[1:] }, 6 * time.Second},
+		"watched cameras lose signal": {func(_ *cellModel, c *modelCamera) { c.modemKbps = 400 }, 20 * time.Second},
+		"cell gains capacity":         {func(m *cellModel, _ *modelCamera) { m.cellKbps = math.Inf(1) }, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newCellModel(22)
+			require.Greater(t, m.run(30 * time.Second)[2], 0.9)
+			for _, watched := range m.cameras[:2] {
+				test.change(m, watched)
+			}
+			m.run(test.timeout)
+			assert.Less(t, slices.Max(m.run(10*time.Minute)), 0.05)
+		})
+	}
+}
+
+func TestZoneOutlastsAChangeOfWatchedCameras(t *testing.T) {
+	m := newCellModel(22)
+	m.run(10 * time.Second)
+	for index, camera := range m.cameras {
+		camera.IsWatched = index == 5
+	}
+	for range 5 {
+		m.run(Interval)
+		assert.Greater(t, m.cameras[5].CapacityKbps, uint32(captureKbps))
+	}
+	assert.Zero(t, m.limits[5])
+}
+
+func TestCamerasThatCannotTakePartAreNotReported(t *testing.T) {
+	for name, change := range map[string]func(*wire.AgentStatus){
+		"no GPS":                 func(s *wire.AgentStatus) { s.Fix = nil },
+		"old fix":                func(s *wire.AgentStatus) { s.Fix.Time = s.Fix.Time.Add(-time.Hour) },
+		"malformed fix":          func(s *wire.AgentStatus) { s.Fix.Position = nil },
+		"no capture rate":        func(s *wire.AgentStatus) { s.CaptureKbps = 0 },
+		"capacity far in excess": func(s *wire.AgentStatus) { s.CapacityKbps = 5000 },
+	} {
+		status := wire.AgentStatus{CaptureKbps: captureKbps, CapacityKbps: 500, Fix: &wire.Fix{Position: media.Position{}.Append(nil)}}
+		_, wasReported := NewReport(0, 1, &status, 0)
+		change(&status)
+		_, isReported := NewReport(0, 1, &status, 0)
+		assert.True(t, wasReported && !isReported, name)
+	}
+}
+
+func FuzzReports(f *testing.F) {
+	seed, err := EncodeReports([]Report{
+		{Camera: 1, IsWatched: true, HasBacklog: true, CaptureKbps: captureKbps},
+		{Camera: 2, HasBacklog: true, CaptureKbps: captureKbps, CapacityKbps: 500},
+	})
+	require.NoError(f, err)
+	f.Add(seed, seed)
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		controller := NewController()
+		for index, message := range [][]byte{first, first, second, second, second, second, second, first} {
+			now := media.Instant(time.Duration(index) * Interval)
+			reports, _ := ParseReports(message)
+			controller.AddReports(now, reports)
+			for _, limit := range controller.Update(now) {
+				require.True(t, limit == wire.RateLimit{} || limit.Kbps >= minLimitKbps, "limit %v", limit)
+			}
+		}
+	})
+}

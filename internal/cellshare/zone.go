@@ -1,0 +1,146 @@
+package cellshare
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// reportDelay is the least time that a limit takes to show in the reports.
+	reportDelay = 2*Interval + Interval/2
+	// trialTimeout is how long the lowest limit may take to drain the modem queues of a cell.
+	trialTimeout = reportDelay + 3*Interval
+	// evidenceTimeout ends a zone whose total gain stays below clearGain, and so may be due to chance. If the
+	// cell is crowded after all, a new trial follows at once.
+	evidenceTimeout = 30 * time.Second
+	// minGain is the factor by which a trial must raise a capacity to count as helping. clearGain is the
+	// neighbors' total gain beside which one that has less than minGain is not in their cell.
+	minGain   = 1.25
+	clearGain = 1.7
+	// settledRise is the factor between two total capacities below which a trial has shown its effect.
+	settledRise = 1.05
+	// ceilingShare is the part of its capacity under the lowest limit that a watched camera may claim.
+	ceilingShare = 0.85
+	// idleTimeout keeps a zone through a dispatcher's change from one of its cameras to another.
+	idleTimeout = 2 * time.Second
+)
+
+// zone is the area around a watched camera in which unwatched cameras have one common limit.
+//
+// No camera knows its cell, so a zone starts with a trial: it sets the lowest limit, and sees whose capacity
+// rises. It then raises the limit as far as the watched cameras allow. Each return to the lowest limit is
+// another trial.
+type zone struct {
+	center        media.Position
+	members       []*member
+	limit         limit
+	totalCapacity float64
+	// trialStart is media.Never outside a trial.
+	trialStart                     media.Instant
+	lastWatchedAt, lastClearGainAt media.Instant
+	// isShared says that the first trial raised the members' total capacity, and isConfirmed that it also
+	// helped a watched camera.
+	isShared, isConfirmed bool
+}
+
+func newZone(now media.Instant, center media.Position) *zone {
+	return &zone{center: center, limit: limit{kbps: minLimitKbps}, trialStart: now, lastWatchedAt: now, lastClearGainAt: now}
+}
+
+func (z *zone) listMembers(matches func(*member) bool) []*member {
+	return slices.DeleteFunc(slices.Clone(z.members), func(m *member) bool { return !matches(m) })
+}
+
+// update takes the reports of the cameras within zoneRadius, and reports whether the zone goes on.
+func (z *zone) update(now media.Instant, reports []Report) bool {
+	z.updateMembers(now, reports)
+	if z.trialStart != media.Never && !z.updateTrial(now) {
+		return false
+	}
+	if hasGained(clearGain, z.members...) {
+		z.lastClearGainAt = now
+	} else if now.Sub(z.lastClearGainAt) > evidenceTimeout {
+		return false
+	}
+	protected, limited := z.listMembers((*member).isProtected), z.listMembers((*member).isLimited)
+	if !slices.ContainsFunc(limited, func(m *member) bool { return m.capacity() > z.limit.kbps }) {
+		return false
+	}
+	if len(protected) == 0 {
+		return now.Sub(z.lastWatchedAt) <= idleTimeout
+	}
+	z.lastWatchedAt = now
+	z.center = slices.MinFunc(protected, func(a, b *member) int {
+		return cmp.Compare(z.center.DistanceTo(a.position()), z.center.DistanceTo(b.position()))
+	}).position()
+	if z.trialStart == media.Never {
+		z.adjustLimit(now, protected, len(limited))
+	}
+	return true
+}
+
+func (z *zone) updateMembers(now media.Instant, reports []Report) {
+	previous := make(map[media.CameraID]*member, len(z.members))
+	for _, m := range z.members {
+		previous[m.Camera] = m
+	}
+	z.members = z.members[:0]
+	for _, report := range reports {
+		m := previous[report.Camera]
+		if m == nil && (report.IsWatched || report.lacksCapacity()) {
+			m = &member{joinedAt: now, ceiling: math.Inf(1)}
+		}
+		if m != nil {
+			m.update(now, report)
+			z.members = append(z.members, m)
+		}
+	}
+}
+
+// updateTrial returns false once the lowest limit has had trialTimeout, and has helped no watched camera.
+func (z *zone) updateTrial(now media.Instant) bool {
+	previousCapacity := z.totalCapacity
+	z.totalCapacity = 0
+	for _, m := range z.members {
+		z.totalCapacity += m.capacity()
+	}
+	// One camera's capacity often rises by chance, so the total must have risen too.
+	z.isShared = hasGained(minGain, z.members...)
+	hasHelped := z.isShared && slices.ContainsFunc(z.members, func(m *member) bool { return m.IsWatched && m.wasHelped() })
+	elapsed := now.Sub(z.trialStart)
+	isSettled := elapsed > reportDelay && z.totalCapacity <= settledRise*previousCapacity
+	if hasHelped && (isSettled || elapsed > trialTimeout) {
+		z.confirmTrial()
+	}
+	return hasHelped || elapsed <= trialTimeout
+}
+
+func (z *zone) confirmTrial() {
+	z.trialStart = media.Never
+	z.isConfirmed = true
+	// Where the watched cameras take all that is freed, no neighbor gains, in the cell or outside.
+	haveNeighborsGained := hasGained(clearGain, z.listMembers((*member).isLimited)...)
+	for _, m := range z.members {
+		m.ceiling = m.capacity()
+		m.isIndependent = !hasGained(minGain, m) && (m.IsWatched || haveNeighborsGained)
+	}
+}
+
+func (z *zone) adjustLimit(now media.Instant, protected []*member, limitedCount int) {
+	worst := slices.MinFunc(protected, func(a, b *member) int { return cmp.Compare(a.headroom(), b.headroom()) })
+	if worst.headroom() > 0 {
+		z.limit.raise(worst.headroom(), worst.capacity(), limitedCount)
+	} else if z.limit.lower(); z.limit.kbps == minLimitKbps {
+		z.trialStart = now
+	}
+}
+
+// listFailedMembers returns the cameras for which a zone that has ended should not soon be tried again.
+// Neighbors that share a cell stay available, since another watched camera may be in it.
+func (z *zone) listFailedMembers() []*member {
+	return z.listMembers(func(m *member) bool { return !z.isConfirmed && (m.IsWatched || !z.isShared) })
+}
