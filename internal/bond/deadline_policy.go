@@ -12,6 +12,8 @@ const (
 	minSkipAge = 400 * time.Millisecond
 	// maxCatchUpAge is the age of the oldest live frame above which a queued keyframe always wins.
 	maxCatchUpAge = LiveDeadline + 500*time.Millisecond
+	// maxLowGOPOverlap is how long a low-rate GOP is kept after the next has begun.
+	maxLowGOPOverlap = time.Second
 	// maxLiveQueueSize and maxLiveQueueLength bound the live queue when no keyframe comes.
 	maxLiveQueueSize        = 12 << 20
 	maxLiveQueueLength      = 1024
@@ -66,18 +68,11 @@ func (s *Sender) isOverMemoryLimit(q *liveQueue) bool {
 // keyframeIndex to skip none.
 func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex int) int {
 	frames := q.frames.items()
-	if q.series == media.SeriesLow {
-		// The old frames of this series are sent for the sake of later ones, so their own age says nothing.
-		if !frames[0].isDecodable || now.Sub(frames[keyframeIndex].CapturedAt) > time.Second {
-			return 0
-		}
-		if q.isHeld() {
-			return keyframeIndex
-		}
-	} else if frames[0].CapturedAt >= q.heldFrom {
+	if s.isFirstGOPObsolete(now, q, frames[keyframeIndex]) {
 		return 0
-	} else if !frames[0].isDecodable || now.Sub(frames[0].CapturedAt) > maxCatchUpAge+s.clock.ackLag && !frames[0].pending.isEmpty() {
-		return 0
+	}
+	if frames[0].CapturedAt >= q.heldFrom {
+		return keyframeIndex
 	}
 	start := slices.IndexFunc(frames[:keyframeIndex], func(frame *outgoingFrame) bool { return !frame.pending.isEmpty() })
 	if start < 0 {
@@ -95,6 +90,19 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 		}
 	}
 	return start
+}
+
+// isFirstGOPObsolete reports whether no capacity would make the frames of q before keyframe worth sending live.
+func (s *Sender) isFirstGOPObsolete(now media.Instant, q *liveQueue, keyframe *outgoingFrame) bool {
+	switch first := q.frames.items()[0]; {
+	case !first.isDecodable:
+		return true
+	case q.series == media.SeriesLow:
+		// Its old frames are sent for the sake of the later ones, which stand in for main frames that are waiting.
+		return now.Sub(keyframe.CapturedAt) > maxLowGOPOverlap
+	default:
+		return first.CapturedAt >= q.heldFrom || now.Sub(first.CapturedAt) > maxCatchUpAge+s.clock.ackLag && !first.pending.isEmpty()
+	}
 }
 
 // computeSpareBytes returns how many bytes can precede keyframe before it or one of its predicted

@@ -1,6 +1,7 @@
 package bond
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -17,8 +18,9 @@ type FallbackTuning struct {
 	ReturnDelay time.Duration
 	// ReturnMargin is the capacity, over the rate of the main video, that its return needs.
 	ReturnMargin float64
-	// FlapPenalty is added to ReturnMargin at each return, and decays with the time constant flapMemory.
+	// FlapPenalty is added to ReturnMargin at each return, and decays with the time constant FlapMemory.
 	FlapPenalty float64
+	FlapMemory  time.Duration
 	// CapacityWindow is the time constant of the capacity that is compared with ReturnMargin.
 	CapacityWindow time.Duration
 	// EarlyLowMargin is the capacity, over the rate of the main video, below which the low-rate video is sent
@@ -34,11 +36,10 @@ func newFallbackTuning() FallbackTuning {
 		ReturnDelay:       400 * time.Millisecond,
 		ReturnMargin:      0.9,
 		FlapPenalty:       0.1,
+		FlapMemory:        time.Minute,
 		CapacityWindow:    200 * time.Millisecond,
 	}
 }
-
-const flapMemory = 20 * time.Second
 
 // fallbackController decides when the low-rate video stands in for the main video.
 type fallbackController struct {
@@ -92,7 +93,7 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	}
 	capacity = max(capacity, minRate)
 	f.capacity.update(now, capacity, f.tuning.CapacityWindow)
-	f.flapPenalty.update(now, 0, flapMemory)
+	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
 	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*toSeconds(f.tuning.PredictionHorizon)
 	if !f.isActive {
@@ -126,14 +127,14 @@ func (s *Sender) findLowEntry(now media.Instant) (entryIndex, entryBytes int) {
 	frames := s.live[media.SeriesLow].frames.items()
 	lowBytes := 0
 	entryBytes = maxLiveQueueSize
-	for index := len(frames) - 1; index >= 0; index-- {
-		lowBytes += frames[index].pending.size()
-		if index > 0 && !frames[index].IsKeyframe() {
+	for index, entry := range slices.Backward(frames) {
+		lowBytes += entry.pending.size()
+		if index > 0 && !entry.IsKeyframe() {
 			continue
 		}
 		total := lowBytes
 		for _, frame := range s.live[media.SeriesMain].frames.items() {
-			if frame.CapturedAt < frames[index].CapturedAt && now.Sub(frame.CapturedAt) < LiveDeadline {
+			if frame.CapturedAt < entry.CapturedAt && now.Sub(frame.CapturedAt) < LiveDeadline {
 				total += frame.pending.size()
 			}
 		}

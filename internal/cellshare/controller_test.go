@@ -13,7 +13,10 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-const captureKbps = 1500
+const (
+	captureKbps = 1500
+	cameraCount = 22
+)
 
 type modelCamera struct {
 	Report
@@ -31,7 +34,7 @@ type cellModel struct {
 }
 
 // newCellModel returns cameraCount cameras in a cell of 10 Mbit/s. The first two are watched.
-func newCellModel(cameraCount int) *cellModel {
+func newCellModel() *cellModel {
 	m := &cellModel{controller: NewController(), cellKbps: 10_000}
 	for index := range cameraCount {
 		report := Report{Camera: media.CameraID(index), IsWatched: index < 2, HasBacklog: true, CaptureKbps: captureKbps}
@@ -84,7 +87,7 @@ func (m *cellModel) run(duration time.Duration) (limitedShares []float64) {
 }
 
 func TestLimitSettlesNearWhatTheWatchedCamerasLeave(t *testing.T) {
-	m := newCellModel(22)
+	m := newCellModel()
 	m.run(30 * time.Second)
 	for range 300 {
 		m.run(Interval)
@@ -104,7 +107,7 @@ func TestOnlyNeighborsThatHelpAreLimited(t *testing.T) {
 		"on a weak link of their own": {func(c *modelCamera) { *c = modelCamera{Report: c.Report, modemKbps: 800} }, 0.1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newCellModel(22)
+			m := newCellModel()
 			test.change(m.cameras[2])
 			shares := m.run(100 * time.Second)
 			assert.LessOrEqual(t, shares[2], test.maxLimitedShare)
@@ -114,9 +117,9 @@ func TestOnlyNeighborsThatHelpAreLimited(t *testing.T) {
 }
 
 func TestTrialsBecomeRareWhenTheyDoNotHelp(t *testing.T) {
-	for name, outsideCount := range map[string]int{"no shared cell": 22, "watched cameras outside the cell": 2} {
+	for name, outsideCount := range map[string]int{"no shared cell": cameraCount, "watched cameras outside the cell": 2} {
 		t.Run(name, func(t *testing.T) {
-			m := newCellModel(22)
+			m := newCellModel()
 			for _, camera := range m.cameras[:outsideCount] {
 				*camera = modelCamera{Report: camera.Report, modemKbps: 1000}
 			}
@@ -142,7 +145,7 @@ func TestLimitsEndWithTheirCause(t *testing.T) {
 		"cell gains capacity":         {func(m *cellModel, _ *modelCamera) { m.cellKbps = math.Inf(1) }, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newCellModel(22)
+			m := newCellModel()
 			require.Greater(t, m.run(30 * time.Second)[2], 0.9)
 			for _, watched := range m.cameras[:2] {
 				test.change(m, watched)
@@ -154,7 +157,7 @@ func TestLimitsEndWithTheirCause(t *testing.T) {
 }
 
 func TestZoneOutlastsAChangeOfWatchedCameras(t *testing.T) {
-	m := newCellModel(22)
+	m := newCellModel()
 	m.run(10 * time.Second)
 	for index, camera := range m.cameras {
 		camera.IsWatched = index == 5

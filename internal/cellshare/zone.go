@@ -112,8 +112,10 @@ func (z *zone) updateTrial(now media.Instant) bool {
 	z.isShared = hasGained(minGain, z.members...)
 	hasHelped := z.isShared && slices.ContainsFunc(z.members, func(m *member) bool { return m.IsWatched && m.wasHelped() })
 	elapsed := now.Sub(z.trialStart)
-	isSettled := elapsed > reportDelay && z.totalCapacity <= settledRise*previousCapacity
-	if hasHelped && (isSettled || elapsed > trialTimeout) {
+	if elapsed < reportDelay || z.totalCapacity > settledRise*previousCapacity {
+		return true
+	}
+	if hasHelped {
 		z.confirmTrial()
 	}
 	return hasHelped || elapsed <= trialTimeout

@@ -32,9 +32,9 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 			continue
 		}
 		newest[frame.Track] = frame.CaptureTime
-		if lag := newest[media.TrackLowVideo].Sub(newest[media.TrackVideo]); lag > DownLag {
+		if lag := newest[media.TrackLowVideo].Sub(newest[media.TrackVideo]); lag > lowRateLag {
 			track = media.TrackLowVideo
-		} else if lag < UpLag {
+		} else if lag < returnLag {
 			track = media.TrackVideo
 		}
 		if frame.Track == track && frame.CaptureTime > shown {
@@ -45,7 +45,7 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 	return f
 }
 
-var DownLag, UpLag = 500 * time.Millisecond, 200 * time.Millisecond
+const lowRateLag, returnLag = 500 * time.Millisecond, 200 * time.Millisecond
 
 // getWeight returns 1 for the frames that the ratios count, else 0.
 func (f *feed) getWeight(captureTime media.Instant) int {
