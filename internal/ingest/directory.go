@@ -134,19 +134,7 @@ func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, r
 		}
 	}
 	for _, newer := range reported {
-		older := merged[newer.Camera]
-		if older.LastContact > newer.LastContact {
-			older, newer = newer, older
-		}
-		newer.Connected = newer.Connected || older.Connected
-		newer.LastVideo = max(newer.LastVideo, older.LastVideo)
-		if older.PositionTime > newer.PositionTime {
-			newer.Position, newer.PositionTime = older.Position, older.PositionTime
-		}
-		if older.AgentReportedAt > newer.AgentReportedAt {
-			newer.Agent, newer.AgentReportedAt = older.Agent, older.AgentReportedAt
-		}
-		merged[newer.Camera] = newer
+		merged[newer.Camera] = shard.MergeStatuses(merged[newer.Camera], newer)
 	}
 	return merged
 }

@@ -91,6 +91,7 @@ func (n *node) buildIngest() (err error) {
 			Demand:     n.readDemand,
 			Health:     n.getHealth,
 			Addresses:  n.getIngestAddresses,
+			OwnAddress: n.cluster.Self().IngestAddress,
 			Logger:     n.logger,
 		},
 		Outputs: shard.Outputs{

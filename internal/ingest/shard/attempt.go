@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -71,11 +72,14 @@ func (c *camera) advanceAttempts() media.Instant {
 func (c *camera) decideAttempt(a *attempt) {
 	record, hello := c.entry.record, a.handshake.Hello
 	c.wait.extend(c.shard.now, record.Epoch)
+	format, hasCommonFormat := hello.SelectFormat(uint8(bond.LatestFormat))
 	switch {
 	case record.PublicKey != a.handshake.PublicKey:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case record.Revoked:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})
+	case !hasCommonFormat:
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnsupportedVersion})
 	case !record.IsAssigned():
 		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
 	case a.handshake.Token != c.shard.computeToken(c.entry):
@@ -83,14 +87,14 @@ func (c *camera) decideAttempt(a *attempt) {
 		a.expiresAt = c.shard.now
 	case record.Owner != c.shard.self:
 	case c.mayReplaceSession(hello):
-		c.admitAttempt(a)
+		c.admitAttempt(a, bond.Format(format))
 	case c.shouldRejectHello(hello):
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }
 
 // admitAttempt grants a if the current epoch can, and otherwise asks for one that can.
-func (c *camera) admitAttempt(a *attempt) {
+func (c *camera) admitAttempt(a *attempt, format bond.Format) {
 	record, hello := c.entry.record, a.handshake.Hello
 	grant, err := c.shard.replicator.GrantSession(c.id, hello)
 	if required, ok := errors.AsType[replication.EpochTooLowError](err); ok {
@@ -98,7 +102,7 @@ func (c *camera) admitAttempt(a *attempt) {
 	}
 	if errors.Is(err, replication.ErrEpochLimit) {
 		c.shard.config.Logger.Error("refusing a camera", "camera", c.id, "error", err)
-		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnknownCamera})
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalEpochLimit})
 	}
 	if err != nil {
 		return
@@ -106,7 +110,7 @@ func (c *camera) admitAttempt(a *attempt) {
 	if !record.KnowsSpool(hello.Spool) {
 		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
 	}
-	c.grantAttempt(a, grant)
+	c.grantAttempt(a, terms{hello, grant, format})
 }
 
 // requestChange sends report once per attempt and record.
@@ -117,21 +121,24 @@ func (c *camera) requestChange(a *attempt, report coordinator.Report) {
 	}
 }
 
-func (c *camera) grantAttempt(a *attempt, grant replication.Grant) {
-	self := c.shard.self
+func (c *camera) grantAttempt(a *attempt, t terms) {
+	s := c.shard
 	welcome := wire.Welcome{
-		Epoch: grant.Epoch, Incarnation: grant.Incarnation, Provisional: grant.Provisional, LastLive: grant.LastLive[media.SeriesMain],
-		Held: limitRanges(grant.Held), Withheld: limitRanges(grant.Withheld), OwnerNode: uint16(self.Node), OwnerProcess: uint64(self.Process),
+		Format:       uint8(t.format),
+		Epoch:        t.grant.Epoch,
+		Incarnation:  t.grant.Incarnation,
+		Provisional:  t.grant.Provisional,
+		Held:         t.grant.Held,
+		Withheld:     t.grant.Withheld,
+		OwnerNode:    uint16(s.self.Node),
+		OwnerProcess: uint64(s.self.Process),
+		OwnerAddress: s.config.OwnAddress,
 	}
-	welcome.ClusterTime, welcome.TimeUncertainty = c.shard.config.Network.ClusterTime()
+	welcome.SetResumeAfter(t.grant.LastLive)
+	welcome.ClusterTime, welcome.TimeUncertainty = s.config.Network.ClusterTime()
 	if keys := c.answerAttempt(a, welcome); keys != nil {
-		a.session = newSession(c, keys, a.handshake.Hello, grant)
+		a.session = newSession(c, keys, t)
 	}
-}
-
-// limitRanges returns the last ranges that fit a Welcome.
-func limitRanges[Range any](ranges []Range) []Range {
-	return ranges[max(0, len(ranges)-wire.MaxRanges):]
 }
 
 // answerAttempt sends welcome on every path from which the Hello came.

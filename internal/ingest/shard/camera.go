@@ -93,7 +93,9 @@ func (c *camera) startSession(next *session) {
 	c.session, c.attempts = next, nil
 	next.startedAt = c.shard.now
 	c.entry.sessionCount++
-	c.status.Camera, c.status.Spool, c.status.Provisional = c.id, next.hello.Spool, next.grant.Provisional
+	c.status.Camera = c.id
+	c.status.Spool, c.status.Run = next.hello.Spool, next.hello.Run
+	c.status.Provisional = next.grant.Provisional
 	c.setConnected(true)
 	c.shard.statistics.StartedSessions++
 	c.shard.config.Logger.Debug("session started", "camera", c.id, "epoch", next.grant.Epoch, "incarnation", next.grant.Incarnation)

@@ -55,7 +55,9 @@ type Config struct {
 	Health func() mesh.Health
 	// Addresses returns the ingest addresses that agents should know.
 	Addresses func() []string
-	Logger    *slog.Logger
+	// OwnAddress is this node's among them.
+	OwnAddress string
+	Logger     *slog.Logger
 }
 
 // Group is the shards of one process. Its methods are safe for concurrent use and do not block. Their input
@@ -106,7 +108,8 @@ func (g *Group) HandleCommit(commits []store.Commit, err error) {
 	}
 }
 
-// SendNotice sends notice, unreliably, to the camera's agent if it has a session with this node.
+// SendNotice sends notice, unreliably, to the camera's agent if it has a session with this node. Agents
+// of bond.FormatInitial get none, because they take every Notice for a measurement of cluster time.
 func (g *Group) SendNotice(camera media.CameraID, notice wire.Notice) {
 	g.SelectShard(camera).inbox.edit(func(in *input) { in.notices = append(in.notices, queuedNotice{camera, notice}) })
 }

@@ -13,11 +13,17 @@ import (
 
 const noticeInterval = 10 * time.Second
 
+// terms are what a handshake has settled.
+type terms struct {
+	hello  wire.Hello
+	grant  replication.Grant
+	format bond.Format
+}
+
 // session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
 type session struct {
+	terms
 	camera    *camera
-	hello     wire.Hello
-	grant     replication.Grant
 	keys      *wire.Session
 	routes    [wire.MaxPaths]route
 	receiver  *bond.Receiver
@@ -31,18 +37,18 @@ type session struct {
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
-func newSession(c *camera, keys *wire.Session, hello wire.Hello, grant replication.Grant) *session {
+func newSession(c *camera, keys *wire.Session, t terms) *session {
 	sh := c.shard
 	return &session{
 		camera:    c,
-		hello:     hello,
-		grant:     grant,
+		terms:     t,
 		keys:      keys,
 		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: sh.config.ClusterKey},
 		receiver: bond.NewReceiver(sh.now, bond.ReceiverConfig{
 			Camera:      c.id,
 			Budget:      sh.group.reorderBudget,
-			ResumeAfter: grant.LastLive,
+			Format:      t.format,
+			ResumeAfter: t.grant.LastLive,
 			Deliver:     func(delivery media.Delivery) { sh.deliveries = append(sh.deliveries, delivery) },
 		}),
 	}
@@ -79,7 +85,7 @@ func (s *session) handleAgentStatus(message []byte) {
 		return
 	}
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
-	s.camera.status.Agent, s.camera.status.AgentReportedAt = status, clusterTime
+	s.camera.status.observeAgent(clusterTime, status)
 	if sh.now < s.nextNoticeAt {
 		return
 	}

@@ -34,3 +34,13 @@ func TestReportedBacklogsOfAWholeFleetFitAnInt64(t *testing.T) {
 	require.Positive(t, status.BacklogBytes)
 	require.Less(t, status.BacklogBytes, uint64(math.MaxInt64/100_000))
 }
+
+func TestAgentDetailsLastAsLongAsTheirRun(t *testing.T) {
+	details := &wire.AgentDetails{Run: 1, Version: "1.2.3"}
+	status := CameraStatus{Run: 1}
+	status.observeAgent(1, wire.AgentStatus{Details: details})
+	status.observeAgent(2, wire.AgentStatus{})
+	require.Equal(t, details, status.Agent.Details)
+	require.Equal(t, details, MergeStatuses(status, CameraStatus{Run: 1, AgentReportedAt: 3}).Agent.Details, "after a failover")
+	require.Nil(t, MergeStatuses(status, CameraStatus{Run: 2, AgentReportedAt: 3}).Agent.Details, "after a restart")
+}

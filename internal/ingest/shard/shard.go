@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -135,7 +136,8 @@ func (s *Shard) handleControlInput(in *input) {
 		}
 	}
 	for _, queued := range in.notices {
-		if e := s.entries[queued.camera]; e != nil && e.camera != nil && e.camera.session != nil {
+		e := s.entries[queued.camera]
+		if e != nil && e.camera != nil && e.camera.session != nil && e.camera.session.format != bond.FormatInitial {
 			e.camera.session.sendNotice(queued.notice)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -83,7 +84,23 @@ func TestRecordAboveTheEpochLimitGetsARefusal(t *testing.T) {
 	c := newTestCluster(t)
 	c.applyEpoch(testCamera, media.MaxEpoch+1)
 	welcome, _ := c.completeHandshake(enrolledHello)
-	assert.Equal(t, wire.RefusalUnknownCamera, welcome.Refusal)
+	assert.Equal(t, wire.RefusalEpochLimit, welcome.Refusal)
+}
+
+func TestHandshakeNegotiatesTheFormat(t *testing.T) {
+	const latest = uint8(bond.LatestFormat)
+	for name, test := range map[string]struct {
+		minFormat, format, expected uint8
+		refusal                     wire.Refusal
+	}{
+		"agent that names no format": {},
+		"newer agent":                {format: latest + 1, expected: latest},
+		"too new an agent":           {minFormat: latest + 1, format: latest + 1, refusal: wire.RefusalUnsupportedVersion},
+	} {
+		welcome, _ := newTestCluster(t).completeHandshake(wire.Hello{Spool: enrolledSpool, MinFormat: test.minFormat, Format: test.format})
+		assert.Equal(t, test.refusal, welcome.Refusal, name)
+		assert.Equal(t, test.expected, welcome.Format, name)
+	}
 }
 
 func TestDegradedEdgeIsSilent(t *testing.T) {

@@ -16,7 +16,8 @@ type CameraStatus struct {
 	// Position is valid if PositionTime is not zero.
 	Position     media.Position  `cbor:"5,keyasint,omitzero"`
 	PositionTime media.Timestamp `cbor:"6,keyasint,omitempty"`
-	// Spool and Provisional describe the latest session.
+	// Spool, Run and Provisional describe the latest session.
+	Run         media.RunID   `cbor:"11,keyasint,omitempty"`
 	Spool       media.SpoolID `cbor:"7,keyasint"`
 	Provisional bool          `cbor:"8,keyasint,omitempty"`
 	// Agent is valid if AgentReportedAt is not zero.
@@ -39,6 +40,40 @@ func (s *CameraStatus) observeFrame(now media.Timestamp, frame *media.Frame) {
 			s.Position, s.PositionTime = position, frame.CaptureTime
 		}
 	}
+}
+
+// observeAgent takes the GPS fix from status too, which is current while main video waits.
+func (s *CameraStatus) observeAgent(now media.Timestamp, status wire.AgentStatus) {
+	previous := s.Agent.Details
+	s.Agent, s.AgentReportedAt = status, now
+	s.inheritDetails(previous)
+	if fix := status.Fix; fix != nil {
+		s.observeFrame(now, &media.Frame{Track: media.TrackPosition, CaptureTime: fix.Time, Payload: fix.Position})
+	}
+}
+
+// inheritDetails keeps the details that the same run sent earlier, since most statuses have none.
+func (s *CameraStatus) inheritDetails(previous *wire.AgentDetails) {
+	if s.Agent.Details == nil && previous != nil && previous.Run == s.Run {
+		s.Agent.Details = previous
+	}
+}
+
+// MergeStatuses combines what two owners knew of one camera. The second wins a tie.
+func MergeStatuses(older, newer CameraStatus) CameraStatus {
+	if older.LastContact > newer.LastContact {
+		older, newer = newer, older
+	}
+	newer.Connected = newer.Connected || older.Connected
+	newer.LastVideo = max(newer.LastVideo, older.LastVideo)
+	if older.PositionTime > newer.PositionTime {
+		newer.Position, newer.PositionTime = older.Position, older.PositionTime
+	}
+	if older.AgentReportedAt > newer.AgentReportedAt {
+		newer.Agent, newer.AgentReportedAt = older.Agent, older.AgentReportedAt
+	}
+	newer.inheritDetails(older.Agent.Details)
+	return newer
 }
 
 // AppendStatuses appends the status of each camera that has, or recently had, a session with this shard.
