@@ -2,8 +2,6 @@ package main
 
 import (
 	"errors"
-	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -27,9 +25,4 @@ var nodeCommand = runWithConfig(&cobra.Command{
 
 func init() {
 	rootCommand.AddCommand(nodeCommand)
-	if len(os.Args) > 1 && os.Args[1] == nodeCommand.Name() {
-		if err := node.RaiseTimerSlack(); err != nil {
-			slog.Warn("continuing with the default timer slack", "error", err)
-		}
-	}
 }
