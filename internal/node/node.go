@@ -71,7 +71,10 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	n.addCloser(n.cluster.Close)
-	for _, build := range []func() error{n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildRecording, n.buildAPI} {
+	builders := []func() error{
+		n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing, n.buildRecording, n.buildAPI,
+	}
+	for _, build := range builders {
 		if err := build(); err != nil {
 			return err
 		}
