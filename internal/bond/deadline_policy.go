@@ -57,10 +57,12 @@ func (s *Sender) skipLateFrames(now media.Instant, q *liveQueue) {
 }
 
 // isOverMemoryLimit reports whether the frames of q need more memory than the sender has, or than the
-// receiver grants an unwatched camera. As backfill they need none here and little there.
+// receiver grants an unwatched camera. As backfill they need none here and little there. Events are
+// too small to matter, and may be alerts.
 func (s *Sender) isOverMemoryLimit(q *liveQueue) bool {
 	frames := q.frames.items()
-	lacksCredit := s.hasSession && !s.feedback.isWatched && !q.isHeld() && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
+	needsCredit := s.hasSession && !s.feedback.isWatched && !q.isHeld() && q.series != media.SeriesEvent
+	lacksCredit := needsCredit && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
 	return lacksCredit || q.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
 }
 

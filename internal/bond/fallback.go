@@ -73,7 +73,10 @@ func (s *Sender) updateHolds(now media.Instant) {
 		s.releaseLow(now)
 	}
 	switch {
-	case s.isRateLimited(now) && main.stream.isFlowing(now):
+	case !main.stream.isFlowing(now):
+		// No later keyframe would move the held frames to backfill.
+		main.release()
+	case s.isRateLimited(now):
 		main.holdFrom(distantPast)
 	case f.isActive && !demand.Has(media.DemandMainOnly):
 		main.holdFrom(f.lowSince)
@@ -96,14 +99,18 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
 	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*toSeconds(f.tuning.PredictionHorizon)
-	if !f.isActive {
+	rate := main.stream.estimateRate(now)
+	switch {
+	case !main.isDecodable || !main.stream.isFlowing(now):
+		f.isActive = true
+	case low.stream.estimateRate(now) >= rate:
+		f.isActive = false
+	case !f.isActive:
 		_, entryBytes := s.findLowEntry(now)
-		f.isActive = !main.isDecodable ||
-			predictedBacklog+float64(entryBytes) > capacity*toSeconds(f.tuning.FallbackDelay)
-		return
-	}
-	hasMargin := min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*main.stream.estimateRate(now)
-	if main.isDecodable && hasMargin && predictedBacklog < float64(main.stream.keyframeSize)+capacity*toSeconds(f.tuning.ReturnDelay) {
+		// A long low-rate GOP brings a switch forward, but is no reason for one.
+		f.isActive = predictedBacklog+min(float64(entryBytes), 2*predictedBacklog) > capacity*toSeconds(f.tuning.FallbackDelay)
+	case min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
+		predictedBacklog < float64(main.stream.keyframeSize)+capacity*toSeconds(f.tuning.ReturnDelay):
 		f.isActive = false
 		f.flapPenalty.value += f.tuning.FlapPenalty
 	}

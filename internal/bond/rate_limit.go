@@ -51,6 +51,10 @@ func (s *Sender) isRateLimited(now media.Instant) bool {
 	return now < s.limiter.expiresAt && !s.feedback.demand.Has(media.DemandWatched)
 }
 
+func (s *Sender) isPathLimited(now media.Instant, p *path) bool {
+	return s.isRateLimited(now) && !p.modem.config.IsUnmetered
+}
+
 // findBackfillFrame returns the backfill frame to send next on p, or nil.
 func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 	dueAt := s.limiter.nextFrameAt
@@ -58,7 +62,7 @@ func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 		// Another path gets the first turn, so that every cell carries its part and every estimate stays current.
 		dueAt = dueAt.Add(maxRateLimitBurst / 2)
 	}
-	isPaced := s.isRateLimited(now) && now < dueAt
+	isPaced := s.isPathLimited(now, p) && now < dueAt
 	if isPaced {
 		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
 	}
@@ -67,7 +71,7 @@ func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 
 // chargeBackfillFrame postpones the next backfill frame by the time that frame takes at the limit.
 func (s *Sender) chargeBackfillFrame(now media.Instant, p *path, frame *outgoingFrame) {
-	if limiter := &s.limiter; s.isRateLimited(now) {
+	if limiter := &s.limiter; s.isPathLimited(now, p) {
 		duration := time.Duration(8*frame.EncodedSize()) * time.Second / time.Duration(limiter.rate)
 		limiter.nextFrameAt = max(limiter.nextFrameAt, now.Add(-maxRateLimitBurst)).Add(duration)
 		limiter.lastPath = p

@@ -141,6 +141,33 @@ func TestMainVideoGoesLiveAgainWhenTheLowSourceStops(t *testing.T) {
 	assert.Positive(t, p.streamTracks(2*time.Second, media.TrackVideo).countFrames(media.TrackVideo, true))
 }
 
+func TestLowRateStandsInForAMainSourceThatStops(t *testing.T) {
+	p, _ := newShapedPair(t)
+	p.streamTracks(2*time.Second, media.TrackLowVideo)
+	assert.Less(t, p.findLiveAge(media.SeriesLow), 200*time.Millisecond)
+	p.streamTracks(time.Second, allTracks...)
+	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
+}
+
+func TestLongLowRateGOPCausesNoFallbackOnAnAmpleLink(t *testing.T) {
+	p, _ := newShapedPair(t)
+	for range 500 {
+		p.submitTrack(media.TrackLowVideo, 2500, 0)
+		p.streamTracks(frameInterval, media.TrackVideo)
+	}
+	assert.Zero(t, p.lastLive[media.SeriesLow])
+}
+
+func TestEventsStayLiveWhileTheOwnerShedsLoad(t *testing.T) {
+	p := newUnwatchedPair(t)
+	p.receiver.SetLivePaused(true)
+	p.receiver.SetBackfillPaused(true)
+	p.advance(time.Second)
+	p.submitTrack(media.TrackEvent, 100, media.FlagKeyframe)
+	p.advance(200 * time.Millisecond)
+	assert.NotZero(t, p.lastLive[media.SeriesEvent])
+}
+
 func TestHeldFramesAreUploadedWhenCaptureStops(t *testing.T) {
 	p, kbps := newShapedPair(t)
 	*kbps = scarceKbps

@@ -169,6 +169,15 @@ func TestZoneOutlastsAChangeOfWatchedCameras(t *testing.T) {
 	assert.Zero(t, m.limits[5])
 }
 
+func TestCameraOnAnotherCarrierIsNotLimitedAfterItWasWatched(t *testing.T) {
+	m := newCellModel()
+	m.cameras[5].isInCell = false
+	for _, isWatched := range []bool{false, true, false} {
+		m.cameras[5].IsWatched = isWatched
+		assert.Zero(t, m.run(10 * time.Second)[5])
+	}
+}
+
 func TestCamerasThatCannotTakePartAreNotReported(t *testing.T) {
 	for name, change := range map[string]func(*wire.AgentStatus){
 		"no GPS":                 func(s *wire.AgentStatus) { s.Fix = nil },

@@ -9,11 +9,13 @@ type member struct {
 	// baseline is the capacity before limits had an effect, and ceiling the highest since the last trial.
 	baseline, ceiling float64
 	// isIndependent says that the last trial showed the camera to be outside the crowded cell.
-	isIndependent bool
+	isIndependent     bool
+	hasLackedCapacity bool
 }
 
 func (m *member) update(now media.Instant, report Report) {
 	m.Report = report
+	m.hasLackedCapacity = m.hasLackedCapacity || report.lacksCapacity()
 	m.ceiling = max(m.ceiling, m.capacity())
 	if now.Sub(m.joinedAt) < reportDelay-Interval {
 		m.baseline = m.capacity()
@@ -29,7 +31,7 @@ func (m *member) wasHelped() bool {
 	return hasGained(clearGain, m) || hasGained(minGain, m) && m.CapacityKbps >= m.CaptureKbps
 }
 
-func (m *member) isLimited() bool { return !m.IsWatched && !m.isIndependent }
+func (m *member) isLimited() bool { return !m.IsWatched && m.hasLackedCapacity && !m.isIndependent }
 
 func (m *member) isProtected() bool { return m.IsWatched && !m.isIndependent }
 
