@@ -15,8 +15,9 @@ import (
 
 // link is the state of a network interface.
 type link struct {
-	index     int
-	addresses string
+	index      int
+	addresses  string
+	isIPv6Only bool
 	// problem says why the interface cannot carry a path, or is empty.
 	problem string
 }
@@ -37,30 +38,37 @@ func inspectLink(name string) link {
 		return link{problem: err.Error()}
 	}
 	var usable []string
+	isIPv6Only := true
 	for _, address := range addresses {
 		if network, ok := address.(*net.IPNet); ok && !network.IP.IsLinkLocalUnicast() {
 			usable = append(usable, network.IP.String())
+			isIPv6Only = isIPv6Only && network.IP.To4() == nil
 		}
 	}
 	if len(usable) == 0 {
 		return link{problem: "it has no IP address"}
 	}
-	return link{index: found.Index, addresses: strings.Join(usable, ",")}
+	return link{index: found.Index, addresses: strings.Join(usable, ","), isIPv6Only: isIPv6Only}
+}
+
+// bindToInterface returns the Control function of sockets that use only the named interface, or nil for no name.
+func bindToInterface(name string) func(network, address string, raw syscall.RawConn) error {
+	if name == "" {
+		return nil
+	}
+	return func(_, _ string, raw syscall.RawConn) error {
+		var bindError error
+		err := raw.Control(func(descriptor uintptr) { bindError = unix.BindToDevice(int(descriptor), name) })
+		if errors.Is(bindError, unix.EPERM) {
+			return fmt.Errorf("bind to interface %q, which needs CAP_NET_RAW before Linux 5.7: %w", name, bindError)
+		}
+		return errors.Join(err, bindError)
+	}
 }
 
 // listenOnInterface opens a UDP socket, on a free port, that uses only the named interface.
 func listenOnInterface(ctx context.Context, name string) (*net.UDPConn, error) {
-	var config net.ListenConfig
-	if name != "" {
-		config.Control = func(_, _ string, raw syscall.RawConn) error {
-			var bindError error
-			err := raw.Control(func(descriptor uintptr) { bindError = unix.BindToDevice(int(descriptor), name) })
-			if errors.Is(bindError, unix.EPERM) {
-				return fmt.Errorf("bind to interface %q, which needs CAP_NET_RAW before Linux 5.7: %w", name, bindError)
-			}
-			return errors.Join(err, bindError)
-		}
-	}
+	config := net.ListenConfig{Control: bindToInterface(name)}
 	connection, err := config.ListenPacket(ctx, "udp", ":0")
 	if err != nil {
 		return nil, err
@@ -80,4 +88,9 @@ func hasStrictReversePathFilter(name string) bool {
 		mode = max(mode, strings.TrimSpace(string(value)))
 	}
 	return mode == "1"
+}
+
+// formatLooseFilterCommand separates the setting's parts with slashes, since a VLAN interface has a dot in its name.
+func formatLooseFilterCommand(name string) string {
+	return "sysctl -w net/ipv4/conf/" + name + "/rp_filter=2"
 }

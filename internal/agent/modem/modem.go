@@ -8,10 +8,14 @@ package modem
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/fieldcam/internal/bond"
@@ -30,6 +34,8 @@ const (
 type Config struct {
 	// Interface is the name of the network interface, or empty to follow the routing table.
 	Interface string
+	// HostCacheFile, if set, keeps the resolved host names across restarts. Each Modem needs its own.
+	HostCacheFile string
 	// OnDatagram receives each datagram with the port that it arrived on, and may keep it.
 	OnDatagram func(bond.PortIndex, []byte)
 	// OnLinkChange reports that the interface has become usable or unusable.
@@ -64,18 +70,22 @@ type Modem struct {
 
 	link     link
 	sockets  bond.PortTable[socket]
-	resolver resolver
+	resolver *resolver
 	// firstAddressIndex selects among the IP addresses of one host name, for port 0.
 	firstAddressIndex uint
 	errorLoggedAt     time.Time
+	sendError         atomic.Pointer[error]
 	goroutines        sync.WaitGroup
 }
 
 // New returns a Modem whose link is down until Run reports otherwise.
 func New(config Config) *Modem {
 	return &Modem{
-		config: config, requests: make(chan request, sendQueueLength), sockets: bond.PortTable[socket]{OnClose: socket.close},
-		resolver: resolver{entries: make(map[string]*resolverEntry)}, firstAddressIndex: rand.UintN(1 << 16),
+		config:            config,
+		requests:          make(chan request, sendQueueLength),
+		sockets:           bond.PortTable[socket]{OnClose: socket.close},
+		resolver:          newResolver(config),
+		firstAddressIndex: rand.UintN(1 << 16),
 	}
 }
 
@@ -87,9 +97,18 @@ func (m *Modem) Send(port bond.PortIndex, address string, payload []byte) {
 	}
 }
 
+// SendError returns why the latest datagram could not be sent, or nil. Any goroutine may call it.
+func (m *Modem) SendError() error {
+	if err := m.sendError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // Run serves the path until ctx ends.
 func (m *Modem) Run(ctx context.Context) {
 	defer m.goroutines.Wait()
+	defer m.resolver.goroutines.Wait()
 	ticker := time.NewTicker(linkPollInterval)
 	defer ticker.Stop()
 	for m.checkLink(); ; {
@@ -99,7 +118,9 @@ func (m *Modem) Run(ctx context.Context) {
 		case <-ticker.C:
 			m.checkLink()
 		case next := <-m.requests:
-			if err := m.sendDatagram(ctx, next); err != nil && ctx.Err() == nil && time.Since(m.errorLoggedAt) > errorLogInterval {
+			err := m.sendDatagram(ctx, next)
+			m.sendError.Store(&err)
+			if err != nil && ctx.Err() == nil && time.Since(m.errorLoggedAt) > errorLogInterval {
 				m.config.Logger.Warn("cannot send on the interface", "error", err)
 				m.errorLoggedAt = time.Now()
 			}
@@ -115,12 +136,13 @@ func (m *Modem) checkLink() {
 	m.link = found
 	// A socket is bound to the interface's index, which changes when the modem is plugged in again.
 	m.sockets.CloseExpired(media.Never)
+	m.resolver.expireEntries()
 	m.config.OnLinkChange(found.problem == "")
 	switch {
 	case found.problem != "":
 		m.config.Logger.Warn("the interface is unusable; waiting for it", "reason", found.problem)
 	case hasStrictReversePathFilter(m.config.Interface):
-		m.config.Logger.Warn("strict reverse path filtering can drop replies; set the sysctl net.ipv4.conf." + m.config.Interface + ".rp_filter=2")
+		m.config.Logger.Warn("strict reverse path filtering can drop replies; make it loose", "command", formatLooseFilterCommand(m.config.Interface))
 	case m.config.Interface != "":
 		m.config.Logger.Info("the interface is up", "addresses", found.addresses)
 	}
@@ -130,7 +152,7 @@ func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 	if m.link.problem != "" {
 		return nil
 	}
-	candidates, err := m.resolver.resolveAddress(ctx, next.address, &m.goroutines)
+	candidates, port, err := m.resolver.resolveAddress(ctx, next.address)
 	if len(candidates) == 0 {
 		return err
 	}
@@ -141,8 +163,24 @@ func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 		}
 	}
 	addressIndex := (m.firstAddressIndex + uint(next.port) + source.addressOffset) % uint(len(candidates))
-	if _, err = source.connection.WriteToUDPAddrPort(next.payload, candidates[addressIndex]); err != nil {
+	if err = m.writeDatagram(ctx, source.connection, next.payload, netip.AddrPortFrom(candidates[addressIndex], port)); err != nil {
 		source.addressOffset++ // The carrier may lack this address's IP version.
+	}
+	return err
+}
+
+// writeDatagram reaches an IPv4 target through NAT64 if the interface cannot reach it directly.
+func (m *Modem) writeDatagram(ctx context.Context, connection *net.UDPConn, payload []byte, target netip.AddrPort) error {
+	// Linux reports no error for IPv4 on an interface without an IPv4 address: it assumes that the target is on the link.
+	if target.Addr().Is6() || !m.link.isIPv6Only {
+		_, err := connection.WriteToUDPAddrPort(payload, target)
+		if target.Addr().Is6() || !errors.Is(err, syscall.ENETUNREACH) {
+			return err
+		}
+	}
+	translated, err := m.resolver.translateAddress(ctx, target.Addr())
+	if translated.IsValid() {
+		_, err = connection.WriteToUDPAddrPort(payload, netip.AddrPortFrom(translated, target.Port()))
 	}
 	return err
 }
