@@ -31,6 +31,7 @@ type sentPacket struct {
 	departure media.Instant
 	// overtakenAt is the session time at which a later packet arrived before this one.
 	overtakenAt time.Duration
+	logIndex    logIndex
 	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
 	size, queuedBytes int32
 	fragments         [maxFragmentsPerPacket]sentFragment
@@ -56,6 +57,15 @@ type path struct {
 	lossRatio       float64
 	lossSampleCount int
 	meter           rateMeter
+	backfillPacer   backfillPacer
+
+	// claim and demand are what the modem's other paths know of this one.
+	claim  modemClaim
+	demand liveDemand
+	// servedBytes is the path's virtual time in the fair queueing among them.
+	servedBytes int64
+	// replayStart follows the newest packet that is known to have left the modem queue.
+	replayStart logIndex
 
 	// sent describes consecutive packet numbers from firstNumber on.
 	sent        queue[sentPacket]
@@ -78,8 +88,11 @@ type path struct {
 	// delay is the time from a packet's departure to its arrival in mapped time (see sessionClock):
 	// the round-trip time out on this path and back on the fastest.
 	delay time.Duration
-	// goodput is the frame bytes per second that the path can deliver.
-	goodput float64
+	// modemGoodput is the frame bytes per second that the modem can deliver for the whole vehicle.
+	// This sender's live data can get goodput, which is share of it.
+	modemGoodput, goodput, share float64
+	// costPenalty keeps live data off a metered path while an unmetered one delivers it in time.
+	costPenalty time.Duration
 	// packetTime is the service time of a full packet, and lossPenalty the expected delay of repairs.
 	packetTime, lossPenalty time.Duration
 	// worstDelay is how long a packet sent into an empty queue may take to be acked or found lost.
@@ -100,13 +113,24 @@ type path struct {
 	hasMissedHandshake bool
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
+	// trainLength is the number of packets that were sent at lastPacketAt.
+	trainLength int
 	// pendingPaddingCount is the rest of a capacity probe.
 	pendingPaddingCount int
 }
 
-func newPath(now media.Instant, id wire.PathID, tuning *Tuning) *path {
-	p := &path{id: id, estimator: newEstimator(tuning), queueLimit: newQueueLimiter(), delay: initialDelay, handshakeAt: distantPast}
-	p.upSince = now
+func newPath(now media.Instant, id wire.PathID, modem *Modem, tuning *Tuning) *path {
+	p := &path{
+		id:            id,
+		modem:         modem,
+		estimator:     newEstimator(tuning),
+		queueLimit:    newQueueLimiter(),
+		backfillPacer: backfillPacer{share: 1, nextSendAt: now, periodEnd: now},
+		share:         1,
+		delay:         initialDelay,
+		upSince:       now,
+		handshakeAt:   distantPast,
+	}
 	p.meter.periodStart = now
 	p.updateCosts()
 	p.startSession(now)
@@ -118,6 +142,7 @@ func (p *path) startSession(now media.Instant) {
 	p.sent.dropFirst(p.sent.len())
 	p.firstNumber, p.ackedEnd, p.hasBase = 0, 0, false
 	p.busyUntil, p.oldestDeparture = now, media.Never
+	p.replayStart = p.modem.log.end()
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = distantPast, distantPast, now
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
@@ -135,10 +160,17 @@ func (p *path) packetsInFlight() []sentPacket {
 	return p.sent.items()[max(p.ackedEnd, p.firstNumber)-p.firstNumber:]
 }
 
+// baseDelay is delay without the wait behind cross traffic.
+func (p *path) baseDelay() time.Duration { return max(p.delay-p.crossDelay, 0) }
+
+// capacity returns the link bytes per second that the modem carries for the vehicle.
+func (p *path) capacity() float64 { return p.modem.policer.limitRate(p.rate) }
+
 // updateCosts recomputes the figures that the scheduler reads for every packet.
 func (p *path) updateCosts() {
 	size := p.mtu.packetSize()
-	p.goodput = p.rate * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+	p.modemGoodput = p.capacity() * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+	p.goodput = p.modemGoodput * p.share
 	p.packetTime = p.predictServiceTime(size + linkOverhead)
 	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-backgroundLoss, 0) / max(1-p.lossRatio, 0.1))
 	p.worstDelay = p.delay + 2*(p.jitter+p.packetTime+p.lossPenalty)
@@ -149,31 +181,46 @@ func (p *path) forecastBytes(now, deadline media.Instant) float64 {
 	return p.goodput * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
 }
 
-// predictArrival returns when a full packet sent now would arrive, with the loss penalty.
+// predictArrival returns when a full packet sent now would arrive, with its penalties.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty)
+	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty)
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
-// queue has room for several packets, so that one wake-up sends them all.
+// queue has room for several packets, so that one wake-up sends them all. A policer's bucket
+// counts as a queue of Tuning.QueueTarget, so a lower queueTarget leaves tokens for more urgent data.
 func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.Instant {
 	if p.isStalled || len(p.packetsInFlight()) >= maxPacketsInFlight {
 		return media.Never
 	}
+	usableShare := p.tuning.BucketShare * float64(queueTarget) / float64(p.tuning.QueueTarget)
+	sendTime := max(now, p.modem.policer.findSendTime(p.mtu.packetSize()+linkOverhead, 1-usableShare))
 	queueTarget = min(queueTarget, p.predictServiceTime(p.queueLimit.limit))
-	if p.busyUntil.Sub(now) <= queueTarget {
-		return now
+	if p.busyUntil.Sub(now) <= queueTarget || p.needsFollower(now) {
+		return sendTime
 	}
-	return p.busyUntil.Add(-queueTarget * 2 / 3)
+	return max(sendTime, p.busyUntil.Add(-queueTarget*2/3))
+}
+
+// needsFollower reports whether the packet just sent would not measure the link unless another follows it.
+func (p *path) needsFollower(now media.Instant) bool {
+	return p.hasCrossTraffic && p.trainLength == 1 && now == p.lastDataAt
 }
 
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	packet.sentAt, packet.port = now, p.getSendingPort()
 	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
-	p.busyUntil = max(now, p.busyUntil).Add(p.predictServiceTime(int(packet.size)))
+	packet.logIndex = p.modem.addPacket(now, packet.size)
 	packet.departure = p.busyUntil
 	p.sent.push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
+	p.addServedBytes(packet.size)
+	if packet.fragmentCount > 0 && !packet.isLive {
+		p.backfillPacer.addPacket(now, p.trainRate.predictDuration(int(packet.size)))
+	}
+	if p.trainLength++; now != p.lastPacketAt {
+		p.trainLength = 1
+	}
 	p.lastPacketAt, p.hasLivePackets = now, p.hasLivePackets || packet.isLive
 	p.meter.addBytes(now, int(packet.size))
 }
@@ -183,7 +230,10 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 func (p *path) predictDepartures(reportedUntil media.Instant) {
 	p.busyUntil, p.oldestDeparture = p.lastDeparture(), media.Never
 	packets := p.packetsInFlight()
+	next := p.replayStart
 	for index := range packets {
+		p.replayPackets(next, packets[index].logIndex)
+		next = packets[index].logIndex + 1
 		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
 		// A probe that has probably met a dead edge is never overdue.
 		if p.oldestDeparture == media.Never && (!packets[index].isStallProbe || !p.suspectsDeadEdge(&packets[index])) {
@@ -191,5 +241,13 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.getLateAllowance()))
 		}
 		packets[index].departure = p.busyUntil
+	}
+	p.replayPackets(next, p.modem.log.end())
+}
+
+// replayPackets adds the other senders' packets at [start, end) to the queue model.
+func (p *path) replayPackets(start, end logIndex) {
+	for _, packet := range p.modem.log.listRange(start, end) {
+		p.busyUntil = max(p.busyUntil, packet.sentAt).Add(p.predictServiceTime(int(packet.size)))
 	}
 }

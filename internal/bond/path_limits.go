@@ -22,8 +22,8 @@ const (
 // packetSizes are the plaintext sizes that a path tries in turn.
 var packetSizes = [...]int{wire.MaxPlaintextSize, 1200 - linkOverhead, 1000 - linkOverhead, 800 - linkOverhead, 576 - linkOverhead, minPacketSize}
 
-// mtuDetector lowers the packet size of a path that drops large packets, and raises it again when a
-// larger probe arrives.
+// mtuDetector gives a path that drops large packets the lowest packet size, so that video resumes at once.
+// It raises the size by one step whenever a larger probe arrives.
 type mtuDetector struct {
 	sizeIndex    int
 	hasLargeLoss bool
@@ -42,7 +42,7 @@ func (d *mtuDetector) isLarge(packet *sentPacket) bool {
 func (d *mtuDetector) observeLoss(packet *sentPacket) {
 	if d.isLarge(packet) {
 		d.hasLargeLoss = true
-	} else if int(packet.size)-linkOverhead <= d.packetSize() {
+	} else if int(packet.size)-linkOverhead <= minPacketSize {
 		d.episodeCount = 0
 	}
 }
@@ -57,7 +57,7 @@ func (d *mtuDetector) observeDelivery(packet *sentPacket) (isLowered bool) {
 	case d.hasLargeLoss:
 		d.hasLargeLoss = false
 		if d.episodeCount++; d.episodeCount == blackHoleEpisodes {
-			*d = mtuDetector{sizeIndex: d.sizeIndex + 1, lastProbeAt: distantPast}
+			*d = mtuDetector{sizeIndex: len(packetSizes) - 1, lastProbeAt: distantPast}
 			return true
 		}
 	}

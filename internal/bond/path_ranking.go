@@ -1,6 +1,10 @@
 package bond
 
-import "time"
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
 
 const (
 	// maxLiveDelay is the worst-case delay above which a path cannot be trusted with live frames.
@@ -11,6 +15,8 @@ const (
 	narrowRate = 20_000
 	// maxBackfillLoss is the loss ratio above which backfill wastes too many bytes.
 	maxBackfillLoss = 0.3
+	// meteredBackfillDelay is how long the unmetered paths must fall short before backfill uses metered ones.
+	meteredBackfillDelay = time.Second
 )
 
 // isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
@@ -19,10 +25,34 @@ func (s *Sender) isUnfitForLive(p *path) bool {
 		return false
 	}
 	fastest := s.findFastestPath()
-	return p.worstDelay > max(maxLiveDelay, 2*fastest.worstDelay) || p.goodput < fastest.goodput/negligibleRateDivisor
+	return p.worstDelay > max(maxLiveDelay, 2*fastest.worstDelay) || p.modemGoodput < fastest.modemGoodput/negligibleRateDivisor
 }
 
-func (s *Sender) isUnfitForBackfill(p *path) bool {
+func (s *Sender) isUnfitForBackfill(now media.Instant, p *path) bool {
+	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt
+}
+
+// updateCostPenalties leaves to the metered paths only what the unmetered ones cannot carry: live data that would
+// wait longer than Tuning.MeteredPenalty, and a backlog that would not shrink at half the live rate.
+func (s *Sender) updateCostPenalties(now media.Instant) {
+	unmeteredGoodput, liveRate := 0.0, 0.0
+	for _, p := range s.paths {
+		if p.modem.config.IsUnmetered && !p.isStalled && !s.isTooLossy(p) {
+			unmeteredGoodput += p.modemGoodput
+			liveRate = p.modem.sumLiveDemand(now)
+		}
+	}
+	if unmeteredGoodput-liveRate >= max(liveRate/2, narrowRate) {
+		s.meteredBackfillAt = now.Add(meteredBackfillDelay)
+	}
+	for _, p := range s.paths {
+		if p.costPenalty = 0; unmeteredGoodput > 0 && !p.modem.config.IsUnmetered {
+			p.costPenalty = s.tuning.MeteredPenalty
+		}
+	}
+}
+
+func (s *Sender) isTooLossy(p *path) bool {
 	return p.lossRatio > maxBackfillLoss && p.lossRatio > 2*s.findFastestPath().lossRatio
 }
 

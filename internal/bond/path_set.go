@@ -12,6 +12,8 @@ type pathSet struct {
 	// paths are the present paths. pathsByID also keeps removed ones, with their packet numbers.
 	paths     []*path
 	pathsByID [wire.MaxPaths]*path
+	// meteredBackfillAt is when metered paths may carry backfill again.
+	meteredBackfillAt media.Instant
 }
 
 // AddPath starts using a metered modem that no other Sender uses.
@@ -25,8 +27,8 @@ func (s *Sender) AddModemPath(now media.Instant, id wire.PathID, modem *Modem) {
 	if slices.Contains(s.paths, previous) {
 		return
 	}
-	added := newPath(now, id, &s.tuning)
-	added.modem = modem
+	added := newPath(now, id, modem, &s.tuning)
+	modem.paths = append(modem.paths, added)
 	if previous != nil {
 		// A packet number is an AEAD nonce, so a returning path must not start again from zero.
 		added.firstNumber, added.ackedEnd = previous.nextNumber(), previous.nextNumber()
@@ -38,7 +40,9 @@ func (s *Sender) AddModemPath(now media.Instant, id wire.PathID, modem *Modem) {
 // RemovePath stops using a modem, and sends what it had in flight on the others.
 func (s *Sender) RemovePath(_ media.Instant, id wire.PathID) {
 	if index := slices.Index(s.paths, s.pathsByID[id]); index >= 0 {
-		s.paths[index].reinjectPackets()
+		removed := s.paths[index]
+		removed.reinjectPackets()
+		removed.modem.paths = slices.DeleteFunc(removed.modem.paths, func(p *path) bool { return p == removed })
 		s.paths = slices.Delete(s.paths, index, index+1)
 	}
 }

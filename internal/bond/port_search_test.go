@@ -66,9 +66,9 @@ func TestAnswerJustAfterTheWelcomeActivatesItsPath(t *testing.T) {
 }
 
 func TestOnlyAWatchedCameraProbesItsPortsAtOnce(t *testing.T) {
-	for isWatched, expectedCount := range map[bool]int{true: searchPortCount, false: 1} {
+	for demand, expectedCount := range map[media.Demand]int{media.DemandWatched: searchPortCount, 0: 1} {
 		p := newConnectedPair(t)
-		p.receiver.SetWatched(isWatched)
+		p.receiver.SetDemand(demand)
 		p.advance(time.Second)
 		packetCounts := map[media.Instant]int{}
 		p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
@@ -78,7 +78,7 @@ func TestOnlyAWatchedCameraProbesItsPortsAtOnce(t *testing.T) {
 			return nil
 		}
 		p.advance(3 * time.Second)
-		assert.Equal(t, expectedCount, slices.Max(slices.Collect(maps.Values(packetCounts))), "watched: %v", isWatched)
+		assert.Equal(t, expectedCount, slices.Max(slices.Collect(maps.Values(packetCounts))), "demand: %v", demand)
 	}
 }
 

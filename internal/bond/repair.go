@@ -56,10 +56,13 @@ func (p *path) detectLosses(ackTime time.Duration) {
 
 // observeLoss ignores the losses of an outage, of a dead edge and of MTU probes.
 func (p *path) observeLoss(packet *sentPacket) {
+	fate := fateIgnored
 	if !p.isDown && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
 		p.sampleLoss(1)
 		p.queueLimit.observeLoss(packet)
+		fate = fateLost
 	}
+	p.modem.log.setFate(packet, fate)
 }
 
 // sampleLoss averages over a window that starts short, so that a lossy path is recognized early.
@@ -70,6 +73,9 @@ func (p *path) sampleLoss(sample float64) {
 }
 
 func (p *path) dropRecords(count int) {
+	if count > 0 {
+		p.replayStart = max(p.replayStart, p.sent.items()[count-1].logIndex+1)
+	}
 	p.sent.dropFirst(count)
 	p.firstNumber += wire.PacketNumber(count)
 }
@@ -89,8 +95,9 @@ func (p *path) reinjectPackets() {
 // reinjectSlowPackets queues the packets at the end of a modem queue again, if the path has
 // slowed down so much that another one would deliver them far sooner. A higher base delay does not
 // count, since the scheduler knew it. Backfill is worth a copy only when no other backfill waits.
+// With cross traffic the prediction is too uncertain: copies cost more frames than they save.
 func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
-	if slow.isStalled || slow.oldestDeparture == media.Never {
+	if slow.isStalled || slow.hasCrossTraffic || slow.oldestDeparture == media.Never {
 		return
 	}
 	if slow.hasLivePackets && s.isUnfitForLive(slow) {
@@ -127,6 +134,10 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
 	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
+	if p.hasCrossTraffic {
+		// Another flow's burst can double the queue within one round trip.
+		overdueAt = overdueAt.Add(p.crossDelay + s.tuning.CrossQueueTarget)
+	}
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}

@@ -15,6 +15,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 		return wire.Packet{}, false
 	}
 	for _, p := range s.paths {
+		p.claim.class = classNone
 		s.checkPathTimers(now, p)
 		if s.isProbeDue(now, p) {
 			return s.buildProbe(now, p, buffer), true
@@ -58,7 +59,10 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if sendTime := p.findSendTime(now, queueTarget); sendTime == media.Never || s.isUnfitForLive(p) {
+		if p.isStalled || s.isUnfitForLive(p) {
+			continue
+		}
+		if sendTime := p.claimSendTime(now, s.liveClass(), queueTarget); sendTime == media.Never {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id
@@ -72,7 +76,7 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	}
 	for _, p := range s.paths {
 		if fullPaths.contains(p.id) {
-			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty)), maxLiveQueueSize))
+			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty-p.costPenalty)), maxLiveQueueSize))
 		}
 	}
 	if margin := s.computeSafetyMargin(selected); margin > 0 && fullPaths != 0 {
@@ -97,10 +101,15 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		return nil, nil
 	}
 	for _, p := range s.paths {
-		if sendTime := p.findSendTime(now, s.tuning.BackfillQueueTarget); sendTime > now {
-			s.lowerDeadline(sendTime)
-		} else if s.isUnfitForBackfill(p) {
+		if p.isStalled || s.isUnfitForBackfill(now, p) {
 			continue
+		}
+		sendTime := p.backfillPacer.nextSendAt
+		if sendTime <= now || p.needsFollower(now) {
+			sendTime = p.claimSendTime(now, classBackfill, s.tuning.BackfillQueueTarget)
+		}
+		if sendTime > now {
+			s.lowerDeadline(sendTime)
 		} else if frame := s.findBackfillFrame(now, p); frame != nil {
 			return p, frame
 		}

@@ -38,6 +38,8 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 	for _, p := range s.paths {
 		s.updatePath(now, p)
 	}
+	s.divideGoodput(now)
+	s.updateCostPenalties(now)
 	for _, p := range s.paths {
 		s.reinjectSlowPackets(now, p)
 	}
@@ -72,6 +74,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		return
 	}
 	packet.isAcked = true
+	p.modem.log.setFate(packet, fateDelivered)
 	if status == statusRefused {
 		packet.requeueFragments()
 	} else {
@@ -94,23 +97,27 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 	if isLowered := p.mtu.observeDelivery(packet); isLowered {
 		// The packet size explains the losses so far.
 		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, newQueueLimiter()
+		p.modem.policer = policer{nextIndex: p.modem.log.end()}
 	}
 	if status != statusReordered {
 		p.observeInOrder()
-		p.observeArrival(packet, arrivedAt, number == p.sampledEnd)
+		p.observeArrival(packet, arrivedAt, number == p.sampledEnd, p.modem.log.listRange(p.replayStart, packet.logIndex))
 		p.queueLimit.observeDelivery(packet, int(min(p.rate*toSeconds(p.lastDeparture().Sub(packet.sentAt)), maxQueueLimit)))
 		p.sampledEnd = number + 1
 	}
 	p.ackedEnd, p.hasProgress = number+1, true
+	p.replayStart = packet.logIndex + 1
 }
 
 // updatePath brings a path's losses, predictions and state up to date after an ack.
 func (s *Sender) updatePath(now media.Instant, p *path) {
 	if p.hasBase {
-		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0)
+		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0) + p.crossDelay
 	}
 	p.isUnwatched = !s.feedback.isWatched
 	p.detectLosses(s.feedback.sentAt)
+	p.modem.policer.observeFates(&p.modem.log, p.tuning)
+	p.backfillPacer.observeCrossDelay(now, p.crossDelay, p.baseDelay()+s.tuning.UnwatchedAckDelay, s.tuning.BackfillCrossDelay)
 	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)
 	if p.hasProgress {

@@ -37,7 +37,7 @@ func (s *Sender) AppendPathStats(stats []PathStats) []PathStats {
 	for _, p := range s.paths {
 		entry := PathStats{Path: p.id, State: PathDown, Loss: p.lossRatio, SentBytes: p.meter.totalBytes}
 		if s.hasSession && !p.isDown {
-			entry.State, entry.SendRate, entry.Capacity, entry.RTT = PathActive, int(8*p.meter.rate), int(8*p.rate), p.delay
+			entry.State, entry.SendRate, entry.Capacity, entry.RTT = PathActive, int(8*p.meter.rate), int(8*p.capacity()), p.delay
 			if p.isStalled {
 				entry.State = PathStalled
 			}

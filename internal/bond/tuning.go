@@ -15,6 +15,20 @@ type Tuning struct {
 	CatchUpQueueTarget time.Duration
 	// BackfillQueueTarget is the modem queue delay up to which a path accepts backfill.
 	BackfillQueueTarget time.Duration
+	// CrossThreshold is the score of crossDetector, at most 1, above which a modem has cross traffic.
+	CrossThreshold float64
+	// CrossQueueTarget is the service time of the vehicle's own bytes in a queue that cross traffic keeps longer than that.
+	CrossQueueTarget time.Duration
+	// BackfillCrossDelay is the lasting wait behind cross traffic above which backfill yields.
+	BackfillCrossDelay time.Duration
+	// PolicerEvidence is the log-likelihood ratio from which losses are attributed to a policer.
+	PolicerEvidence float64
+	// PolicerDrift is the expected relative change of a policer's rate in one second.
+	PolicerDrift float64
+	// BucketShare is the part of a policer's estimated bucket that live data may use.
+	BucketShare float64
+	// MeteredPenalty is the delay that the scheduler adds to a metered path while an unmetered one is usable.
+	MeteredPenalty time.Duration
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
@@ -55,6 +69,13 @@ func DefaultTuning() Tuning {
 		QueueTarget:           100 * time.Millisecond,
 		CatchUpQueueTarget:    40 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,
+		CrossThreshold:        0.2,
+		CrossQueueTarget:      120 * time.Millisecond,
+		BackfillCrossDelay:    40 * time.Millisecond,
+		PolicerEvidence:       12,
+		PolicerDrift:          0.25,
+		BucketShare:           0.75,
+		MeteredPenalty:        400 * time.Millisecond,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,

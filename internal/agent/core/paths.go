@@ -17,7 +17,8 @@ const (
 )
 
 type path struct {
-	isUp bool
+	isUp  bool
+	modem *bond.Modem
 	// firstAddressIndex selects the ingest address of port 0. Consecutive ports get consecutive addresses.
 	firstAddressIndex int
 	addresses         bond.PortTable[string]
@@ -33,6 +34,10 @@ func (c *Core) addPaths(now media.Instant, firstAddressIndex int) {
 	c.paths = make([]path, c.config.PathCount)
 	for i := range c.paths {
 		c.paths[i].firstAddressIndex = firstAddressIndex + i
+		c.paths[i].modem = bond.NewModem(bond.ModemConfig{})
+		if i < len(c.config.Modems) {
+			c.paths[i].modem = c.config.Modems[i]
+		}
 		c.SetPathUp(now, i, true)
 	}
 }
@@ -64,7 +69,7 @@ func (c *Core) SetPathUp(now media.Instant, path int, isUp bool) {
 	}
 	p.helloDue, p.rebindInterval = true, minRebindInterval
 	p.restartRebindTimer(now)
-	c.sender.AddPath(now, wire.PathID(path))
+	c.sender.AddModemPath(now, wire.PathID(path), p.modem)
 }
 
 func (c *Core) notePathAlive(now media.Instant, path int, port bond.PortIndex) {

@@ -103,7 +103,8 @@ func ListSharedLinkCases() []SweepCase {
 	const (
 		modem     = SwingingModem
 		wideModem = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
-		outage    = `{"at_s":5,"type":"link_outage","duration_s":20}`
+		throttle = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
+		outage = `{"at_s":5,"type":"link_outage","duration_s":20}`
 	)
 	repeat := func(count int, fields string) []string { return slices.Repeat([]string{fields}, count) }
 	uploads := func(count int, algorithm TCPAlgorithm) CrossTraffic {
@@ -119,6 +120,8 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "policer-far", Paths: repeat(2, `"kbps":1200,"policer_kb":10,"delay_ms":200`)},
 		{Name: "policer-backlog", Paths: repeat(2, `"kbps":1500,"policer_kb":10`), Events: outage},
 		{Name: "policer-adaptive", Encoder: `"min_bitrate_kbps":400`, Paths: repeat(2, `"kbps":600,"policer_kb":10`)},
+		{Name: "policer-step", Paths: repeat(2, `"kbps":2000,"policer_kb":10`), Events: throttle},
+		{Name: "policer-handover", Paths: repeat(3, `"kbps":1200,"policer_kb":10,"outage":{"mean_interval_s":20,"duration_s":[1,3]}`)},
 		{Name: "policer-walk-5", Paths: repeat(3, modem+`,"policer_kb":5`)},
 		{Name: "policer-walk-30", Paths: repeat(3, modem+`,"policer_kb":30`)},
 		{Name: "fast-lossy-backlog", Paths: []string{`"kbps":30000,"loss":0.15`}, Events: outage},

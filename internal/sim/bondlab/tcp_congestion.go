@@ -12,7 +12,7 @@ import (
 type TCPAlgorithm int
 
 const (
-	// CUBIC follows RFC 9438, without HyStart and fast convergence.
+	// CUBIC follows RFC 9438.
 	CUBIC TCPAlgorithm = iota
 	// BBR follows version 1, without its drain phase, loss recovery and policer detection.
 	BBR
@@ -35,12 +35,18 @@ func (a TCPAlgorithm) newController() congestionController {
 	return &cubicController{congestionWindow: initialTCPWindow}
 }
 
-const cubicScale, cubicBeta = 0.4, 0.7
+const (
+cubicScale, cubicBeta = 0.4, 0.7
+// slowStartExitWindow stands for HyStart.
+slowStartExitWindow = 32
+)
 
 type cubicController struct {
 	// maxWindow is zero in slow start.
 	congestionWindow, maxWindow, renoWindow float64
-	epochStart                              media.Instant
+	epochStart  media.Instant
+	// plateauSeconds is the time from epochStart at which the window is back at maxWindow.
+	plateauSeconds float64
 }
 
 func (c *cubicController) window() float64 { return c.congestionWindow }
@@ -49,10 +55,12 @@ func (c *cubicController) pacingInterval() time.Duration { return 0 }
 
 func (c *cubicController) observeAck(now, sentAt media.Instant, _ float64) {
 	if c.maxWindow == 0 {
-		c.congestionWindow++
+		if c.congestionWindow++; c.congestionWindow >= slowStartExitWindow {
+			c.maxWindow, c.epochStart = c.congestionWindow, now
+		}
 		return
 	}
-	seconds := (now.Sub(c.epochStart) + now.Sub(sentAt)).Seconds() - math.Cbrt(c.maxWindow*(1-cubicBeta)/cubicScale)
+	seconds := (now.Sub(c.epochStart) + now.Sub(sentAt)).Seconds() - c.plateauSeconds
 	target := min(c.maxWindow+cubicScale*seconds*seconds*seconds, 1.5*c.congestionWindow)
 	c.renoWindow += 3 * (1 - cubicBeta) / (1 + cubicBeta) / c.congestionWindow
 	c.congestionWindow = max(c.congestionWindow+max(target/c.congestionWindow-1, 0), c.renoWindow)
@@ -61,7 +69,14 @@ func (c *cubicController) observeAck(now, sentAt media.Instant, _ float64) {
 func (c *cubicController) observeLoss(now, sentAt media.Instant) {
 	if sentAt >= c.epochStart {
 		reduced := max(c.congestionWindow*cubicBeta, 2)
-		*c = cubicController{congestionWindow: reduced, maxWindow: c.congestionWindow, renoWindow: reduced, epochStart: now}
+		maxWindow := c.congestionWindow
+		if maxWindow < c.maxWindow {
+			maxWindow *= (1 + cubicBeta) / 2
+		}
+		c.plateauSeconds = math.Cbrt(max(maxWindow-reduced, 0) / cubicScale)
+		c.congestionWindow, c.renoWindow = reduced, reduced
+		c.maxWindow = maxWindow
+		c.epochStart = now
 	}
 }
 

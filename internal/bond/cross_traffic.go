@@ -1,0 +1,85 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// gapTolerance is the noise of arrival times that says nothing about a queue.
+	gapTolerance = 4 * time.Millisecond
+	// crossWindowTrains is the time constant of the detector's score.
+	crossWindowTrains = 16
+
+	// minBackfillShare is the part of a link that backfill keeps beside flows that never let the queue drain.
+	minBackfillShare = 0.03
+	// Once per round trip, backfill's share grows by backfillShareStep or is multiplied by backfillShareDecrease.
+	backfillShareStep     = 0.04
+	backfillShareDecrease = 0.5
+)
+
+// crossDetector tells whether a modem's queue holds traffic that is not in the modem's log. Such traffic
+// gets between packet trains and not into them, so it delays the first packet of most trains and no other.
+// A slower link delays all packets, and jitter or a pause makes as many packets early as late.
+type crossDetector struct {
+	// leaderVote is 1 if the first packet of the latest train was late, and -1 if it was early.
+	leaderVote float64
+	hasLeader  bool
+	// score is the moving average, over trains, of leaderVote less 1 for a late second packet.
+	score           float64
+	hasCrossTraffic bool
+}
+
+// observeService compares a packet's measured service time with the one that the rate within trains predicts.
+// queueTime is from its sending to its departure.
+func (d *crossDetector) observeService(measured, predicted, queueTime time.Duration, isFollower bool, threshold float64) {
+	vote := 0.0
+	if measured > predicted*3/2+gapTolerance && queueTime > predicted+minDelayStep {
+		vote = 1
+	}
+	if !isFollower {
+		if measured < predicted/4 {
+			vote = -1
+		}
+		d.leaderVote, d.hasLeader = vote, true
+		return
+	}
+	if !d.hasLeader {
+		return
+	}
+	d.hasLeader = false
+	d.score += (d.leaderVote - vote - d.score) / crossWindowTrains
+	if d.hasCrossTraffic {
+		threshold /= 3
+	}
+	d.hasCrossTraffic = d.score > threshold
+}
+
+// backfillPacer makes backfill yield to cross traffic: its share of the link follows additive increase and
+// multiplicative decrease, by whether the cross traffic's queue has stayed long for a whole period.
+type backfillPacer struct {
+	share         float64
+	nextSendAt    media.Instant
+	periodEnd     media.Instant
+	minCrossDelay time.Duration
+}
+
+func (b *backfillPacer) observeCrossDelay(now media.Instant, crossDelay, period, target time.Duration) {
+	if b.minCrossDelay = min(b.minCrossDelay, crossDelay); now < b.periodEnd {
+		return
+	}
+	if b.minCrossDelay > target {
+		b.share = max(b.share*backfillShareDecrease, minBackfillShare)
+	} else {
+		b.share = min(b.share+backfillShareStep, 1)
+	}
+	b.periodEnd = now.Add(period)
+	b.minCrossDelay = crossDelay
+}
+
+func (b *backfillPacer) addPacket(now media.Instant, serviceTime time.Duration) {
+	if b.share < 1 {
+		b.nextSendAt = max(b.nextSendAt, now.Add(-claimSlack)).Add(time.Duration(float64(serviceTime) / b.share))
+	}
+}

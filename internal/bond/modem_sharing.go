@@ -1,0 +1,124 @@
+package bond
+
+import (
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// fairnessQuantum is how many link bytes a sender may be ahead of a waiting one of the same class.
+	fairnessQuantum = 4 << 10
+	// maxFairnessCredit is how many link bytes a sender that was idle may make up for.
+	maxFairnessCredit = 4 * fairnessQuantum
+	// claimSlack is how late a waiting sender may be polled before the others ignore it.
+	claimSlack = 20 * time.Millisecond
+)
+
+// trafficClass orders the traffic of a vehicle's senders, lowest priority first.
+type trafficClass uint8
+
+const (
+	classNone trafficClass = iota
+	classBackfill
+	classLive
+	classWatched
+)
+
+// modemClaim says that a path has data of class that waits for room in the modem queue until expiresAt.
+type modemClaim struct {
+	class     trafficClass
+	expiresAt media.Instant
+}
+
+// liveDemand is the frame bytes per second that a sender sends live, and their class.
+type liveDemand struct {
+	modemClaim
+	rate float64
+}
+
+func (s *Sender) liveClass() trafficClass {
+	if s.feedback.isWatched {
+		return classWatched
+	}
+	return classLive
+}
+
+// claimSendTime is findSendTime among the senders of a vehicle. One that must give way fills the queue
+// only to a depth that the other never lets it drain to. So priority is strict, and yet the modem is never
+// idle, whatever the other sender does.
+func (p *path) claimSendTime(now media.Instant, class trafficClass, queueTarget time.Duration) media.Instant {
+	if p.isOutranked(now, class) {
+		queueTarget /= 2
+	}
+	sendTime := p.findSendTime(now, queueTarget)
+	if sendTime > now && sendTime != media.Never && class > p.claim.class {
+		p.claim = modemClaim{class, sendTime.Add(claimSlack)}
+	}
+	return sendTime
+}
+
+func (p *path) isOutranked(now media.Instant, class trafficClass) bool {
+	for _, other := range p.modem.paths {
+		if other == p || now > other.claim.expiresAt {
+			continue
+		}
+		if other.claim.class > class || other.claim.class == class && p.servedBytes > other.servedBytes+fairnessQuantum {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *path) addServedBytes(size int32) {
+	p.servedBytes = max(p.servedBytes, p.modem.servedBytes-maxFairnessCredit) + int64(size)
+	p.modem.servedBytes = max(p.modem.servedBytes, p.servedBytes)
+}
+
+// divideGoodput sets each path's goodput to the part of its modem's that this sender's live data can get.
+func (s *Sender) divideGoodput(now media.Instant) {
+	demand := liveDemand{modemClaim{s.liveClass(), now.Add(time.Second)}, s.sumHigherRates(now, nil)}
+	total := 0.0
+	for _, p := range s.paths {
+		if p.demand = demand; !p.isStalled && !s.isUnfitForLive(p) {
+			total += p.modemGoodput
+		}
+	}
+	for _, p := range s.paths {
+		if total > 0 {
+			p.share = p.findFairRate(now, total) / total
+		}
+		p.goodput = p.modemGoodput * p.share
+	}
+}
+
+// findFairRate returns the max-min fair part of capacity for a sender that wants all of it, after the higher classes.
+func (p *path) findFairRate(now media.Instant, capacity float64) float64 {
+	for fairRate := 0.0; ; {
+		remaining, contenderCount := capacity, 1.0
+		for _, other := range p.modem.paths {
+			switch demand := other.demand; {
+			case other == p || now > demand.expiresAt || demand.class < p.demand.class:
+			case demand.class > p.demand.class || demand.rate <= fairRate:
+				remaining -= demand.rate
+			default:
+				contenderCount++
+			}
+		}
+		if remaining/contenderCount <= fairRate {
+			return max(fairRate, min(minRate, capacity))
+		}
+		fairRate = remaining / contenderCount
+	}
+}
+
+// sumLiveDemand returns the frame bytes per second that all senders on the modem send live, over all of their paths.
+func (m *Modem) sumLiveDemand(now media.Instant) float64 {
+	total := 0.0
+	for _, p := range m.paths {
+		if now <= p.demand.expiresAt {
+			total += p.demand.rate
+		}
+	}
+	return total
+}
