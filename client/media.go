@@ -15,7 +15,7 @@ type (
 	Sequence = media.Sequence
 	// SequenceRange is the half-open range [Start, End) of sequences.
 	SequenceRange = media.SequenceRange
-	// Frame is one video access unit or position, with its Camera, Track, Flags, Sequence,
+	// Frame is one video access unit, audio packet or position, with its Camera, Track, Flags, Sequence,
 	// CaptureTime and Payload.
 	Frame = media.Frame
 	// Track says what a frame's payload is.
@@ -28,6 +28,8 @@ type (
 	TimeRange = media.TimeRange
 	// Position is one GPS fix in WGS 84.
 	Position = media.Position
+	// AudioPacket is one packet of AAC, Opus or G.711 with its format.
+	AudioPacket = media.AudioPacket
 )
 
 // Values of Frame.Track.
@@ -36,6 +38,10 @@ const (
 	TrackVideo = media.TrackVideo
 	// TrackPosition is a position, which ParsePosition decodes.
 	TrackPosition = media.TrackPosition
+	// TrackLowVideo is the camera's low-rate stream, in the format of TrackVideo.
+	TrackLowVideo = media.TrackLowVideo
+	// TrackAudio is an audio packet, which ParseAudioPacket decodes.
+	TrackAudio = media.TrackAudio
 )
 
 // Bits of Frame.Flags.
@@ -49,6 +55,16 @@ const (
 	// FlagContinuous marks a replayed video frame that can be decoded after the previous one although the
 	// sequence has jumped between them.
 	FlagContinuous = media.FlagContinuous
+	// FlagDamaged marks a replayed picture with a missing reference. It must not be shown.
+	FlagDamaged = media.FlagDamaged
+)
+
+// Values of AudioPacket.Codec.
+const (
+	CodecAAC   = media.CodecAAC
+	CodecOpus  = media.CodecOpus
+	CodecMuLaw = media.CodecMuLaw
+	CodecALaw  = media.CodecALaw
 )
 
 // NewTimestamp converts t.
@@ -61,3 +77,6 @@ func NewTimeRange(start, end time.Time) TimeRange {
 
 // ParsePosition decodes the payload of a TrackPosition frame.
 func ParsePosition(payload []byte) (Position, error) { return media.ParsePosition(payload) }
+
+// ParseAudioPacket decodes the payload of a TrackAudio frame. The result aliases payload.
+func ParseAudioPacket(payload []byte) (AudioPacket, error) { return media.ParseAudioPacket(payload) }

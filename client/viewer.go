@@ -11,6 +11,9 @@ import (
 type ViewerConfig struct {
 	// OnConnect, if set, is called with a node's base URL before the first frame from that node.
 	OnConnect func(address string)
+	// Tracks lists the tracks to receive besides TrackVideo and TrackPosition. With TrackLowVideo, the node sends
+	// the low rate in place of the main video while the camera's links or this connection are too slow.
+	Tracks []Track
 }
 
 // Viewer receives live frames over one connection. When its node fails, it moves to another and
@@ -75,8 +78,6 @@ func (v *Viewer) Close() {
 func (v *Viewer) sendSubscribe(s *Subscription) {
 	if v.connection != nil {
 		s.offline.Store(false)
-		v.connection.sendRequest(protocol.Request{
-			Type: protocol.RequestSubscribe, Subscription: s.id, Camera: s.camera, After: s.lastSequence, Epoch: v.epochs[s.camera],
-		})
+		v.connection.sendRequest(s.newRequest(protocol.RequestSubscribe))
 	}
 }

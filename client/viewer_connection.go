@@ -45,7 +45,7 @@ func (v *Viewer) dialNode(ctx context.Context, address string) (*viewerConnectio
 	conn, response, err := websocket.Dial(ctx, address+livePath, &websocket.DialOptions{
 		HTTPClient:   v.client.httpClient,
 		HTTPHeader:   http.Header{"Authorization": {"Bearer " + v.client.config.Token}},
-		Subprotocols: []string{protocol.Name},
+		Subprotocols: protocol.SupportedNames(),
 	})
 	if err != nil {
 		if response != nil && response.StatusCode >= http.StatusBadRequest {

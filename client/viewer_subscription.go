@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/media"
 )
 
 // maxLiveAge is the greatest picture age that is marked live: the promised 1.5 s, less a margin for
@@ -19,7 +20,7 @@ type Mark string
 
 // The marks.
 const (
-	// MarkLive means that the newest decodable frame was certainly captured within the last 1.5 s.
+	// MarkLive means that the displayed picture was certainly captured within the last 1.5 s.
 	MarkLive Mark = "live"
 	// MarkDegraded means that the picture is missing or may be older.
 	MarkDegraded Mark = "degraded"
@@ -31,10 +32,13 @@ const (
 type LiveFrame struct {
 	Frame
 	Epoch Epoch
-	// Gap is the range that the node reported as missing before this frame. It is usually empty.
+	// Gap is the range that the node reported as missing before this frame in its series. It is usually empty.
 	Gap SequenceRange
 	// EarliestCapture is a lower bound on the capture time, on this process's monotonic clock.
 	EarliestCapture time.Time
+	// IsDisplayed is set on a video frame that becomes the picture on screen. After a change of video track,
+	// the frames that are older than that picture are only decoded.
+	IsDisplayed bool
 }
 
 // Subscription is one feed of a Viewer. It lasts across reconnections.
@@ -49,9 +53,11 @@ type Subscription struct {
 	offline   atomic.Bool
 
 	// The viewer's mutex guards these fields.
-	lastSequence Sequence
-	decodable    bool
-	err          error
+	lastSequences    media.SeriesSequences
+	isDecodable      [media.SeriesCount]bool
+	displayed        media.Picture
+	isDecoderLimited bool
+	err              error
 }
 
 // Mark returns the feed's mark now. A frame counts once its callback has returned.
@@ -73,6 +79,56 @@ func (s *Subscription) Err() error {
 	return s.err
 }
 
+// SetDecoderLimited says whether the caller is too slow for this feed's main video. The node then sends the
+// low rate, if the camera has one and ViewerConfig.Tracks lists it.
+func (s *Subscription) SetDecoderLimited(isLimited bool) {
+	v := s.viewer
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	s.isDecoderLimited = isLimited
+	if v.connection != nil && v.connection.conn.Subprotocol() != protocol.NameV1 {
+		v.connection.sendRequest(s.newRequest(protocol.RequestUpdate))
+	}
+}
+
+// newRequest requires the viewer's mutex.
+func (s *Subscription) newRequest(requestType protocol.RequestType) protocol.Request {
+	tracks := map[string]protocol.TrackRequest{}
+	for _, track := range s.viewer.config.Tracks {
+		if track < media.TrackCount {
+			tracks[track.String()] = protocol.TrackRequest{After: s.lastSequences[track.Series()]}
+		}
+	}
+	return protocol.Request{
+		Type:           requestType,
+		Subscription:   s.id,
+		Camera:         s.camera,
+		After:          s.lastSequences[media.SeriesMain],
+		Epoch:          s.viewer.epochs[s.camera],
+		Tracks:         tracks,
+		DecoderLimited: s.isDecoderLimited,
+		OnLowRate:      s.displayed.Track == TrackLowVideo,
+	}
+}
+
+// recordFrame advances the subscription past frame and reports whether frame is displayed. It requires
+// the viewer's mutex.
+func (s *Subscription) recordFrame(frame *LiveFrame) bool {
+	series := frame.Sequence.Series()
+	s.isDecodable[series] = frame.IsKeyframe() || s.isDecodable[series] && frame.Sequence == s.lastSequences[series]+1
+	s.lastSequences.Advance(frame.Sequence)
+	picture := media.Picture{
+		Track:           frame.Track,
+		CaptureTime:     frame.CaptureTime,
+		EarliestCapture: media.Instant(frame.EarliestCapture.Sub(clockOrigin)),
+	}
+	if !frame.Track.IsVideo() || !s.isDecodable[series] || !picture.Replaces(s.displayed) {
+		return false
+	}
+	s.displayed = picture
+	return true
+}
+
 // Close ends the subscription. A frame that is being delivered may still reach the callback.
 func (s *Subscription) Close() {
 	v := s.viewer
@@ -92,15 +148,13 @@ func (v *Viewer) deliverFrame(id uint32, frame *LiveFrame) {
 		v.mutex.Unlock()
 		return
 	}
-	s.decodable = frame.IsKeyframe() || s.decodable && frame.Sequence == s.lastSequence+1
-	s.lastSequence = max(s.lastSequence, frame.Sequence)
+	frame.IsDisplayed = s.recordFrame(frame)
 	v.epochs[s.camera] = max(v.epochs[s.camera], frame.Epoch)
-	isPicture := s.decodable && frame.Track == TrackVideo
 	v.mutex.Unlock()
 
 	liveUntil := frame.EarliestCapture.Sub(clockOrigin) + maxLiveAge
 	s.onFrame(frame)
-	if isPicture {
+	if frame.IsDisplayed {
 		s.liveUntil.Store(int64(liveUntil))
 	}
 }

@@ -2,10 +2,14 @@ package fanout
 
 import (
 	"sort"
+	"time"
 	"unsafe"
 
 	"example.com/fieldcam/internal/media"
 )
+
+// minRateDuration keeps a GOP that has just begun from overstating the rate of its series.
+const minRateDuration = 500 * time.Millisecond
 
 // entry is a cached frame.
 type entry struct {
@@ -15,9 +19,20 @@ type entry struct {
 	arrivedAt       media.Instant
 }
 
-func (e *entry) getSize() int64 { return int64(len(e.Payload)) + int64(unsafe.Sizeof(*e)) }
+func (e *entry) size() int64 { return int64(len(e.Payload)) + int64(unsafe.Sizeof(*e)) }
 
-// cache holds one camera's recent frames in rising sequence order. It need not start at a keyframe.
+func (e *entry) priority() priority {
+	switch {
+	case !isVideoSeries(e.Sequence.Series()):
+		return priorityNonVideo
+	case e.IsKeyframe():
+		return priorityKeyframe
+	default:
+		return priorityDelta
+	}
+}
+
+// cache holds the recent frames of one series in rising sequence order. It need not start at a keyframe.
 type cache struct {
 	entries   []entry
 	byteCount int64
@@ -27,10 +42,22 @@ type cache struct {
 	// skippedUntil is the newest frame that the upstream subscription left out. It is zero if there is
 	// none, or once the cache has dropped a later frame.
 	skippedUntil media.Sequence
+	// newestPicture is the earliest capture of the last video frame appended. Until there is one, the frames
+	// up to skippedUntil count as captured when they were left out.
+	newestPicture media.Instant
 }
 
-// getUpstreamPosition returns the sequence after which the cache needs the owner's frames.
-func (c *cache) getUpstreamPosition() media.Sequence { return max(c.lastSequence, c.skippedUntil) }
+// byteRate returns the bytes per second of the cached frames. An entry's own size stands for its headers.
+func (c *cache) byteRate() float64 {
+	if len(c.entries) == 0 {
+		return 0
+	}
+	duration := c.entries[len(c.entries)-1].earliestCapture.Sub(c.entries[0].earliestCapture)
+	return float64(c.byteCount) / max(duration, minRateDuration).Seconds()
+}
+
+// upstreamPosition returns the sequence after which the cache needs the owner's frames.
+func (c *cache) upstreamPosition() media.Sequence { return max(c.lastSequence, c.skippedUntil) }
 
 // hasSkippedFramesFor reports whether a viewer at sequence, which is zero for a new viewer, needs a
 // frame that the upstream subscription left out.
@@ -44,8 +71,11 @@ func (c *cache) startsAfterSuccessorOf(sequence media.Sequence) bool {
 
 func (c *cache) appendEntry(added entry) {
 	c.entries = append(c.entries, added)
-	c.byteCount += added.getSize()
+	c.byteCount += added.size()
 	c.lastSequence = added.Sequence
+	if added.Track.IsVideo() {
+		c.newestPicture = added.earliestCapture
+	}
 	if added.IsKeyframe() {
 		c.lastKeyframe = added.Sequence
 	}
@@ -53,7 +83,7 @@ func (c *cache) appendEntry(added entry) {
 
 // dropOldest removes the first entry and returns its size.
 func (c *cache) dropOldest() int64 {
-	size := c.entries[0].getSize()
+	size := c.entries[0].size()
 	c.entries[0], c.skippedUntil = entry{}, 0
 	if c.entries = c.entries[1:]; len(c.entries) == 0 {
 		c.entries = nil
@@ -62,7 +92,7 @@ func (c *cache) dropOldest() int64 {
 	return size
 }
 
-// getEntriesAfter returns the entries whose sequence is above sequence.
-func (c *cache) getEntriesAfter(sequence media.Sequence) []entry {
+// entriesAfter returns the entries whose sequence is above sequence.
+func (c *cache) entriesAfter(sequence media.Sequence) []entry {
 	return c.entries[sort.Search(len(c.entries), func(index int) bool { return c.entries[index].Sequence > sequence }):]
 }

@@ -11,12 +11,28 @@ import (
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
 const maxLag = time.Second
 
-// cursor is one viewer's position in one stream. Only the viewer's goroutine changes its position.
+// priority orders the frames that wait for one connection.
+type priority int
+
+const (
+	priorityNonVideo priority = iota
+	priorityKeyframe
+	priorityDelta
+	priorityCount
+)
+
+// cursor is one subscription's progress in one stream. Only the viewer's goroutine changes it, with
+// the stream's mutex.
 type cursor struct {
-	id       SubscriptionID
-	stream   *stream
-	openedAt media.Instant
-	position Position
+	id      SubscriptionID
+	stream  *stream
+	options Options
+	// epoch and lastSent are those of the frames that the viewer has.
+	epoch    media.Epoch
+	lastSent media.SeriesSequences
+	// enteredAt is when the cursor was opened or changed its video series. No frame has waited longer.
+	enteredAt media.Instant
+	video     videoChoice
 	// pending is set when the stream may have a frame for this cursor. It saves locking idle streams.
 	pending atomic.Bool
 	ready   chan<- struct{}
@@ -28,49 +44,95 @@ func (c *cursor) markPending() {
 	}
 }
 
-// takeItem returns the cursor's next frame and moves past it. With keyframeOnly, it leaves any
-// other frame for a later call.
-func (c *cursor) takeItem(now media.Instant, keyframeOnly bool) (Item, bool) {
+func (c *cursor) acceptsSeries(series media.Series) bool {
+	return series == media.SeriesMain || c.options.FurtherSeries.Contains(series)
+}
+
+func (c *cursor) demand() media.Demand {
+	switch {
+	case !c.acceptsSeries(media.SeriesLow):
+		return media.DemandWatched | media.DemandMainOnly
+	case c.video.preferred == media.SeriesLow:
+		return media.DemandWatched | media.DemandEitherRate | media.DemandLow
+	default:
+		return media.DemandWatched | media.DemandEitherRate
+	}
+}
+
+// takeItem returns the cursor's next frame and moves past it. It leaves a frame with a priority after
+// lowest for a later call.
+func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, bool) {
 	if !c.pending.Load() {
 		return Item{}, false
 	}
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
-	last := c.position.Sequence
-	next := c.selectEntry(now, c.stream.cache.getEntriesAfter(last))
+	next := c.selectEntry(now)
 	if next == nil {
 		c.pending.Store(false)
 		return Item{}, false
 	}
-	if keyframeOnly && !next.IsKeyframe() {
+	if next.priority() > lowest {
 		return Item{}, false
 	}
 	// A frame that two successive owners released may be cached here under the earlier epoch.
-	c.position = Position{Epoch: max(c.position.Epoch, next.epoch), Sequence: next.Sequence}
-	c.pending.Store(next.Sequence < c.stream.cache.lastSequence)
-	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.position.Epoch, EarliestCapture: next.earliestCapture}
-	if last != 0 && next.Sequence != last+1 {
+	c.epoch = max(c.epoch, next.epoch)
+	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.epoch, EarliestCapture: next.earliestCapture}
+	if last := c.lastSent[next.Sequence.Series()]; last != 0 && next.Sequence != last+1 {
 		item.Gap = media.SequenceRange{Start: last + 1, End: next.Sequence}
 		c.stream.hub.metrics.gaps.Inc()
+	}
+	c.lastSent.Advance(next.Sequence)
+	if next.Track.IsVideo() {
+		c.video.newestPicture = max(c.video.newestPicture, next.earliestCapture)
 	}
 	return item, true
 }
 
-// selectEntry is the delivery policy. A viewer gets the successor of its last frame, and after a gap
-// the first keyframe, as long as it keeps up. A new or lagging viewer gets the newest keyframe. A
-// lagging viewer with no keyframe ahead continues its GOP, which it may still catch up with.
-func (c *cursor) selectEntry(now media.Instant, unsent []entry) *entry {
-	s, isNew := c.stream, c.position.Sequence == 0
-	if len(unsent) == 0 || s.epoch < c.position.Epoch || isNew && s.upstream != nil && s.upstream.loading {
+// selectEntry returns the next frame of the first series that has one. Only one video series is sent at a time.
+func (c *cursor) selectEntry(now media.Instant) *entry {
+	if c.stream.epoch < c.epoch {
 		return nil
 	}
-	isTimely := func(e *entry) bool { return !isNew && now.Sub(max(e.arrivedAt, c.openedAt)) < maxLag }
-	hasKeyframeAhead := s.cache.lastKeyframe >= unsent[0].Sequence
-	if !isNew && unsent[0].Sequence == c.position.Sequence+1 && (isTimely(&unsent[0]) || !hasKeyframeAhead) {
+	c.chooseVideo(now)
+	for _, series := range media.SeriesByPriority {
+		if !c.acceptsSeries(series) || isVideoSeries(series) && series != c.video.current {
+			continue
+		}
+		if next := c.selectEntryOf(now, series); next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+// isNewTo reports whether the viewer has had no frame of series, nor of one that substitutes for it.
+func (c *cursor) isNewTo(series media.Series) bool {
+	if isVideoSeries(series) {
+		return c.lastSent[media.SeriesMain] == 0 && c.lastSent[media.SeriesLow] == 0
+	}
+	return c.lastSent[series] == 0
+}
+
+// selectEntryOf is the delivery policy. A viewer gets the successor of its last frame, and after a gap
+// the first keyframe, as long as it keeps up. A new or lagging viewer gets the newest keyframe. A
+// lagging viewer with no keyframe ahead continues its GOP, which it may still catch up with.
+func (c *cursor) selectEntryOf(now media.Instant, series media.Series) *entry {
+	cached, last, isNew := &c.stream.caches[series], c.lastSent[series], c.isNewTo(series)
+	if cached.lastSequence <= last || isNew && c.stream.isLoading() {
+		return nil
+	}
+	unsent := cached.entriesAfter(max(last, c.video.skippedUntil[series]))
+	if len(unsent) == 0 {
+		return nil
+	}
+	isTimely := func(e *entry) bool { return !isNew && now.Sub(max(e.arrivedAt, c.enteredAt)) < maxLag }
+	hasKeyframeAhead := cached.lastKeyframe >= unsent[0].Sequence
+	if unsent[0].Sequence == last+1 && (isTimely(&unsent[0]) || !hasKeyframeAhead) {
 		return &unsent[0]
 	}
 	for index := 0; hasKeyframeAhead && index < len(unsent); index++ {
-		if e := &unsent[index]; e.Sequence == s.cache.lastKeyframe || e.IsKeyframe() && isTimely(e) {
+		if e := &unsent[index]; e.Sequence == cached.lastKeyframe || e.IsKeyframe() && isTimely(e) {
 			return e
 		}
 	}

@@ -1,6 +1,6 @@
 // Package fanout carries live frames from a camera's owner to viewers on any node. It owns one
-// shared frame cache per camera, one upstream subscription per camera and node, one cursor per
-// viewer and camera, and the policy for slow viewers.
+// shared frame cache per camera and series, one upstream subscription per camera and node, one cursor
+// per viewer and camera, each viewer's choice of video rate, and the policy for slow viewers.
 //
 // It imports media and mesh, and knows no viewer transport. Publishers and mesh readers append to
 // the caches, each Viewer's own goroutine reads them, and Hub.Run renews and expires subscriptions.

@@ -17,7 +17,8 @@ type downstream struct {
 	id        uint32
 	epoch     media.Epoch
 	expiresAt media.Instant
-	lastSent  media.Sequence
+	demand    media.Demand
+	lastSent  media.SeriesSequences
 	// sentState is the state record sent since the last renewal, or zero.
 	sentState recordType
 }
@@ -29,7 +30,14 @@ func (s *stream) handleSubscribe(now media.Instant, from mesh.NodeID, request *r
 		return
 	}
 	index := slices.IndexFunc(s.downstreams, func(d downstream) bool { return d.node == from })
-	renewed := downstream{node: from, id: request.subscriptionID, epoch: request.epoch, expiresAt: now.Add(downstreamTimeout), lastSent: request.after}
+	renewed := downstream{
+		node:      from,
+		id:        request.subscriptionID,
+		epoch:     request.epoch,
+		expiresAt: now.Add(downstreamTimeout),
+		demand:    request.demand,
+		lastSent:  request.after,
+	}
 	if index < 0 {
 		s.downstreams = append(s.downstreams, renewed)
 	} else if previous := s.downstreams[index]; previous.epoch <= renewed.epoch {
@@ -38,7 +46,7 @@ func (s *stream) handleSubscribe(now media.Instant, from mesh.NodeID, request *r
 		}
 		s.downstreams[index] = renewed
 	}
-	s.updateWatched(now)
+	s.updateDemand(now)
 	s.serveDownstreams()
 }
 
@@ -53,15 +61,17 @@ func (s *stream) serveDownstreams() {
 func (s *stream) serveDownstream(d *downstream) {
 	transport := s.hub.config.Mesh
 	answer := record{recordType: recordFrame, camera: s.camera, subscriptionID: d.id, epoch: s.epoch}
-	unsent := s.cache.getEntriesAfter(d.lastSent)
-	for index := range unsent {
-		next := &unsent[index]
-		answer.after, answer.earliestCapture = d.lastSent, next.earliestCapture
-		header := next.AppendHeader(answer.appendHeader(make([]byte, 0, recordHeaderSize+media.FrameHeaderSize)))
-		if !transport.Send(d.node, mesh.KindFanout, header, next.Payload) {
-			return
+	for _, series := range media.SeriesByPriority {
+		unsent := s.caches[series].entriesAfter(d.lastSent[series])
+		for index := range unsent {
+			next := &unsent[index]
+			answer.after, answer.earliestCapture = d.lastSent, next.earliestCapture
+			header := next.AppendHeader(answer.appendHeader(make([]byte, 0, recordHeaderSize+media.FrameHeaderSize)))
+			if !transport.Send(d.node, mesh.KindFanout, header, next.Payload) {
+				return
+			}
+			d.lastSent[series] = next.Sequence
 		}
-		d.lastSent = next.Sequence
 	}
 	answer.recordType, answer.after = recordOffline, d.lastSent
 	if s.agentConnected {

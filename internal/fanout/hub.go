@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -26,6 +27,7 @@ type Transport interface {
 	Send(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool
 	Handle(kind mesh.Kind, handler mesh.Handler)
 	Peers() []mesh.PeerState
+	IsDegraded() bool
 	EarliestLocal(member mesh.Member, instant media.Instant) (media.Instant, bool)
 }
 
@@ -50,10 +52,14 @@ type Hub struct {
 	cachedBytes        atomic.Int64
 	lastSubscriptionID atomic.Uint32
 
-	// mutex is never held together with a stream's mutex.
+	// alertMutex is locked before a stream's mutex.
+	alertMutex sync.Mutex
+	alerted    []media.CameraID
+
+	// mutex is locked after a stream's mutex.
 	mutex   sync.RWMutex
 	streams map[media.CameraID]*stream
-	// streamList holds the values of streams. It is append-only, so a copy needs no lock.
+	// streamList holds the values of streams. Its elements are never overwritten, so a copy needs no lock.
 	streamList []*stream
 }
 
@@ -74,11 +80,11 @@ func New(config Config) (*Hub, error) {
 	return h, nil
 }
 
-// Publish releases a live frame of a camera that this node owns in epoch. It ignores backfill,
-// frames that it already has, and frames of an epoch that is known to have ended. A replica that is
-// being promoted also publishes the frames that it accepted in epoch, just before the new route.
+// Publish releases a live frame of a camera that this node owns in epoch. It ignores backfill, damaged
+// pictures, frames that it already has, and frames of an epoch that is known to have ended. A replica
+// that is being promoted also publishes the frames that it accepted in epoch, just before the new route.
 func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
-	if !delivery.Live {
+	if !delivery.Live || delivery.IsDamaged() {
 		return
 	}
 	now := h.config.Now()
@@ -111,14 +117,52 @@ func (h *Hub) SetConnected(camera media.CameraID, connected bool) {
 	s.serveDownstreams()
 }
 
-// IsWatched reports whether a viewer on this node, or another node through this one, watches camera.
-func (h *Hub) IsWatched(camera media.CameraID) bool {
-	s := h.findStream(camera)
-	return s != nil && s.watched.Load()
+// SetAlerted replaces the set of cameras that count as watched because they have an unacknowledged alert.
+func (h *Hub) SetAlerted(cameras []media.CameraID) {
+	h.alertMutex.Lock()
+	defer h.alertMutex.Unlock()
+	previous := h.alerted
+	h.alerted = slices.Sorted(slices.Values(cameras))
+	for _, camera := range slices.Concat(previous, cameras) {
+		s := h.lockStream(camera)
+		_, s.isAlerted = slices.BinarySearch(h.alerted, camera)
+		s.updateDemand(h.config.Now())
+		s.mutex.Unlock()
+	}
 }
+
+// RemoveCamera frees the state of a deleted camera, once its last viewer has left.
+func (h *Hub) RemoveCamera(camera media.CameraID) {
+	s := h.lockStream(camera)
+	defer s.mutex.Unlock()
+	s.isDeleted = true
+}
+
+// Demand returns what camera's viewers need: those on this node, and on other nodes through this one.
+func (h *Hub) Demand(camera media.CameraID) media.Demand {
+	if s := h.findStream(camera); s != nil {
+		return s.loadDemand()
+	}
+	return 0
+}
+
+// IsWatched reports whether camera has any demand.
+func (h *Hub) IsWatched(camera media.CameraID) bool { return h.Demand(camera) != 0 }
 
 // IsIsolated reports whether this node has peers and reaches none of them.
 func (h *Hub) IsIsolated() bool { return mesh.IsIsolated(h.config.Mesh.Peers()) }
+
+// CheckHealth returns why viewers should use another node whatever they watch, or nil.
+func (h *Hub) CheckHealth() error {
+	switch {
+	case h.IsIsolated():
+		return errors.New("this node reaches no other node")
+	case h.config.Mesh.IsDegraded():
+		return errors.New("this node is much slower than the other nodes")
+	default:
+		return nil
+	}
+}
 
 // Run renews and expires subscriptions and cached frames until ctx ends.
 func (h *Hub) Run(ctx context.Context) error {
@@ -146,6 +190,9 @@ func (h *Hub) Tick(now media.Instant) {
 		if s.upstream != nil {
 			renewals[s.owner] = s.appendSubscribe(renewals[s.owner])
 		}
+		if s.isObsolete() {
+			h.removeStream(s)
+		}
 		s.mutex.Unlock()
 	}
 	for _, owner := range slices.Sorted(maps.Keys(renewals)) {
@@ -168,16 +215,34 @@ func (h *Hub) findStream(camera media.CameraID) *stream {
 
 // lockStream returns camera's stream, which it creates if needed, with its mutex locked.
 func (h *Hub) lockStream(camera media.CameraID) *stream {
-	s := h.findStream(camera)
-	if s == nil {
-		h.mutex.Lock()
-		if s = h.streams[camera]; s == nil {
-			s = &stream{hub: h, camera: camera}
-			h.streams[camera] = s
-			h.streamList = append(h.streamList, s)
+	for {
+		s := h.getOrCreateStream(camera)
+		s.mutex.Lock()
+		if !s.isRemoved {
+			return s
 		}
-		h.mutex.Unlock()
+		s.mutex.Unlock()
 	}
-	s.mutex.Lock()
-	return s
+}
+
+func (h *Hub) getOrCreateStream(camera media.CameraID) *stream {
+	if s := h.findStream(camera); s != nil {
+		return s
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.streams[camera] == nil {
+		h.streams[camera] = &stream{hub: h, camera: camera}
+		h.streamList = append(h.streamList, h.streams[camera])
+	}
+	return h.streams[camera]
+}
+
+// removeStream requires the mutex of removed.
+func (h *Hub) removeStream(removed *stream) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	removed.isRemoved = true
+	delete(h.streams, removed.camera)
+	h.streamList = slices.DeleteFunc(slices.Clone(h.streamList), func(s *stream) bool { return s == removed })
 }

@@ -12,6 +12,7 @@ type metrics struct {
 	staleFrames     prometheus.Counter
 	evictedFrames   prometheus.Counter
 	gaps            prometheus.Counter
+	rateSwitches    prometheus.Counter
 	resubscriptions prometheus.Counter
 }
 
@@ -24,10 +25,14 @@ func newMetrics(registerer prometheus.Registerer, cachedBytes *atomic.Int64) met
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "cache_bytes", Help: "Size of the cached live frames."},
 		func() float64 { return float64(cachedBytes.Load()) })
 	return metrics{
-		cursors:         factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "subscriptions", Help: "Feeds that viewers have open on this node."}),
+		cursors: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "subscriptions",
+			Help: "Feeds that viewers have open on this node.",
+		}),
 		staleFrames:     newCounter("stale_frames_total", "Frames refused because their epoch had ended."),
 		evictedFrames:   newCounter("evicted_frames_total", "Frames dropped from the cache by a byte limit."),
 		gaps:            newCounter("gaps_total", "Gaps reported to viewers, whether the camera or a slow viewer skipped frames."),
+		rateSwitches:    newCounter("rate_switches_total", "Changes between main and low-rate video in the feeds of viewers."),
 		resubscriptions: newCounter("resubscriptions_total", "Upstream subscriptions restarted after lost frames."),
 	}
 }

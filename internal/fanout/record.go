@@ -8,7 +8,10 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-const recordHeaderSize = 29
+const (
+	afterOffset      = 22
+	recordHeaderSize = afterOffset + 8*media.SeriesCount
+)
 
 type recordType uint8
 
@@ -24,16 +27,18 @@ const (
 // record is the unit of the protocol between hubs. A mesh message holds one or more, and the mesh
 // carries the format version. Integers are big-endian.
 //
-//	0      1        5              9       13      21                 29
-//	| type | camera | subscription | epoch | after | earliest capture | frame, in recordFrame only |
+//	0      1        5              9       13       14                 22                 54
+//	| type | camera | subscription | epoch | demand | earliest capture | after, by series | frame, in recordFrame only |
 type record struct {
 	recordType     recordType
 	camera         media.CameraID
 	subscriptionID uint32
 	epoch          media.Epoch
-	// after is the subscriber's last sequence: as it is in recordSubscribe, and as the owner assumes
+	// demand is that of the subscriber's viewers, in recordSubscribe.
+	demand media.Demand
+	// after is the subscriber's last sequence of each series: as it is in recordSubscribe, and as the owner assumes
 	// it to be in the answers, which exposes a lost message.
-	after media.Sequence
+	after media.SeriesSequences
 	// earliestCapture is on the sender's clock.
 	earliestCapture media.Instant
 	frame           media.Frame
@@ -44,8 +49,12 @@ func (r *record) appendHeader(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.camera))
 	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.epoch))
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.after))
-	return binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
+	buffer = append(buffer, byte(r.demand))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
+	for _, sequence := range r.after {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
+	}
+	return buffer
 }
 
 // parseRecord decodes the record at the start of data. Its frame's payload aliases data.
@@ -58,8 +67,11 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 		camera:          media.CameraID(binary.BigEndian.Uint32(data[1:])),
 		subscriptionID:  binary.BigEndian.Uint32(data[5:]),
 		epoch:           media.Epoch(binary.BigEndian.Uint32(data[9:])),
-		after:           media.Sequence(binary.BigEndian.Uint64(data[13:])),
-		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[21:])),
+		demand:          media.Demand(data[13]),
+		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[14:])),
+	}
+	for series := range parsed.after {
+		parsed.after[series] = media.Sequence(binary.BigEndian.Uint64(data[afterOffset+8*series:]))
 	}
 	rest = data[recordHeaderSize:]
 	switch parsed.recordType {

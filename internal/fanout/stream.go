@@ -19,7 +19,7 @@ const (
 	lingerDuration = 3 * time.Second
 	// lastPictureDuration is how long the last GOP of a silent camera stays cached.
 	lastPictureDuration = time.Minute
-	// maxStreamBytes limits one camera's cache. A viewer who joins a longer GOP waits for the next.
+	// maxStreamBytes limits the cache of one series. A viewer who joins a longer GOP waits for the next.
 	maxStreamBytes = 16 << 20
 	// unwatchedPercent is the cache usage above which unwatched cameras are evicted.
 	unwatchedPercent = 60
@@ -29,19 +29,23 @@ const (
 
 // stream is this node's state for one camera. Its methods require the mutex.
 type stream struct {
-	hub     *Hub
-	camera  media.CameraID
-	watched atomic.Bool
+	hub    *Hub
+	camera media.CameraID
+	// demand is a media.Demand.
+	demand atomic.Uint32
 
 	mutex sync.Mutex
 	epoch media.Epoch
 	owner mesh.NodeID
 	// agentConnected is what this node's ingest reported. It has meaning only on the owner.
 	agentConnected bool
-	cache          cache
-	lingerUntil    media.Instant
-	cursors        []*cursor
-	downstreams    []downstream
+	isAlerted      bool
+	// isDeleted is set when the camera no longer exists, and isRemoved once the hub no longer lists this stream.
+	isDeleted, isRemoved bool
+	caches               [media.SeriesCount]cache
+	lingerUntil          media.Instant
+	cursors              []*cursor
+	downstreams          []downstream
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
 }
@@ -63,29 +67,52 @@ func (s *stream) setRoute(now media.Instant, epoch media.Epoch, owner mesh.NodeI
 	s.epoch, s.owner, s.upstream = epoch, owner, nil
 	s.lingerUntil = now.Add(lingerDuration)
 	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return d.epoch < epoch })
-	s.updateWatched(now)
+	s.updateDemand(now)
 	if len(s.cursors) > 0 {
-		s.subscribeUpstream()
+		s.subscribeUpstream(now)
 		s.wakeCursors()
 	}
 	s.serveDownstreams()
 }
 
-func (s *stream) updateWatched(now media.Instant) {
-	if s.watched.Swap(len(s.cursors)+len(s.downstreams) > 0) {
+func (s *stream) loadDemand() media.Demand { return media.Demand(s.demand.Load()) }
+
+// updateDemand combines the demand of this node's viewers and of other nodes, and tells the owner of a change.
+func (s *stream) updateDemand(now media.Instant) {
+	var demand media.Demand
+	if s.isAlerted || len(s.downstreams) > 0 {
+		demand = media.DemandWatched
+	}
+	for _, c := range s.cursors {
+		demand |= c.demand()
+	}
+	for index := range s.downstreams {
+		demand |= s.downstreams[index].demand
+	}
+	previous := media.Demand(s.demand.Swap(uint32(demand)))
+	if previous != 0 {
 		s.lingerUntil = now.Add(lingerDuration)
 	}
+	if demand != previous && s.upstream != nil {
+		s.sendSubscribe()
+	}
+}
+
+// isObsolete reports whether the stream holds nothing that a new one would lack.
+func (s *stream) isObsolete() bool {
+	return s.loadDemand() == 0 && (s.isDeleted || s.epoch == 0 && !s.agentConnected)
 }
 
 // appendEntry caches a frame and passes it on, unless its sequence is not new.
 func (s *stream) appendEntry(added entry) {
-	if added.Sequence <= s.cache.lastSequence {
+	cached := &s.caches[added.Sequence.Series()]
+	if added.Sequence <= cached.lastSequence {
 		return
 	}
-	s.cache.appendEntry(added)
-	s.hub.cachedBytes.Add(added.getSize())
+	cached.appendEntry(added)
+	s.hub.cachedBytes.Add(added.size())
 	s.serveDownstreams()
-	s.trimCache(added.arrivedAt)
+	s.trimCache(added.arrivedAt, cached)
 	s.wakeCursors()
 }
 
@@ -96,18 +123,18 @@ func (s *stream) wakeCursors() {
 }
 
 // trimCache drops the frames that no viewer can need, and then those that exceed a byte limit.
-func (s *stream) trimCache(now media.Instant) {
-	watched := s.watched.Load()
+func (s *stream) trimCache(now media.Instant, cached *cache) {
+	watched := s.loadDemand() != 0
 	keepsHistory := watched || now < s.lingerUntil
 	limit, minEntryCount := s.hub.config.CacheBytes, 1
 	if !watched {
 		limit, minEntryCount = limit*unwatchedPercent/100, 0
 	}
-	for len(s.cache.entries) > 0 {
-		oldest := &s.cache.entries[0]
+	for len(cached.entries) > 0 {
+		oldest := &cached.entries[0]
 		// Only the current GOP's keyframe, and with it the frames after it, outlasts the history.
 		var retention time.Duration
-		if oldest.Sequence == s.cache.lastKeyframe {
+		if oldest.Sequence == cached.lastKeyframe {
 			retention = lastPictureDuration
 		} else if keepsHistory {
 			if retention = historyDuration; s.hub.cachedBytes.Load() > s.hub.config.CacheBytes*shortHistoryPercent/100 {
@@ -115,22 +142,25 @@ func (s *stream) trimCache(now media.Instant) {
 			}
 		}
 		if now.Sub(oldest.arrivedAt) < retention {
-			if len(s.cache.entries) <= minEntryCount || s.cache.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
+			if len(cached.entries) <= minEntryCount || cached.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
 				return
 			}
 			s.hub.metrics.evictedFrames.Inc()
 		}
-		s.hub.cachedBytes.Add(-s.cache.dropOldest())
+		s.hub.cachedBytes.Add(-cached.dropOldest())
 	}
 }
 
 // expireUnused ends the subscriptions that nobody renews or reads, and drops old frames.
 func (s *stream) expireUnused(now media.Instant) {
 	s.downstreams = slices.DeleteFunc(s.downstreams, func(d downstream) bool { return now > d.expiresAt })
-	s.updateWatched(now)
-	if !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0 {
-		s.hub.cachedBytes.Add(-s.cache.byteCount)
-		s.upstream, s.cache = nil, cache{}
+	s.updateDemand(now)
+	isUnused := s.isObsolete() || !s.isOwned() && now >= s.lingerUntil && len(s.cursors) == 0
+	for _, series := range media.SeriesByPriority {
+		if isUnused {
+			s.upstream = nil
+			s.clearCache(series)
+		}
+		s.trimCache(now, &s.caches[series])
 	}
-	s.trimCache(now)
 }

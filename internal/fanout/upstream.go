@@ -25,36 +25,57 @@ type upstream struct {
 // subscribeUpstream replaces the upstream subscription, if another node owns the camera. It leaves out
 // the frames that every viewer has, because the owners' whole caches, fetched at once for the viewers of
 // a failed node, would delay the handshakes and the replication that share their connections.
-func (s *stream) subscribeUpstream() {
+func (s *stream) subscribeUpstream(now media.Instant) {
 	if s.owner == 0 || s.isOwned() {
 		return
 	}
-	if position := s.findLowestPosition(); position > s.cache.lastSequence {
-		s.clearCache()
-		s.cache.skippedUntil = position
+	for _, series := range media.SeriesByPriority {
+		if lowest := s.findLowestSent(series); lowest > s.caches[series].lastSequence {
+			s.clearCache(series)
+			s.caches[series] = cache{skippedUntil: lowest, newestPicture: now}
+		}
 	}
 	s.upstream = &upstream{id: s.hub.lastSubscriptionID.Add(1), loading: true}
-	s.hub.config.Mesh.Send(s.owner, mesh.KindFanoutControl, s.appendSubscribe(nil))
+	s.sendSubscribe()
 }
 
-func (s *stream) clearCache() {
-	s.hub.cachedBytes.Add(-s.cache.byteCount)
-	s.cache = cache{}
+func (s *stream) isLoading() bool { return s.upstream != nil && s.upstream.loading }
+
+func (s *stream) clearCache(series media.Series) {
+	s.hub.cachedBytes.Add(-s.caches[series].byteCount)
+	s.caches[series] = cache{}
 }
 
-// findLowestPosition returns the lowest sequence that a viewer has reached. It is zero for a new viewer.
-func (s *stream) findLowestPosition() (lowest media.Sequence) {
+// findLowestSent returns the lowest sequence of series that a viewer has reached. It is zero for a new viewer.
+func (s *stream) findLowestSent(series media.Series) (lowest media.Sequence) {
 	for index, c := range s.cursors {
-		if index == 0 || c.position.Sequence < lowest {
-			lowest = c.position.Sequence
+		if index == 0 || c.lastSent[series] < lowest {
+			lowest = c.lastSent[series]
 		}
 	}
 	return lowest
 }
 
+func (s *stream) sendSubscribe() {
+	s.hub.config.Mesh.Send(s.owner, mesh.KindFanoutControl, s.appendSubscribe(nil))
+}
+
 func (s *stream) appendSubscribe(buffer []byte) []byte {
-	request := record{recordType: recordSubscribe, camera: s.camera, subscriptionID: s.upstream.id, epoch: s.epoch, after: s.cache.getUpstreamPosition()}
+	request := record{recordType: recordSubscribe, camera: s.camera, subscriptionID: s.upstream.id, epoch: s.epoch, demand: s.loadDemand()}
+	for series := range s.caches {
+		request.after[series] = s.caches[series].upstreamPosition()
+	}
 	return request.appendHeader(buffer)
+}
+
+// hasMissedFrames reports whether the owner assumes that this node has a frame which it never got.
+func (s *stream) hasMissedFrames(assumed *media.SeriesSequences) bool {
+	for series, sequence := range assumed {
+		if sequence > s.caches[series].upstreamPosition() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, received *record) {
@@ -63,9 +84,9 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 		s.hub.metrics.staleFrames.Inc()
 	case s.upstream == nil || s.upstream.id != received.subscriptionID || from.Node != s.owner:
 		// The subscription has ended or been replaced.
-	case received.after > s.cache.getUpstreamPosition():
+	case s.hasMissedFrames(&received.after):
 		s.hub.metrics.resubscriptions.Inc()
-		s.subscribeUpstream()
+		s.subscribeUpstream(now)
 	case received.recordType == recordFrame:
 		earliestCapture, known := s.hub.config.Mesh.EarliestLocal(from, received.earliestCapture)
 		if !known {

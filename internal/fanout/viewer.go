@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -16,13 +17,33 @@ type Position struct {
 	Sequence media.Sequence
 }
 
-// Item is a frame for one subscription. Its sequence is above, and its epoch not below, those of the
-// subscription's previous item.
+// Options are the properties of a subscription that may change while it lasts.
+type Options struct {
+	// FurtherSeries are the series that the viewer accepts besides SeriesMain.
+	FurtherSeries media.SeriesSet
+	// IsDecoderLimited is set if the viewer cannot decode the main video in time.
+	IsDecoderLimited bool
+}
+
+// Subscription is a request for a camera's frames.
+type Subscription struct {
+	Options
+	Camera media.CameraID
+	// Epoch is the highest that the viewer received. No frame is delivered while this node knows only lower ones.
+	Epoch media.Epoch
+	// After holds the last frames that the viewer received. A series without one starts at its newest keyframe.
+	After media.SeriesSequences
+	// IsOnLowRate resumes the low-rate video, until the connection is known to have room for the main video.
+	IsOnLowRate bool
+}
+
+// Item is a frame for one subscription. Its sequence is above that of the previous item of its series, and
+// its epoch is not below that of any previous item.
 type Item struct {
 	Subscription SubscriptionID
 	Frame        media.Frame
 	Epoch        media.Epoch
-	// Gap is the range between the previous item and this one. If it is not empty, Frame is a keyframe.
+	// Gap is the range between the previous item of the series and this one. If it is not empty, Frame is a keyframe.
 	Gap media.SequenceRange
 	// EarliestCapture is a lower bound on the capture time, on this process's clock.
 	EarliestCapture media.Instant
@@ -35,6 +56,9 @@ type Viewer struct {
 	cursors []*cursor
 	// nextIndex is where the round-robin search of cursors starts.
 	nextIndex int
+	// No feed returns to the main video before nextUpgradeAt, which is upgradeBackoff after the last drop.
+	nextUpgradeAt  media.Instant
+	upgradeBackoff time.Duration
 }
 
 // NewViewer returns a viewer with no subscription. The caller must close it.
@@ -45,22 +69,49 @@ func (v *Viewer) Ready() <-chan struct{} { return v.ready }
 
 // Subscribe starts delivering camera's frames after position. It replaces a subscription with that id.
 func (v *Viewer) Subscribe(now media.Instant, id SubscriptionID, camera media.CameraID, position Position) {
+	v.AddSubscription(now, id, Subscription{Camera: camera, Epoch: position.Epoch, After: media.SeriesSequences{position.Sequence}})
+}
+
+// AddSubscription starts delivering frames. It replaces a subscription with that id.
+func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request Subscription) {
 	v.Unsubscribe(id)
-	s := v.hub.lockStream(camera)
+	s := v.hub.lockStream(request.Camera)
 	defer s.mutex.Unlock()
-	c := &cursor{id: id, stream: s, openedAt: now, position: position, ready: v.ready}
+	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, ready: v.ready}
+	if request.IsOnLowRate && c.acceptsSeries(media.SeriesLow) {
+		c.video = videoChoice{current: media.SeriesLow, isDownlinkLimited: true, limitedAt: now}
+	}
 	v.cursors, s.cursors = append(v.cursors, c), append(s.cursors, c)
 	v.hub.metrics.cursors.Inc()
-	s.updateWatched(now)
-	// A node with no viewer may have dropped history that the owner still has.
-	lacksHistory := len(s.cursors) == 1 && s.cache.startsAfterSuccessorOf(position.Sequence)
-	if !s.isOwned() && (lacksHistory || s.cache.hasSkippedFramesFor(position.Sequence)) {
-		s.upstream = nil
-		s.clearCache()
+	for _, series := range media.SeriesByPriority {
+		cached, last := &s.caches[series], request.After[series]
+		// A node with no viewer may have dropped history that the owner still has.
+		lacksHistory := len(s.cursors) == 1 && cached.startsAfterSuccessorOf(last)
+		if !s.isOwned() && c.acceptsSeries(series) && (lacksHistory || cached.hasSkippedFramesFor(last)) {
+			s.upstream = nil
+			s.clearCache(series)
+		}
 	}
+	c.updatePreference(now)
+	s.updateDemand(now)
 	if s.upstream == nil {
-		s.subscribeUpstream()
+		s.subscribeUpstream(now)
 	}
+	c.markPending()
+}
+
+// SetOptions changes the options of the subscription with that id, if there is one.
+func (v *Viewer) SetOptions(now media.Instant, id SubscriptionID, options Options) {
+	index := v.findCursor(id)
+	if index < 0 {
+		return
+	}
+	c := v.cursors[index]
+	c.stream.mutex.Lock()
+	defer c.stream.mutex.Unlock()
+	c.options = options
+	c.updatePreference(now)
+	c.stream.updateDemand(now)
 	c.markPending()
 }
 
@@ -77,7 +128,7 @@ func (v *Viewer) Unsubscribe(id SubscriptionID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return c == removed })
-	s.updateWatched(v.hub.config.Now())
+	s.updateDemand(v.hub.config.Now())
 }
 
 // Close ends all subscriptions.
@@ -87,13 +138,13 @@ func (v *Viewer) Close() {
 	}
 }
 
-// TakeItem returns the next frame to send. Keyframes come first and feeds take turns, so a slow
-// connection carries every feed's keyframes, and as many other frames as fit between them.
+// TakeItem returns the next frame to send. Audio and keyframes come first and feeds take turns, so a slow
+// connection carries those of every feed, and as many other frames as fit between them.
 func (v *Viewer) TakeItem(now media.Instant) (Item, bool) {
-	for _, keyframeOnly := range [...]bool{true, false} {
+	for lowest := range priorityCount {
 		for offset := range v.cursors {
 			index := (v.nextIndex + offset) % len(v.cursors)
-			if item, found := v.cursors[index].takeItem(now, keyframeOnly); found {
+			if item, found := v.cursors[index].takeItem(now, lowest); found {
 				v.nextIndex = index + 1
 				return item, true
 			}
@@ -114,10 +165,10 @@ func (v *Viewer) IsOffline(id SubscriptionID) bool {
 	return s.isOffline()
 }
 
-// NeedsOtherNode reports whether this node is isolated, or cannot reach the owner of a subscribed
+// NeedsOtherNode reports whether this node is unhealthy, or cannot reach the owner of a subscribed
 // camera that another node reaches.
 func (v *Viewer) NeedsOtherNode() bool {
-	return v.hub.IsIsolated() || slices.ContainsFunc(v.cursors, func(c *cursor) bool {
+	return v.hub.CheckHealth() != nil || slices.ContainsFunc(v.cursors, func(c *cursor) bool {
 		c.stream.mutex.Lock()
 		defer c.stream.mutex.Unlock()
 		return v.hub.isReachedOnlyByPeers(c.stream.owner)

@@ -27,7 +27,7 @@ func (c *viewerClock) addSample(receivedAt media.Instant, sentAt protocol.Clock)
 	*c = viewerClock{leastOffset: offset, sampledAt: receivedAt, hasSample: true}
 }
 
-// getEarliest returns a lower bound on what the viewer's clock read at instant.
-func (c *viewerClock) getEarliest(instant media.Instant) protocol.Clock {
+// earliestReading returns a lower bound on what the viewer's clock read at instant.
+func (c *viewerClock) earliestReading(instant media.Instant) protocol.Clock {
 	return protocol.Clock(time.Duration(instant.Add(c.leastOffset)).Microseconds())
 }

@@ -39,20 +39,21 @@ type Config struct {
 	Registerer     prometheus.Registerer
 }
 
-// Access is what one authenticated viewer may do. Neither function may block.
+// Access is what one authenticated viewer may do. No function may block.
 type Access struct {
 	// Authorize is called for each new subscription, and every second while it lasts. An error ends
 	// the subscription, and its text goes to the viewer.
 	Authorize func(media.CameraID) error
 	// OnView is called for each accepted subscription.
 	OnView func(media.CameraID)
+	// OnViewEnd, if set, is called once for each OnView, when that subscription ends.
+	OnViewEnd func(media.CameraID)
 }
 
 // Handler serves the live protocol.
 type Handler struct {
 	config          Config
 	connectionCount atomic.Int64
-	feedCount       atomic.Int64
 	refusals        prometheus.Counter
 	redirects       prometheus.Counter
 	invalidRequests prometheus.Counter
@@ -62,11 +63,14 @@ type Handler struct {
 func NewHandler(config Config) *Handler {
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	factory := promauto.With(config.Registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
 	h := &Handler{
 		config:          config,
-		refusals:        factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_refusals_total", Help: "Connections refused because the node was isolated or full."}),
-		redirects:       factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_redirects_total", Help: "Notices that advised a viewer to use another node."}),
-		invalidRequests: factory.NewCounter(prometheus.CounterOpts{Name: "fieldcam_live_invalid_requests_total", Help: "Connections closed for an invalid request."}),
+		refusals:        newCounter("fieldcam_live_refusals_total", "Connections refused because the node was isolated, degraded or full."),
+		redirects:       newCounter("fieldcam_live_redirects_total", "Notices that advised a viewer to use another node."),
+		invalidRequests: newCounter("fieldcam_live_invalid_requests_total", "Connections closed for an invalid request."),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "fieldcam_live_connections", Help: "Open viewer connections."},
 		func() float64 { return float64(h.connectionCount.Load()) })
@@ -82,12 +86,12 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
 		h.refuseConnection(w, fmt.Sprintf("this node has reached its limit of %d viewers", h.config.MaxConnections))
 		return
 	}
-	if h.config.Hub.IsIsolated() {
-		h.refuseConnection(w, "this node reaches no other node")
+	if err := h.config.Hub.CheckHealth(); err != nil {
+		h.refuseConnection(w, err.Error())
 		return
 	}
 	hijacker := &bufferedHijacker{ResponseWriter: w}
-	conn, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: []string{protocol.Name}, InsecureSkipVerify: true})
+	conn, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: protocol.SupportedNames(), InsecureSkipVerify: true})
 	if err != nil {
 		h.invalidRequests.Inc()
 		return

@@ -70,7 +70,7 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 		requests          []string
 		expectedReason    string
 	}{
-		{"unknown version", "fieldcam.live.v0", nil, "subprotocol must be " + protocol.Name},
+		{"unknown version", "fieldcam.live.v0", nil, "unsupported protocol version: this node supports " + protocol.Name},
 		{"not JSON", protocol.Name, []string{"{"}, "not a JSON object"},
 		{"negative camera", protocol.Name, []string{`{"type":"subscribe","camera":-1}`}, "field types"},
 		{"unknown type", protocol.Name, []string{`{"type":"play"}`}, "request type"},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,7 +43,7 @@ type session struct {
 	conn    *websocket.Conn
 	socket  *bufconn.Conn
 	writer  recordWriter
-	pacer   pacer
+	meter   capacityMeter
 	clock   viewerClock
 
 	viewer           *fanout.Viewer
@@ -57,9 +58,15 @@ type session struct {
 
 func newSession(handler *Handler, conn *websocket.Conn, socket *bufconn.Conn, access Access) *session {
 	return &session{
-		handler: handler, access: access, conn: conn, socket: socket, writer: recordWriter{conn: conn, window: newWindow()},
-		viewer: handler.config.Hub.NewViewer(), feeds: map[fanout.SubscriptionID]*feed{},
-		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst), redirectAt: media.Never,
+		handler:          handler,
+		access:           access,
+		conn:             conn,
+		socket:           socket,
+		writer:           recordWriter{conn: conn, window: newWindow()},
+		viewer:           handler.config.Hub.NewViewer(),
+		feeds:            map[fanout.SubscriptionID]*feed{},
+		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst),
+		redirectAt:       media.Never,
 	}
 }
 
@@ -67,8 +74,11 @@ func newSession(handler *Handler, conn *websocket.Conn, socket *bufconn.Conn, ac
 func (s *session) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	defer s.viewer.Close()
-	defer func() { s.handler.feedCount.Add(-int64(len(s.feeds))) }()
+	defer func() {
+		for id := range s.feeds {
+			s.closeFeed(id)
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Closing the connection is what interrupts a blocked read or write.
@@ -85,8 +95,8 @@ func (s *session) run(ctx context.Context) error {
 }
 
 func (s *session) serveRequests(ctx context.Context, requests <-chan receivedRequest) error {
-	if s.conn.Subprotocol() != protocol.Name {
-		return invalidRequestError("the WebSocket subprotocol must be " + protocol.Name)
+	if s.conn.Subprotocol() == "" {
+		return invalidRequestError("unsupported protocol version: this node supports " + strings.Join(protocol.SupportedNames(), ", "))
 	}
 	s.refreshAccess(media.Now())
 	// This request measures the round trip before any frame is queued.
@@ -101,13 +111,9 @@ func (s *session) serveRequests(ctx context.Context, requests <-chan receivedReq
 		if err := s.socket.WriteBatch(socketBuffers, func() error { return s.sendFrames(now) }); err != nil {
 			return err
 		}
-		ready, wakeupAt := s.viewer.Ready(), noticesDueAt
-		if s.pacer.nextWriteAt > now {
-			ready, wakeupAt = nil, min(wakeupAt, s.pacer.nextWriteAt)
-		}
-		timer.Reset(wakeupAt.Sub(media.Now()))
+		timer.Reset(noticesDueAt.Sub(media.Now()))
 		select {
-		case <-ready:
+		case <-s.viewer.Ready():
 		case <-timer.C:
 		case request := <-requests:
 			// Taking all queued requests first puts every new feed's keyframe ahead of any backlog.
@@ -124,23 +130,34 @@ func (s *session) serveRequests(ctx context.Context, requests <-chan receivedReq
 	}
 }
 
-// sendFrames writes as many frames as the pacer and the window allow, and flushes.
+// sendFrames writes as many frames as the window allows, and flushes.
 func (s *session) sendFrames(now media.Instant) error {
-	for frameCount := 0; now >= s.pacer.nextWriteAt && s.writer.window.isOpen(now); frameCount++ {
+	for s.writer.window.isOpen(now) {
 		item, found := s.viewer.TakeItem(now)
 		if !found {
-			// Only a viewer that has caught up is paced.
-			if frameCount > 0 {
-				s.pacer.observeWrite(now, s.handler.feedCount.Load())
-			}
+			s.probeCapacity(now)
 			break
 		}
 		s.writer.writeFrame(now, &protocol.Frame{
 			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,
-			EarliestCapture: s.clock.getEarliest(item.EarliestCapture),
+			EarliestCapture: s.clock.earliestReading(item.EarliestCapture),
 		})
 	}
 	return s.writer.flush()
+}
+
+// probeCapacity fills a connection that has no frame to send with padding, if a probe is in progress or due.
+func (s *session) probeCapacity(now media.Instant) {
+	w := &s.writer.window
+	if s.meter.isProbeDue(now) {
+		if capacity := s.viewer.UsefulCapacity(now); capacity > 0 {
+			s.meter.startProbe(now, w, capacity)
+		}
+	}
+	for s.meter.needsPadding(now, w) {
+		s.writer.writePadding(now)
+	}
+	w.wasIdle = w.wasIdle || !s.meter.isProbing(w)
 }
 
 func (s *session) handleRequest(request receivedRequest) error {
@@ -150,9 +167,15 @@ func (s *session) handleRequest(request receivedRequest) error {
 	s.clock.addSample(request.receivedAt, request.Clock)
 	switch request.Type {
 	case protocol.RequestAck:
-		if !s.writer.window.handleAck(request.receivedAt) {
+		read, wasRequested := s.writer.window.handleAck(request.receivedAt)
+		if !wasRequested {
 			return invalidRequestError("ack without an ack request")
 		}
+		if s.meter.addTransfer(request.receivedAt, read, s.writer.window.ackedBytes) {
+			s.viewer.SetCapacity(request.receivedAt, s.meter.capacity)
+		}
+	case protocol.RequestUpdate:
+		s.viewer.SetOptions(request.receivedAt, request.Subscription, parseOptions(&request.Request))
 	case protocol.RequestSubscribe:
 		if !s.subscribeLimiter.Allow() {
 			return invalidRequestError(fmt.Sprintf("more than %d subscribe requests per second", subscribeRate))
@@ -163,9 +186,13 @@ func (s *session) handleRequest(request receivedRequest) error {
 	case protocol.RequestUnsubscribe:
 		s.closeFeed(request.Subscription)
 	default:
-		return invalidRequestError(`request type is not "subscribe", "unsubscribe" or "ack"`)
+		return invalidRequestError(`request type is not "subscribe", "update", "unsubscribe" or "ack"`)
 	}
 	return nil
+}
+
+func parseOptions(request *protocol.Request) fanout.Options {
+	return fanout.Options{FurtherSeries: request.AcceptedSeries(), IsDecoderLimited: request.DecoderLimited}
 }
 
 func (s *session) openFeed(request receivedRequest) error {
@@ -176,19 +203,27 @@ func (s *session) openFeed(request receivedRequest) error {
 		return err
 	}
 	s.closeFeed(request.Subscription)
-	s.handler.feedCount.Add(1)
-	s.pacer.observeSubscribe(request.receivedAt)
-	s.viewer.Subscribe(request.receivedAt, request.Subscription, request.Camera, fanout.Position{Epoch: request.Epoch, Sequence: request.After})
+	s.viewer.AddSubscription(request.receivedAt, request.Subscription, fanout.Subscription{
+		Options:     parseOptions(&request.Request),
+		Camera:      request.Camera,
+		Epoch:       request.Epoch,
+		After:       request.LastSequences(),
+		IsOnLowRate: request.OnLowRate,
+	})
 	s.feeds[request.Subscription] = &feed{camera: request.Camera}
 	s.access.OnView(request.Camera)
 	return nil
 }
 
 func (s *session) closeFeed(id fanout.SubscriptionID) {
-	if s.feeds[id] != nil {
-		s.viewer.Unsubscribe(id)
-		s.handler.feedCount.Add(-1)
-		delete(s.feeds, id)
+	f := s.feeds[id]
+	if f == nil {
+		return
+	}
+	s.viewer.Unsubscribe(id)
+	delete(s.feeds, id)
+	if s.access.OnViewEnd != nil {
+		s.access.OnViewEnd(f.camera)
 	}
 }
 
@@ -224,7 +259,7 @@ func (s *session) checkRedirect(now media.Instant) {
 		return
 	}
 	s.redirectAt = min(s.redirectAt, now.Add(redirectDelay))
-	if now >= s.redirectAt || s.handler.config.Hub.IsIsolated() {
+	if now >= s.redirectAt || s.handler.config.Hub.CheckHealth() != nil {
 		s.redirectAt = media.Never
 		s.handler.redirects.Inc()
 		s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeRedirect})

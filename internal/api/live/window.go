@@ -30,6 +30,8 @@ type ackRequest struct {
 	sentAt        media.Instant
 	offset        int64
 	bytesInFlight int64
+	// followsIdle is set if the node ran out of data since the previous request.
+	followsIdle bool
 }
 
 // window limits the bytes that a viewer has been sent and has not read, to what it reads within
@@ -40,19 +42,31 @@ type window struct {
 	lastRequest           ackRequest
 	outstanding           []ackRequest
 	minRoundTrip          time.Duration
+	lastAckAt             media.Instant
+	// wasIdle becomes the next request's followsIdle.
+	wasIdle bool
 }
 
-func newWindow() window { return window{size: initialWindowSize, minRoundTrip: math.MaxInt64} }
+func newWindow() window {
+	return window{size: initialWindowSize, minRoundTrip: math.MaxInt64, wasIdle: true}
+}
 
 // isOpen reports whether another frame may be sent. A frame is never split by the window.
 func (w *window) isOpen(now media.Instant) bool {
-	isOverdue := len(w.outstanding) > 0 && now.Sub(w.outstanding[0].sentAt)-maxQueueDelay > w.minRoundTrip
-	return w.sentBytes-w.ackedBytes < w.size && !isOverdue
+	return w.sentBytes-w.ackedBytes < w.size && w.queueDelay(now) <= maxQueueDelay
 }
 
-// getMessageSize returns the largest message to send. A browser sees only whole messages, so on a
+// queueDelay returns by how much the oldest unanswered request has exceeded the shortest round trip.
+func (w *window) queueDelay(now media.Instant) time.Duration {
+	if len(w.outstanding) == 0 {
+		return 0
+	}
+	return max(now.Sub(w.outstanding[0].sentAt), w.minRoundTrip) - w.minRoundTrip
+}
+
+// messageSize returns the largest message to send. A browser sees only whole messages, so on a
 // slow link they must be small, or it would take the wait for one as the silence of a dead node.
-func (w *window) getMessageSize() int {
+func (w *window) messageSize() int {
 	return int(min(w.size/messagesPerWindow, protocol.MaxMessageSize))
 }
 
@@ -61,15 +75,16 @@ func (w *window) needsAckRequest(now media.Instant) bool {
 }
 
 func (w *window) addAckRequest(now media.Instant) {
-	w.lastRequest = ackRequest{sentAt: now, offset: w.sentBytes, bytesInFlight: w.sentBytes - w.ackedBytes}
+	w.lastRequest = ackRequest{sentAt: now, offset: w.sentBytes, bytesInFlight: w.sentBytes - w.ackedBytes, followsIdle: w.wasIdle}
+	w.wasIdle = false
 	w.outstanding = append(w.outstanding, w.lastRequest)
 }
 
-// handleAck resizes the window from the round trip of the oldest request. It returns false if there
-// is none.
-func (w *window) handleAck(now media.Instant) bool {
+// handleAck resizes the window from the round trip of the oldest request, and returns what the
+// viewer has read since the previous one. It returns false if there is no request.
+func (w *window) handleAck(now media.Instant) (transfer, bool) {
 	if len(w.outstanding) == 0 {
-		return false
+		return transfer{}, false
 	}
 	request := w.outstanding[0]
 	w.outstanding = slices.Delete(w.outstanding, 0, 1)
@@ -82,6 +97,8 @@ func (w *window) handleAck(now media.Instant) bool {
 	} else {
 		w.size = min(max(w.size, estimate), w.size+maxWindowGrowth*(request.offset-w.ackedBytes), maxWindowSize)
 	}
-	w.ackedBytes = request.offset
-	return true
+	wasQueued := request.sentAt.Add(w.minRoundTrip) < w.lastAckAt
+	read := transfer{byteCount: request.offset - w.ackedBytes, duration: now.Sub(w.lastAckAt), isSaturated: wasQueued || !request.followsIdle}
+	w.ackedBytes, w.lastAckAt = request.offset, now
+	return read, true
 }

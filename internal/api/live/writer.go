@@ -12,10 +12,12 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// socketBufferSize is the most that one system call writes. It holds four feeds for maxWriteInterval.
+// socketBufferSize is the most that one system call writes. It holds a typical keyframe.
 const socketBufferSize = 48 << 10
 
 var socketBuffers = bufconn.NewPool(socketBufferSize)
+
+var paddingRecord = protocol.AppendRecord(nil, protocol.RecordPadding, make([]byte, paddingSize))
 
 type messageBuffer [protocol.MaxMessageSize]byte
 
@@ -52,6 +54,11 @@ func (w *recordWriter) writeAckRequest(now media.Instant) {
 	w.window.addAckRequest(now)
 }
 
+func (w *recordWriter) writePadding(now media.Instant) {
+	w.writeBytes(paddingRecord)
+	w.writeAckRequest(now)
+}
+
 func (w *recordWriter) writeHeartbeat(now media.Instant) {
 	if w.window.needsAckRequest(now) {
 		w.writeAckRequest(now)
@@ -62,7 +69,7 @@ func (w *recordWriter) writeHeartbeat(now media.Instant) {
 
 func (w *recordWriter) writeBytes(data []byte) {
 	w.window.sentBytes += int64(len(data))
-	messageSize := w.window.getMessageSize()
+	messageSize := w.window.messageSize()
 	for len(data) > 0 {
 		if w.bufferedBytes >= messageSize && w.flush() != nil {
 			return

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -43,6 +44,8 @@ type message struct {
 type Network struct {
 	queue    chan message
 	handlers [NodeCount + 1]mesh.Handler
+	// IsDegraded holds the peers' verdict on each node.
+	IsDegraded [NodeCount + 1]atomic.Bool
 
 	mutex sync.Mutex
 	links [NodeCount + 1][NodeCount + 1]link
@@ -101,6 +104,8 @@ type transport struct {
 }
 
 func (t transport) Self() mesh.Member { return mesh.Member{Node: t.node} }
+
+func (t transport) IsDegraded() bool { return t.network.IsDegraded[t.node].Load() }
 
 func (t transport) Handle(_ mesh.Kind, handler mesh.Handler) { t.network.handlers[t.node] = handler }
 

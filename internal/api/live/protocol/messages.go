@@ -12,7 +12,9 @@ import (
 
 const (
 	// Name is the WebSocket subprotocol. It carries the format version.
-	Name = "fieldcam.live.v1"
+	Name = "fieldcam.live.v2"
+	// NameV1 is the subset of Name without further tracks and RequestUpdate.
+	NameV1 = "fieldcam.live.v1"
 	// HeartbeatInterval is the longest time for which a working node sends nothing.
 	HeartbeatInterval = 100 * time.Millisecond
 	// MaxSubscriptions limits the open feeds of one connection.
@@ -22,6 +24,9 @@ const (
 	// MaxMessageSize limits a message from the node, so that it fits one TLS record.
 	MaxMessageSize = 16<<10 - 4
 )
+
+// SupportedNames returns the subprotocols, newest first.
+func SupportedNames() []string { return []string{Name, NameV1} }
 
 // Clock is a reading of the viewer's monotonic clock, in microseconds from any origin.
 type Clock int64
@@ -33,6 +38,8 @@ type RequestType string
 const (
 	RequestSubscribe   RequestType = "subscribe"
 	RequestUnsubscribe RequestType = "unsubscribe"
+	// RequestUpdate replaces a subscription's Tracks and DecoderLimited.
+	RequestUpdate RequestType = "update"
 	// RequestAck answers the oldest unanswered RecordAckRequest.
 	RequestAck RequestType = "ack"
 )
@@ -44,9 +51,40 @@ type Request struct {
 	Clock        Clock          `json:"clock_us"`
 	Subscription uint32         `json:"subscription,omitempty"`
 	Camera       media.CameraID `json:"camera,omitempty"`
-	// After and Epoch are those of the last frame received, or zero.
+	// After is the last sequence received of the main series, and Epoch the highest epoch received.
 	After media.Sequence `json:"after,string,omitempty"`
 	Epoch media.Epoch    `json:"epoch,omitempty"`
+	// Tracks has an entry, by name, for each track that the viewer accepts besides video and position.
+	Tracks map[string]TrackRequest `json:"tracks,omitempty"`
+	// DecoderLimited asks for the low-rate video whatever the connection's capacity.
+	DecoderLimited bool `json:"decoder_limited,omitempty"`
+	// OnLowRate says that the last picture received was of the low-rate video.
+	OnLowRate bool `json:"on_low_rate,omitempty"`
+}
+
+// TrackRequest asks for one further track.
+type TrackRequest struct {
+	// After is the last sequence received of the track's series.
+	After media.Sequence `json:"after,string,omitempty"`
+}
+
+// AcceptedSeries returns the series of r.Tracks. It ignores unknown names, which a later version may define.
+func (r *Request) AcceptedSeries() (accepted media.SeriesSet) {
+	for track := range media.Track(media.TrackCount) {
+		if _, isAccepted := r.Tracks[track.String()]; isAccepted {
+			accepted |= media.NewSeriesSet(track.Series())
+		}
+	}
+	return accepted
+}
+
+// LastSequences returns the last sequence that the viewer received of each series.
+func (r *Request) LastSequences() (last media.SeriesSequences) {
+	last.Advance(r.After)
+	for _, track := range r.Tracks {
+		last.Advance(track.After)
+	}
+	return last
 }
 
 // NoticeType says what a Notice reports.

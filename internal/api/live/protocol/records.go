@@ -22,6 +22,8 @@ const (
 	RecordAckRequest
 	// RecordHeartbeat is empty.
 	RecordHeartbeat
+	// RecordPadding measures the connection's capacity. Its body has no meaning.
+	RecordPadding
 )
 
 const (

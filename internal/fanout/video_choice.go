@@ -1,0 +1,80 @@
+package fanout
+
+import "example.com/fieldcam/internal/media"
+
+// videoChoice is a cursor's choice between the main and the low-rate video. The agent does not announce
+// its own switches: they show in which series has the newer picture.
+type videoChoice struct {
+	// current is the series that is sent, and preferred the one that is sent while both are on time.
+	current, preferred media.Series
+	// isDownlinkLimited is set, at limitedAt, when the connection has no room for this feed's main video.
+	isDownlinkLimited bool
+	limitedAt         media.Instant
+	// limitedKeyframe is the newest main keyframe that arrived while the viewer needed the low rate.
+	limitedKeyframe media.Sequence
+	// newestPicture is the earliest capture of the newest picture sent.
+	newestPicture media.Instant
+	// skippedUntil precedes the frame at which each series was last entered.
+	skippedUntil media.SeriesSequences
+}
+
+func isVideoSeries(series media.Series) bool {
+	return series == media.SeriesMain || series == media.SeriesLow
+}
+
+// updatePreference follows the viewer's limits. After they end, the low rate stays preferred until the next
+// main keyframe, because the GOP so far would be a burst that stalls a connection with little spare capacity.
+func (c *cursor) updatePreference(now media.Instant) {
+	preferred, lastKeyframe := c.video.preferred, c.stream.caches[media.SeriesMain].lastKeyframe
+	switch {
+	case !c.acceptsSeries(media.SeriesLow):
+		preferred, c.video.current = media.SeriesMain, media.SeriesMain
+	case c.video.isDownlinkLimited || c.options.IsDecoderLimited:
+		preferred, c.video.limitedKeyframe = media.SeriesLow, lastKeyframe
+	case lastKeyframe > c.video.limitedKeyframe:
+		preferred = media.SeriesMain
+	}
+	if preferred != c.video.preferred {
+		c.video.preferred = preferred
+		c.stream.updateDemand(now)
+	}
+}
+
+// chooseVideo changes the video series if the other is due and can be entered.
+func (c *cursor) chooseVideo(now media.Instant) {
+	c.updatePreference(now)
+	s := c.stream
+	if !c.acceptsSeries(media.SeriesLow) || s.isLoading() {
+		return
+	}
+	main, low := &s.caches[media.SeriesMain], &s.caches[media.SeriesLow]
+	chosen := media.ChooseVideoSeries(c.video.current, c.video.preferred, low.newestPicture.Sub(main.newestPicture))
+	switch {
+	case low.upstreamPosition() == 0:
+		chosen = media.SeriesMain
+	case main.upstreamPosition() == 0:
+		chosen = media.SeriesLow
+	}
+	if chosen == c.video.current {
+		return
+	}
+	if first := c.findEntryPoint(chosen); first != 0 {
+		c.video.current, c.video.skippedUntil[chosen] = chosen, first-1
+		c.enteredAt = now
+		s.hub.metrics.rateSwitches.Inc()
+	}
+}
+
+// findEntryPoint returns the frame with which to resume series, or zero if none is decodable. It is the last
+// one that leaves no interval without pictures, or the newest keyframe for a viewer who is short of capacity.
+func (c *cursor) findEntryPoint(series media.Series) (first media.Sequence) {
+	unsent := c.stream.caches[series].entriesAfter(c.lastSent[series])
+	for index := range unsent {
+		e := &unsent[index]
+		isDecodable := e.IsKeyframe() || e.Sequence == c.lastSent[series]+1
+		if isDecodable && (first == 0 || e.earliestCapture <= c.video.newestPicture || c.video.preferred == media.SeriesLow) {
+			first = e.Sequence
+		}
+	}
+	return first
+}

@@ -1,0 +1,50 @@
+package media
+
+import "time"
+
+// Limits on how far the newest picture of a viewer's preferred series is behind that of the other video series.
+const (
+	// maxMainLag is the lag at which the low rate replaces the main video.
+	maxMainLag = 500 * time.Millisecond
+	// maxLowLag is the lag at which the main video replaces the low rate. The low rate is sent first, so it is
+	// that late only if its source has failed.
+	maxLowLag = 2 * time.Second
+	// recoveredLag is the lag below which a viewer returns to its preferred series.
+	recoveredLag = 200 * time.Millisecond
+)
+
+// maxAgeBoundError exceeds the amount by which the EarliestCapture of two simultaneous frames differs.
+const maxAgeBoundError = 2 * time.Second
+
+// ChooseVideoSeries returns the series to send to a viewer who now gets current. Both current and preferred
+// are SeriesMain or SeriesLow. mainLag is the capture time of the newest low-rate picture minus that of the
+// newest main picture.
+func ChooseVideoSeries(current, preferred Series, mainLag time.Duration) Series {
+	fallback, lag, maxLag := SeriesLow, mainLag, maxMainLag
+	if preferred == SeriesLow {
+		fallback, lag, maxLag = SeriesMain, -mainLag, maxLowLag
+	}
+	switch {
+	case lag > maxLag:
+		return fallback
+	case lag < recoveredLag:
+		return preferred
+	default:
+		return current
+	}
+}
+
+// Picture identifies a decodable video frame for the display rule. The zero value is an empty screen.
+type Picture struct {
+	Track           Track
+	CaptureTime     Timestamp
+	EarliestCapture Instant
+}
+
+// Replaces reports whether a viewer displays p, which it received after displayed. A track is entered at a
+// keyframe, so its first pictures may be older than the screen; they are only decoded. The monotonic
+// EarliestCapture decides if the camera's clock was corrected backward in between.
+func (p Picture) Replaces(displayed Picture) bool {
+	return p.Track == displayed.Track || p.CaptureTime >= displayed.CaptureTime ||
+		p.EarliestCapture.Sub(displayed.EarliestCapture) > maxAgeBoundError
+}
