@@ -53,7 +53,7 @@ test("the keyboard controls the wall, and the URL holds it", async (t) => {
   assert.equal(new URL(page.url()).search, "?cameras=3,2&enlarged=2");
   await waitUntil("three modems and the backlog are charted", async () => await page.locator(".tile.enlarged .link-charts svg").count() === 4);
   await page.keyboard.press("f");
-  await page.locator(".tile[data-camera='2']:fullscreen").waitFor();
+  await new Tile(page, 3).locator.waitFor({ state: "hidden" });
   await page.keyboard.press("?");
   await page.getByRole("dialog").getByText("Back to live").waitFor();
 
@@ -140,4 +140,83 @@ test("replay seeks, steps by one frame, and returns to live at 8×", async (t) =
   await page.keyboard.press("Space");
   await tile.waitForMark("live");
   assert.equal(new URL(page.url()).search, "?cameras=1");
+});
+
+test("in full screen the search opens, and keys act on the feed that is shown", async (t) => {
+  const page = await openTestPage(t, browser);
+  await page.route("**/api/v1/alarms", async (route) =>
+    route.fulfill({ json: { ...await (await route.fetch()).json(), alarms: [{ message: "node2 is down" }] } }));
+  await signInWithLink(page, cluster, "/?cameras=1,2,3");
+  await page.getByText("4,007 cameras").waitFor();
+  await page.keyboard.press("w");
+  await page.locator(":fullscreen").getByText("node2 is down").waitFor();
+  await page.keyboard.type("/unit 216\n");
+  await page.keyboard.press("f");
+  await new Tile(page, 1).locator.waitFor({ state: "hidden" });
+  await page.keyboard.press("]");
+  assert.deepEqual(await page.locator(".tile:visible h3").allTextContents(), ["Unit 211"]);
+  await page.keyboard.press("x");
+  assert.equal(new URL(page.url()).search, "?cameras=2,3,6");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a drag keeps its times while the playhead leaves the timeline, and Escape clears it", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, `/?cameras=1&time=${new Date(startTime - 3_600_000).toISOString()}&paused`);
+  await page.locator(".timeline-axis span").first().waitFor();
+  const { x, y, width } = await page.getByRole("slider").boundingBox();
+  await page.mouse.move(x + width / 4, y + 5);
+  await page.mouse.down();
+  await page.mouse.move(x + width / 2, y + 5);
+  const hint = await page.getByText("Selected for export").textContent();
+  for (const key of "jjj") await page.keyboard.press(key);
+  await page.mouse.move(x + width / 2, y + 6);
+  await page.mouse.up();
+  assert.equal(await page.locator(".timeline-hint").textContent(), hint);
+  await page.keyboard.press("Escape");
+  await page.getByText("Drag to select a range").waitFor();
+});
+
+test("the keyboard alone chooses a span, selects a range and bookmarks a moment", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, "/?cameras=1");
+  await page.getByText("4,007 cameras").waitFor();
+  await page.getByLabel("Timeline span").focus();
+  for (const key of ["ArrowDown", "ArrowDown", "Tab", "Shift+ArrowLeft", "Shift+ArrowLeft"]) await page.keyboard.press(key);
+  await page.getByText("Selected for export: 5 min").waitFor();
+  await page.keyboard.press("b");
+  await page.keyboard.type("Suspect leaves\n");
+  await page.getByRole("button", { name: /Bookmark · .* · Suspect leaves/ }).press("Enter");
+  await new Tile(page, 1).waitForMark("replay");
+});
+
+test("a double click opens a camera, and a future time is refused", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster);
+  await page.getByLabel("Search cameras").fill("unit 212");
+  await page.getByRole("option", { name: "Unit 212" }).dblclick();
+  assert.deepEqual(await listTileNames(page), ["Unit 212"]);
+  await page.getByLabel("Local date and time").fill("2099-01-01 10:00");
+  await page.keyboard.press("Enter");
+  await page.getByText("is in the future").waitFor();
+  await page.getByLabel("Local date and time").fill("10 minutes ago");
+  await page.keyboard.press("Enter");
+  await new Tile(page, 2).waitForMark("replay");
+});
+
+test("every display size shows whole marks, names and times, and usable pictures", async (t) => {
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 844 } });
+  await signInWithLink(page, cluster, `/?cameras=${Array.from({ length: 16 }, (_, index) => index + 1)}`);
+  const tile = new Tile(page, 1);
+  await tile.locator.getByText("Unit 211").waitFor();
+  await tile.locator.getByText(/\d\d:\d\d:\d\d/).waitFor();
+  for (const [width, height, minMarkSize] of [[390, 844, 11], [844, 390, 11], [1366, 768, 11], [3840, 2160, 22]]) {
+    await page.setViewportSize({ width, height });
+    await waitUntil(`the layout suits ${width}x${height}`, () => tile.locator.evaluate((element, minFontSize) => {
+      const isWhole = (part) => part.scrollWidth <= part.clientWidth;
+      return [document.documentElement, ...element.querySelectorAll("h3, time, .mark")].every(isWhole)
+        && element.querySelector(".tile-picture").clientHeight >= 100
+        && parseFloat(getComputedStyle(element.querySelector(".mark")).fontSize) >= minFontSize;
+    }, minMarkSize));
+  }
 });

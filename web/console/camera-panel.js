@@ -2,11 +2,10 @@ import { createElement, setText } from "../lib/dom.js";
 import { formatBytes, formatCount } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
 import { getDistance, hasBacklog, searchCameras, sortByDistance } from "./camera-search.js";
+import { describeCause, STATE_LABELS } from "./camera-state.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** @import { Camera } from "./camera-search.js" */
-
-const STATE_LABELS = { live: "Live", no_video: "No video", offline: "Offline", never_connected: "Never connected", revoked: "Revoked" };
 
 /** The searchable list of cameras. */
 export class CameraPanel {
@@ -17,7 +16,8 @@ export class CameraPanel {
   #list = new VirtualList({
     id: "camera-list", label: "Cameras",
     renderRow: (row, /** @type {Camera} */ camera) => this.#renderRow(row, camera),
-    onActivate: ({ id }) => (this.#layout.cameraIds.includes(id) ? this.#layout.removeCamera(id) : this.#layout.addCameras([id])),
+    onActivate: ({ id }, clickCount) =>
+      (this.#layout.cameraIds.includes(id) && clickCount < 2 ? this.#layout.removeCamera(id) : this.#layout.addCameras([id])),
   });
 
   #search = createElement("input", {
@@ -38,7 +38,7 @@ export class CameraPanel {
   constructor({ directory, layout }) {
     this.#directory = directory;
     this.#layout = layout;
-    this.element = createElement("aside", { className: "camera-panel" },
+    this.element = createElement("aside", { className: "camera-panel", tabIndex: -1 },
       createElement("div", { className: "camera-filter" }, this.#search, this.#group, this.#state),
       createElement("div", { className: "camera-summary" }, this.#summary, this.#sortByNameButton),
       this.#list.element);
@@ -110,7 +110,9 @@ export class CameraPanel {
    */
   #renderRow(row, camera) {
     const distance = getDistance(this.#directory.getCamera(this.#originId)?.position, camera.position);
+    const cause = describeCause(camera);
     const details = [
+      cause !== STATE_LABELS[camera.state] && cause,
       distance < Infinity && camera.id !== this.#originId && formatDistance(distance),
       camera.group,
       hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} to upload`,
@@ -118,7 +120,7 @@ export class CameraPanel {
       camera.provisional && "unapproved device",
     ];
     row.ariaSelected = String(this.#layout.cameraIds.includes(camera.id));
-    row.setAttribute("title", camera.name);
+    row.setAttribute("title", `${camera.name}\n${cause}`.trim());
     row.replaceChildren(
       createElement("strong", { className: "truncate" }, camera.name),
       createElement("span", { className: "camera-state", "data-state": camera.state }, STATE_LABELS[camera.state]),

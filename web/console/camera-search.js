@@ -4,11 +4,15 @@
  * @property {number} id
  * @property {string} name
  * @property {string} group
- * @property {"live" | "no_video" | "offline" | "never_connected" | "revoked"} state
+ * @property {"live" | "weak_link" | "no_video" | "offline" | "never_connected" | "revoked"} state
  * @property {Position} [position]
  * @property {number} [backlog_bytes]
  * @property {boolean} [spool_full]
  * @property {boolean} [provisional]
+ * @property {boolean} [awaiting_key]
+ * @property {string} [source_error]
+ * @property {string} [agent_version]
+ * @property {number} [rate_limit_kbps]
  * @typedef {Camera & {nameKey: string, groupKey: string, rank: number}} IndexedCamera
  */
 

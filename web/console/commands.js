@@ -1,8 +1,11 @@
 // Everything that a button or a key can do, each defined once.
+import { openBookmarkForm } from "../lib/bookmark.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
 import { sortByDistance } from "./camera-search.js";
+import { isConnected } from "./camera-state.js";
 import { openExportDialog } from "./export-dialog.js";
+import { toggleFullScreen } from "./full-screen.js";
 import { openKeyboardHelp } from "./keyboard.js";
 import { SPEEDS } from "./playback.js";
 import { formatViewUrl } from "./view-url.js";
@@ -58,28 +61,34 @@ function defineCommand(label, key, action) {
 function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport }) {
   const { directory, layout } = model;
   return {
-    focusSearch: defineCommand("Search cameras", "/", () => cameraPanel.focusSearch()),
+    focusSearch: defineCommand("Find a camera", "/", () => cameraPanel.focusSearch()),
     selectPrevious: defineCommand("Select the previous feed", "[", () => layout.selectAdjacent(-1)),
     selectNext: defineCommand("Select the next feed", "]", () => layout.selectAdjacent(1)),
     addNearest: defineCommand("Add the nearest cameras", "n", () => {
       const origin = directory.getCamera(layout.selectedId);
       if (!origin?.position) throw new Error("Select a camera that has reported its position.");
-      const candidates = directory.cameras.filter((camera) => camera.state === "live" && camera !== origin);
+      const candidates = directory.cameras.filter((camera) => isConnected(camera) && camera !== origin);
       const nearest = sortByDistance(candidates, origin.position).slice(0, NEAREST_CAMERA_COUNT);
-      if (nearest.length === 0) showToast("No other live camera has reported its position.");
+      if (nearest.length === 0) showToast("No other connected camera has reported its position.");
       layout.addCameras([origin, ...nearest].map((camera) => camera.id));
       cameraPanel.showNearest(origin.id);
     }),
     toggleMap: defineCommand("Show or hide the map", "p", () => map.toggleVisibility()),
     toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
     toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
-    toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullscreen(wall.getSelectedTile()?.element)),
-    toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullscreen(wall.element)),
+    toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullScreen("feed")),
+    toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullScreen("wall")),
     removeFeed: defineCommand("Remove the feed", "x", () => layout.removeCamera(layout.selectedId)),
     copyLink: defineCommand("Copy link to this view", "c", async () => {
       await navigator.clipboard.writeText(formatViewUrl(model));
       showToast("Link copied. It opens this view for anyone who may see these cameras.");
     }),
+    addBookmark: defineCommand("Bookmark this moment", "b", () => {
+      const camera = directory.getCamera(layout.selectedId);
+      if (!camera) throw new Error("Add the camera to bookmark to the wall first.");
+      openBookmarkForm(camera, model.playback.getTime(), () => timeline.restartPolling());
+    }),
+    clearSelection: defineCommand("Clear the export range", "escape", () => timeline.setSelection(undefined)),
     exportVideo: defineCommand("Export video", "e", () => {
       if (!canExport) throw new Error("Exporting needs the supervisor role. Copy the link and send it to a supervisor.");
       if (layout.cameraIds.length === 0) throw new Error("Add the cameras to export to the wall first.");
@@ -118,9 +127,4 @@ function createPlaybackCommands({ playback }, { wall }) {
     increaseSpeed: defineCommand("Faster", "+", () => changeSpeed(1)),
     returnToLive: defineCommand("Back to live", "l", () => playback.returnToLive()),
   };
-}
-
-/** @param {Element | undefined} element */
-function toggleFullscreen(element) {
-  return document.fullscreenElement === element ? document.exitFullscreen() : element?.requestFullscreen();
 }

@@ -1,10 +1,14 @@
-import { createElement } from "../lib/dom.js";
-import { formatInputTime } from "../lib/format.js";
+import { getClusterTime } from "../lib/clock.js";
+import { createElement, showToast } from "../lib/dom.js";
+import { formatDateTime, formatError } from "../lib/format.js";
 import { createIcon, createIconButton } from "../lib/icons.js";
-import { formatKey } from "./keyboard.js";
+import { createTimeInput, parseTimeInput, setTimeInput } from "../lib/typed-time.js";
+import { blurAfterMouseChoice, formatKey } from "./keyboard.js";
 import { SPEEDS } from "./playback.js";
 
 const TIME_INPUT_INTERVAL_MS = 250;
+/** A node's "now" can be this much later than the page's. */
+const MAX_CLOCK_ERROR_MS = 2000;
 
 /**
  * @param {import("../lib/icons.js").IconName} icon
@@ -29,10 +33,8 @@ export function createControls({ playback }, commands) {
   const icons = { pause: createIcon("pause"), play: createIcon("play") };
   const liveButton = createCommandButton("stepForward", commands.returnToLive, "Back to live");
   const speedSelect = createElement("select", { "aria-label": "Speed" }, ...SPEEDS.map((speed) => new Option(`${speed}×`, String(speed))));
-  speedSelect.onchange = () => {
-    playback.setSpeed(Number(speedSelect.value));
-    speedSelect.blur();
-  };
+  speedSelect.onchange = () => playback.setSpeed(Number(speedSelect.value));
+  blurAfterMouseChoice(speedSelect);
   const renderState = () => {
     const isLive = playback.position === undefined;
     const icon = playback.isPaused ? icons.play : icons.pause;
@@ -45,11 +47,12 @@ export function createControls({ playback }, commands) {
   renderState();
   return createElement("div", { className: "controls" },
     createElement("div", { className: "row" },
+      createCommandButton("search", commands.focusSearch), createCommandButton("map", commands.toggleMap),
       createCommandButton("rewind", commands.rewind, "30 s"), createCommandButton("stepBack", commands.stepBack), pauseButton,
       createCommandButton("stepForward", commands.stepForward), createCommandButton("forward", commands.advance, "30 s"),
       speedSelect, createTimeForm(playback), liveButton),
     createElement("div", { className: "row" },
-      createCommandButton("map", commands.toggleMap, "Map"),
+      createCommandButton("bookmark", commands.addBookmark),
       createCommandButton("link", commands.copyLink, "Copy link"), createCommandButton("download", commands.exportVideo, "Export"),
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));
 }
@@ -59,19 +62,21 @@ export function createControls({ playback }, commands) {
  * @param {import("./playback.js").Playback} playback
  */
 function createTimeForm(playback) {
-  const input = createElement("input", { type: "datetime-local", step: "1", required: true, "aria-label": "Local date and time" });
+  const input = Object.assign(createTimeInput(), { required: true, ariaLabel: "Local date and time" });
   const button = createElement("button", { title: "Replay from this time" }, "Go");
   const form = createElement("form", { className: "time-form" }, input, button);
-  form.onsubmit = (event) => {
+  form.onsubmit = async (event) => {
     event.preventDefault();
-    const time = Date.parse(input.value);
-    if (!Number.isNaN(time)) playback.seekTo(time);
-    input.blur();
-    button.blur();
+    try {
+      const time = Date.parse(await parseTimeInput(input));
+      if (time > getClusterTime() + MAX_CLOCK_ERROR_MS) throw new Error(`${formatDateTime(time)} is in the future.`);
+      playback.seekTo(time);
+      input.blur();
+      button.blur();
+    } catch (error) {
+      showToast(formatError(error));
+    }
   };
-  setInterval(() => {
-    const value = formatInputTime(playback.getTime());
-    if (input.value !== value && !form.matches(":focus-within, :active")) input.value = value;
-  }, TIME_INPUT_INTERVAL_MS);
+  setInterval(() => form.matches(":focus-within, :active") || setTimeInput(input, playback.getTime()), TIME_INPUT_INTERVAL_MS);
   return form;
 }

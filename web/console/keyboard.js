@@ -3,7 +3,7 @@ import { createElement, openDialog } from "../lib/dom.js";
 /** @import { Command } from "./commands.js" */
 
 /** @type {Record<string, string>} */
-const KEY_LABELS = { " ": "Space", arrowleft: "←", arrowright: "→" };
+const KEY_LABELS = { " ": "Space", arrowleft: "←", arrowright: "→", escape: "Esc" };
 
 /** @param {string} key */
 export function formatKey(key) {
@@ -36,4 +36,15 @@ export function openKeyboardHelp(commands) {
   openDialog("Keyboard shortcuts",
     createElement("ul", { className: "shortcuts" }, ...rows),
     createElement("form", { method: "dialog", className: "actions" }, createElement("button", {}, "Close")));
+}
+
+/**
+ * Gives the keys back to the shortcuts after a choice with the mouse. A keyboard user keeps the focus.
+ * @param {HTMLSelectElement} select
+ */
+export function blurAfterMouseChoice(select) {
+  let isMouse = false;
+  select.addEventListener("pointerdown", () => (isMouse = true));
+  select.addEventListener("keydown", () => (isMouse = false));
+  select.addEventListener("change", () => isMouse && select.blur());
 }

@@ -2,6 +2,7 @@ import { pollRepeatedly } from "../lib/async.js";
 import { createElement, createSvgElement } from "../lib/dom.js";
 import { formatBytes, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
+import { isConnected } from "./camera-state.js";
 
 const POLL_INTERVAL_MS = 1000;
 const SAMPLE_COUNT = 60;
@@ -39,13 +40,12 @@ export class LinkCharts {
   /** @param {Sample} camera */
   #addSample(camera) {
     // The figures of a camera that is out of contact are those of its last report.
-    const isConnected = camera.state === "live" || camera.state === "no_video";
-    const modems = isConnected ? camera.modems ?? [] : [];
+    const modems = isConnected(camera) ? camera.modems ?? [] : [];
     this.#samples = [...this.#samples, { ...camera, modems }].slice(-SAMPLE_COUNT);
     const allModems = this.#samples.flatMap((sample) => sample.modems ?? []);
     const scaleKbps = Math.max(MIN_SCALE_KBPS, ...allModems.flatMap((modem) => [modem.rate_kbps, modem.estimate_kbps]));
     const backlogs = this.#samples.map((sample) => sample.backlog_bytes ?? 0);
-    const backlogNote = isConnected ? "to upload" : "at last contact";
+    const backlogNote = isConnected(camera) ? "to upload" : "at last contact";
     this.element.replaceChildren(
       ...modems.map((modem) => this.#createModemRow(modem, scaleKbps)),
       createRow("Backlog", createChart("Upload backlog", Math.max(MIN_SCALE_BYTES, ...backlogs), { backlog: backlogs }),

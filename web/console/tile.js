@@ -1,6 +1,7 @@
 import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
+import { describeCause } from "./camera-state.js";
 import { createCommandButton } from "./controls.js";
 import { LiveFeed, ReplayFeed } from "./feeds.js";
 import { LinkCharts } from "./link-charts.js";
@@ -83,7 +84,8 @@ export class Tile {
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
     setText(this.#mark, mark);
     setText(this.#name, this.#model.directory.getName(this.#cameraId));
-    setText(this.#warning, warning);
+    const cause = warning && mark !== "replay" ? describeCause(this.#model.directory.getCamera(this.#cameraId)) : "";
+    setText(this.#warning, `${cause}\n${warning}`.trim());
     setText(this.#time, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
     setText(this.#detail, detail);
   }

@@ -4,7 +4,9 @@ import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatDuration, formatError, formatTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
+import { describeCause } from "./camera-state.js";
 import { RECORDING_STATE_LABELS } from "./feeds.js";
+import { blurAfterMouseChoice } from "./keyboard.js";
 import { listTicks, SCALES } from "./timeline-axis.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
@@ -19,6 +21,7 @@ const DRAG_THRESHOLD = 5;
 /** Where the playhead is put, as a share of the width, when the visible range moves. */
 const LIVE_PLAYHEAD_SHARE = 0.9;
 const REPLAY_PLAYHEAD_SHARE = 0.5;
+const KEY_STEPS_PER_DURATION = 24;
 const HINT = "Click to replay. Drag to select a range to export.";
 
 /** The selected camera's recording over time. */
@@ -38,10 +41,16 @@ export class Timeline {
   #ranges = createElement("div", { className: "timeline-ranges" });
   #selectionBox = createElement("div", { className: "timeline-selection", hidden: true });
   #playhead = createElement("div", { className: "timeline-playhead" });
+  #events = createElement("div", { className: "timeline-events" });
   #axis = createElement("div", { className: "timeline-axis", "aria-hidden": "true" });
   #scale = createElement("select", { "aria-label": "Timeline span" }, ...SCALES.map(({ label }) => new Option(label)));
   #track = createElement("div", {
     className: "timeline-track",
+    role: "slider",
+    tabIndex: 0,
+    "aria-label": "Timeline. Arrow keys seek, and with Shift select a range to export.",
+    onkeydown: (event) => this.#handleKey(event),
+    onlostpointercapture: () => (this.#dragStart = undefined),
     onpointerdown: (event) => this.#handlePointerDown(event),
     onpointermove: (event) => this.#handlePointerMove(event),
     onpointerup: (event) => this.#handlePointerUp(event),
@@ -54,11 +63,10 @@ export class Timeline {
     const legend = Object.entries(RECORDING_STATE_LABELS).map(([state, label]) =>
       createElement("span", { className: "timeline-legend" }, createElement("i", { "data-recording": state }), label));
     this.element = createElement("div", { className: "timeline" },
-      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, ...legend, this.#scale), this.#track, this.#axis);
-    this.#scale.onchange = () => {
-      this.#scale.blur();
-      this.#moveVisibleRange();
-    };
+      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, ...legend, this.#scale),
+      this.#events, this.#track, this.#axis);
+    this.#scale.onchange = () => this.#moveVisibleRange();
+    blurAfterMouseChoice(this.#scale);
     model.layout.addObserver(() => this.#followModel());
     model.playback.addObserver(() => this.#followModel());
     setInterval(() => this.#followModel(), PLAYHEAD_INTERVAL_MS);
@@ -70,10 +78,12 @@ export class Timeline {
     const hasCameraChanged = this.#cameraId !== layout.selectedId;
     this.#cameraId = layout.selectedId;
     if (hasCameraChanged) this.#recording = [];
-    if (time < this.#visible.start || time > this.#visible.end) this.#moveVisibleRange();
-    else if (hasCameraChanged) this.#restartPolling();
+    // The range stays while the pointer is down, so that a drag means the times that the user saw.
+    if (!this.#dragStart && (time < this.#visible.start || time > this.#visible.end)) this.#moveVisibleRange();
+    else if (hasCameraChanged) this.restartPolling();
     setText(this.#title, this.#cameraId ? directory.getName(this.#cameraId) : "No camera selected");
     this.#positionElement(this.#playhead, time);
+    this.#track.ariaValueText = playback.position === undefined ? "Live" : formatTime(time);
   }
 
   #moveVisibleRange() {
@@ -84,11 +94,12 @@ export class Timeline {
     this.#axis.replaceChildren(...listTicks(this.#visible, this.#scale.selectedIndex)
       .map(({ time, label }) => this.#positionElement(createElement("span", {}, label), time)));
     this.#renderSelection();
-    this.#restartPolling();
+    this.restartPolling();
   }
 
-  #restartPolling() {
+  restartPolling() {
     this.#renderRecording();
+    this.#events.replaceChildren();
     this.#pollController.abort();
     if (!this.#cameraId) return;
     this.#pollController = new AbortController();
@@ -100,6 +111,7 @@ export class Timeline {
       const { ranges } = await requestJSON("GET", `/cameras/${this.#cameraId}/timeline?${query}`, undefined, signal);
       this.#recording = ranges.map(parseRange);
       this.#renderRecording();
+      this.#renderEvents((await requestJSON("GET", `/cameras/${this.#cameraId}/events?${query}`, undefined, signal)).events);
     }, {
       signal,
       getIntervalMs: () => Math.min(Math.max((end - start) / POLLS_PER_DURATION, MIN_POLL_INTERVAL_MS), MAX_POLL_INTERVAL_MS),
@@ -114,6 +126,16 @@ export class Timeline {
     }
   }
 
+  /** @param {import("../lib/alert-stream.js").CameraEvent[]} events Alerts and bookmarks. None is ever removed. */
+  #renderEvents(events) {
+    if (events.length === this.#events.children.length) return;
+    this.#events.replaceChildren(...events.map(({ time, kind, text }) => {
+      const title = [kind === "alert" ? "Alert" : "Bookmark", formatDateTime(time), text].filter(Boolean).join(" · ");
+      const button = createElement("button", { title, "data-kind": kind, onclick: () => this.#model.playback.seekTo(Date.parse(time)) });
+      return this.#positionElement(button, Date.parse(time));
+    }));
+  }
+
   #renderSelection() {
     const { selection } = this;
     this.#selectionBox.hidden = !selection;
@@ -121,32 +143,50 @@ export class Timeline {
     setText(this.#hint, selection ? `Selected for export: ${formatDuration(selection.end - selection.start)} from ${formatTime(selection.start)}` : HINT);
   }
 
+  /** @param {number[] | undefined} bounds The two ends of the range to export, in any order. */
+  setSelection(bounds) {
+    const start = Math.min(...bounds ?? []);
+    const end = Math.min(Math.max(...bounds ?? []), getClusterTime());
+    this.selection = start < end ? { start, end } : undefined;
+    this.#renderSelection();
+  }
+
+  /**
+   * Shift with an arrow key extends the selection, which starts at the playhead.
+   * @param {KeyboardEvent} event
+   */
+  #handleKey(event) {
+    if (!event.shiftKey || (event.key !== "ArrowLeft" && event.key !== "ArrowRight")) return;
+    event.stopPropagation();
+    const time = this.#model.playback.getTime();
+    const { start, end } = this.selection ?? { start: time, end: time };
+    const step = (this.#visible.end - this.#visible.start) / KEY_STEPS_PER_DURATION;
+    this.setSelection(event.key === "ArrowLeft" ? [start - step, end] : [start, end + step]);
+  }
+
   /** @param {PointerEvent} event */
   #handlePointerDown(event) {
     if (event.button !== 0) return;
     this.#track.setPointerCapture(event.pointerId);
     this.#dragStart = event;
-    this.selection = undefined;
-    this.#renderSelection();
+    this.setSelection(undefined);
   }
 
   /** @param {PointerEvent} event */
   #handlePointerMove(event) {
     const time = this.#getPointerTime(event);
-    if (!this.#dragStart || event.buttons === 0) {
+    if (!this.#dragStart) {
       const state = this.#recording.find(({ start, end }) => start <= time && time < end)?.state;
-      setText(this.#hint, formatDateTime(time) + (state ? ` · ${RECORDING_STATE_LABELS[state]}` : ""));
+      const cause = state === "not_uploaded" && describeCause(this.#model.directory.getCamera(this.#cameraId));
+      setText(this.#hint, [formatDateTime(time), state && RECORDING_STATE_LABELS[state], cause].filter(Boolean).join(" · "));
     } else if (this.selection || Math.abs(event.clientX - this.#dragStart.clientX) >= DRAG_THRESHOLD) {
-      const bounds = [time, this.#getPointerTime(this.#dragStart)].map((bound) => Math.min(bound, getClusterTime()));
-      this.selection = { start: Math.min(...bounds), end: Math.max(...bounds) };
-      this.#renderSelection();
+      this.setSelection([time, this.#getPointerTime(this.#dragStart)]);
     }
   }
 
   /** @param {PointerEvent} event */
   #handlePointerUp(event) {
     if (this.#dragStart && !this.selection) this.#model.playback.seekTo(this.#getPointerTime(event));
-    this.#dragStart = undefined;
   }
 
   /** @param {PointerEvent} event */

@@ -1,6 +1,6 @@
-import { createElement } from "../lib/dom.js";
+import { convertRem, createElement } from "../lib/dom.js";
 
-const ROW_HEIGHT = 48;
+const ROW_HEIGHT_REM = 3.4;
 const OVERSCAN_ROW_COUNT = 4;
 
 /**
@@ -13,10 +13,11 @@ export class VirtualList {
   #items = [];
   #activeIndex = 0;
   #firstIndex = 0;
+  #rowHeight = convertRem(ROW_HEIGHT_REM);
   #rows = createElement("div", { className: "list-rows" });
   #options;
 
-  /** @param {{id: string, label: string, renderRow: (row: Element, item: T) => void, onActivate: (item: T) => void}} options */
+  /** @param {{id: string, label: string, renderRow: (row: Element, item: T) => void, onActivate: (item: T, clickCount: number) => void}} options */
   constructor(options) {
     this.#options = options;
     /** The ID of the active row, for the aria-activedescendant of the control that has the focus. */
@@ -25,8 +26,11 @@ export class VirtualList {
       id: options.id, className: "list", role: "listbox", tabIndex: -1, "aria-label": options.label, "aria-multiselectable": "true",
       onscroll: () => this.#renderRows(),
     }, this.#rows);
-    this.element.style.setProperty("--row-height", `${ROW_HEIGHT}px`);
-    new ResizeObserver(() => this.#renderRows()).observe(this.element);
+    new ResizeObserver(() => {
+      this.#rowHeight = Math.round(convertRem(ROW_HEIGHT_REM));
+      this.element.style.setProperty("--row-height", `${this.#rowHeight}px`);
+      this.#renderRows();
+    }).observe(this.element);
   }
 
   /** @param {T[]} items */
@@ -44,17 +48,17 @@ export class VirtualList {
   /** @param {number} offset Rows to move the keyboard cursor by; it stops at either end. */
   moveActiveRow(offset) {
     this.#activeIndex = Math.max(0, Math.min(this.#activeIndex + offset, this.#items.length - 1));
-    const top = this.#activeIndex * ROW_HEIGHT;
-    this.element.scrollTop = Math.min(top, Math.max(this.element.scrollTop, top + ROW_HEIGHT - this.element.clientHeight));
+    const top = this.#activeIndex * this.#rowHeight;
+    this.element.scrollTop = Math.min(top, Math.max(this.element.scrollTop, top + this.#rowHeight - this.element.clientHeight));
     this.#renderRows();
   }
 
   #renderRows() {
-    const rowCount = Math.min(Math.ceil(this.element.clientHeight / ROW_HEIGHT) + 2 * OVERSCAN_ROW_COUNT, this.#items.length);
-    const topIndex = Math.floor(this.element.scrollTop / ROW_HEIGHT) - OVERSCAN_ROW_COUNT;
+    const rowCount = Math.min(Math.ceil(this.element.clientHeight / this.#rowHeight) + 2 * OVERSCAN_ROW_COUNT, this.#items.length);
+    const topIndex = Math.floor(this.element.scrollTop / this.#rowHeight) - OVERSCAN_ROW_COUNT;
     this.#firstIndex = Math.max(0, Math.min(topIndex, this.#items.length - rowCount));
-    this.#rows.style.height = `${this.#items.length * ROW_HEIGHT}px`;
-    this.#rows.style.paddingTop = `${this.#firstIndex * ROW_HEIGHT}px`;
+    this.#rows.style.height = `${this.#items.length * this.#rowHeight}px`;
+    this.#rows.style.paddingTop = `${this.#firstIndex * this.#rowHeight}px`;
     while (this.#rows.children.length > rowCount) this.#rows.lastChild?.remove();
     for (let offset = 0; offset < rowCount; offset++) {
       const index = this.#firstIndex + offset;
@@ -67,7 +71,7 @@ export class VirtualList {
 
   /** @param {number} offset */
   #appendRow(offset) {
-    const onclick = () => this.#options.onActivate(this.#items[this.#firstIndex + offset]);
+    const onclick = (/** @type {MouseEvent} */ event) => this.#options.onActivate(this.#items[this.#firstIndex + offset], event.detail);
     return this.#rows.appendChild(createElement("div", { role: "option", onclick }));
   }
 }

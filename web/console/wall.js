@@ -1,12 +1,14 @@
-import { createElement } from "../lib/dom.js";
+import { convertRem, createElement } from "../lib/dom.js";
 import { Tile } from "./tile.js";
 
 const STATUS_INTERVAL_MS = 50;
 /** A page whose scripts have not run for this long is covered by a warning. */
 const WATCHDOG_TIMEOUT_MS = 1000;
 const PICTURE_ASPECT_RATIO = 16 / 9;
-/** The height of a tile's header and footer, in pixels. */
-const TILE_BARS_HEIGHT = 58;
+/** The height of a tile's header and footer. */
+const TILE_BARS_HEIGHT_REM = 4.2;
+/** The least width that holds a mark and a name. A wall of more tiles scrolls. */
+const MIN_TILE_WIDTH_REM = 13;
 /** Square grids for a wall with one enlarged tile: their size, and the cells that tile spans. */
 const ENLARGED_GRIDS = [{ size: 3, span: 2 }, { size: 4, span: 3 }, { size: 5, span: 3 }];
 
@@ -39,7 +41,12 @@ export class Wall {
     const renderStatuses = () => this.#tiles.forEach((tile) => tile.renderStatus());
     setInterval(renderStatuses, STATUS_INTERVAL_MS);
     document.addEventListener("visibilitychange", renderStatuses);
-    document.addEventListener("fullscreenchange", () => (document.fullscreenElement ?? this.element).append(cover));
+    addEventListener("watchcamera", (event) => {
+      event.preventDefault();
+      model.playback.returnToLive();
+      const { detail: cameraId } = /** @type {CustomEvent<number>} */ (event);
+      model.layout.addCameras([cameraId]);
+    });
   }
 
   getSelectedTile() {
@@ -57,7 +64,7 @@ export class Wall {
       const tile = this.#tiles.get(cameraId) ?? new Tile(cameraId, this.#model, this.#getCommands());
       if (!this.#tiles.has(cameraId)) this.element.append(tile.element);
       this.#tiles.set(cameraId, tile);
-      tile.element.classList.toggle("selected", cameraId === selectedId && cameraIds.length > 1);
+      tile.element.classList.toggle("selected", cameraId === selectedId);
       tile.element.classList.toggle("enlarged", cameraId === enlargedId);
     }
     this.#placeholder.hidden = cameraIds.length > 0;
@@ -81,9 +88,10 @@ export class Wall {
  * @param {{width: number, height: number}} area
  */
 function chooseColumnCount(tileCount, { width, height }) {
-  const pictureWidths = Array.from({ length: tileCount }, (_, index) => {
+  const maxColumnCount = Math.max(1, Math.min(tileCount, Math.floor(width / convertRem(MIN_TILE_WIDTH_REM))));
+  const pictureWidths = Array.from({ length: maxColumnCount }, (_, index) => {
     const rowHeight = height / Math.ceil(tileCount / (index + 1));
-    return Math.min(width / (index + 1), (rowHeight - TILE_BARS_HEIGHT) * PICTURE_ASPECT_RATIO);
+    return Math.min(width / (index + 1), (rowHeight - convertRem(TILE_BARS_HEIGHT_REM)) * PICTURE_ASPECT_RATIO);
   });
   return pictureWidths.indexOf(Math.max(...pictureWidths)) + 1;
 }

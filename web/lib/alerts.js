@@ -30,16 +30,7 @@ export function createAlertBanner() {
     knownKeys = new Set(keys);
   });
   setInterval(() => banner.hidden || playSound(), SOUND_INTERVAL_MS);
-
-  // Only the descendants of a full-screen element are visible and take input.
-  const slot = createElement("div", {}, banner);
-  document.addEventListener("fullscreenchange", () => {
-    const { fullscreenElement } = document;
-    const parent = !fullscreenElement || fullscreenElement.contains(slot) ? slot : fullscreenElement;
-    banner.classList.toggle("overlay", parent !== slot);
-    parent.append(banner);
-  });
-  return slot;
+  return banner;
 }
 
 /**

@@ -75,6 +75,14 @@ export function lockDialog(dialog) {
   return () => controller.abort();
 }
 
+/**
+ * Converts a length to CSS pixels. The root font size grows with the display.
+ * @param {number} rem
+ */
+export function convertRem(rem) {
+  return rem * parseFloat(getComputedStyle(document.documentElement).fontSize);
+}
+
 const TOAST_DURATION_MS = 5000;
 
 /**
@@ -84,6 +92,6 @@ const TOAST_DURATION_MS = 5000;
 export function showToast(message) {
   document.querySelector(".toast")?.remove();
   const toast = createElement("div", { className: "toast", role: "status" }, message);
-  (document.fullscreenElement ?? document.body).append(toast);
+  document.body.append(toast);
   setTimeout(() => toast.remove(), TOAST_DURATION_MS);
 }

@@ -10,11 +10,17 @@ export const TIME_ZONE = new Intl.DateTimeFormat().resolvedOptions().timeZone;
  */
 export function createTimeInput(time) {
   const input = createElement("input", { type: "text", className: "time-input", placeholder: "yesterday 14:00", spellcheck: false });
-  if (time !== undefined) {
-    input.defaultValue = formatInputTime(time).replace("T", " ");
-    input.dataset.defaultTime = new Date(time).toISOString();
-  }
+  if (time !== undefined) setTimeInput(input, time);
   return input;
+}
+
+/**
+ * @param {HTMLInputElement} input
+ * @param {number} time Unix milliseconds.
+ */
+export function setTimeInput(input, time) {
+  input.value = input.defaultValue = formatInputTime(time).replace("T", " ");
+  input.dataset.defaultTime = new Date(time).toISOString();
 }
 
 /**

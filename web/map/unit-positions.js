@@ -1,3 +1,4 @@
+import { isConnected } from "../console/camera-state.js";
 import { Observable } from "../console/observable.js";
 import { pollRepeatedly } from "../lib/async.js";
 import { formatError } from "../lib/format.js";
@@ -20,8 +21,8 @@ const POLL_INTERVAL_MS = 500;
 const REPLAY_STEP_MS = 5000;
 /** In replay, a unit is shown at its last fix if that is no older than this. */
 const MAX_FIX_AGE_MS = 15_000;
-/** @type {Record<string, import("./unit-layer.js").UnitColor>} Any other state is a connected camera with a problem. */
-const STATE_COLORS = { live: "success", offline: "text-muted", never_connected: "text-muted", revoked: "danger" };
+/** @type {Record<string, import("./unit-layer.js").UnitColor>} */
+const STATE_COLORS = { live: "success", weak_link: "warning", no_video: "warning", revoked: "danger" };
 
 /**
  * Returns each camera's last recorded position in an area and a period.
@@ -78,10 +79,10 @@ export class UnitPositions extends Observable {
 
   #showLatest() {
     const { cameras, status } = this.#model.directory;
-    const units = cameras.flatMap(({ id, name, state, position }) => {
-      const color = STATE_COLORS[state] ?? "warning";
-      const isCurrent = color === "success" || color === "warning";
-      return position ? [{ id, name, position: /** @type {Fix} */ (position), color, isCurrent, ...projectPosition(position) }] : [];
+    const units = cameras.filter((camera) => camera.position).map((camera) => {
+      const position = /** @type {Fix} */ (camera.position);
+      const color = STATE_COLORS[camera.state] ?? "text-muted";
+      return { id: camera.id, name: camera.name, position, color, isCurrent: isConnected(camera), ...projectPosition(position) };
     });
     this.#setUnits(units, status === "outdated" ? "Positions are not being updated" : "");
   }
