@@ -13,7 +13,8 @@ type CameraState string
 // The states of a camera.
 const (
 	CameraLive           CameraState = "live"
-	CameraWeakLink       CameraState = "weak_link" // It captures video, which does not arrive in time.
+	CameraWeakLink       CameraState = "weak_link"    // It captures video, which does not arrive in time.
+	CameraRateLimited    CameraState = "rate_limited" // It is healthy, and is live again once it is watched.
 	CameraNoVideo        CameraState = "no_video"
 	CameraOffline        CameraState = "offline"
 	CameraNeverConnected CameraState = "never_connected"
@@ -34,6 +35,8 @@ type Camera struct {
 	AgentVersion   string `json:"agent_version,omitempty"`
 	// RateLimitKbps is set while the cluster slows this camera's upload for a watched camera nearby.
 	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
+	// LowRate means that the camera is live on its low-rate video, and uploads the main video later.
+	LowRate bool `json:"low_rate,omitempty"`
 	// Provisional means that the latest video comes from a device that is not the enrolled one.
 	Provisional bool `json:"provisional,omitempty"`
 	// ProvisionalDevices have used the camera's key and await ApproveDevice.

@@ -1213,7 +1213,7 @@ components:
         format: date-time
         type: string
     query.state:
-      description: live, weak_link, no_video, offline, never_connected or revoked.
+      description: live, weak_link, rate_limited, no_video, offline, never_connected or revoked.
       in: query
       name: state
       schema:
@@ -1375,6 +1375,8 @@ components:
         last_video:
           format: date-time
           type: string
+        low_rate:
+          type: boolean
         low_source_error:
           type: string
         name:
@@ -1400,6 +1402,7 @@ components:
           enum:
             - live
             - weak_link
+            - rate_limited
             - no_video
             - offline
             - never_connected
@@ -1441,6 +1444,8 @@ components:
           type: string
         lost_frames:
           type: integer
+        low_rate:
+          type: boolean
         low_source_error:
           type: string
         modems:
@@ -1476,6 +1481,7 @@ components:
           enum:
             - live
             - weak_link
+            - rate_limited
             - no_video
             - offline
             - never_connected
@@ -1697,6 +1703,7 @@ components:
           enum:
             - live
             - weak_link
+            - rate_limited
             - no_video
             - offline
             - never_connected

@@ -24,7 +24,8 @@ const (
 )
 
 var cameraStates = []client.CameraState{
-	client.CameraLive, client.CameraWeakLink, client.CameraNoVideo, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
+	client.CameraLive, client.CameraWeakLink, client.CameraRateLimited, client.CameraNoVideo,
+	client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
 }
 
 // findCamera returns a camera of the caller's groups.
@@ -115,6 +116,7 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	}
 	if status.Connected {
 		description.RateLimitKbps = status.Agent.RateLimitKbps
+		description.LowRate = status.Agent.LowRate
 	}
 	record, exists := s.Ownership.Lookup(camera.ID)
 	if !exists {
@@ -141,12 +143,14 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 // classifyConnected tells why a connected camera's main video is missing, if it is.
 func classifyConnected(status ingest.CameraStatus) client.CameraState {
 	switch {
-	case status.LastContact.Sub(status.LastVideo) < noVideoTimeout:
+	case status.LastContact.Sub(status.LastVideo) < noVideoTimeout && !status.Agent.LowRate:
 		return client.CameraLive
-	case isCapturing(status):
-		return client.CameraWeakLink
-	default:
+	case !isCapturing(status):
 		return client.CameraNoVideo
+	case status.Agent.RateLimitKbps > 0:
+		return client.CameraRateLimited
+	default:
+		return client.CameraWeakLink
 	}
 }
 

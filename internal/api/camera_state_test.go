@@ -22,6 +22,7 @@ func TestConnectedCameraWithoutRecentVideoTellsItsLinkFromItsSource(t *testing.T
 		expected client.CameraState
 	}{
 		"capturing":                    {wire.AgentStatus{Details: &wire.AgentDetails{}}, client.CameraWeakLink},
+		"rate limit":                   {wire.AgentStatus{Details: &wire.AgentDetails{}, RateLimitKbps: 50}, client.CameraRateLimited},
 		"silent source":                {wire.AgentStatus{Details: &wire.AgentDetails{}, CaptureAgeSeconds: 4}, client.CameraNoVideo},
 		"source error":                 {wire.AgentStatus{Details: &wire.AgentDetails{SourceError: "H.265"}}, client.CameraNoVideo},
 		"older agent, growing backlog": {wire.AgentStatus{Pending: newBacklog(time.Minute, 0)}, client.CameraWeakLink},

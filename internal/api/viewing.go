@@ -25,11 +25,12 @@ func (s *Server) serveViewer(c *call) error {
 		OnView: func(id media.CameraID) {
 			endsByCamera[id] = append(endsByCamera[id], c.auditViewing("footage.view", s.Fleet.GetCamera(id), ""))
 		},
+		OnViewEnd: func(id media.CameraID) {
+			endsByCamera[id][0]()
+			if endsByCamera[id] = endsByCamera[id][1:]; len(endsByCamera[id]) == 0 {
+				delete(endsByCamera, id)
+			}
+		},
 	})
-	for _, ends := range endsByCamera {
-		for _, end := range ends {
-			end()
-		}
-	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -49,6 +51,25 @@ func (l *Log) OpenAlerts() ([]Event, <-chan struct{}, error) {
 		cache.alerts, cache.loadedAt = alerts, changed
 	}
 	return cache.alerts, changed, nil
+}
+
+// FollowAlertedCameras calls receive with the cameras that have an unacknowledged alert, at each change until ctx ends.
+func (l *Log) FollowAlertedCameras(ctx context.Context, receive func([]media.CameraID)) error {
+	for {
+		alerts, changed, err := l.OpenAlerts()
+		var cameras []media.CameraID
+		for _, alert := range alerts {
+			cameras = append(cameras, alert.Camera)
+		}
+		if err == nil { // Reopening the database after a fault is a change.
+			receive(slices.Compact(cameras))
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 func (d *database) readOpenAlerts() (alerts []Event, err error) {

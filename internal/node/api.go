@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"path/filepath"
 
 	"example.com/fieldcam/internal/api"
@@ -51,6 +52,7 @@ func (n *node) buildAPI() error {
 		return err
 	}
 	n.addComponent("audit log", auditLog.Run)
+	n.addComponent("alerted cameras", func(ctx context.Context) error { return auditLog.FollowAlertedCameras(ctx, n.hub.SetAlerted) })
 	n.addComponent("API", n.api.Run)
 	return nil
 }

@@ -275,7 +275,7 @@ test("a node that the browser cannot use is named at sign-in", async (t) => {
 
 test("the cluster page shows the loss of the node that served it, and loads again from another", async (t) => {
   const page = await openAdministration(t, "Cluster");
-  await page.evaluate(() => navigator.serviceWorker.ready);
+  await waitUntil("the worker is active", () => page.evaluate(async () => (await navigator.serviceWorker.getRegistration())?.active?.state));
   await page.getByText("3 of 3").waitFor();
   await cluster.callMethod("killNode", 0);
   await getRow(page, "node1", "Down").waitFor();

@@ -19,6 +19,7 @@ import { createField, createSelect } from "./forms.js";
  * @property {string} [source_error]
  * @property {string} [low_source_error]
  * @property {number} [rate_limit_kbps]
+ * @property {boolean} [low_rate]
  * @property {string} [agent_version]
  * @property {string} [last_contact]
  * @property {number} [backlog_bytes]
@@ -30,7 +31,7 @@ import { createField, createSelect } from "./forms.js";
 /** @type {Record<string, Parameters<typeof createBadge>>} */
 const STATE_BADGES = {
   live: ["Live", "success"], weak_link: ["Weak link", "warning"], no_video: ["No video", "warning"],
-  offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
+  rate_limited: ["Upload slowed"], offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
 };
 
 /** Labels by query parameter. */
@@ -38,6 +39,7 @@ const FILTERS = {
   "": "All cameras",
   "state=live": "Live",
   "state=weak_link": "Weak link",
+  "state=rate_limited": "Upload slowed",
   "state=no_video": "Connected without video",
   "state=offline": "Offline",
   "silent_for=24h": "No contact for 24 h",
@@ -54,7 +56,9 @@ export const CAMERA_COLUMNS = {
   State: (camera) => createElement("div", { className: "row" },
     createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
-    Boolean(camera.rate_limit_kbps) && createBadge("Upload waits for a watched camera nearby"),
+    Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
+      `Limited to ${camera.rate_limit_kbps} kbit/s: a watched camera nearby needs the cell. Footage is kept on the camera.`),
+    camera.low_rate && createElement("small", { className: "muted" }, "Live at low quality; full quality uploads later."),
     camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,

@@ -3,6 +3,7 @@ import { createElement, createSvgElement } from "./dom.js";
 /** Stroked paths on a 24 by 24 grid. */
 const ICON_PATHS = {
   bookmark: "M6 4h12v17l-6-4-6 4z",
+  bookmark: "M6 4h12v17l-6-4-6 4z",
   chart: "M5 20v-5M10 20v-9M15 20V8M20 20V4",
   close: "M6 6l12 12M18 6L6 18",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",
@@ -19,6 +20,7 @@ const ICON_PATHS = {
   plus: "M5 12h14M12 5v14",
   rewind: "M20 6l-8 6 8 6zM11 6l-8 6 8 6z",
   search: "M4 10a6 6 0 1012 0 6 6 0 10-12 0M15 15l5 5",
+  sound: "M4 9v6h4l5 4V5L8 9zM16.5 9a4 4 0 010 6M19 6a8 8 0 010 12",
   stepBack: "M6 6v12M18 6l-8 6 8 6z",
   stepForward: "M18 6v12M6 6l8 6-8 6z",
   warning: "M12 3l10 18H2zM12 10v4M12 17.5v.1",
