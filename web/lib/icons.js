@@ -3,7 +3,6 @@ import { createElement, createSvgElement } from "./dom.js";
 /** Stroked paths on a 24 by 24 grid. */
 const ICON_PATHS = {
   bookmark: "M6 4h12v17l-6-4-6 4z",
-  bookmark: "M6 4h12v17l-6-4-6 4z",
   chart: "M5 20v-5M10 20v-9M15 20V8M20 20V4",
   close: "M6 6l12 12M18 6L6 18",
   download: "M12 4v11M7 11l5 5 5-5M5 20h14",

@@ -1,0 +1,29 @@
+# Modem history
+
+## Problem
+
+Staff need each modem's monthly bytes and last 24 h, across failover and restarts, for 10,000 cameras that report once a second.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| etcd | Not built: one write per camera and minute is 167 a second, and every node mirrors all keys in memory. |
+| Prometheus series | Not built: 30,000 modems times five figures, and the console would need another server. |
+| The owner adds up increments | Not built: a new owner does not know what the old one had counted. |
+| Versioned rows in Pebble, holding the agent's running totals | Chosen. The higher total wins, so copies merge in any order. |
+
+Runs that are a day old, or beyond 64 per camera, are added to one row per camera. That bounds the rows of an agent that keeps restarting.
+
+## Measurements
+
+`go test ./internal/modemhistory -run none -bench Day -v`, with two threads on a busy 8-core machine. One node holds a whole day of 10,000
+cameras with three modems, which is ten times a node's share in a cluster of 20.
+
+| figure | value |
+| --- | --- |
+| Disk | 978 MB |
+| Go heap; Pebble's cache and memtables are outside it | 14 MB |
+| Collecting and storing one minute of all cameras | 367 ms |
+| Reading one camera's day | 7 ms |
+| Listing a month of all cameras | 102 ms |
