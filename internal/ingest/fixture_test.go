@@ -53,6 +53,7 @@ type fakeFanout struct{}
 
 func (fakeFanout) Publish(media.Epoch, media.Delivery)               {}
 func (fakeFanout) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}
+func (fakeFanout) RemoveCamera(media.CameraID)                       {}
 func (fakeFanout) SetConnected(media.CameraID, bool)                 {}
 
 func newFixture(t *testing.T) *fixture {

@@ -67,13 +67,6 @@ func (n *node) buildFanout() (err error) {
 	return nil
 }
 
-func (n *node) readDemand(camera media.CameraID) media.Demand {
-	if n.hub.IsWatched(camera) {
-		return media.DemandWatched | media.DemandMainOnly
-	}
-	return 0
-}
-
 // appendFrame takes each accepted frame on both members, so an event outlives the crash of either.
 func (n *node) appendFrame(frame media.Frame, epoch media.Epoch) error {
 	if frame.Track == media.TrackEvent {
@@ -88,7 +81,7 @@ func (n *node) buildIngest() (err error) {
 			ShardCount: n.budget.chooseShardCount(),
 			Limits:     shard.Limits{Reorder: n.budget.reorder, Inbox: n.budget.inbox, Replication: n.budget.replication},
 			ClusterKey: n.getClusterKey(),
-			Demand:     n.readDemand,
+			Demand:     n.hub.Demand,
 			Health:     n.getHealth,
 			Addresses:  n.getIngestAddresses,
 			OwnAddress: n.cluster.Self().IngestAddress,

@@ -50,6 +50,7 @@ type Fanout interface {
 	Publish(media.Epoch, media.Delivery)
 	SetRoute(camera media.CameraID, epoch media.Epoch, owner mesh.NodeID)
 	SetConnected(media.CameraID, bool)
+	RemoveCamera(media.CameraID)
 }
 
 // ApplyEffects passes e, the result of the last Poll, to outputs, and empties it.
@@ -72,13 +73,15 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for _, p := range e.Publications {
 		outputs.Fanout.Publish(p.Epoch, p.Delivery)
 	}
-	for _, route := range e.routes {
-		if route.Record != nil {
-			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node)
-		}
-	}
 	for _, c := range e.connections {
 		outputs.Fanout.SetConnected(c.camera, c.isConnected)
+	}
+	for _, route := range e.routes {
+		if route.Record == nil {
+			outputs.Fanout.RemoveCamera(route.Camera)
+		} else {
+			outputs.Fanout.SetRoute(route.Camera, route.Record.Epoch, route.Record.Owner.Node)
+		}
 	}
 	for _, a := range e.Appends {
 		if err := outputs.AppendFrame(a.Frame, a.Epoch); err != nil {

@@ -86,6 +86,7 @@ func (*testNode) RoundTrip(mesh.NodeID) time.Duration               { return 0 }
 func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64         { return 0 }
 func (*testNode) ClusterTime() (media.Timestamp, time.Duration)     { return 0, 0 }
 func (*testNode) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}
+func (*testNode) RemoveCamera(media.CameraID)                       {}
 func (*testNode) SetConnected(media.CameraID, bool)                 {}
 
 func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Instant, bool) {

@@ -30,7 +30,7 @@ func (p *process) startDataPlane() {
 		ClusterKey: s.clusterKey,
 		Random:     s.keyRandom,
 		Network:    p,
-		Demand:     p.readDemand,
+		Demand:     p.hub.Demand,
 		Health:     func() mesh.Health { return p.health },
 		Addresses:  func() []string { return nil },
 		Logger:     slog.New(slog.DiscardHandler),
@@ -45,13 +45,6 @@ func (p *process) startDataPlane() {
 	for _, kind := range shard.MessageKinds {
 		p.Handle(kind, func(from mesh.Member, data []byte) { p.shards.HandleMessage(from, kind, data) })
 	}
-}
-
-func (p *process) readDemand(camera media.CameraID) media.Demand {
-	if p.hub.IsWatched(camera) {
-		return media.DemandWatched | media.DemandMainOnly
-	}
-	return 0
 }
 
 func (p *process) pollShards() {
