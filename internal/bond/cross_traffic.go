@@ -14,8 +14,8 @@ const (
 
 	// minBackfillShare is the part of a link that backfill keeps beside flows that never let the queue drain.
 	minBackfillShare = 0.03
-	// Once per round trip, backfill's share grows by backfillShareStep or is multiplied by backfillShareDecrease.
-	backfillShareStep     = 0.04
+	// Backfill's share grows by backfillShareGrowth per second, or is multiplied by backfillShareDecrease per round trip.
+	backfillShareGrowth   = 0.2
 	backfillShareDecrease = 0.5
 )
 
@@ -72,7 +72,7 @@ func (b *backfillPacer) observeCrossDelay(now media.Instant, crossDelay, period,
 	if b.minCrossDelay > target {
 		b.share = max(b.share*backfillShareDecrease, minBackfillShare)
 	} else {
-		b.share = min(b.share+backfillShareStep, 1)
+		b.share = min(b.share+backfillShareGrowth*toSeconds(period), 1)
 	}
 	b.periodEnd = now.Add(period)
 	b.minCrossDelay = crossDelay

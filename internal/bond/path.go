@@ -80,6 +80,8 @@ type path struct {
 	isStallSpurious bool
 	// lateAllowance delays stalls and reinjection after spurious stalls.
 	lateAllowance time.Duration
+	// predictionError is how wrong a predicted arrival may be because the capacity estimate is old.
+	predictionError time.Duration
 	// isUnwatched is from the newest ack.
 	isUnwatched bool
 	// hasProgress says that the ack being processed raised ackedEnd.
@@ -182,8 +184,10 @@ func (p *path) forecastBytes(now, deadline media.Instant) float64 {
 }
 
 // predictArrival returns when a full packet sent now would arrive, with its penalties.
+// Where estimates are old, the penalty for packets in flight spreads the load, which leaves each path more headroom.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty)
+	loadPenalty := toDuration(p.tuning.LoadPenalty * toSeconds(p.predictionError) * float64(len(p.packetsInFlight())) * toSeconds(p.packetTime))
+	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty + loadPenalty)
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the

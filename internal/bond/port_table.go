@@ -7,8 +7,9 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// OldPortLifetime is how long a source port goes on receiving after its path last sent from it.
-const OldPortLifetime = 2 * time.Second
+// OldPortLifetime is how long a source port goes on receiving after its path last sent from it. It limits
+// the round-trip time at which a path can find a port.
+const OldPortLifetime = 20 * time.Second
 
 // PortIndex names one of a path's source ports. Each port may reach another edge node.
 type PortIndex uint32

@@ -20,8 +20,8 @@ const (
 	maxQueueDelay = time.Second
 	// staleEstimateAge is the silence after which the old capacity says little about the new.
 	staleEstimateAge = 2 * time.Second
-	// maxStalledPackets bounds the records of a silent path's probes.
-	maxStalledPackets = 128
+	// maxStalledPackets bounds the records of a silent path's probes to those whose ack could still arrive.
+	maxStalledPackets = int(OldPortLifetime / outageProbeInterval)
 )
 
 // requeueFragments returns the packet's bytes to their frames' pending sets, at most once.
@@ -125,7 +125,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
 	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
-	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter && len(p.packetsInFlight()) > 0 {
+	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
 		return distantPast
 	}
 	if p.oldestDeparture == media.Never {
@@ -150,10 +150,11 @@ func (s *Sender) getAckTimeout() time.Duration {
 }
 
 func (p *path) getLateAllowance() time.Duration {
+	allowance := max(p.lateAllowance, p.predictionError)
 	if p.isUnwatched {
-		return max(p.lateAllowance, unwatchedLateAllowance)
+		return max(allowance, unwatchedLateAllowance)
 	}
-	return p.lateAllowance
+	return allowance
 }
 
 // raiseLateAllowance keeps an overloaded node, which reads packets late, from getting them twice.

@@ -115,6 +115,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0) + p.crossDelay
 	}
 	p.isUnwatched = !s.feedback.isWatched
+	p.predictionError = max(p.baseDelay()+s.clock.ackLag-s.tuning.FreshFeedbackDelay, 0) / 2
 	p.detectLosses(s.feedback.sentAt)
 	p.modem.policer.observeFates(&p.modem.log, p.tuning)
 	p.backfillPacer.observeCrossDelay(now, p.crossDelay, p.baseDelay()+s.tuning.UnwatchedAckDelay, s.tuning.BackfillCrossDelay)

@@ -29,6 +29,10 @@ type Tuning struct {
 	BucketShare float64
 	// MeteredPenalty is the delay that the scheduler adds to a metered path while an unmetered one is usable.
 	MeteredPenalty time.Duration
+	// FreshFeedbackDelay is the round-trip time, with the downlink's queue, above which predictions count as uncertain.
+	FreshFeedbackDelay time.Duration
+	// LoadPenalty is the share of the service time in flight that the scheduler adds per second of that uncertainty.
+	LoadPenalty float64
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
@@ -76,6 +80,8 @@ func DefaultTuning() Tuning {
 		PolicerDrift:          0.25,
 		BucketShare:           0.75,
 		MeteredPenalty:        400 * time.Millisecond,
+		FreshFeedbackDelay:    400 * time.Millisecond,
+		LoadPenalty:           0.05,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,

@@ -17,6 +17,8 @@ import (
 type CrossTraffic struct {
 	// Uploads holds, by path index, the algorithm of a TCP upload that runs until capture ends.
 	Uploads []TCPAlgorithm
+	// HasDownloads delays every downlink by the queue of a bulk download.
+	HasDownloads bool
 	// HasSeparateAgents gives each camera of a vehicle its own view of the modems.
 	HasSeparateAgents bool
 }
@@ -76,12 +78,13 @@ func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells l
 	g.deadlines = append(g.deadlines, make([]media.Instant, len(cameras))...)
 	for index, profile := range vehicle.Paths {
 		path := cells.NewPath(profile)
+		downloadOffset := time.Duration(cameras[0].plan.Seed.Derive("download", index).NewRandom("phase").Int64N(int64(time.Hour)))
 		var view *bond.Modem
 		for _, c := range cameras {
 			if view == nil || traffic.HasSeparateAgents {
 				view = bond.NewModem(bond.ModemConfig{})
 			}
-			c.network.modems = append(c.network.modems, modem{link: path})
+			c.network.modems = append(c.network.modems, modem{link: path, hasDownload: traffic.HasDownloads, downloadOffset: downloadOffset})
 			c.sender.AddModemPath(0, wire.PathID(index), view)
 		}
 		if index < len(traffic.Uploads) {

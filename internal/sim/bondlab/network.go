@@ -3,6 +3,7 @@ package bondlab
 import (
 	"container/heap"
 	"math/rand/v2"
+	"time"
 
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
@@ -41,8 +42,11 @@ type datagram struct {
 }
 
 type modem struct {
-	link  *link.Path
-	ports bond.PortTable[address]
+	link           *link.Path
+	ports          bond.PortTable[address]
+	hasDownload    bool
+	downloadOffset time.Duration
+	lastDownlinkAt media.Instant
 	// carrierIndex is the link's count of address changes when the ports were opened.
 	carrierIndex int
 	// capacity is read for samples only.
@@ -64,6 +68,17 @@ func (m *modem) closeOldPorts(now media.Instant) {
 		m.carrierIndex, now = count, media.Never
 	}
 	m.ports.CloseExpired(now)
+}
+
+// passDownlinkQueue returns when a packet sent at now leaves the downlink queue, which a download fills in a sawtooth.
+func (m *modem) passDownlinkQueue(now media.Instant) media.Instant {
+	const minDelay, maxDelay, period = 200 * time.Millisecond, 1500 * time.Millisecond, 8 * time.Second
+	if !m.hasDownload {
+		return now
+	}
+	phase := float64((time.Duration(now)+m.downloadOffset)%period) / float64(period)
+	m.lastDownlinkAt = max(m.lastDownlinkAt, now.Add(minDelay+time.Duration(phase*float64(maxDelay-minDelay))))
+	return m.lastDownlinkAt
 }
 
 func (n *network) getAddress(now media.Instant, path wire.PathID, port bond.PortIndex) address {
@@ -96,7 +111,7 @@ func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 			n.scheduleArrival(clone, transit)
 		})
 	} else {
-		n.scheduleArrival(clone, path.SendDownlink(now, size))
+		n.scheduleArrival(clone, path.SendDownlink(n.modems[message.Path].passDownlinkQueue(now), size))
 	}
 	return size + link.HeaderSize
 }

@@ -98,13 +98,13 @@ func ListSweepCases() []SweepCase {
 	}
 }
 
-// ListSharedLinkCases returns cases with policers, with several cameras on each modem, and with TCP uploads.
+// ListSharedLinkCases returns cases with policers, with several cameras on each modem, and with the delay of other flows.
 func ListSharedLinkCases() []SweepCase {
 	const (
 		modem     = SwingingModem
 		wideModem = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
-		throttle = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
-		outage = `{"at_s":5,"type":"link_outage","duration_s":20}`
+		throttle  = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
+		outage    = `{"at_s":5,"type":"link_outage","duration_s":20}`
 	)
 	repeat := func(count int, fields string) []string { return slices.Repeat([]string{fields}, count) }
 	uploads := func(count int, algorithm TCPAlgorithm) CrossTraffic {
@@ -129,6 +129,8 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "cubic-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, CUBIC)},
 		{Name: "cubic-lossless", Paths: repeat(2, `"kbps":2500,"loss":0`), CrossTraffic: uploads(2, CUBIC)},
 		{Name: "cubic-backlog", Paths: repeat(2, `"kbps":2000`), Events: outage, CrossTraffic: uploads(2, CUBIC)},
+		{Name: "delay-3500", Paths: repeat(2, `"kbps":2000,"delay_ms":3500`)},
+		{Name: "download-all", Paths: repeat(3, modem), CrossTraffic: CrossTraffic{HasDownloads: true}},
 		{Name: "bbr-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, BBR)},
 		{Name: "bbr-shallow", Paths: repeat(2, `"kbps":2000,"queue_kb":20`), CrossTraffic: uploads(2, BBR)},
 	}

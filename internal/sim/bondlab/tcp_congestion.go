@@ -36,15 +36,15 @@ func (a TCPAlgorithm) newController() congestionController {
 }
 
 const (
-cubicScale, cubicBeta = 0.4, 0.7
-// slowStartExitWindow stands for HyStart.
-slowStartExitWindow = 32
+	cubicScale, cubicBeta = 0.4, 0.7
+	// slowStartExitWindow stands for HyStart.
+	slowStartExitWindow = 32
 )
 
 type cubicController struct {
 	// maxWindow is zero in slow start.
 	congestionWindow, maxWindow, renoWindow float64
-	epochStart  media.Instant
+	epochStart                              media.Instant
 	// plateauSeconds is the time from epochStart at which the window is back at maxWindow.
 	plateauSeconds float64
 }
