@@ -31,6 +31,8 @@ type AuditPage struct {
 	Events []AuditEvent `json:"events"`
 	// Next continues the search. It is empty on the last page; a slow search may end a page early.
 	Next string `json:"next,omitempty"`
+	// ActionLabels has a description of every action, such as "Exported" for "footage.export".
+	ActionLabels map[string]string `json:"action_labels"`
 	// UnreachableNodes names the nodes that did not answer. Events that only they have are missing.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 }

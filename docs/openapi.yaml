@@ -1344,6 +1344,10 @@ components:
       type: object
     AuditPage:
       properties:
+        action_labels:
+          additionalProperties:
+            type: string
+          type: object
         events:
           items:
             $ref: "#/components/schemas/AuditEvent"
@@ -1356,6 +1360,7 @@ components:
           type: array
       required:
         - events
+        - action_labels
       type: object
     Camera:
       properties:

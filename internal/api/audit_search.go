@@ -89,8 +89,12 @@ func (s *Server) searchAudit(c *call) (client.AuditPage, error) {
 	}
 	query.Before = before
 	page, err := s.Audit.SearchPage(c.ctx, query, pageSize, auditPageTimeLimit)
-	events := convertSlice(page.Events, describeAuditEvent)
-	return client.AuditPage{Events: events, Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes}, err
+	return client.AuditPage{
+		Events:           convertSlice(page.Events, describeAuditEvent),
+		Next:             hex.EncodeToString(page.Next),
+		ActionLabels:     auditActionLabels,
+		UnreachableNodes: unreachableNodes,
+	}, err
 }
 
 func describeAuditEvent(event audit.Event) client.AuditEvent {

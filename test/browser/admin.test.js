@@ -228,10 +228,12 @@ test("an audit search finds deleted cameras and labels, explains bad filters and
   await page.getByText("January 2 or February 1").waitFor();
   await submitForm(page, { From: "yesterday 14:00", Camera: "Buoy 52" }, "Search");
   await page.getByText("is or was named").waitFor();
+  await page.getByLabel("Action").selectOption("Issued new key");
   await submitForm(page, { Camera: "buoy 51", Text: "Issued new" }, "Search");
   await page.reload();
   await getRow(page, "Issued new key", "Buoy 51").waitFor();
   assert.equal(await page.getByRole("row").count(), 2);
+  assert.equal(await page.getByLabel("Action").inputValue(), "camera.rotate");
 });
 
 test("every window follows a sign-out and the next sign-in", async (t) => {

@@ -12,46 +12,11 @@ import { createField, createSelect } from "./forms.js";
  *   & Partial<Record<"camera_name" | "group" | "detail" | "until", string>>} AuditEvent
  */
 
-/** @type {Record<string, string>} */
-const ACTION_LABELS = {
-  "footage.view": "Viewed live",
-  "footage.replay": "Replayed",
-  "footage.export": "Exported",
-  "footage.approve": "Approved footage",
-  "alert.raise": "Raised alert",
-  "alert.acknowledge": "Acknowledged alert",
-  "bookmark.add": "Added bookmark",
-  "positions.search": "Searched positions",
-  "camera.add": "Added camera",
-  "camera.update": "Changed camera",
-  "camera.rotate": "Issued new key",
-  "camera.revoke": "Revoked key",
-  "camera.delete": "Deleted camera",
-  "device.approve": "Approved device",
-  "hold.add": "Added hold",
-  "hold.release": "Released hold",
-  "retention.set": "Set retention",
-  "session.start": "Signed in",
-  "session.end": "Signed out",
-  "session.refuse": "Sign-in refused",
-  "session.link": "Created sign-in link",
-  "user.add": "Added user",
-  "user.update": "Changed user",
-  "user.delete": "Deleted user",
-  "token.create": "Created token",
-  "token.revoke": "Revoked token",
-  "node.drain": "Drained node",
-  "node.remove": "Removed node",
-  "audit.export": "Exported audit log",
-  "request.deny": "Access denied",
-  "request.fail": "Change unconfirmed",
-};
-
 export function createAuditPage() {
   const text = createElement("input", { type: "search", placeholder: "Any text" });
   const actor = createElement("input", { type: "text" });
   const camera = createElement("input", { type: "text" });
-  const action = createSelect({ "": "All actions", ...ACTION_LABELS });
+  const action = createSelect({ "": "All actions" });
   const since = createTimeInput();
   const until = createTimeInput();
   const saveFilters = restoreFilters({ text, actor, camera, action, since, until });
@@ -63,15 +28,24 @@ export function createAuditPage() {
     since: await parseTimeInput(since, { isStart: true }), until: await parseTimeInput(until),
   });
   const { element, refresh } = createRegion(async (signal) => {
-    /** @type {{events: AuditEvent[], next?: string, unreachable_nodes?: string[]}} */
+    /** @type {{events: AuditEvent[], next?: string, action_labels: Record<string, string>, unreachable_nodes?: string[]}} */
     const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursors.at(-1)}`, undefined, signal);
+    showActions(page.action_labels);
     const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
     const older = createButton("Older", () => showPage([...cursors, page.next ?? ""]));
     newer.disabled = cursors.length === 1;
     older.disabled = !page.next;
     const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
-    return [...createIncompleteWarnings(page.unreachable_nodes), createEventTable(page.events, emptyText), createActions(newer, older)];
+    return [...createIncompleteWarnings(page.unreachable_nodes), createEventTable(page.events, page.action_labels, emptyText),
+      createActions(newer, older)];
   });
+
+  /** @param {Record<string, string>} labels */
+  function showActions(labels) {
+    const selected = action.value;
+    action.replaceChildren(...createSelect({ "": "All actions", ...labels }).options);
+    action.value = selected;
+  }
 
   /** @param {string[]} newCursors */
   function showPage(newCursors) {
@@ -98,14 +72,15 @@ export function createAuditPage() {
 
 /**
  * @param {AuditEvent[]} events
+ * @param {Record<string, string>} actionLabels
  * @param {string} emptyText
  */
-function createEventTable(events, emptyText) {
+function createEventTable(events, actionLabels, emptyText) {
   return createTable(events, emptyText, {
     Time: (event) => createTime(event.time),
     Until: (event) => event.until && `${formatDateTime(event.until)}${event.unfinished ? " or later" : ""}`,
     User: (event) => event.actor,
-    Action: (event) => createElement("span", { className: "nowrap", title: event.action }, ACTION_LABELS[event.action] ?? event.action),
+    Action: (event) => createElement("span", { className: "nowrap", title: event.action }, actionLabels[event.action] ?? event.action),
     Camera: (event) => createElement("span", { className: "nowrap" }, event.camera_name),
     Group: (event) => event.group,
     Detail: (event) => localizeTimes(event.detail ?? ""),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,8 @@ const (
 	ipv4SubnetBits = 24
 	ipv6SubnetBits = 64
 )
+
+var domainPattern = regexp.MustCompile(`^[a-z0-9_-]+(\.[a-z0-9_-]+)*$`)
 
 // Scope is the set of domains, with their subdomains, and subnets for which browsers trust the authority.
 type Scope struct {
@@ -60,12 +63,12 @@ func (s *Scope) Add(text string) error {
 	if address, addressErr := netip.ParseAddr(text); addressErr == nil {
 		subnet, err = address.Prefix(address.BitLen())
 	}
-	if err == nil {
+	if err == nil && !subnet.Addr().Is4In6() {
 		s.addSubnet(subnet)
 		return nil
 	}
 	domain, err := idna.ToASCII(strings.ToLower(strings.Trim(text, "*.")))
-	if err != nil || strings.ContainsAny(domain, "/:* ") || slices.Contains(strings.Split(domain, "."), "") {
+	if err != nil || !domainPattern.MatchString(domain) {
 		return fmt.Errorf("%q is neither a domain, such as video.example.org, nor a subnet, such as 10.1.0.0/16", text)
 	}
 	if suffix, isRegistry := publicsuffix.PublicSuffix(domain); isRegistry && suffix == domain {
