@@ -23,7 +23,8 @@ type accountRow interface{ getAccount() Account }
 
 func (a Account) getAccount() Account { return a }
 
-var errOwnAccount = apierror.Errorf(apierror.Conflict, "you cannot delete, disable or restrict the account that you are using; use another administrator account")
+var errOwnAccount = apierror.Errorf(apierror.Conflict,
+	"you cannot delete, disable or restrict the account that you are using; use another administrator account")
 
 // Credentials are the secrets of a new cluster's first administrator.
 type Credentials struct {
@@ -33,7 +34,12 @@ type Credentials struct {
 // NewFirstAdministrator returns the writes that seed a new cluster with the user "admin" and an API
 // token of the same name, and their random secrets.
 func NewFirstAdministrator() ([]control.Op, Credentials) {
-	account := Account{Name: "admin", Grant: Grant{RoleAdministrator, []string{AllGroups}}, CreatedBy: "cluster init", CreatedAt: time.Now()}
+	account := Account{
+		Name:      "admin",
+		Grant:     Grant{RoleAdministrator, []string{AllGroups}},
+		CreatedBy: "cluster init",
+		CreatedAt: time.Now(),
+	}
 	credentials := Credentials{Username: account.Name, Password: rand.Text(), APIToken: newTokenSecret(account.Name)}
 	return []control.Op{
 		userSchema.PutOp(account.Name, User{Account: account, Password: newPasswordHash(credentials.Password), Generation: rand.Text()}),
@@ -76,7 +82,9 @@ func insertAccount[T accountRow](ctx context.Context, store control.Store, schem
 }
 
 // deleteAccount deletes a row of schema. holdsActor says whether actor's own account is in schema.
-func deleteAccount[T accountRow](ctx context.Context, store control.Store, schema control.Schema[T], actor Principal, name string, holdsActor bool) error {
+func deleteAccount[T accountRow](
+	ctx context.Context, store control.Store, schema control.Schema[T], actor Principal, name string, holdsActor bool,
+) error {
 	name, err := parseAccountName(name)
 	if err != nil {
 		return err

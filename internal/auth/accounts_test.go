@@ -57,7 +57,8 @@ func TestGroupAdministratorManagesOnlyAccountsWithinTheirGroups(t *testing.T) {
 func TestAdministratorCannotRemoveOwnAccess(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	actor := f.addAndSignIn(t, "operator", f.admin.Grant).Principal
-	for _, update := range []UserUpdate{{Disabled: new(true)}, {Grant: Grant{Role: RoleViewer}}, {Grant: Grant{Groups: []string{"patrol"}}}} {
+	for _, update := range []UserUpdate{{Disabled: new(true)}, {Grant: Grant{Role: RoleViewer}},
+		{Grant: Grant{Groups: []string{"patrol"}}}} {
 		_, err := f.UpdateUser(ctx, actor, "Operator", update)
 		requireCode(t, apierror.Conflict, err)
 	}
@@ -192,4 +193,28 @@ func TestEntraUserKeepsTheAccountAfterANewAppRegistration(t *testing.T) {
 	require.NoError(t, signIn(issuer, "second registration", "1"))
 	require.ErrorContains(t, signIn(issuer, "another user", "2"), "delete that account")
 	require.ErrorContains(t, signIn("https://other.example", "another provider", "1"), "delete that account")
+}
+
+func TestRefusedSingleSignOnEndsTheSessionWithoutAQuorum(t *testing.T) {
+	f := newFixture(t)
+	provider, err := NewOIDC(f.Service, OIDCConfig{Roles: []RoleMapping{{"dispatch", patrolViewer}}})
+	require.NoError(t, err)
+	signIn := func(group string) (Session, error) {
+		user, err := provider.provisionUser(t.Context(), &oidc.IDToken{Subject: "1"}, map[string]any{"groups": group})
+		if err != nil {
+			return Session{}, err
+		}
+		return f.SignInWithCode(t.Context(), provider.NewSignInCode(user))
+	}
+	session, err := signIn("dispatch")
+	require.NoError(t, err)
+	f.store.SetQuorum(false)
+	_, err = signIn("payroll")
+	requireCode(t, apierror.Forbidden, err)
+	_, err = f.Authenticate(t.Context(), session.Token)
+	requireCode(t, apierror.Unauthenticated, err)
+
+	f.store.SetQuorum(true)
+	_, err = signIn("dispatch")
+	require.NoError(t, err)
 }

@@ -75,7 +75,8 @@ func (o *OIDC) StartSignIn(ctx context.Context, redirectURL string) (providerURL
 		return "", "", err
 	}
 	attempt := oidcAttempt{State: rand.Text(), Nonce: rand.Text(), Verifier: oauth2.GenerateVerifier(), RedirectURL: redirectURL}
-	providerURL = o.newOAuthConfig(provider, redirectURL).AuthCodeURL(attempt.State, oidc.Nonce(attempt.Nonce), oauth2.S256ChallengeOption(attempt.Verifier))
+	providerURL = o.newOAuthConfig(provider, redirectURL).AuthCodeURL(attempt.State, oidc.Nonce(attempt.Nonce),
+		oauth2.S256ChallengeOption(attempt.Verifier))
 	return providerURL, signClaim(o.service, purposeOIDCState, attempt, OIDCAttemptLifetime), nil
 }
 
@@ -127,7 +128,8 @@ func (o *OIDC) discoverProvider(ctx context.Context) (*oidc.Provider, error) {
 	}
 	provider, err := oidc.NewProvider(ctx, o.config.Issuer)
 	if err != nil {
-		return nil, apierror.Errorf(apierror.Unavailable, "single sign-on provider %s is unavailable; use a local account: %v", o.config.Issuer, err)
+		return nil, apierror.Errorf(apierror.Unavailable, "single sign-on provider %s is unavailable; use a local account: %v",
+			o.config.Issuer, err)
 	}
 	o.provider.Store(provider)
 	return provider, nil
@@ -142,5 +144,11 @@ func (o *OIDC) newOAuthConfig(provider *oidc.Provider, redirectURL string) *oaut
 	if provider.Claims(&metadata) == nil && slices.Contains(metadata.Scopes, o.config.GroupsClaim) {
 		scopes = append(scopes, o.config.GroupsClaim)
 	}
-	return &oauth2.Config{ClientID: o.config.ClientID, ClientSecret: o.config.ClientSecret, Endpoint: provider.Endpoint(), RedirectURL: redirectURL, Scopes: scopes}
+	return &oauth2.Config{
+		ClientID:     o.config.ClientID,
+		ClientSecret: o.config.ClientSecret,
+		Endpoint:     provider.Endpoint(),
+		RedirectURL:  redirectURL,
+		Scopes:       scopes,
+	}
 }

@@ -15,7 +15,9 @@ import (
 
 // readClaims returns the claims of idToken, and asks the UserInfo endpoint if they lack the groups or a
 // name. In the code flow a provider may give those only there (OpenID Connect Core section 5.4).
-func (o *OIDC) readClaims(ctx context.Context, provider *oidc.Provider, tokens *oauth2.Token, idToken *oidc.IDToken) (map[string]any, error) {
+func (o *OIDC) readClaims(
+	ctx context.Context, provider *oidc.Provider, tokens *oauth2.Token, idToken *oidc.IDToken,
+) (map[string]any, error) {
 	var claims map[string]any
 	if err := idToken.Claims(&claims); err != nil {
 		return nil, apierror.Errorf(apierror.Unauthenticated, "decode the ID token's claims: %v", err)
@@ -32,7 +34,8 @@ func (o *OIDC) readClaims(ctx context.Context, provider *oidc.Provider, tokens *
 	case hasGroups || o.hasGroupOverage(claims):
 		return claims, nil
 	default:
-		return nil, apierror.Errorf(apierror.Unauthenticated, "the ID token has no claim %q, and the UserInfo request failed: %v", o.config.GroupsClaim, err)
+		return nil, apierror.Errorf(apierror.Unauthenticated, "the ID token has no claim %q, and the UserInfo request failed: %v",
+			o.config.GroupsClaim, err)
 	}
 }
 
@@ -65,7 +68,8 @@ func findAccountName(claims map[string]any, claimNames ...string) string {
 // chooseAccountName always returns a valid name, although a provider may put any text in any claim.
 func chooseAccountName(claims map[string]any, subject string) string {
 	const digestLength = 12
-	return cmp.Or(findAccountName(claims, nameClaims...), findAccountName(claims, "sub"), "sso-"+strings.ToLower(computeDigest(subject)[:digestLength]))
+	return cmp.Or(findAccountName(claims, nameClaims...), findAccountName(claims, "sub"),
+		"sso-"+strings.ToLower(computeDigest(subject)[:digestLength]))
 }
 
 // findObjectID returns the tenant and object ID of a token of Microsoft Entra ID, or "". Another

@@ -27,6 +27,9 @@ func (o *OIDC) provisionUser(ctx context.Context, idToken *oidc.IDToken, claims 
 	user.OIDCSubject, user.OIDCObject = subject, cmp.Or(object, user.OIDCObject)
 	user.OIDCGroups = o.matchGroups(claims[o.config.GroupsClaim])
 	user.Grant = mapGrant(o.config.Roles, user.OIDCGroups)
+	if o.service.isSignedOut(user.Generation) {
+		user.Generation = rand.Text()
+	}
 	switch {
 	case user.Disabled:
 		return user, apierror.Errorf(apierror.Forbidden, "account %q is disabled; a fieldcam administrator can enable it", user.Name)
@@ -80,6 +83,9 @@ func (o *OIDC) withdrawAccess(ctx context.Context, row control.Row[User]) error 
 		user.Generation = rand.Text()
 		return nil
 	})
+	if errors.Is(err, control.ErrUnavailable) {
+		o.service.pendingSignOuts.Store(row.Value.Generation, signOut{time.Now().Add(o.service.sessionLifetime)})
+	}
 	return err
 }
 

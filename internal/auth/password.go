@@ -50,7 +50,8 @@ func (h *passwordHash) matchesPassword(password string) bool {
 // hashNewPassword validates and hashes a password that is being set.
 func (s *Service) hashNewPassword(ctx context.Context, password string) (*passwordHash, error) {
 	if length := utf8.RuneCountInString(password); length < minPasswordLength || length > maxPasswordLength {
-		return nil, apierror.Errorf(apierror.Invalid, "password has %d characters, expected %d to %d", length, minPasswordLength, maxPasswordLength)
+		return nil, apierror.Errorf(apierror.Invalid, "password has %d characters, expected %d to %d",
+			length, minPasswordLength, maxPasswordLength)
 	}
 	if err := s.hashSlots.Acquire(ctx, 1); err != nil {
 		return nil, err

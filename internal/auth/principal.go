@@ -91,7 +91,8 @@ func (p Principal) checkDelegation(grant Grant) error {
 		return err
 	}
 	if !p.Includes(grant) {
-		return apierror.Errorf(apierror.Forbidden, "role %s on groups %q exceeds your own permissions on groups %q", grant.Role, grant.Groups, p.Groups)
+		return apierror.Errorf(apierror.Forbidden, "role %s on groups %q exceeds your own permissions on groups %q",
+			grant.Role, grant.Groups, p.Groups)
 	}
 	return nil
 }
@@ -110,7 +111,8 @@ func parseAccountName(name string) (string, error) {
 	for index, character := range name {
 		isPunctuation := index > 0 && strings.ContainsRune(".-_@+'", character)
 		if !isPunctuation && !unicode.IsLetter(character) && !unicode.IsDigit(character) {
-			return "", apierror.Errorf(apierror.Invalid, "name %q must start with a letter or digit and contain only letters, digits and . - _ @ + '", name)
+			return "", apierror.Errorf(apierror.Invalid,
+				"name %q must start with a letter or digit and contain only letters, digits and . - _ @ + '", name)
 		}
 	}
 	return name, nil

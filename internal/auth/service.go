@@ -50,7 +50,7 @@ type Service struct {
 	users    *control.Table[User]
 	tokens   *control.Table[Token]
 	signOuts *control.Table[signOut]
-	// pendingSignOuts maps a session ID to its signOut until that is committed.
+	// pendingSignOuts maps a session ID, or a User.Generation for all its sessions, to its signOut until that is committed.
 	pendingSignOuts sync.Map
 	// roleMappings is set by NewOIDC.
 	roleMappings []RoleMapping
@@ -63,7 +63,8 @@ type Service struct {
 // New returns a Service that follows the control state until Close.
 func New(config Config) (*Service, error) {
 	if len(config.SigningKey) < minSigningKeySize {
-		return nil, fmt.Errorf("configure authentication: the signing key has %d bytes, fewer than %d", len(config.SigningKey), minSigningKeySize)
+		return nil, fmt.Errorf("configure authentication: the signing key has %d bytes, fewer than %d",
+			len(config.SigningKey), minSigningKeySize)
 	}
 	return &Service{
 		store:           config.Store,
@@ -119,7 +120,7 @@ func (s *Service) resolveLatest(ctx context.Context, subject credential) (Princi
 
 func (s *Service) resolveCredential(subject credential) (Principal, error) {
 	if subject.SessionID != "" {
-		if s.isSignedOut(subject.SessionID) || time.Now().After(subject.ExpiresAt) {
+		if s.isSignedOut(subject.SessionID) || s.isSignedOut(subject.Generation) || time.Now().After(subject.ExpiresAt) {
 			return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the session has ended; sign in again")
 		}
 	}
@@ -136,7 +137,8 @@ func (s *Service) resolveCredential(subject credential) (Principal, error) {
 	}
 	row, exists := s.users.Get(subject.Account)
 	if !exists || row.Value.Disabled || row.Value.Generation != subject.Generation {
-		return Principal{}, apierror.Errorf(apierror.Unauthenticated, "the account was disabled, lost its role or has a new password; sign in again")
+		return Principal{}, apierror.Errorf(apierror.Unauthenticated,
+			"the account was disabled, lost its role or has a new password; sign in again")
 	}
 	grant := s.computeGrant(row.Value)
 	if grant.Role == "" {

@@ -42,7 +42,8 @@ func (s *Service) SignIn(ctx context.Context, username, password string, source 
 	row, _ := s.users.Get(name)
 	if !cmp.Or(row.Value.Password, absentPassword).matchesPassword(password) || row.Value.Disabled {
 		buckets.countFailure()
-		return Session{Principal: Principal{Name: row.Name}}, apierror.Errorf(apierror.Unauthenticated, "the user name or password is wrong, or the account is disabled")
+		return Session{Principal: Principal{Name: row.Name}},
+			apierror.Errorf(apierror.Unauthenticated, "the user name or password is wrong, or the account is disabled")
 	}
 	return s.startSession(ctx, credential{Account: name, Generation: row.Value.Generation})
 }
@@ -80,7 +81,9 @@ func (s *Service) startSession(ctx context.Context, subject credential) (Session
 
 // ChangePassword replaces the principal's own password, which ends all of its sessions, and starts
 // a new session.
-func (s *Service) ChangePassword(ctx context.Context, principal Principal, current, replacement string, source netip.Addr) (Session, error) {
+func (s *Service) ChangePassword(
+	ctx context.Context, principal Principal, current, replacement string, source netip.Addr,
+) (Session, error) {
 	if !principal.HasPassword {
 		return Session{}, apierror.Errorf(apierror.Invalid, "%s is not a local account and has no password", principal.Name)
 	}

@@ -74,7 +74,8 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 			return apierror.Errorf(apierror.Invalid, "the single sign-on provider sets the password, role and groups of user %q", name)
 		}
 		if update.ExpectedGroups != nil && !slices.Equal(update.ExpectedGroups, user.Groups) {
-			return apierror.Errorf(apierror.Conflict, "someone has changed the camera groups of %s to %q; edit them again", name, user.Groups)
+			return apierror.Errorf(apierror.Conflict, "someone has changed the camera groups of %s to %q; edit them again",
+				name, user.Groups)
 		}
 		user.applyUpdate(update, hash)
 		// No one can reduce their own permissions, so the last administrator cannot be lost.
