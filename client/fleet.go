@@ -173,7 +173,8 @@ func (c *Client) RevokeCameras(ctx context.Context, cameras ...CameraID) error {
 			return nil
 		case err == nil:
 			cameras = result.Pending
-			lastError = fmt.Errorf("revocation of cameras %v is pending: every reachable node refuses their keys, but an unreachable node may not", cameras)
+			lastError = fmt.Errorf("revocation of cameras %v is pending: "+
+				"every reachable node refuses their keys, but an unreachable node may not", cameras)
 			baseURLs := c.addresses()
 			c.preferAddress(baseURLs[1%len(baseURLs)])
 		case ctx.Err() == nil:

@@ -122,7 +122,8 @@ func TestReplayContinuesOnAnotherNodeWithoutDuplicates(t *testing.T) {
 	gap := `{"start":"1970-01-01T00:00:01Z","end":"1970-01-01T00:00:02Z","reason":"expired"}`
 	body := append(replaystream.AppendHeader(nil, replaystream.TypeGap, len(gap)), gap...)
 	expected := []client.ReplayItem{{Gap: &client.ReplayGap{TimeRange: client.TimeRange{Start: 1e6, End: 2e6}, Reason: "expired"}}}
-	for frame := (client.Frame{Camera: 1, Sequence: 7, CaptureTime: 2e6, Payload: make([]byte, 100)}); frame.Sequence < 12; frame.Sequence++ {
+	for frame := (client.Frame{Camera: 1, Sequence: 7, CaptureTime: 2e6,
+		Payload: make([]byte, 100)}); frame.Sequence < 12; frame.Sequence++ {
 		body = frame.Append(replaystream.AppendHeader(body, replaystream.TypeFrame, frame.EncodedSize()))
 		expected = append(expected, client.ReplayItem{Frame: frame})
 	}

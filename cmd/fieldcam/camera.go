@@ -14,19 +14,24 @@ func init() {
 		newCameraAddCommand(), newCameraImportCommand(), newCameraListCommand(), newReissueKeysCommand(),
 		newCameraRevokeCommand(), newCameraApproveDeviceCommand(),
 		newClientCommand("show CAMERA", "Show a camera's state, backlog and modems", cobra.ExactArgs(1), runOnCamera(showCamera)),
-		newClientCommand("rename CAMERA NAME", "Rename a camera", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
-			return updateCamera(in, id, client.CameraUpdate{Name: in.arguments[1]})
-		})),
-		newClientCommand("move CAMERA GROUP", "Move a camera to another group", cobra.ExactArgs(2), runOnCamera(func(in invocation, id client.CameraID) error {
-			return updateCamera(in, id, client.CameraUpdate{Group: in.arguments[1]})
-		})),
-		newClientCommand("delete CAMERA...", "Delete cameras that are revoked or never connected and have no footage", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
-			return in.printConfirmation(in.client.DeleteCameras(in.ctx, ids...), "Deleted cameras: %d.", len(ids))
-		})),
-		newClientCommand("rotate CAMERA...", "Replace stream keys, revoked or not, and print the new ones", cobra.MinimumNArgs(1), runOnCameras(rotateKeys)),
-		newClientCommand("approve-footage CAMERA", "Accept what a camera captured while its key was revoked", cobra.ExactArgs(1), runOnCamera(func(in invocation, id client.CameraID) error {
-			return in.printConfirmation(in.client.ApproveFootage(in.ctx, id), "Approved the withheld footage of %s.", in.arguments[0])
-		})),
+		newClientCommand("rename CAMERA NAME", "Rename a camera", cobra.ExactArgs(2),
+			runOnCamera(func(in invocation, id client.CameraID) error {
+				return updateCamera(in, id, client.CameraUpdate{Name: in.arguments[1]})
+			})),
+		newClientCommand("move CAMERA GROUP", "Move a camera to another group", cobra.ExactArgs(2),
+			runOnCamera(func(in invocation, id client.CameraID) error {
+				return updateCamera(in, id, client.CameraUpdate{Group: in.arguments[1]})
+			})),
+		newClientCommand("delete CAMERA...", "Delete cameras that are revoked or never connected and have no footage",
+			cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+				return in.printConfirmation(in.client.DeleteCameras(in.ctx, ids...), "Deleted cameras: %d.", len(ids))
+			})),
+		newClientCommand("rotate CAMERA...", "Replace stream keys, revoked or not, and print the new ones", cobra.MinimumNArgs(1),
+			runOnCameras(rotateKeys)),
+		newClientCommand("approve-footage CAMERA", "Accept what a camera captured while its key was revoked", cobra.ExactArgs(1),
+			runOnCamera(func(in invocation, id client.CameraID) error {
+				return in.printConfirmation(in.client.ApproveFootage(in.ctx, id), "Approved the withheld footage of %s.", in.arguments[0])
+			})),
 	))
 }
 
@@ -93,7 +98,8 @@ func showCamera(in invocation, id client.CameraID) error {
 		table.addRow("Lost frames:", camera.LostFrames)
 		table.addRow("Refused frames:", camera.RefusedFrames)
 		if camera.OwnerNode != 0 {
-			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d", camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
+			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d",
+				camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
 		}
 		if camera.Position != nil {
 			table.addRow("Position:", fmt.Sprintf("%.6f, %.6f", camera.Position.Latitude, camera.Position.Longitude))
@@ -122,9 +128,11 @@ func updateCamera(in invocation, id client.CameraID, update client.CameraUpdate)
 
 func newCameraApproveDeviceCommand() *cobra.Command {
 	var device string
-	command := newClientCommand("approve-device CAMERA", "Enroll a camera's provisional device instead of its earlier one", cobra.ExactArgs(1),
+	const summary = "Enroll a camera's provisional device instead of its earlier one"
+	command := newClientCommand("approve-device CAMERA", summary, cobra.ExactArgs(1),
 		runOnCamera(func(in invocation, id client.CameraID) error {
-			return in.printConfirmation(in.client.ApproveDevice(in.ctx, id, device), "Approved the provisional device of %s.", in.arguments[0])
+			return in.printConfirmation(in.client.ApproveDevice(in.ctx, id, device), "Approved the provisional device of %s.",
+				in.arguments[0])
 		}))
 	command.Flags().StringVar(&device, "device", "", "device `ID` from \"camera show\", if the camera has several")
 	return command

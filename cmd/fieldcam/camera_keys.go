@@ -16,7 +16,8 @@ import (
 
 func newCameraAddCommand() *cobra.Command {
 	var group string
-	command := newClientCommand("add NAME...", "Register cameras and print their stream keys", cobra.MinimumNArgs(1), func(in invocation) error {
+	const summary = "Register cameras and print their stream keys"
+	command := newClientCommand("add NAME...", summary, cobra.MinimumNArgs(1), func(in invocation) error {
 		var cameras []client.NewCamera
 		for _, name := range in.arguments {
 			cameras = append(cameras, client.NewCamera{Name: name, Group: group})
@@ -86,7 +87,8 @@ func newCameraImportCommand() *cobra.Command {
 		keysPath string
 		isDryRun bool
 	)
-	command := newClientCommand("import FILE", `Add and regroup cameras from a CSV file with the columns "name" and "group"`, cobra.ExactArgs(1), func(in invocation) error {
+	const summary = `Add and regroup cameras from a CSV file with the columns "name" and "group"`
+	command := newClientCommand("import FILE", summary, cobra.ExactArgs(1), func(in invocation) error {
 		sheet, err := os.ReadFile(in.arguments[0])
 		if err != nil {
 			return err
@@ -178,7 +180,8 @@ func newReissueKeysCommand() *cobra.Command {
 			keys, err = in.client.ReissueKeys(in.ctx, ids...)
 			return keys, err
 		})
-		return in.printConfirmation(err, "New stream keys in %s: %d. Skipped as used or revoked: %d.", keysPath, len(keys), len(ids)-len(keys))
+		return in.printConfirmation(err, "New stream keys in %s: %d. Skipped as used or revoked: %d.",
+			keysPath, len(keys), len(ids)-len(keys))
 	})
 	flags := command.Flags()
 	flags.Bool("all", false, "all cameras that never connected")
@@ -204,10 +207,12 @@ func (in invocation) selectCameras(filter client.CameraFilter) (ids []client.Cam
 
 func newCameraRevokeCommand() *cobra.Command {
 	timeout := 30 * time.Second
-	command := newClientCommand("revoke CAMERA...", "Revoke stream keys; saved footage stays", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+	const summary = "Revoke stream keys; saved footage stays"
+	command := newClientCommand("revoke CAMERA...", summary, cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
 		ctx, cancel := context.WithTimeout(in.ctx, timeout)
 		defer cancel()
-		return in.printConfirmation(in.client.RevokeCameras(ctx, ids...), "Revoked stream keys: %d. No node accepts them any more.", len(ids))
+		return in.printConfirmation(in.client.RevokeCameras(ctx, ids...), "Revoked stream keys: %d. No node accepts them any more.",
+			len(ids))
 	}))
 	addDurationFlag(command, &timeout, "timeout", "`duration` to wait for a pending revocation (default 30s)")
 	return command

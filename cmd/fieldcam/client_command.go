@@ -57,7 +57,12 @@ func newClientCommand(use, short string, validate cobra.PositionalArgs, run func
 
 // newCommandGroup returns a parent that fails on an unknown subcommand, which cobra's default does not.
 func newCommandGroup(use, short string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
+	group := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	group.AddCommand(subcommands...)
 	return group
 }
@@ -131,7 +136,8 @@ func (in invocation) findCameraByName(name string) (client.CameraID, error) {
 		return 0, err
 	}
 	if len(list.Cameras) == 0 || strings.TrimSpace(name) == "" {
-		return 0, apierror.Errorf(apierror.NotFound, "no camera in your groups is named %q%s; write an ID as id:NUMBER", name, in.suggestCameras(name))
+		return 0, apierror.Errorf(apierror.NotFound, "no camera in your groups is named %q%s; write an ID as id:NUMBER",
+			name, in.suggestCameras(name))
 	}
 	return list.Cameras[0].ID, nil
 }

@@ -147,7 +147,8 @@ func newBackupCommand() *cobra.Command {
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "restore [FILE]", Short: "Recover a cluster that has lost its quorum, from a backup or this node's own state", Args: cobra.MaximumNArgs(1),
+		Use: "restore [FILE]", Short: "Recover a cluster that has lost its quorum, from a backup or this node's own state",
+		Args: cobra.MaximumNArgs(1),
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "restore even if a node has a newer state")
 	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {

@@ -21,7 +21,8 @@ func init() { nodeCommand.AddCommand(newDrainCommand(), newRemoveNodeCommand()) 
 
 func newDrainCommand() *cobra.Command {
 	var cancel bool
-	command := newClientCommand("drain NODE", "Move a node's cameras, recordings and vote to the other nodes, and wait for that", cobra.ExactArgs(1), func(in invocation) error {
+	const summary = "Move a node's cameras, recordings and vote to the other nodes, and wait for that"
+	command := newClientCommand("drain NODE", summary, cobra.ExactArgs(1), func(in invocation) error {
 		node, _, err := in.findNode()
 		if err != nil {
 			return err
@@ -42,7 +43,8 @@ func newRemoveNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return in.printConfirmation(in.client.RemoveNode(in.ctx, node.Name, force), "Removed %s. Its disks still hold recordings; erase them before reuse.", node.Name)
+		return in.printConfirmation(in.client.RemoveNode(in.ctx, node.Name, force),
+			"Removed %s. Its disks still hold recordings; erase them before reuse.", node.Name)
 	})
 	command.Flags().BoolVar(&force, "force", false, "remove the node without draining it; footage that only it holds is lost")
 	return command

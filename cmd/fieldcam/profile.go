@@ -44,9 +44,12 @@ var clientFlags struct {
 // addClientFlags declares the connection and output flags on command and its subcommands.
 func addClientFlags(command *cobra.Command) {
 	flags := command.PersistentFlags()
-	flags.StringVar(&clientFlags.server, "server", "", "comma-separated base `URLs` of nodes (default $FIELDCAM_SERVER, or the saved profile)")
-	flags.StringVar(&clientFlags.tokenFile, "token-file", "", "`file` with an API token (default the token in $FIELDCAM_TOKEN, or the saved profile)")
-	flags.StringVar(&clientFlags.authorityFile, "ca-file", "", "PEM `file` with the nodes' certificate authority (default $FIELDCAM_CA_FILE, or the saved profile)")
+	flags.StringVar(&clientFlags.server, "server", "",
+		"comma-separated base `URLs` of nodes (default $FIELDCAM_SERVER, or the saved profile)")
+	flags.StringVar(&clientFlags.tokenFile, "token-file", "",
+		"`file` with an API token (default the token in $FIELDCAM_TOKEN, or the saved profile)")
+	flags.StringVar(&clientFlags.authorityFile, "ca-file", "",
+		"PEM `file` with the nodes' certificate authority (default $FIELDCAM_CA_FILE, or the saved profile)")
 	flags.BoolVar(&clientFlags.json, "json", false, "print JSON instead of text")
 }
 
@@ -142,7 +145,8 @@ func loadProfile() (profile, error) {
 		return profile{}, fmt.Errorf("read profile %q: %w", path, err)
 	}
 	if saved.Version != profileVersion {
-		return profile{}, fmt.Errorf("read profile %q: format version %d is not the supported version %d", path, saved.Version, profileVersion)
+		return profile{}, fmt.Errorf("read profile %q: format version %d is not the supported version %d",
+			path, saved.Version, profileVersion)
 	}
 	return saved, nil
 }

@@ -22,7 +22,8 @@ func init() {
 
 func newTokenCreateCommand() *cobra.Command {
 	request := client.NewToken{Identity: newDefaultIdentity()}
-	command := newClientCommand("create NAME", "Create an API token, a viewer by default, and print its secret once", cobra.ExactArgs(1), func(in invocation) error {
+	const summary = "Create an API token, a viewer by default, and print its secret once"
+	command := newClientCommand("create NAME", summary, cobra.ExactArgs(1), func(in invocation) error {
 		request.Name = in.arguments[0]
 		token, err := in.client.CreateToken(in.ctx, request)
 		if err != nil {
@@ -49,7 +50,8 @@ func listTokens(in invocation) error {
 		table.addRow("NAME", "ROLE", "GROUPS", "CREATED", "CREATED BY", "EXPIRES", "NOTES")
 		for _, token := range tokens {
 			table.addRow(token.Name, token.Role, strings.Join(token.Groups, ", "),
-				formatTimestamp(token.CreatedAt), token.CreatedBy, formatTimestamp(token.ExpiresAt), joinConditions([]string{"expired"}, token.Expired))
+				formatTimestamp(token.CreatedAt), token.CreatedBy, formatTimestamp(token.ExpiresAt),
+				joinConditions([]string{"expired"}, token.Expired))
 		}
 	})
 }

@@ -19,16 +19,18 @@ func init() {
 			}
 			return in.printResult(users, func(table textTable) { addUserRows(table, users...) })
 		}),
-		newClientCommand("set-password NAME", "Set a user's password, read from standard input, and end the user's sessions", cobra.ExactArgs(1), func(in invocation) error {
-			password, err := readPassword(in.Command, "New password")
-			if err != nil {
-				return err
-			}
-			return updateUser(in, client.UserUpdate{Password: password})
-		}),
-		newClientCommand("disable NAME", "Disable a user, which ends the user's sessions and open feeds", cobra.ExactArgs(1), func(in invocation) error {
-			return updateUser(in, client.UserUpdate{Disabled: new(true)})
-		}),
+		newClientCommand("set-password NAME", "Set a user's password, read from standard input, and end the user's sessions",
+			cobra.ExactArgs(1), func(in invocation) error {
+				password, err := readPassword(in.Command, "New password")
+				if err != nil {
+					return err
+				}
+				return updateUser(in, client.UserUpdate{Password: password})
+			}),
+		newClientCommand("disable NAME", "Disable a user, which ends the user's sessions and open feeds", cobra.ExactArgs(1),
+			func(in invocation) error {
+				return updateUser(in, client.UserUpdate{Disabled: new(true)})
+			}),
 		newClientCommand("enable NAME", "Enable a disabled user", cobra.ExactArgs(1), func(in invocation) error {
 			return updateUser(in, client.UserUpdate{Disabled: new(false)})
 		}),
@@ -54,7 +56,8 @@ func addGrantFlags(command *cobra.Command, role *client.Role, groups *[]string) 
 func (in invocation) warnOfUnknownGroups(groups []string) {
 	known, err := in.client.ListGroups(in.ctx)
 	for _, name := range groups {
-		if err == nil && name != client.AllGroups && !slices.ContainsFunc(known, func(group client.Group) bool { return group.Name == name }) {
+		if err == nil && name != client.AllGroups && !slices.ContainsFunc(known,
+			func(group client.Group) bool { return group.Name == name }) {
 			in.PrintErrf("Warning: group %q has no cameras.\n", name)
 		}
 	}
@@ -66,7 +69,8 @@ func newDefaultIdentity() client.Identity {
 
 func newUserAddCommand() *cobra.Command {
 	request := client.NewUser{Identity: newDefaultIdentity()}
-	return addGrantFlags(newClientCommand("add NAME", "Add a local user, a viewer by default, with a password read from standard input", cobra.ExactArgs(1), func(in invocation) (err error) {
+	const summary = "Add a local user, a viewer by default, with a password read from standard input"
+	return addGrantFlags(newClientCommand("add NAME", summary, cobra.ExactArgs(1), func(in invocation) (err error) {
 		request.Name = in.arguments[0]
 		if request.Password, err = readPassword(in.Command, "Password"); err != nil {
 			return err
@@ -77,7 +81,8 @@ func newUserAddCommand() *cobra.Command {
 
 func newUserUpdateCommand() *cobra.Command {
 	var update client.UserUpdate
-	command := addGrantFlags(newClientCommand("update NAME", "Change a user's role or camera groups", cobra.ExactArgs(1), func(in invocation) error {
+	const summary = "Change a user's role or camera groups"
+	command := addGrantFlags(newClientCommand("update NAME", summary, cobra.ExactArgs(1), func(in invocation) error {
 		return updateUser(in, update)
 	}), &update.Role, &update.Groups)
 	command.MarkFlagsOneRequired("role", "group", "no-groups")

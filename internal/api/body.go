@@ -43,7 +43,8 @@ func (c *call) readBody(limit int64) (release func(), err error) {
 	}
 	slots := c.server.largeBodySlots
 	if slots.Acquire(c.ctx, 1) != nil {
-		return func() {}, apierror.Errorf(apierror.RateLimited, "this node is busy with other large requests and changed nothing; try again")
+		return func() {}, apierror.Errorf(apierror.RateLimited,
+			"this node is busy with other large requests and changed nothing; try again")
 	}
 	c.body, err = io.ReadAll(io.MultiReader(bytes.NewReader(c.body), reader))
 	return func() { slots.Release(1) }, err

@@ -48,7 +48,8 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		result.UnchangedCount = len(sheet.Entries) - len(changes)
 	case len(changes) > 0:
 		// The stream keys of the committed cameras exist only here, so they must be returned.
-		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v", len(changes), classifyError(err))
+		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v",
+			len(changes), classifyError(err))
 	default:
 		return result, err
 	}
@@ -59,7 +60,8 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 			result.Added = append(result.Added, key)
 		} else {
 			result.UpdatedCount++
-			result.Moved = append(result.Moved, client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
+			result.Moved = append(result.Moved,
+				client.CameraMove{ID: change.ID, Name: change.Name, OldGroup: change.OldGroup, Group: change.Group})
 			action, detail = "camera.update", formatOldCamera(change.Name, change.OldGroup)
 		}
 		if cameraCounts[change.Group]++; cameraCounts[change.Group] == 1 {
@@ -129,9 +131,11 @@ func (s *Server) approveDevice(c *call) (noContent, error) {
 	}
 	index := slices.Index(devices, device)
 	if index < 0 {
-		return noContent{}, apierror.Errorf(apierror.Invalid, "device %q is not one of the provisional devices %q of camera %q", device, devices, camera.Name)
+		return noContent{}, apierror.Errorf(apierror.Invalid, "device %q is not one of the provisional devices %q of camera %q",
+			device, devices, camera.Name)
 	}
-	return c.auditSuccess(s.Ownership.ApproveSpool(c.ctx, camera.ID, record.ProvisionalSpools[index]), "device.approve", camera, "device "+device)
+	return c.auditSuccess(s.Ownership.ApproveSpool(c.ctx, camera.ID, record.ProvisionalSpools[index]), "device.approve", camera,
+		"device "+device)
 }
 
 func (s *Server) approveFootage(c *call) (noContent, error) {
@@ -142,7 +146,8 @@ func (s *Server) approveFootage(c *call) (noContent, error) {
 	}
 	record, exists := s.Ownership.Lookup(camera.ID)
 	if exists && record.Revoked {
-		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q is revoked; issue a new key before approving its footage", camera.Name)
+		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q is revoked; issue a new key before approving its footage",
+			camera.Name)
 	}
 	if !exists || len(record.Withheld) == 0 {
 		return noContent{}, apierror.Errorf(apierror.Conflict, "camera %q has no withheld footage", camera.Name)

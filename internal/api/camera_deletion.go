@@ -33,7 +33,8 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 		return noContent{}, err
 	}
 	if len(pending) > 0 {
-		return noContent{}, apierror.Errorf(apierror.Conflict, "the revocation of cameras %v is pending; restore or remove the unreachable nodes first", pending)
+		return noContent{}, apierror.Errorf(apierror.Conflict,
+			"the revocation of cameras %v is pending; restore or remove the unreachable nodes first", pending)
 	}
 	// A camera may have connected for the first time between the first check and the revocation.
 	if err := s.checkDeletable(c.ctx, cameras); err != nil {
@@ -86,7 +87,9 @@ func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera) error
 	case err != nil:
 		return err
 	case hasState(recording.StateSaved):
-		return apierror.Errorf(apierror.Conflict, "camera %q has saved footage; it can be deleted once the retention of group %q has expired that footage", camera.Name, camera.Group)
+		return apierror.Errorf(apierror.Conflict,
+			"camera %q has saved footage; it can be deleted once the retention of group %q has expired that footage",
+			camera.Name, camera.Group)
 	case hasState(recording.StateUnavailable):
 		return apierror.Errorf(apierror.Conflict, "camera %q may have footage on a node that does not answer", camera.Name)
 	}

@@ -25,12 +25,16 @@ func newCertificatePEM(t *testing.T, host string) (certificate, key []byte) {
 	require.NoError(t, err)
 	key, err = x509.MarshalPKCS8PrivateKey(private)
 	require.NoError(t, err)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
 }
 
 func TestCertificateIsReplacedOnceBothFilesMatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		settings := config.API{TLSCertificateFile: filepath.Join(t.TempDir(), "cert.pem"), TLSKeyFile: filepath.Join(t.TempDir(), "key.pem")}
+		settings := config.API{
+			TLSCertificateFile: filepath.Join(t.TempDir(), "cert.pem"),
+			TLSKeyFile:         filepath.Join(t.TempDir(), "key.pem"),
+		}
 		serverConfig := Config{Settings: config.Node{API: settings}, Logger: slog.New(slog.DiscardHandler)}
 		_, err := newTLSConfig(serverConfig)
 		require.ErrorContains(t, err, "api.tls_certificate_file")

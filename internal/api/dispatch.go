@@ -133,7 +133,8 @@ func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
 
 func (c *call) requireRole(role auth.Role) error {
 	if !c.principal.Role.Includes(role) {
-		return apierror.Errorf(apierror.Forbidden, "this operation requires the %s role, and %s is a %s", role, c.principal.Name, c.principal.Role)
+		return apierror.Errorf(apierror.Forbidden, "this operation requires the %s role, and %s is a %s",
+			role, c.principal.Name, c.principal.Role)
 	}
 	return nil
 }
@@ -141,7 +142,8 @@ func (c *call) requireRole(role auth.Role) error {
 // requireAllGroups guards operations that affect every camera group.
 func (c *call) requireAllGroups() error {
 	if !c.principal.CoversGroup(auth.AllGroups) {
-		return apierror.Errorf(apierror.Forbidden, "this operation requires access to all camera groups, and %s has %q", c.principal.Name, c.principal.Groups)
+		return apierror.Errorf(apierror.Forbidden, "this operation requires access to all camera groups, and %s has %q",
+			c.principal.Name, c.principal.Groups)
 	}
 	return nil
 }

@@ -62,7 +62,8 @@ func writeHTTPSRedirect(output io.Writer, request *http.Request) error {
 	const message = "This port serves only HTTPS. Start the address with https://.\n"
 	response := &http.Response{
 		StatusCode: http.StatusBadRequest, ProtoMajor: 1, ProtoMinor: 1, Close: true,
-		Header: http.Header{"Content-Type": {"text/plain"}}, ContentLength: int64(len(message)), Body: io.NopCloser(strings.NewReader(message)),
+		Header: http.Header{"Content-Type": {"text/plain"}}, ContentLength: int64(len(message)),
+		Body: io.NopCloser(strings.NewReader(message)),
 	}
 	if request.Method == http.MethodGet && request.Host != "" && request.Header.Get("Authorization") == "" {
 		request.URL.Scheme, request.URL.Host = "https", request.Host

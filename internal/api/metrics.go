@@ -17,10 +17,13 @@ import (
 const collectTimeout = 2 * time.Second
 
 var (
-	alarmMetric  = prometheus.NewDesc("fieldcam_api_alarm", "1 while this node shows the alarm in the console banner.", []string{"kind"}, nil)
-	cameraMetric = prometheus.NewDesc("fieldcam_api_cameras", "Cameras of the whole cluster by state, as this node sees them.", []string{"state"}, nil)
+	alarmMetric = prometheus.NewDesc("fieldcam_api_alarm", "1 while this node shows the alarm in the console banner.", []string{"kind"},
+		nil)
+	cameraMetric = prometheus.NewDesc("fieldcam_api_cameras", "Cameras of the whole cluster by state, as this node sees them.",
+		[]string{"state"}, nil)
 	spoolMetric  = prometheus.NewDesc("fieldcam_api_full_spools", "Cameras of the whole cluster whose spool is full.", nil, nil)
-	uploadMetric = prometheus.NewDesc("fieldcam_api_camera_backlog_bytes", "Footage that the cameras of the whole cluster have not uploaded.", nil, nil)
+	uploadMetric = prometheus.NewDesc("fieldcam_api_camera_backlog_bytes",
+		"Footage that the cameras of the whole cluster have not uploaded.", nil, nil)
 )
 
 // requestMetrics label requests by route pattern, so their cardinality is bounded.

@@ -28,9 +28,10 @@ func (s *Server) readModemHistory(c *call) (client.CameraModems, error) {
 	slices.Sort(names)
 	modems := convertSlice(slices.Compact(names), func(name string) client.ModemHistory {
 		return client.ModemHistory{
-			Name:    name,
-			Months:  append([]client.ModemMonth{}, monthsByName[name]...),
-			Minutes: convertSlice(history.Minutes[name], func(minute modemhistory.Minute) client.ModemMinute { return client.ModemMinute(minute) }),
+			Name:   name,
+			Months: append([]client.ModemMonth{}, monthsByName[name]...),
+			Minutes: convertSlice(history.Minutes[name],
+				func(minute modemhistory.Minute) client.ModemMinute { return client.ModemMinute(minute) }),
 		}
 	})
 	return client.CameraModems{Modems: modems, UnreachableNodes: s.listNodeNames(history.UnreachableNodes)}, err

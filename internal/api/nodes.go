@@ -44,7 +44,8 @@ func (s *Server) drainNode(c *call, request client.DrainRequest) (noContent, err
 		return noContent{}, err
 	}
 	name := c.request.PathValue("node")
-	return c.auditSuccess(s.Nodes.SetDraining(c.ctx, name, request.Draining), "node.drain", nil, fmt.Sprintf("%s, draining: %t", name, request.Draining))
+	return c.auditSuccess(s.Nodes.SetDraining(c.ctx, name, request.Draining), "node.drain", nil, fmt.Sprintf("%s, draining: %t",
+		name, request.Draining))
 }
 
 func (s *Server) removeNode(c *call) (noContent, error) {
@@ -65,7 +66,8 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 			return noContent{}, err
 		}
 	case !nodes[index].VoterOnly && !nodes[index].Evacuated:
-		return noContent{}, apierror.Errorf(apierror.Conflict, "node %q holds footage that lacks two copies on other nodes; drain it first", name)
+		return noContent{}, apierror.Errorf(apierror.Conflict, "node %q holds footage that lacks two copies on other nodes; drain it first",
+			name)
 	}
 	return c.auditSuccess(s.Nodes.Remove(c.ctx, name), "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced))
 }

@@ -19,7 +19,12 @@ const (
 var errNoSingleSignOn = apierror.Errorf(apierror.NotFound, "single sign-on is not configured")
 
 func newOIDC(accounts *auth.Service, settings config.OIDC) (*auth.OIDC, error) {
-	oidcConfig := auth.OIDCConfig{Issuer: settings.Issuer, ClientID: settings.ClientID, ClientSecret: settings.ClientSecret, GroupsClaim: settings.GroupsClaim}
+	oidcConfig := auth.OIDCConfig{
+		Issuer:       settings.Issuer,
+		ClientID:     settings.ClientID,
+		ClientSecret: settings.ClientSecret,
+		GroupsClaim:  settings.GroupsClaim,
+	}
 	for index, role := range settings.Roles {
 		grant, err := parseGrant(auth.Role(role.Role), role.CameraGroups)
 		if err != nil {

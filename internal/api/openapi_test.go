@@ -101,14 +101,21 @@ func (d openAPIDocument) describeOperation(route route, written object) object {
 	default:
 		response["content"] = object{route.contentType: object{}}
 	}
-	operation := object{"summary": written["summary"], "responses": object{status: response, "default": object{"$ref": "#/components/responses/Error"}}}
+	operation := object{
+		"summary": written["summary"],
+		"responses": object{status: response,
+			"default": object{"$ref": "#/components/responses/Error"}},
+	}
 	if route.role == anonymous {
 		operation["security"] = []object{}
 	} else {
 		operation["x-role"] = route.role
 	}
 	if route.requestType != nil {
-		operation["requestBody"] = object{"required": true, "content": object{jsonContentType: object{"schema": d.describeType(route.requestType)}}}
+		operation["requestBody"] = object{
+			"required": true,
+			"content":  object{jsonContentType: object{"schema": d.describeType(route.requestType)}},
+		}
 	} else if rawBody := written["requestBody"]; rawBody != nil {
 		operation["requestBody"] = rawBody
 	}

@@ -103,11 +103,12 @@ func (q *queryParser) readDuration(name string) time.Duration {
 }
 
 func (q *queryParser) readTime(name string) media.Timestamp {
-	return readParameter(q, name, "an RFC 3339 time such as 2027-01-31T08:30:00Z, with + encoded as %2B", func(text string) (media.Timestamp, bool) {
-		var value media.Timestamp
-		err := value.UnmarshalText([]byte(text))
-		return value, err == nil
-	})
+	return readParameter(q, name, "an RFC 3339 time such as 2027-01-31T08:30:00Z, with + encoded as %2B",
+		func(text string) (media.Timestamp, bool) {
+			var value media.Timestamp
+			err := value.UnmarshalText([]byte(text))
+			return value, err == nil
+		})
 }
 
 // readPeriod reads the required parameters start and end.

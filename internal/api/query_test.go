@@ -24,7 +24,8 @@ func TestAreaAroundAPoint(t *testing.T) {
 
 func FuzzReadQuery(f *testing.F) {
 	const period = "&start=2027-01-01T00:00:00Z&end=2027-01-02T00:00:00Z"
-	for _, seed := range []string{"bbox=1,2,3,4", "bbox=1,NaN,3,4", "bbox=1,4,3,2", "latitude=NaN&longitude=0&radius_m=1", "latitude=89&longitude=-180&radius_m=1e6"} {
+	for _, seed := range []string{"bbox=1,2,3,4", "bbox=1,NaN,3,4", "bbox=1,4,3,2", "latitude=NaN&longitude=0&radius_m=1",
+		"latitude=89&longitude=-180&radius_m=1e6"} {
 		f.Add(seed + period)
 	}
 	f.Fuzz(func(t *testing.T, rawQuery string) {

@@ -40,7 +40,8 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/download-links", viewer, exchangeJSON(s.createDownloadLink)},
 
 		{"GET /api/v1/cameras", viewer, serveCachedJSON(&s.cameraLists, s.listCameras,
-			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "sort", "offset", "limit")},
+			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "sort", "offset",
+			"limit")},
 		{"GET /api/v1/cameras/{id}", viewer, serveJSON(s.getCamera)},
 		{"GET /api/v1/cameras/{id}/modems", viewer, serveJSON(s.readModemHistory)},
 		{"GET /api/v1/modem-usage", viewer, serveJSON(s.listModemUsage, "month", "search", "offset", "limit")},

@@ -154,7 +154,8 @@ func writeEvent(writes *pebble.Batch, event *Event, origin, index uint64) error 
 // readBatch returns the events of origin with indexes in [firstIndex, endIndex).
 func (d *database) readBatch(origin originID, firstIndex, endIndex uint64) (eventBatch, error) {
 	batch := eventBatch{Origin: origin, FirstIndex: firstIndex}
-	lower, upper := encodeIntegers([]byte{keyOrigin}, uint64(origin), firstIndex), encodeIntegers([]byte{keyOrigin}, uint64(origin), endIndex)
+	lower, upper := encodeIntegers([]byte{keyOrigin}, uint64(origin), firstIndex),
+		encodeIntegers([]byte{keyOrigin}, uint64(origin), endIndex)
 	err := d.scanRange(lower, upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid(); iterator.Next() {
 			event, err := readEvent(db, iterator.Value())

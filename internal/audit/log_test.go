@@ -53,7 +53,8 @@ func searchDetails(t testing.TB, log *Log, query Query) (details []string) {
 func waitForDetails(t *testing.T, log *Log, expected ...string) {
 	require.Eventually(t, func() bool {
 		page, err := log.SearchPage(t.Context(), Query{}, len(expected)+1, waitTimeout)
-		return err == nil && slices.EqualFunc(expected, page.Events, func(detail string, event Event) bool { return detail == event.Detail })
+		return err == nil && slices.EqualFunc(expected, page.Events,
+			func(detail string, event Event) bool { return detail == event.Detail })
 	}, waitTimeout, pollInterval)
 }
 
@@ -126,7 +127,8 @@ func TestInsertIgnoresDuplicatesAndGaps(t *testing.T) {
 	runLog(t, log)
 	events := []Event{{Detail: "a"}, {Detail: "b"}, {Detail: "c"}}
 	for _, step := range []struct{ firstIndex, endIndex, expectedCount uint64 }{{1, 3, 0}, {0, 2, 2}, {0, 1, 2}, {1, 3, 3}} {
-		count, err := log.database.insertBatch(eventBatch{Origin: 1, FirstIndex: step.firstIndex, Events: events[step.firstIndex:step.endIndex]})
+		count, err := log.database.insertBatch(eventBatch{Origin: 1, FirstIndex: step.firstIndex,
+			Events: events[step.firstIndex:step.endIndex]})
 		require.NoError(t, err)
 		require.Equal(t, step.expectedCount, count)
 	}

@@ -72,7 +72,8 @@ func TestSearchResumesAmongEventsWithTheSameTime(t *testing.T) {
 }
 
 func TestCSVKeepsFormulasAsText(t *testing.T) {
-	log := newFilledLog(t, Event{Time: 1e6, Node: "n1", Actor: "desk1", Action: "hold.add", Camera: 7, CameraName: `A, "B"`, Detail: " =1+1"})
+	log := newFilledLog(t, Event{Time: 1e6, Node: "n1", Actor: "desk1", Action: "hold.add", Camera: 7, CameraName: `A, "B"`,
+		Detail: " =1+1"})
 	var output strings.Builder
 	require.NoError(t, WriteCSV(&output, log.Search(t.Context(), Query{})))
 	require.Equal(t, "\ufefftime,actor,action,camera_id,camera_name,group,detail,source,node,until,unfinished\n"+
@@ -88,7 +89,8 @@ func BenchmarkSearch(b *testing.B) {
 	for index := range eventCount {
 		camera := media.CameraID(1 + index*7919%4000)
 		log.RecordWithBackpressure(Event{
-			Time: media.Timestamp(index+1) * 864_123, Node: "node1", Actor: fmt.Sprint("desk", index%600), Source: fmt.Sprint("192.0.2.", index%200),
+			Time: media.Timestamp(index+1) * 864_123, Node: "node1", Actor: fmt.Sprint("desk", index%600), Source: fmt.Sprint("192.0.2.",
+				index%200),
 			Action: "footage.view", Camera: camera, CameraName: fmt.Sprint("Unit ", camera), Group: "patrol",
 		})
 	}

@@ -44,7 +44,8 @@ func newSecret() []byte {
 func newClusterRecord() (clusterRecord, error) {
 	authorityPEM, err := pki.NewAuthorityPEM(time.Now())
 	return clusterRecord{
-		Secrets:      Secrets{NoiseKey: [secretSize]byte(newSecret()), ExportKey: ed25519.NewKeyFromSeed(newSecret()), SignInKey: newSecret()},
+		Secrets: Secrets{NoiseKey: [secretSize]byte(newSecret()), ExportKey: ed25519.NewKeyFromSeed(newSecret()),
+			SignInKey: newSecret()},
 		AuthorityPEM: authorityPEM, JoinSecret: newSecret(),
 	}, err
 }

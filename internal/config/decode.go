@@ -42,7 +42,8 @@ func (d *decoder) decodeFile(text string, root reflect.Value) {
 		case *ast.MappingNode:
 			d.decodeSection("", body, root)
 		default:
-			d.problems = append(d.problems, fmt.Errorf("%s: expected a setting; write `name: value`, with a space after the colon", d.locateNode(body)))
+			d.problems = append(d.problems, fmt.Errorf("%s: expected a setting; write `name: value`, with a space after the colon",
+				d.locateNode(body)))
 		}
 	}
 }

@@ -116,7 +116,8 @@ func (d *decoder) validateListeners(n *Node) bool {
 	d.validateAddress("ingest.listen", n.Ingest.Listen)
 	type listener struct{ path, host, port string }
 	var listeners []listener
-	for _, setting := range [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen}, {"api.listen", n.API.Listen}} {
+	for _, setting := range [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen},
+		{"api.listen", n.API.Listen}} {
 		host, port, ok := d.validateAddress(setting[0], setting[1])
 		for _, other := range listeners {
 			if ok && port == other.port && (host == other.host || isWildcard(host) || isWildcard(other.host)) {
@@ -145,7 +146,8 @@ func (d *decoder) validateAdvertised(n *Node) {
 	}
 	if parsed := parseHTTPURL(n.API.PublicURL); parsed == nil || n.API.PublicURL != parsed.Scheme+"://"+parsed.Host {
 		if _, explicit := d.locations["api.public_url"]; explicit {
-			d.reportProblem("api.public_url", "%q is not a base URL; write it with no path, such as https://video.example.org", n.API.PublicURL)
+			d.reportProblem("api.public_url", "%q is not a base URL; write it with no path, such as https://video.example.org",
+				n.API.PublicURL)
 		} else {
 			needsHost = true
 		}
@@ -172,7 +174,8 @@ func (d *decoder) validateAPI(api *API) {
 		d.reportProblem("api.tls_key_file", "the key needs its certificate; also set api.tls_certificate_file")
 	}
 	if host, _, _ := net.SplitHostPort(api.Listen); api.PlainHTTP && !net.ParseIP(host).IsLoopback() {
-		d.reportProblem("api.plain_http", "api.listen is %q, which is not a loopback address; listen on 127.0.0.1 or remove this setting", api.Listen)
+		d.reportProblem("api.plain_http", "api.listen is %q, which is not a loopback address; listen on 127.0.0.1 or remove this setting",
+			api.Listen)
 	}
 	if api.SessionLifetime < time.Minute {
 		d.reportProblem("api.session_lifetime", "%v is too short; use at least 1m", api.SessionLifetime)

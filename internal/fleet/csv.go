@@ -83,7 +83,8 @@ func findHeader(text []byte) (header, error) {
 		}
 	}
 	if best.line == 0 {
-		return header{}, apierror.Errorf(apierror.Invalid, `no header in the first %d rows; add a row with the column headings "name" and, optionally, "group"`, maxHeaderRow)
+		return header{}, apierror.Errorf(apierror.Invalid,
+			`no header in the first %d rows; add a row with the column headings "name" and, optionally, "group"`, maxHeaderRow)
 	}
 	for _, columns := range [][]int{best.nameColumns, best.groupColumns} {
 		if len(columns) > 1 {
@@ -143,7 +144,10 @@ func (h header) parseEntry(row int, fields []string) Entry {
 	// row comes from an unquoted separator.
 	requiredCount := slices.Max(slices.Concat(h.nameColumns, h.groupColumns)) + 1
 	if len(fields) < requiredCount || slices.ContainsFunc(fields[min(len(fields), len(h.headings)):], hasText) {
-		return Entry{Row: row, Problem: fmt.Sprintf("found %d fields separated by %q, but the header has %d", len(fields), h.separator, len(h.headings))}
+		return Entry{
+			Row:     row,
+			Problem: fmt.Sprintf("found %d fields separated by %q, but the header has %d", len(fields), h.separator, len(h.headings)),
+		}
 	}
 	entry := Entry{Row: row, Name: fields[h.nameColumns[0]]}
 	if slices.Contains(summaryLabels, normalizeHeading(entry.Name)) {

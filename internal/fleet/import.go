@@ -66,7 +66,8 @@ func (r *Registry) Import(ctx context.Context, entries []Entry, options ImportOp
 			return err
 		}
 		if options.ExpectedDigest != "" && options.ExpectedDigest != ComputeDigest(changes) {
-			return apierror.Errorf(apierror.Conflict, "the cameras have changed since the preview, so nothing was imported; preview the file again")
+			return apierror.Errorf(apierror.Conflict,
+				"the cameras have changed since the preview, so nothing was imported; preview the file again")
 		}
 		for batch := range slices.Chunk(changes, camerasPerCommit) {
 			err := t.commitOps(ctx, r.buildOps(t, batch)...)
@@ -136,7 +137,8 @@ func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change,
 		return nil, &apierror.Error{Code: apierror.Invalid, Message: message, Rows: rowErrors}
 	}
 	if cameraCount > MaxCameraCount {
-		return nil, apierror.Errorf(apierror.TooLarge, "the registry would hold %d cameras, more than the limit of %d", cameraCount, MaxCameraCount)
+		return nil, apierror.Errorf(apierror.TooLarge, "the registry would hold %d cameras, more than the limit of %d",
+			cameraCount, MaxCameraCount)
 	}
 	return changes, nil
 }

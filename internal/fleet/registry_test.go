@@ -92,7 +92,8 @@ func TestRepeatedImportChangesOnlyWhatDiffers(t *testing.T) {
 func TestImportReportsEveryInvalidRowAndChangesNothing(t *testing.T) {
 	registry := newRegistry(t, controltest.NewStore())
 	importRows(t, registry, "Engine 1/fire")
-	entries := newEntries("Unit 1/patrol", "/patrol", "UNIT 1/patrol", "=1+1/patrol", "a\x1b[0m/patrol", "Unit 2/fire", "Engine 1/patrol", strings.Repeat("x", 101))
+	entries := newEntries("Unit 1/patrol", "/patrol", "UNIT 1/patrol", "=1+1/patrol", "a\x1b[0m/patrol", "Unit 2/fire", "Engine 1/patrol",
+		strings.Repeat("x", 101))
 	_, err := registry.Import(t.Context(), entries, ImportOptions{Scope: groupScope("patrol"), UpdateExisting: true})
 	require.EqualError(t, err, `invalid rows: 7 of 8; nothing was changed
   row 2: name is empty

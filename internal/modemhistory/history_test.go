@@ -136,7 +136,8 @@ func BenchmarkDay(b *testing.B) {
 				for index := range modems {
 					// These are as large as the sums of 60 reports.
 					rate, capacity, rtt := random.Uint32N(90_000), random.Uint32N(180_000), random.Uint32N(9000)
-					modems[index] = ModemReport{fmt.Sprint("wwan", index), true, rate, capacity, rtt, random.Float32(), ByteCounts{Sent: minute << 22}}
+					modems[index] = ModemReport{fmt.Sprint("wwan", index), true, rate, capacity, rtt, random.Float32(),
+						ByteCounts{Sent: minute << 22}}
 				}
 				yield(Report{Camera: camera, Run: 1 + minute/480, Time: f.now(), Modems: modems})
 			}

@@ -60,7 +60,8 @@ func (h *History) flushRows(ctx context.Context) {
 			continue
 		}
 		pushes.Go(func() {
-			if err := h.config.Mesh.SendRequest(ctx, peer, http.MethodPost, rowsPath, &body, func(io.Reader) error { return nil }); err != nil {
+			if err := h.config.Mesh.SendRequest(ctx, peer, http.MethodPost, rowsPath, &body,
+				func(io.Reader) error { return nil }); err != nil {
 				h.config.Logger.Debug("cannot replicate the modem history", "peer", peer, "error", err)
 			}
 		})
@@ -173,7 +174,8 @@ func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result
 		requests.Go(func() {
 			path := fmt.Sprintf("%s?camera=%d", rowsPath, camera)
 			readBody := func(body io.Reader) error { return readBatches(body, keepNewest) }
-			peers[index].Reachable = peer.Reachable && h.config.Mesh.SendRequest(ctx, peer.Member.Node, http.MethodGet, path, nil, readBody) == nil
+			peers[index].Reachable = peer.Reachable && h.config.Mesh.SendRequest(ctx, peer.Member.Node, http.MethodGet, path, nil,
+				readBody) == nil
 		})
 	}
 	err = h.database.scanRows(h.listCameraPrefixes(camera), func(r row) error { return keepNewest([]row{r}) })

@@ -55,7 +55,11 @@ func TestDownloadsEndWhenTheirCameraLeavesTheUsersGroups(t *testing.T) {
 	uploadLargeClip(t, camera.StreamKey)
 	period := "start=" + client.NewTimestamp(time.Now().Add(-time.Hour)).String() + "&end=" + client.NewTimestamp(time.Now().Add(time.Hour)).String()
 	// A small flow control window keeps most of each response on the node until it is read.
-	transport := &http.Transport{TLSClientConfig: f.ClientConfig().TLS.Clone(), ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10}}
+	transport := &http.Transport{
+		TLSClientConfig:   f.ClientConfig().TLS.Clone(),
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10},
+	}
 	defer transport.CloseIdleConnections()
 	startDownload := func(token, path string) io.Reader {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.Nodes()[0].BaseURL+path+period, nil)
@@ -69,7 +73,8 @@ func TestDownloadsEndWhenTheirCameraLeavesTheUsersGroups(t *testing.T) {
 	}
 	var restricted, permitted []io.Reader
 	for _, path := range []string{"/api/v1/cameras/1/replay?", "/api/v1/export?camera=1&"} {
-		restricted, permitted = append(restricted, startDownload(token, path)), append(permitted, startDownload(f.Administrator.APIToken, path))
+		restricted, permitted = append(restricted, startDownload(token, path)),
+			append(permitted, startDownload(f.Administrator.APIToken, path))
 	}
 
 	require.Equal(t, http.StatusOK, f.sendRequest(t, f.Administrator.APIToken, `PATCH /api/v1/cameras/1 {"group":"fire"}`).status)
@@ -142,7 +147,8 @@ func TestRequestGuards(t *testing.T) {
 			require.Equal(t, expected, response.status)
 			require.Equal(t, peerOrigin, response.header.Get("Access-Control-Allow-Origin"))
 		}
-		for _, line := range []string{"OPTIONS /api/v1/cameras", "GET /api/v1/live", "POST /api/v1/session {}", "POST /api/v1/cameras/1/rotate"} {
+		for _, line := range []string{"OPTIONS /api/v1/cameras", "GET /api/v1/live", "POST /api/v1/session {}",
+			"POST /api/v1/cameras/1/rotate"} {
 			for _, origin := range []string{"https://example.org", "null", peerOrigin + "0"} {
 				require.Equal(t, http.StatusForbidden, f.sendRequest(t, token, line, "Origin", origin).status)
 			}
@@ -155,7 +161,8 @@ func TestRequestGuards(t *testing.T) {
 	t.Run("a download link is valid for one resource and its creator's role", func(t *testing.T) {
 		for creator, expected := range map[string]int{token: http.StatusOK, f.addUser(t, "desk1", viewer, "*"): http.StatusForbidden} {
 			var link client.Link
-			require.NoError(t, json.Unmarshal([]byte(f.sendRequest(t, creator, `POST /api/v1/download-links {"path":"/api/v1/audit.csv?text=a"}`).body), &link))
+			require.NoError(t, json.Unmarshal([]byte(f.sendRequest(t, creator,
+				`POST /api/v1/download-links {"path":"/api/v1/audit.csv?text=a"}`).body), &link))
 			require.Equal(t, expected, f.sendRequest(t, "", "GET "+link.URL).status)
 			require.Equal(t, http.StatusUnauthorized, f.sendRequest(t, "", "GET "+strings.Replace(link.URL, "text=a", "text=b", 1)).status)
 			secrets = append(secrets, link.URL[strings.LastIndex(link.URL, "."):])

@@ -69,7 +69,8 @@ func TestAlertReachesItsGroupsAndSurvivesItsNode(t *testing.T) {
 
 	w := f.newFoundersWorkstation(t, filepath.Join(f.Nodes()[1].DiskDirectory, "control"))
 	w.runCommand("event bookmark id:1 Arrest --time 10m")
-	require.Regexp(t, `(?s)bookmark +token:admin +- +Arrest.*alert +token:admin +desk1 +Shots fired`, w.runCommand("event list id:1 --start 1h"))
+	require.Regexp(t, `(?s)bookmark +token:admin +- +Arrest.*alert +token:admin +desk1 +Shots fired`,
+		w.runCommand("event list id:1 --start 1h"))
 	require.Equal(t, "[]\n", w.runCommand("event open --json"))
 	waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: "desk1", Action: "alert.acknowledge"})
 }

@@ -34,14 +34,17 @@ func benchmarkInterfaces(b *testing.B, cameraCount int) {
 
 	benchmarkCalls(b, f, w, f.waitForFootage(b, 1),
 		"GET /metrics", "GET /api/v1/alarms", "GET /api/v1/status", "GET /api/v1/groups", "GET /api/v1/positions", "GET /api/v1/users",
-		"GET /api/v1/cameras", "GET /api/v1/cameras?sort=name", "GET /api/v1/cameras?limit=50", "GET /api/v1/cameras?limit=50&sort=last_contact",
+		"GET /api/v1/cameras", "GET /api/v1/cameras?sort=name", "GET /api/v1/cameras?limit=50",
+		"GET /api/v1/cameras?limit=50&sort=last_contact",
 		"GET /api/v1/cameras?limit=50&search=unit-7", "GET /api/v1/cameras?name=214", "GET /api/v1/cameras/1",
 		"GET /api/v1/cameras/1/timeline?PERIOD", "GET /api/v1/cameras/1/replay?PERIOD", "GET /api/v1/export?camera=1&PERIOD",
 		"GET /api/v1/positions/search?bbox=0,0,1,1&PERIOD", "GET /api/v1/audit", "GET /api/v1/audit?text=absent", "GET /api/v1/audit.csv",
 		`POST /api/v1/cameras {"cameras":[{"name":"new-COUNT"}]}`, `PATCH /api/v1/cameras/2 {"name":"new-COUNT"}`,
 		"POST /api/v1/cameras/2/rotate", `POST /api/v1/cameras/revoke {"cameras":[3]}`,
-		"--version", "status", "camera list", "camera list --json", "camera show 214", "camera add new-COUNT", "camera move unit-5 group-COUNT",
-		"camera import fleet.csv --dry-run", "__complete camera show unit-", "timeline 214 --start 1h", "hold add 214 --case COUNT --start 1h",
+		"--version", "status", "camera list", "camera list --json", "camera show 214", "camera add new-COUNT",
+		"camera move unit-5 group-COUNT",
+		"camera import fleet.csv --dry-run", "__complete camera show unit-", "timeline 214 --start 1h",
+		"hold add 214 --case COUNT --start 1h",
 		"retention set patrol 30d", "user add user-COUNT", "token create token-COUNT", "audit 214",
 	)
 }
@@ -71,7 +74,8 @@ func BenchmarkRecordings(b *testing.B) {
 				"status", "timeline id:1 --start 4d", "replay id:1 --start 4d", "export id:1 --start 4d -o COUNT.zip",
 				"verify whole.zip --public-key KEY",
 				"position track id:1 --start 24h", "position search --latitude 39.83 --longitude -98.58 --start 4d",
-				"hold add id:1 --case COUNT --start 4d", "hold list", "retention list", `PUT /api/v1/groups/district%201/retention {"retention_s":2592000}`,
+				"hold add id:1 --case COUNT --start 4d", "hold list", "retention list",
+				`PUT /api/v1/groups/district%201/retention {"retention_s":2592000}`,
 			)
 		})
 	}

@@ -21,7 +21,8 @@ func readDocument(t *testing.T, name string) string {
 func TestDocumentedMetricsExist(t *testing.T) {
 	f := newFixture(t, localcluster.Options{})
 	metrics := f.sendRequest(t, f.Administrator.APIToken, "GET /metrics").body
-	selectors := regexp.MustCompile(`fieldcam_\w+(\{\w+="\w+"\})?`).FindAllString(readDocument(t, "alerts.yaml")+readDocument(t, "monitoring.md"), -1)
+	selectors := regexp.MustCompile(`fieldcam_\w+(\{\w+="\w+"\})?`).FindAllString(readDocument(t, "alerts.yaml")+readDocument(t,
+		"monitoring.md"), -1)
 	require.NotEmpty(t, selectors)
 	for _, selector := range selectors {
 		require.Contains(t, metrics, "\n"+selector)

@@ -58,7 +58,8 @@ func (f fixture) newClient(t testing.TB, index int, token string) *client.Client
 
 // addUser returns a session token of the new user.
 func (f fixture) addUser(t testing.TB, name string, role client.Role, groups ...string) string {
-	_, err := f.admin.AddUser(t.Context(), client.NewUser{Identity: client.Identity{Name: name, Role: role, Groups: groups}, Password: testPassword})
+	_, err := f.admin.AddUser(t.Context(),
+		client.NewUser{Identity: client.Identity{Name: name, Role: role, Groups: groups}, Password: testPassword})
 	require.NoError(t, err)
 	return f.signIn(t, name)
 }
@@ -78,7 +79,8 @@ func (f fixture) addPatrolCamera(t testing.TB, name string) client.CameraKey {
 // newAgentCommand returns an agent whose source is a clip of an ffmpeg filter graph.
 func newAgentCommand(t testing.TB, streamKey, filterGraph string, flags ...string) *exec.Cmd {
 	keyPath, clipPath := filepath.Join(t.TempDir(), "camera.key"), filepath.Join(t.TempDir(), "clip.mp4")
-	output, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", filterGraph, "-c:v", "libx264", "-pix_fmt", "yuv420p", "-g", "25", clipPath).CombinedOutput()
+	output, err := exec.Command("ffmpeg", "-f", "lavfi", "-i", filterGraph, "-c:v", "libx264", "-pix_fmt", "yuv420p", "-g", "25",
+		clipPath).CombinedOutput()
 	require.NoError(t, err, "ffmpeg: %s", output)
 	require.NoError(t, os.WriteFile(keyPath, []byte(streamKey), 0o600))
 	return exec.Command(clustertest.BuildBinary(t), append([]string{"agent", "--key-file", keyPath, "--source", clipPath}, flags...)...)
@@ -86,7 +88,8 @@ func newAgentCommand(t testing.TB, streamKey, filterGraph string, flags ...strin
 
 // uploadLargeClip records a second of noise, which is several times larger than a node's write buffers.
 func uploadLargeClip(t testing.TB, streamKey string) {
-	output, err := newAgentCommand(t, streamKey, "color=gray:size=400x300:duration=1,noise=alls=100:allf=t", "--spool-dir", t.TempDir()).CombinedOutput()
+	output, err := newAgentCommand(t, streamKey, "color=gray:size=400x300:duration=1,noise=alls=100:allf=t", "--spool-dir",
+		t.TempDir()).CombinedOutput()
 	require.NoError(t, err, "agent: %s", output)
 }
 

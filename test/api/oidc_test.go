@@ -95,12 +95,13 @@ func TestSingleSignOn(t *testing.T) {
 	require.Equal(t, client.Identity{Name: "desk1@example.org", Role: supervisor, Groups: []string{"patrol"}}, session.User)
 
 	for expected, overrides := range map[string]claims{
-		"parameter state":        {"state": "other"},
-		"nonce":                  {"nonce": "other"},
-		"audience":               {"aud": "other"},
-		"expired":                {"exp": 1},
-		"matches no role":        {"sub": "6", "groups": "payroll"},
-		"group overage":          {"sub": "6", "groups": nil, "_claim_names": claims{"groups": "a"}, "_claim_sources": claims{"a": claims{}}},
+		"parameter state": {"state": "other"},
+		"nonce":           {"nonce": "other"},
+		"audience":        {"aud": "other"},
+		"expired":         {"exp": 1},
+		"matches no role": {"sub": "6", "groups": "payroll"},
+		"group overage": {"sub": "6", "groups": nil, "_claim_names": claims{"groups": "a"},
+			"_claim_sources": claims{"a": claims{}}},
 		"app registration sends": {"sub": "6", "groups": nil, "userinfo": claims{"sub": "6"}},
 		`no claim "sub"`:         {"sub": nil},
 		"subject differs":        {"groups": nil, "userinfo": claims{"sub": "2", "groups": "command"}},
@@ -112,7 +113,8 @@ func TestSingleSignOn(t *testing.T) {
 	for expectedName, overrides := range map[string]claims{
 		`^guest@example\.org$`: {"sub": "3", "preferred_username": "guest#EXT#@example.org", "email": "guest@example.org"},
 		`^sso-.{12}$`:          {"sub": "provider|4", "preferred_username": "Desk 4"},
-		`^desk5$`:              {"sub": "5", "preferred_username": "desk5", "groups": nil, "userinfo": claims{"sub": "5", "groups": "command"}},
+		`^desk5$`: {"sub": "5", "preferred_username": "desk5", "groups": nil,
+			"userinfo": claims{"sub": "5", "groups": "command"}},
 	} {
 		other, err := f.newClient(t, 0, "").SignIn(ctx, client.SignInRequest{Code: f.runSingleSignOn(t, overrides).Get("code")})
 		require.NoError(t, err)

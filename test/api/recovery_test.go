@@ -72,7 +72,8 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 			filter := client.AuditFilter{Since: client.NewTimestamp(time.Now()), Camera: camera.ID}
 			page, _ := f.admin.SearchAudit(t.Context(), filter, "", 0)
 			isListed := func(actor, node string) bool {
-				return slices.ContainsFunc(page.Events, func(event client.AuditEvent) bool { return event.Actor == actor && event.Node == node })
+				return slices.ContainsFunc(page.Events,
+					func(event client.AuditEvent) bool { return event.Actor == actor && event.Node == node })
 			}
 			return isListed("stays", f.Nodes()[0].Name) && !isListed("leaves", f.Nodes()[1].Name)
 		})

@@ -69,7 +69,8 @@ var routeCases = []struct {
 	{"GET /api/v1/export-key", "", viewer, 200, 200},
 
 	{"GET /api/v1/export", "?camera=1&PERIOD", supervisor, 200, 404},
-	{"POST /api/v1/holds", ` {"case_number":"1","cameras":[1],"start":"2027-01-01T00:00:00Z","end":"2027-01-02T00:00:00Z"}`, supervisor, 200, 404},
+	{"POST /api/v1/holds", ` {"case_number":"1","cameras":[1],"start":"2027-01-01T00:00:00Z","end":"2027-01-02T00:00:00Z"}`, supervisor,
+		200, 404},
 	{"GET /api/v1/holds", "", supervisor, 200, 200},
 	{"DELETE /api/v1/holds/{hold}", "", supervisor, 204, 404},
 	{"POST /api/v1/cameras/revoke", ` {"cameras":[2]}`, supervisor, 200, 404},
@@ -117,7 +118,8 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 	startAgent(t, f.addPatrolCamera(t, "Unit 1").StreamKey, t.TempDir())
 	f.addPatrolCamera(t, "Unit 2")
 	f.addUser(t, "target", viewer, "patrol")
-	_, err := f.admin.CreateToken(t.Context(), client.NewToken{Identity: client.Identity{Name: "target", Role: viewer, Groups: []string{"patrol"}}})
+	_, err := f.admin.CreateToken(t.Context(),
+		client.NewToken{Identity: client.Identity{Name: "target", Role: viewer, Groups: []string{"patrol"}}})
 	require.NoError(t, err)
 	period := f.waitForFootage(t, 1)
 
@@ -126,7 +128,8 @@ func TestEveryRouteWithEveryRole(t *testing.T) {
 		name  string
 		role  client.Role
 		group string
-	}{{"viewer", viewer, "*"}, {"", anonymous, ""}, {"supervisor", supervisor, "*"}, {"outsider", administrator, "fire"}, {"administrator", administrator, "*"}} {
+	}{{"viewer", viewer, "*"}, {"", anonymous, ""}, {"supervisor", supervisor, "*"}, {"outsider", administrator, "fire"},
+		{"administrator", administrator, "*"}} {
 		token := ""
 		if caller.role != anonymous {
 			token = f.addUser(t, caller.name, caller.role, caller.group)

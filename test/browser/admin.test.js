@@ -73,7 +73,8 @@ test("a camera is added, changed, revoked, given a new key and deleted", async (
 test("a spreadsheet is checked, imported and paged", async (t) => {
   const page = await openAdministration(t, "Cameras");
   const sheet = ["Name;Group", ...Array.from({ length: 4000 }, (_, index) => `Body camera ${index + 1};jail`)].join("\r\n");
-  const chooseFile = (text) => page.getByLabel("CSV file").setInputFiles({ name: "fleet.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
+  const chooseFile = (text) => page.getByLabel("CSV file").setInputFiles({ name: "fleet.csv", mimeType: "text/csv",
+    buffer: Buffer.from(text) });
   await clickButton(page, "Import CSV");
   await chooseFile(`${sheet}\r\nbody camera 7;jail`);
   await getRow(page, "4002", "is also in row 8").waitFor();
@@ -100,9 +101,11 @@ test("a new user changes the password and is signed out when disabled", async (t
   await userPage.goto(`${cluster.addresses[1]}/admin/#account`);
   await submitForm(userPage, { Username: "desk1", Password: PASSWORD }, "Sign in");
   await clickButton(userPage, "Change password");
-  await submitForm(userPage, { "Current password": PASSWORD, "New password": "another password", Confirmation: "another password" }, "Change");
+  await submitForm(userPage, { "Current password": PASSWORD, "New password": "another password", Confirmation: "another password" },
+    "Change");
   await userPage.getByText("Your password was changed").waitFor();
-  assert.deepEqual(await userPage.getByRole("navigation", { name: "Administration" }).getByRole("link").allTextContents(), ["Cluster", "Modems", "Your account"]);
+  assert.deepEqual(await userPage.getByRole("navigation", { name: "Administration" }).getByRole("link").allTextContents(),
+    ["Cluster", "Modems", "Your account"]);
 
   await clickButton(getRow(page, "desk1"), "Disable");
   await userPage.getByRole("heading", { name: "Sign in" }).waitFor();
@@ -140,7 +143,8 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await submitForm(page, { Text: "27-00431", Camera: "Unit 214" }, "Search");
   await getRow(page, "Set retention").waitFor({ state: "detached" });
   await getRow(page, "Released hold", "Unit 214").waitFor();
-  assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g), ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
+  assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g),
+    ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
 });
 
 test("a form keeps what another administrator has changed in its other fields", async (t) => {
@@ -277,7 +281,8 @@ test("a node that the browser cannot use is named at sign-in", async (t) => {
 
 test("the cluster page shows the loss of the node that served it, and loads again from another", async (t) => {
   const page = await openAdministration(t, "Cluster");
-  await waitUntil("the worker is active", () => page.evaluate(async () => (await navigator.serviceWorker.getRegistration())?.active?.state));
+  await waitUntil("the worker is active",
+    () => page.evaluate(async () => (await navigator.serviceWorker.getRegistration())?.active?.state));
   await page.getByText("3 of 3").waitFor();
   await cluster.callMethod("killNode", 0);
   await getRow(page, "node1", "Down").waitFor();

@@ -63,7 +63,8 @@ func checkDemo(t *testing.T, binary, killedNode string) {
 	assert.Contains(t, string(page), "<script")
 
 	apiClient, err := client.New(client.Config{
-		Addresses: strings.Split(findSubmatch(t, `FIELDCAM_SERVER=(\S+)`, output), ","), Token: findSubmatch(t, `FIELDCAM_TOKEN=(\S+)`, output),
+		Addresses: strings.Split(findSubmatch(t, `FIELDCAM_SERVER=(\S+)`, output), ","),
+		Token:     findSubmatch(t, `FIELDCAM_TOKEN=(\S+)`, output),
 	})
 	require.NoError(t, err)
 	defer apiClient.Close()

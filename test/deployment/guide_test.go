@@ -53,7 +53,8 @@ func (g *guide) followSection(heading string) {
 	start := time.Now()
 	for _, line := range g.pending[heading] {
 		for name := range strings.SplitSeq(line[1], ",") {
-			command := g.hosts[name].newCommand(strings.NewReplacer("TOKEN", g.token, "rtsp://192.168.1.10/stream1", "/exchange/camera.mp4").Replace(line[2]))
+			command := g.hosts[name].newCommand(strings.NewReplacer("TOKEN", g.token, "rtsp://192.168.1.10/stream1",
+				"/exchange/camera.mp4").Replace(line[2]))
 			command.Stdin = strings.NewReader(g.password + "\n")
 			output := runCommand(g.t, command)
 			if strings.Contains(output, "fcjoin1_") {
@@ -71,7 +72,11 @@ func (g *guide) followSection(heading string) {
 func (g *guide) signIn() *client.Client {
 	authorities := x509.NewCertPool()
 	require.True(g.t, authorities.AppendCertsFromPEM([]byte(g.hosts["node2"].runScript(g.t, "fieldcam cluster ca"))))
-	config := client.Config{Addresses: []string{"https://10.0.0.1:8443"}, TLS: &tls.Config{RootCAs: authorities}, DialContext: g.hosts["vehicle"].dialContext}
+	config := client.Config{
+		Addresses:   []string{"https://10.0.0.1:8443"},
+		TLS:         &tls.Config{RootCAs: authorities},
+		DialContext: g.hosts["vehicle"].dialContext,
+	}
 	anonymous, err := client.New(config)
 	require.NoError(g.t, err)
 	defer anonymous.Close()

@@ -24,5 +24,6 @@ function openPasswordForm() {
     showToast("Your password was changed, and your other sessions have ended.");
   };
   openForm({ title: "Change password", submitText: "Change", submit },
-    createField("Current password", current), createField("New password", replacement, PASSWORD_HINT), createField("Confirmation", confirmation));
+    createField("Current password", current), createField("New password", replacement, PASSWORD_HINT),
+    createField("Confirmation", confirmation));
 }

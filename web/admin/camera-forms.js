@@ -22,7 +22,8 @@ function createCameraFields(camera) {
     (/** @type {{groups: {name: string}[]}} */ list) => suggestions.append(...list.groups.map((known) => new Option(known.name))),
     () => suggestions.remove(),
   );
-  return { fields: [createField("Name", name), createField("Group", group), suggestions], readValues: () => ({ name: name.value, group: group.value }) };
+  return { fields: [createField("Name", name), createField("Group", group), suggestions],
+    readValues: () => ({ name: name.value, group: group.value }) };
 }
 
 /** @param {() => void} onChange */

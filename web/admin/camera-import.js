@@ -74,7 +74,8 @@ function createPreview(result) {
     newGroups && ` New groups: ${newGroups.join(", ")}.`,
     ignoredColumns && ` Ignored columns: ${ignoredColumns.join(", ")}.`);
   if (!unusedIds) return [summary, changeList.element];
-  return [summary, createButton(`Reissue ${formatCount(unusedIds.length, "unused key")}`, () => openReissueForm(unusedIds)), changeList.element];
+  return [summary, createButton(`Reissue ${formatCount(unusedIds.length, "unused key")}`, () => openReissueForm(unusedIds)),
+    changeList.element];
 }
 
 /**
@@ -100,7 +101,8 @@ function openReissueForm(cameraIds) {
     const keys = [];
     try {
       for (let offset = 0; offset < remainingIds.length; offset += MAX_REISSUED_KEYS) {
-        const result = await requestJSON("POST", "/cameras/reissue-keys", { cameras: remainingIds.slice(offset, offset + MAX_REISSUED_KEYS) });
+        const result = await requestJSON("POST", "/cameras/reissue-keys",
+          { cameras: remainingIds.slice(offset, offset + MAX_REISSUED_KEYS) });
         keys.push(...result.keys);
         if (result.interrupted) throw new Error(result.interrupted);
       }
@@ -113,7 +115,8 @@ function openReissueForm(cameraIds) {
     }
   };
   openForm({ title: `Reissue ${formatCount(cameraIds.length, "key")}`, submitText: "Issue keys", isDestructive: true, submit },
-    "Use this if the keys were lost. Each key that no device has used is replaced, even if it is installed on one that has yet to connect.");
+    "Use this if the keys were lost. Each key that no device has used is replaced, "
+    + "even if it is installed on one that has yet to connect.");
 }
 
 /**

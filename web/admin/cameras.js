@@ -1,7 +1,8 @@
 import { createElement } from "../lib/dom.js";
 import { formatBytes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm, openRotateForm } from "./camera-forms.js";
+import { openAddForm, openDeleteForm, openDeviceApproval, openEditForm, openFootageApproval, openRevokeForm,
+  openRotateForm } from "./camera-forms.js";
 import { openImportForm, openUnusedKeysForm } from "./camera-import.js";
 import {
   createActions, createBadge, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE,

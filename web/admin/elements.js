@@ -49,11 +49,13 @@ export function createTime(time) {
  */
 export function createTable(rows, emptyText, columns) {
   /** @param {Row} row */
-  const createRow = (row) => createElement("tr", {}, ...Object.values(columns).map((createCell) => createElement("td", {}, createCell(row))));
+  const createRow = (row) => createElement("tr", {},
+    ...Object.values(columns).map((createCell) => createElement("td", {}, createCell(row))));
   const table = createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)))),
     createElement("tbody", {}, ...rows.map(createRow)));
-  return createElement("div", { className: "table-frame" }, rows.length > 0 ? table : createElement("p", { className: "muted" }, emptyText));
+  return createElement("div", { className: "table-frame" },
+    rows.length > 0 ? table : createElement("p", { className: "muted" }, emptyText));
 }
 
 export const PAGE_SIZE = 50;

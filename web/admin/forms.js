@@ -20,7 +20,8 @@ export function createField(label, control, hint) {
  * @param {string} [selectedValue]
  */
 export function createSelect(labelByValue, selectedValue) {
-  return createElement("select", {}, ...Object.entries(labelByValue).map(([value, label]) => new Option(label, value, false, value === selectedValue)));
+  return createElement("select", {},
+    ...Object.entries(labelByValue).map(([value, label]) => new Option(label, value, false, value === selectedValue)));
 }
 
 /**

@@ -44,7 +44,8 @@ function showPage() {
   const page = pages.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? pages[0];
   for (const link of links) link.ariaCurrent = link.hash === `#${page.id}` ? "page" : null;
   document.title = `${page.title} · fieldcam`;
-  content.replaceChildren(...page.createPage({ session, isAdministrator: session.user.role === "administrator", signal: pageController.signal }));
+  content.replaceChildren(...page.createPage({ session, isAdministrator: session.user.role === "administrator",
+    signal: pageController.signal }));
 }
 
 document.querySelector("main")?.append(createElement("nav", { "aria-label": "Administration" }, ...links), content);

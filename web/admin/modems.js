@@ -71,7 +71,8 @@ function createHistoryPage(cameraId) {
     const sections = history.modems.map((/** @type {ModemHistory} */ modem) => createElement("section", { className: "stack" },
       createElement("h2", {}, `${camera.name}: ${modem.name}`),
       createModemCharts(modem.minutes, range),
-      createTable(modem.months.toReversed(), "The agent has reported no byte counts.", { Month: (usage) => usage.month, ...BYTE_COLUMNS })));
+      createTable(modem.months.toReversed(), "The agent has reported no byte counts.",
+        { Month: (usage) => usage.month, ...BYTE_COLUMNS })));
     const placeholder = createElement("p", { className: "muted" }, `${camera.name} has not reported any modem.`);
     return [...createIncompleteWarnings(history.unreachable_nodes), ...sections.length > 0 ? sections : [placeholder]];
   });

@@ -58,5 +58,6 @@ function openCreateForm(groups, onChange) {
  */
 function openRevokeForm(token, onChange) {
   const submit = () => requestJSON("DELETE", `/tokens/${encodeURIComponent(token.name)}`).then(onChange);
-  openForm({ title: `Revoke ${token.name}`, submitText: "Revoke token", isDestructive: true, submit }, "Programs that use this token lose access at once.");
+  openForm({ title: `Revoke ${token.name}`, submitText: "Revoke token", isDestructive: true, submit },
+    "Programs that use this token lose access at once.");
 }

@@ -42,8 +42,10 @@ function createUserActions(user, onChange) {
     : "The user's sessions end. The audit log keeps the user's actions.";
   return createActions(
     !user.single_sign_on && createButton("Edit", () => openEditForm(user, updateUser)),
-    createButton(user.disabled ? "Enable" : "Disable", () => updateUser({ disabled: !user.disabled }).catch((error) => showToast(formatError(error)))),
-    createButton("Delete", () => openForm({ title: `Delete ${user.name}`, submitText: "Delete user", isDestructive: true, submit: deleteUser }, deletionNote), "danger"));
+    createButton(user.disabled ? "Enable" : "Disable",
+      () => updateUser({ disabled: !user.disabled }).catch((error) => showToast(formatError(error)))),
+    createButton("Delete", () => openForm({ title: `Delete ${user.name}`, submitText: "Delete user", isDestructive: true,
+      submit: deleteUser }, deletionNote), "danger"));
 }
 
 /**
@@ -56,7 +58,8 @@ function openAddForm(groups, onChange) {
   const { fields, readGrant, announceWarning } = createGrantFields({ role: "viewer", groups });
   const submit = () => requestJSON("POST", "/users", { name: name.value, password: password.value, ...readGrant() })
     .then(announceWarning).then(onChange);
-  openForm({ title: "Add user", submitText: "Add", submit }, createField("Username", name), createField("Password", password, PASSWORD_HINT), ...fields);
+  openForm({ title: "Add user", submitText: "Add", submit }, createField("Username", name),
+    createField("Password", password, PASSWORD_HINT), ...fields);
 }
 
 /**

@@ -109,7 +109,8 @@ export async function sendRequest(method, path, body, signal) {
   const isRead = method === "GET";
   const { address, result: response } = await raceAddresses(
     isRead ? addresses : addresses.slice(0, 1),
-    (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path, { ...request, signal: AbortSignal.any([attemptSignal, signal ?? attemptSignal]) }),
+    (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path,
+      { ...request, signal: AbortSignal.any([attemptSignal, signal ?? attemptSignal]) }),
     isRead ? READ_OPTIONS : WRITE_OPTIONS,
   );
   preferAddress(address);
