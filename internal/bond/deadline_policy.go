@@ -152,7 +152,7 @@ func (s *Sender) forecastGOPBytes(now media.Instant, q *liveQueue, deadline medi
 func (s *Sender) toMappedDeadline(deadline media.Instant) media.Instant {
 	lowestDelay := 2 * LiveDeadline
 	for _, p := range s.paths {
-		lowestDelay = min(lowestDelay, p.delay)
+		lowestDelay = min(lowestDelay, p.baseDelay())
 	}
 	return deadline.Add(max(lowestDelay-s.clock.ackLag, 0)/2 - s.tuning.DeadlineMargin)
 }

@@ -32,6 +32,13 @@ type capturedFrame struct {
 
 func (f *capturedFrame) isOnTime() bool { return f.liveAt <= f.CaptureTime.Add(bound.OnTimeLimit) }
 
+// frameTable is indexed by series and counter.
+type frameTable [media.SeriesCount][]capturedFrame
+
+func (t *frameTable) findFrame(sequence media.Sequence) *capturedFrame {
+	return &t[sequence.Series()][sequence.Counter()]
+}
+
 // camera is the event loop of one agent, its links and its owner.
 type camera struct {
 	schedule *plan.Plan
@@ -43,10 +50,9 @@ type camera struct {
 	now      media.Instant
 	err      error
 
-	encoder *encoder.Camera
-	sender  *bond.Sender
-	// frames is indexed by series and counter.
-	frames                     [media.SeriesCount][]capturedFrame
+	encoder                    *encoder.Camera
+	sender                     *bond.Sender
+	frames                     frameTable
 	unacknowledged             media.SequenceSet
 	lastDurableAt              media.Instant
 	spooledBytes, durableBytes int
@@ -145,12 +151,8 @@ func (c *camera) captureFrame() {
 	}
 }
 
-func (c *camera) findFrame(sequence media.Sequence) *capturedFrame {
-	return &c.frames[sequence.Series()][sequence.Counter()]
-}
-
 func (c *camera) buildFrame(sequence media.Sequence) media.Frame {
-	encoded := c.findFrame(sequence)
+	encoded := c.frames.findFrame(sequence)
 	frame := media.Frame{Track: encoded.Track, Sequence: sequence, Payload: encoded.Payload()}
 	if encoded.IsKeyframe {
 		frame.Flags = media.FlagKeyframe

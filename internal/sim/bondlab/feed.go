@@ -1,6 +1,7 @@
 package bondlab
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -18,34 +19,62 @@ const (
 type feed struct {
 	plan.Interval
 	camera *camera
+	// frames is a copy of the camera's, in which a video frame's liveAt is when this feed got it.
+	frames frameTable
 	// pictures are the displayed frames, in order.
-	pictures []*capturedFrame
+	pictures  []*capturedFrame
+	displayed media.Picture
 }
 
+// newFeed replays the camera's live deliveries as fan-out does: it forwards one video series at a time.
 func newFeed(c *camera, interval plan.Interval) *feed {
 	f := &feed{Interval: interval, camera: c}
-	var newest [media.TrackCount]media.Instant
-	track, shown := media.TrackVideo, media.Instant(-1)
+	for series := range f.frames {
+		f.frames[series] = slices.Clone(c.frames[series])
+	}
+	var newest [media.SeriesCount]media.Instant
+	var unsent [media.SeriesCount][]*capturedFrame
+	current := media.SeriesMain
 	for _, sequence := range c.viewer.liveSequences {
-		frame := c.findFrame(sequence)
-		if frame.liveAt < interval.Start.Add(-bound.OnTimeLimit) {
+		frame, series := f.frames.findFrame(sequence), sequence.Series()
+		if !frame.Track.IsVideo() {
 			continue
 		}
-		newest[frame.Track] = frame.CaptureTime
-		if lag := newest[media.TrackLowVideo].Sub(newest[media.TrackVideo]); lag > lowRateLag {
-			track = media.TrackLowVideo
-		} else if lag < returnLag {
-			track = media.TrackVideo
-		}
-		if frame.Track == track && frame.CaptureTime > shown {
-			shown = frame.CaptureTime
-			f.pictures = append(f.pictures, frame)
-		}
+		now := frame.liveAt
+		frame.liveAt = media.Never
+		newest[series] = frame.CaptureTime
+		unsent[series] = append(unsent[series], frame)
+		current = media.ChooseVideoSeries(current, media.SeriesMain, newest[media.SeriesLow].Sub(newest[media.SeriesMain]))
+		f.forwardFrames(now, unsent[current])
+		unsent[current] = unsent[current][:0]
 	}
 	return f
 }
 
-const lowRateLag, returnLag = 500 * time.Millisecond, 200 * time.Millisecond
+// forwardFrames starts at the last keyframe that is not newer than the displayed picture.
+func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
+	entryIndex := 0
+	for index, frame := range frames {
+		if frame.IsKeyframe && frame.CaptureTime <= f.displayed.EarliestCapture {
+			entryIndex = index
+		}
+	}
+	for _, frame := range frames[entryIndex:] {
+		frame.liveAt = now
+		picture := media.Picture{
+			Track:           frame.Track,
+			CaptureTime:     media.Timestamp(0).Add(time.Duration(frame.CaptureTime)),
+			EarliestCapture: frame.CaptureTime,
+		}
+		if !picture.Replaces(f.displayed) {
+			continue
+		}
+		f.displayed = picture
+		if now >= f.Start.Add(-bound.OnTimeLimit) {
+			f.pictures = append(f.pictures, frame)
+		}
+	}
+}
 
 // getWeight returns 1 for the frames that the ratios count, else 0.
 func (f *feed) getWeight(captureTime media.Instant) int {
@@ -57,10 +86,10 @@ func (f *feed) getWeight(captureTime media.Instant) int {
 
 // measureVideo adds the figures that count main frames.
 func (f *feed) measureVideo(r *Result) {
-	lowFrames, pictures := f.camera.frames[media.SeriesLow], f.pictures
+	lowFrames, pictures := f.frames[media.SeriesLow], f.pictures
 	isLowOnTime := false
-	for index := range f.camera.frames[media.SeriesMain] {
-		frame := &f.camera.frames[media.SeriesMain][index]
+	for index := range f.frames[media.SeriesMain] {
+		frame := &f.frames[media.SeriesMain][index]
 		for ; len(lowFrames) > 0 && lowFrames[0].CaptureTime <= frame.CaptureTime; lowFrames = lowFrames[1:] {
 			isLowOnTime = lowFrames[0].isOnTime()
 		}
@@ -87,7 +116,7 @@ func (f *feed) measureVideo(r *Result) {
 }
 
 func (f *feed) measureAudio(r *Result) {
-	for _, frame := range f.camera.frames[media.SeriesAudio] {
+	for _, frame := range f.frames[media.SeriesAudio] {
 		weight := f.getWeight(frame.CaptureTime)
 		r.AudioFrameCount += weight
 		if frame.isOnTime() {

@@ -50,7 +50,7 @@ func (v *viewer) findDemand(now media.Instant) media.Demand {
 
 func (v *viewer) observeDelivery(delivery *media.Delivery) error {
 	sequence := delivery.Sequence
-	frame, previous := v.camera.findFrame(sequence), v.lastLive[sequence.Series()]
+	frame, previous := v.camera.frames.findFrame(sequence), v.lastLive[sequence.Series()]
 	switch {
 	case !bytes.Equal(delivery.Payload, frame.Payload()) || delivery.Track != frame.Track:
 		return fmt.Errorf("frame %d has a corrupt payload or track", sequence)
