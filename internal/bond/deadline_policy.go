@@ -99,9 +99,13 @@ func (s *Sender) isFirstGOPObsolete(now media.Instant, q *liveQueue, keyframe *o
 	switch first := q.frames.items()[0]; {
 	case !first.isDecodable:
 		return true
+	case now.Sub(keyframe.CapturedAt) > maxCatchUpAge+s.clock.ackLag:
+		// On a round trip of seconds, the next GOP must not wait for the repair of this one.
+		return true
 	case q.series == media.SeriesLow:
 		// Its old frames are sent for the sake of the later ones, which stand in for main frames that are waiting.
-		return now.Sub(keyframe.CapturedAt) > maxLowGOPOverlap
+		return now.Sub(keyframe.CapturedAt) > maxLowGOPOverlap ||
+			first.CapturedAt >= q.heldFrom && !s.live[media.SeriesMain].hasPendingBytesBefore(keyframe.CapturedAt)
 	default:
 		return first.CapturedAt >= q.heldFrom || now.Sub(first.CapturedAt) > maxCatchUpAge+s.clock.ackLag && !first.pending.isEmpty()
 	}

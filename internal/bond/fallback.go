@@ -1,7 +1,6 @@
 package bond
 
 import (
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -43,10 +42,8 @@ func newFallbackTuning() FallbackTuning {
 
 // fallbackController decides when the low-rate video stands in for the main video.
 type fallbackController struct {
-	tuning   FallbackTuning
-	isActive bool
-	// lowSince is the capture time from which the low-rate video has been sent without a break.
-	lowSince              media.Instant
+	tuning                FallbackTuning
+	isActive              bool
 	capacity, flapPenalty movingAverage
 }
 
@@ -67,20 +64,15 @@ func (s *Sender) updateHolds(now media.Instant) {
 		needsLow = needsLow || f.isActive || f.capacity.value < f.tuning.EarlyLowMargin*main.stream.estimateRate(now)
 	}
 
-	if !needsLow {
+	if needsLow {
+		low.release()
+	} else {
 		low.holdFrom(now)
-	} else if low.isHeld() {
-		s.releaseLow(now)
 	}
-	switch {
-	case !main.stream.isFlowing(now):
-		// No later keyframe would move the held frames to backfill.
-		main.release()
-	case s.isRateLimited(now):
+	// Once the source has stopped, no keyframe would move held frames to backfill.
+	if main.stream.isFlowing(now) && (s.isRateLimited(now) || f.isActive && !demand.Has(media.DemandMainOnly)) {
 		main.holdFrom(distantPast)
-	case f.isActive && !demand.Has(media.DemandMainOnly):
-		main.holdFrom(f.lowSince)
-	default:
+	} else {
 		main.release()
 	}
 }
@@ -106,50 +98,13 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	case low.stream.estimateRate(now) >= rate:
 		f.isActive = false
 	case !f.isActive:
-		_, entryBytes := s.findLowEntry(now)
 		// A long low-rate GOP brings a switch forward, but is no reason for one.
-		f.isActive = predictedBacklog+min(float64(entryBytes), 2*predictedBacklog) > capacity*toSeconds(f.tuning.FallbackDelay)
+		f.isActive = predictedBacklog+min(float64(low.countPendingBytes()), 2*predictedBacklog) > capacity*toSeconds(f.tuning.FallbackDelay)
 	case min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
 		predictedBacklog < float64(main.stream.keyframeSize)+capacity*toSeconds(f.tuning.ReturnDelay):
 		f.isActive = false
 		f.flapPenalty.value += f.tuning.FlapPenalty
 	}
-}
-
-func (s *Sender) releaseLow(now media.Instant) {
-	low := &s.live[media.SeriesLow]
-	entryIndex, _ := s.findLowEntry(now)
-	low.removeFrames(0, entryIndex, nil)
-	low.release()
-	s.fallback.lowSince = now
-	if low.frames.len() > 0 {
-		s.fallback.lowSince = low.frames.items()[0].CapturedAt
-	}
-}
-
-// findLowEntry returns the index in the held low-rate queue from which to send, and the bytes that
-// the viewer then needs to have a picture for every instant: the low-rate frames from that index on,
-// and the main frames before it. It selects the entry with the fewest bytes.
-func (s *Sender) findLowEntry(now media.Instant) (entryIndex, entryBytes int) {
-	frames := s.live[media.SeriesLow].frames.items()
-	lowBytes := 0
-	entryBytes = maxLiveQueueSize
-	for index, entry := range slices.Backward(frames) {
-		lowBytes += entry.pending.size()
-		if index > 0 && !entry.IsKeyframe() {
-			continue
-		}
-		total := lowBytes
-		for _, frame := range s.live[media.SeriesMain].frames.items() {
-			if frame.CapturedAt < entry.CapturedAt && now.Sub(frame.CapturedAt) < LiveDeadline {
-				total += frame.pending.size()
-			}
-		}
-		if total < entryBytes {
-			entryIndex, entryBytes = index, total
-		}
-	}
-	return entryIndex, min(entryBytes, lowBytes)
 }
 
 // sumModemQueues returns the frame bytes that are predicted to wait in the queues of the usable paths.

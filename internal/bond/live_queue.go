@@ -132,6 +132,12 @@ func (q *liveQueue) startSession(session *Session) {
 	}
 }
 
+func (q *liveQueue) hasPendingBytesBefore(capturedAt media.Instant) bool {
+	return slices.ContainsFunc(q.frames.items(), func(frame *outgoingFrame) bool {
+		return frame.CapturedAt < capturedAt && !frame.pending.isEmpty()
+	})
+}
+
 func (q *liveQueue) countPendingBytes() int { return countPendingBytes(q.frames.items()) }
 
 func countPendingBytes(frames []*outgoingFrame) int {
