@@ -7,8 +7,8 @@ const (
 	// maxMainLag is the lag at which the low rate replaces the main video.
 	maxMainLag = 500 * time.Millisecond
 	// maxLowLag is the lag at which the main video replaces the low rate. The low rate is sent first, so it is
-	// that late only if its source has failed.
-	maxLowLag = 2 * time.Second
+	// that late only if its source has failed, even at one picture a second.
+	maxLowLag = 1100 * time.Millisecond
 	// recoveredLag is the lag below which a viewer returns to its preferred series.
 	recoveredLag = 200 * time.Millisecond
 )

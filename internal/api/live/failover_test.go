@@ -16,6 +16,7 @@ func TestViewerLeavesFailedNodeWithoutGap(t *testing.T) {
 		"killed":             func(f *fixture) { f.listeners["localhost:1"].cancel() },
 		"paused":             func(f *fixture) { f.listeners["localhost:1"].paused.Store(true) },
 		"isolated":           func(f *fixture) { f.SetLinks(fanouttest.LinkDown, 1, 2, 3) },
+		"degraded":           func(f *fixture) { f.IsDegraded[1].Store(true) },
 		"cut off from owner": func(f *fixture) { f.SetLinks(fanouttest.LinkDown, 1, 3) },
 	}
 	for name, injectFault := range faults {

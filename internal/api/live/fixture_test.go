@@ -85,12 +85,12 @@ type testViewer struct {
 }
 
 // newViewer returns a viewer that is configured with the address of node 1 alone.
-func (f *fixture) newViewer(downlinkKbps int64) *testViewer {
+func (f *fixture) newViewer(downlinkKbps int64, tracks ...client.Track) *testViewer {
 	v := &testViewer{t: f.t}
 	v.link.kbps.Store(downlinkKbps)
 	c, err := client.New(client.Config{Addresses: addresses[:1], DialContext: f.newDialer(&v.link)})
 	require.NoError(f.t, err)
-	v.Viewer = c.NewViewer(client.ViewerConfig{OnConnect: func(string) { v.connectCount.Add(1) }})
+	v.Viewer = c.NewViewer(client.ViewerConfig{Tracks: tracks, OnConnect: func(string) { v.connectCount.Add(1) }})
 	f.t.Cleanup(v.Close)
 	return v
 }

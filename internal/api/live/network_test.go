@@ -15,8 +15,13 @@ const (
 	lanKbps             = 1_000_000
 )
 
-// downlink is a viewer's link. A rate of zero delivers nothing.
-type downlink struct{ kbps atomic.Int64 }
+// downlink is a viewer's link. A rate of zero delivers nothing. The delay is a time.Duration.
+type downlink struct{ kbps, delay atomic.Int64 }
+
+type packet struct {
+	data   []byte
+	sentAt time.Time
+}
 
 // memoryListener is one node's listener. Closing it also breaks its connections, as a crash does.
 type memoryListener struct {
@@ -57,8 +62,8 @@ func (l *memoryListener) dial(link *downlink) (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	context.AfterFunc(l.ctx, func() { _ = nodeEnd.Close() })
-	go l.relayPackets(nodeRelay, viewerRelay, func() int64 { return lanKbps })
-	go l.relayPackets(viewerRelay, nodeRelay, func() int64 {
+	go l.relayPackets(nodeRelay, viewerRelay, new(atomic.Int64), func() int64 { return lanKbps })
+	go l.relayPackets(viewerRelay, nodeRelay, &link.delay, func() int64 {
 		if l.paused.Load() {
 			return 0
 		}
@@ -67,24 +72,25 @@ func (l *memoryListener) dial(link *downlink) (net.Conn, error) {
 	return viewerEnd, nil
 }
 
-func (l *memoryListener) relayPackets(destination, source net.Conn, getKbps func() int64) {
+func (l *memoryListener) relayPackets(destination, source net.Conn, delay *atomic.Int64, getKbps func() int64) {
 	defer destination.Close()
-	packets := make(chan []byte, socketBufferPackets)
+	packets := make(chan packet, socketBufferPackets)
 	go func() {
 		defer close(packets)
 		buffer := make([]byte, packetSize)
 		for byteCount, err := source.Read(buffer); err == nil; byteCount, err = source.Read(buffer) {
-			packets <- bytes.Clone(buffer[:byteCount])
+			packets <- packet{bytes.Clone(buffer[:byteCount]), time.Now()}
 		}
 	}()
-	for packet := range packets {
+	for next := range packets {
+		time.Sleep(time.Duration(delay.Load()) - time.Since(next.sentAt))
 		kbps := getKbps()
 		for ; kbps == 0 && l.ctx.Err() == nil; kbps = getKbps() {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if l.ctx.Err() == nil {
-			time.Sleep(time.Duration(len(packet)) * 8 * time.Millisecond / time.Duration(kbps))
-			_, _ = destination.Write(packet) // A closed destination discards the rest.
+			time.Sleep(time.Duration(len(next.data)) * 8 * time.Millisecond / time.Duration(kbps))
+			_, _ = destination.Write(next.data) // A closed destination discards the rest.
 		}
 	}
 }
