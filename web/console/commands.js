@@ -6,6 +6,7 @@ import { sortByDistance } from "./camera-search.js";
 import { isConnected } from "./camera-state.js";
 import { openExportDialog } from "./export-dialog.js";
 import { toggleFullScreen } from "./full-screen.js";
+import { FrameStepper } from "./frame-stepper.js";
 import { openKeyboardHelp } from "./keyboard.js";
 import { SPEEDS } from "./playback.js";
 import { formatViewUrl } from "./view-url.js";
@@ -23,8 +24,6 @@ import { formatViewUrl } from "./view-url.js";
  */
 
 const NEAREST_CAMERA_COUNT = 3;
-/** Less than the time between any two pictures. */
-const STEP_BACK_MS = 0.5;
 /** A pause stops at the selected feed's picture, unless that is more than this behind the wall. */
 const MAX_PAUSE_OFFSET_MS = 5000;
 
@@ -74,6 +73,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
       cameraPanel.showNearest(origin.id);
     }),
     toggleMap: defineCommand("Show or hide the map", "p", () => map.toggleVisibility()),
+    toggleSound: defineCommand("Listen to the feed", "s", () => model.playback.toggleSound(layout.selectedId)),
     toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
     toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
     toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullScreen("feed")),
@@ -101,7 +101,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
  * @param {Model} model
  * @param {Views} views
  */
-function createPlaybackCommands({ playback }, { wall }) {
+function createPlaybackCommands({ playback, layout }, { wall }) {
   /** @param {number} seconds */
   const seekBy = (seconds) => playback.seekTo(playback.getTime() + seconds * 1000);
   /** @param {1 | -1} direction */
@@ -111,18 +111,20 @@ function createPlaybackCommands({ playback }, { wall }) {
     return playback.getTime() - pictureTime < MAX_PAUSE_OFFSET_MS ? pictureTime : playback.getTime();
   };
   const pause = () => playback.pauseAt(playback.position ?? getShownTime());
+  const stepper = new FrameStepper(playback);
+  /** @param {1 | -1} direction */
+  const stepFrame = (direction) => {
+    pause();
+    return stepper.stepFrame(layout.selectedId, direction);
+  };
   return {
     togglePause: defineCommand("Pause or play", " ", () => (playback.isPaused ? playback.resume() : pause())),
     rewind: defineCommand("Back 30 s", "j", () => seekBy(-30)),
     advance: defineCommand("Forward 30 s", "k", () => seekBy(30)),
     rewindShort: defineCommand("Back 5 s", "arrowleft", () => seekBy(-5)),
     advanceShort: defineCommand("Forward 5 s", "arrowright", () => seekBy(5)),
-    stepBack: defineCommand("Previous frame", ",", () => playback.pauseAt(getShownTime() - STEP_BACK_MS)),
-    stepForward: defineCommand("Next frame", ".", () => {
-      const nextTime = wall.getSelectedTile()?.getNextPictureTime() ?? Infinity;
-      if (nextTime < Infinity) playback.pauseAt(nextTime);
-      else pause();
-    }),
+    stepBack: defineCommand("Previous frame", ",", () => stepFrame(-1)),
+    stepForward: defineCommand("Next frame", ".", () => stepFrame(1)),
     decreaseSpeed: defineCommand("Slower", "-", () => changeSpeed(-1)),
     increaseSpeed: defineCommand("Faster", "+", () => changeSpeed(1)),
     returnToLive: defineCommand("Back to live", "l", () => playback.returnToLive()),

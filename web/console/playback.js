@@ -15,6 +15,8 @@ export class Playback extends Observable {
   isPaused = false;
   /** Rises whenever feeds must restart. In between, the position only moves forward. */
   seekCount = 0;
+  /** The one camera whose sound plays, or 0. */
+  audibleId = 0;
   #animationFrame = 0;
 
   /** Returns the time that the wall shows. */
@@ -57,6 +59,12 @@ export class Playback extends Observable {
   /** @param {number | undefined} speed One of SPEEDS. It has no effect when live or undefined. */
   setSpeed(speed) {
     if (speed && this.position !== undefined) this.speed = speed;
+    this.notifyObservers();
+  }
+
+  /** @param {number} cameraId */
+  toggleSound(cameraId) {
+    this.audibleId = this.audibleId === cameraId ? 0 : cameraId;
     this.notifyObservers();
   }
 

@@ -3,11 +3,17 @@ import { formatDateTime, formatTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
 import { describeCause } from "./camera-state.js";
 import { createCommandButton } from "./controls.js";
-import { LiveFeed, ReplayFeed } from "./feeds.js";
 import { LinkCharts } from "./link-charts.js";
+import { LiveFeed } from "./live-feed.js";
 import { MarkExpiry } from "./mark-expiry.js";
+import { ReplayFeed } from "./replay-feed.js";
 
-/** @typedef {Record<"addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed", import("./commands.js").Command>} TileCommands */
+/**
+ * @typedef {"toggleSound" | "addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed"} TileCommandName
+ * @typedef {Record<TileCommandName, import("./commands.js").Command>} TileCommands
+ */
+
+const ACCESS_CHECK_INTERVAL_MS = 2000;
 
 /** One camera on the wall: its picture, mark, figures and buttons. */
 export class Tile {
@@ -21,6 +27,9 @@ export class Tile {
   #charts;
   #mark = createElement("span", { className: "mark", role: "status" });
   #markExpiry = new MarkExpiry();
+  #quality = createElement("span", { className: "quality", hidden: true }, "low quality");
+  #soundButton;
+  #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
   #name = createElement("h3", { className: "truncate" });
   #warning = createElement("p", { className: "tile-warning" });
   #time = createElement("time", { className: "truncate" });
@@ -39,16 +48,19 @@ export class Tile {
     this.#player = new Player(canvas);
     this.#feed = this.#openFeed();
     this.#seekCount = model.playback.seekCount;
+    this.#soundButton = createCommandButton("sound", commands.toggleSound);
+    this.#soundButton.classList.add("tile-sound");
     const buttons = createElement("div", { className: "tile-buttons" },
       createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
       createCommandButton("close", commands.removeFeed));
     this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
-      createElement("header", {}, this.#mark, this.#markExpiry.element, this.#name, buttons),
+      createElement("header", {}, this.#mark, this.#markExpiry.element, this.#quality, this.#name, buttons),
       createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning),
-      createElement("footer", {}, this.#time, this.#provisional, this.#detail));
+      createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#soundButton));
     // Capturing selects the tile before a button runs its command on the selected camera.
     this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
+    this.followPlayback();
     this.renderStatus();
   }
 
@@ -57,20 +69,15 @@ export class Tile {
     return this.#player.picture?.time;
   }
 
-  /** Returns the time of the next replayed picture, or Infinity if it is not known. */
-  getNextPictureTime() {
-    return this.#feed instanceof ReplayFeed ? this.#feed.getNextPictureTime() : Infinity;
-  }
-
   followPlayback() {
-    if (this.#seekCount !== this.#model.playback.seekCount) {
-      this.#seekCount = this.#model.playback.seekCount;
-      this.#feed.close();
-      this.#feed = this.#openFeed();
-      this.renderStatus();
-    } else if (this.#feed instanceof ReplayFeed) {
-      this.#feed.followPlayback();
+    const { seekCount, audibleId } = this.#model.playback;
+    if (this.#seekCount !== seekCount) {
+      this.#seekCount = seekCount;
+      this.#reopenFeed();
     }
+    const isAudible = audibleId === this.#cameraId;
+    if (this.#soundButton.ariaPressed !== String(isAudible)) this.#soundButton.ariaPressed = String(isAudible);
+    this.#feed.followPlayback(isAudible);
   }
 
   renderStatus() {
@@ -82,6 +89,7 @@ export class Tile {
     this.element.classList.toggle("has-warning", warning !== "");
     this.element.classList.toggle("has-picture", picture !== undefined);
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
+    this.#quality.toggleAttribute("hidden", !picture?.isLowRate);
     setText(this.#mark, mark);
     setText(this.#name, this.#model.directory.getName(this.#cameraId));
     const cause = warning && mark !== "replay" ? describeCause(this.#model.directory.getCamera(this.#cameraId)) : "";
@@ -97,6 +105,8 @@ export class Tile {
   }
 
   close() {
+    if (this.#model.playback.audibleId === this.#cameraId) this.#model.playback.toggleSound(this.#cameraId);
+    clearInterval(this.#accessTimer);
     this.#charts?.close();
     this.#feed.close();
     this.#player.close();
@@ -105,7 +115,20 @@ export class Tile {
   }
 
   #openFeed() {
-    const { viewer, playback } = this.#model;
-    return playback.position === undefined ? new LiveFeed(viewer, this.#cameraId, this.#player) : new ReplayFeed(playback, this.#cameraId, this.#player);
+    const Feed = this.#model.playback.position === undefined ? LiveFeed : ReplayFeed;
+    return new Feed(this.#model, this.#cameraId, this.#player);
+  }
+
+  #reopenFeed() {
+    this.#feed.close();
+    this.#feed = this.#openFeed();
+    this.renderStatus();
+  }
+
+  /** The directory lists exactly the cameras that the user may see. */
+  #retryRefusedFeed() {
+    if (!(this.#feed instanceof LiveFeed && this.#feed.hasEnded && this.#model.directory.getCamera(this.#cameraId))) return;
+    this.#reopenFeed();
+    this.followPlayback();
   }
 }

@@ -53,10 +53,13 @@ export class Decoder {
 
   /** @param {string} codec */
   #configure(codec) {
-    this.reset();
+    // A working decoder is kept, so that it outputs the frames that it has queued.
+    if (this.#decoder?.state !== "configured") {
+      this.reset();
+      this.#decoder = new VideoDecoder({ output: (image) => this.#handleOutput(image), error: this.#listener.onError });
+      this.#decoder.ondequeue = this.#listener.onDequeue ?? null;
+    }
     this.#codec = codec;
-    this.#decoder = new VideoDecoder({ output: (image) => this.#handleOutput(image), error: this.#listener.onError });
-    this.#decoder.ondequeue = this.#listener.onDequeue ?? null;
     this.#decoder.configure({ codec, optimizeForLatency: true });
   }
 
@@ -64,7 +67,7 @@ export class Decoder {
   #handleOutput(image) {
     const picture = this.#pendingPictures.get(image.timestamp);
     this.#pendingPictures.delete(image.timestamp);
-    if (picture) this.#listener.onPicture({ image, picture });
+    if (picture && !picture.isHidden) this.#listener.onPicture({ image, picture });
     else image.close();
   }
 }

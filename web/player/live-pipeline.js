@@ -1,5 +1,7 @@
 import { Decoder } from "./decoder.js";
 
+/** @import { Frame, Picture } from "../stream/records.js" */
+
 /** With more frames than this in the queue, the decoder is working through a backlog. */
 const BACKLOG_FRAME_COUNT = 3;
 /** During a backlog, drawing is limited to one picture in this time. */
@@ -8,10 +10,26 @@ const BACKLOG_DRAW_INTERVAL_MS = 250;
 const SKIP_FRAME_COUNT = 15;
 /** A queue that is longer than this is discarded even without a keyframe. */
 const MAX_QUEUE_SIZE = 2000;
+/** Exceeds the amount by which the earliestCapture of two simultaneous pictures differs. */
+const MAX_AGE_BOUND_ERROR_MS = 2000;
 
-/** Shows each live frame as soon as it is decoded, with no playout delay. */
+/**
+ * The display rule of docs/viewer-protocol.md: a picture of the other track that is older than the screen is not shown.
+ * @param {Picture} picture
+ * @param {Picture | undefined} displayed
+ */
+function replacesPicture(picture, displayed) {
+  return !displayed || picture.isLowRate === displayed.isLowRate || picture.time >= displayed.time
+    || (picture.earliestCapture ?? 0) - (displayed.earliestCapture ?? 0) > MAX_AGE_BOUND_ERROR_MS;
+}
+
+/** Shows each live frame as soon as it is decoded. Each video track has a decoder, since it may resume in mid-GOP. */
 export class LivePipeline {
-  #decoder;
+  #renderer;
+  #mainDecoder;
+  #lowDecoder;
+  /** @type {Picture | undefined} */
+  #displayed;
   #lastShownAt = -Infinity;
 
   /**
@@ -19,27 +37,42 @@ export class LivePipeline {
    * @param {(error: unknown) => void} onError
    */
   constructor(renderer, onError) {
-    this.#decoder = new Decoder({
-      onError,
-      onPicture: (decoded) => {
-        const now = performance.now();
-        if (this.#decoder.queueSize > BACKLOG_FRAME_COUNT && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS) {
-          decoded.image.close();
-        } else {
-          this.#lastShownAt = now;
-          renderer.showPicture(decoded);
-        }
-      },
-    });
+    const listener = { onError, onPicture: this.#handlePicture.bind(this) };
+    this.#renderer = renderer;
+    this.#mainDecoder = new Decoder(listener);
+    this.#lowDecoder = new Decoder(listener);
   }
 
-  /** @param {import("../stream/records.js").Frame} frame */
+  /** @param {Frame} frame */
   addFrame(frame) {
-    if (this.#decoder.queueSize > (frame.isKeyframe ? SKIP_FRAME_COUNT : MAX_QUEUE_SIZE)) this.#decoder.reset();
-    this.#decoder.decodeFrame(frame);
+    const decoder = this.#selectDecoder(frame.picture);
+    if (decoder.queueSize > (frame.isKeyframe ? SKIP_FRAME_COUNT : MAX_QUEUE_SIZE)) decoder.reset();
+    decoder.decodeFrame(frame);
   }
 
   close() {
-    this.#decoder.reset();
+    this.#mainDecoder.reset();
+    this.#lowDecoder.reset();
+  }
+
+  /**
+   * @param {Picture} picture
+   * @returns {Decoder}
+   */
+  #selectDecoder({ isLowRate }) {
+    return isLowRate ? this.#lowDecoder : this.#mainDecoder;
+  }
+
+  /** @param {import("./decoder.js").DecodedPicture} decoded */
+  #handlePicture(decoded) {
+    const now = performance.now();
+    const hasBacklog = this.#selectDecoder(decoded.picture).queueSize > BACKLOG_FRAME_COUNT;
+    if ((hasBacklog && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS) || !replacesPicture(decoded.picture, this.#displayed)) {
+      decoded.image.close();
+    } else {
+      this.#lastShownAt = now;
+      this.#displayed = decoded.picture;
+      this.#renderer.showPicture(decoded);
+    }
   }
 }

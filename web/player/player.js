@@ -11,10 +11,12 @@ const workers = Array.from({ length: Math.min(navigator.hardwareConcurrency, MAX
 
 /** The page's handle on a canvas that a worker draws. */
 export class Player {
-  /** @type {Picture | undefined} The picture on the canvas, if it was drawn since the last start. */
+  /** @type {Picture | undefined} The picture on the canvas, if it belongs to the current source. */
   picture;
   /** Why decoding has failed since the last picture, or empty. */
   errorMessage = "";
+  /** @type {((picture: Picture) => void) | undefined} Called after each draw. */
+  onPicture;
   #host = workers.reduce((best, other) => (other.playerCount < best.playerCount ? other : best));
   #port;
   /** Tells the reports of the current source from those of earlier ones. */
@@ -34,6 +36,7 @@ export class Player {
       this.errorMessage = report.error ?? "";
       if (!report.picture) return;
       this.picture = report.picture;
+      this.onPicture?.(report.picture);
       canvas.dispatchEvent(new CustomEvent("picture", { detail: report.picture, bubbles: true }));
     };
   }
@@ -41,9 +44,10 @@ export class Player {
   /**
    * Discards all frames and prepares for a new source.
    * @param {number} [position] The replay position in Unix milliseconds, or undefined for live.
+   * @param {boolean} [keepsPicture] Whether the picture on the canvas counts as one of the new source.
    */
-  start(position) {
-    this.picture = undefined;
+  start(position, keepsPicture) {
+    if (!keepsPicture) this.picture = undefined;
     this.errorMessage = "";
     this.#sendCommand({ type: "start", generation: ++this.#generation, position });
   }

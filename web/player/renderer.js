@@ -10,6 +10,8 @@ export class Renderer {
   #context;
   /** @type {DecodedPicture | undefined} */
   #pending;
+  /** @type {number | undefined} Of the main video. A low-rate stream shows the same view, often in other proportions. */
+  #aspectRatio;
 
   /** @param {OffscreenCanvas} canvas */
   constructor(canvas) {
@@ -32,8 +34,10 @@ export class Renderer {
     if (!this.#pending) return;
     const { image, picture } = this.#pending;
     const { canvas } = this.#context;
-    if (canvas.width !== image.displayWidth || canvas.height !== image.displayHeight) {
-      canvas.width = image.displayWidth;
+    if (!picture.isLowRate) this.#aspectRatio = image.displayWidth / image.displayHeight;
+    const width = this.#aspectRatio ? Math.round(image.displayHeight * this.#aspectRatio) : image.displayWidth;
+    if (canvas.width !== width || canvas.height !== image.displayHeight) {
+      canvas.width = width;
       canvas.height = image.displayHeight;
     }
     this.#context.drawImage(image, 0, 0, canvas.width, canvas.height);

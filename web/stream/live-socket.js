@@ -2,7 +2,7 @@ import { raceAddresses, sleep } from "../lib/async.js";
 import { readClock } from "../lib/clock.js";
 import { API_PREFIX, getAddresses, getToken, preferAddress } from "../lib/request.js";
 
-const PROTOCOL_NAME = "fieldcam.live.v1";
+const PROTOCOL_NAME = "fieldcam.live.v2";
 /** A working node sends something every 100 ms, in messages sized for the viewer's link. */
 const SILENCE_TIMEOUT_MS = 350;
 const CHECK_INTERVAL_MS = 50;

@@ -6,15 +6,20 @@ const RECORD_FRAME = 1;
 const RECORD_NOTICE = 2;
 const RECORD_ACK_REQUEST = 3;
 const ENVELOPE_SIZE = 24;
+const SERIES_SHIFT = 62n;
+const SERIES_COUNT = 4;
+
+/** @typedef {{hasAudio: boolean, isDecoderLimited: boolean}} Options */
 
 /**
  * @typedef {object} Subscription One feed. It lasts across reconnections.
  * @property {number} id
  * @property {number} cameraId
- * @property {(frame: import("./records.js").Frame) => void} onFrame Gets decodable video frames.
- * @property {bigint} lastSequence
- * @property {boolean} isDecodable
- * @property {number} gapCount
+ * @property {(frame: import("./records.js").Frame) => void} onFrame Gets the frames that are decodable.
+ * @property {Options} options
+ * @property {{lastSequence: bigint, isDecodable: boolean}[]} series By the top two bits of a sequence.
+ * @property {boolean} isOnLowRate
+ * @property {number} gapCount Of the main video, and of the low rate while it is shown.
  * @property {boolean} isOffline
  * @property {string} endReason Why the node refused or ended the subscription, or empty.
  */
@@ -48,7 +53,17 @@ export class LiveViewer {
    */
   subscribe(cameraId, onFrame) {
     const id = ++this.#lastSubscriptionId;
-    const subscription = { id, cameraId, onFrame, lastSequence: 0n, isDecodable: false, gapCount: 0, isOffline: false, endReason: "" };
+    const subscription = {
+      id,
+      cameraId,
+      onFrame,
+      options: { hasAudio: false, isDecoderLimited: false },
+      series: Array.from({ length: SERIES_COUNT }, () => ({ lastSequence: 0n, isDecodable: false })),
+      isOnLowRate: false,
+      gapCount: 0,
+      isOffline: false,
+      endReason: "",
+    };
     this.#subscriptions.set(id, subscription);
     this.#sendSubscribe(subscription);
     return subscription;
@@ -59,11 +74,40 @@ export class LiveViewer {
     if (this.#subscriptions.delete(id)) this.#socket.sendRequest({ type: "unsubscribe", subscription: id });
   }
 
+  /**
+   * @param {Subscription} subscription
+   * @param {Partial<Options>} changes
+   */
+  setOptions(subscription, changes) {
+    const previous = subscription.options;
+    const options = { ...previous, ...changes };
+    if (options.hasAudio === previous.hasAudio && options.isDecoderLimited === previous.isDecoderLimited) return;
+    subscription.options = options;
+    this.#sendFeedRequest("update", subscription);
+  }
+
   /** @param {Subscription} subscription */
   #sendSubscribe(subscription) {
-    const { id, cameraId, lastSequence } = subscription;
     subscription.isOffline = false;
-    this.#socket.sendRequest({ type: "subscribe", subscription: id, camera: cameraId, after: String(lastSequence), epoch: this.#epochs.get(cameraId) });
+    this.#sendFeedRequest("subscribe", subscription);
+  }
+
+  /**
+   * @param {"subscribe" | "update"} type
+   * @param {Subscription} subscription
+   */
+  #sendFeedRequest(type, { id, cameraId, options, series, isOnLowRate }) {
+    const [main, low, audio] = series.map(({ lastSequence }) => ({ after: String(lastSequence) }));
+    this.#socket.sendRequest({
+      type,
+      subscription: id,
+      camera: cameraId,
+      after: main.after,
+      epoch: this.#epochs.get(cameraId),
+      tracks: { low_video: low, audio: options.hasAudio ? audio : undefined },
+      decoder_limited: options.isDecoderLimited,
+      on_low_rate: isOnLowRate,
+    });
   }
 
   /** @param {ArrayBuffer} body */
@@ -73,12 +117,17 @@ export class LiveViewer {
     if (!subscription) return;
     const frame = parseFrame(body, ENVELOPE_SIZE);
     frame.picture.earliestCapture = Number(envelope.getBigInt64(16)) / 1000;
-    this.#epochs.set(subscription.cameraId, envelope.getUint32(4));
-    if (envelope.getBigUint64(8) !== 0n) subscription.gapCount++;
+    this.#epochs.set(subscription.cameraId, Math.max(this.#epochs.get(subscription.cameraId) ?? 0, envelope.getUint32(4)));
+    const series = subscription.series[Number(frame.sequence >> SERIES_SHIFT)];
+    if (frame.sequence <= series.lastSequence) return;
+    if (frame.isVideo) {
+      if (envelope.getBigUint64(8) !== 0n && (subscription.isOnLowRate || !frame.picture.isLowRate)) subscription.gapCount++;
+      subscription.isOnLowRate = frame.picture.isLowRate;
+    }
     // After a missing frame, a decoder shows a corrupt picture and raises no error.
-    subscription.isDecodable = frame.isKeyframe || (subscription.isDecodable && frame.sequence === subscription.lastSequence + 1n);
-    subscription.lastSequence = frame.sequence;
-    if (subscription.isDecodable && frame.isVideo) subscription.onFrame(frame);
+    series.isDecodable = frame.isKeyframe || (series.isDecodable && frame.sequence === series.lastSequence + 1n);
+    series.lastSequence = frame.sequence;
+    if (series.isDecodable) subscription.onFrame(frame);
   }
 
   /** @param {{type: string, subscription: number, offline?: boolean, message: string, addresses?: string[]}} notice */

@@ -4,24 +4,30 @@ const RECORD_HEADER_SIZE = 5;
 const FRAME_HEADER_SIZE = 42;
 /** The largest frame payload and room for its headers. */
 const MAX_BODY_SIZE = (4 << 20) + 1024;
-const TRACK_VIDEO = 0;
+const TRACK_NAMES = ["video", "position", "low_video", "audio", "event"];
 const FLAG_KEYFRAME = 1;
 const FLAG_ESTIMATED_TIME = 2;
 const FLAG_PROVISIONAL = 4;
 const FLAG_CONTINUOUS = 16;
+const FLAG_DAMAGED = 32;
 
 /**
  * @typedef {object} Picture What the console shows beside a frame.
  * @property {number} time Presentation time in Unix milliseconds.
  * @property {boolean} isTimeEstimated
  * @property {boolean} isProvisional
+ * @property {boolean} isLowRate
+ * @property {boolean} [isHidden] It is decoded only as a reference for other pictures.
+ * @property {number} [submittedAt] Of a live frame: when it went to its decoder, on readClock().
  * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
  */
 
 /**
  * @typedef {object} Frame
  * @property {bigint} sequence
+ * @property {string} track Its name in the API.
  * @property {boolean} isVideo
+ * @property {boolean} isDamaged A reference of this picture is missing, so it must not be shown.
  * @property {boolean} isKeyframe
  * @property {boolean} isContinuous Of a replayed frame: the jump in sequence before it omits nothing that decoding needs.
  * @property {Picture} picture
@@ -69,15 +75,19 @@ export class RecordParser {
 export function parseFrame(body, offset) {
   const header = new DataView(body, offset, FRAME_HEADER_SIZE);
   const flags = header.getUint8(5);
+  const track = TRACK_NAMES[header.getUint8(4)] ?? "";
   return {
     sequence: header.getBigUint64(6),
-    isVideo: header.getUint8(4) === TRACK_VIDEO,
+    track,
+    isVideo: track === "video" || track === "low_video",
+    isDamaged: (flags & FLAG_DAMAGED) !== 0,
     isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
     isContinuous: (flags & FLAG_CONTINUOUS) !== 0,
     picture: {
       time: (Number(header.getBigInt64(22)) + header.getInt32(34)) / 1000,
       isTimeEstimated: (flags & FLAG_ESTIMATED_TIME) !== 0,
       isProvisional: (flags & FLAG_PROVISIONAL) !== 0,
+      isLowRate: track === "low_video",
     },
     payload: new Uint8Array(body, offset + FRAME_HEADER_SIZE, header.getUint32(38)),
   };

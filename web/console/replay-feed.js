@@ -1,0 +1,143 @@
+import { getClusterTime, readClock } from "../lib/clock.js";
+import { AudioPlayer } from "../player/audio-player.js";
+import { FrameBuffer } from "../stream/frame-buffer.js";
+import { COMMIT_MARGIN_MS, REORDER_MARGIN_MS, ReplayReader } from "../stream/replay-reader.js";
+import { describeDecodingError, describeSound, RECORDING_STATE_LABELS } from "./feeds.js";
+
+/** @import { Frame } from "../stream/records.js" */
+
+/** A replayed picture that is this much before the position gets a warning. */
+const MAX_REPLAY_LAG_MS = 1500;
+/** A seek that is faster than this shows no warning in between. */
+const SEEK_WARNING_DELAY_MS = 300;
+/** The player gets frames only this far past the position, so that late footage can still go before the others. */
+const SUBMIT_AHEAD_MS = 600;
+/** A decoder may need this many further frames before it outputs a picture. */
+const REORDER_FRAME_COUNT = 17;
+
+/** A tile's recorded pictures and sound. */
+export class ReplayFeed {
+  #model;
+  #cameraId;
+  #player;
+  #reader;
+  /** Near the present, a live subscription supplies the frames that are not on the disks yet. */
+  #subscription;
+  #buffer = new FrameBuffer();
+  /** @type {Frame[]} The buffer's video. */
+  #videoFrames = [];
+  /** @type {bigint[]} The frames that the player has been given, from the keyframe of the position on. */
+  #submitted = [];
+  /** @type {AudioPlayer | undefined} */
+  #audio;
+  #audioSubmittedUntil = -Infinity;
+  #startedAt = readClock();
+
+  /**
+   * @param {import("./console.js").Model} model
+   * @param {number} cameraId
+   * @param {import("../player/player.js").Player} player
+   */
+  constructor(model, cameraId, player) {
+    this.#model = model;
+    this.#cameraId = cameraId;
+    this.#player = player;
+    this.#restartPlayer();
+    this.#reader = this.#openReader();
+    if (this.#isNearPresent()) this.#subscription = model.viewer.subscribe(cameraId, (frame) => this.#addFrames([frame]));
+  }
+
+  /** @param {boolean} isAudible */
+  followPlayback(isAudible) {
+    const { playback, viewer } = this.#model;
+    const hasAudio = isAudible && playback.speed === 1;
+    if (hasAudio !== (this.#audio !== undefined)) {
+      this.#audio?.close();
+      this.#audio = hasAudio ? new AudioPlayer(() => (playback.isPaused ? undefined : playback.position)) : undefined;
+      this.#audioSubmittedUntil = -Infinity;
+      this.#reader.close();
+      this.#reader = this.#openReader();
+      if (this.#subscription) viewer.setOptions(this.#subscription, { hasAudio });
+    }
+    this.#reader.position = playback.getTime();
+    this.#player.setPosition(playback.getTime());
+    this.#submitVideo();
+    this.#submitAudio();
+  }
+
+  /** @returns {import("./feeds.js").FeedStatus} */
+  getStatus() {
+    const { playback } = this.#model;
+    const { gapReason = "", errorMessage } = this.#reader;
+    const lag = playback.getTime() - (this.#player.picture?.time ?? -Infinity);
+    const gapLabel = gapReason === "low_rate" ? "" : RECORDING_STATE_LABELS[gapReason];
+    const cause = gapLabel || errorMessage || describeDecodingError(this.#player);
+    const isSeeking = readClock() - this.#startedAt <= SEEK_WARNING_DELAY_MS;
+    const isLate = !isSeeking && lag > MAX_REPLAY_LAG_MS * (cause ? 1 : Math.max(playback.speed, 1));
+    const detail = playback.isPaused ? "Paused" : `${describeSound(this.#audio)}${playback.speed}× speed`;
+    return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail };
+  }
+
+  close() {
+    this.#reader.close();
+    this.#audio?.close();
+    if (this.#subscription) this.#model.viewer.unsubscribe(this.#subscription);
+  }
+
+  #isNearPresent() {
+    return Math.abs(getClusterTime() - this.#model.playback.getTime()) < COMMIT_MARGIN_MS;
+  }
+
+  #openReader() {
+    return new ReplayReader({
+      cameraId: this.#cameraId,
+      position: this.#model.playback.getTime(),
+      hasAudio: this.#audio !== undefined,
+      onFrames: (frames) => this.#addFrames(frames),
+    });
+  }
+
+  /** The picture on screen stays if it still fits the position, as after a pause or a step. */
+  #restartPlayer() {
+    const position = this.#model.playback.getTime();
+    const keepsPicture = Math.abs(position - (this.#player.picture?.time ?? Infinity)) < MAX_REPLAY_LAG_MS;
+    this.#player.start(position, keepsPicture);
+    this.#submitted = [];
+  }
+
+  /** @param {Frame[]} frames */
+  #addFrames(frames) {
+    if (this.#subscription && !this.#isNearPresent()) this.#model.viewer.unsubscribe(this.#subscription);
+    for (const frame of frames) this.#buffer.addFrame(frame);
+    this.#buffer.dropBefore(this.#model.playback.getTime() - REORDER_MARGIN_MS);
+    this.#videoFrames = this.#buffer.listVideoFrames();
+    this.#submitVideo();
+  }
+
+  /** Gives the player the next frames. It starts again if footage has arrived that belongs among those it has. */
+  #submitVideo() {
+    const position = this.#model.playback.getTime();
+    /** @param {number} time */
+    const findIndexAt = (time) => this.#videoFrames.findLastIndex(({ picture }) => !picture.isHidden && picture.time <= time);
+    const earliestIndex = findIndexAt(position - REORDER_MARGIN_MS);
+    const keyframeIndex = this.#videoFrames.findLastIndex((frame, index) => frame.isKeyframe && index <= earliestIndex);
+    const endIndex = findIndexAt(position + SUBMIT_AHEAD_MS) + 1 + REORDER_FRAME_COUNT;
+    const needed = this.#videoFrames.slice(Math.max(keyframeIndex, 0), endIndex);
+    const startIndex = this.#submitted.indexOf(needed[0]?.sequence);
+    this.#submitted = startIndex < 0 ? this.#submitted : this.#submitted.slice(startIndex);
+    if (this.#submitted.some((sequence, index) => sequence !== needed[index]?.sequence)) this.#restartPlayer();
+    for (const frame of needed.slice(this.#submitted.length)) {
+      this.#submitted.push(frame.sequence);
+      this.#player.addFrame({ ...frame, payload: frame.payload.slice() });
+    }
+  }
+
+  #submitAudio() {
+    const end = this.#model.playback.getTime() + SUBMIT_AHEAD_MS;
+    for (const { picture: { time }, payload } of this.#buffer.audioFrames) {
+      if (time <= this.#audioSubmittedUntil || time > end) continue;
+      this.#audio?.addPacket(time, payload);
+      this.#audioSubmittedUntil = time;
+    }
+  }
+}
