@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -53,8 +54,9 @@ func (v *Viewer) replaceConnection(previous, next *viewerConnection) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.connection, v.connectErr = next, nil
-	for _, s := range v.subscriptions {
-		v.sendSubscribe(s)
+	// The order decides which feeds keep the main video on a slow connection.
+	for _, id := range slices.Sorted(maps.Keys(v.subscriptions)) {
+		v.sendSubscribe(v.subscriptions[id])
 	}
 	v.group.Go(next.readRecords)
 }

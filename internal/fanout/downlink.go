@@ -93,10 +93,13 @@ func (v *Viewer) downgradeFeeds(now media.Instant, savings []float64, excess flo
 
 func (v *Viewer) upgradeFeeds(now media.Instant, costs []float64, spare float64) {
 	for index, c := range v.cursors {
-		if c.isLowForDownlink() && costs[index] <= spare {
-			spare -= costs[index]
-			c.setDownlinkLimited(now, false)
+		if !c.isLowForDownlink() {
+			continue
 		}
+		if spare -= costs[index]; spare < 0 {
+			return
+		}
+		c.setDownlinkLimited(now, false)
 	}
 }
 

@@ -5,6 +5,7 @@ import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harnes
 import { Cluster, runCommand } from "./harness/cluster.js";
 import { Tile } from "./harness/tile.js";
 
+const FRAME_RATE = 30;
 const PASSWORD = "correct horse battery";
 const MARKUP_NAME = "<b>Drone</b> & \"7\"";
 const cluster = await Cluster.start();
@@ -130,6 +131,11 @@ test("replay seeks, steps by one frame, and returns to live at 8×", async (t) =
   await tile.waitForPictureTime((time) => time === pausedTime);
   await page.keyboard.press(",");
   assert.ok(await tile.waitForPictureTime((time) => time < pausedTime) > pausedTime - 50);
+  await page.keyboard.type(",".repeat(10) + ".".repeat(11));
+  await tile.waitForPictureTime((time) => time === pausedTime);
+  await page.keyboard.type(",".repeat(10));
+  const steppedTime = await tile.waitForPictureTime((time) => Math.round((pausedTime - time) * FRAME_RATE / 1000) === 10);
+  assert.equal(Date.parse(new URL(page.url()).searchParams.get("time")), Math.ceil(steppedTime));
 
   const track = page.locator(".timeline-track");
   const { width } = await track.boundingBox();

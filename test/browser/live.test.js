@@ -6,6 +6,7 @@ import { readPixel, startScreencast } from "./harness/screencast.js";
 import { Tile } from "./harness/tile.js";
 
 const HOUR_MS = 3_600_000;
+const MAX_FAILOVER_FREEZE_MS = 1500;
 const cluster = await Cluster.start();
 const browser = await launchBrowser(["--host-resolver-rules=MAP console.test 127.0.0.1"]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -23,26 +24,33 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
   const page = await openTestPage(t, browser);
   const tile = await openLiveTile(page, 1);
   await cluster.callMethod("cutLinks", 0);
-  const outageTime = Date.now() + 1000;
+  const outageTime = Date.now() + 2000;
   await tile.waitForMark("degraded");
   await tile.locator.getByText(/Picture is .* old/).waitFor();
   await tile.waitForMark("offline");
   assert.ok((await tile.getRecording()).longestLiveFreezeMs <= 1500);
   await page.locator(".timeline-ranges > [data-recording=saved] + [data-recording=not_uploaded]").waitFor();
 
+  const pausedTile = new Tile(await openTestPage(t, browser), 1);
+  const openOutage = () => pausedTile.page.goto(`${cluster.addresses[0]}/?cameras=1&time=${new Date(outageTime).toISOString()}&paused`);
+  await signInWithLink(pausedTile.page, cluster);
+  await openOutage();
+  await pausedTile.page.keyboard.press(",");
+  const lastLiveTime = (await tile.getRecording()).pictures.at(-1).time;
+  await pausedTile.page.waitForURL((url) => Math.abs(Date.parse(url.searchParams.get("time")) - lastLiveTime) < 200);
+  await openOutage();
+  await pausedTile.locator.getByText("Still uploading").waitFor();
+
   await cluster.callMethod("restoreLinks", 0);
   await tile.waitForMark("live");
   await tile.locator.getByText(/[1-9]\d* gap/).waitFor();
-  const getStateAtOutage = async () => {
-    await page.goto(`${cluster.addresses[0]}/?cameras=1&time=${new Date(outageTime).toISOString()}&paused`);
-    await page.locator(".timeline-ranges > [data-recording]").first().waitFor();
-    return page.locator(".timeline-playhead").evaluate((playhead) => {
-      const { x, y } = playhead.getBoundingClientRect();
-      return document.elementsFromPoint(x, y + 5).find((element) => element.dataset.recording)?.dataset.recording;
-    });
-  };
+  await pausedTile.page.locator(".tile.has-picture:not(.has-warning)").waitFor();
+  const getStateAtOutage = () => pausedTile.page.locator(".timeline-playhead").evaluate((playhead) => {
+    const { x, y } = playhead.getBoundingClientRect();
+    return document.elementsFromPoint(x, y + 5).find((element) => element.dataset.recording)?.dataset.recording;
+  });
   await waitUntil("the timeline shows the outage as saved", async () => await getStateAtOutage() === "saved");
-  await tile.waitForMotion(1);
+  await pausedTile.waitForMotion(1);
 });
 
 test("steps of the browser's wall clock never keep a frozen picture live", async (t) => {
@@ -121,20 +129,45 @@ test("a live mark expires on the screen while the main thread is blocked", async
   await waitUntil("the mark is uncovered", () => tile.locator.locator(".mark-expiry").evaluate((cover) => getComputedStyle(cover).opacity === "0"));
 });
 
-test("a replay continues across a sequence jump only at a keyframe or a continuous frame", async (t) => {
-  const [KEYFRAME, CONTINUOUS, POSITION] = [{ flags: 1 }, { flags: 16 }, { track: 1 }];
-  const frames = { 1: KEYFRAME, 2: {}, 10: POSITION, 11: CONTINUOUS, 12: {}, 20: POSITION, 21: {}, 30: CONTINUOUS, 31: KEYFRAME };
-  const records = Object.entries(frames).map(([sequence, { track = 0, flags = 0 }]) => Object.assign(Buffer.alloc(47), { 0: 1, 4: 42, 9: track, 10: flags, 18: sequence }));
+test("pausing live video and resuming at once keeps the picture and plays on", async (t) => {
   const page = await openTestPage(t, browser);
-  await signInWithLink(page, cluster);
-  await page.route(/replay\?/, (route) => route.fulfill({ body: Buffer.concat(records) }));
-  const decodedSequences = await page.evaluate(async () => {
-    const { ReplayReader } = await import("/stream/replay-reader.js");
-    const sequences = [];
-    await new Promise((resolve) => new ReplayReader(1, 0, ({ sequence }) => sequences.push(Number(sequence)) && sequence === 31n && resolve()));
-    return sequences;
-  });
-  assert.deepEqual(decodedSequences, [1, 2, 11, 12, 31]);
+  const tile = await openLiveTile(page, 3);
+  // Without the recording, only the live subscription can supply the frames that are not on the disks yet.
+  await page.route(/replay\?/, (route) => route.fulfill({ body: Buffer.of(3, 0, 0, 0, 0) }));
+  await page.keyboard.press("Space");
+  await tile.locator.getByText("Paused").waitFor();
+  assert.equal(await page.locator(".tile.has-picture:not(.has-warning)").count(), 1);
+  await tile.startRecording();
+  await page.keyboard.press("Space");
+  await waitUntil("the replay plays", async () => (await tile.getRecording()).pictures.length > 40);
+  assert.equal(await tile.locator.getAttribute("data-mark"), "replay");
+});
+
+test("a refused tile recovers when access is granted", async (t) => {
+  const credentials = { username: "trainee", password: "correct horse battery" };
+  await cluster.requestJSON("POST", "/users", { name: credentials.username, role: "viewer", groups: ["none"], password: credentials.password });
+  const page = await openTestPage(t, browser);
+  await page.goto(`${cluster.addresses[0]}/?cameras=3`);
+  await page.getByLabel("Username").fill(credentials.username);
+  await page.getByLabel("Password").fill(credentials.password);
+  await page.keyboard.press("Enter");
+  await new Tile(page, 3).waitForMark("offline");
+  await cluster.requestJSON("PATCH", `/users/${credentials.username}`, { groups: ["*"] });
+  await new Tile(page, 3).waitForMark("live");
+});
+
+test("a subscription resumes from the highest epoch and sequence that it received", async (t) => {
+  const page = await openTestPage(t, browser);
+  const encodePosition = (epoch, sequence) => Object.assign(Buffer.alloc(71), { 0: 1, 4: 66, 8: 1, 12: epoch, 33: 1, 42: sequence });
+  const requests = [];
+  await page.routeWebSocket(/\/live$/, (socket) => socket.onMessage((message) => {
+    requests.push(JSON.parse(message));
+    socket.send(Buffer.concat([encodePosition(5, 9), encodePosition(4, 8)]));
+    socket.close();
+  }));
+  await signInWithLink(page, cluster, "/?cameras=3");
+  const { epoch, after } = await waitUntil("the viewer subscribes again", () => requests[1]);
+  assert.deepEqual({ epoch, after }, { epoch: 5, after: "9" });
 });
 
 test("an unsupported browser and plain HTTP each get instructions", async (t) => {
@@ -162,10 +195,12 @@ test("video goes on through node faults", async (t) => {
     await tile.waitForPictureTime((time) => time > faultTime + 1500);
     await tile.waitForMotion();
     await tile.waitForMark("live");
-    const { pictures } = await tile.getRecording();
+    const { pictures, longestLiveFreezeMs } = await tile.getRecording();
     assert.ok(pictures.slice(1).every((picture, index) => picture.time > pictures[index].time), "pictures are in capture order");
     const longestFreezeMs = Math.max(...pictures.slice(1).map((picture, index) => picture.drawnAt - pictures[index].drawnAt));
     t.diagnostic(`${method} ${nodeIndex}: longest freeze ${Math.round(longestFreezeMs)} ms, ${await tile.locator.locator(".tile-detail").textContent()}`);
+    assert.ok(longestLiveFreezeMs <= 1500, `${method} ${nodeIndex}: a picture was marked live for ${longestLiveFreezeMs} ms`);
+    assert.ok(longestFreezeMs <= MAX_FAILOVER_FREEZE_MS, `${method} ${nodeIndex}: the picture froze for ${longestFreezeMs} ms`);
 
     await page.locator(".alarms p").first().waitFor();
     await page.getByRole("option", { name: "Unit 215" }).click();

@@ -4,6 +4,7 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { getDistance, indexCameras, searchCameras, sortByDistance } from "../../web/console/camera-search.js";
 import { raceAddresses } from "../../web/lib/async.js";
+import { parseAudioPacket } from "../../web/player/audio-packet.js";
 import { convertToAnnexB } from "../../web/player/h264.js";
 import { parseFrame, RecordParser } from "../../web/stream/records.js";
 
@@ -71,7 +72,12 @@ test("an access unit gets start codes and yields its codec string", () => {
 });
 
 test("the parsers accept random input or throw a RangeError", () => {
-  const parsers = [convertToAnnexB, (bytes) => parseFrame(bytes.buffer, 0), (bytes) => [...new RecordParser().parseChunk(bytes)]];
+  const parsers = [
+    convertToAnnexB,
+    parseAudioPacket,
+    (bytes) => parseFrame(bytes.buffer, 0),
+    (bytes) => [...new RecordParser().parseChunk(bytes)],
+  ];
   for (let seed = 0; seed < 3000; seed++) {
     // Most bytes are zero, so that many lengths are valid.
     const bytes = Uint8Array.from(createHash("sha512").update(String(seed)).digest().subarray(seed % 64), (byte) => (byte < 64 ? byte % 8 : 0));

@@ -14,7 +14,7 @@ const (
 	// maxProbeQueueDelay is the queueing delay at which a probe adds no more padding.
 	maxProbeQueueDelay = 100 * time.Millisecond
 	// probeGrowth is how many bytes a probe may send for each one that is acknowledged.
-	probeGrowth = 3
+	probeGrowth = 2
 	paddingSize = 4 << 10
 )
 
@@ -79,6 +79,6 @@ func (m *capacityMeter) needsPadding(now media.Instant, w *window) bool {
 	if !m.isProbing(w) || w.queueDelay(now) > maxProbeQueueDelay {
 		return false
 	}
-	initialBytes := minWindowSize + int64(m.capacity*w.minRoundTrip.Seconds())
+	initialBytes := 2*paddingSize + int64(m.capacity*w.minRoundTrip.Seconds())
 	return w.sentBytes-m.probeStart < initialBytes+probeGrowth*max(w.ackedBytes-m.probeStart, 0)
 }

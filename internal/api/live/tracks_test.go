@@ -160,7 +160,12 @@ func TestSlowDownlinkGetsLowRateWithoutFlappingAndAffectsNoOther(t *testing.T) {
 		kbps          int64
 		delay         time.Duration
 		mainFeedCount int
-	}{{1600, 0, 0}, {2800, 0, 0}, {2000, 120 * time.Millisecond, 0}, {4500, 40 * time.Millisecond, 1}}
+	}{
+		{1600, 0, 0},
+		{2000, 120 * time.Millisecond, 0},
+		{4500, 40 * time.Millisecond, 1},
+		{15_000, 120 * time.Millisecond, 4},
+	}
 	for _, test := range tests {
 		t.Run(fmt.Sprint(test.kbps, " kbps, ", test.delay), func(t *testing.T) {
 			t.Parallel()

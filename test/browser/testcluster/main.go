@@ -11,6 +11,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,8 @@ type fixture struct {
 	cluster   *localcluster.Cluster
 	cameras   *emulator.Emulator
 	devices   []*emulator.Device
+
+	ingestAddresses []string
 }
 
 func main() {
@@ -62,7 +65,7 @@ func runCluster(binary, directory string) (err error) {
 		Directory:     directory,
 		PlainHTTP:     true,
 		Partitionable: true,
-		Configure:     configureMap,
+		Configure:     f.configureNode,
 	})
 	if err != nil {
 		return err
@@ -78,8 +81,12 @@ func runCluster(binary, directory string) (err error) {
 	return errors.Join(err, group.Wait())
 }
 
-// configureMap names the test's tile server and geocoder, if it has started one.
-func configureMap(_ int, node *config.Node) {
+// configureNode names the test's uplink relay, tile server and geocoder, if it has started them.
+func (f *fixture) configureNode(index int, node *config.Node) {
+	f.ingestAddresses = append(f.ingestAddresses[:index], node.Ingest.Listen)
+	if relays := strings.Fields(os.Getenv("TEST_INGEST_ADDRESSES")); index < len(relays) {
+		node.Ingest.Advertise = relays[index]
+	}
 	if server := os.Getenv("TEST_MAP_SERVER"); server != "" {
 		node.Map = config.Map{TileURL: server + "/{z}/{x}/{y}.png", GeocoderURL: server + "/search"}
 	}
@@ -110,7 +117,9 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	switch r.Method {
 	case "getAccess":
 		config := f.cluster.ClientConfig()
-		return map[string]any{"addresses": config.Addresses, "token": config.Token}, nil
+		return map[string]any{"addresses": config.Addresses, "token": config.Token, "ingestAddresses": f.ingestAddresses}, nil
+	case "startRTSPRelay":
+		return startRTSPRelay()
 	case "killNode":
 		f.cameras.SetNodeAvailable(r.Index, false)
 		return nil, f.cluster.Kill(r.Index)

@@ -1,0 +1,57 @@
+// Tests of the player's modules that need no browser.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { test } from "node:test";
+import { decodeG711, parseAudioPacket } from "../../web/player/audio-packet.js";
+import { DecoderBudget, DecoderLoad } from "../../web/player/decoder-load.js";
+import { FrameBuffer } from "../../web/stream/frame-buffer.js";
+
+const [KEYFRAME, CONTINUOUS, DAMAGED] = [{ isKeyframe: true }, { isContinuous: true }, { isDamaged: true }];
+const POSITION = { track: "position", isVideo: false };
+
+/** Adds frames, whose sequences are also their times, in reverse order. */
+function addFrames(buffer, track, frames) {
+  for (const [sequence, properties] of Object.entries(frames).reverse()) {
+    buffer.addFrame({ sequence: BigInt(sequence), track, isVideo: true, picture: { time: Number(sequence) }, ...properties });
+  }
+}
+
+const describeVideo = (buffer) => buffer.listVideoFrames()
+  .map(({ sequence, track, picture }) => `${picture.isHidden ? "hidden" : track === "video" ? "" : "low"}${sequence}`).join(" ");
+
+test("a replay continues across a sequence jump only at a keyframe or a continuous frame, and omits damaged pictures", () => {
+  const buffer = new FrameBuffer();
+  addFrames(buffer, "video", { 1: KEYFRAME, 2: {}, 10: POSITION, 11: CONTINUOUS, 12: {}, 20: POSITION, 21: {}, 30: CONTINUOUS });
+  addFrames(buffer, "video", { 2: {}, 31: KEYFRAME, 32: DAMAGED, 33: DAMAGED, 34: KEYFRAME });
+  assert.equal(describeVideo(buffer), "1 2 11 12 31 34");
+});
+
+test("a replay has the low rate only where the main video is missing", () => {
+  const buffer = new FrameBuffer();
+  addFrames(buffer, "video", { 1: KEYFRAME, 2: {}, 5: KEYFRAME });
+  addFrames(buffer, "low_video", { 1: KEYFRAME, 2: KEYFRAME, 3: {}, 4: {}, 5: {} });
+  assert.equal(describeVideo(buffer), "1 2 hidden2 low3 low4 5");
+  addFrames(buffer, "video", { 3: {}, 4: {} });
+  assert.equal(describeVideo(buffer), "1 2 3 4 5");
+});
+
+test("G.711 decodes as in ffmpeg", () => {
+  const input = Uint8Array.from({ length: 256 }, (_, index) => index);
+  for (const [codec, format] of [[3, "mulaw"], [4, "alaw"]]) {
+    const output = execFileSync("ffmpeg", ["-v", "error", "-f", format, "-i", "-", "-f", "f32le", "-"], { input });
+    const [samples] = decodeG711(parseAudioPacket(Uint8Array.of(codec, 1, 0, 0x1f, 0x40, 0, ...input)));
+    assert.ok(input.every((index) => samples[index] === output.readFloatLE(4 * index)), format);
+  }
+});
+
+test("a slow decoder tries the main video at growing intervals, and the burst of a join is no overload", () => {
+  const load = new DecoderLoad(new DecoderBudget());
+  const trialTimes = [];
+  for (let now = 0; now < 150_000; now += 100) {
+    const wasLimited = load.isLimited;
+    const isLate = now < 1000 || (now >= 10_000 && !wasLimited);
+    load.recordPicture(now, { isLowRate: wasLimited, submittedAt: now - (isLate ? 600 : 20) });
+    if (wasLimited && !load.isLimited) trialTimes.push(Math.round(now / 1000));
+  }
+  assert.deepEqual(trialTimes, [25, 57, 118]);
+});
