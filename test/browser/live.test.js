@@ -32,14 +32,16 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
   await page.locator(".timeline-ranges > [data-recording=saved] + [data-recording=not_uploaded]").waitFor();
 
   const pausedTile = new Tile(await openTestPage(t, browser), 1);
-  const openOutage = () => pausedTile.page.goto(`${cluster.addresses[0]}/?cameras=1&time=${new Date(outageTime).toISOString()}&paused`);
+  const openOutage = async () => {
+    await pausedTile.page.goto(`${cluster.addresses[0]}/?cameras=1&time=${new Date(outageTime).toISOString()}&paused`);
+    await pausedTile.locator.getByText("Still uploading").waitFor();
+  };
   await signInWithLink(pausedTile.page, cluster);
   await openOutage();
   await pausedTile.page.keyboard.press(",");
   const lastLiveTime = (await tile.getRecording()).pictures.at(-1).time;
   await pausedTile.page.waitForURL((url) => Math.abs(Date.parse(url.searchParams.get("time")) - lastLiveTime) < 200);
   await openOutage();
-  await pausedTile.locator.getByText("Still uploading").waitFor();
 
   await cluster.callMethod("restoreLinks", 0);
   await tile.waitForMark("live");
