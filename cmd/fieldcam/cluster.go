@@ -132,37 +132,3 @@ func newAuthorityCommand() *cobra.Command {
 		return err
 	})
 }
-
-func newBackupCommand() *cobra.Command {
-	return runWithConfig(&cobra.Command{
-		Use: "backup FILE", Short: "Save the control state: nodes, cameras, users, holds and the cluster's keys", Args: cobra.ExactArgs(1),
-	}, func(command *cobra.Command, node config.Node, arguments []string) error {
-		if err := cluster.Backup(command.Context(), node, arguments[0]); err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), "Wrote %s. It holds the cluster's private keys; keep it as safe as a node.\n", arguments[0])
-		return nil
-	})
-}
-
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "restore [FILE]", Short: "Recover a cluster that has lost its quorum, from a backup or this node's own state",
-		Args: cobra.MaximumNArgs(1),
-	}
-	overwrite := command.Flags().Bool("overwrite", false, "restore even if a node has a newer state")
-	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {
-		savedAt, err := cluster.Restore(command.Context(), node, cluster.RestoreOptions{
-			BackupFile: cmp.Or(arguments...), Overwrite: *overwrite,
-			Advance: bootstrap.AdvanceCounters, Logger: node.Log.NewLogger(command.ErrOrStderr()),
-		})
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
-Start %s with %s; the other nodes will follow it.
-Repeat every later change, above all revoked keys, disabled users and holds.
-`, savedAt.Format(time.RFC1123), node.Name, startHint)
-		return nil
-	})
-}

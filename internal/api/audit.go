@@ -4,12 +4,16 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
+
+// durabilityTimeout bounds how long stalled disks delay the response to a change.
+const durabilityTimeout = 2 * time.Second
 
 // auditActionLabels holds the actions that can be searched for, so that a misspelled one is an error
 // and not an empty result. A text search also matches the labels, which the console shows.
@@ -90,7 +94,12 @@ func (c *call) auditSuccess(err error, action string, camera *fleet.Camera, deta
 func (c *call) waitForAudit() {
 	if c.hasAuditedChange {
 		c.server.cameraLists.expireBodies()
-		c.server.Audit.WaitUntilDurable(context.WithoutCancel(c.ctx))
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
+		defer cancel()
+		c.server.Audit.WaitUntilDurable(ctx)
+		if c.request.Method != http.MethodGet {
+			_ = c.server.WaitUntilCopied(ctx) // The change has taken effect, and the other nodes copy it too.
+		}
 	}
 }
 

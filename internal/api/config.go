@@ -49,6 +49,8 @@ type Config struct {
 	Store     control.Store
 	Nodes     *control.NodeTable
 	HasQuorum func() bool
+	// WaitUntilCopied waits until the earlier commits would survive a restore.
+	WaitUntilCopied func(context.Context) error
 	// Health returns what this node reports in its heartbeats.
 	Health    func() mesh.Health
 	Mesh      Mesh

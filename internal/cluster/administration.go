@@ -5,13 +5,15 @@ import (
 	"log/slog"
 	"sync"
 
+	"filippo.io/age"
+
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
 )
 
-// Backup writes the current control state, with all its secrets, to a file.
-func Backup(ctx context.Context, node config.Node, path string) error {
-	return useCurrentState(ctx, node, func(s *store) error { return statedir.WriteBackup(path, s.exportState()) })
+// Backup writes the current control state, with all its secrets, to a file, encrypted to any recipients.
+func Backup(ctx context.Context, node config.Node, path string, recipients ...age.Recipient) error {
+	return useCurrentState(ctx, node, func(s *store) error { return statedir.SaveBackup(path, s.exportState(), recipients...) })
 }
 
 // GetJoinToken returns a join token with the current nodes' addresses. With rotate, it first makes
@@ -31,15 +33,6 @@ func GetJoinToken(ctx context.Context, node config.Node, rotate bool) (token str
 		return err
 	})
 	return token, err
-}
-
-// GetAuthorityPEM returns the certificate of the cluster's authority. It needs no quorum.
-func GetAuthorityPEM(node config.Node) ([]byte, error) {
-	s, err := loadStore(node)
-	if err != nil {
-		return nil, err
-	}
-	return s.credentials.Authority().CertificatePEM(), nil
 }
 
 func loadStore(node config.Node) (*store, error) {

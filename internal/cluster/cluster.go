@@ -31,7 +31,9 @@ var ErrRemoved = errors.New("this node has been removed from the cluster; run `f
 
 // Config configures a Cluster.
 type Config struct {
-	Node       config.Node
+	Node config.Node
+	// MergeEntry carries the changes in the data directories across a restore.
+	MergeEntry MergeFunc
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -41,6 +43,7 @@ type Cluster struct {
 	config     Config
 	directory  *statedir.Directory
 	store      *store
+	copies     *stateCopies
 	supervisor *supervisor
 	server     *http.Server
 	metrics    metrics
@@ -73,10 +76,11 @@ func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	c.startTasks(listener)
+	running := c.startTasks(listener)
 	if err := c.waitUntilStarted(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
+	c.copies.start(running, &c.tasks)
 	return c, nil
 }
 
@@ -88,6 +92,9 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	}
 	c.savedRevision = state.Snapshot.Revision
 	if c.store, err = newStore(state, node, logger); err != nil {
+		return err
+	}
+	if c.copies, err = newStateCopies(c.config, c.store); err != nil {
 		return err
 	}
 	if row, listed := c.store.nodes.Get(state.Node); listed && !strings.EqualFold(row.Name, node.Name) {
@@ -117,7 +124,8 @@ func newMemberConfig(directory *statedir.Directory, node config.Node, logger *sl
 	}
 }
 
-func (c *Cluster) startTasks(listener net.Listener) {
+// startTasks returns the context that Close ends.
+func (c *Cluster) startTasks(listener net.Listener) context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancel, c.metrics, c.server = cancel, newMetrics(c), c.newServer()
 	c.serving.Go(func() {
@@ -137,6 +145,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 			close(c.removed)
 		}
 	})
+	return ctx
 }
 
 func (c *Cluster) waitUntilStarted(ctx context.Context) error {

@@ -40,7 +40,7 @@ func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog
 	record.LastNodeID = 1
 	self := applyConfig(control.NodeInfo{ID: record.LastNodeID, Voter: true}, node)
 	f := founder{directory: directory, node: node, logger: logger, record: record, self: self, lineage: member.Lineage(0).Next(time.Now())}
-	if founded.AuthorityPEM, err = f.foundEtcd(ctx, seed); err != nil {
+	if founded.AuthorityPEM, err = f.bootstrapEtcd(ctx, seed); err != nil {
 		return Founded{}, err
 	}
 	founded.JoinToken, err = formatJoinToken(record, []control.NodeInfo{self})
@@ -57,9 +57,9 @@ type founder struct {
 	lineage   member.Lineage
 }
 
-// foundEtcd replaces the node's member and state with new ones that hold ops, the cluster record
+// bootstrapEtcd replaces the node's member and state with new ones that hold ops, the cluster record
 // and the node's row. It returns the authority's certificate.
-func (f founder) foundEtcd(ctx context.Context, ops []control.Op) ([]byte, error) {
+func (f founder) bootstrapEtcd(ctx context.Context, ops []control.Op) ([]byte, error) {
 	credentials, err := issueCredentials(f.record, f.self.ID, f.node)
 	if err != nil {
 		return nil, err

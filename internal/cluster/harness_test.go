@@ -136,7 +136,7 @@ func (n *testNode) join(token string) error {
 }
 
 func (n *testNode) open() (err error) {
-	n.Cluster, err = Open(n.t.Context(), Config{Node: n.config, Logger: n.logger})
+	n.Cluster, err = Open(n.t.Context(), Config{Node: n.config, MergeEntry: preferLaterChange, Logger: n.logger})
 	return err
 }
 

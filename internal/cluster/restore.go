@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"time"
+
+	"filippo.io/age"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
@@ -19,6 +22,8 @@ import (
 type RestoreOptions struct {
 	// BackupFile was written by Backup. If it is empty, the node's last known state is restored.
 	BackupFile string
+	// Identities decrypt an encrypted BackupFile.
+	Identities []age.Identity
 	// Overwrite allows the restore to replace a state that is newer, or of another cluster.
 	Overwrite bool
 	// Advance moves each entry's counters past all that the cluster can have issued in the time
@@ -28,7 +33,8 @@ type RestoreOptions struct {
 }
 
 // Restore makes the stopped node the only voter of a cluster that has lost its quorum for good.
-// The other nodes follow it when they reach it. Restore returns the time of the restored state.
+// The other nodes follow it when they reach it, and each node merges the later changes that its data
+// directories hold. Restore returns the time of the restored state.
 func Restore(ctx context.Context, node config.Node, options RestoreOptions) (savedAt time.Time, err error) {
 	directory, err := statedir.Open(node.ControlDirectory())
 	if err != nil {
@@ -49,27 +55,43 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 		return time.Time{}, err
 	}
 	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
+	copies, err := newStateCopies(Config{Node: node}, restored)
+	if err != nil {
+		return time.Time{}, err
+	}
 	f := founder{
 		directory: directory, node: node, logger: options.Logger,
-		lineage: member.GetLineage(max(newest, local.Snapshot.Revision)).Next(time.Now()),
+		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.readNewestRevision())).Next(time.Now()),
 	}
 	ops, err := f.adoptNodes(restored)
 	if err != nil {
 		return time.Time{}, err
 	}
+	seed, err := buildSeed(state, f.lineage, options)
+	if err != nil {
+		return time.Time{}, err
+	}
+	_, err = f.bootstrapEtcd(ctx, append(ops, seed...))
+	return state.SavedAt, err
+}
+
+// buildSeed returns the writes that carry state into lineage.
+func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOptions) (ops []control.Op, err error) {
+	history, err := readHistory(state.Snapshot)
+	if err != nil {
+		return nil, err
+	}
 	elapsed := max(0, time.Since(state.SavedAt))
-	for _, entry := range state.Snapshot.Entries {
-		if strings.HasPrefix(entry.Key, clusterSchema.Prefix) {
-			continue
-		}
+	for key, entry := range history.entries {
 		advanced, err := options.Advance(entry, elapsed)
 		if err != nil {
-			return time.Time{}, fmt.Errorf("restore key %q: %w", entry.Key, err)
+			return nil, fmt.Errorf("restore key %q: %w", key, err)
 		}
-		ops = append(ops, control.Put(advanced.Key, advanced.Value))
+		ops = append(ops, control.Put(key, advanced.Value))
 	}
-	_, err = f.foundEtcd(ctx, ops)
-	return state.SavedAt, err
+	pending := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt})
+	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true}.newPutOp(ops)
+	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source}), nil
 }
 
 func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) (statedir.State, error) {
@@ -77,7 +99,7 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 	if options.BackupFile == "" {
 		return local, localErr
 	}
-	backup, err := statedir.ReadBackup(options.BackupFile)
+	backup, err := statedir.LoadBackup(options.BackupFile, options.Identities...)
 	if err != nil || localErr != nil || options.Overwrite {
 		return backup, err
 	}
@@ -89,7 +111,7 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 	case localRecord.Value.Secrets.NoiseKey != backupRecord.Value.Secrets.NoiseKey:
 		return backup, fmt.Errorf("%q is a backup of another cluster; pass --overwrite to replace this node's cluster with it", options.BackupFile)
 	case local.Snapshot.Revision > backup.Snapshot.Revision:
-		return backup, fmt.Errorf("this node's own state is newer than %q; restore without a file, or pass --overwrite to lose the newer changes", options.BackupFile)
+		return backup, fmt.Errorf("this node's own state is newer than %q; restore without a file, or pass --overwrite", options.BackupFile)
 	}
 	return backup, nil
 }
@@ -111,7 +133,7 @@ func findNewestRevision(ctx context.Context, restored *store, options RestoreOpt
 		}
 	}
 	if newestNode != "" && !options.Overwrite {
-		return 0, fmt.Errorf("node %q has a newer state; restore on that node without a file, or pass --overwrite to lose the newer changes", newestNode)
+		return 0, fmt.Errorf("node %q has a newer state; restore on that node without a file, or pass --overwrite", newestNode)
 	}
 	return newest, ctx.Err()
 }

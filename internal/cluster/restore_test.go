@@ -32,7 +32,7 @@ func TestRestoreFromBackupIsFollowedByTheOtherNodes(t *testing.T) {
 	secrets, revision := restoring.Secrets(), restoring.store.mirror.Revision()
 	restoring.stop()
 	require.ErrorContains(t, restoring.restoreState(backupFile, false), "own state is newer")
-	require.NoError(t, c.nodes[0].Store().Sync(t.Context()))
+	require.NoError(t, c.nodes[0].WaitUntilCopied(t.Context()))
 	require.ErrorContains(t, restoring.restoreState(backupFile, true), "still has a quorum")
 
 	c.nodes[0].stop()
@@ -43,7 +43,7 @@ func TestRestoreFromBackupIsFollowedByTheOtherNodes(t *testing.T) {
 	restoring.start()
 	for _, n := range c.nodes {
 		require.Eventually(t, func() bool { return n.getCachedValue("key") == "saved, advanced" }, testTimeout, testPollInterval)
-		assert.Empty(t, n.getCachedValue("later"))
+		require.Eventually(t, func() bool { return n.getCachedValue("later") == "not saved" }, testTimeout, testPollInterval)
 		assert.Greater(t, n.store.mirror.Revision(), revision)
 	}
 	assert.Equal(t, secrets, restoring.Secrets())

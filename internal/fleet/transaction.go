@@ -127,3 +127,11 @@ func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entr
 	entry.Value = codec.Encode(allocator{LastID: media.CameraID(lastID)})
 	return entry, nil
 }
+
+// MergeAllocators returns the value of the allocator's row that is past the IDs of both entries.
+func MergeAllocators(first, second control.Entry) ([]byte, error) {
+	firstRow, firstErr := allocatorSchema.DecodeEntry(first)
+	secondRow, err := allocatorSchema.DecodeEntry(second)
+	merged := allocator{LastID: max(firstRow.Value.LastID, secondRow.Value.LastID)}
+	return allocatorSchema.PutOp("", merged).Value, errors.Join(firstErr, err)
+}

@@ -29,6 +29,7 @@ func (n *node) buildAPI() error {
 		Store:              n.cluster.Store(),
 		Nodes:              n.cluster.Nodes(),
 		HasQuorum:          n.cluster.HasQuorum,
+		WaitUntilCopied:    n.cluster.WaitUntilCopied,
 		Health:             n.getHealth,
 		Mesh:               n.mesh,
 		Fleet:              n.fleet,

@@ -4,12 +4,14 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
@@ -78,4 +80,57 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 			return isListed("stays", f.Nodes()[0].Name) && !isListed("leaves", f.Nodes()[1].Name)
 		})
 	})
+
+	t.Run("an encrypted backup is restored, and later changes and the audit log survive with the recordings", func(t *testing.T) {
+		w, configFlag := workstation{t, remote.directory}, " --config "+f.Nodes()[1].ConfigFile
+		identity, err := age.GenerateX25519Identity()
+		require.NoError(t, err)
+		w.writeFile("identity.txt", identity.String())
+		w.requireFailure("cluster backup control.age --recipient="+configFlag, "age public keys")
+		w.runCommand("cluster backup control.age --recipient " + identity.Recipient().String() + configFlag)
+		backup, err := os.ReadFile(filepath.Join(w.directory, "control.age"))
+		require.NoError(t, err)
+		require.NotContains(t, string(backup), "authority_pem")
+
+		for _, line := range []string{"hold add 214 --case 27-1 --start 1h", "user disable stays", "user delete leaves", "camera revoke 214"} {
+			w.runCommand(line + " --server " + f.Nodes()[1].BaseURL)
+		}
+		require.NoError(t, errors.Join(f.Kill(1), f.Kill(2)))
+		for _, node := range settings {
+			require.NoError(t, os.RemoveAll(node.StateDirectory))
+		}
+		w.requireFailure("cluster restore control.age"+configFlag, "--identity")
+		w.runCommand("cluster restore control.age --identity identity.txt" + configFlag)
+		require.NoError(t, f.Restart(1, localcluster.DiskKeep))
+		w.waitForOutput("audit 214", "stays footage.view")
+		require.Contains(t, w.runCommand("hold list"), "27-1")
+		require.Contains(t, w.runCommand("camera list"), "revoked")
+		require.Regexp(t, "stays.*disabled", w.runCommand("user list"))
+		require.NotContains(t, w.runCommand("user list"), "leaves")
+	})
+}
+
+func TestRevocationOnTheLastDiskToReturnStopsARunningCamera(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	camera, w := f.addPatrolCamera(t, "214"), f.newWorkstation(t)
+	w.runCommand("cluster backup control.backup --config " + f.Nodes()[0].ConfigFile)
+	require.NoError(t, f.newClient(t, 2, f.Administrator.APIToken).RevokeCameras(t.Context(), camera.ID))
+	for index, node := range f.Nodes() {
+		require.NoError(t, errors.Join(f.Kill(index), os.RemoveAll(filepath.Join(node.DiskDirectory, "control"))))
+	}
+	startNode := func(index int, command string) {
+		w.runCommand("cluster " + command + " --config " + f.Nodes()[index].ConfigFile)
+		require.NoError(t, f.Restart(index, localcluster.DiskKeep))
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(f.Nodes()[0].DiskDirectory), os.RemoveAll(f.Nodes()[1].DiskDirectory)))
+	startNode(0, "restore control.backup")
+	join := "join " + w.runCommand("cluster token --config "+f.Nodes()[0].ConfigFile)
+	startNode(1, join)
+	startAgent(t, camera.StreamKey, t.TempDir())
+	w.waitForOutput("camera list", "214 patrol live")
+
+	startNode(2, join)
+	w.waitForOutput("camera list", "214 patrol revoked")
+	w.runCommand("camera revoke 214") // This returns once the running epoch is sealed.
 }

@@ -143,8 +143,8 @@ func TestDeploymentGuide(t *testing.T) {
 
 func checkRestore(g *guide, administrator *client.Client, feeds *liveFeeds) {
 	t, camera := g.t, feeds.cameras[0].ID
-	addCamera := func() client.CameraID {
-		keys, err := administrator.AddCameras(t.Context(), client.NewCamera{Name: "Added after the backup", Group: "spare"})
+	addCamera := func(name string) client.CameraID {
+		keys, err := administrator.AddCameras(t.Context(), client.NewCamera{Name: name, Group: "spare"})
 		require.NoError(t, err)
 		return keys[0].ID
 	}
@@ -153,7 +153,7 @@ func checkRestore(g *guide, administrator *client.Client, feeds *liveFeeds) {
 		require.NoError(t, err)
 		return detail.Epoch
 	}
-	lostID, epoch := addCamera(), getEpoch()
+	earlierID, epoch := addCamera("Added after the backup"), getEpoch()
 	for _, name := range []string{"node2", "node3", "node4"} {
 		g.crashAndErase(name, "/var/lib/fieldcam/control")
 	}
@@ -162,6 +162,6 @@ func checkRestore(g *guide, administrator *client.Client, feeds *liveFeeds) {
 	frameCount := feeds.getFrameCounts()[camera]
 	feeds.waitForFrames(t, 180)
 	assert.Greater(t, getEpoch(), epoch)
-	assert.Greater(t, addCamera(), lostID)
+	assert.Greater(t, addCamera("Added after the restore"), earlierID)
 	g.checkReplay(frameCount)
 }

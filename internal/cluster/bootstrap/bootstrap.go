@@ -5,6 +5,7 @@ package bootstrap
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/auth"
@@ -36,4 +37,18 @@ func AdvanceCounters(entry control.Entry, elapsed time.Duration) (control.Entry,
 		return entry, err
 	}
 	return fleet.AdvanceForRestore(entry, elapsed)
+}
+
+// MergeEntry is the value for cluster.Config.MergeEntry.
+func MergeEntry(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	switch {
+	case strings.HasPrefix(surviving.Key, record.KeyPrefix):
+		return record.MergeSurviving(current, surviving, isConflict)
+	case surviving.Key == fleet.NewSeedOp().Key:
+		return fleet.MergeAllocators(current, surviving)
+	case isConflict:
+		return auth.ResolveConflict(current, surviving)
+	default:
+		return surviving.Value, nil
+	}
 }

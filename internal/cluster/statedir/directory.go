@@ -51,18 +51,6 @@ type Membership struct {
 // ReadState reads the state in the control directory at path, which may be in use.
 func ReadState(path string) (State, error) { return readValue[State](filepath.Join(path, stateName)) }
 
-// ReadBackup reads a file that WriteBackup wrote.
-func ReadBackup(path string) (State, error) { return readValue[State](path) }
-
-// WriteBackup writes state to a file that only its owner can read.
-func WriteBackup(path string, state State) error {
-	// The rename would replace a device or a link, such as /dev/stdout, instead of writing to it.
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("write a backup to %q: it is not a regular file", path)
-	}
-	return writeValue(path, state)
-}
-
 // Directory is a control directory that this process has locked.
 type Directory struct {
 	path string

@@ -28,11 +28,11 @@ func TestEveryFlippedBitAndTruncationIsDetected(t *testing.T) {
 func TestBackupIsPrivateEvenWhenItReplacesAPublicFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	require.NoError(t, os.WriteFile(path, nil, 0o644))
-	require.NoError(t, WriteBackup(path, testState))
+	require.NoError(t, SaveBackup(path, testState))
 	info, err := os.Stat(path)
 	require.NoError(t, err)
 	assert.Equal(t, os.FileMode(0o600), info.Mode())
-	state, err := ReadBackup(path)
+	state, err := LoadBackup(path)
 	require.NoError(t, err)
 	assert.Equal(t, testState, state)
 }

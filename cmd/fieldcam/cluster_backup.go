@@ -1,0 +1,163 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/cluster/bootstrap"
+	"example.com/fieldcam/internal/config"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the control state: nodes, cameras, users, holds and the cluster's keys",
+		Args:  cobra.ExactArgs(1),
+	}
+	readRecipients := addRecipientFlags(command)
+	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {
+		recipients, err := readRecipients()
+		if err != nil {
+			return err
+		}
+		if err := cluster.Backup(command.Context(), node, arguments[0], recipients...); err != nil {
+			return err
+		}
+		note := "It is encrypted; keep its key or passphrase off the nodes."
+		if len(recipients) == 0 {
+			note = "It holds the cluster's private keys unencrypted; keep it as safe as a node, or use --recipient or --passphrase."
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s. %s\n", arguments[0], note)
+		return err
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore [FILE]",
+		Short: "Recover a cluster that has lost its quorum, from a backup or this node's own state",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	overwrite := command.Flags().Bool("overwrite", false, "restore even if a node has a newer state")
+	identity := addIdentityFlag(command)
+	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {
+		savedAt, err := cluster.Restore(command.Context(), node, cluster.RestoreOptions{
+			BackupFile: cmp.Or(arguments...),
+			Identities: []age.Identity{identity},
+			Overwrite:  *overwrite,
+			Advance:    bootstrap.AdvanceCounters,
+			Logger:     node.Log.NewLogger(command.ErrOrStderr()),
+		})
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
+Start %s with %s; the other nodes will follow it.
+Later holds, revocations and other changes return from each node's data directories when it starts.
+No footage is deleted until an administrator confirms the restore.
+`, savedAt.Format(time.RFC1123), node.Name, startHint)
+		return err
+	})
+}
+
+// addRecipientFlags declares the flags that encrypt a backup, and returns the function that reads them.
+func addRecipientFlags(command *cobra.Command) func() ([]age.Recipient, error) {
+	keys := command.Flags().StringSlice("recipient", nil, "encrypt to this age public `key` (age1...); repeat it for each key")
+	path := command.Flags().String("recipients-file", "", "encrypt to the age public keys in this `file`")
+	hasPassphrase := command.Flags().Bool("passphrase", false, "encrypt with a passphrase, read from standard input")
+	command.MarkFlagsMutuallyExclusive("recipient", "recipients-file", "passphrase")
+	return func() ([]age.Recipient, error) {
+		// An empty value, as from an unset shell variable, must not give an unencrypted file.
+		switch {
+		case command.Flags().Changed("recipient"):
+			return parseRecipients("--recipient", strings.Join(*keys, "\n"))
+		case command.Flags().Changed("recipients-file"):
+			text, err := os.ReadFile(*path)
+			if err != nil {
+				return nil, fmt.Errorf("read --recipients-file: %w", err)
+			}
+			return parseRecipients("--recipients-file", string(text))
+		case *hasPassphrase:
+			passphrase, err := readNewPassphrase(command)
+			if err != nil {
+				return nil, err
+			}
+			recipient, err := age.NewScryptRecipient(passphrase)
+			return []age.Recipient{recipient}, err
+		default:
+			return nil, nil
+		}
+	}
+}
+
+func parseRecipients(flagName, text string) ([]age.Recipient, error) {
+	recipients, err := age.ParseRecipients(strings.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s does not hold age public keys, which start with \"age1\": %w", flagName, err)
+	}
+	return recipients, nil
+}
+
+// readNewPassphrase asks twice on a terminal, since a typing error would make the backup unreadable.
+func readNewPassphrase(command *cobra.Command) (string, error) {
+	passphrase, err := readPassword(command, "Passphrase")
+	if err != nil || !term.IsTerminal(int(os.Stdin.Fd())) {
+		return passphrase, err
+	}
+	confirmation, err := readPassword(command, "Passphrase again")
+	if err == nil && confirmation != passphrase {
+		err = errors.New("the passphrase and its confirmation differ")
+	}
+	return passphrase, err
+}
+
+// backupIdentity is an age.Identity that reads its secret only if the backup is encrypted.
+type backupIdentity struct {
+	command *cobra.Command
+	path    string
+}
+
+func addIdentityFlag(command *cobra.Command) age.Identity {
+	identity := &backupIdentity{command: command}
+	command.Flags().StringVar(&identity.path, "identity", "", "`file` with the age private key of an encrypted backup")
+	return identity
+}
+
+func (b *backupIdentity) Unwrap(stanzas []*age.Stanza) (fileKey []byte, err error) {
+	identities, err := b.readIdentities(stanzas)
+	for _, identity := range identities {
+		if fileKey, err = identity.Unwrap(stanzas); err == nil {
+			break
+		}
+	}
+	return fileKey, err
+}
+
+func (b *backupIdentity) readIdentities(stanzas []*age.Stanza) ([]age.Identity, error) {
+	if len(stanzas) == 1 && stanzas[0].Type == "scrypt" {
+		passphrase, err := readPassword(b.command, "Passphrase")
+		if err != nil {
+			return nil, fmt.Errorf("the backup is encrypted with a passphrase: %w", err)
+		}
+		identity, err := age.NewScryptIdentity(passphrase)
+		return []age.Identity{identity}, err
+	}
+	if b.path == "" {
+		return nil, errors.New("the backup is encrypted; name the file of its private key with --identity")
+	}
+	file, err := os.Open(b.path)
+	if err != nil {
+		return nil, fmt.Errorf("read --identity: %w", err)
+	}
+	defer file.Close()
+	return age.ParseIdentities(file)
+}

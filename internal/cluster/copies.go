@@ -1,0 +1,167 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/wait"
+)
+
+const copyPollInterval = 2 * time.Millisecond
+
+// stateCopies keeps a copy of the control state, without the cluster's keys, in each data directory.
+type stateCopies struct {
+	config      Config
+	store       *store
+	codec       statedir.CopyCodec
+	directories []*copyDirectory
+
+	// mutex serializes merges and guards the encoding that the directories share.
+	mutex           sync.Mutex
+	content         []byte
+	contentRevision control.Revision
+}
+
+// copyDirectory has a goroutine of its own, so that a stalled disk delays no other.
+type copyDirectory struct {
+	path          string
+	urgent        chan struct{}
+	savedRevision atomic.Int64
+	// mergedLineage is the lineage that includes the file's changes, whose state may therefore replace it.
+	mergedLineage member.Lineage
+}
+
+func newStateCopies(config Config, store *store) (*stateCopies, error) {
+	codec, err := statedir.NewCopyCodec(store.secrets.SignInKey)
+	copies := &stateCopies{config: config, store: store, codec: codec}
+	for _, path := range config.Node.Storage.DataDirectories {
+		copies.directories = append(copies.directories, &copyDirectory{path: path, urgent: make(chan struct{}, 1)})
+	}
+	return copies, err
+}
+
+// readNewestRevision lets a restore choose a lineage above that of an earlier restore on this host.
+func (c *stateCopies) readNewestRevision() (newest control.Revision) {
+	for _, directory := range c.directories {
+		snapshot, _ := c.codec.Read(directory.path) // An unreadable copy has revision 0.
+		newest = max(newest, snapshot.Revision)
+	}
+	return newest
+}
+
+// start first merges the copies, so that a node serves no request from a state older than its disks'.
+func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
+	for _, directory := range c.directories {
+		if c.store.endpoints.hasQuorum() {
+			_ = c.mergeIfRestored(ctx, directory) // keepCurrent retries and logs.
+		}
+		tasks.Go(func() { c.keepCurrent(ctx, directory) })
+	}
+}
+
+func (c *stateCopies) keepCurrent(ctx context.Context, directory *copyDirectory) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for ctx.Err() == nil && c.store.mirror.WaitForRevision(ctx, control.Revision(directory.savedRevision.Load()+1)) == nil {
+		start := time.Now()
+		err := c.saveCopy(ctx, directory)
+		pause := min(time.Since(start)*saveIntervalFactor, maxSaveInterval)
+		if err != nil && ctx.Err() == nil {
+			pause = saveInterval
+			warnings.Do(func() {
+				c.config.Logger.Error("cannot copy the control state", "data_directory", directory.path, "error", err)
+			})
+		}
+		select {
+		case <-time.After(pause):
+		case <-directory.urgent:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) error {
+	if err := c.mergeIfRestored(ctx, directory); err != nil {
+		return err
+	}
+	content, revision, err := c.encodeState()
+	if err != nil || member.GetLineage(revision) != directory.mergedLineage || int64(revision) <= directory.savedRevision.Load() {
+		return err
+	}
+	if err = c.codec.Write(directory.path, content); err == nil {
+		directory.savedRevision.Store(int64(revision))
+	}
+	return err
+}
+
+func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirectory) error {
+	lineage := member.GetLineage(c.store.mirror.Revision())
+	if lineage == directory.mergedLineage {
+		return nil
+	}
+	surviving, err := c.codec.Read(directory.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged):
+	case err != nil:
+		return err
+	case member.GetLineage(surviving.Revision) == lineage:
+		// A node that starts from an old state_directory must not replace a newer copy.
+		directory.savedRevision.Store(int64(surviving.Revision))
+	default:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if err := mergeSurvivingState(ctx, c.store, surviving, c.config.MergeEntry); err != nil {
+			return err
+		}
+		c.config.Logger.Info("merged the control state from before the restore", "data_directory", directory.path)
+	}
+	directory.mergedLineage = lineage
+	return nil
+}
+
+func (c *stateCopies) encodeState() ([]byte, control.Revision, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.contentRevision != c.store.mirror.Revision() {
+		snapshot := c.store.mirror.Snapshot("")
+		snapshot.Entries = slices.DeleteFunc(snapshot.Entries, func(entry control.Entry) bool { return !isCopied(entry.Key) })
+		content, err := c.codec.Encode(snapshot)
+		if err != nil {
+			return nil, 0, err
+		}
+		c.content, c.contentRevision = content, snapshot.Revision
+	}
+	return c.content, c.contentRevision, nil
+}
+
+// isCopied excludes what a restore writes itself.
+func isCopied(key string) bool {
+	return !strings.HasPrefix(key, clusterSchema.Prefix) && key != control.RestoreSchema.Key("")
+}
+
+// WaitUntilCopied waits until a data directory of this node has every commit that preceded the call.
+func (c *Cluster) WaitUntilCopied(ctx context.Context) error {
+	if !c.HasQuorum() {
+		return control.ErrUnavailable
+	}
+	err := c.store.Sync(ctx)
+	revision := int64(c.store.mirror.Revision())
+	for _, directory := range c.copies.directories {
+		wait.Notify(directory.urgent)
+	}
+	isCurrent := func(directory *copyDirectory) bool { return directory.savedRevision.Load() >= revision }
+	for err == nil && !slices.ContainsFunc(c.copies.directories, isCurrent) {
+		err = wait.Sleep(ctx, copyPollInterval)
+	}
+	return err
+}

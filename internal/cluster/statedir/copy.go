@@ -1,0 +1,64 @@
+package statedir
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// CopyCodec reads and writes the copy of the control state in a data directory. The file is encrypted
+// with AES-GCM under a secret of the cluster, so a disk of recordings gives up no password hash.
+type CopyCodec struct {
+	aead cipher.AEAD
+	// fileName differs between clusters, so that a misplaced disk keeps its copy.
+	fileName string
+}
+
+// NewCopyCodec derives the key and the file's name from secret.
+func NewCopyCodec(secret []byte) (CopyCodec, error) {
+	const keySize, nameSize = 32, 4
+	material, err := hkdf.Key(sha256.New, secret, nil, "fieldcam control copy", keySize+nameSize)
+	if err != nil {
+		return CopyCodec{}, err
+	}
+	block, err := aes.NewCipher(material[:keySize])
+	if err != nil {
+		return CopyCodec{}, err
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	return CopyCodec{aead: aead, fileName: fmt.Sprintf("control-copy-%x", material[keySize:])}, err
+}
+
+// Encode returns the content for Write.
+func (c CopyCodec) Encode(snapshot control.Update) ([]byte, error) {
+	data, err := encodeFile(snapshot)
+	return c.aead.Seal(nil, nil, data, nil), err
+}
+
+// Write replaces the copy in dataDirectory.
+func (c CopyCodec) Write(dataDirectory string, content []byte) error {
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(dataDirectory, c.fileName), content)
+}
+
+// Read returns the copy in dataDirectory.
+func (c CopyCodec) Read(dataDirectory string) (snapshot control.Update, err error) {
+	content, err := os.ReadFile(filepath.Join(dataDirectory, c.fileName))
+	if err != nil {
+		return snapshot, err
+	}
+	data, err := c.aead.Open(nil, nil, content, nil)
+	if err != nil {
+		return snapshot, ErrDamaged
+	}
+	err = decodeFile(data, &snapshot)
+	return snapshot, err
+}
