@@ -18,6 +18,7 @@ import (
 
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/cluster/bootstrap"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/fanout"
@@ -67,7 +68,13 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 	n.budget.configureRuntime()
 
 	defer func() { err = errors.Join(err, n.closeAll()) }()
-	if n.cluster, err = cluster.Open(ctx, cluster.Config{Node: settings, Logger: logger, Registerer: n.registry}); err != nil {
+	n.cluster, err = cluster.Open(ctx, cluster.Config{
+		Node:       settings,
+		MergeEntry: bootstrap.MergeEntry,
+		Logger:     logger,
+		Registerer: n.registry,
+	})
+	if err != nil {
 		return err
 	}
 	n.addCloser(n.cluster.Close)
