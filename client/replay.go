@@ -32,7 +32,8 @@ type ReplayItem struct {
 // TimelineRange is a range of a recording with one state.
 type TimelineRange struct {
 	TimeRange
-	// State is "saved", "not_uploaded", "never_captured", "expired" or "unavailable".
+	// State is "saved", "not_uploaded", "never_captured", "lost", "expired", "unavailable" or "unknown". It is
+	// "low_rate" where there is only low-rate video, if that track was requested.
 	State string `json:"state"`
 }
 
@@ -42,18 +43,22 @@ type Timeline struct {
 }
 
 // GetTimeline returns which parts of period are saved, and why the others are not.
-func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRange) (Timeline, error) {
-	return fetchJSON[Timeline](ctx, c, newQuery(formatCameraPath(camera, "/timeline"), encodePeriod(period)))
+func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRange, extraTracks ...media.Track) (Timeline, error) {
+	return fetchJSON[Timeline](ctx, c, newQuery(formatCameraPath(camera, "/timeline"), encodeFootageQuery(period, extraTracks)))
 }
 
 // Replay streams the recording of period, from the keyframe at or before its start. If a node fails
 // during its response, another continues it. An error, including a truncated response, is the last
 // value. The caller may keep the frames' payloads.
-func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange) iter.Seq2[ReplayItem, error] {
+//
+// It yields video and positions, and extraTracks merged with them by capture time. Low-rate video comes
+// only for the gaps with the reason "low_rate".
+func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange, extraTracks ...media.Track) iter.Seq2[ReplayItem, error] {
+	request := newQuery(formatCameraPath(camera, "/replay"), encodeFootageQuery(period, extraTracks))
 	return func(yield func(ReplayItem, error) bool) {
 		var progress replayProgress
 		for resumeCount := 0; ; resumeCount++ {
-			response, err := c.sendRequest(ctx, newQuery(formatCameraPath(camera, "/replay"), encodePeriod(period))) //nolint:bodyclose // readReplayItems closes it.
+			response, err := c.sendRequest(ctx, request) //nolint:bodyclose // readReplayItems closes it.
 			if err != nil {
 				yield(ReplayItem{}, err)
 				return
@@ -80,22 +85,25 @@ func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange) 
 // replayProgress is what a replay has yielded. A resumed replay requests its whole period again and
 // skips that part, because a higher sequence can have an earlier capture time.
 type replayProgress struct {
-	nextSequence media.Sequence
-	end          media.Timestamp
+	nextSequences [media.SeriesCount]media.Sequence
+	end           media.Timestamp
 }
 
 func (p *replayProgress) addItem(item ReplayItem) {
 	if item.Gap != nil {
 		p.end = max(p.end, item.Gap.End)
 	} else {
-		p.nextSequence, p.end = item.Frame.Sequence+1, max(p.end, item.Frame.CaptureTime+1)
+		series := item.Frame.Sequence.Series()
+		if p.nextSequences[series] = item.Frame.Sequence + 1; series == media.SeriesMain {
+			p.end = max(p.end, item.Frame.CaptureTime+1)
+		}
 	}
 }
 
 // trimItem removes from a gap the time that p covers, and reports whether any of item is new.
 func (p *replayProgress) trimItem(item ReplayItem) bool {
 	if item.Gap == nil {
-		return item.Frame.Sequence >= p.nextSequence
+		return item.Frame.Sequence >= p.nextSequences[item.Frame.Sequence.Series()]
 	}
 	item.Gap.Start = max(item.Gap.Start, p.end)
 	return item.Gap.Start < item.Gap.End
@@ -135,6 +143,14 @@ func parseReplayItem(recordType replaystream.Type, body []byte) (item ReplayItem
 		err = fmt.Errorf("read replay record: unknown type %d", recordType)
 	}
 	return item, err
+}
+
+func encodeFootageQuery(period TimeRange, extraTracks []media.Track) url.Values {
+	values := encodePeriod(period)
+	for _, track := range extraTracks {
+		values.Add("tracks", track.String())
+	}
+	return values
 }
 
 func encodePeriod(period TimeRange) url.Values {

@@ -6,9 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"strings"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/api/replaystream"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
@@ -17,44 +17,46 @@ import (
 
 const streamBufferSize = 64 << 10
 
-func (s *Server) serveLive(c *call) error {
-	s.Live.Serve(c.response, c.request, live.Access{
-		Authorize: func(id media.CameraID) error {
-			principal, err := s.auth.Refresh(c.principal)
-			if err != nil {
-				return err
-			}
-			return s.checkCameraAccess(principal, id)
-		},
-		OnView: func(id media.CameraID) { c.auditAccess("footage.view", s.Fleet.GetCamera(id), "") },
-	})
-	return nil
+// readSeries reads the parameter tracks, which adds to the main series, and track, which replaces it.
+func (q *queryParser) readSeries() (series []media.Series) {
+	names := []string{cmp.Or(q.readString("track"), media.TrackVideo.String())}
+	for _, list := range q.values["tracks"] {
+		names = append(names, strings.FieldsFunc(list, func(r rune) bool { return r == ',' })...)
+	}
+	for _, name := range names {
+		var track media.Track
+		if err := track.UnmarshalText([]byte(name)); err != nil {
+			q.reportProblem("%v", err)
+		}
+		series = append(series, track.Series())
+	}
+	return series
 }
 
 func (s *Server) getTimeline(c *call) (client.Timeline, error) {
-	period := c.query.readPeriod()
+	period, series := c.query.readPeriod(), c.query.readSeries()
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return client.Timeline{}, err
 	}
-	intervals, err := s.Recording.Timeline(c.ctx, camera.ID, period)
+	intervals, err := s.Recording.Timeline(c.ctx, camera.ID, period, series...)
 	return client.Timeline{Ranges: convertSlice(intervals, func(interval recording.Interval) client.TimelineRange {
 		return client.TimelineRange{TimeRange: interval.TimeRange, State: string(interval.State)}
 	})}, err
 }
 
 func (s *Server) replayFootage(c *call) error {
-	period := c.query.readPeriod()
+	period, series := c.query.readPeriod(), c.query.readSeries()
 	camera, err := c.findPathCamera()
 	if err != nil {
 		return err
 	}
-	c.auditAccess("footage.replay", camera, formatPeriod(period))
+	defer c.auditViewing("footage.replay", camera, formatPeriod(period))()
 
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame := false
-	var marker continuity.Marker
-	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period) {
+	var markers [media.SeriesCount]continuity.Marker
+	for item, err := range s.Recording.Replay(c.ctx, camera.ID, period, series...) {
 		if err != nil && c.response.status == 0 {
 			return err // An HTTP error lets the client try another node.
 		}
@@ -62,7 +64,7 @@ func (s *Server) replayFootage(c *call) error {
 			return output.finishStream(replaystream.TypeError, classifyError(cmp.Or(context.Cause(c.ctx), err)))
 		}
 		if item.Gap == nil {
-			marker.MarkFrame(&item.Frame)
+			markers[item.Frame.Sequence.Series()].MarkFrame(&item.Frame)
 		}
 		if err := output.writeItem(item); err != nil {
 			return err

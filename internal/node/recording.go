@@ -14,7 +14,7 @@ import (
 func (n *node) buildStore() (err error) {
 	n.store, err = store.Open(store.Config{
 		Directories: n.settings.Storage.DataDirectories, ClusterID: fmt.Sprintf("%x", n.getClusterKey().Public()),
-		OnCommit:       func(commits []store.Commit, err error) { n.ownership.HandleCommit(commits, err) },
+		OnCommit:       func(commits []store.Commit, err error) { n.ingest.HandleCommit(commits, err) },
 		CommitInterval: n.settings.Storage.CommitInterval, BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
 	})
 	if err != nil {

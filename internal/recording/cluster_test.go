@@ -154,9 +154,9 @@ func (c *testCluster) countCopies(stream storetest.Stream, start, end int) [2]in
 }
 
 // collectReplay replays camera 1 through the node at index.
-func (c *testCluster) collectReplay(index int, times media.TimeRange) (frames []media.Frame, gaps []Interval) {
+func (c *testCluster) collectReplay(index int, times media.TimeRange, series ...media.Series) (frames []media.Frame, gaps []Interval) {
 	c.t.Helper()
-	for item, err := range c.nodes[index].Replay(c.t.Context(), 1, times) {
+	for item, err := range c.nodes[index].Replay(c.t.Context(), 1, times, series...) {
 		require.NoError(c.t, err)
 		if item.Gap != nil {
 			gaps = append(gaps, *item.Gap)

@@ -21,6 +21,7 @@ const (
 
 // coverage is what the cluster holds of one camera at one moment.
 type coverage struct {
+	camera media.CameraID
 	byNode map[mesh.NodeID]store.SpanSet
 	// readable is the union of byNode.
 	readable store.SpanSet
@@ -45,7 +46,7 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 
 // fetchCoverage asks every node for its frames of camera.
 func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
-	c := &coverage{byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.getPolicy()(camera)}
+	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.getPolicy()(camera)}
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
 	caughtUpCount := 0

@@ -35,9 +35,9 @@ type readRequest struct {
 }
 
 // isPastEnd reports whether no later frame of the same span precedes EndTime. The time of a position
-// may be slightly ahead of the video around it.
+// or an event may be slightly ahead of the frames around it.
 func (r *readRequest) isPastEnd(frame *media.Frame) bool {
-	if frame.Track == media.TrackVideo {
+	if frame.Track.IsVideo() || frame.Track == media.TrackAudio {
 		return frame.CaptureTime >= r.EndTime
 	}
 	return frame.CaptureTime.Add(-store.MaxFrameInterval) >= r.EndTime

@@ -58,20 +58,34 @@ func (s *Service) extendHolds(ctx context.Context, camera media.CameraID, expiry
 	return expiry
 }
 
-// findKeyframeBound returns the time of the last keyframe at or before start. It is final if the frames
-// from there to start are all recorded.
-func (s *Service) findKeyframeBound(ctx context.Context, camera media.CameraID, start media.Timestamp) (bound media.Timestamp, isFinal bool) {
-	lookback := media.TimeRange{Start: start.Add(-store.MaxGOPDuration), End: start + 1}
+// findKeyframeBound returns the earlier of the bounds of main and low-rate video.
+func (s *Service) findKeyframeBound(ctx context.Context, camera media.CameraID, start media.Timestamp) (media.Timestamp, bool) {
 	c, _ := s.fetchCoverage(ctx, camera) // partial coverage gives an earlier bound
+	bound, isFinal := s.findSeriesKeyframeBound(ctx, c, media.SeriesMain, start)
+	// Low-rate video is not backfilled, so none can arrive later for start.
+	containsStart := func(span store.Span) bool { return span.Video.Contains(start) }
+	if c.isComplete && !slices.ContainsFunc(c.readable.Overlapping(media.SeriesLow.Sequences()), containsStart) {
+		return bound, isFinal
+	}
+	lowBound, isLowFinal := s.findSeriesKeyframeBound(ctx, c, media.SeriesLow, start)
+	return min(bound, lowBound), isFinal && isLowFinal
+}
+
+// findSeriesKeyframeBound returns the time of the last keyframe of series at or before start. It is final
+// if the frames from there to start are all recorded.
+func (s *Service) findSeriesKeyframeBound(
+	ctx context.Context, c *coverage, series media.Series, start media.Timestamp,
+) (bound media.Timestamp, isFinal bool) {
+	lookback := media.TimeRange{Start: start.Add(-store.MaxGOPDuration), End: start + 1}
 	bound = lookback.Start
 	// Two devices that used the camera's key at once give several spans at start.
 	var keyframesAtStart []media.Timestamp
 	isFinal = true
-	for _, span := range c.readable {
+	for _, span := range c.readable.Overlapping(series.Sequences()) {
 		if !span.Video.Overlaps(lookback) {
 			continue
 		}
-		point, isComplete := s.findSeekPoint(ctx, c, seekRequest{camera, span.Sequences, start})
+		point, isComplete := s.findSeekPoint(ctx, c, seekRequest{c.camera, span.Sequences, start})
 		if point.IsKeyframe {
 			bound = max(bound, point.Time)
 		} else {

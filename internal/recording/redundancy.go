@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"math"
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -115,13 +114,15 @@ func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 }
 
 // removeExpectedCopies removes from deficit the frames of nodes that are absent and still expected
-// back, including whatever followed their last span after their last inventory.
+// back, including whatever followed their last span of each series after their last inventory.
 func (c cameraCopies) removeExpectedCopies(deficit store.SpanSet) store.SpanSet {
 	for _, holder := range c.holders {
-		if spans := holder.current[c.camera]; holder.isExpectedBack && len(spans) > 0 {
-			continuation := spans[len(spans)-1]
-			continuation.Sequences.End = math.MaxUint64
-			deficit = deficit.Remove(spans...).Remove(continuation)
+		for series := range media.Series(media.SeriesCount) {
+			if spans := holder.current[c.camera].Overlapping(series.Sequences()); holder.isExpectedBack && len(spans) > 0 {
+				continuation := spans[len(spans)-1]
+				continuation.Sequences.End = series.Sequences().End
+				deficit = deficit.Remove(spans...).Remove(continuation)
+			}
 		}
 	}
 	return deficit

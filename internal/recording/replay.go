@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
+	"math"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -31,7 +31,10 @@ const (
 // Replay yields the frames of camera within times in sequence order, starting at the keyframe at or
 // before times.Start, and a gap for every part of times that has no saved video. Frames that follow
 // a gap are yielded even if the keyframe that they depend on is missing. An error ends the iteration.
-func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange) iter.Seq2[Item, error] {
+//
+// Without series it reads the main series. Several series are merged by capture time, and the gaps are
+// those of the lowest. Beside the main series, low-rate video is read only for the StateLowRate gaps.
+func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
 		defer cancel()
@@ -40,59 +43,51 @@ func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media
 			return
 		}
 		defer s.replaySlots.Release(1)
-		s.replayWithPriority(ctx, camera, times, store.PriorityReplay)(yield)
+		s.replayWithPriority(ctx, camera, times, store.PriorityReplay, series...)(yield)
 	}
 }
 
-func (s *Service) replayWithPriority(ctx context.Context, camera media.CameraID, times media.TimeRange, priority store.Priority) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		r := replay{service: s, camera: camera, times: times, priority: priority, yield: yield}
-		if err := r.run(ctx); err != nil && !r.isStopped {
-			yield(Item{}, fmt.Errorf("replay camera %d: %w", camera, err))
-		}
-	}
-}
-
-// replay is the state of one Replay call.
+// replay is the state of one series of a Replay call.
 type replay struct {
 	service  *Service
 	camera   media.CameraID
-	times    media.TimeRange
+	series   media.Series
 	priority store.Priority
-	yield    func(Item, error) bool
+	// reportStart tells other replays that this one no longer waits for its first frames.
+	reportStart func()
+	yield       func(Item, error) bool
 
 	coverage *coverage
+	// times is the range being read.
+	times       media.TimeRange
+	reportsGaps bool
 	// gaps are those not yet yielded, sorted by time.
 	gaps []Interval
-	// position is the time up to which the current span has been yielded.
-	position              media.Timestamp
+	// yieldedUntil is the time up to which the current span has been yielded.
+	yieldedUntil media.Timestamp
+	// nextSequence keeps two ranges that share a GOP from yielding its frames twice.
+	nextSequence          media.Sequence
 	hasStarted, isStopped bool
 }
 
-func (r *replay) run(ctx context.Context) (err error) {
-	r.service.startingReplays.Add(1)
-	defer r.markStarted()
-	if r.coverage, r.gaps, err = r.service.fetchTimeline(ctx, r.camera, r.times); err != nil {
-		return err
-	}
-	r.gaps = slices.DeleteFunc(r.gaps, func(interval Interval) bool { return interval.State == StateSaved })
-	var previous store.Span
-	for _, span := range r.coverage.readable {
-		if span.Time.Overlaps(r.times) && !r.isStopped {
-			if err := r.seekAndReadSpan(ctx, previous, span); err != nil {
-				return err
+// readRanges yields the frames of ranges, which are sorted by time, and r.gaps.
+func (r *replay) readRanges(ctx context.Context, ranges []media.TimeRange) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		r.yield = yield
+		var previous store.Span
+		for _, span := range r.coverage.readable.Overlapping(r.series.Sequences()) {
+			for _, r.times = range ranges {
+				if !span.Time.Overlaps(r.times) || r.isStopped {
+					continue
+				}
+				if err := r.seekAndReadSpan(ctx, previous, span); err != nil && !r.isStopped {
+					yield(Item{}, err)
+					return
+				}
 			}
+			previous = span
 		}
-		previous = span
-	}
-	r.yieldGapsBefore(r.times.End)
-	return nil
-}
-
-func (r *replay) markStarted() {
-	if !r.hasStarted {
-		r.hasStarted = true
-		r.service.startingReplays.Add(-1)
+		r.yieldGapsBefore(math.MaxInt64)
 	}
 }
 
@@ -155,14 +150,14 @@ func (r *replay) startsWithinGOP(ctx context.Context, span store.Span) bool {
 }
 
 func (r *replay) readSpan(ctx context.Context, span store.Span, start store.SeekPoint) (err error) {
-	r.position = max(span.Time.Start, r.times.Start)
+	r.yieldedUntil = max(span.Time.Start, r.times.Start)
 	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
 	visit := func(frame media.Frame) bool {
-		r.markStarted() // before yield, which a slow client blocks
-		if start.IsKeyframe || frame.CaptureTime >= r.times.Start {
+		if frame.Sequence >= r.nextSequence && (start.IsKeyframe || frame.CaptureTime >= r.times.Start) {
+			r.nextSequence = frame.Sequence + 1
 			r.yieldGapsBefore(frame.CaptureTime)
 			r.yieldItem(Item{Frame: frame})
-			r.position = max(r.position, frame.CaptureTime+1)
+			r.yieldedUntil = max(r.yieldedUntil, frame.CaptureTime+1)
 		}
 		return !r.isStopped
 	}
@@ -206,9 +201,10 @@ func (r *replay) refreshCoverage(ctx context.Context) (err error) {
 func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request *readRequest, visit func(media.Frame) bool) (err error) {
 	first, frameLimit := request.Sequences.Start, request.Sequences.Len()
 	if !r.hasStarted {
+		r.hasStarted = true
 		frameLimit = min(frameLimit, startupFrameCount)
 		defer r.waitForStartingReplays()
-		defer r.markStarted()
+		defer r.reportStart()
 	}
 	for _, holder := range holders {
 		if err = r.service.readFromHolder(ctx, holder, request, frameLimit, visit); err != nil && ctx.Err() == nil {
@@ -224,7 +220,7 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 // skipUnavailable reports, as a gap, frames of span that have lost their last holder since the replay
 // began, and advances request past them.
 func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
-	gap := Interval{media.TimeRange{Start: r.position, End: span.Time.End}, StateUnavailable}
+	gap := Interval{media.TimeRange{Start: r.yieldedUntil, End: span.Time.End}, StateUnavailable}
 	if remaining := r.coverage.readable.Overlapping(request.Sequences); len(remaining) > 0 {
 		request.Sequences.Start, gap.End = remaining[0].Sequences.Start, remaining[0].Time.Start
 	} else {
@@ -233,7 +229,7 @@ func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
 	if gap.End.Add(-store.MaxFrameInterval) <= r.coverage.deletedBefore && r.coverage.isComplete {
 		gap.State = StateExpired
 	}
-	if gap.End = min(gap.End, r.times.End); gap.Start < gap.End {
+	if gap.End = min(gap.End, r.times.End); r.reportsGaps && gap.Start < gap.End {
 		r.yieldGapsBefore(gap.Start)
 		r.yieldItem(Item{Gap: &gap})
 	}

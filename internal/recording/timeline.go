@@ -13,19 +13,22 @@ import (
 // backlogReportDelay bounds how much older than its ReportedAt a camera's report can be.
 const backlogReportDelay = 5 * time.Second
 
-// Timeline divides times into consecutive intervals of differing State. It reads no disk.
-func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times media.TimeRange) ([]Interval, error) {
-	_, timeline, err := s.fetchTimeline(ctx, camera, times)
+// Timeline divides times into consecutive intervals of differing State. It describes the lowest of the
+// requested series, or the main series if there is none.
+func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series) ([]Interval, error) {
+	_, timeline, err := s.fetchTimeline(ctx, camera, times, series...)
 	return timeline, err
 }
 
 // fetchTimeline asks for the camera's backlog only if that can change the state of a gap.
-func (s *Service) fetchTimeline(ctx context.Context, camera media.CameraID, times media.TimeRange) (*coverage, []Interval, error) {
+func (s *Service) fetchTimeline(
+	ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series,
+) (*coverage, []Interval, error) {
 	if err := validateTimes(times); err != nil {
 		return nil, nil, err
 	}
 	c, err := s.waitForCoverage(ctx, camera)
-	timeline, reportedBefore := c.buildTimeline(times), s.getClusterTime().Add(-backlogReportDelay)
+	timeline, reportedBefore := c.buildTimeline(times, series...), s.getClusterTime().Add(-backlogReportDelay)
 	dependsOnBacklog := func(gap Interval) bool { return gap.State == StateNotUploaded && gap.Start < reportedBefore }
 	if err != nil || s.config.GetBacklog == nil || !slices.ContainsFunc(timeline, dependsOnBacklog) {
 		return c, timeline, err
@@ -34,7 +37,7 @@ func (s *Service) fetchTimeline(ctx context.Context, camera media.CameraID, time
 	backlog := s.config.GetBacklog(ctx, camera)
 	c, err = s.waitForCoverage(ctx, camera)
 	c.backlog = backlog
-	return c, c.buildTimeline(times), err
+	return c, c.buildTimeline(times, series...), err
 }
 
 // A timelineRule gives its state to the times in its ranges that no earlier rule covers.
@@ -43,14 +46,24 @@ type timelineRule struct {
 	ranges []media.TimeRange
 }
 
-func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
-	var video, withoutVideo, missingSequences, unavailable []media.TimeRange
-	for i, span := range c.readable {
+func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Series) []Interval {
+	selected, series := selectSeries(requested)
+	readable := c.readable.Overlapping(series.Sequences())
+	var video, withoutVideo, missingSequences, unavailable, lowRate []media.TimeRange
+	for _, span := range c.readable.Overlapping(media.SeriesLow.Sequences()) {
+		if selected.Contains(media.SeriesLow) {
+			lowRate = append(lowRate, span.Time)
+		}
+	}
+	for i, span := range readable {
+		if series != media.SeriesMain {
+			span.Video = span.Time
+		}
 		video, withoutVideo = append(video, span.Video), append(withoutVideo, span.Time)
 		if i == 0 {
 			continue
 		}
-		previous := c.readable[i-1]
+		previous := readable[i-1]
 		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
 		if previous.Sequences.End == span.Sequences.Start {
 			withoutVideo = append(withoutVideo, between)
@@ -58,7 +71,7 @@ func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
 			missingSequences = append(missingSequences, between)
 		}
 	}
-	for _, span := range c.unavailable {
+	for _, span := range c.unavailable.Overlapping(series.Sequences()) {
 		unavailable = append(unavailable, span.Time)
 	}
 	if !c.isComplete {
@@ -67,7 +80,8 @@ func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
 	unreported := media.TimeRange{Start: c.backlog.ReportedAt.Add(-backlogReportDelay), End: times.End}
 	return applyRules(times, []timelineRule{
 		{StateSaved, video},
-		{StateSaved, c.listShortMargins()},
+		{StateSaved, listShortMargins(readable)},
+		{StateLowRate, lowRate},
 		{StateNeverCaptured, withoutVideo},
 		{StateUnavailable, unavailable},
 		{StateExpired, []media.TimeRange{{End: c.deletedBefore}}},
@@ -80,8 +94,8 @@ func (c *coverage) buildTimeline(times media.TimeRange) []Interval {
 
 // listShortMargins returns the times between the ends of spans and their video that are no longer than
 // a frame interval may be. They come from a position frame at the end of a span, and are not gaps.
-func (c *coverage) listShortMargins() (margins []media.TimeRange) {
-	for _, span := range c.readable {
+func listShortMargins(spans store.SpanSet) (margins []media.TimeRange) {
+	for _, span := range spans {
 		for _, margin := range []media.TimeRange{{Start: span.Time.Start, End: span.Video.Start}, {Start: span.Video.End, End: span.Time.End}} {
 			if span.HasVideo() && margin.End.Sub(margin.Start) <= store.MaxFrameInterval {
 				margins = append(margins, margin)

@@ -25,6 +25,12 @@ type State string
 const (
 	// StateSaved marks video that can be replayed.
 	StateSaved State = "saved"
+	// StateLowRate marks a range that has low-rate video and no main video, if both series were requested.
+	StateLowRate State = "low_rate"
+	// StateLost marks footage that was captured and is gone.
+	StateLost State = "lost"
+	// StateUnknown marks a range without footage for which nothing proves a reason.
+	StateUnknown State = "unknown"
 	// StateNotUploaded marks a range whose frames, if there are any, are still on the camera.
 	StateNotUploaded State = "not_uploaded"
 	// StateNeverCaptured marks a range in which the camera produced no video.

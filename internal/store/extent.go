@@ -26,7 +26,7 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // An extent is the unit of checksums, reads and deletion: the encoded frames of one Span, followed
-// by their CRC-32C. Every keyframe starts an extent, so a seek reads no frame.
+// by their CRC-32C. Every video keyframe starts an extent, so a seek reads no frame.
 type extent struct {
 	Span
 	camera     media.CameraID
@@ -54,7 +54,8 @@ func appendToExtents(extents []extent, frame *media.Frame) []extent {
 }
 
 func (e *extent) canAppend(frame *media.Frame, span Span) bool {
-	return e.camera == frame.Camera && !frame.IsKeyframe() && e.isContinuedBy(span) &&
+	startsGOP := frame.IsKeyframe() && frame.Track.IsVideo()
+	return e.camera == frame.Camera && !startsGOP && e.isContinuedBy(span) &&
 		e.Bytes+span.Bytes <= maxExtentBytes && frame.CaptureTime.Sub(e.Time.Start) <= maxExtentDuration
 }
 

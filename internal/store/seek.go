@@ -48,7 +48,7 @@ func (s *Store) FindSeekPoint(ctx context.Context, camera media.CameraID, sequen
 func (p *SeekPoint) moveBackward(extents []extent, target media.Timestamp) bool {
 	for _, e := range slices.Backward(extents) {
 		start := e.Time.Start
-		if e.isKeyframe {
+		if e.isKeyframe && e.HasVideo() {
 			start = e.Video.Start
 		}
 		if start > target {

@@ -37,7 +37,7 @@ func NewSpan(frame *media.Frame) Span {
 		Time:      media.TimeRange{Start: frame.CaptureTime, End: frame.CaptureTime + 1},
 		Bytes:     int64(frame.EncodedSize()),
 	}
-	if frame.Track == media.TrackVideo {
+	if frame.Track.IsVideo() {
 		span.Video = span.Time
 	}
 	return span

@@ -30,6 +30,12 @@ func NewStream(camera media.CameraID) Stream {
 	return Stream{camera, media.NewIncarnation(1, 0), media.NewTimestamp(time.Date(2025, 3, 1, 12, 0, 0, 0, time.UTC)), 200}
 }
 
+// WithSeries returns the stream of another series in the same run.
+func (s Stream) WithSeries(series media.Series) Stream {
+	s.Incarnation = s.Incarnation.WithSeries(series)
+	return s
+}
+
 // Time returns the capture time of a frame.
 func (s Stream) Time(index int) media.Timestamp {
 	return s.Start.Add(time.Duration(index) * FrameInterval)
@@ -48,12 +54,13 @@ func (s Stream) Sequences(start, end int) media.SequenceRange {
 // Frame returns one frame.
 func (s Stream) Frame(index int) media.Frame {
 	frame := media.Frame{Camera: s.Camera, Sequence: media.NewSequence(s.Incarnation, uint32(index)), Run: 7, CaptureTime: s.Time(index)}
-	switch index % GOPLength {
-	case GOPLength - 1:
+	frame.Track = [...]media.Track{media.TrackVideo, media.TrackLowVideo, media.TrackAudio, media.TrackEvent}[s.Incarnation.Series()]
+	switch {
+	case frame.Track == media.TrackVideo && index%GOPLength == GOPLength-1:
 		frame.Track = media.TrackPosition
 		frame.Payload = media.Position{Latitude: float64(index%90000) / 1000, Longitude: float64(s.Camera % 180)}.Append(nil)
 		return frame
-	case 0:
+	case !frame.Track.IsVideo() || index%GOPLength == 0:
 		frame.Flags = media.FlagKeyframe
 	}
 	generator := rand.NewPCG(uint64(s.Camera), uint64(frame.Sequence))

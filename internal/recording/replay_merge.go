@@ -1,0 +1,116 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// selectSeries returns the series that a request names, or the main series if it names none. The gaps of
+// the answer are those of primary, the lowest of them.
+func selectSeries(requested []media.Series) (selected media.SeriesSet, primary media.Series) {
+	if len(requested) == 0 {
+		return media.NewSeriesSet(media.SeriesMain), media.SeriesMain
+	}
+	return media.NewSeriesSet(requested...), slices.Min(requested)
+}
+
+// replayWithPriority is Replay without admission control.
+func (s *Service) replayWithPriority(
+	ctx context.Context, camera media.CameraID, times media.TimeRange, priority store.Priority, requested ...media.Series,
+) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		s.startingReplays.Add(1)
+		reportStart := sync.OnceFunc(func() { s.startingReplays.Add(-1) })
+		defer reportStart()
+		c, timeline, err := s.fetchTimeline(ctx, camera, times, requested...)
+		if err == nil {
+			template := replay{service: s, camera: camera, priority: priority, coverage: c, reportStart: reportStart}
+			err = mergeByTime(template.listSources(ctx, times, timeline, requested), func(item Item) bool {
+				reportStart() // before yield, which a slow client blocks
+				return yield(item, nil)
+			})
+		}
+		if err != nil {
+			yield(Item{}, fmt.Errorf("replay camera %d: %w", camera, err))
+		}
+	}
+}
+
+// listSources returns the items of each requested series.
+func (r *replay) listSources(
+	ctx context.Context, times media.TimeRange, timeline []Interval, requested []media.Series,
+) (sources []iter.Seq2[Item, error]) {
+	selected, primary := selectSeries(requested)
+	for series := range media.Series(media.SeriesCount) {
+		if !selected.Contains(series) {
+			continue
+		}
+		source, ranges := *r, []media.TimeRange{times}
+		source.series = series
+		if series == primary {
+			source.reportsGaps = true
+			source.gaps = slices.DeleteFunc(slices.Clone(timeline), func(interval Interval) bool { return interval.State == StateSaved })
+		} else if series == media.SeriesLow {
+			ranges = listTimes(timeline, StateLowRate)
+		}
+		sources = append(sources, source.readRanges(ctx, ranges))
+	}
+	return sources
+}
+
+func listTimes(timeline []Interval, state State) (ranges []media.TimeRange) {
+	for _, interval := range timeline {
+		if interval.State == state {
+			ranges = append(ranges, interval.TimeRange)
+		}
+	}
+	return ranges
+}
+
+func (i *Item) startTime() media.Timestamp {
+	if i.Gap != nil {
+		return i.Gap.Start
+	}
+	return i.Frame.CaptureTime
+}
+
+// mergeByTime passes the earliest next item of any source to visit, until it returns false or a source
+// fails. It keeps the order within each source.
+func mergeByTime(sources []iter.Seq2[Item, error], visit func(Item) bool) error {
+	type head struct {
+		next    func() (Item, error, bool)
+		item    Item
+		hasItem bool
+	}
+	heads := make([]head, len(sources))
+	for i, source := range sources {
+		next, stop := iter.Pull2(source)
+		defer stop()
+		heads[i].next = next
+	}
+	for {
+		var earliest *head
+		for i := range heads {
+			h := &heads[i]
+			if !h.hasItem {
+				var err error
+				if h.item, err, h.hasItem = h.next(); err != nil {
+					return err
+				}
+			}
+			if h.hasItem && (earliest == nil || h.item.startTime() < earliest.item.startTime()) {
+				earliest = h
+			}
+		}
+		if earliest == nil || !visit(earliest.item) {
+			return nil
+		}
+		earliest.hasItem = false
+	}
+}
