@@ -336,6 +336,8 @@ paths:
         - $ref: "#/components/parameters/path.id"
         - $ref: "#/components/parameters/query.start"
         - $ref: "#/components/parameters/query.end"
+        - $ref: "#/components/parameters/query.track"
+        - $ref: "#/components/parameters/query.tracks"
       responses:
         "200":
           content:
@@ -366,6 +368,8 @@ paths:
         - $ref: "#/components/parameters/path.id"
         - $ref: "#/components/parameters/query.start"
         - $ref: "#/components/parameters/query.end"
+        - $ref: "#/components/parameters/query.track"
+        - $ref: "#/components/parameters/query.tracks"
       responses:
         "200":
           content:
@@ -1222,6 +1226,18 @@ components:
       description: Only events that contain this text, in any letter case.
       in: query
       name: text
+      schema:
+        type: string
+    query.track:
+      description: video, position, low_video, audio or event. Gives the series of this track instead of main video and positions.
+      in: query
+      name: track
+      schema:
+        type: string
+    query.tracks:
+      description: Comma-separated further tracks, merged by capture time. low_video comes only where main video is missing.
+      in: query
+      name: tracks
       schema:
         type: string
     query.until:

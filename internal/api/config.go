@@ -8,11 +8,8 @@ package api
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
-	"io"
 	"io/fs"
-	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -30,8 +27,6 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
-	"example.com/fieldcam/internal/recording"
-	"example.com/fieldcam/internal/recording/export"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -83,23 +78,6 @@ type Ownership interface {
 	RotateKey(ctx context.Context, camera media.CameraID, key wire.PublicKey) (pending bool, err error)
 	ApproveSpool(ctx context.Context, camera media.CameraID, spool media.SpoolID) error
 	ApproveWithheld(ctx context.Context, camera media.CameraID) error
-}
-
-// Recording is the part of recording.Service that the API uses.
-type Recording interface {
-	Replay(ctx context.Context, camera media.CameraID, period media.TimeRange) iter.Seq2[recording.Item, error]
-	Timeline(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Interval, error)
-	ListFixes(ctx context.Context, camera media.CameraID, period media.TimeRange) ([]recording.Fix, error)
-	FindCameras(ctx context.Context, area recording.Area, period media.TimeRange) ([]recording.Sighting, error)
-	Export(ctx context.Context, output io.Writer, request export.Request) error
-	EstimateExportSize(ctx context.Context, request export.Request) (int64, error)
-	ExportPublicKey() ed25519.PublicKey
-	AddHold(ctx context.Context, hold recording.Hold) (recording.Hold, error)
-	ReleaseHold(ctx context.Context, id string) error
-	ListHolds() []recording.Hold
-	SetRetention(ctx context.Context, rule recording.RetentionRule) error
-	ListRetention() []recording.RetentionRule
-	Status() recording.Status
 }
 
 // Directory is the part of ingest.Directory that the API uses.

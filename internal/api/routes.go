@@ -57,8 +57,9 @@ func (s *Server) listRoutes() []route {
 		{"POST /api/v1/cameras/{id}/approve-footage", supervisor, serveJSON(s.approveFootage, "reviewed_until")},
 
 		{"GET /api/v1/live", viewer, serveStream("", s.serveViewer)},
-		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end")},
-		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage, "start", "end")},
+		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end", "track", "tracks")},
+		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage,
+			"start", "end", "track", "tracks")},
 		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage, "camera", "start", "end", "case_number")},
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 

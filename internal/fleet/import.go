@@ -163,7 +163,8 @@ func (r *Registry) planEntry(entry Entry, rowByName map[string]int, options Impo
 		}
 		change = Change{Camera: *existing, OldGroup: existing.Group}
 	}
-	change.Group, err = parseScopedGroup(cmp.Or(normalizeText(entry.Group), change.OldGroup, DefaultGroup), options.Scope)
+	group, err := parseScopedGroup(cmp.Or(normalizeText(entry.Group), change.OldGroup, DefaultGroup), options.Scope)
+	change.moveToGroup(group, r.config.Now())
 	return change, err
 }
 

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
@@ -25,6 +26,8 @@ type Camera struct {
 	ID    media.CameraID `json:"id"`
 	Name  string         `json:"name"`
 	Group string         `json:"group"`
+	// FormerGroups has the cluster time at which the camera last left each group.
+	FormerGroups map[string]media.Timestamp `json:"former_groups,omitempty"`
 
 	sortKey string
 }
@@ -35,6 +38,16 @@ func formatRowName(id media.CameraID) string { return strconv.FormatUint(uint64(
 
 func (c Camera) newPutOp() control.Op { return cameraSchema.PutOp(formatRowName(c.ID), c) }
 
+func (c *Camera) moveToGroup(group string, now media.Timestamp) {
+	if c.Group != "" && c.Group != group {
+		formerGroups := map[string]media.Timestamp{}
+		maps.Copy(formerGroups, c.FormerGroups)
+		formerGroups[c.Group] = max(now, formerGroups[c.Group])
+		c.FormerGroups = formerGroups
+	}
+	c.Group = group
+}
+
 // Config configures a Registry.
 type Config struct {
 	Store control.Store
@@ -43,7 +56,9 @@ type Config struct {
 	IngestAddresses func() []string
 	// NewRecordOp returns the write of a new camera's ownership record.
 	NewRecordOp func(media.CameraID, wire.PublicKey) control.Op
-	Logger      *slog.Logger
+	// Now returns the cluster time. It defaults to the wall clock.
+	Now    func() media.Timestamp
+	Logger *slog.Logger
 }
 
 // Registry is one node's view of the registered cameras.
@@ -65,6 +80,9 @@ type Registry struct {
 // New returns a Registry that follows the control state until Close.
 func New(config Config) *Registry {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Now == nil {
+		config.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
+	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r

@@ -75,9 +75,11 @@ func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, gr
 			return apierror.Errorf(apierror.Conflict, "name %q is already used by camera %d", updated.Name, other.ID)
 		}
 		if group != "" {
-			if updated.Group, err = parseScopedGroup(group, scope); err != nil {
+			newGroup, err := parseScopedGroup(group, scope)
+			if err != nil {
 				return err
 			}
+			updated.moveToGroup(newGroup, r.config.Now())
 		}
 		return t.commitOps(ctx, updated.newPutOp())
 	})
