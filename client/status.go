@@ -13,11 +13,14 @@ type AlarmKind string
 
 // The kinds of alarm.
 const (
-	AlarmNodeDown   AlarmKind = "node_down"
-	AlarmQuorumLost AlarmKind = "quorum_lost"
-	AlarmNotSaving  AlarmKind = "not_saving"
-	AlarmDiskFault  AlarmKind = "disk_fault"
-	AlarmDiskLow    AlarmKind = "disk_low"
+	AlarmNodeDown     AlarmKind = "node_down"
+	AlarmQuorumLost   AlarmKind = "quorum_lost"
+	AlarmNotSaving    AlarmKind = "not_saving"
+	AlarmDiskFault    AlarmKind = "disk_fault"
+	AlarmDiskLow      AlarmKind = "disk_low"
+	AlarmDiskFilling  AlarmKind = "disk_filling" // Only administrators get it.
+	AlarmNodeDegraded AlarmKind = "node_degraded"
+	AlarmClock        AlarmKind = "clock"
 )
 
 // Alarm is one active condition that needs an operator.
@@ -48,6 +51,10 @@ type NodeStatus struct {
 	FailedDiskCount int  `json:"failed_disk_count,omitempty"`
 	DiskFull        bool `json:"disk_full,omitempty"`
 	DiskStalled     bool `json:"disk_stalled,omitempty"`
+	// Degraded means that the node is much slower than the others, which have taken over its work.
+	Degraded bool `json:"degraded,omitempty"`
+	// ClockOffsetMs is the node's wall clock minus cluster time.
+	ClockOffsetMs int64 `json:"clock_offset_ms,omitempty"`
 	// OwnedCameraCount is the number of cameras whose owner is this node.
 	OwnedCameraCount int   `json:"owned_camera_count"`
 	UsedBytes        int64 `json:"used_bytes"`

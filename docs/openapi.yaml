@@ -1296,10 +1296,13 @@ components:
         kind:
           enum:
             - node_down
+            - node_degraded
             - quorum_lost
             - not_saving
             - disk_fault
             - disk_low
+            - disk_filling
+            - clock
           type: string
         message:
           type: string
@@ -2100,6 +2103,10 @@ components:
       properties:
         address:
           type: string
+        clock_offset_ms:
+          type: integer
+        degraded:
+          type: boolean
         disk_full:
           type: boolean
         disk_stalled:

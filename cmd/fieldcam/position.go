@@ -26,15 +26,19 @@ func newPositionTrackCommand() *cobra.Command {
 
 func newPositionSearchCommand() *cobra.Command {
 	var (
-		period                            client.TimeRange
-		latitude, longitude, radiusMeters float64
+		period              client.TimeRange
+		latitude, longitude float64
+		radiusMeters        = 500.0
 	)
 	command := newClientCommand("search", "Find the cameras that were near a point during a period", cobra.NoArgs, func(in invocation) error {
 		return in.printPositions(in.client.FindCamerasNear(in.ctx, latitude, longitude, radiusMeters, period))
 	})
 	command.Flags().Float64Var(&latitude, "latitude", 0, "latitude in `degrees` north")
 	command.Flags().Float64Var(&longitude, "longitude", 0, "longitude in `degrees` east")
-	command.Flags().Float64Var(&radiusMeters, "radius", 500, "distance from the point to each side of the searched square, in `meters`")
+	command.Flags().Func("radius", "`distance` from the point, such as 300m, 500ft or 0.5mi (default 500m)", func(text string) (err error) {
+		radiusMeters, err = parseDistance(text)
+		return err
+	})
 	cobra.CheckErr(command.MarkFlagRequired("latitude"))
 	cobra.CheckErr(command.MarkFlagRequired("longitude"))
 	return addPeriodFlags(command, &period)

@@ -25,8 +25,9 @@ func showStatus(in invocation) error {
 		table.addRow()
 		table.addRow("ID", "NODE", "STATE", "VOTER", "DOMAIN", "CAMERAS", "USED", "FREE", "ADDRESS")
 		for _, node := range status.Nodes {
-			state := joinConditions([]string{"up", "DOWN", "draining", "evacuated", "disk full", "disk stalled", "disk failed"},
-				node.Reachable, !node.Reachable, node.Draining, node.Evacuated, node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0)
+			state := joinConditions([]string{"up", "DOWN", "draining", "evacuated", "disk full", "disk stalled", "disk failed", "degraded"},
+				node.Reachable, !node.Reachable, node.Draining, node.Evacuated,
+				node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0, node.Degraded)
 			voter := joinConditions([]string{"yes", "no cameras"}, node.Voter, node.VoterOnly)
 			table.addRow(node.ID, node.Name, state, voter, node.FailureDomain, node.OwnedCameraCount, formatByteCount(node.UsedBytes), formatByteCount(node.FreeBytes), node.Address)
 		}
@@ -42,8 +43,9 @@ func addSummaryRows(table textTable, status client.Status) {
 	counts, storage := status.CameraCounts, status.Storage
 	table.addRow("Version:", status.Version)
 	table.addRow("Quorum:", joinConditions([]string{"yes", "LOST"}, status.HasQuorum, !status.HasQuorum))
-	table.addRow("Cameras:", fmt.Sprintf("%d live, %d without video, %d offline, %d never connected, %d revoked",
-		counts[client.CameraLive], counts[client.CameraNoVideo], counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked]))
+	table.addRow("Cameras:", fmt.Sprintf("%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked",
+		counts[client.CameraLive], counts[client.CameraWeakLink], counts[client.CameraRateLimited], counts[client.CameraNoVideo],
+		counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked]))
 	table.addRow("Backlog:", fmt.Sprintf("%s on cameras, %d full spools", formatByteCount(status.BacklogBytes), status.FullSpoolCount))
 
 	timeLeft := "no growth measured"

@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
@@ -132,12 +133,19 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	case record.EnrolledSpool == 0 && record.KeyGeneration > 1 && status.LastContact != 0:
 		description.State = client.CameraOffline
 		description.AwaitingKey = true
-	case status.Connected:
+	case status.Connected && (s.HasQuorum() || s.isRunning(record.Owner) && s.isRunning(record.Replica)):
 		description.State = classifyConnected(status)
 	case record.EnrolledSpool != 0 || status.LastContact != 0:
 		description.State = client.CameraOffline
 	}
 	return description
+}
+
+// isRunning reports whether member is this process or a reachable one. Without a quorum, a camera that
+// has lost one of its two members stays in contact with the other, but none of its video is shown or saved.
+func (s *Server) isRunning(member mesh.Member) bool {
+	isReachable := func(peer mesh.PeerState) bool { return peer.Member == member && peer.Reachable }
+	return member == s.Mesh.Self() || slices.ContainsFunc(s.Mesh.Peers(), isReachable)
 }
 
 // classifyConnected tells why a connected camera's main video is missing, if it is.

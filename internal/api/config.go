@@ -67,6 +67,7 @@ type Config struct {
 type Mesh interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
+	ClockOffsets() map[mesh.NodeID]time.Duration
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }
 

@@ -69,7 +69,7 @@ func (c stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	alarms := c.server.listAlarms()
+	alarms := c.server.listAlarms(administrator)
 	for _, kind := range alarmKinds {
 		value := 0.0
 		if slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == kind }) {

@@ -17,6 +17,7 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 	for _, peer := range s.Mesh.Peers() {
 		peers[int(peer.Member.Node)] = peer
 	}
+	clockOffsets := s.Mesh.ClockOffsets()
 	stores := map[int]recording.NodeStatus{}
 	for _, store := range storage.Nodes {
 		stores[int(store.Node)] = store
@@ -27,6 +28,7 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain,
 			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated,
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
+			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
 		for _, disk := range store.Disks {
 			node.UsedBytes += disk.RecordedBytes

@@ -3,6 +3,7 @@ package api
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/store"
 )
@@ -18,23 +20,39 @@ import (
 type clusterState struct {
 	Mesh
 	Recording
-	peers     []mesh.PeerState
-	health    mesh.Health
-	storage   recording.Status
-	hasQuorum bool
+	peers        []mesh.PeerState
+	health       mesh.Health
+	storage      recording.Status
+	hasQuorum    bool
+	clockOffsets map[mesh.NodeID]time.Duration
+	rules        []recording.RetentionRule
 }
 
 func (s *clusterState) Self() mesh.Member        { return mesh.Member{Node: 1} }
 func (s *clusterState) Peers() []mesh.PeerState  { return s.peers }
 func (s *clusterState) Status() recording.Status { return s.storage }
 
+func (s *clusterState) ClockOffsets() map[mesh.NodeID]time.Duration { return s.clockOffsets }
+func (s *clusterState) ListRetention() []recording.RetentionRule    { return s.rules }
+
 func TestAlarmsFollowClusterState(t *testing.T) {
+	controlState := controltest.NewStore()
+	_, err := controlState.Commit(t.Context(), control.Put("fleet/cameras/1", []byte(`{"version":1,"value":{"id":1,"group":"patrol"}}`)))
+	require.NoError(t, err)
 	type kinds = []client.AlarmKind
 	for name, test := range map[string]struct {
 		changeState func(*clusterState)
 		expected    kinds
 	}{
-		"25 h of disk":    {func(s *clusterState) { s.storage.DaysLeft = new(25.0 / 24) }, nil},
+		"25 h of disk":    {func(s *clusterState) { s.storage.DaysLeft = new(25.0 / 24) }, kinds{client.AlarmDiskFilling}},
+		"13 days of disk": {func(s *clusterState) { s.storage.DaysLeft = new(13.0) }, kinds{client.AlarmDiskFilling}},
+		"15 days of disk": {func(s *clusterState) { s.storage.DaysLeft = new(15.0) }, nil},
+		"retention ends the growth in time": {func(s *clusterState) {
+			s.storage.DaysLeft = new(4.0)
+			s.rules = []recording.RetentionRule{{Group: "patrol", Period: 72 * time.Hour}}
+		}, nil},
+		"degraded node":   {func(s *clusterState) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
+		"wrong clock":     {func(s *clusterState) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
 		"23 h of disk":    {func(s *clusterState) { s.storage.DaysLeft = new(23.0 / 24) }, kinds{client.AlarmDiskLow}},
 		"no quorum":       {func(s *clusterState) { s.hasQuorum = false }, kinds{client.AlarmQuorumLost}},
 		"one node down":   {func(s *clusterState) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
@@ -46,17 +64,20 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 			s.health.DiskFull, s.peers[1].Health.DiskStalled = true, true
 		}, kinds{client.AlarmNotSaving, client.AlarmDiskFault}},
 	} {
-		state := &clusterState{hasQuorum: true}
+		state := &clusterState{hasQuorum: true, clockOffsets: map[mesh.NodeID]time.Duration{1: time.Second}}
 		nodes := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4, VoterOnly: true}}
 		for _, node := range nodes[1:] {
 			state.peers = append(state.peers, mesh.PeerState{Member: mesh.Member{Node: node.ID}, Reachable: true})
 		}
 		test.changeState(state)
 		server := Server{Config: Config{
+			Fleet: fleet.New(fleet.Config{Store: controlState}),
 			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: state, Recording: state,
 			HasQuorum: func() bool { return state.hasQuorum }, Health: func() mesh.Health { return state.health },
 		}}
-		require.ElementsMatch(t, test.expected, convertSlice(server.listAlarms(), func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }), name)
+		readKind := func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }
+		require.ElementsMatch(t, test.expected, convertSlice(server.listAlarms(administrator), readKind), name)
+		require.NotContains(t, convertSlice(server.listAlarms(viewer), readKind), client.AlarmDiskFilling, name)
 	}
 }
 

@@ -110,6 +110,7 @@ func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
 			return slices.ContainsFunc(list.Alarms, func(alarm client.Alarm) bool { return alarm.Kind == kind })
 		})
 	}
+	require.Contains(t, f.sendRequest(t, f.Administrator.APIToken, "GET /api/v1/alarms").body, "Live video has stopped")
 	require.Equal(t, http.StatusOK, f.sendRequest(t, "", "GET /livez").status)
 	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(t, "", "GET /readyz").status)
 	require.Contains(t, f.sendRequest(t, f.signIn(t, "desk1"), "GET /metrics").body, `fieldcam_api_alarm{kind="quorum_lost"} 1`)

@@ -8,7 +8,8 @@ import { createBadge, createErrorText, createHeading, createTable } from "./elem
 /**
  * @typedef {{name: string, address: string, failure_domain?: string, failed_disk_count?: number}
  *   & Record<"owned_camera_count" | "used_bytes" | "free_bytes", number>
- *   & Partial<Record<"reachable" | "voter" | "voter_only" | "draining" | "evacuated" | "disk_full" | "disk_stalled", boolean>>} NodeStatus
+ *   & Partial<Record<"reachable" | "voter" | "voter_only" | "draining" | "evacuated" | "degraded", boolean>>
+ *   & Partial<Record<"disk_full" | "disk_stalled", boolean>>} NodeStatus
  * @typedef {{days_left?: number, checked_at?: string, repair_complete: boolean}
  *   & Record<"used_bytes" | "free_bytes" | "under_replicated_bytes" | "unavailable_bytes" | "repair_progress", number>} StorageStatus
  */
@@ -49,7 +50,8 @@ function createFigures(status) {
   const cameraCount = Object.values(counts).reduce((sum, count) => sum + count);
   const figures = [
     ["Nodes up", `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
-    ["Cameras live", `${counts.live.toLocaleString()} of ${cameraCount.toLocaleString()}`, `${counts.no_video} without video, ${counts.offline} offline`],
+    ["Cameras live", `${counts.live.toLocaleString()} of ${cameraCount.toLocaleString()}`,
+      `${counts.weak_link} on weak links, ${counts.rate_limited} slowed, ${counts.no_video} without video, ${counts.offline} offline`],
     ["Upload backlog", formatBytes(status.backlog_bytes), formatCount(status.full_spool_count, "full spool")],
     ["Disk time left", formatDaysLeft(storage.days_left), `${formatBytes(storage.used_bytes)} used, ${formatBytes(storage.free_bytes)} free`],
     ["Under-replicated", storage.checked_at ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(storage)],
@@ -78,6 +80,7 @@ function createNodeTable(nodes) {
     State: (node) => createElement("div", { className: "row" },
       node.reachable ? createBadge("Up", "success") : createBadge("Down", "danger"),
       node.draining && createBadge(node.evacuated ? "Drained" : "Draining", "warning"),
+      node.degraded && createBadge("Degraded", "warning"),
       node.disk_full && createBadge("Disk full", "danger"),
       node.disk_stalled && createBadge("Disk stalled", "danger"),
       Boolean(node.failed_disk_count) && createBadge("Disk failed", "danger")),

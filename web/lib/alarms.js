@@ -1,11 +1,11 @@
 import { pollRepeatedly } from "./async.js";
 import { adjustClusterTime, readClock } from "./clock.js";
 import { createElement } from "./dom.js";
+import { describeOutage } from "./failover.js";
 import { createIcon } from "./icons.js";
 import { learnAddresses, requestJSON } from "./request.js";
 
 const POLL_INTERVAL_MS = 2000;
-const UNREACHABLE_MESSAGE = "No node answers. Check this computer's network connection. The console keeps trying.";
 
 /** Returns the banner of cluster alarms. Its polls also refresh the node addresses and cluster time. */
 export function createAlarmBanner() {
@@ -22,6 +22,6 @@ export function createAlarmBanner() {
     learnAddresses(addresses);
     adjustClusterTime(Date.parse(time), requestedAt);
     showMessages((alarms ?? []).map((alarm) => alarm.message));
-  }, { getIntervalMs: () => POLL_INTERVAL_MS, onError: () => showMessages([UNREACHABLE_MESSAGE]) });
+  }, { getIntervalMs: () => POLL_INTERVAL_MS, onError: () => showMessages([describeOutage()]) });
   return banner;
 }
