@@ -40,9 +40,11 @@ type Hold struct {
 	ID string `json:"id"`
 	NewHold
 	// CameraNames are in the order of Cameras.
-	CameraNames []string  `json:"camera_names"`
-	CreatedBy   string    `json:"created_by"`
-	CreatedAt   Timestamp `json:"created_at"`
+	CameraNames []string `json:"camera_names"`
+	// Partial means that the hold also covers cameras outside the caller's groups, who cannot release it.
+	Partial   bool      `json:"partial,omitempty"`
+	CreatedBy string    `json:"created_by"`
+	CreatedAt Timestamp `json:"created_at"`
 }
 
 // HoldList is the response of ListHolds.
@@ -63,7 +65,7 @@ func (c *Client) SetRetention(ctx context.Context, group string, period time.Dur
 	return c.sendCommand(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/retention", body))
 }
 
-// ListHolds returns the holds whose cameras are all in the caller's groups.
+// ListHolds returns the part of each hold that covers cameras in the caller's groups.
 func (c *Client) ListHolds(ctx context.Context) ([]Hold, error) {
 	list, err := fetchJSON[HoldList](ctx, c, newQuery("/holds", nil))
 	return list.Holds, err

@@ -27,6 +27,21 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations: {summary: "The disks will be full in {{ $value | humanizeDuration }}."}
+      - alert: FieldcamDiskFilling
+        expr: max(fieldcam_api_alarm{kind="disk_filling"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The disks will be full within 14 days."}
+      - alert: FieldcamNodeDegraded
+        expr: max(fieldcam_api_alarm{kind="node_degraded"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A node is much slower than the others."}
+      - alert: FieldcamClocksDisagree
+        expr: max(fieldcam_api_alarm{kind="clock"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The nodes' clocks disagree."}
       - alert: FieldcamFootageUnavailable
         expr: max(fieldcam_recording_unavailable_bytes) > 0
         for: 1m

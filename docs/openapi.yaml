@@ -461,6 +461,8 @@ paths:
       x-role: administrator
   /api/v1/holds:
     get:
+      parameters:
+        - $ref: "#/components/parameters/query.search"
       responses:
         "200":
           content:
@@ -1790,6 +1792,8 @@ components:
           type: string
         note:
           type: string
+        partial:
+          type: boolean
         start:
           format: date-time
           type: string

@@ -19,7 +19,8 @@ func init() {
 
 func newPositionTrackCommand() *cobra.Command {
 	var period client.TimeRange
-	return addPeriodFlags(newClientCommand("track CAMERA", "List a camera's recorded positions", cobra.ExactArgs(1), runOnCamera(func(in invocation, id client.CameraID) error {
+	const summary = "List a camera's recorded positions"
+	return addPeriodFlags(newClientCommand("track CAMERA", summary, cobra.ExactArgs(1), runOnCamera(func(in invocation, id client.CameraID) error {
 		return in.printPositions(in.client.ListCameraPositions(in.ctx, id, period))
 	})), &period)
 }
@@ -30,7 +31,8 @@ func newPositionSearchCommand() *cobra.Command {
 		latitude, longitude float64
 		radiusMeters        = 500.0
 	)
-	command := newClientCommand("search", "Find the cameras that were near a point during a period", cobra.NoArgs, func(in invocation) error {
+	const summary = "Find the cameras that were near a point during a period"
+	command := newClientCommand("search", summary, cobra.NoArgs, func(in invocation) error {
 		return in.printPositions(in.client.FindCamerasNear(in.ctx, latitude, longitude, radiusMeters, period))
 	})
 	command.Flags().Float64Var(&latitude, "latitude", 0, "latitude in `degrees` north")
@@ -56,7 +58,8 @@ func (in invocation) printPositions(positions client.FeatureCollection, err erro
 			if properties.FirstTime != 0 {
 				times = formatTimestamp(properties.FirstTime) + " to " + times
 			}
-			table.addRow(properties.Name, properties.Group, times, fmt.Sprintf("%.6f", coordinates[1]), fmt.Sprintf("%.6f", coordinates[0]), properties.Speed, properties.Heading)
+			table.addRow(properties.Name, properties.Group, times, fmt.Sprintf("%.6f", coordinates[1]), fmt.Sprintf("%.6f",
+				coordinates[0]), properties.Speed, properties.Heading)
 		}
 	})
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/textmatch"
+	"example.com/fieldcam/internal/timetext"
 )
 
 const unlimitedRetention = "forever"
@@ -16,14 +19,16 @@ func init() {
 	rootCommand.AddCommand(
 		newCommandGroup("retention", "Show and set how long each camera group's footage is kept",
 			newClientCommand("list", "List camera groups and their retention periods", cobra.NoArgs, listRetention),
-			newClientCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or 30d; "forever" keeps all`, cobra.ExactArgs(2), setRetention),
+			newClientCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or "7 years"; "forever" keeps all`,
+				cobra.ExactArgs(2), setRetention),
 		),
 		newCommandGroup("hold", "Manage legal holds, whose footage outlasts retention",
 			newHoldAddCommand(),
-			newClientCommand("list [CASE]", "List all holds, or those of one case number", cobra.MaximumNArgs(1), listHolds),
-			newClientCommand("release HOLD_ID", "Release a hold; footage past retention is then deleted", cobra.ExactArgs(1), func(in invocation) error {
-				return in.printConfirmation(in.client.ReleaseHold(in.ctx, in.arguments[0]), "Released hold %s.", in.arguments[0])
-			}),
+			newHoldListCommand(),
+			newClientCommand("release HOLD_ID", "Release a hold; footage past retention is then deleted", cobra.ExactArgs(1),
+				func(in invocation) error {
+					return in.printConfirmation(in.client.ReleaseHold(in.ctx, in.arguments[0]), "Released hold %s.", in.arguments[0])
+				}),
 		),
 	)
 }
@@ -45,16 +50,15 @@ func setRetention(in invocation) (err error) {
 	group, text := in.arguments[0], strings.ToLower(in.arguments[1])
 	var period time.Duration
 	if text != unlimitedRetention {
-		// "6m" for six months would delete all but six minutes, so minutes are refused.
-		if period, err = parseDurationArgument(text); err != nil || period == 0 || strings.Contains(text, "m") {
-			return fmt.Errorf("period %q is not %q or a positive number of days, hours or seconds, such as 180d, 72h or 90s", text, unlimitedRetention)
+		if period, err = timetext.ParseRetention(text); err != nil {
+			return fmt.Errorf("period %w", err)
 		}
 	}
 	return in.printConfirmation(in.client.SetRetention(in.ctx, group, period), "Retention of group %s: %s.", group, formatRetention(period))
 }
 
 func formatRetention(period time.Duration) string {
-	const day = hoursPerDay * time.Hour
+	const day = timetext.Day
 	switch {
 	case period == 0:
 		return unlimitedRetention
@@ -67,7 +71,8 @@ func formatRetention(period time.Duration) string {
 
 func newHoldAddCommand() *cobra.Command {
 	var request client.NewHold
-	command := newClientCommand("add CAMERA...", "Place a legal hold on a period of footage", cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
+	const summary = "Place a legal hold on a period of footage"
+	command := newClientCommand("add CAMERA...", summary, cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
 		request.Cameras = ids
 		hold, err := in.client.AddHold(in.ctx, request)
 		if err != nil {
@@ -81,14 +86,28 @@ func newHoldAddCommand() *cobra.Command {
 	return addPeriodFlags(command, &request.TimeRange)
 }
 
-func listHolds(in invocation) error {
+func newHoldListCommand() *cobra.Command {
+	var cameras []string
+	command := newClientCommand("list [CASE]", "List all holds, or those of one case number", cobra.MaximumNArgs(1),
+		func(in invocation) error { return listHolds(in, cameras) })
+	command.Flags().StringArrayVar(&cameras, "camera", nil, "only holds on this `camera`; repeat it for any of several")
+	return command
+}
+
+func listHolds(in invocation, cameras []string) error {
+	ids, err := in.resolveCameras(cameras...)
+	if err != nil {
+		return err
+	}
+	isSelected := func(id client.CameraID) bool { return len(ids) == 0 || slices.Contains(ids, id) }
 	holds, err := in.client.ListHolds(in.ctx)
 	if err != nil {
 		return err
 	}
 	matches := []client.Hold{}
 	for _, hold := range holds {
-		if len(in.arguments) == 0 || strings.EqualFold(hold.CaseNumber, in.arguments[0]) {
+		hasCase := len(in.arguments) == 0 || textmatch.Fold(hold.CaseNumber) == textmatch.Fold(in.arguments[0])
+		if hasCase && slices.ContainsFunc(hold.Cameras, isSelected) {
 			matches = append(matches, hold)
 		}
 	}
@@ -98,6 +117,10 @@ func listHolds(in invocation) error {
 func addHoldRows(table textTable, holds ...client.Hold) {
 	table.addRow("ID", "CASE", "START", "END", "CREATED BY", "CAMERAS", "NOTE")
 	for _, hold := range holds {
-		table.addRow(hold.ID, hold.CaseNumber, formatTimestamp(hold.Start), formatTimestamp(hold.End), hold.CreatedBy, strings.Join(hold.CameraNames, ", "), hold.Note)
+		cameras := strings.Join(hold.CameraNames, ", ")
+		if hold.Partial {
+			cameras += ", and cameras of other groups"
+		}
+		table.addRow(hold.ID, hold.CaseNumber, formatTimestamp(hold.Start), formatTimestamp(hold.End), hold.CreatedBy, cameras, hold.Note)
 	}
 }

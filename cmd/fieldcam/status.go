@@ -9,7 +9,8 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newClientCommand("status", "Show alarms, nodes, storage, repair and the largest camera backlogs", cobra.NoArgs, showStatus))
+	rootCommand.AddCommand(newClientCommand("status", "Show alarms, nodes, storage, repair and the largest camera backlogs", cobra.NoArgs,
+		showStatus))
 }
 
 func showStatus(in invocation) error {
@@ -29,7 +30,8 @@ func showStatus(in invocation) error {
 				node.Reachable, !node.Reachable, node.Draining, node.Evacuated,
 				node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0, node.Degraded)
 			voter := joinConditions([]string{"yes", "no cameras"}, node.Voter, node.VoterOnly)
-			table.addRow(node.ID, node.Name, state, voter, node.FailureDomain, node.OwnedCameraCount, formatByteCount(node.UsedBytes), formatByteCount(node.FreeBytes), node.Address)
+			table.addRow(node.ID, node.Name, state, voter, node.FailureDomain, node.OwnedCameraCount, formatByteCount(node.UsedBytes),
+				formatByteCount(node.FreeBytes), node.Address)
 		}
 		if len(status.LargestBacklogs) > 0 {
 			table.addRow()
@@ -52,7 +54,8 @@ func addSummaryRows(table textTable, status client.Status) {
 	if storage.DaysLeft != nil {
 		timeLeft = fmt.Sprintf("%.1f days left", *storage.DaysLeft)
 	}
-	table.addRow("Storage:", fmt.Sprintf("%s used, %s free, %s", formatByteCount(storage.UsedBytes), formatByteCount(storage.FreeBytes), timeLeft))
+	table.addRow("Storage:", fmt.Sprintf("%s used, %s free, %s",
+		formatByteCount(storage.UsedBytes), formatByteCount(storage.FreeBytes), timeLeft))
 	if storage.CheckedAt == 0 {
 		table.addRow("Replication:", "not checked yet")
 		return
@@ -61,5 +64,6 @@ func addSummaryRows(table textTable, status client.Status) {
 	if storage.RepairComplete {
 		repair = "nothing to repair"
 	}
-	table.addRow("Replication:", fmt.Sprintf("%s under-replicated, %s unavailable, %s", formatByteCount(storage.UnderReplicatedBytes), formatByteCount(storage.UnavailableBytes), repair))
+	table.addRow("Replication:", fmt.Sprintf("%s under-replicated, %s unavailable, %s",
+		formatByteCount(storage.UnderReplicatedBytes), formatByteCount(storage.UnavailableBytes), repair))
 }

@@ -9,8 +9,6 @@ import (
 	"example.com/fieldcam/internal/timetext"
 )
 
-const hoursPerDay = 24
-
 func addTimeFlag(command *cobra.Command, value *client.Timestamp, parse func(string, time.Time) (time.Time, error), name, usage string) {
 	command.Flags().Func(name, usage, func(text string) error {
 		parsed, err := parse(text, time.Now())
@@ -34,5 +32,3 @@ func addDurationFlag(command *cobra.Command, value *time.Duration, name, usage s
 		return err
 	})
 }
-
-var parseDurationArgument = timetext.ParseDuration

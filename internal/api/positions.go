@@ -21,7 +21,13 @@ func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 	features := []client.Feature{}
 	for camera := range s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup) {
 		if camera.Position != nil {
-			properties := client.FeatureProperties{Camera: camera.ID, Name: camera.Name, Group: camera.Group, State: camera.State, Time: camera.PositionTime}
+			properties := client.FeatureProperties{
+				Camera: camera.ID,
+				Name:   camera.Name,
+				Group:  camera.Group,
+				State:  camera.State,
+				Time:   camera.PositionTime,
+			}
 			features = append(features, newFeature(*camera.Position, properties))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"mime"
 	"net/http"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/client/apierror"
@@ -57,7 +58,7 @@ func classifyError(err error) *apierror.Error {
 	}
 	for cause, code := range codeByCause {
 		if errors.Is(err, cause) {
-			return apierror.Errorf(code, "%v", err)
+			return apierror.Errorf(code, "%s", strings.Replace(err.Error(), recording.ErrInvalidArgument.Error()+": ", "", 1))
 		}
 	}
 	switch {

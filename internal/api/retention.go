@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/client"
@@ -12,9 +13,12 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/textmatch"
+	"example.com/fieldcam/internal/timetext"
 )
 
-const maxRetentionSeconds = 100 * 365 * 24 * 60 * 60
+// maxRetentionDays is 100 years.
+const maxRetentionDays = 36_525
 
 // listGroups returns the groups that have a camera or a retention period.
 func (s *Server) listGroups(c *call) (client.GroupList, error) {
@@ -28,7 +32,8 @@ func (s *Server) listGroups(c *call) (client.GroupList, error) {
 	list := client.GroupList{Groups: []client.Group{}}
 	for _, name := range slices.Sorted(maps.Keys(periods)) {
 		if c.principal.CoversGroup(name) {
-			list.Groups = append(list.Groups, client.Group{Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second)})
+			list.Groups = append(list.Groups,
+				client.Group{Name: name, CameraCount: cameraCounts[name], RetentionSeconds: int64(periods[name] / time.Second)})
 		}
 	}
 	return list, nil
@@ -39,8 +44,11 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	if err != nil {
 		return noContent{}, err
 	}
-	if request.RetentionSeconds < 0 || request.RetentionSeconds > maxRetentionSeconds {
-		return noContent{}, apierror.Errorf(apierror.Invalid, "retention_s %d is not from 0 to %d", request.RetentionSeconds, int64(maxRetentionSeconds))
+	if request.RetentionSeconds < 0 {
+		return noContent{}, apierror.Errorf(apierror.Invalid, "retention_s %d is negative", request.RetentionSeconds)
+	}
+	if days := request.RetentionSeconds / int64(timetext.Day/time.Second); days > maxRetentionDays {
+		return noContent{}, apierror.Errorf(apierror.Invalid, "a retention of %d days is more than the limit of 100 years", days)
 	}
 	if err := s.Store.Sync(c.ctx); err != nil {
 		return noContent{}, err
@@ -57,11 +65,10 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	return c.auditSuccess(s.Recording.SetRetention(c.ctx, rule), "retention.set", &fleet.Camera{Group: name}, detail)
 }
 
-// listVisibleHolds returns the holds whose cameras are all in the caller's groups.
-func (s *Server) listVisibleHolds(c *call) []recording.Hold {
-	return slices.DeleteFunc(slices.Clone(s.Recording.ListHolds()), func(hold recording.Hold) bool {
-		return slices.ContainsFunc(hold.Cameras, func(id media.CameraID) bool { return !c.principal.CoversGroup(s.getHeldCamera(id).Group) })
-	})
+// listVisibleCameras returns those cameras of hold that are in the caller's groups.
+func (c *call) listVisibleCameras(hold recording.Hold) []*fleet.Camera {
+	isHidden := func(camera *fleet.Camera) bool { return !c.principal.CoversGroup(camera.Group) }
+	return slices.DeleteFunc(convertSlice(hold.Cameras, c.server.getHeldCamera), isHidden)
 }
 
 // getHeldCamera allows for a hold that reaches this node's cache just before its camera does.
@@ -73,10 +80,22 @@ func (s *Server) getHeldCamera(id media.CameraID) *fleet.Camera {
 }
 
 func (s *Server) listHolds(c *call) (client.HoldList, error) {
-	return client.HoldList{Holds: convertSlice(s.listVisibleHolds(c), s.describeHold)}, nil
+	search := textmatch.Fold(c.query.readString("search"))
+	containsSearch := func(text string) bool { return strings.Contains(textmatch.Fold(text), search) }
+	list := client.HoldList{Holds: []client.Hold{}}
+	for _, hold := range convertSlice(s.Recording.ListHolds(), c.describeHold) {
+		isMatch := containsSearch(hold.CaseNumber) || containsSearch(hold.Note) || slices.ContainsFunc(hold.CameraNames, containsSearch)
+		if isMatch && len(hold.Cameras) > 0 {
+			list.Holds = append(list.Holds, hold)
+		}
+	}
+	return list, c.query.err
 }
 
 func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
+	if c.query.checkPeriod(request.TimeRange); c.query.err != nil {
+		return client.Hold{}, c.query.err
+	}
 	cameras, err := c.findCameras(request.Cameras)
 	if err != nil {
 		return client.Hold{}, err
@@ -89,17 +108,21 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 		return client.Hold{}, err
 	}
 	s.auditHold(c, "hold.add", hold)
-	return s.describeHold(hold), nil
+	return c.describeHold(hold), nil
 }
 
 func (s *Server) releaseHold(c *call) (noContent, error) {
 	if err := s.Store.Sync(c.ctx); err != nil {
 		return noContent{}, err
 	}
-	id, holds := c.request.PathValue("hold"), s.listVisibleHolds(c)
+	id, holds := c.request.PathValue("hold"), s.Recording.ListHolds()
 	index := slices.IndexFunc(holds, func(hold recording.Hold) bool { return hold.ID == id })
-	if index < 0 {
+	if index < 0 || len(c.listVisibleCameras(holds[index])) == 0 {
 		return noContent{}, apierror.Errorf(apierror.NotFound, "hold %q does not exist or is outside your camera groups", id)
+	}
+	if c.describeHold(holds[index]).Partial {
+		return noContent{}, apierror.Errorf(apierror.Forbidden,
+			"hold %q also covers cameras outside your groups; only a supervisor of all its cameras can release it", id)
 	}
 	if err := s.Recording.ReleaseHold(c.ctx, id); err != nil {
 		return noContent{}, err
@@ -115,11 +138,19 @@ func (s *Server) auditHold(c *call, action string, hold recording.Hold) {
 	}
 }
 
-func (s *Server) describeHold(hold recording.Hold) client.Hold {
+// describeHold returns the caller's part of hold.
+func (c *call) describeHold(hold recording.Hold) client.Hold {
+	cameras := c.listVisibleCameras(hold)
 	return client.Hold{
-		ID:          hold.ID,
-		NewHold:     client.NewHold{CaseNumber: hold.CaseNumber, Cameras: hold.Cameras, TimeRange: hold.TimeRange, Note: hold.Note},
-		CameraNames: convertSlice(hold.Cameras, func(id media.CameraID) string { return s.getHeldCamera(id).Name }),
+		ID: hold.ID,
+		NewHold: client.NewHold{
+			CaseNumber: hold.CaseNumber,
+			Cameras:    convertSlice(cameras, getCameraID),
+			TimeRange:  hold.TimeRange,
+			Note:       hold.Note,
+		},
+		CameraNames: convertSlice(cameras, func(camera *fleet.Camera) string { return camera.Name }),
+		Partial:     len(cameras) < len(hold.Cameras),
 		CreatedBy:   hold.CreatedBy,
 		CreatedAt:   hold.CreatedAt,
 	}

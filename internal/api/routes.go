@@ -76,7 +76,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/positions/search", viewer, serveJSON(s.searchPositions, "bbox", "latitude", "longitude", "radius_m", "start", "end")},
 		{"GET /api/v1/cameras/{id}/positions", viewer, serveJSON(s.listCameraPositions, "start", "end")},
 
-		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds)},
+		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds, "search")},
 		{"POST /api/v1/holds", supervisor, exchangeJSON(s.addHold)},
 		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold)},
 		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention)},

@@ -44,7 +44,8 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 		Nodes:        s.describeNodes(storage),
 		CameraTotals: summarizeCameras(s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup)),
 		Storage: client.StorageStatus{
-			DaysLeft: storage.DaysLeft, CheckedAt: storage.CheckedAt, RepairComplete: storage.RepairComplete, RepairProgress: storage.RepairProgress,
+			DaysLeft: storage.DaysLeft, CheckedAt: storage.CheckedAt, RepairComplete: storage.RepairComplete,
+			RepairProgress:       storage.RepairProgress,
 			UnderReplicatedBytes: storage.UnderReplicatedBytes, UnavailableBytes: storage.UnavailableBytes,
 		},
 	}
@@ -72,7 +73,8 @@ func summarizeCameras(cameras iter.Seq[client.Camera]) client.CameraTotals {
 			totals.FullSpoolCount++
 		}
 		if camera.BacklogBytes > 0 {
-			index, _ := slices.BinarySearchFunc(largest, camera.BacklogBytes, func(other client.Camera, size int64) int { return cmp.Compare(size, other.BacklogBytes) })
+			index, _ := slices.BinarySearchFunc(largest, camera.BacklogBytes,
+				func(other client.Camera, size int64) int { return cmp.Compare(size, other.BacklogBytes) })
 			largest = slices.Insert(largest, index, camera)[:min(len(largest)+1, largestBacklogCount)]
 		}
 	}

@@ -89,5 +89,6 @@ func TestSummaryKeepsTheLargestBacklogsInOrder(t *testing.T) {
 	totals := summarizeCameras(slices.Values(cameras))
 	require.Equal(t, 23, totals.CameraCounts[client.CameraLive])
 	require.EqualValues(t, 253, totals.BacklogBytes)
-	require.Equal(t, []int64{22, 21, 20, 19, 18, 17, 16, 15, 14, 13}, convertSlice(totals.LargestBacklogs, func(camera client.Camera) int64 { return camera.BacklogBytes }))
+	require.Equal(t, []int64{22, 21, 20, 19, 18, 17, 16, 15, 14, 13},
+		convertSlice(totals.LargestBacklogs, func(camera client.Camera) int64 { return camera.BacklogBytes }))
 }

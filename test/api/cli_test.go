@@ -107,7 +107,7 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("timeline 214 --start 1h", "saved")
 		w.waitForOutput("status", "1 live")
 		require.True(t, strings.HasPrefix(w.runCommand("replay 214 --start 1h"), "\x00\x00\x00\x01"))
-		require.Contains(t, w.runCommand("position search --latitude 1 --longitude 1 --start 1h --json"), "FeatureCollection")
+		require.Contains(t, w.runCommand("position search --latitude 1 --longitude 1 --radius 0.5mi --start 1h --json"), "FeatureCollection")
 
 		w.runCommand("export 214 --start 1h --case 27-1 -o incident.zip")
 		w.runCommand("verify incident.zip --public-key " + w.runCommand("export-key"))
@@ -125,7 +125,10 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("hold list 27-1", hold.ID)
 		w.runCommand("hold release " + hold.ID)
 		w.waitForOutput("hold list --json", "[]")
-		w.requireFailure("retention set patrol 6m", "number of days")
+		w.requireFailure("retention set patrol 6m", `"months" or "minutes"`)
+		w.requireFailure("retention set patrol 99999d", "99999 days is more than the limit of 100 years")
+		w.requireFailure("hold add 214 --case 1 --start 1h --end 2h", "UTC is not after start")
+		require.Contains(t, w.runCommand("retention set patrol 7years"), "2557d")
 		w.requireFailure("retention set petrol 30d", "has no cameras")
 		w.runCommand("retention set PATROL 30d")
 		w.waitForOutput("retention list", "patrol 1 30d")
@@ -201,7 +204,14 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("user list", "desk1 supervisor patrol, fire")
 		w.runCommand("user enable desk1")
 
+		w.runCommand("camera add boat-1 --group harbor")
+		w.runCommand("camera add engine-1 --group fire")
+		var hold client.Hold
+		require.NoError(t, json.Unmarshal([]byte(w.runCommand("hold add boat-1 engine-1 --case 27-2 --start 1h --json")), &hold))
+
 		w.runCommand("login desk1")
+		w.waitForOutput("hold list --camera engine-1", "admin engine-1, and cameras of other groups")
+		w.requireFailure("hold release "+hold.ID, "outside your groups")
 		w.requireFailure("user list", "requires the administrator role")
 		w.requireFailure("status --server "+strings.Replace(f.Nodes()[0].BaseURL, "https", "http", 1), "no credential")
 		w.runCommand("logout")

@@ -129,7 +129,10 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   const page = await openAdministration(t, "Retention");
   const dialog = page.getByRole("dialog");
   await clickButton(getRow(page, "patrol"), "Change");
-  await submitForm(dialog, { Days: "30" }, "Apply");
+  await submitForm(dialog, { Days: "2w" }, "Apply");
+  await clickButton(getRow(page, "patrol", "After 14 days"), "Change");
+  await cluster.requestJSON("PUT", "/groups/patrol/retention", { retention_s: 30 * 86_400 });
+  await clickButton(dialog, "Apply");
   await getRow(page, "patrol", "After 30 days").waitFor();
 
   await page.getByRole("link", { name: "Legal holds" }).click();

@@ -4,8 +4,6 @@ import { createActions, createButton, createErrorText, createTable } from "./ele
 
 /** @typedef {import("../lib/dom.js").Child} Child */
 
-export { TIME_ZONE } from "../lib/typed-time.js";
-
 /**
  * @param {string} label
  * @param {Node} control
@@ -22,14 +20,6 @@ export function createField(label, control, hint) {
 export function createSelect(labelByValue, selectedValue) {
   return createElement("select", {},
     ...Object.entries(labelByValue).map(([value, label]) => new Option(label, value, false, value === selectedValue)));
-}
-
-/**
- * Returns the RFC 3339 time of a datetime-local input, or "" if it is empty.
- * @param {HTMLInputElement} input
- */
-export function readTime(input) {
-  return input.value && new Date(input.value).toISOString();
 }
 
 /**

@@ -1,35 +1,40 @@
 import { getClusterTime } from "../lib/clock.js";
 import { createElement } from "../lib/dom.js";
-import { formatCount, formatInputTime } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
+import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
 import { findCameraId } from "./cameras.js";
-import { createActions, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
-import { createField, openForm, readTime, splitList, TIME_ZONE } from "./forms.js";
+import { createActions, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE } from "./elements.js";
+import { restoreFilters } from "./filters.js";
+import { createField, openForm, splitList } from "./forms.js";
 
-/** @typedef {{id: string, case_number: string, camera_names: string[], start: string, end: string, note?: string, created_by: string}} Hold */
+/**
+ * @typedef {Record<"id" | "case_number" | "start" | "end" | "created_by", string>
+ *   & {cameras: number[], camera_names: string[], note?: string, partial?: boolean}} Hold
+ */
 
-const MAX_ROWS = 200;
 const DEFAULT_LENGTH_MS = 3_600_000;
 
 export function createHoldsPage() {
-  const search = createElement("input", { type: "search", placeholder: "Case number" });
-  const { element, refresh } = createRegion(async (signal) => {
+  const search = createElement("input", { type: "search", placeholder: "Case number, camera or note" });
+  const saveFilters = restoreFilters({ search });
+  const { element, refresh, showFirstPage } = createPagedRegion("hold", async (offset, signal) => {
     /** @type {{holds: Hold[]}} */
-    const { holds } = await requestJSON("GET", "/holds", undefined, signal);
-    const matches = holds.filter((hold) => hold.case_number.toLowerCase().includes(search.value.trim().toLowerCase()));
-    return [createTable(matches.slice(0, MAX_ROWS), "No legal holds.", {
+    const { holds } = await requestJSON("GET", `/holds?${new URLSearchParams({ search: search.value })}`, undefined, signal);
+    const table = createTable(holds.slice(offset, offset + PAGE_SIZE), search.value ? "No hold matches." : "No legal holds.", {
       Case: (hold) => createElement("span", { className: "nowrap" }, hold.case_number),
-      Cameras: (hold) => hold.camera_names.join(", "),
+      Cameras: (hold) => hold.camera_names.join(", ") + (hold.partial ? ", and cameras of other groups" : ""),
       Start: (hold) => createTime(hold.start),
       End: (hold) => createTime(hold.end),
       Note: (hold) => hold.note,
       By: (hold) => hold.created_by,
-      "": (hold) => createActions(createButton("Release", () => openReleaseForm(hold, refresh), "danger")),
-    }), createActions(createElement("span", { className: "muted" }, `Showing ${Math.min(matches.length, MAX_ROWS)} of ${formatCount(matches.length, "hold")}`))];
+      "": (hold) => !hold.partial && createActions(createButton("Release", () => openReleaseForm(hold, refresh), "danger")),
+    });
+    return { table, totalCount: holds.length };
   });
+  search.oninput = saveFilters;
   return [
     createHeading("Legal holds", "Held footage outlasts retention until its hold is released.", createButton("Add hold", () => openAddForm(refresh), "primary")),
-    createElement("div", { className: "row filters", oninput: refresh }, createField("Search", search)),
+    createElement("div", { className: "row filters", oninput: showFirstPage }, createField("Search", search)),
     element,
   ];
 }
@@ -38,12 +43,13 @@ export function createHoldsPage() {
 function openAddForm(onChange) {
   const caseNumber = createElement("input", { required: true });
   const names = createElement("textarea", { required: true, rows: 3 });
-  const [start, end] = [getClusterTime() - DEFAULT_LENGTH_MS, getClusterTime()]
-    .map((time) => createElement("input", { type: "datetime-local", step: "1", required: true, value: formatInputTime(time) }));
+  const [start, end] = [getClusterTime() - DEFAULT_LENGTH_MS, getClusterTime()].map(createTimeInput);
   const note = createElement("input");
   const submit = async () => {
     const cameras = await Promise.all(splitList(names.value, "\n").map(findCameraId));
-    await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, start: readTime(start), end: readTime(end), note: note.value });
+    const range = { start: await parseTimeInput(start, { isStart: true }), end: await parseTimeInput(end) };
+    if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
+    await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
     onChange();
   };
   openForm({ title: "Add legal hold", submitText: "Add", submit },

@@ -1,6 +1,7 @@
 import { createElement } from "../lib/dom.js";
 import { formatCount, formatDuration } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
+import { parseRetention } from "../lib/typed-time.js";
 import { createActions, createButton, createHeading, createRegion, createTable } from "./elements.js";
 import { createField, openForm } from "./forms.js";
 
@@ -34,10 +35,23 @@ function formatRetention(seconds) {
  * @param {() => void} onChange
  */
 function openRetentionForm(group, onChange) {
-  const days = createElement("input", { type: "number", min: "0.01", step: "any", value: String(group.retention_s / SECONDS_PER_DAY || "") });
-  const path = `/groups/${encodeURIComponent(group.name)}/retention`;
-  const submit = () => requestJSON("PUT", path, { retention_s: Math.round(Number(days.value) * SECONDS_PER_DAY) }).then(onChange);
+  const seconds = group.retention_s;
+  const current = seconds % SECONDS_PER_DAY === 0 ? `${seconds / SECONDS_PER_DAY} days` : `${seconds} seconds`;
+  const period = createElement("input", { defaultValue: seconds === 0 ? "" : current });
+  const submit = async () => {
+    // An unedited value may be older, and shorter, than what another administrator has set since.
+    if (period.value !== period.defaultValue) {
+      await requestJSON("PUT", `/groups/${encodeURIComponent(group.name)}/retention`, { retention_s: await parsePeriod(period.value) });
+    }
+    onChange();
+  };
   openForm({ title: `Retention of ${group.name}`, submitText: "Apply", isDestructive: true, submit },
-    createField("Days to keep footage", days, "Leave this empty to keep all footage."),
+    createField("Days to keep footage", period, "Or a period such as “2 weeks” or “7 years”. Leave this empty to keep all footage."),
     `Older footage of ${formatCount(group.camera_count, "camera")} is deleted permanently, starting now, unless a legal hold covers it.`);
+}
+
+/** @param {string} text A period, a number of days, or "" or "forever" for 0. */
+function parsePeriod(text) {
+  if (/^\s*(forever)?\s*$/i.test(text)) return 0;
+  return parseRetention(Number.isNaN(Number(text)) ? text : `${text} days`);
 }
