@@ -7,6 +7,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/timetext"
 )
 
@@ -38,7 +39,10 @@ func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 
 // listAlarms returns the alarms for a user of role.
 func (s *Server) listAlarms(role auth.Role) []client.Alarm {
-	storage := s.Recording.Status()
+	return s.computeAlarms(role, s.Recording.Status(), s.Recording.ListRetention())
+}
+
+func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules []recording.RetentionRule) []client.Alarm {
 	nodes := s.describeNodes(storage)
 	alarms := alarmList{}
 	alarms.addOutages(nodes, s.HasQuorum())
@@ -46,16 +50,16 @@ func (s *Server) listAlarms(role auth.Role) []client.Alarm {
 	if storage.DaysLeft != nil {
 		days := *storage.DaysLeft
 		alarms.add(days < 1, client.AlarmDiskLow, "The disks will be full in %.1f h. Add storage or set retention.", days*24)
-		alarms.add(role == administrator && days >= 1 && days <= diskWarningDays && s.keepsFootageFor(days),
+		alarms.add(role == administrator && days >= 1 && days <= diskWarningDays && s.keepsFootageFor(days, rules),
 			client.AlarmDiskFilling, "The disks will be full in %.1f days. Add storage or set retention.", days)
 	}
 	return alarms
 }
 
 // keepsFootageFor reports whether any camera's recordings may go on growing for days.
-func (s *Server) keepsFootageFor(days float64) bool {
+func (s *Server) keepsFootageFor(days float64, rules []recording.RetentionRule) bool {
 	groups := s.Fleet.CountByGroup()
-	for _, rule := range s.Recording.ListRetention() {
+	for _, rule := range rules {
 		if float64(rule.Period) < days*float64(timetext.Day) {
 			delete(groups, rule.Group)
 		}

@@ -27,6 +27,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
+	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -53,7 +54,7 @@ type Config struct {
 	Audit     *audit.Log
 	Modems    *modemhistory.History
 	Ownership Ownership
-	Recording Recording
+	Recording *recording.Service
 	Directory Directory
 	Live      LiveHandler
 	// Console holds the files that are served outside the API's paths.

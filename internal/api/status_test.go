@@ -19,7 +19,6 @@ import (
 // clusterState is what node 1 of 4 knows. Node 4 is a voter only.
 type clusterState struct {
 	Mesh
-	Recording
 	peers        []mesh.PeerState
 	health       mesh.Health
 	storage      recording.Status
@@ -28,12 +27,10 @@ type clusterState struct {
 	rules        []recording.RetentionRule
 }
 
-func (s *clusterState) Self() mesh.Member        { return mesh.Member{Node: 1} }
-func (s *clusterState) Peers() []mesh.PeerState  { return s.peers }
-func (s *clusterState) Status() recording.Status { return s.storage }
+func (s *clusterState) Self() mesh.Member       { return mesh.Member{Node: 1} }
+func (s *clusterState) Peers() []mesh.PeerState { return s.peers }
 
 func (s *clusterState) ClockOffsets() map[mesh.NodeID]time.Duration { return s.clockOffsets }
-func (s *clusterState) ListRetention() []recording.RetentionRule    { return s.rules }
 
 func TestAlarmsFollowClusterState(t *testing.T) {
 	controlState := controltest.NewStore()
@@ -72,12 +69,12 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 		test.changeState(state)
 		server := Server{Config: Config{
 			Fleet: fleet.New(fleet.Config{Store: controlState}),
-			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: state, Recording: state,
+			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: state,
 			HasQuorum: func() bool { return state.hasQuorum }, Health: func() mesh.Health { return state.health },
 		}}
 		readKind := func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }
-		require.ElementsMatch(t, test.expected, convertSlice(server.listAlarms(administrator), readKind), name)
-		require.NotContains(t, convertSlice(server.listAlarms(viewer), readKind), client.AlarmDiskFilling, name)
+		require.ElementsMatch(t, test.expected, convertSlice(server.computeAlarms(administrator, state.storage, state.rules), readKind), name)
+		require.NotContains(t, convertSlice(server.computeAlarms(viewer, state.storage, state.rules), readKind), client.AlarmDiskFilling, name)
 	}
 }
 
