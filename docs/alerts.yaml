@@ -53,7 +53,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Some footage has had one copy for an hour."}
       - alert: FieldcamOverloaded
-        expr: fieldcam_ingest_shed_level > 0
+        expr: fieldcam_ingest_shed_cameras > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.instance }} is shedding load."}

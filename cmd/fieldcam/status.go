@@ -45,7 +45,8 @@ func addSummaryRows(table textTable, status client.Status) {
 	counts, storage := status.CameraCounts, status.Storage
 	table.addRow("Version:", status.Version)
 	table.addRow("Quorum:", joinConditions([]string{"yes", "LOST"}, status.HasQuorum, !status.HasQuorum))
-	table.addRow("Cameras:", fmt.Sprintf("%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked",
+	table.addRow("Cameras:", fmt.Sprintf(
+		"%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked",
 		counts[client.CameraLive], counts[client.CameraWeakLink], counts[client.CameraRateLimited], counts[client.CameraNoVideo],
 		counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked]))
 	table.addRow("Backlog:", fmt.Sprintf("%s on cameras, %d full spools", formatByteCount(status.BacklogBytes), status.FullSpoolCount))
