@@ -3,11 +3,13 @@ package agent_test
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,7 +23,10 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-var ingestAddress = &net.UDPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7000}
+var (
+	ingestAddress = &net.UDPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 7000}
+	networkCount  atomic.Int32
+)
 
 // testNetwork is two network namespaces, which each modem joins with a veth pair.
 type testNetwork struct {
@@ -30,7 +35,8 @@ type testNetwork struct {
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
-	n := &testNetwork{t, fmt.Sprint("fieldcam-vehicle-", os.Getpid()), fmt.Sprint("fieldcam-county-", os.Getpid())}
+	suffix := fmt.Sprintf("%d-%d", os.Getpid(), networkCount.Add(1))
+	n := &testNetwork{t, "fieldcam-vehicle-" + suffix, "fieldcam-county-" + suffix}
 	for _, name := range []string{n.vehicle, n.county} {
 		if output, err := exec.Command("ip", "netns", "add", name).CombinedOutput(); err != nil {
 			t.Skipf("network namespaces need root and iproute2: %v: %s", err, output)
@@ -62,7 +68,7 @@ func (n *testNetwork) setModemAddress(name string, subnet int) {
 	n.runIP("-n %s route add default via 10.0.%d.1 dev %s metric %[2]d", n.vehicle, subnet, name)
 }
 
-func (n *testNetwork) listenInClusterNamespace() (connection *net.UDPConn) {
+func (n *testNetwork) listenInClusterNamespace(address string) (connection *net.UDPConn) {
 	var group errgroup.Group
 	group.Go(func() error {
 		// The thread stays locked, so it ends with this goroutine.
@@ -73,7 +79,7 @@ func (n *testNetwork) listenInClusterNamespace() (connection *net.UDPConn) {
 		}
 		defer namespace.Close()
 		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
-			connection, err = net.ListenUDP("udp4", ingestAddress)
+			connection, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
 		}
 		return err
 	})
@@ -92,7 +98,7 @@ func TestPathsFollowModemsThatAppearVanishAndChangeAddress(t *testing.T) {
 		received.AddSequence(delivery.Sequence)
 	}
 	d := newDevice(t, owner.Key.Encode())
-	server := agenttest.Serve(t, owner, network.listenInClusterNamespace())
+	server := agenttest.Serve(t, owner, network.listenInClusterNamespace(ingestAddress.String()))
 	d.launcher = []string{"ip", "netns", "exec", network.vehicle}
 	agent := d.startAgent("--source", generateClip(t, "baseline"), "--loop", "--interface", "wwan0", "--interface", "wwan1")
 	waitForPath := func(path wire.PathID, source string) {
