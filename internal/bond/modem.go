@@ -22,7 +22,7 @@ type Modem struct {
 	log     packetLog
 	policer policer
 	// servedBytes is the highest path.servedBytes.
-	servedBytes int64
+	servedBytes [classCount]int64
 }
 
 // NewModem returns a Modem that no Sender uses yet.

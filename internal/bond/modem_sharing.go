@@ -23,6 +23,7 @@ const (
 	classBackfill
 	classLive
 	classWatched
+	classCount
 )
 
 // modemClaim says that a path has data of class that waits for room in the modem queue until expiresAt.
@@ -63,16 +64,20 @@ func (p *path) isOutranked(now media.Instant, class trafficClass) bool {
 		if other == p || now > other.claim.expiresAt {
 			continue
 		}
-		if other.claim.class > class || other.claim.class == class && p.servedBytes > other.servedBytes+fairnessQuantum {
+		if other.claim.class > class || other.claim.class == class && p.servedBytes[class] > other.servedBytes[class]+fairnessQuantum {
 			return true
 		}
 	}
 	return false
 }
 
-func (p *path) addServedBytes(size int32) {
-	p.servedBytes = max(p.servedBytes, p.modem.servedBytes-maxFairnessCredit) + int64(size)
-	p.modem.servedBytes = max(p.modem.servedBytes, p.servedBytes)
+func (p *path) addServedBytes(packet *sentPacket) {
+	class := classBackfill
+	if packet.isLive {
+		class = p.demand.class
+	}
+	p.servedBytes[class] = max(p.servedBytes[class], p.modem.servedBytes[class]-maxFairnessCredit) + int64(packet.size)
+	p.modem.servedBytes[class] = max(p.modem.servedBytes[class], p.servedBytes[class])
 }
 
 // divideGoodput sets each path's goodput to the part of its modem's that this sender's live data can get.

@@ -62,8 +62,8 @@ type path struct {
 	// claim and demand are what the modem's other paths know of this one.
 	claim  modemClaim
 	demand liveDemand
-	// servedBytes is the path's virtual time in the fair queueing among them.
-	servedBytes int64
+	// servedBytes is the path's virtual time in the fair queueing of each class.
+	servedBytes [classCount]int64
 	// replayStart follows the newest packet that is known to have left the modem queue.
 	replayStart logIndex
 
@@ -218,7 +218,7 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	packet.departure = p.busyUntil
 	p.sent.push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
-	p.addServedBytes(packet.size)
+	p.addServedBytes(packet)
 	if packet.fragmentCount > 0 && !packet.isLive {
 		p.backfillPacer.addPacket(now, p.trainRate.predictDuration(int(packet.size)))
 	}

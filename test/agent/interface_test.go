@@ -42,8 +42,8 @@ func newTestNetwork(t *testing.T) *testNetwork {
 			t.Skipf("network namespaces need root and iproute2: %v: %s", err, output)
 		}
 		t.Cleanup(func() { n.runIP("netns delete %s", name) })
+		n.runIP("-n %s link set lo up", name)
 	}
-	n.runIP("-n %s link set lo up", n.county)
 	n.runIP("-n %s address add %s/32 dev lo", n.county, ingestAddress.IP)
 	return n
 }

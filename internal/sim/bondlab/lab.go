@@ -27,6 +27,8 @@ type Options struct {
 	// HostPause is how long every node freezes, once per PauseInterval, while packets wait for it.
 	HostPause, PauseInterval time.Duration
 	CrossTraffic             CrossTraffic
+	// UnmeteredPaths are the indexes of each vehicle's unmetered interfaces.
+	UnmeteredPaths []int
 	// OnSample gets the state of each camera every 100 ms of the measured time.
 	OnSample func(Sample)
 }
@@ -44,7 +46,7 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	for index := range cameras {
 		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)
 	}
-	groups := connectCameras(schedule, cameras, options.CrossTraffic)
+	groups := connectCameras(schedule, cameras, options)
 	if err := runSteps(schedule, cameras, groups, options.OnSample); err != nil {
 		return fmt.Errorf("seed %d, %w", spec.Seed, err)
 	}

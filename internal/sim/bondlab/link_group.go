@@ -55,7 +55,7 @@ type linkGroup struct {
 }
 
 // connectCameras gives the cameras their paths. The first group has all cells and their vehicles.
-func connectCameras(schedule *plan.Plan, cameras []*camera, traffic CrossTraffic) []*linkGroup {
+func connectCameras(schedule *plan.Plan, cameras []*camera, options Options) []*linkGroup {
 	cells := link.NewCells(schedule.Scenario)
 	groups := []*linkGroup{{}}
 	for _, name := range slices.Sorted(maps.Keys(cells)) {
@@ -67,13 +67,14 @@ func connectCameras(schedule *plan.Plan, cameras []*camera, traffic CrossTraffic
 			group = &linkGroup{}
 			groups = append(groups, group)
 		}
-		group.addVehicle(vehicle, cameras[:len(vehicle.Cameras)], cells, traffic)
+		group.addVehicle(vehicle, cameras[:len(vehicle.Cameras)], cells, options)
 		cameras = cameras[len(vehicle.Cameras):]
 	}
 	return groups
 }
 
-func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells link.Cells, traffic CrossTraffic) {
+func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells link.Cells, options Options) {
+	traffic := options.CrossTraffic
 	g.cameras = append(g.cameras, cameras...)
 	g.deadlines = append(g.deadlines, make([]media.Instant, len(cameras))...)
 	for index, profile := range vehicle.Paths {
@@ -82,7 +83,7 @@ func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells l
 		var view *bond.Modem
 		for _, c := range cameras {
 			if view == nil || traffic.HasSeparateAgents {
-				view = bond.NewModem(bond.ModemConfig{})
+				view = bond.NewModem(bond.ModemConfig{IsUnmetered: slices.Contains(options.UnmeteredPaths, index)})
 			}
 			c.network.modems = append(c.network.modems, modem{link: path, hasDownload: traffic.HasDownloads, downloadOffset: downloadOffset})
 			c.sender.AddModemPath(0, wire.PathID(index), view)
