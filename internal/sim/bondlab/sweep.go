@@ -101,10 +101,11 @@ func ListSweepCases() []SweepCase {
 // ListSharedLinkCases returns cases with policers, with several cameras on each modem, and with the delay of other flows.
 func ListSharedLinkCases() []SweepCase {
 	const (
-		modem     = SwingingModem
-		wideModem = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
-		throttle  = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
-		outage    = `{"at_s":5,"type":"link_outage","duration_s":20}`
+		modem       = SwingingModem
+		wideModem   = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
+		slowCameras = `"cameras_per_vehicle":3,"bitrate_kbps":1000`
+		throttle    = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
+		outage      = `{"at_s":5,"type":"link_outage","duration_s":20}`
 	)
 	repeat := func(count int, fields string) []string { return slices.Repeat([]string{fields}, count) }
 	uploads := func(count int, algorithm TCPAlgorithm) CrossTraffic {
@@ -137,7 +138,7 @@ func ListSharedLinkCases() []SweepCase {
 	for _, vehicle := range []SweepCase{
 		{Name: "vehicle-2", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(3, modem)},
 		{Name: "vehicle-3", Encoder: `"cameras_per_vehicle":3`, Paths: repeat(3, wideModem)},
-		{Name: "vehicle-backlog", Encoder: `"cameras_per_vehicle":4`, Paths: repeat(2, `"kbps":4000`), Events: outage},
+		{Name: "vehicle-backlog", Encoder: slowCameras, Paths: repeat(2, `"kbps":2000,"queue_kb":80`), Events: outage},
 		{Name: "vehicle-policed", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(2, `"kbps":2400,"policer_kb":10`)},
 	} {
 		separate := vehicle
