@@ -43,8 +43,7 @@ func (p *path) finishPacket(now media.Instant, record *sentPacket, payload []byt
 
 func (s *Sender) buildProbe(now media.Instant, p *path, buffer []byte) wire.Packet {
 	p.lastProbeAt = now
-	p.rotatePort()
-	return p.finishPacket(now, &sentPacket{isProbe: true, isStallProbe: p.isStalled}, s.buildHeader(p).append(buffer[:0]))
+	return p.finishPacket(now, &sentPacket{isProbe: true}, s.buildHeader(p).append(buffer[:0]))
 }
 
 func (s *Sender) buildMessagePacket(now media.Instant, p *path, buffer []byte) wire.Packet {

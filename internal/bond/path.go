@@ -12,7 +12,7 @@ const (
 	linkOverhead = wire.PacketOverhead + 28
 	// typicalHeaderSize is the plaintext of a data packet that is not frame bytes.
 	typicalHeaderSize     = uplinkHeaderSize + 12
-	maxFragmentsPerPacket = 3
+	maxFragmentsPerPacket = 6
 	maxPacketsInFlight    = 1024
 	initialDelay          = 150 * time.Millisecond
 	// backgroundLoss is the loss ratio up to which the scheduler treats paths alike.
@@ -38,8 +38,8 @@ type sentPacket struct {
 	port              PortIndex
 	fragmentCount     uint8
 	isProbe, isLive   bool
-	// isStallProbe marks a probe that was sent while the path was stalled.
-	isStallProbe bool
+	// isPortProbe marks a probe that tests its source port, in a stall or a trial.
+	isPortProbe bool
 	// isRedundant says that another packet or the send queue is responsible for the fragments.
 	isRedundant     bool
 	isAcked, isLost bool
@@ -111,6 +111,7 @@ type path struct {
 	nextRebind         media.Instant
 	rebindCount        int
 	handshakeAt        media.Instant
+	lastTrialPort      PortIndex
 	// hasMissedHandshake says that the latest stall began with the session, on a path that worked before.
 	hasMissedHandshake bool
 
@@ -212,7 +213,9 @@ func (p *path) needsFollower(now media.Instant) bool {
 }
 
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
+	p.selectPort(packet.isProbe)
 	packet.sentAt, packet.port = now, p.getSendingPort()
+	packet.isPortProbe = packet.isProbe && (p.isStalled || packet.port != p.port)
 	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
 	packet.logIndex = p.modem.addPacket(now, packet.size)
 	packet.departure = p.busyUntil
@@ -240,7 +243,7 @@ func (p *path) predictDepartures(reportedUntil media.Instant) {
 		next = packets[index].logIndex + 1
 		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
 		// A probe that has probably met a dead edge is never overdue.
-		if p.oldestDeparture == media.Never && (!packets[index].isStallProbe || !p.suspectsDeadEdge(&packets[index])) {
+		if p.oldestDeparture == media.Never && (!packets[index].isPortProbe || !p.suspectsDeadEdge(&packets[index])) {
 			p.oldestDeparture = p.busyUntil
 			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.getLateAllowance()))
 		}

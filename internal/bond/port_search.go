@@ -18,6 +18,7 @@ const (
 	fastRebindCount   = 5
 	// firstRebindTimeout applies to a path whose round-trip time is unknown.
 	firstRebindTimeout = 2 * time.Second
+	maxTrialProbes     = 3
 	// unreliableLoss is the loss ratio from which the link is the likelier cause of any missing packet.
 	unreliableLoss = 0.1
 )
@@ -28,18 +29,31 @@ type portSearch struct {
 	// port carries the path's data. In a search it is the first port of the rotation.
 	port        PortIndex
 	isSearching bool
-	// searchOffset is the distance from port to the port of the latest probe. It is zero outside a search.
+	// searchOffset is the distance from port to the port of the latest probe. Outside a search it is zero, except
+	// while the latest packet is a probe from trialPort.
 	searchOffset PortIndex
 	// burstProbeCount is the number of probes that are due at once.
 	burstProbeCount int
+	// trialPort replaces port if one of its probes is acked. It is zero until Sender.TryNewPort.
+	trialPort PortIndex
+	// trialProbeCount is the number of probes that trialPort has left.
+	trialProbeCount int
 }
 
 func (s *portSearch) getSendingPort() PortIndex { return s.port + s.searchOffset }
 
-func (s *portSearch) rotatePort() {
-	if s.isSearching {
+// selectPort chooses the port of the next packet.
+func (s *portSearch) selectPort(isProbe bool) {
+	switch {
+	case s.isSearching && isProbe:
 		s.searchOffset = (s.searchOffset + 1) % searchPortCount
 		s.burstProbeCount = max(s.burstProbeCount-1, 0)
+	case s.isSearching:
+	case isProbe && s.trialProbeCount > 0:
+		s.searchOffset = s.trialPort - s.port
+		s.trialProbeCount--
+	default:
+		s.searchOffset = 0
 	}
 }
 
@@ -53,9 +67,12 @@ func (s *portSearch) endSearch(port PortIndex) {
 // observeAckedPort takes a path's newest acknowledged packet. Only a probe ends the search, because a
 // packet from before the stall may have passed its edge just before the edge failed.
 func (s *portSearch) observeAckedPort(packet *sentPacket) {
-	if packet.isStallProbe {
+	switch {
+	case packet.isPortProbe && packet.port == s.trialPort && s.trialPort != 0:
+		*s = portSearch{port: packet.port}
+	case packet.isPortProbe:
 		s.endSearch(packet.port)
-	} else if s.isSearching {
+	case s.isSearching:
 		s.port = packet.port
 	}
 }
@@ -74,6 +91,18 @@ func (s *Sender) GetPort(id wire.PathID) PortIndex { return s.pathsByID[id].getS
 func (s *Sender) RebindPath(id wire.PathID) {
 	p := s.pathsByID[id]
 	p.port, p.handshakeAt = p.port+1, distantPast
+}
+
+// TryNewPort returns an unused source port, from which the path sends its next probes, and to which it moves if one of them
+// is acked. It starts no trial for a watched camera or a silent path, nor a second one from the same port in one session.
+func (s *Sender) TryNewPort(id wire.PathID) (port PortIndex, isStarted bool) {
+	p := s.pathsByID[id]
+	if !s.hasSession || s.feedback.isWatched || p.isStalled || p.trialPort != 0 {
+		return 0, false
+	}
+	p.lastTrialPort = max(p.lastTrialPort, p.port) + searchPortCount
+	p.trialPort, p.trialProbeCount = p.lastTrialPort, maxTrialProbes
+	return p.trialPort, true
 }
 
 // NotePathAlive reports a handshake packet that arrived on a path's port. It ends the path's search,
