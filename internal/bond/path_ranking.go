@@ -21,6 +21,9 @@ const (
 
 // isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
 func (s *Sender) isUnfitForLive(p *path) bool {
+	if p.hasCrossTraffic && s.tuning.B&8 != 0 {
+		return p.delay > maxLiveDelay && p != s.findFastestPath()
+	}
 	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= narrowRate {
 		return false
 	}
@@ -60,7 +63,7 @@ func (s *Sender) isTooLossy(p *path) bool {
 // worse than the fastest gets only frames that the fastest could still repair.
 func (s *Sender) computeSafetyMargin(p *path) time.Duration {
 	fastest := s.findFastestPath()
-	if fastest == nil || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
+	if fastest == nil || p.hasCrossTraffic && s.tuning.B&16 != 0 || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
 		return 0
 	}
 	return p.worstDelay - p.delay + fastest.delay + s.tuning.QueueTarget

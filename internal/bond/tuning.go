@@ -32,7 +32,9 @@ type Tuning struct {
 	// FreshFeedbackDelay is the round-trip time, with the downlink's queue, above which predictions count as uncertain.
 	FreshFeedbackDelay time.Duration
 	// LoadPenalty is the share of the service time in flight that the scheduler adds per second of that uncertainty.
-	LoadPenalty float64
+	LoadPenalty                           float64
+	G, F, S, Q, L, M, P, H, K, T, Y, Z, C float64
+	B                                     int
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
@@ -74,7 +76,7 @@ func DefaultTuning() Tuning {
 		CatchUpQueueTarget:    40 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,
 		CrossThreshold:        0.2,
-		CrossQueueTarget:      120 * time.Millisecond,
+		CrossQueueTarget:      150 * time.Millisecond,
 		BackfillCrossDelay:    40 * time.Millisecond,
 		PolicerEvidence:       12,
 		PolicerDrift:          0.25,
@@ -82,6 +84,17 @@ func DefaultTuning() Tuning {
 		MeteredPenalty:        400 * time.Millisecond,
 		FreshFeedbackDelay:    400 * time.Millisecond,
 		LoadPenalty:           0.05,
+		G:                     99,
+		F:                     99,
+		S:                     1,
+		Q:                     1,
+		M:                     0.5,
+		K:                     12,
+		T:                     30,
+		Y:                     4,
+		Z:                     100,
+		C:                     900,
+		P:                     0.5,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,

@@ -129,10 +129,12 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "cubic-one", Paths: []string{modem + `,"queue_kb":800,"loss":0`, modem, modem}, CrossTraffic: uploads(1, CUBIC)},
 		{Name: "cubic-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, CUBIC)},
 		{Name: "cubic-lossless", Paths: repeat(2, `"kbps":2500,"loss":0`), CrossTraffic: uploads(2, CUBIC)},
+		{Name: "cubic-tight", Paths: repeat(2, `"kbps":1500`), CrossTraffic: uploads(2, CUBIC)},
 		{Name: "cubic-backlog", Paths: repeat(2, `"kbps":2000`), Events: outage, CrossTraffic: uploads(2, CUBIC)},
 		{Name: "delay-3500", Paths: repeat(2, `"kbps":2000,"delay_ms":3500`)},
 		{Name: "download-all", Paths: repeat(3, modem), CrossTraffic: CrossTraffic{HasDownloads: true}},
 		{Name: "bbr-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, BBR)},
+		{Name: "bbr-tight", Paths: repeat(2, `"kbps":1500`), CrossTraffic: uploads(2, BBR)},
 		{Name: "bbr-shallow", Paths: repeat(2, `"kbps":2000,"queue_kb":20`), CrossTraffic: uploads(2, BBR)},
 	}
 	for _, vehicle := range []SweepCase{
