@@ -1,6 +1,7 @@
 package bond
 
 import (
+	"math"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -11,6 +12,13 @@ const (
 	gapTolerance = 4 * time.Millisecond
 	// crossWindowTrains is the time constant of the detector's score.
 	crossWindowTrains = 16
+
+	// bulkStandingTime is the bulkDetector.standingTime that shows a bulk transfer.
+	bulkStandingTime = 30 * time.Second
+	// Time without own packets in the queue counts unloadedQueueWeight times if others are in it, and
+	// else emptyQueueWeight times against.
+	unloadedQueueWeight = 4
+	emptyQueueWeight    = 100
 
 	// minBackfillShare is the part of a link that backfill keeps beside flows that never let the queue drain.
 	minBackfillShare = 0.03
@@ -54,6 +62,37 @@ func (d *crossDetector) observeService(measured, predicted, queueTime time.Durat
 		threshold /= 3
 	}
 	d.hasCrossTraffic = d.score > threshold
+}
+
+// bulkDetector tells a bulk transfer, which never lets the queue drain, from traffic with a rate of its own,
+// such as another agent's live video. A longer queue takes capacity from the first, and only delays the second.
+type bulkDetector struct {
+	// standingTime grows while the queue is not empty, and shrinks quickly while it is.
+	standingTime time.Duration
+	observedAt   media.Instant
+}
+
+func (d *bulkDetector) observeQueue(packet *sentPacket, crossDelay time.Duration) {
+	elapsed := min(packet.sentAt.Sub(d.observedAt).Abs(), probeInterval)
+	d.observedAt = packet.sentAt
+	switch isStanding, isOwnQueueEmpty := crossDelay >= minDelayStep, packet.queuedBytes == 0; {
+	case isStanding && isOwnQueueEmpty:
+		d.standingTime += elapsed * unloadedQueueWeight
+	case isStanding:
+		d.standingTime += elapsed
+	case isOwnQueueEmpty:
+		d.standingTime -= elapsed * emptyQueueWeight
+	}
+	d.standingTime = min(max(d.standingTime, 0), bulkStandingTime*3/2)
+}
+
+// computeLiveShare returns the part of the link that live data may take. A flow's share of a FIFO link is its
+// share of the queue.
+func (d *bulkDetector) computeLiveShare(crossDelay time.Duration, tuning *Tuning) float64 {
+	// The fourth power keeps agents that are short of capacity for some seconds from competing as if with a bulk transfer.
+	certainty := math.Pow(min(float64(d.standingTime)/float64(bulkStandingTime), 1), 4)
+	ownQueue := float64(tuning.CrossQueueTarget) + certainty*float64(tuning.BulkQueueTarget-tuning.CrossQueueTarget)
+	return ownQueue / (ownQueue + float64(crossDelay))
 }
 
 // backfillPacer makes backfill yield to cross traffic: its share of the link follows additive increase and

@@ -36,13 +36,12 @@ const (
 // flows is then crossDelay, and the modeled queue holds only the vehicle's own packets.
 type estimator struct {
 	crossDetector
+	bulkDetector
 	tuning *Tuning
 	// rate and its slow average meanRate come from trainRate with cross traffic, and else from serviceRate.
-	rate, meanRate                        float64
-	serviceRate, trainRate                rateFilter
-	crossDelay, smoothDelay, standing     time.Duration
-	standAt                               media.Instant
-	busy, ownShare, ownT, allT, lossScale float64
+	rate, meanRate         float64
+	serviceRate, trainRate rateFilter
+	crossDelay             time.Duration
 
 	// departureOrigin plus an arrival's session time is when the packet left the queue, on the
 	// sender's clock. It combines the base delay with the offset between the clocks.
@@ -115,7 +114,6 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	case !isConsecutive:
 	case !packet.isProbe:
 		e.sampleServiceTime(packet, departure, between)
-	case e.vote(packet, departure, between):
 	case idleGap >= max(minIdleGap, e.jitter, 3*e.predictServiceTime(probeSize)):
 		e.observeIdleProbe(origin)
 	}
@@ -123,25 +121,8 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	e.rate, e.meanRate, e.crossDelay = e.serviceRate.current, e.serviceRate.mean, 0
 	if e.hasCrossTraffic {
 		e.crossDelay = max(e.lastDeparture().Sub(ownDeparture), 0)
-		e.smoothDelay += (e.crossDelay - e.smoothDelay) / time.Duration(e.tuning.K)
-		e.lossScale *= 0.99
-		// A flow's share of a FIFO link is its share of the queue.
-		dt := min(float64(packet.sentAt.Sub(e.standAt).Abs()), 3e8) / 1e9
-		e.standAt = packet.sentAt
-		if e.crossDelay < 15e6 {
-			if packet.queuedBytes == 0 {
-				e.busy = max(e.busy-dt*e.tuning.Z, 0)
-			}
-		} else if packet.queuedBytes == 0 {
-			e.busy += dt * e.tuning.Y
-		} else {
-			e.busy += dt
-		}
-		e.busy = min(e.busy, e.tuning.T*1.5)
-		x := min(e.busy/e.tuning.T, 1)
-		a := float64(e.tuning.CrossQueueTarget) + x*x*x*x*e.tuning.C*1e6
-		share := a / (a + float64(e.smoothDelay))
-		share = min(share, e.tuning.S, e.tuning.G*e.ownShare)
+		e.observeQueue(packet, e.crossDelay)
+		share := e.computeLiveShare(e.crossDelay, e.tuning)
 		e.rate, e.meanRate = max(e.trainRate.current*share, minRate), e.trainRate.mean
 	}
 }
@@ -220,9 +201,6 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 	windowScale := max(float64(e.jitter)/float64(toleratedJitter), 1)
 	isFollower := packet.sentAt.Sub(e.lastSentAt) < timeUnit
 	e.observeService(sample.duration, e.trainRate.predictDuration(size), departure.Sub(packet.sentAt), isFollower, e.tuning.CrossThreshold)
-	dec := 1 / (1 + toSeconds(max(sample.duration, 0))/e.tuning.M)
-	e.ownT, e.allT = e.ownT*dec+toSeconds(e.trainRate.predictDuration(size)), e.allT*dec+toSeconds(max(sample.duration, 0))
-	e.ownShare = e.ownT / (e.allT + 1e-6)
 	if isFollower {
 		e.trainRate.addSample(sample, e.tuning, min(windowScale, maxTrainWindowScale))
 	} else if packet.sentAt.Add(e.jitter) > previousDeparture {
@@ -233,12 +211,4 @@ func (e *estimator) sampleServiceTime(packet *sentPacket, departure media.Instan
 		}
 	}
 	e.serviceRate.addSample(sample, e.tuning, windowScale)
-}
-
-func (e *estimator) vote(packet *sentPacket, departure media.Instant, between []loggedPacket) bool {
-	if e.tuning.B&1024 != 0 {
-		e.score = 1
-		e.hasCrossTraffic = true
-	}
-	return false
 }

@@ -127,18 +127,3 @@ func (m *Modem) sumLiveDemand(now media.Instant) float64 {
 	}
 	return total
 }
-
-func (s *Sender) isHopeless(now media.Instant) bool {
-	pending := 0
-	for _, series := range media.SeriesByPriority {
-		for _, frame := range s.live[series].listSendable() {
-			if frame.wasSent && !frame.pending.isEmpty() {
-				return false
-			}
-			if pending += frame.pending.size(); pending > 0 && float64(pending) <= s.forecastBytes(now, &s.live[series], frame.CapturedAt.Add(LiveDeadline)) {
-				return false
-			}
-		}
-	}
-	return pending > 0
-}

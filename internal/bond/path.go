@@ -173,9 +173,6 @@ func (p *path) capacity() float64 { return p.modem.policer.limitRate(p.rate) }
 func (p *path) updateCosts() {
 	size := p.mtu.packetSize()
 	p.modemGoodput = p.capacity() * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
-	if p.hasCrossTraffic {
-		p.modemGoodput *= min(1, p.tuning.F*p.ownShare*p.trainRate.current/p.capacity())
-	}
 	p.goodput = p.modemGoodput * p.share
 	p.packetTime = p.predictServiceTime(size + linkOverhead)
 	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-backgroundLoss, 0) / max(1-p.lossRatio, 0.1))
@@ -188,13 +185,19 @@ func (p *path) forecastBytes(now, deadline media.Instant) float64 {
 }
 
 // predictArrival returns when a full packet sent now would arrive, with its penalties.
-// Where estimates are old, the penalty for packets in flight spreads the load, which leaves each path more headroom.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	loadPenalty := toDuration(p.tuning.LoadPenalty * toSeconds(p.predictionError) * float64(len(p.packetsInFlight())) * toSeconds(p.packetTime))
+	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty + p.computeLoadPenalty())
+}
+
+// computeLoadPenalty spreads the load over paths whose predictions are uncertain, which leaves each more headroom.
+func (p *path) computeLoadPenalty() time.Duration {
+	weight := p.tuning.LoadPenalty * toSeconds(p.predictionError)
+	packetTime := p.packetTime
 	if p.hasCrossTraffic {
-		loadPenalty += time.Duration(p.tuning.P * float64(len(p.packetsInFlight())) * float64(p.trainRate.predictDuration(1260)))
+		weight += p.tuning.CrossLoadPenalty
+		packetTime = p.trainRate.predictDuration(p.mtu.packetSize() + linkOverhead)
 	}
-	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty + loadPenalty - time.Duration(p.tuning.H*float64(min(p.crossDelay, 250e6))))
+	return time.Duration(weight * float64(len(p.packetsInFlight())) * float64(packetTime))
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
@@ -206,9 +209,6 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 	}
 	usableShare := p.tuning.BucketShare * float64(queueTarget) / float64(p.tuning.QueueTarget)
 	sendTime := max(now, p.modem.policer.findSendTime(p.mtu.packetSize()+linkOverhead, 1-usableShare))
-	if p.hasCrossTraffic {
-		queueTarget = time.Duration(float64(queueTarget) * p.tuning.Q)
-	}
 	queueTarget = min(queueTarget, p.predictServiceTime(p.queueLimit.limit))
 	if p.busyUntil.Sub(now) <= queueTarget || p.needsFollower(now) {
 		return sendTime

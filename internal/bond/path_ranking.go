@@ -21,9 +21,6 @@ const (
 
 // isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
 func (s *Sender) isUnfitForLive(p *path) bool {
-	if p.hasCrossTraffic && s.tuning.B&8 != 0 {
-		return p.delay > maxLiveDelay && p != s.findFastestPath()
-	}
 	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= narrowRate {
 		return false
 	}
@@ -32,7 +29,8 @@ func (s *Sender) isUnfitForLive(p *path) bool {
 }
 
 func (s *Sender) isUnfitForBackfill(now media.Instant, p *path) bool {
-	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt
+	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
+		p.hasCrossTraffic && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
 }
 
 // updateCostPenalties leaves to the metered paths only what the unmetered ones cannot carry: live data that would
@@ -63,7 +61,7 @@ func (s *Sender) isTooLossy(p *path) bool {
 // worse than the fastest gets only frames that the fastest could still repair.
 func (s *Sender) computeSafetyMargin(p *path) time.Duration {
 	fastest := s.findFastestPath()
-	if fastest == nil || p.hasCrossTraffic && s.tuning.B&16 != 0 || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
+	if fastest == nil || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
 		return 0
 	}
 	return p.worstDelay - p.delay + fastest.delay + s.tuning.QueueTarget

@@ -14,7 +14,6 @@ type pathSet struct {
 	pathsByID [wire.MaxPaths]*path
 	// meteredBackfillAt is when metered paths may carry backfill again.
 	meteredBackfillAt media.Instant
-	isLiveLate        bool
 }
 
 // AddPath starts using a metered modem that no other Sender uses.

@@ -60,9 +60,6 @@ func (p *path) observeLoss(packet *sentPacket) {
 	if !p.isDown && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
 		p.sampleLoss(1)
 		p.queueLimit.observeLoss(packet)
-		if p.crossDelay > 100e6 {
-			p.lossScale = min(p.lossScale+p.tuning.L, 3)
-		}
 		fate = fateLost
 	}
 	p.modem.log.setFate(packet, fate)

@@ -59,7 +59,7 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if p.isStalled || s.isUnfitForLive(p) || s.isLiveLate && p.hasCrossTraffic {
+		if p.isStalled || s.isUnfitForLive(p) {
 			continue
 		}
 		if sendTime := p.claimSendTime(now, s.liveClass(), queueTarget); sendTime == media.Never {
@@ -101,7 +101,7 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		return nil, nil
 	}
 	for _, p := range s.paths {
-		if p.isStalled || s.tuning.B&64 != 0 && p.hasCrossTraffic && s.findOldestLiveCapture() < now.Add(-800e6) || s.isUnfitForBackfill(now, p) {
+		if p.isStalled || s.isUnfitForBackfill(now, p) {
 			continue
 		}
 		sendTime := p.backfillPacer.nextSendAt

@@ -44,7 +44,6 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 		s.reinjectSlowPackets(now, p)
 	}
 	s.updateQueues(now, header.firstOutcomeIndex, outcomes[:header.outcomeCount])
-	s.isLiveLate = s.tuning.B&2048 != 0 && s.isHopeless(now)
 	if wasOffline {
 		s.applyDeadlinePolicy(now)
 	}

@@ -17,8 +17,14 @@ type Tuning struct {
 	BackfillQueueTarget time.Duration
 	// CrossThreshold is the score of crossDetector, at most 1, above which a modem has cross traffic.
 	CrossThreshold float64
-	// CrossQueueTarget is the service time of the vehicle's own bytes in a queue that cross traffic keeps longer than that.
+	// CrossQueueTarget is the service time of the vehicle's own bytes that live data keeps in a queue with cross traffic.
 	CrossQueueTarget time.Duration
+	// BulkQueueTarget replaces CrossQueueTarget beside a bulk transfer.
+	BulkQueueTarget time.Duration
+	// CrossLoadPenalty is the share of the service time in flight that the scheduler adds to a path with cross traffic.
+	CrossLoadPenalty float64
+	// BackfillLiveAge is the age of unacknowledged live data above which backfill leaves paths with cross traffic alone.
+	BackfillLiveAge time.Duration
 	// BackfillCrossDelay is the lasting wait behind cross traffic above which backfill yields.
 	BackfillCrossDelay time.Duration
 	// PolicerEvidence is the log-likelihood ratio from which losses are attributed to a policer.
@@ -32,9 +38,7 @@ type Tuning struct {
 	// FreshFeedbackDelay is the round-trip time, with the downlink's queue, above which predictions count as uncertain.
 	FreshFeedbackDelay time.Duration
 	// LoadPenalty is the share of the service time in flight that the scheduler adds per second of that uncertainty.
-	LoadPenalty                           float64
-	G, F, S, Q, L, M, P, H, K, T, Y, Z, C float64
-	B                                     int
+	LoadPenalty float64
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
@@ -77,6 +81,9 @@ func DefaultTuning() Tuning {
 		BackfillQueueTarget:   15 * time.Millisecond,
 		CrossThreshold:        0.2,
 		CrossQueueTarget:      150 * time.Millisecond,
+		BulkQueueTarget:       time.Second,
+		CrossLoadPenalty:      0.5,
+		BackfillLiveAge:       800 * time.Millisecond,
 		BackfillCrossDelay:    40 * time.Millisecond,
 		PolicerEvidence:       12,
 		PolicerDrift:          0.25,
@@ -84,17 +91,6 @@ func DefaultTuning() Tuning {
 		MeteredPenalty:        400 * time.Millisecond,
 		FreshFeedbackDelay:    400 * time.Millisecond,
 		LoadPenalty:           0.05,
-		G:                     99,
-		F:                     99,
-		S:                     1,
-		Q:                     1,
-		M:                     0.5,
-		K:                     12,
-		T:                     30,
-		Y:                     4,
-		Z:                     100,
-		C:                     900,
-		P:                     0.5,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,

@@ -114,7 +114,7 @@ func TestBackfillYieldsToATCPUploadAndLiveVideoDoesNot(t *testing.T) {
 			narrow := runToDrain(t, buildCase(t, SweepCase{Paths: []string{`"kbps":2800`}}, 3, 30), options)
 			assert.Greater(t, narrow.OnTimeRatio(), 0.95)
 
-			spec := buildCase(t, SweepCase{Paths: []string{`"kbps":5000`}, Events: tenSecondOutage}, 3, 21)
+			spec := buildCase(t, SweepCase{Paths: []string{`"kbps":5000,"loss":0`}, Events: tenSecondOutage}, 3, 21)
 			rates, _ := measureSendRates(t, spec, options, 13*time.Second, 18*time.Second)
 			assert.Less(t, (rates[0][0]+rates[1][0]+rates[2][0])/3, 3000.0)
 		})
