@@ -2,38 +2,79 @@ package demo
 
 import (
 	_ "embed"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/sim/plan"
 )
 
 //go:generate ./make_clip.sh
-//go:embed clip.h264
-var clipStream []byte
+var (
+	//go:embed clip.h264
+	mainStream []byte
+	//go:embed clip_low.h264
+	lowStream []byte
+	//go:embed clip.aac
+	audioStream []byte
+)
 
 // These match make_clip.sh.
 const (
-	clipFrameRate = 30
-	clipGOPLength = 60
+	mainFrameRate = 30
+	lowFrameRate  = 15
+	gopSeconds    = 2
 )
 
 // Each camera drives in a circle near the center of the contiguous United States.
 const (
 	centerLatitude  = 39.83
 	centerLongitude = -98.58
-	metersPerDegree = 111_320
 	metersPerSecond = 12
 )
 
-// splitClip returns the clip's frames, each of which starts with an access unit delimiter.
-func splitClip() []core.Sample {
+// loopedTrack repeats the samples of one track.
+type loopedTrack struct {
+	samples   []core.Sample
+	frameRate float64
+	// frameCount is the number of frames captured in this run.
+	frameCount int
+}
+
+func (t *loopedTrack) elapsed() time.Duration {
+	return time.Duration(float64(t.frameCount) * float64(time.Second) / t.frameRate)
+}
+
+func splitClip() ([]loopedTrack, error) {
+	var packets mpeg4audio.ADTSPackets
+	if err := packets.Unmarshal(audioStream); err != nil {
+		return nil, fmt.Errorf("read the clip's audio: %w", err)
+	}
+	sampleRate := packets[0].SampleRate
+	config, err := (&mpeg4audio.AudioSpecificConfig{Type: packets[0].Type, SampleRate: sampleRate, ChannelConfig: 1}).Marshal()
+	audio := loopedTrack{frameRate: float64(sampleRate) / mpeg4audio.SamplesPerAccessUnit}
+	for _, packet := range packets {
+		payload := media.AudioPacket{Codec: media.CodecAAC, ChannelCount: 1, SampleRate: sampleRate, Config: config, Data: packet.AU}
+		audio.samples = append(audio.samples, core.Sample{Track: media.TrackAudio, Keyframe: true, Payload: payload.Append(nil)})
+	}
+	return []loopedTrack{
+		{samples: splitVideo(mainStream, media.TrackVideo), frameRate: mainFrameRate},
+		{samples: splitVideo(lowStream, media.TrackLowVideo), frameRate: lowFrameRate},
+		audio,
+	}, err
+}
+
+// splitVideo returns the frames of stream, each of which starts with an access unit delimiter.
+func splitVideo(stream []byte, track media.Track) []core.Sample {
 	var accessUnits [][][]byte
-	for _, unit := range h264.SplitAnnexB(clipStream) {
+	for _, unit := range h264.SplitAnnexB(stream) {
 		if codec.NALUType(unit[0]&0x1f) == codec.NALUTypeAccessUnitDelimiter {
 			accessUnits = append(accessUnits, nil)
 		}
@@ -42,56 +83,71 @@ func splitClip() []core.Sample {
 	var normalizer h264.Normalizer
 	frames := make([]core.Sample, len(accessUnits))
 	for index, units := range accessUnits {
-		frames[index].Track = media.TrackVideo
+		frames[index].Track = track
 		frames[index].Payload, frames[index].Keyframe = normalizer.Normalize(units)
 	}
 	return frames
 }
 
-// clipSource is an emulator.Source that repeats the clip, and adds a position after every second
-// of video. Each camera starts at another GOP and drives another circle.
-type clipSource struct {
-	frames      []core.Sample
-	cameraIndex int
+// driveCircle returns one position for each second of a lap.
+func driveCircle(lapSeconds int) loopedTrack {
+	track := loopedTrack{frameRate: 1}
+	for second := range lapSeconds {
+		bearing := 2 * math.Pi * float64(second) / float64(lapSeconds)
+		center := media.Position{
+			Latitude:  centerLatitude,
+			Longitude: centerLongitude,
+			Speed:     metersPerSecond,
+			Heading:   math.Mod(bearing*180/math.Pi+90, 360),
+		}
+		position := plan.OffsetPosition(center, float64(lapSeconds*metersPerSecond)/(2*math.Pi), bearing)
+		track.samples = append(track.samples, core.Sample{Track: media.TrackPosition, Payload: position.Append(nil)})
+	}
+	return track
+}
 
-	start       media.Instant
-	frameCount  int
-	positionDue bool
+// clipSource is an emulator.Source that repeats the clip. Each camera starts at another GOP and drives
+// another circle.
+type clipSource struct {
+	tracks        []loopedTrack
+	offsetSeconds float64
+	start         media.Instant
+}
+
+func newClipSource(clip []loopedTrack, cameraIndex int) *clipSource {
+	return &clipSource{
+		tracks:        append(slices.Clone(clip), driveCircle(150*(1+cameraIndex))),
+		offsetSeconds: float64(cameraIndex * 61 * gopSeconds),
+	}
 }
 
 func (s *clipSource) Restart(start media.Instant) {
-	s.start, s.frameCount, s.positionDue = start, 0, false
+	s.start = start
+	for i := range s.tracks {
+		s.tracks[i].frameCount = 0
+	}
 }
 
-func (s *clipSource) getElapsed() time.Duration {
-	return time.Duration(s.frameCount) * time.Second / clipFrameRate
+func (s *clipSource) findEarliest() *loopedTrack {
+	earliest := &s.tracks[0]
+	for i := range s.tracks {
+		if s.tracks[i].elapsed() < earliest.elapsed() {
+			earliest = &s.tracks[i]
+		}
+	}
+	return earliest
 }
 
-func (s *clipSource) NextCaptureTime() media.Instant { return s.start.Add(s.getElapsed()) }
+func (s *clipSource) NextCaptureTime() media.Instant { return s.start.Add(s.findEarliest().elapsed()) }
 
 func (s *clipSource) NextSample() core.Sample {
-	if s.positionDue {
-		s.positionDue = false
-		return core.Sample{Track: media.TrackPosition, Captured: s.NextCaptureTime(), Payload: s.computePosition().Append(nil)}
-	}
-	sample := s.frames[(s.cameraIndex*clipGOPLength+s.frameCount)%len(s.frames)]
-	sample.Captured = s.NextCaptureTime()
-	s.positionDue = s.frameCount%clipFrameRate == 0
-	s.frameCount++
+	track := s.findEarliest()
+	sample := track.samples[(int(s.offsetSeconds*track.frameRate)+track.frameCount)%len(track.samples)]
+	sample.Captured = s.start.Add(track.elapsed())
+	track.frameCount++
 	return sample
 }
 
 // SetTarget and RequestKeyframe do nothing, as on a camera with a fixed encoder.
 func (*clipSource) SetTarget(media.Instant, float64) {}
 func (*clipSource) RequestKeyframe()                 {}
-
-func (s *clipSource) computePosition() media.Position {
-	radiusMeters := 300 + 250*float64(s.cameraIndex)
-	bearing := float64(s.cameraIndex) + s.getElapsed().Seconds()*metersPerSecond/radiusMeters
-	return media.Position{
-		Latitude:  centerLatitude + radiusMeters*math.Cos(bearing)/metersPerDegree,
-		Longitude: centerLongitude + radiusMeters*math.Sin(bearing)/(metersPerDegree*math.Cos(centerLatitude*math.Pi/180)),
-		Speed:     metersPerSecond,
-		Heading:   math.Mod(bearing*180/math.Pi+90, 360),
-	}
-}

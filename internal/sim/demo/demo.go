@@ -88,10 +88,18 @@ func AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*emulator.E
 	for _, node := range cluster.Nodes() {
 		config.Nodes = append(config.Nodes, node.IngestAddress)
 	}
-	cameras, frames := emulator.New(config), splitClip()
+	clip, err := splitClip()
+	if err != nil {
+		return nil, nil, err
+	}
+	cameras := emulator.New(config)
 	devices := make([]*emulator.Device, len(keys))
 	for index, key := range keys {
-		devices[index] = cameras.AddDevice(emulator.DeviceConfig{StreamKey: key.StreamKey, Plan: plans[index], Source: &clipSource{frames: frames, cameraIndex: index}})
+		devices[index] = cameras.AddDevice(emulator.DeviceConfig{
+			StreamKey: key.StreamKey,
+			Plan:      plans[index],
+			Source:    newClipSource(clip, index),
+		})
 	}
 	return cameras, devices, cluster.Client().SetRetention(ctx, group, retentionPeriod)
 }
@@ -116,7 +124,8 @@ func printInstructions(output io.Writer, cluster *localcluster.Cluster, signInUR
 	}
 	connection := cluster.ClientConfig()
 	fmt.Fprintf(output, `
-Six cameras are sending, each over three emulated modems. This link signs you in:
+Six cameras are sending, with sound, over emulated modems. The last drives through weak coverage.
+This link signs you in:
 
   %s
 

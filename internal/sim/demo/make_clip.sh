@@ -1,5 +1,6 @@
 #!/bin/sh
-# Renders clip.h264: a 12 s seamless loop of a drive along a street, ray-cast by ffmpeg's geq filter.
+# Renders the clip with its low-rate stream and sound:
+# a 12 s seamless loop of a drive along a street, ray-cast by ffmpeg's geq filter.
 # geq variables: 0 and 1 are the ray's slopes, 2 its depth, 3 the position along the street, 4 the
 # building's index, 5 the height or the lateral offset of the hit, 6 the color, 7 the haze.
 set -eu
@@ -20,3 +21,11 @@ ffmpeg -loglevel error -y -f lavfi -i "color=size=640x360:rate=30:duration=12,fo
 	-vf "geq=r='$(build_channel 0 60 205 40 235)':g='$(build_channel 0.4 125 218 62 195)':b='$(build_channel 0.75 215 230 88 60)',gblur=sigma=0.6,format=yuv420p" \
 	-c:v libx264 -preset veryslow -profile:v baseline -b:v 500k -maxrate 600k -bufsize 600k \
 	-x264-params keyint=60:scenecut=0:aud=1:ref=2 -f h264 clip.h264
+
+ffmpeg -loglevel error -y -framerate 30 -i clip.h264 -vf fps=15,scale=320:180 \
+	-c:v libx264 -preset veryslow -profile:v baseline -b:v 90k -maxrate 110k -bufsize 110k \
+	-x264-params keyint=30:scenecut=0:aud=1:ref=2 -f h264 clip_low.h264
+
+# A distant siren over an engine's hum. 16 s is a whole number of AAC frames and of both periods.
+ffmpeg -loglevel error -y -f lavfi -i "aevalsrc=0.05*sin(2*PI*900*t-1200*cos(PI*t/2))+0.04*sin(2*PI*80*t):s=16000:d=16" \
+	-c:a aac -b:a 24k clip.aac
