@@ -1,5 +1,5 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [--minutes 10]
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [map] [--minutes 10]
 // --minutes is the duration of wall, and the length of the footage of recordings.
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
@@ -9,12 +9,13 @@ import { launchBrowser, openPage, signInWithLink } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
 import { Tile } from "./harness/tile.js";
 import { printResult } from "./harness/timing.js";
+import { measureMap } from "./map-benchmark.js";
 import { measureRecordings, measureViews } from "./view-benchmarks.js";
 
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
 const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings, map: measureMap };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {

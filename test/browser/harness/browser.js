@@ -2,17 +2,26 @@ import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
 import { setTimeout } from "node:timers/promises";
-import { chromium } from "playwright-core";
+import { chromium, firefox } from "playwright-core";
 
 const TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 50;
 
-/** Starts the browser that $CHROMIUM names, or else the one on PATH. */
+/** True if the tests run in Firefox, which TEST_BROWSER=firefox selects. */
+export const IS_FIREFOX = process.env.TEST_BROWSER === "firefox";
+
+/** Returns the program that the environment variable names, or else the first of names on PATH. */
+function findProgram(variable, names) {
+  const candidates = process.env.PATH.split(delimiter).flatMap((directory) => names.map((name) => join(directory, name)));
+  const path = process.env[variable] ?? candidates.find(existsSync);
+  assert.ok(path, `${names[0]} is not on PATH; install it or set ${variable}`);
+  return path;
+}
+
+/** flags apply to Chromium. */
 export function launchBrowser(flags = []) {
-  const candidates = process.env.PATH.split(delimiter).flatMap((directory) =>
-    ["chromium", "chromium-browser", "google-chrome"].map((name) => join(directory, name)));
-  const executablePath = process.env.CHROMIUM ?? candidates.find(existsSync);
-  assert.ok(executablePath, "chromium is not on PATH; install it or set CHROMIUM");
+  if (IS_FIREFOX) return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("FIREFOX", ["firefox-esr", "firefox"]) });
+  const executablePath = findProgram("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]);
   return chromium.launch({ executablePath, args: ["--disable-gpu", ...flags] });
 }
 
