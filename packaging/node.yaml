@@ -61,6 +61,10 @@ host:
 #  geocoder_url:
 #  attribution:
 
+#rtsp:
+#  listen:
+#  tls_listen:
+
 #log:
 #  level: info
 #  format: text

@@ -87,6 +87,9 @@ func New(config Config) (*Server, error) {
 	return s, nil
 }
 
+// TLSConfig returns a configuration with the HTTPS certificate, or nil for plain HTTP. Call it before Run.
+func (s *Server) TLSConfig() *tls.Config { return s.httpServer.TLSConfig.Clone() }
+
 // newTLSConfig returns nil for plain HTTP.
 func newTLSConfig(config Config) (*tls.Config, error) {
 	settings := config.Settings.API

@@ -1,6 +1,10 @@
 package api
 
 import (
+	"context"
+	"net"
+	"net/netip"
+
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
@@ -11,10 +15,22 @@ func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) 
 	return c.server.Audit.StartViewing(c.newEvent(action, camera, detail))
 }
 
-// serveViewer serves a live socket, whose callbacks all run on the calling goroutine.
 func (s *Server) serveViewer(c *call) error {
+	s.Live.Serve(c.response, c.request, s.newViewerAccess(c, ""))
+	return nil
+}
+
+// AuthenticateViewer returns what an RTSP reader with token may do.
+func (s *Server) AuthenticateViewer(ctx context.Context, token string, source net.Addr) (live.Access, error) {
+	principal, err := s.auth.Authenticate(ctx, token)
+	remote, _ := netip.ParseAddrPort(source.String())
+	return s.newViewerAccess(&call{server: s, source: remote.Addr(), principal: principal}, "RTSP"), err
+}
+
+// newViewerAccess returns the access of one connection. One goroutine must make all calls of OnView and OnViewEnd.
+func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 	endsByCamera := map[media.CameraID][]func(){}
-	s.Live.Serve(c.response, c.request, live.Access{
+	return live.Access{
 		Authorize: func(id media.CameraID) error {
 			principal, err := s.auth.Refresh(c.principal)
 			if err != nil {
@@ -23,7 +39,7 @@ func (s *Server) serveViewer(c *call) error {
 			return s.checkCameraAccess(principal, id)
 		},
 		OnView: func(id media.CameraID) {
-			endsByCamera[id] = append(endsByCamera[id], c.auditViewing("footage.view", s.Fleet.GetCamera(id), ""))
+			endsByCamera[id] = append(endsByCamera[id], c.auditViewing("footage.view", s.Fleet.GetCamera(id), auditDetail))
 		},
 		OnViewEnd: func(id media.CameraID) {
 			endsByCamera[id][0]()
@@ -31,6 +47,5 @@ func (s *Server) serveViewer(c *call) error {
 				delete(endsByCamera, id)
 			}
 		},
-	})
-	return nil
+	}
 }

@@ -36,6 +36,7 @@ type Node struct {
 	API     API     `yaml:"api"`
 	OIDC    OIDC    `yaml:"oidc"`
 	Map     Map     `yaml:"map"`
+	RTSP    RTSP    `yaml:"rtsp"`
 }
 
 // Log configures the log on standard error.
@@ -112,6 +113,12 @@ type Map struct {
 	// GeocoderURL is the search endpoint of a server that is compatible with Nominatim.
 	GeocoderURL string `yaml:"geocoder_url"`
 	Attribution string `yaml:"attribution"`
+}
+
+// RTSP configures the ports that serve live feeds to other systems. An empty address closes its port.
+type RTSP struct {
+	Listen    string `yaml:"listen"`
+	TLSListen string `yaml:"tls_listen"`
 }
 
 // NewDefault returns the defaults that do not depend on other settings.

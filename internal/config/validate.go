@@ -116,8 +116,16 @@ func (d *decoder) validateListeners(n *Node) bool {
 	d.validateAddress("ingest.listen", n.Ingest.Listen)
 	type listener struct{ path, host, port string }
 	var listeners []listener
-	for _, setting := range [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen},
-		{"api.listen", n.API.Listen}} {
+	settings := [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen}, {"api.listen", n.API.Listen}}
+	for _, optional := range [][2]string{{"rtsp.listen", n.RTSP.Listen}, {"rtsp.tls_listen", n.RTSP.TLSListen}} {
+		if optional[1] != "" {
+			settings = append(settings, optional)
+		}
+	}
+	if n.RTSP.TLSListen != "" && n.API.PlainHTTP {
+		d.reportProblem("rtsp.tls_listen", "RTSPS uses the HTTPS certificate; remove api.plain_http")
+	}
+	for _, setting := range settings {
 		host, port, ok := d.validateAddress(setting[0], setting[1])
 		for _, other := range listeners {
 			if ok && port == other.port && (host == other.host || isWildcard(host) || isWildcard(other.host)) {

@@ -79,7 +79,8 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 	}
 	n.addCloser(n.cluster.Close)
 	builders := []func() error{
-		n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing, n.buildRecording, n.buildAPI,
+		n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing, n.buildRecording,
+		n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

@@ -1,0 +1,141 @@
+package rtsp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5"
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
+
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	// describeTimeout is how long a description waits for a keyframe, and audioTimeout for audio after it.
+	describeTimeout = 4 * time.Second
+	audioTimeout    = 250 * time.Millisecond
+	// checkInterval is the time between checks of the reader's access and of the node's health.
+	checkInterval      = time.Second
+	queueRetryInterval = 5 * time.Millisecond
+)
+
+// feed is one camera on one connection.
+type feed struct {
+	hub    *fanout.Hub
+	access live.Access
+	camera media.CameraID
+	// track is the video track that the URL names.
+	track       media.Track
+	packetizers map[media.Track]*packetizer
+	stream      *gortsplib.ServerStream
+
+	// ctx ends with the connection.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	playOnce sync.Once
+}
+
+// followFrames passes the feed's video and audio to handleFrame until that fails or ctx ends.
+func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) error) error {
+	viewer := f.hub.NewViewer()
+	defer viewer.Close()
+	isLow := f.track == media.TrackLowVideo
+	viewer.AddSubscription(media.Now(), 0, fanout.Subscription{
+		Options:     fanout.Options{FurtherSeries: media.NewSeriesSet(f.track.Series(), media.SeriesAudio), IsDecoderLimited: isLow},
+		Camera:      f.camera,
+		IsOnLowRate: isLow,
+	})
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for checkAt := media.Now(); ctx.Err() == nil; {
+		now := media.Now()
+		if now >= checkAt {
+			checkAt = now.Add(checkInterval)
+			if err := errors.Join(f.access.Authorize(f.camera), f.hub.CheckHealth()); err != nil {
+				return err
+			}
+		}
+		if item, found := viewer.TakeItem(now); !found {
+			select {
+			case <-viewer.Ready():
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		} else if item.Frame.Track == f.track || item.Frame.Track == media.TrackAudio {
+			if err := handleFrame(&item.Frame); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// createStream describes the tracks by their current frames.
+func (f *feed) createStream(ctx context.Context, server *gortsplib.Server) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(describeTimeout, cancel)
+	defer timer.Stop()
+	f.packetizers = map[media.Track]*packetizer{}
+	err := f.followFrames(ctx, func(frame *media.Frame) (err error) {
+		if f.packetizers[frame.Track] == nil {
+			f.packetizers[frame.Track], err = newPacketizer(frame)
+			if len(f.packetizers) == 2 {
+				cancel()
+			} else if frame.Track == f.track {
+				timer.Reset(audioTimeout)
+			}
+		}
+		return err
+	})
+	if !errors.Is(err, context.Canceled) {
+		return err
+	}
+	if f.packetizers[f.track] == nil {
+		return fmt.Errorf("camera %d has sent no keyframe of the track %s within %v", f.camera, f.track, describeTimeout)
+	}
+	medias := []*description.Media{f.packetizers[f.track].media}
+	if audio := f.packetizers[media.TrackAudio]; audio != nil {
+		medias = append(medias, audio.media)
+	}
+	f.stream = &gortsplib.ServerStream{Server: server, Desc: &description.Session{Medias: medias}}
+	return f.stream.Initialize()
+}
+
+// sendFrames sends the tracks that session has set up, and returns why it stopped.
+func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
+	f.access.OnView(f.camera)
+	defer f.access.OnViewEnd(f.camera)
+	isSetUp := map[*description.Media]bool{}
+	for _, setUp := range session.Medias() {
+		isSetUp[setUp] = true
+	}
+	var origin media.Timestamp
+	return f.followFrames(f.ctx, func(frame *media.Frame) error {
+		p := f.packetizers[frame.Track]
+		if p == nil || !isSetUp[p.media] {
+			return nil
+		}
+		if origin == 0 {
+			origin = frame.CaptureTime
+		}
+		presentationTime := frame.CaptureTime.Add(frame.PresentationOffset)
+		packets, err := p.packetizeFrame(frame, presentationTime.Sub(origin))
+		for err == nil && len(packets) > 0 {
+			err = session.WritePacketRTPWithNTP(p.media, packets[0], presentationTime.Time())
+			if errors.Is(err, liberrors.ErrServerWriteQueueFull{}) {
+				err = wait.Sleep(f.ctx, queueRetryInterval)
+			} else {
+				packets = packets[1:]
+			}
+		}
+		return err
+	})
+}

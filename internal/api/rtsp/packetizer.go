@@ -1,0 +1,120 @@
+package rtsp
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/pion/rtp"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
+)
+
+const (
+	lengthSize       = 4
+	videoPayloadType = 96
+	audioPayloadType = 97
+	// RFC 3551 assigns these to G.711 at 8 kHz in one channel.
+	muLawPayloadType = 0
+	aLawPayloadType  = 8
+)
+
+var errFormatChanged = errors.New("the audio format has changed, so the reader needs a new description")
+
+// packetizer turns the frames of one track into RTP packets.
+type packetizer struct {
+	media  *description.Media
+	encode func(payload []byte) ([]*rtp.Packet, error)
+}
+
+func describeMedia(mediaType description.MediaType, payloadFormat format.Format) *description.Media {
+	return &description.Media{Type: mediaType, Formats: []format.Format{payloadFormat}}
+}
+
+// newPacketizer takes the track's format from one of its keyframes.
+func newPacketizer(keyframe *media.Frame) (*packetizer, error) {
+	if keyframe.Track == media.TrackAudio {
+		return newAudioPacketizer(keyframe.Payload)
+	}
+	video := &format.H264{PayloadTyp: videoPayloadType, PacketizationMode: 1}
+	units, err := h264.SplitLengthPrefixed(keyframe.Payload, lengthSize)
+	for _, unit := range units {
+		switch codec.NALUType(unit[0] & 0x1f) {
+		case codec.NALUTypeSPS:
+			video.SPS = unit
+		case codec.NALUTypePPS:
+			video.PPS = unit
+		}
+	}
+	encoder, encoderErr := video.CreateEncoder()
+	return &packetizer{describeMedia(description.MediaTypeVideo, video), func(payload []byte) ([]*rtp.Packet, error) {
+		units, err := h264.SplitLengthPrefixed(payload, lengthSize)
+		if err != nil {
+			return nil, err
+		}
+		return encoder.Encode(units)
+	}}, errors.Join(err, encoderErr)
+}
+
+func newAudioPacketizer(firstPayload []byte) (*packetizer, error) {
+	first, err := media.ParseAudioPacket(firstPayload)
+	if err != nil {
+		return nil, err
+	}
+	header := firstPayload[:len(firstPayload)-len(first.Data)]
+	audio, encode, err := createAudioEncoder(first)
+	return &packetizer{describeMedia(description.MediaTypeAudio, audio), func(payload []byte) ([]*rtp.Packet, error) {
+		data, hasSameFormat := bytes.CutPrefix(payload, header)
+		if !hasSameFormat {
+			return nil, errFormatChanged
+		}
+		return encode(data)
+	}}, err
+}
+
+func createAudioEncoder(packet media.AudioPacket) (format.Format, func([]byte) ([]*rtp.Packet, error), error) {
+	switch packet.Codec {
+	case media.CodecAAC:
+		// These are the lengths of the mode AAC-hbr in RFC 3640.
+		aac := &format.MPEG4Audio{PayloadTyp: audioPayloadType, SizeLength: 13, IndexLength: 3, IndexDeltaLength: 3}
+		aac.Config = new(mpeg4audio.AudioSpecificConfig)
+		encoder, err := aac.CreateEncoder()
+		encode := func(data []byte) ([]*rtp.Packet, error) { return encoder.Encode([][]byte{data}) }
+		return aac, encode, errors.Join(err, aac.Config.Unmarshal(packet.Config))
+	case media.CodecOpus:
+		opus := &format.Opus{PayloadTyp: audioPayloadType, ChannelCount: int(packet.ChannelCount)}
+		encoder, err := opus.CreateEncoder()
+		return opus, func(data []byte) ([]*rtp.Packet, error) {
+			encoded, err := encoder.Encode(data)
+			return []*rtp.Packet{encoded}, err
+		}, err
+	default:
+		g711 := &format.G711{
+			PayloadTyp:   aLawPayloadType,
+			MULaw:        packet.Codec == media.CodecMuLaw,
+			SampleRate:   packet.SampleRate,
+			ChannelCount: int(packet.ChannelCount),
+		}
+		if g711.SampleRate != 8000 || g711.ChannelCount != 1 {
+			g711.PayloadTyp = audioPayloadType
+		} else if g711.MULaw {
+			g711.PayloadTyp = muLawPayloadType
+		}
+		encoder, err := g711.CreateEncoder()
+		return g711, encoder.Encode, err
+	}
+}
+
+// packetizeFrame returns the packets of a frame that is presented at elapsed.
+func (p *packetizer) packetizeFrame(frame *media.Frame, elapsed time.Duration) ([]*rtp.Packet, error) {
+	packets, err := p.encode(frame.Payload)
+	for _, packet := range packets {
+		packet.Timestamp += uint32(int64(elapsed.Seconds() * float64(p.media.Formats[0].ClockRate())))
+	}
+	return packets, err
+}

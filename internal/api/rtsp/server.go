@@ -1,0 +1,149 @@
+// Package rtsp serves live feeds over RTSP and RTSPS, for other video walls and recorders.
+//
+// It imports fanout and live; the caller authenticates. Each connection has one feed, with a
+// fan-out cursor and a goroutine of its own, so a slow reader skips as a slow viewer does.
+package rtsp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"regexp"
+	"strconv"
+	"sync"
+
+	"github.com/bluenviron/gortsplib/v5"
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/headers"
+
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/fanout"
+	"example.com/fieldcam/internal/media"
+)
+
+// ConnectionBytes is the most memory of one connection, nearly all of it gortsplib's write queue.
+const ConnectionBytes = 512 << 10
+
+var pathPattern = regexp.MustCompile(`^/cameras/(\d{1,9})(/low)?/?$`)
+
+// Config configures Serve.
+type Config struct {
+	Listener net.Listener
+	// TLS is nil for plain RTSP.
+	TLS *tls.Config
+	Hub *fanout.Hub
+	// Authenticate returns what the holder of an API token may do.
+	Authenticate func(ctx context.Context, token string, source net.Addr) (live.Access, error)
+	Logger       *slog.Logger
+}
+
+// server implements gortsplib's handlers. The requests of one connection come one at a time.
+type server struct {
+	Config
+	ctx     context.Context
+	library *gortsplib.Server
+	feeds   sync.WaitGroup
+}
+
+// Serve serves until ctx ends, and then closes every connection.
+func Serve(ctx context.Context, config Config) error {
+	s := &server{Config: config, ctx: ctx}
+	s.library = &gortsplib.Server{
+		Handler:     s,
+		RTSPAddress: config.Listener.Addr().String(),
+		TLSConfig:   config.TLS,
+		Listen:      func(string, string) (net.Listener, error) { return config.Listener, nil },
+	}
+	if err := s.library.Start(); err != nil {
+		return err
+	}
+	defer s.feeds.Wait()
+	defer context.AfterFunc(ctx, s.library.Close)()
+	if err := s.library.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("serve RTSP on %s: %w", config.Listener.Addr(), err)
+	}
+	return nil
+}
+
+func (s *server) OnDescribe(c *gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream, error) {
+	return s.openStream(c.Conn, c.Request, c.Path, c.Query)
+}
+
+func (s *server) OnSetup(c *gortsplib.ServerHandlerOnSetupCtx) (*base.Response, *gortsplib.ServerStream, error) {
+	return s.openStream(c.Conn, c.Request, c.Path, c.Query)
+}
+
+func (s *server) OnPlay(c *gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
+	f, _ := c.Conn.UserData().(*feed)
+	if f == nil || f.stream != c.Session.Stream() {
+		return &base.Response{StatusCode: base.StatusSessionNotFound}, nil
+	}
+	f.playOnce.Do(func() {
+		s.feeds.Go(func() {
+			s.Logger.Debug("RTSP feed ended", "camera", f.camera, "error", f.sendFrames(c.Session))
+			c.Conn.Close()
+		})
+	})
+	return &base.Response{StatusCode: base.StatusOK}, nil
+}
+
+func (s *server) OnConnClose(c *gortsplib.ServerHandlerOnConnCloseCtx) {
+	if f, _ := c.Conn.UserData().(*feed); f != nil {
+		f.cancel()
+		f.stream.Close()
+	}
+}
+
+// openStream returns the connection's stream, which its first authorized request creates.
+func (s *server) openStream(
+	conn *gortsplib.ServerConn, request *base.Request, path, query string,
+) (*base.Response, *gortsplib.ServerStream, error) {
+	refuseRequest := func(code base.StatusCode, message string) (*base.Response, *gortsplib.ServerStream, error) {
+		s.Logger.Debug("RTSP request refused", "source", conn.NetConn().RemoteAddr(), "error", message)
+		header := base.Header{"Content-Type": {"text/plain"}}
+		if code == base.StatusUnauthorized {
+			header["WWW-Authenticate"] = base.HeaderValue{`Basic realm="fieldcam"`}
+		}
+		return &base.Response{StatusCode: code, Header: header, Body: []byte(message)}, nil, nil
+	}
+	match := pathPattern.FindStringSubmatch(path)
+	if match == nil {
+		return refuseRequest(base.StatusNotFound, "the path is not /cameras/ID or /cameras/ID/low")
+	}
+	id, _ := strconv.Atoi(match[1]) // The pattern allows only a number.
+	f := &feed{hub: s.Hub, camera: media.CameraID(id), track: media.TrackVideo}
+	if match[2] != "" {
+		f.track = media.TrackLowVideo
+	}
+	if open, _ := conn.UserData().(*feed); open != nil {
+		if open.camera != f.camera || open.track != f.track {
+			return refuseRequest(base.StatusBadRequest, "a connection carries one feed; open another connection")
+		}
+		return &base.Response{StatusCode: base.StatusOK}, open.stream, nil
+	}
+	var err error
+	if f.access, err = s.Authenticate(s.ctx, findToken(request, query), conn.NetConn().RemoteAddr()); err != nil {
+		return refuseRequest(base.StatusUnauthorized, err.Error())
+	}
+	if err := f.access.Authorize(f.camera); err != nil {
+		return refuseRequest(base.StatusNotFound, err.Error())
+	}
+	if err := f.createStream(s.ctx, s.library); err != nil {
+		return refuseRequest(base.StatusServiceUnavailable, err.Error())
+	}
+	f.ctx, f.cancel = context.WithCancel(s.ctx)
+	conn.SetUserData(f)
+	return &base.Response{StatusCode: base.StatusOK}, f.stream, nil
+}
+
+// findToken returns the query parameter "token", or else the password of Basic authentication.
+func findToken(request *base.Request, query string) string {
+	var authorization headers.Authorization
+	_ = authorization.Unmarshal(request.Header["Authorization"]) // Without the header, the password is empty.
+	parameters, _ := url.ParseQuery(query)
+	return cmp.Or(parameters.Get("token"), authorization.BasicPass)
+}
