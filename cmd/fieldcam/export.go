@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,11 +50,14 @@ func newExportCommand() *cobra.Command {
 				return err
 			}
 			path, err := saveDownload(in, outputPath, func() (*client.Download, error) { return in.client.Export(in.ctx, request) })
-			if err != nil || path == "-" {
+			if err != nil {
 				return err
 			}
+			if warnOfMissingVideo(in, ids, request.Period); path == "-" {
+				return nil
+			}
 			in.PrintErrf("Check it with: fieldcam verify %q --public-key %s\n", path, key.PublicKey)
-			return warnOfMissingVideo(in, path)
+			return warnOfGaps(in, path)
 		}))
 	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
@@ -61,11 +65,12 @@ func newExportCommand() *cobra.Command {
 	return addPeriodFlags(command, &request.Period)
 }
 
-func warnOfMissingVideo(in invocation, path string) error {
+// warnOfGaps reports what the manifest lists, which includes undecodable frames and nodes that failed during the export.
+func warnOfGaps(in invocation, path string) error {
 	manifest, err := export.ReadManifest(path)
 	for _, camera := range manifest.Cameras {
 		switch {
-		case len(camera.Files) == 0:
+		case !slices.ContainsFunc(camera.Files, func(file export.File) bool { return file.Track.IsVideo() }):
 			in.PrintErrf("Warning: the export has no video of %s.\n", camera.Name)
 		case len(camera.Gaps) > 0:
 			in.PrintErrf("Gaps in the video of %s: %d. `fieldcam verify` lists them.\n", camera.Name, len(camera.Gaps))

@@ -2,17 +2,19 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/media/h264"
+	"example.com/fieldcam/internal/recording/export"
 )
 
 func init() { rootCommand.AddCommand(newTimelineCommand(), newReplayCommand()) }
@@ -42,9 +44,11 @@ func newReplayCommand() *cobra.Command {
 				return errors.New("standard output is a terminal; redirect it to a file or a player")
 			}
 			output := bufio.NewWriterSize(in.OutOrStdout(), downloadBufferSize)
+			filter := export.PictureFilter{OnOmitted: func(times client.TimeRange) { printGap(in, times, export.StateUndecodable) }}
+			defer filter.Restart()
 			for item, err := range in.client.Replay(in.ctx, id, period) {
 				if err == nil {
-					err = writeReplayItem(in, output, item)
+					err = writeReplayItem(in, output, &filter, item)
 				}
 				if err != nil {
 					return err
@@ -56,21 +60,23 @@ func newReplayCommand() *cobra.Command {
 	return addPeriodFlags(command, &period)
 }
 
-func writeReplayItem(in invocation, output io.Writer, item client.ReplayItem) error {
+func printGap(in invocation, times client.TimeRange, reason string) {
+	in.PrintErrf("No video from %s to %s: %s\n", formatTimestamp(times.Start), formatTimestamp(times.End), reason)
+}
+
+func writeReplayItem(in invocation, output io.Writer, filter *export.PictureFilter, item client.ReplayItem) error {
 	if item.Gap != nil {
-		in.PrintErrf("No video from %s to %s: %s\n", formatTimestamp(item.Gap.Start), formatTimestamp(item.Gap.End), item.Gap.Reason)
+		printGap(in, item.Gap.TimeRange, item.Gap.Reason)
 		return nil
 	}
-	if item.Frame.Track != client.TrackVideo {
+	if !filter.AcceptFrame(&item.Frame) {
 		return nil
 	}
-	var units h264.AVCC
-	if err := units.Unmarshal(item.Frame.Payload); err != nil {
+	units, err := h264.SplitLengthPrefixed(item.Frame.Payload, h264.LengthSize)
+	if err != nil {
 		return fmt.Errorf("parse frame %d as H.264: %w", item.Frame.Sequence, err)
 	}
-	encoded, err := h264.AnnexB(units).Marshal()
-	if err == nil {
-		_, err = output.Write(encoded)
-	}
+	startCode := []byte{0, 0, 0, 1}
+	_, err = output.Write(append(startCode, bytes.Join(units, startCode)...))
 	return err
 }

@@ -60,10 +60,17 @@ func formatManifest(manifest export.Manifest) string {
 	for _, camera := range manifest.Cameras {
 		fmt.Fprintf(&text, "\n\nCamera %q", camera.Name)
 		for _, file := range camera.Files {
-			fmt.Fprintf(&text, "\n  file %q: %d frames from %v, %s", file.Name, file.FrameCount, file.FirstCaptureTime, formatByteCount(file.Bytes))
+			fmt.Fprintf(&text, "\n  file %q: %d %s frames from %v, %s",
+				file.Name, file.FrameCount, file.Track, file.FirstCaptureTime, formatByteCount(file.Bytes))
+			if file.AudioFrameCount > 0 && file.Track.IsVideo() {
+				text.WriteString(", with audio")
+			}
 			if file.EstimatedTimeFrameCount > 0 || file.ProvisionalFrameCount > 0 {
 				fmt.Fprintf(&text, " (%d with an estimated time, %d provisional)", file.EstimatedTimeFrameCount, file.ProvisionalFrameCount)
 			}
+		}
+		for _, event := range camera.Events {
+			fmt.Fprintf(&text, "\n  %q at %v: %q", event.Kind, event.Time, event.Text)
 		}
 		for _, gap := range camera.Gaps {
 			fmt.Fprintf(&text, "\n  gap of %v from %v: %q", gap.End.Sub(gap.Start).Round(time.Millisecond), gap.Start, gap.State)

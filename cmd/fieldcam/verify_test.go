@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,6 +23,9 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 		sink.AddGap(export.Gap{TimeRange: media.TimeRange{End: 2e6}, State: export.StateNotUploaded})
 		return nil
 	}}
+	exporter.ReadTrack = func(media.CameraID, media.Track, media.TimeRange) iter.Seq2[media.Frame, error] {
+		return func(func(media.Frame, error) bool) {}
+	}
 	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}}))
 	path := filepath.Join(t.TempDir(), "export.zip")
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))

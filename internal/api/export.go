@@ -4,12 +4,16 @@ import (
 	"strconv"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
 )
 
-const exportPath = "/api/v1/export"
+const (
+	exportPath      = "/api/v1/export"
+	maxExportEvents = 100_000
+)
 
 // exportPlan is a validated export.
 type exportPlan struct {
@@ -33,6 +37,9 @@ func (s *Server) exportFootage(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := s.addExportEvents(c, &plan); err != nil {
+		return err
+	}
 	detail := formatPeriod(plan.Range)
 	if plan.CaseNumber != "" {
 		detail += ", case " + plan.CaseNumber
@@ -45,6 +52,26 @@ func (s *Server) exportFootage(c *call) error {
 	c.response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(plan.estimatedBytes, 10))
 	c.setFileName("fieldcam-export-" + plan.Range.Start.Time().Format(fileTimeLayout) + ".zip")
 	return s.Recording.Export(c.ctx, streamWriter{c}, plan.Request)
+}
+
+func (s *Server) addExportEvents(c *call, plan *exportPlan) error {
+	if err := s.catchUpMarkers(c.ctx); err != nil {
+		return err
+	}
+	remainingCount := maxExportEvents
+	for i, camera := range plan.Cameras {
+		markers, err := s.Audit.ListMarkers(camera.ID, plan.Range, remainingCount+1)
+		if err != nil {
+			return err
+		}
+		if remainingCount -= len(markers); remainingCount < 0 {
+			return apierror.Errorf(apierror.Invalid, "the export has more than %d alerts and bookmarks; export a shorter period", maxExportEvents)
+		}
+		plan.Cameras[i].Events = convertSlice(convertSlice(markers, describeMarker), func(event client.Event) export.Event {
+			return export.Event{Time: event.Time, Kind: string(event.Kind), Text: event.Text, CreatedBy: event.CreatedBy}
+		})
+	}
+	return nil
 }
 
 func (c *call) findQueryCameras() ([]*fleet.Camera, error) {

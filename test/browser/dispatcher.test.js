@@ -102,6 +102,8 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
 
   await page.getByRole("button", { name: "Export" }).click();
   await page.getByLabel("Case number").fill("26-0042");
+  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByText("Unit 214 is missing video").waitFor();
   const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download" }).click()]);
   const archive = join(cluster.directory, download.suggestedFilename());
   await download.saveAs(archive);

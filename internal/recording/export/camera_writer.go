@@ -8,147 +8,151 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 	"unicode"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording/continuity"
 )
 
 const (
-	// maxFileFrames bounds the sample tables in memory: four hours at 30 frames per second.
-	maxFileFrames = 4 * 3600 * 30
-	// maxGapInFile keeps a sample's duration within 31 bits, which some players require.
-	maxGapInFile = 6 * time.Hour
-	// maxBackwardStep is the largest decrease in capture time that does not start a new file.
-	maxBackwardStep   = time.Second
 	maxFileNameLength = 50
+	// lowRateMargin is the least distance from main video at which a low-rate picture adds anything.
+	lowRateMargin = 200 * time.Millisecond
+	// maxLowRateLead limits the frames that are kept from a low-rate keyframe until a gap starts.
+	maxLowRateLead = 1000
 )
 
-// cameraWriter selects the decodable frames of one camera and divides them into MP4 files.
+var fileNameEndings = map[media.Track]string{
+	media.TrackVideo:    ".mp4",
+	media.TrackLowVideo: "_low-rate.mp4",
+	media.TrackAudio:    "_audio-only.mp4",
+	media.TrackPosition: ".gpx",
+}
+
+// cameraWriter writes the files of one camera and its entry in the manifest.
 type cameraWriter struct {
-	archive archiveWriter
-	times   media.TimeRange
-	entry   CameraEntry
-	// movie and digest belong to the last of entry.Files. movie is nil before the first.
-	movie  *movieWriter
-	digest hash.Hash
-
-	marker     continuity.Marker
-	parameters parameterSets
-	// isDecodable is set while no reference picture has been missing since firstKeyframe.
-	isDecodable   bool
-	firstKeyframe media.Frame
-	// omitted covers the undecodable frames since the last written one.
-	omitted media.TimeRange
+	Exporter
+	archive    archiveWriter
+	times      media.TimeRange
+	entry      CameraEntry
+	partCounts [media.TrackCount]int
+	main       *seriesWriter
+	// firstPictureTime is the capture time of the first main frame, which may precede times.
+	firstPictureTime media.Timestamp
+	gps              gpsTrack
 }
 
-func newCameraWriter(archive archiveWriter, camera Camera, times media.TimeRange) *cameraWriter {
-	return &cameraWriter{archive: archive, times: times, entry: CameraEntry{Camera: camera, Files: []File{}, Gaps: []Gap{}}}
+func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.TimeRange) (CameraEntry, error) {
+	c := &cameraWriter{Exporter: e, archive: archive, times: times, entry: CameraEntry{Camera: camera, Files: []File{}, Gaps: []Gap{}}}
+	// This is first called after the first picture has been read.
+	readAudio := func(yield func(media.Frame, error) bool) {
+		start := min(cmp.Or(c.firstPictureTime, times.Start), times.Start)
+		e.ReadTrack(camera.ID, media.TrackAudio, media.TimeRange{Start: start, End: times.End})(yield)
+	}
+	err := c.writeSeries(media.TrackVideo, readAudio, func(main *seriesWriter) error {
+		c.main = main
+		main.filter.OnOmitted = c.addUndecodableGap
+		return e.ReadCamera(camera.ID, c)
+	})
+	slices.SortStableFunc(c.entry.Gaps, func(a, b Gap) int { return cmp.Compare(a.Start, b.Start) })
+	if err == nil {
+		err = c.writeLowRateVideo()
+	}
+	if err == nil {
+		err = c.writeGPSTrack()
+	}
+	return c.entry, err
 }
 
-func (w *cameraWriter) AddGap(gap Gap) {
-	w.entry.Gaps = append(w.entry.Gaps, gap)
-	w.entry.PendingBackfill = w.entry.PendingBackfill || gap.State == StateNotUploaded
+func (c *cameraWriter) AddGap(gap Gap) {
+	c.entry.Gaps = append(c.entry.Gaps, gap)
+	c.entry.PendingBackfill = c.entry.PendingBackfill || gap.State == StateNotUploaded
 }
 
-func (w *cameraWriter) AddFrame(frame media.Frame) error {
-	isContinuous := w.marker.MarkFrame(&frame)
-	if frame.Track != media.TrackVideo {
+func (c *cameraWriter) addUndecodableGap(omitted media.TimeRange) {
+	if omitted.Overlaps(c.times) {
+		c.AddGap(Gap{media.TimeRange{Start: max(omitted.Start, c.times.Start), End: omitted.End}, StateUndecodable})
+	}
+}
+
+func (c *cameraWriter) AddFrame(frame media.Frame) error {
+	if frame.IsKeyframe() {
+		c.firstPictureTime = cmp.Or(c.firstPictureTime, frame.CaptureTime)
+	}
+	isWritten, err := c.main.addFrame(&frame)
+	if frame.Track == media.TrackPosition {
+		c.gps.addFrame(&frame)
+	} else if !isWritten {
+		c.entry.UndecodableFrameCount++
+	}
+	return err
+}
+
+// writeLowRateVideo writes the low-rate pictures that were captured in gaps, each from its keyframe on.
+func (c *cameraWriter) writeLowRateVideo() error {
+	var ranges []media.TimeRange
+	for _, gap := range c.entry.Gaps {
+		if inner := (media.TimeRange{Start: gap.Start.Add(lowRateMargin), End: gap.End.Add(-lowRateMargin)}); inner.Start < inner.End {
+			ranges = append(ranges, inner)
+		}
+	}
+	if len(ranges) == 0 {
 		return nil
 	}
-	if !isContinuous {
-		w.isDecodable = false
-		w.reportOmitted()
+	hull := media.TimeRange{Start: ranges[0].Start.Add(-lowRateMargin), End: ranges[len(ranges)-1].End.Add(lowRateMargin)}
+	var pending []media.Frame
+	readAudio := func(yield func(media.Frame, error) bool) {
+		c.ReadTrack(c.entry.ID, media.TrackAudio, media.TimeRange{Start: pending[0].CaptureTime, End: hull.End})(yield)
 	}
-	if frame.IsKeyframe() && w.parameters.updateFromKeyframe(frame.Payload) {
-		if w.needsNewFile(&frame) {
-			if err := w.startFile(frame.CaptureTime); err != nil {
+	return c.writeSeries(media.TrackLowVideo, readAudio, func(low *seriesWriter) error {
+		isNeeded := false
+		for frame, err := range c.ReadTrack(c.entry.ID, media.TrackLowVideo, hull) {
+			if frame.IsKeyframe() {
+				pending, isNeeded = nil, false
+			}
+			pending = append(pending, frame)
+			index := sort.Search(len(ranges), func(i int) bool { return ranges[i].End > frame.CaptureTime })
+			isNeeded = isNeeded || len(pending) > maxLowRateLead || index < len(ranges) && ranges[index].Contains(frame.CaptureTime)
+			for ; err == nil && isNeeded && len(pending) > 0; pending = pending[1:] {
+				_, err = low.addFrame(&pending[0])
+			}
+			if err != nil {
 				return err
 			}
-			w.isDecodable = false
 		}
-		if !w.isDecodable {
-			w.isDecodable, w.firstKeyframe = true, frame
-			w.reportOmitted()
-		}
-	}
-	if !w.isDecodable {
-		w.entry.UndecodableFrameCount++
-		w.omitted = media.TimeRange{Start: cmp.Or(w.omitted.Start, frame.CaptureTime), End: frame.CaptureTime + 1}
 		return nil
-	}
-	if isLeadingPicture(&frame, &w.firstKeyframe) {
-		w.entry.UndecodableFrameCount++
-		return nil
-	}
-	w.currentFile().addFrame(&frame)
-	return w.movie.writeSample(&frame, &w.parameters)
+	})
 }
 
-// isLeadingPicture reports whether frame is decoded after keyframe and shown before it. Such a picture
-// of an open GOP refers to the GOP before keyframe.
-func isLeadingPicture(frame, keyframe *media.Frame) bool {
-	return frame.CaptureTime > keyframe.CaptureTime &&
-		frame.CaptureTime.Add(frame.PresentationOffset) < keyframe.CaptureTime.Add(keyframe.PresentationOffset)
+// fileWriter writes one file of the archive, and completes its entry in the manifest.
+type fileWriter struct {
+	File
+	output io.Writer
+	digest hash.Hash
 }
 
-func (w *cameraWriter) reportOmitted() {
-	if w.omitted.End != 0 && w.omitted.Overlaps(w.times) {
-		w.AddGap(Gap{media.TimeRange{Start: max(w.omitted.Start, w.times.Start), End: w.omitted.End}, StateUndecodable})
-	}
-	w.omitted = media.TimeRange{}
+func (f *fileWriter) Write(data []byte) (int, error) {
+	f.digest.Write(data)
+	f.Bytes += int64(len(data))
+	return f.output.Write(data)
 }
 
-func (w *cameraWriter) currentFile() *File { return &w.entry.Files[len(w.entry.Files)-1] }
-
-func (w *cameraWriter) needsNewFile(keyframe *media.Frame) bool {
-	if w.movie == nil {
-		return true
+// createFile gives the file a name that is unique in the archive and valid on every common file system.
+func (c *cameraWriter) createFile(file File) (*fileWriter, error) {
+	words := strings.FieldsFunc(c.entry.Name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	start := file.FirstCaptureTime.Time().Format("20060102T150405Z")
+	name := fmt.Sprintf("%.*s_%d_%s", maxFileNameLength, cmp.Or(strings.Join(words, "-"), "camera"), c.entry.ID, start)
+	if c.partCounts[file.Track]++; c.partCounts[file.Track] > 1 {
+		name += fmt.Sprintf("_part%d", c.partCounts[file.Track])
 	}
-	step := keyframe.CaptureTime.Sub(w.currentFile().LastCaptureTime)
-	return step > maxGapInFile || w.movie.getTimeLag(keyframe.CaptureTime) > maxBackwardStep ||
-		w.currentFile().FrameCount >= maxFileFrames || len(w.movie.descriptions) >= maxDescriptions
+	file.Name = name + fileNameEndings[file.Track]
+	output, err := c.archive.createFile(file.Name)
+	return &fileWriter{file, output, sha256.New()}, err
 }
 
-func (w *cameraWriter) startFile(start media.Timestamp) error {
-	if err := w.finishFile(); err != nil {
-		return err
-	}
-	name := formatFileName(w.entry.Camera, len(w.entry.Files)+1, start)
-	file, err := w.archive.createFile(name)
-	if err != nil {
-		return err
-	}
-	w.entry.Files, w.digest = append(w.entry.Files, File{Name: name}), sha256.New()
-	w.movie = newMovieWriter(io.MultiWriter(file, w.digest), start)
-	return nil
-}
-
-// formatFileName returns a name that is unique in the archive and valid on every common file system.
-func formatFileName(camera Camera, part int, start media.Timestamp) string {
-	words := strings.FieldsFunc(camera.Name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-	name := fmt.Sprintf("%.*s_%d_%s", maxFileNameLength, cmp.Or(strings.Join(words, "-"), "camera"), camera.ID, start.Time().Format("20060102T150405Z"))
-	if part > 1 {
-		name += fmt.Sprintf("_part%d", part)
-	}
-	return name + ".mp4"
-}
-
-func (w *cameraWriter) finishFile() error {
-	if w.movie == nil {
-		return nil
-	}
-	if err := w.movie.finish(); err != nil {
-		return err
-	}
-	w.currentFile().Bytes, w.currentFile().SHA256 = w.movie.size, hex.EncodeToString(w.digest.Sum(nil))
-	return nil
-}
-
-func (w *cameraWriter) finish() error {
-	w.reportOmitted()
-	slices.SortStableFunc(w.entry.Gaps, func(a, b Gap) int { return cmp.Compare(a.Start, b.Start) })
-	return w.finishFile()
+func (c *cameraWriter) addFile(file *fileWriter) {
+	file.SHA256 = hex.EncodeToString(file.digest.Sum(nil))
+	c.entry.Files = append(c.entry.Files, file.File)
 }

@@ -6,10 +6,12 @@ package export
 
 import (
 	"archive/zip"
+	"compress/flate"
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -19,8 +21,18 @@ const MaxCameras = 1000
 
 // Camera identifies an exported camera.
 type Camera struct {
-	ID   media.CameraID `json:"id"`
-	Name string         `json:"name"`
+	ID     media.CameraID `json:"id"`
+	Name   string         `json:"name"`
+	Events []Event        `json:"events,omitempty"`
+}
+
+// Event is an alert or a bookmark.
+type Event struct {
+	Time media.Timestamp `json:"time"`
+	Kind string          `json:"kind"`
+	Text string          `json:"text,omitempty"`
+	// CreatedBy is empty for an event of the camera itself.
+	CreatedBy string `json:"created_by,omitempty"`
 }
 
 // Request selects the footage of an export.
@@ -40,29 +52,29 @@ type Sink interface {
 
 // Exporter holds what an export needs besides its Request.
 type Exporter struct {
-	// ReadCamera passes the recording of a camera within the request's range to sink.
+	// ReadCamera passes the main series of a camera within the request's range to sink.
 	ReadCamera func(camera media.CameraID, sink Sink) error
-	Key        ed25519.PrivateKey
-	Now        media.Timestamp
+	// ReadTrack returns the recorded frames of the audio or low-rate track, from the keyframe at or before times.
+	ReadTrack func(camera media.CameraID, track media.Track, times media.TimeRange) iter.Seq2[media.Frame, error]
+	Key       ed25519.PrivateKey
+	Now       media.Timestamp
 }
 
 // WriteArchive streams the export to w. After an error, what was written is not a valid archive.
 func (e Exporter) WriteArchive(w io.Writer, request Request) error {
 	output := archiveWriter{zip.NewWriter(w), e.Now}
+	// A streaming reader finds the end of an entry of unknown size only if it is deflated. Video does not compress.
+	output.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
 	manifest := Manifest{
 		Version: manifestVersion, PublicKey: e.Key.Public().(ed25519.PublicKey), CreatedAt: e.Now,
 		ExportedBy: request.ExportedBy, CaseNumber: request.CaseNumber, Range: request.Range,
 	}
 	for _, camera := range request.Cameras {
-		writer := newCameraWriter(output, camera, request.Range)
-		err := e.ReadCamera(camera.ID, writer)
-		if err == nil {
-			err = writer.finish()
-		}
+		entry, err := e.writeCamera(output, camera, request.Range)
 		if err != nil {
 			return fmt.Errorf("export camera %q: %w", camera.Name, err)
 		}
-		manifest.Cameras = append(manifest.Cameras, writer.entry)
+		manifest.Cameras = append(manifest.Cameras, entry)
 	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
@@ -84,7 +96,7 @@ type archiveWriter struct {
 }
 
 func (a archiveWriter) createFile(name string) (io.Writer, error) {
-	return a.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store, Modified: a.now.Time()})
+	return a.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Deflate, Modified: a.now.Time()})
 }
 
 func (a archiveWriter) writeFile(name string, content []byte) error {

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,7 +21,7 @@ import (
 const testFileName = "Unit-214_7_20250301T120000Z.mp4"
 
 var testRequest = Request{
-	Cameras: []Camera{{7, `../Unit "214"`}}, Range: media.TimeRange{Start: testStart, End: testStart.Add(24 * time.Hour)},
+	Cameras: []Camera{{ID: 7, Name: `../Unit "214"`}}, Range: media.TimeRange{Start: testStart, End: testStart.Add(24 * time.Hour)},
 	ExportedBy: "supervisor", CaseNumber: "25-0042",
 }
 
@@ -30,18 +31,34 @@ func newKeyframe(sequence media.Sequence, delay time.Duration) media.Frame {
 	return media.Frame{Sequence: sequence, Flags: media.FlagKeyframe, CaptureTime: testStart.Add(delay), Payload: payload}
 }
 
+func newTrackReader(frames []media.Frame) func(media.CameraID, media.Track, media.TimeRange) iter.Seq2[media.Frame, error] {
+	return func(_ media.CameraID, track media.Track, _ media.TimeRange) iter.Seq2[media.Frame, error] {
+		return func(yield func(media.Frame, error) bool) {
+			for _, frame := range frames {
+				if frame.Track == track && !yield(frame, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func buildArchive(t testing.TB, frames []media.Frame, gaps ...Gap) []byte {
 	t.Helper()
 	var archive bytes.Buffer
-	require.NoError(t, Exporter{Key: testKey, Now: testStart, ReadCamera: func(_ media.CameraID, sink Sink) (err error) {
+	exporter := Exporter{Key: testKey, Now: testStart, ReadTrack: newTrackReader(frames)}
+	exporter.ReadCamera = func(_ media.CameraID, sink Sink) (err error) {
 		for _, frame := range frames {
-			err = errors.Join(err, sink.AddFrame(frame))
+			if frame.Track.Series() == media.SeriesMain {
+				err = errors.Join(err, sink.AddFrame(frame))
+			}
 		}
 		for _, gap := range gaps {
 			sink.AddGap(gap)
 		}
 		return err
-	}}.WriteArchive(&archive, testRequest))
+	}
+	require.NoError(t, exporter.WriteArchive(&archive, testRequest))
 	return archive.Bytes()
 }
 
@@ -135,7 +152,7 @@ func TestVerifyChecksTheArchiveItself(t *testing.T) {
 
 func TestFailedExportIsNotAValidArchive(t *testing.T) {
 	var archive bytes.Buffer
-	err := Exporter{Key: testKey, ReadCamera: func(_ media.CameraID, sink Sink) error {
+	err := Exporter{ReadTrack: newTrackReader(nil), Key: testKey, ReadCamera: func(_ media.CameraID, sink Sink) error {
 		return errors.Join(sink.AddFrame(newKeyframe(1, 0)), io.ErrUnexpectedEOF)
 	}}.WriteArchive(&archive, testRequest)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)

@@ -50,11 +50,12 @@ type Gap struct {
 	State string `json:"state"`
 }
 
-// File describes one MP4 file.
+// File describes one file. Its frames are those of Track.
 type File struct {
-	Name   string `json:"name"`
-	Bytes  int64  `json:"bytes"`
-	SHA256 string `json:"sha256"`
+	Name   string      `json:"name"`
+	Track  media.Track `json:"track"`
+	Bytes  int64       `json:"bytes"`
+	SHA256 string      `json:"sha256"`
 	// FirstCaptureTime is the capture time of the picture at playback position 0.
 	FirstCaptureTime media.Timestamp `json:"first_capture_time"`
 	LastCaptureTime  media.Timestamp `json:"last_capture_time"`
@@ -65,6 +66,9 @@ type File struct {
 	MaxTimeUncertaintyMs    int64 `json:"max_time_uncertainty_ms"`
 	EstimatedTimeFrameCount int   `json:"estimated_time_frame_count"`
 	ProvisionalFrameCount   int   `json:"provisional_frame_count"`
+	AudioFrameCount         int   `json:"audio_frame_count"`
+	// InvalidAudioFrameCount counts the recorded audio frames that an MP4 track cannot hold.
+	InvalidAudioFrameCount int `json:"invalid_audio_frame_count,omitempty"`
 }
 
 func (f *File) addFrame(frame *media.Frame) {

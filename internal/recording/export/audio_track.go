@@ -1,0 +1,111 @@
+package export
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/abema/go-mp4"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// syncTolerance is how far a packet may be from its capture time before the track is corrected.
+	syncTolerance = 30 * time.Millisecond
+	// maxSilence is the longest gap that is filled. Audio after a longer one starts another track.
+	maxSilence = 10 * time.Minute
+	// A packet gives up at most one part in shorteningDivisor of its duration.
+	shorteningDivisor = 16
+	maxAudioTracks    = 16
+)
+
+// audioTrack holds packets of one format. Many players ignore the times of audio samples and play them
+// back to back, so a gap is filled with silence.
+type audioTrack struct {
+	sampleTable
+	audioCodec
+	// formatHeader is the part of each frame's payload before its data.
+	formatHeader []byte
+	start        media.Timestamp
+	tickCount    int64
+}
+
+// writeAudio appends a TrackAudio frame, and reports whether it was valid.
+func (m *movieWriter) writeAudio(frame *media.Frame) (isWritten bool, err error) {
+	t := m.selectAudioTrack(frame)
+	if t == nil {
+		return false, nil
+	}
+	data, tolerance := frame.Payload[len(t.formatHeader):], convertToTicks(syncTolerance, t.timescale)
+	if silenceTicks := t.measurePacket(t.silence); t.measureGap(frame) > tolerance {
+		for t.measureGap(frame) > max(silenceTicks/2, silenceTicks-tolerance) {
+			t.addPacket(t.silence, silenceTicks)
+		}
+	}
+	ticks := t.measurePacket(data)
+	if excess := -t.measureGap(frame) - tolerance; excess > 0 {
+		ticks -= min(excess, ticks/shorteningDivisor) // The camera's audio clock is fast.
+	}
+	t.addPacket(data, ticks)
+	return true, m.flushIfDue(frame.CaptureTime)
+}
+
+// selectAudioTrack returns the last track if frame continues it, and else a new one, or nil for an invalid frame.
+func (m *movieWriter) selectAudioTrack(frame *media.Frame) *audioTrack {
+	packet, err := media.ParseAudioPacket(frame.Payload)
+	if err != nil || len(packet.Data) < int(packet.ChannelCount) {
+		return nil
+	}
+	header := frame.Payload[:len(frame.Payload)-len(packet.Data)]
+	if len(m.audio) > 0 {
+		t := m.audio[len(m.audio)-1]
+		gap := t.measureGap(frame)
+		if bytes.Equal(header, t.formatHeader) && gap <= convertToTicks(maxSilence, t.timescale) &&
+			-gap <= convertToTicks(maxBackwardStep, t.timescale) {
+			return t
+		}
+	}
+	codec, err := newAudioCodec(packet)
+	if err != nil || len(m.audio) == maxAudioTracks {
+		return nil
+	}
+	t := &audioTrack{audioCodec: codec, formatHeader: bytes.Clone(header), start: frame.CaptureTime}
+	t.sizes.SampleSize = uint32(codec.sampleSize)
+	if frame.CaptureTime.Sub(m.origin) <= maxSilence {
+		t.start = min(t.start, m.origin) // Not every player honors a delay in the edit list.
+	}
+	m.audio = append(m.audio, t)
+	return t
+}
+
+// measureGap returns the ticks from the end of the track to the capture of frame.
+func (t *audioTrack) measureGap(frame *media.Frame) int64 {
+	return convertToTicks(frame.CaptureTime.Sub(t.start), t.timescale) - t.tickCount
+}
+
+func (t *audioTrack) addPacket(data []byte, ticks int64) {
+	t.tickCount += ticks
+	if t.sampleSize == 0 {
+		t.addSamples(data)
+		t.addDurations(1, ticks)
+	} else {
+		t.addSamples(data[:int(ticks)*t.sampleSize])
+		t.addDurations(ticks, 1)
+	}
+}
+
+// finish places the track in a movie whose playback starts at origin.
+func (t *audioTrack) finish(origin media.Timestamp) finishedTrack {
+	mediaStart := min(max(convertToTicks(origin.Sub(t.start), t.timescale), 0), t.tickCount)
+	return finishedTrack{
+		header:        mp4.Tkhd{Matrix: identityMatrix, Volume: fullVolume, AlternateGroup: 1},
+		handler:       "soun",
+		mediaHeader:   &mp4.Smhd{},
+		sampleTable:   t.buildBox([]box{t.sampleEntry}),
+		timescale:     t.timescale,
+		mediaStart:    mediaStart,
+		mediaDuration: t.tickCount,
+		delay:         max(convertToTicks(t.start.Sub(origin), movieTimescale), 0),
+		duration:      (t.tickCount - mediaStart) * movieTimescale / int64(t.timescale),
+	}
+}

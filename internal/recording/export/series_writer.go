@@ -1,0 +1,169 @@
+package export
+
+import (
+	"cmp"
+	"iter"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxFileFrames and maxTableEntries bound the sample tables in memory: four hours of video, and of audio with it.
+	maxFileFrames   = 4 * 3600 * 30
+	maxTableEntries = 4 * 3600 * 80
+	// maxDescriptions limits the distinct parameter sets of one file.
+	maxDescriptions = 256
+	// maxGapInFile keeps a sample's duration within 31 bits, which some players require.
+	maxGapInFile = 6 * time.Hour
+	// maxBackwardStep is the largest decrease in capture time that does not start a new file.
+	maxBackwardStep = time.Second
+	// maxAudioLead is how long before the first picture a file's audio may begin. Earlier audio gets its own file.
+	maxAudioLead = 500 * time.Millisecond
+)
+
+// seriesWriter divides the intact pictures of one video series, with the camera's audio, into MP4 files.
+type seriesWriter struct {
+	camera *cameraWriter
+	// track is TrackVideo or TrackLowVideo. Only the files of TrackVideo keep the audio that has no picture.
+	track      media.Track
+	filter     PictureFilter
+	parameters parameterSets
+	// file and movie are nil before the first frame.
+	file  *fileWriter
+	movie *movieWriter
+
+	pullAudio func() (media.Frame, error, bool)
+	// nextAudio is the first audio frame that is not written, or nil if it has not been read.
+	nextAudio *media.Frame
+}
+
+// writeSeries writes the frames that read passes to the writer.
+func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Frame, error], read func(*seriesWriter) error) error {
+	w := &seriesWriter{camera: c, track: track, filter: PictureFilter{OnOmitted: func(media.TimeRange) {}}}
+	var stop func()
+	w.pullAudio, stop = iter.Pull2(audio)
+	defer stop()
+	if err := read(w); err != nil {
+		return err
+	}
+	w.filter.Restart()
+	if track == media.TrackVideo {
+		if err := w.writeAudioWhile(func(*media.Frame) bool { return true }); err != nil {
+			return err
+		}
+	}
+	return w.finishFile()
+}
+
+// addFrame takes the series' frames in sequence order, and reports whether frame was written.
+func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) {
+	if frame.IsKeyframe() && !w.parameters.updateFromKeyframe(frame.Payload) {
+		frame.Flags |= media.FlagDamaged
+	}
+	if !w.filter.AcceptFrame(frame) {
+		return false, nil
+	}
+	if frame.IsKeyframe() {
+		if err := w.writeAudioUntil(frame, -maxAudioLead); err != nil {
+			return false, err
+		}
+		if w.needsNewFile(frame) {
+			if err := w.startFile(frame); err != nil {
+				return false, err
+			}
+			w.filter.restartAt(frame)
+		}
+	}
+	if err := w.writeAudioUntil(frame, 0); err != nil {
+		return false, err
+	}
+	w.file.addFrame(frame)
+	return true, w.movie.writePicture(frame, &w.parameters)
+}
+
+// writeAudioUntil writes the audio of earlier agent runs, and that of the picture's run up to offset after it.
+func (w *seriesWriter) writeAudioUntil(picture *media.Frame, offset time.Duration) error {
+	incarnation := picture.Sequence.Incarnation().WithSeries(media.SeriesAudio)
+	return w.writeAudioWhile(func(audio *media.Frame) bool {
+		if audio.Run != picture.Run {
+			return audio.Sequence.Incarnation() < incarnation
+		}
+		return audio.CaptureTime <= picture.CaptureTime.Add(offset)
+	})
+}
+
+func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
+	for {
+		if w.nextAudio == nil {
+			frame, err, hasFrame := w.pullAudio()
+			if !hasFrame || err != nil {
+				return err
+			}
+			w.nextAudio = &frame
+		}
+		if !isDue(w.nextAudio) {
+			return nil
+		}
+		if err := w.writeAudio(w.nextAudio); err != nil {
+			return err
+		}
+		w.nextAudio = nil
+	}
+}
+
+func (w *seriesWriter) writeAudio(frame *media.Frame) error {
+	if w.file == nil && w.track != media.TrackVideo {
+		return nil
+	}
+	if w.file == nil || w.file.Track == media.TrackAudio && w.needsNewFile(frame) {
+		if err := w.startFile(frame); err != nil {
+			return err
+		}
+	}
+	isWritten, err := w.movie.writeAudio(frame)
+	if !isWritten {
+		w.file.InvalidAudioFrameCount++
+		return err
+	}
+	w.file.AudioFrameCount++
+	if w.file.Track == media.TrackAudio {
+		w.file.addFrame(frame)
+	}
+	return err
+}
+
+// needsNewFile reports whether a keyframe cannot continue the current file.
+func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
+	if w.file == nil || w.file.Track != keyframe.Track {
+		return true
+	}
+	movie, maxGap := w.movie, maxGapInFile
+	if len(movie.audio) > 0 {
+		maxGap = maxSilence
+	}
+	// Players play only the first audio track unless told otherwise.
+	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries ||
+		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1
+	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
+		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep
+}
+
+func (w *seriesWriter) startFile(first *media.Frame) (err error) {
+	if err := w.finishFile(); err != nil {
+		return err
+	}
+	if w.file, err = w.camera.createFile(File{Track: first.Track, FirstCaptureTime: first.CaptureTime}); err == nil {
+		w.movie = newMovieWriter(w.file, first)
+	}
+	return err
+}
+
+func (w *seriesWriter) finishFile() error {
+	if w.file == nil {
+		return nil
+	}
+	err := w.movie.finish()
+	w.camera.addFile(w.file)
+	return err
+}

@@ -1,0 +1,150 @@
+package export
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/binary"
+	"encoding/xml"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// encodeBeeps returns 8 s of audio with a beep at 0.5 s and every second after it.
+func encodeBeeps(t *testing.T, encoder string, format media.AudioPacket) (frames []media.Frame) {
+	path := filepath.Join(t.TempDir(), "audio.mka")
+	runTool(t, "ffmpeg", fmt.Sprintf("-f lavfi -i aevalsrc='0.5*sin(6000*t)*between(mod(t,1),0.5,0.6)':s=%d:d=8:n=160 -ac %d -c:a %s",
+		format.SampleRate, format.ChannelCount, encoder), "-avoid_negative_ts", "disabled", path)
+	data := runTool(t, "ffmpeg", "-i", path, "-map", "0", "-c", "copy", "-f", "data", "-")
+	for line := range strings.FieldsSeq(string(runTool(t, "ffprobe", "-show_entries packet=pts_time,size -of csv=p=0", path))) {
+		var seconds float64
+		var size int
+		_, err := fmt.Sscanf(line, "%f,%d", &seconds, &size)
+		require.NoError(t, err)
+		format.Data, data = data[:size], data[size:]
+		frames = append(frames, media.Frame{
+			Track:       media.TrackAudio,
+			Flags:       media.FlagKeyframe,
+			CaptureTime: testStart.Add(time.Duration(seconds * float64(time.Second))),
+			Payload:     format.Append(nil),
+		})
+	}
+	return frames
+}
+
+// findBeeps returns the start of each beep in seconds, as a player hears it that applies filter.
+func findBeeps(t *testing.T, path, filter string) (starts []float64) {
+	const sampleRate = 8000
+	samples := runTool(t, "ffmpeg", "-xerror -i", path, "-vn", "-af", filter, "-ac", "1", "-ar", "8000", "-f", "s16le", "-")
+	for i := range len(samples) / 2 {
+		seconds := float64(i) / sampleRate
+		if int16(binary.LittleEndian.Uint16(samples[2*i:])) > 4000 && (starts == nil || seconds > starts[len(starts)-1]+0.5) {
+			starts = append(starts, seconds)
+		}
+	}
+	return starts
+}
+
+func TestAudioStaysInStepAcrossGapsAndClockDrift(t *testing.T) {
+	video, _ := encodeClip(t, "160x96", "keyint=25", 0)
+	for encoder, format := range map[string]media.AudioPacket{
+		"aac":          {Codec: media.CodecAAC, ChannelCount: 1, SampleRate: 16000, Config: []byte{0x14, 0x08}},
+		"aac -b:a 64k": {Codec: media.CodecAAC, ChannelCount: 2, SampleRate: 48000, Config: []byte{0x11, 0x90}},
+		"libopus":      {Codec: media.CodecOpus, ChannelCount: 2, SampleRate: 48000},
+		"pcm_mulaw":    {Codec: media.CodecMuLaw, ChannelCount: 1, SampleRate: 8000},
+		"pcm_alaw":     {Codec: media.CodecALaw, ChannelCount: 2, SampleRate: 8000},
+	} {
+		t.Run(encoder, func(t *testing.T) {
+			t.Parallel()
+			const clockRatio = 0.98
+			audio := slices.DeleteFunc(encodeBeeps(t, encoder, format), func(frame media.Frame) bool {
+				return frame.CaptureTime.Sub(testStart).Truncate(2*time.Second) == 2*time.Second
+			})
+			for i := range audio {
+				audio[i].CaptureTime = testStart.Add(video[0].PresentationOffset) + media.Timestamp(float64(audio[i].CaptureTime-testStart)*clockRatio)
+			}
+			directory, manifest := extractArchive(t, buildArchive(t, slices.Concat(video, audio)))
+			require.Len(t, manifest.Cameras[0].Files, 1)
+			file := manifest.Cameras[0].Files[0]
+			require.Equal(t, len(audio), file.AudioFrameCount)
+			var expected []float64
+			for _, seconds := range []float64{0.5, 1.5, 4.5, 5.5, 6.5, 7.5} {
+				expected = append(expected, seconds*clockRatio)
+			}
+			path := filepath.Join(directory, file.Name)
+			require.InDeltaSlice(t, expected, findBeeps(t, path, "aresample=async=4000:min_hard_comp=0.01"), 0.06, "by the timestamps")
+			require.InDeltaSlice(t, expected[:3], findBeeps(t, path, "anull")[:3], 0.06, "back to back")
+		})
+	}
+}
+
+func TestAudioWithoutPicturesGetsItsOwnFile(t *testing.T) {
+	video, _ := encodeClip(t, "160x96", "keyint=25", 5*time.Second)
+	audio := encodeBeeps(t, "pcm_mulaw", media.AudioPacket{Codec: media.CodecMuLaw, ChannelCount: 1, SampleRate: 8000})
+	directory, manifest := extractArchive(t, buildArchive(t, slices.Concat(video, audio)))
+	files := manifest.Cameras[0].Files
+	require.Len(t, files, 2)
+	require.Equal(t, []media.Track{media.TrackAudio, media.TrackVideo}, []media.Track{files[0].Track, files[1].Track})
+	require.Equal(t, len(audio), files[0].AudioFrameCount+files[1].AudioFrameCount)
+	require.InDeltaSlice(t, []float64{0.5, 1.5, 2.5}, findBeeps(t, filepath.Join(directory, files[0].Name), "anull")[:3], 0.01)
+}
+
+func TestLowRateVideoOfAGapIsASeparateFile(t *testing.T) {
+	frames := []media.Frame{newKeyframe(1, 0), newKeyframe(9, 8*time.Second)}
+	for second := range 9 {
+		low := newKeyframe(media.SeriesLow.Sequences().Start+media.Sequence(second), time.Duration(second)*time.Second)
+		low.Track = media.TrackLowVideo
+		frames = append(frames, low)
+	}
+	gap := Gap{media.TimeRange{Start: testStart.Add(2 * time.Second), End: testStart.Add(6 * time.Second)}, StateNotUploaded}
+	_, manifest := extractArchive(t, buildArchive(t, frames, gap))
+	files := manifest.Cameras[0].Files
+	require.Len(t, files, 2)
+	require.Equal(t, "Unit-214_7_20250301T120003Z_low-rate.mp4", files[1].Name)
+	require.Equal(t, media.TrackLowVideo, files[1].Track)
+	require.Equal(t, 3, files[1].FrameCount)
+	require.Equal(t, []Gap{gap}, manifest.Cameras[0].Gaps)
+	_, manifest = extractArchive(t, buildArchive(t, frames))
+	require.Len(t, manifest.Cameras[0].Files, 1)
+}
+
+func TestDamagedPicturesAreLeftOutAndCounted(t *testing.T) {
+	frames, pictures := encodeClip(t, "160x96", "keyint=25:bframes=0", 0)
+	for i := 10; i < 25; i++ {
+		frames[i].Flags |= media.FlagDamaged
+	}
+	entry, exported := exportAndDecode(t, frames)
+	require.Equal(t, slices.Delete(pictures, 10, 25), exported)
+	require.Equal(t, 15, entry.UndecodableFrameCount)
+	require.Equal(t, []Gap{{media.TimeRange{Start: frames[10].CaptureTime, End: frames[24].CaptureTime + 1}, StateUndecodable}}, entry.Gaps)
+}
+
+func TestPositionsAreAGPXTrack(t *testing.T) {
+	position := media.Position{Latitude: 39.5, Longitude: -98.25}
+	directory, manifest := extractArchive(t, buildArchive(t, []media.Frame{
+		newKeyframe(1, 0), {Sequence: 2, Track: media.TrackPosition, CaptureTime: testStart, Payload: position.Append(nil)},
+	}))
+	text, err := os.ReadFile(filepath.Join(directory, manifest.Cameras[0].Files[1].Name))
+	require.NoError(t, err)
+	var parsed struct {
+		Name string `xml:"trk>name"`
+	}
+	require.NoError(t, xml.Unmarshal(text, &parsed))
+	require.Equal(t, testRequest.Cameras[0].Name, parsed.Name)
+	require.True(t, bytes.Contains(text, []byte(`<trkpt lat="39.5000000" lon="-98.2500000"><time>2025-03-01T12:00:00Z</time>`)), "%s", text)
+}
+
+// A reader that cannot seek, such as Java's ZipInputStream, refuses any other entry with a data descriptor.
+func TestEntriesOfUnknownSizeAreDeflated(t *testing.T) {
+	for _, file := range openArchive(t, buildArchive(t, []media.Frame{newKeyframe(1, 0)})).File {
+		require.Equal(t, zip.Deflate, file.Method, file.Name)
+	}
+}

@@ -1,0 +1,112 @@
+package export
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/abema/go-mp4"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// defaultFrameInterval is the duration of the last sample if no earlier one suggests another.
+const defaultFrameInterval = movieTimescale / 30
+
+// videoTrack is an H.264 track in movieTimescale, with a sample description for each set of parameter
+// sets. A gap is one long sample, so the last picture stays on screen.
+type videoTrack struct {
+	sampleTable
+	descriptions []parameterSets
+	// rotation is in degrees clockwise.
+	rotation int
+
+	// Decoding times count from the first sample.
+	lastDecodingTime, lastFrameInterval         int64
+	firstPresentationTime, lastPresentationTime int64
+	compositionOffsets                          []mp4.CttsEntry
+	syncSamples                                 []uint32
+}
+
+// writePicture appends the payload of frame unchanged. The first frame must be a keyframe captured at m.start.
+func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets) error {
+	t := &m.video
+	if frame.IsKeyframe() {
+		index := slices.IndexFunc(t.descriptions, parameters.equals)
+		if index < 0 {
+			index = len(t.descriptions)
+			t.descriptions = append(t.descriptions, *parameters)
+		}
+		if index != t.descriptionIndex {
+			m.flushChunks()
+			t.descriptionIndex = index
+		}
+		t.syncSamples = append(t.syncSamples, t.sizes.SampleCount+1)
+	}
+	t.addSampleTimes(convertToTicks(frame.CaptureTime.Sub(m.start), movieTimescale), convertToTicks(frame.PresentationOffset, movieTimescale))
+	t.addSamples(frame.Payload)
+	return m.flushIfDue(frame.CaptureTime)
+}
+
+// measureLag returns how far a time since the movie's start is behind the decoding time of the last sample.
+func (t *videoTrack) measureLag(elapsed time.Duration) time.Duration {
+	return time.Duration(float64(t.lastDecodingTime)/movieTimescale*float64(time.Second)) - elapsed
+}
+
+func (t *videoTrack) addSampleTimes(decodingTime, offset int64) {
+	if t.sizes.SampleCount == 0 {
+		t.firstPresentationTime, t.lastPresentationTime = offset, offset
+		t.lastFrameInterval = defaultFrameInterval
+	} else {
+		// Decoding times must rise even where a clock correction made capture times fall.
+		duration := min(max(decodingTime-t.lastDecodingTime, 1), math.MaxInt32)
+		t.addDurations(1, duration)
+		t.lastDecodingTime += duration
+		t.lastPresentationTime = max(t.lastPresentationTime, t.lastDecodingTime+offset)
+		if duration <= movieTimescale {
+			t.lastFrameInterval = duration
+		}
+	}
+	if last := len(t.compositionOffsets) - 1; last >= 0 && t.compositionOffsets[last].SampleOffsetV1 == int32(offset) {
+		t.compositionOffsets[last].SampleCount++
+	} else {
+		t.compositionOffsets = append(t.compositionOffsets, mp4.CttsEntry{SampleCount: 1, SampleOffsetV1: int32(offset)})
+	}
+}
+
+func (t *videoTrack) finish() finishedTrack {
+	// The last sample lasts until the end of the presentation, which reordering may put later.
+	duration := max(t.lastPresentationTime-t.firstPresentationTime, t.lastDecodingTime) + t.lastFrameInterval
+	t.addDurations(1, duration-t.lastDecodingTime)
+	// Version 0 of ctts is unsigned and the most widely supported. The edit list undoes the shift.
+	var shift int32
+	for _, entry := range t.compositionOffsets {
+		shift = max(shift, -entry.SampleOffsetV1)
+	}
+	for i, entry := range t.compositionOffsets {
+		t.compositionOffsets[i].SampleOffsetV0 = uint32(entry.SampleOffsetV1 + shift)
+	}
+	var descriptions []box
+	for i := range t.descriptions {
+		descriptions = append(descriptions, t.descriptions[i].buildSampleEntry())
+	}
+	width, height := t.descriptions[0].getPictureSize()
+	return finishedTrack{
+		header:      mp4.Tkhd{Matrix: buildMatrix(t.rotation), Width: uint32(width) * fixedPointOne, Height: uint32(height) * fixedPointOne},
+		handler:     "vide",
+		mediaHeader: &mp4.Vmhd{FullBox: mp4.FullBox{Flags: [3]byte{2: 1}}},
+		sampleTable: t.buildBox(descriptions,
+			newBox(&mp4.Ctts{EntryCount: uint32(len(t.compositionOffsets)), Entries: t.compositionOffsets}),
+			newBox(&mp4.Stss{EntryCount: uint32(len(t.syncSamples)), SampleNumber: t.syncSamples})),
+		timescale:     movieTimescale,
+		mediaStart:    t.firstPresentationTime + int64(shift),
+		mediaDuration: duration,
+		duration:      duration,
+	}
+}
+
+func buildMatrix(clockwiseDegrees int) [9]int32 {
+	sine, cosine := math.Sincos(float64(clockwiseDegrees) * math.Pi / 180)
+	a, b := int32(math.Round(cosine*fixedPointOne)), int32(math.Round(sine*fixedPointOne))
+	return [9]int32{a, b, 0, -b, a, 0, 0, 0, identityMatrix[8]}
+}
