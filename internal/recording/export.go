@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"iter"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
@@ -78,5 +79,15 @@ func (s *Service) Export(ctx context.Context, w io.Writer, request export.Reques
 		}
 		return nil
 	}
-	return export.Exporter{ReadCamera: readCamera, Key: s.config.ExportKey, Now: s.getClusterTime()}.WriteArchive(w, request)
+	readTrack := func(camera media.CameraID, track media.Track, times media.TimeRange) iter.Seq2[media.Frame, error] {
+		return func(yield func(media.Frame, error) bool) {
+			for item, err := range s.replayWithPriority(ctx, camera, times, store.PriorityExport, track.Series()) {
+				if item.Gap == nil && !yield(item.Frame, err) {
+					return
+				}
+			}
+		}
+	}
+	exporter := export.Exporter{ReadCamera: readCamera, ReadTrack: readTrack, Key: s.config.ExportKey, Now: s.getClusterTime()}
+	return exporter.WriteArchive(w, request)
 }

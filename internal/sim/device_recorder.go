@@ -9,14 +9,19 @@ import (
 	"example.com/fieldcam/internal/sim/history"
 )
 
+type runSeries struct {
+	run    media.RunID
+	series media.Series
+}
+
 // deviceRecorder writes one device's events to its history. Only the device's event loop calls it.
 type deviceRecorder struct {
 	device   *history.Device
 	emulated *emulator.Device
 	// revokeTime is when the revocation of the key is requested, or media.Never.
 	revokeTime media.Instant
-	// firstFrames holds the index of each agent run's first frame.
-	firstFrames map[media.RunID]int
+	// firstFrames holds the index of each agent run's first frame in each series.
+	firstFrames map[runSeries]int
 	// unacknowledgedCount may be read by any goroutine.
 	unacknowledgedCount atomic.Int64
 }
@@ -25,7 +30,7 @@ func newDeviceRecorder(expectedFrameCount int, revokeTime media.Instant) *device
 	return &deviceRecorder{
 		device:      &history.Device{Series: [media.SeriesCount][]history.Frame{make([]history.Frame, 0, expectedFrameCount)}},
 		revokeTime:  revokeTime,
-		firstFrames: map[media.RunID]int{},
+		firstFrames: map[runSeries]int{},
 	}
 }
 
@@ -39,28 +44,40 @@ func (r *deviceRecorder) newObserver() emulator.Observer {
 }
 
 func (r *deviceRecorder) recordCapture(id core.FrameID, sample core.Sample) {
+	series := sample.Track.Series()
 	if id.Index == 0 {
-		r.firstFrames[id.Run] = len(r.device.Series[media.SeriesMain])
+		r.firstFrames[runSeries{id.Run, series}] = len(r.device.Series[series])
 	}
-	r.device.Series[media.SeriesMain] = append(r.device.Series[media.SeriesMain], history.Frame{
-		Captured: sample.Captured, FirstSent: media.Never, Acknowledged: media.Never,
-		Hash: history.HashPayload(sample.Payload), Size: int32(len(sample.Payload)), IsKeyframe: sample.Keyframe,
+	r.device.Series[series] = append(r.device.Series[series], history.Frame{
+		Captured:     sample.Captured,
+		FirstSent:    media.Never,
+		Acknowledged: media.Never,
+		Hash:         history.HashPayload(sample.Payload),
+		Size:         int32(len(sample.Payload)),
+		Track:        sample.Track,
+		IsKeyframe:   sample.Keyframe,
 	})
-	r.unacknowledgedCount.Add(1)
+	if series.IsBackfilled() {
+		r.unacknowledgedCount.Add(1)
+	}
 }
 
-func (r *deviceRecorder) getFrame(id core.FrameID) *history.Frame {
-	return &r.device.Series[media.SeriesMain][r.firstFrames[id.Run]+int(id.Index)]
+// findFrame returns nil for an event that the agent made by itself.
+func (r *deviceRecorder) findFrame(id core.FrameID, series media.Series) *history.Frame {
+	if series == media.SeriesEvent {
+		return nil
+	}
+	return &r.device.Series[series][r.firstFrames[runSeries{id.Run, series}]+int(id.Index)]
 }
 
 func (r *deviceRecorder) recordFirstSend(now media.Instant, id core.FrameID, sequence media.Sequence, _ media.Epoch) {
-	if frame := r.getFrame(id); frame.FirstSent == media.Never {
+	if frame := r.findFrame(id, sequence.Series()); frame != nil && frame.FirstSent == media.Never {
 		frame.FirstSent, frame.Sequence = now, sequence
 	}
 }
 
 func (r *deviceRecorder) recordAck(now media.Instant, id core.FrameID, sequence media.Sequence, epoch media.Epoch) {
-	if frame := r.getFrame(id); frame.Acknowledged == media.Never {
+	if frame := r.findFrame(id, sequence.Series()); frame != nil && frame.Acknowledged == media.Never {
 		frame.Acknowledged, frame.Sequence, frame.AckEpoch = now, sequence, epoch
 		r.unacknowledgedCount.Add(-1)
 	}

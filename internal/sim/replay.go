@@ -89,7 +89,7 @@ func (r *run) readReplay(ctx context.Context, api *client.Client, camera media.C
 	defer cancel()
 	idleTimer := time.AfterFunc(replayIdleTimeout, cancel)
 	defer idleTimer.Stop()
-	for item, err := range api.Replay(ctx, camera, replay.Range) {
+	for item, err := range api.Replay(ctx, camera, replay.Range, client.TrackAudio) {
 		idleTimer.Reset(replayIdleTimeout)
 		switch frame := &item.Frame; {
 		case err != nil:

@@ -60,7 +60,7 @@ func (r *run) runViewer(ctx context.Context, v *viewer) error {
 		return err
 	}
 	defer api.Close()
-	connection := api.NewViewer(client.ViewerConfig{})
+	connection := api.NewViewer(client.ViewerConfig{Tracks: []client.Track{client.TrackLowVideo, client.TrackAudio}})
 	defer connection.Close()
 	var feeds sync.WaitGroup
 	for _, f := range v.feeds {
@@ -91,7 +91,12 @@ func (f *feed) recordDelivery(clock clock, frame *client.LiveFrame) {
 		record.Gaps = append(record.Gaps, history.Gap{DeliveryCount: len(record.Deliveries), Range: frame.Gap})
 	}
 	record.Deliveries = append(record.Deliveries, history.Delivery{
-		Time: clock.now(), Sequence: frame.Sequence, Hash: history.HashPayload(frame.Payload), Epoch: frame.Epoch, IsKeyframe: frame.IsKeyframe(),
+		Time:       clock.now(),
+		Sequence:   frame.Sequence,
+		Hash:       history.HashPayload(frame.Payload),
+		Epoch:      frame.Epoch,
+		IsKeyframe: frame.IsKeyframe(),
+		IsHidden:   frame.Track.IsVideo() && !frame.IsDisplayed,
 	})
 	f.deliveryCount.Add(1)
 }

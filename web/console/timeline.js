@@ -108,7 +108,7 @@ export class Timeline {
     pollRepeatedly(async () => {
       const query = encodeRange({ start, end: Math.min(end, getClusterTime()) });
       /** @type {{ranges: {start: string, end: string, state: string}[]}} */
-      const { ranges } = await requestJSON("GET", `/cameras/${this.#cameraId}/timeline?${query}`, undefined, signal);
+      const { ranges } = await requestJSON("GET", `/cameras/${this.#cameraId}/timeline?${query}&tracks=low_video`, undefined, signal);
       this.#recording = ranges.map(parseRange);
       this.#renderRecording();
       this.#renderEvents((await requestJSON("GET", `/cameras/${this.#cameraId}/events?${query}`, undefined, signal)).events);

@@ -95,6 +95,7 @@ func (d *Device) startAgent(modems []*bond.Modem) (err error) {
 		FS:         d.spool,
 		Directory:  "spool",
 		PathCount:  len(modems),
+		Modems:     modems,
 		MaxBitrate: int(settings.Kbps * 1000),
 		WallClock:  media.NewTimestamp(time.Now()).Add(start.Sub(d.loop.readClock()) + d.config.Plan.ClockOffset),
 		Observer:   d.config.Observer.Observer,
