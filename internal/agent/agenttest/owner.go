@@ -3,6 +3,7 @@
 package agenttest
 
 import (
+	"cmp"
 	"crypto/rand"
 	"testing"
 
@@ -24,12 +25,18 @@ type Owner struct {
 	// Addresses are announced in each Notice.
 	Addresses []string
 	// LastLive is reported in each Welcome. While it is zero, each run gets a new incarnation.
-	LastLive media.Sequence
+	LastLive media.SeriesSequences
+	// Format is the newest transport format that the owner speaks.
+	Format bond.Format
+	// Demand is what the viewers need from each new session.
+	Demand media.Demand
+	// CheckFrame, if set, returns the reason for which a frame is refused, or zero.
+	CheckFrame func(media.Frame) media.FrameRefusal
 	// OnFrame receives every frame, decrypted, including repeats.
 	OnFrame func(now media.Instant, delivery media.Delivery)
 
 	Hello  wire.Hello       // the latest
-	Status wire.AgentStatus // the latest
+	Status wire.AgentStatus // the latest, with the latest details
 
 	t           testing.TB
 	clusterKey  wire.PrivateKey
@@ -40,7 +47,12 @@ type Owner struct {
 	handshake   *wire.Handshake // until its session's first packet
 	session     *wire.Session
 	receiver    *bond.Receiver
-	delivered   []media.Sequence
+	delivered   []outcome
+}
+
+type outcome struct {
+	sequence media.Sequence
+	refusal  media.FrameRefusal
 }
 
 // NewOwner returns the owner of a new camera whose stream key has the given ingest addresses.
@@ -48,7 +60,7 @@ func NewOwner(t testing.TB, addresses ...string) *Owner {
 	const camera = 214
 	clusterKey := wire.NewPrivateKey()
 	return &Owner{
-		t: t, clusterKey: clusterKey, token: 1, Epoch: 1,
+		t: t, clusterKey: clusterKey, token: 1, Epoch: 1, Format: bond.LatestFormat, Demand: media.DemandWatched,
 		Key:       wire.NewStreamKey(camera, clusterKey.Public(), addresses),
 		decrypter: wire.BacklogDecrypter{Camera: camera, ClusterKey: clusterKey},
 	}
@@ -86,20 +98,28 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 	}
 	welcome := wire.Welcome{
 		Refusal: o.Refusal, Epoch: o.Epoch, Incarnation: handshake.Hello.Incarnation,
-		LastLive: o.LastLive, Withheld: o.Withheld, ClusterTime: o.ToClusterTime(o.now),
+		Withheld: o.Withheld, ClusterTime: o.ToClusterTime(o.now),
 	}
+	welcome.SetResumeAfter(o.LastLive)
+	welcome.Format, _ = handshake.Hello.SelectFormat(uint8(o.Format))
 	if handshake.PublicKey != o.Key.Private.Public() {
 		welcome.Refusal = wire.RefusalWrongKey
 	}
-	if welcome.Refusal == 0 && (welcome.Incarnation == 0 || o.LastLive == 0) {
+	if welcome.Refusal == 0 && (welcome.Incarnation == 0 || o.LastLive == media.SeriesSequences{}) {
 		welcome.Incarnation = media.NewIncarnation(o.Epoch, o.issuedCount)
 		o.issuedCount++
 	}
 	o.handshake, o.Hello = handshake, handshake.Hello
 	o.session, err = handshake.Answer(welcome)
 	assert.NoError(o.t, err)
-	o.receiver = bond.NewReceiver(o.now, bond.ReceiverConfig{Camera: o.Key.Camera, Budget: bond.NewBudget(64 << 20), LastLive: o.LastLive, Deliver: o.deliverFrame})
-	o.receiver.SetWatched(true)
+	o.receiver = bond.NewReceiver(o.now, bond.ReceiverConfig{
+		Camera:      o.Key.Camera,
+		Format:      bond.Format(welcome.Format),
+		Budget:      bond.NewBudget(64 << 20),
+		ResumeAfter: o.LastLive,
+		Deliver:     o.deliverFrame,
+	})
+	o.receiver.SetDemand(o.Demand)
 	return handshake.AppendWelcome(nil, header.Path)
 }
 
@@ -111,12 +131,18 @@ func (o *Owner) handleData(datagram []byte) {
 	if o.handshake != nil {
 		o.handshake, o.token = nil, o.token+1
 	}
-	for _, sequence := range o.delivered {
-		o.receiver.MarkDurable(o.now, sequence.ToRange())
+	for _, frame := range o.delivered {
+		if frame.refusal != 0 {
+			o.receiver.MarkRefused(o.now, frame.sequence.ToRange(), frame.refusal)
+		} else {
+			o.receiver.MarkDurable(o.now, frame.sequence.ToRange())
+		}
 	}
 	o.delivered = o.delivered[:0]
 	if message := o.receiver.Message(); message != nil {
+		details := o.Status.Details
 		o.Status, err = wire.ParseAgentStatus(message)
+		o.Status.Details = cmp.Or(o.Status.Details, details)
 		assert.NoError(o.t, err)
 		o.receiver.SendMessage(wire.Notice{StatusSentAt: o.Status.SentAt, ClusterTime: o.ToClusterTime(o.now), Addresses: o.Addresses}.Encode())
 	}
@@ -129,11 +155,19 @@ func (o *Owner) deliverFrame(delivery media.Delivery) {
 		assert.NoError(o.t, err)
 	}
 	if delivery.Live {
-		assert.Greater(o.t, delivery.Sequence, o.LastLive, "live sequences must rise")
-		o.LastLive = delivery.Sequence
+		assert.True(o.t, o.LastLive.Advance(delivery.Sequence), "live sequences must rise")
 	}
-	o.delivered = append(o.delivered, delivery.Sequence)
-	o.OnFrame(o.now, delivery)
+	assert.True(o.t, delivery.HasValidTrack())
+	result := outcome{sequence: delivery.Sequence}
+	if o.CheckFrame != nil {
+		result.refusal = o.CheckFrame(delivery.Frame)
+	}
+	if delivery.Sequence.Series().IsBackfilled() {
+		o.delivered = append(o.delivered, result)
+	}
+	if result.refusal == 0 {
+		o.OnFrame(o.now, delivery)
+	}
 }
 
 // NextDatagram returns a datagram that is due for the agent, or nil.

@@ -24,8 +24,8 @@ func (c *spoolCipher) SealedKey() []byte {
 	return key[:]
 }
 
-func (c *spoolCipher) Seal(buffer []byte, index uint32, plaintext []byte) []byte {
-	return c.sealer.Encrypt(buffer, uint64(index), plaintext)
+func (c *spoolCipher) Seal(buffer []byte, nonce uint64, plaintext []byte) []byte {
+	return c.sealer.Encrypt(buffer, nonce, plaintext)
 }
 
 func (c *spoolCipher) Open(ciphertext []byte) ([]byte, error) {
@@ -74,7 +74,7 @@ func (c *Core) handleFirstSend(sequence media.Sequence) {
 	c.sent.AddSequence(sequence)
 	run, index, ok := c.spool.FindFrame(sequence)
 	if run == c.run {
-		c.firstUnsent = max(c.firstUnsent, index+1)
+		c.firstUnsent[sequence.Series()] = max(c.firstUnsent[sequence.Series()], index+1)
 	}
 	if report := c.config.Observer.OnFirstSent; ok && report != nil {
 		report(c.now, FrameID{run, index, sequence.Series()}, sequence, c.info.Epoch)
@@ -87,4 +87,9 @@ func (c *Core) handleDurable(sequences media.SequenceRange) {
 			report(c.now, FrameID{run, index, sequence.Series()}, sequence, c.info.Epoch)
 		}
 	})
+}
+
+func (c *Core) handleRefused(sequences media.SequenceRange, reason media.FrameRefusal) {
+	c.spool.MarkRefused(sequences)
+	c.frameRefusal = reason
 }

@@ -15,6 +15,8 @@ import (
 type Config struct {
 	// Key is the camera's stream key in its text form.
 	Key string
+	// Version is the agent's release, which the cluster shows.
+	Version string
 	// FS and Directory locate the spool, which is created if it does not exist.
 	FS        vfs.FS
 	Directory string
@@ -41,7 +43,7 @@ type Config struct {
 	StartDiskJob func(*spool.Job)
 }
 
-// Sample is one encoded picture or position.
+// Sample is the content of one frame of any track.
 type Sample struct {
 	Track    media.Track
 	Keyframe bool

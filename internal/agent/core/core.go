@@ -40,11 +40,13 @@ type Core struct {
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
 	onlineUntil  media.Instant
 	nextStatusAt media.Instant
+	report       report
 
 	// sent holds the sequences that this run has sent. firstUnsent is the index after the newest
-	// frame of this run among them.
+	// frame of this run among them, in each series.
 	sent              media.SequenceSet
-	firstUnsent       uint32
+	firstUnsent       [media.SeriesCount]uint32
+	frameRefusal      media.FrameRefusal
 	keyframeRequested bool
 
 	// now is the time of the call in progress, for the sender's callbacks.
@@ -76,7 +78,7 @@ func New(now media.Instant, config Config) (*Core, error) {
 	if err := binary.Read(config.Random, binary.BigEndian, &drawn); err != nil {
 		return nil, fmt.Errorf("draw identifiers: %w", err)
 	}
-	c := &Core{config: config, key: key, run: drawn.Run, now: now, onlineUntil: now}
+	c := &Core{config: config, key: key, run: drawn.Run, now: now, onlineUntil: now, report: report{videoCapturedAt: now}}
 	if err := c.openSpool(drawn.Spool); err != nil {
 		return nil, err
 	}
@@ -84,6 +86,7 @@ func New(now media.Instant, config Config) (*Core, error) {
 	c.sender = bond.NewSender(bond.SenderConfig{
 		ReadFrame:         c.readFrame,
 		OnDurable:         c.handleDurable,
+		OnRefused:         c.handleRefused,
 		OnFirstSend:       c.handleFirstSend,
 		OnKeyframeRequest: c.handleLiveGap,
 	})
@@ -98,6 +101,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if size := len(sample.Payload); size == 0 || size > wire.MaxSpooledPayloadSize {
 		return FrameID{}, fmt.Errorf("capture frame: %w: %d bytes, expected 1 to %d", ErrSampleSize, size, wire.MaxSpooledPayloadSize)
 	}
+	if sample.Track >= media.TrackCount {
+		return FrameID{}, fmt.Errorf("capture frame: %s does not exist", sample.Track)
+	}
 	frame := media.Frame{Camera: c.key.Camera, Track: sample.Track, PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
 	if sample.Keyframe {
 		frame.Flags = media.FlagKeyframe
@@ -111,6 +117,7 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if c.spool.Incarnation() != 0 {
 		frame = c.spool.Resolve(spool.Record{Frame: frame, Index: index})
 	}
+	c.report.observeSample(sample)
 	c.sender.Submit(now, bond.LiveFrame{Frame: frame, Index: uint64(index), CapturedAt: sample.Captured})
 	return FrameID{c.run, index, sample.Track.Series()}, nil
 }
@@ -119,6 +126,7 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 // It does not retain datagram, and ignores one that is malformed, forged or replayed.
 func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	c.now = now
+	c.report.countReceived(path, datagram)
 	header, err := wire.ParseHeader(datagram)
 	if err != nil || header.Camera != c.key.Camera {
 		return
@@ -149,6 +157,14 @@ func (c *Core) handleData(now media.Instant, datagram []byte) {
 
 // NextDatagram runs due timers and returns a datagram to send now, whose payload aliases buffer.
 func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
+	datagram, ok := c.buildDatagram(now, buffer)
+	if ok {
+		c.report.countSent(datagram)
+	}
+	return datagram, ok
+}
+
+func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 	c.now = now
 	c.spool.Poll(now)
 	c.advanceHandshake(now)

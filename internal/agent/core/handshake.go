@@ -218,6 +218,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 func (c *Core) startSession(now media.Instant, granted *grant) {
 	welcome := &granted.welcome
 	c.session, c.nextStatusAt = granted.session, now
+	c.report.statusCount = 0
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.sender.StartSession(now, bond.Session{
 		Format:         bond.Format(welcome.Format),
@@ -229,7 +230,7 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 			if frame.Sequence == 0 {
 				*frame = c.spool.Resolve(spool.Record{Frame: *frame, Index: uint32(index)})
 			}
-			frame.Sequence = c.spool.FindSequence(uint32(index))
+			frame.Sequence = c.spool.FindSequence(frame.Track.Series(), uint32(index))
 		},
 	})
 	if report := c.config.Observer.OnSession; report != nil {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -29,12 +30,14 @@ type Status struct {
 	Session SessionInfo
 	// Refusal is why the latest handshake failed, or nil.
 	Refusal error
-	Spool   spool.Status
+	// FrameRefusal is why the owner refused the latest of RefusedFrames.
+	FrameRefusal media.FrameRefusal
+	Spool        spool.Status
 }
 
 // Status returns the connection's state, the modems' figures and the backlog.
 func (c *Core) Status(now media.Instant) Status {
-	backlog := c.spool.Status()
+	backlog, uplink := c.spool.Status(), c.sender.UplinkStats(now)
 	return Status{
 		AgentStatus: wire.AgentStatus{
 			SentAt:            now,
@@ -45,12 +48,22 @@ func (c *Core) Status(now media.Instant) Status {
 			Pending:           c.spool.PendingTimes(wire.MaxRanges),
 			SpoolFull:         backlog.Full,
 			LostFrames:        uint64(backlog.DroppedFrames + backlog.CorruptFrames),
+			RefusedFrames:     uint64(backlog.RefusedFrames),
+			CaptureAgeSeconds: uint32(max(now.Sub(c.report.videoCapturedAt), 0) / time.Second),
+			CaptureKbps:       uint32(uplink.CaptureRate / 1000),
+			CapacityKbps:      uint32(uplink.Capacity / 1000),
+			ShortOfCapacity:   uplink.IsLowRate || uplink.Capacity < uplink.CaptureRate,
+			LowRate:           uplink.IsLowRate,
+			RateLimitKbps:     uint32(uplink.RateLimit / 1000),
+			Fix:               c.buildFix(),
+			Details:           c.buildDetails(),
 		},
-		Camera:    c.key.Camera,
-		Connected: now < c.onlineUntil && c.info.Epoch != 0,
-		Session:   c.info,
-		Refusal:   c.handshake.refusal,
-		Spool:     backlog,
+		Camera:       c.key.Camera,
+		Connected:    now < c.onlineUntil && c.info.Epoch != 0,
+		Session:      c.info,
+		Refusal:      c.handshake.refusal,
+		FrameRefusal: c.frameRefusal,
+		Spool:        backlog,
 	}
 }
 
@@ -72,7 +85,11 @@ func (c *Core) listModems() []wire.ModemStatus {
 
 func (c *Core) sendStatus(now media.Instant) {
 	c.nextStatusAt = now.Add(statusInterval)
-	c.sender.SendMessage(c.Status(now).Encode())
+	status := c.Status(now)
+	if !c.report.advanceStatusCount() {
+		status.Details = nil
+	}
+	c.sender.SendMessage(status.Encode())
 	if c.session.NeedsRekey() {
 		c.requestHandshake(now)
 	}
@@ -85,6 +102,13 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	}
 	if notice.ClusterTime != 0 {
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
+	}
+	if limit := notice.RateLimit; limit != nil {
+		backlog := c.spool.Status()
+		c.sender.SetRateLimit(now, bond.RateLimit{Rate: int(min(limit.Kbps, math.MaxInt32/1000)) * 1000, Duration: limit.Duration}, bond.SpoolUsage{
+			BacklogBytes: uint64(backlog.PendingBytes),
+			FreeBytes:    uint64(max(backlog.LimitBytes-backlog.DiskBytes, 0)),
+		})
 	}
 	if metadata := c.spool.Metadata(); len(notice.Addresses) > 0 && !slices.Equal(metadata.Addresses, notice.Addresses) {
 		metadata.Addresses = notice.Addresses

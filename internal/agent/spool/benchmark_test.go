@@ -19,7 +19,7 @@ func BenchmarkOpen(b *testing.B) {
 			first, err := Open(config)
 			require.NoError(b, err)
 			for i := range segmentCount {
-				name := (&segment{run: first.current, first: i * framesPerSegment, end: (i + 1) * framesPerSegment}).sealedFileName()
+				name := (&segment{log: &first.current.Logs[0], first: i * framesPerSegment, end: (i + 1) * framesPerSegment}).sealedFileName()
 				require.NoError(b, os.WriteFile(first.job.disk.joinPath(name), nil, 0o600))
 				require.NoError(b, os.Truncate(first.job.disk.joinPath(name), maxSegmentSize))
 			}

@@ -2,11 +2,12 @@ package spool
 
 import (
 	"math"
+	"slices"
 
 	"example.com/fieldcam/internal/media"
 )
 
-// binding gives the frames [First, End) of a run consecutive sequences from Sequence. A binding
+// binding gives the frames [First, End) of a log consecutive sequences from Sequence. A binding
 // that a run makes for itself has no end, and is the last one in its incarnation. So however many of
 // the run's frames survive a crash, no sequence can name two frames.
 type binding struct {
@@ -37,39 +38,40 @@ func (b binding) toSequences(indexes media.SequenceRange) media.SequenceRange {
 	return media.SequenceRange{Start: b.toSequence(first), End: b.toSequence(end)}
 }
 
-// Incarnation returns the incarnation of the current run's new frames, or zero before Bind.
+// Incarnation returns the incarnation of the current run's new frames of the main series, or zero before Bind.
 func (s *Spool) Incarnation() media.Incarnation {
-	if bindings := s.current.Bindings; len(bindings) > 0 {
+	if bindings := s.current.Logs[media.SeriesMain].Bindings; len(bindings) > 0 {
 		return bindings[len(bindings)-1].Sequence.Incarnation()
 	}
 	return 0
 }
 
-// Bind numbers frames in a newly issued incarnation: first those of earlier runs that have no
+// Bind numbers the frames of each series in a newly issued incarnation: first those of earlier runs that have no
 // sequence, then the current run's from firstUnsent on, including its future frames.
-func (s *Spool) Bind(incarnation media.Incarnation, firstUnsent uint32) {
-	next := media.NewSequence(incarnation, 0)
-	for _, r := range s.state.Runs[:len(s.state.Runs)-1] {
-		var first uint32
-		if len(r.Bindings) > 0 {
-			first = r.Bindings[len(r.Bindings)-1].End
+func (s *Spool) Bind(incarnation media.Incarnation, firstUnsent [media.SeriesCount]uint32) {
+	var counters [media.SeriesCount]uint32
+	for l := range s.state.allLogs {
+		next := binding{End: l.FrameCount, Sequence: media.NewSequence(incarnation.WithSeries(l.series), counters[l.series])}
+		if last := len(l.Bindings) - 1; last >= 0 {
+			if l.run == s.current {
+				l.Bindings[last].End = firstUnsent[l.series]
+			}
+			next.First = l.Bindings[last].End
 		}
-		if first < r.frameCount {
-			r.Bindings = append(r.Bindings, binding{first, r.frameCount, next})
-			next += media.Sequence(r.frameCount - first)
+		if l.run == s.current {
+			next.End = uint32(min(uint64(next.First)+uint64(math.MaxUint32-counters[l.series]), maxRunFrames))
+		}
+		if next.First < next.End {
+			l.Bindings = append(slices.DeleteFunc(l.Bindings, func(b binding) bool { return b.First == b.End }), next)
+			counters[l.series] += next.End - next.First
 		}
 	}
-	if bindings := s.current.Bindings; len(bindings) > 0 {
-		bindings[len(bindings)-1].End = firstUnsent
-	}
-	end := uint32(min(uint64(firstUnsent)+uint64(math.MaxUint32-next.Counter()), maxRunFrames))
-	s.current.Bindings = append(s.current.Bindings, binding{firstUnsent, end, next})
 	s.sendableStale, s.stateDirty = true, true
 }
 
 // FindSequence returns the sequence of a frame of the current run, or zero before Bind.
-func (s *Spool) FindSequence(index uint32) media.Sequence {
-	for _, b := range s.current.Bindings {
+func (s *Spool) FindSequence(series media.Series, index uint32) media.Sequence {
+	for _, b := range s.current.Logs[series].Bindings {
 		if index < b.End {
 			return b.toSequence(index)
 		}
@@ -79,43 +81,45 @@ func (s *Spool) FindSequence(index uint32) media.Sequence {
 
 // FindFrame returns the run and the index of the frame that has sequence.
 func (s *Spool) FindFrame(sequence media.Sequence) (id media.RunID, index uint32, ok bool) {
-	r, index := s.findRun(sequence)
-	if r == nil {
+	l, index := s.findLog(sequence)
+	if l == nil {
 		return 0, 0, false
 	}
-	return r.ID, index, true
+	return l.run.ID, index, true
 }
 
-func (s *Spool) findRun(sequence media.Sequence) (*run, uint32) {
+func (s *Spool) findLog(sequence media.Sequence) (*frameLog, uint32) {
 	for _, r := range s.state.Runs {
-		for _, b := range r.Bindings {
+		l := &r.Logs[sequence.Series()]
+		for _, b := range l.Bindings {
 			if indexes := b.toIndexes(sequence.ToRange()); indexes.Len() > 0 {
-				return r, uint32(indexes.Start)
+				return l, uint32(indexes.Start)
 			}
 		}
 	}
 	return nil, 0
 }
 
-// Sendable returns the pending frames that have a sequence and are not known to be withheld or
+// Sendable returns the pending frames that have a sequence and are not known to be withheld, refused or
 // unreadable. The set is valid until the next call of Sendable.
 func (s *Spool) Sendable() media.SequenceSet {
 	if !s.sendableStale {
 		return s.sendable
 	}
 	s.sendable, s.sendableStale = s.sendable[:0], false
-	for _, r := range s.state.Runs {
-		for _, b := range r.Bindings {
-			for _, indexes := range r.pending {
+	for l := range s.state.allLogs {
+		excluded := slices.Concat(l.withheld, l.refused)
+		for _, b := range l.Bindings {
+			for _, indexes := range l.pending {
 				s.sendable.Add(b.toSequences(indexes))
 			}
-			for _, indexes := range r.withheld {
+			for _, indexes := range excluded {
 				s.sendable.Remove(b.toSequences(indexes))
 			}
 		}
 	}
 	for _, unreadable := range s.unreadable {
-		for _, b := range unreadable.run.Bindings {
+		for _, b := range unreadable.log.Bindings {
 			s.sendable.Remove(b.toSequences(unreadable.indexes()))
 		}
 	}

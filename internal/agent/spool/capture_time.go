@@ -74,14 +74,14 @@ func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Time
 		}
 	}
 	for _, r := range slices.Backward(earlierRuns) {
-		if !r.EndTime.Estimated {
+		if !r.Logs[media.SeriesMain].EndTime.Estimated {
 			break
 		}
 		if r.Correction == nil {
-			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.EndTime.Time))}
+			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.Logs[media.SeriesMain].EndTime.Time))}
 			s.stateDirty = true
 		}
-		limit = r.correctTime(r.StartTime)
+		limit = r.correctTime(r.Logs[media.SeriesMain].StartTime)
 	}
 }
 
@@ -91,16 +91,17 @@ func (s *Spool) LatestCaptureTime() media.Timestamp {
 		return 0
 	}
 	previous := s.state.Runs[len(s.state.Runs)-2]
-	return previous.correctTime(previous.EndTime)
+	return previous.correctTime(previous.Logs[media.SeriesMain].EndTime)
 }
 
-// PendingTimes returns at most limit ranges that cover the capture times of all pending frames.
+// PendingTimes returns at most limit ranges that cover the capture times of all pending frames of the main series.
 func (s *Spool) PendingTimes(limit int) []media.TimeRange {
 	var ranges []media.TimeRange
 	for _, r := range s.state.Runs {
-		for _, indexes := range r.pending {
-			start, _ := s.findTimeBounds(r, uint32(indexes.Start))
-			_, end := s.findTimeBounds(r, uint32(indexes.End-1))
+		l := &r.Logs[media.SeriesMain]
+		for _, indexes := range l.pending {
+			start, _ := s.findTimeBounds(l, uint32(indexes.Start))
+			_, end := s.findTimeBounds(l, uint32(indexes.End-1))
 			next := media.TimeRange{Start: r.correctTime(start), End: r.correctTime(end) + 1}
 			if last := len(ranges) - 1; last >= 0 && (len(ranges) == limit || ranges[last].Overlaps(next)) {
 				ranges[last] = media.TimeRange{Start: min(ranges[last].Start, next.Start), End: max(ranges[last].End, next.End)}
@@ -113,10 +114,10 @@ func (s *Spool) PendingTimes(limit int) []media.TimeRange {
 }
 
 // findTimeBounds returns times that enclose a pending frame's, without reading the disk.
-func (s *Spool) findTimeBounds(r *run, index uint32) (start, end spooledTime) {
-	if holder := r.findSegment(index); holder != nil {
+func (s *Spool) findTimeBounds(l *frameLog, index uint32) (start, end spooledTime) {
+	if holder := l.findSegment(index); holder != nil {
 		return holder.startTime, holder.endTime
 	}
-	record, _ := findRecord(s.queued, index)
+	record, _ := findRecord(s.writers[l.series].queued, index)
 	return newSpooledTime(&record.Frame), newSpooledTime(&record.Frame)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
 )
 
 func failOperation(kind errorfs.OpKind, err error) func(errorfs.Op) error {
@@ -52,7 +54,7 @@ func TestDamagedStateFilesLoseNoFrame(t *testing.T) {
 	for _, damaged := range [][]string{stateFileNames[:1], stateFileNames[1:], stateFileNames} {
 		f := newOpenFixture(t)
 		f.appendFrames(70)
-		id, firstSequence := f.ID(), f.FindSequence(0)
+		id, firstSequence := f.ID(), f.FindSequence(media.SeriesMain, 0)
 		for _, name := range damaged {
 			f.flipBit(name, 30)
 		}
@@ -186,7 +188,7 @@ func TestNoFrameIsLostUnderRandomDiskFaults(t *testing.T) {
 
 func (f *fixture) tryUploadRandomFrames(random *rand.Rand) []int {
 	var numbers []int
-	first := f.FindSequence(uint32(random.IntN(f.frameCount + 1)))
+	first := f.FindSequence(media.SeriesMain, uint32(random.IntN(f.frameCount+1)))
 	for sequence := first; sequence < first+40; sequence++ {
 		numbers = f.tryUploadFrame(numbers, sequence)
 	}

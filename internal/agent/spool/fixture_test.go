@@ -23,7 +23,7 @@ type plainCipher struct{}
 
 func (plainCipher) SealedKey() []byte                      { return []byte("sealed key") }
 func (plainCipher) Open(ciphertext []byte) ([]byte, error) { return ciphertext, nil }
-func (plainCipher) Seal(buffer []byte, _ uint32, plaintext []byte) []byte {
+func (plainCipher) Seal(buffer []byte, _ uint64, plaintext []byte) []byte {
 	return append(buffer, plaintext...)
 }
 
@@ -65,7 +65,7 @@ func (f *fixture) tryStartRun() (err error) {
 // startRun abandons the previous run and binds the new one.
 func (f *fixture) startRun() {
 	require.NoError(f.t, f.tryStartRun())
-	f.Bind(media.Incarnation(f.settings.Run), 0)
+	f.Bind(media.Incarnation(f.settings.Run), [media.SeriesCount]uint32{})
 	f.Poll(f.clock)
 }
 

@@ -21,16 +21,16 @@ type Job struct {
 	state         []byte // nil if it is unchanged
 	stateError    error
 
-	write        segmentWrite
-	writtenBytes int64
-	writeError   error
+	writes [media.SeriesCount]segmentWrite
+	// plannedBytes is at least the size of writes.
+	plannedBytes int64
 
 	load      segmentLoad
 	loaded    segmentContents
 	loadError error
 }
 
-// segmentWrite describes what a job does to the active segment.
+// segmentWrite describes what a job does to the active segment of one series.
 type segmentWrite struct {
 	name    string // empty for no operation
 	create  bool
@@ -38,6 +38,9 @@ type segmentWrite struct {
 	sync    bool
 	// sealedName, if set, closes the file and renames it.
 	sealedName string
+
+	writtenBytes int64
+	err          error
 }
 
 type segmentLoad struct {
@@ -57,9 +60,11 @@ func (j *Job) Execute() {
 	if j.state != nil {
 		j.stateError = j.disk.saveState(j.state)
 	}
-	if j.write.name != "" {
-		if j.writtenBytes, j.writeError = j.disk.writeSegment(j.write); j.writeError != nil {
-			_ = j.disk.closeSegment() // the segment is abandoned because of writeError
+	for i := range j.writes {
+		if write, file := &j.writes[i], &j.disk.segments[i]; write.name != "" {
+			if write.writtenBytes, write.err = j.disk.writeSegment(file, write); write.err != nil {
+				_ = file.close() // the segment is abandoned because of write.err
+			}
 		}
 	}
 	if j.load.segment != nil {
@@ -72,11 +77,15 @@ type disk struct {
 	fs            vfs.FS
 	path          string
 	directory     vfs.File
-	segment       vfs.File // nil if none is open
+	segments      [media.SeriesCount]segmentFile
 	segmentHeader []byte
-	// entryUnsynced is true until the directory is synced after the segment's creation.
-	entryUnsynced bool
 	cipher        Cipher
+}
+
+type segmentFile struct {
+	file vfs.File // nil if none is open
+	// entryUnsynced is true until the directory is synced after the file's creation.
+	entryUnsynced bool
 }
 
 func (d *disk) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
@@ -102,7 +111,7 @@ func (d *disk) saveState(data []byte) error {
 	return nil
 }
 
-func (d *disk) writeSegment(write segmentWrite) (writtenBytes int64, err error) {
+func (d *disk) writeSegment(target *segmentFile, write *segmentWrite) (writtenBytes int64, err error) {
 	pooled := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(pooled)
 	buffer := (*pooled)[:0]
@@ -111,44 +120,44 @@ func (d *disk) writeSegment(write segmentWrite) (writtenBytes int64, err error) 
 		if err != nil {
 			return 0, err
 		}
-		d.segment, d.entryUnsynced = file, true
+		target.file, target.entryUnsynced = file, true
 		buffer = append(buffer, d.segmentHeader...)
 	}
 	for _, record := range write.records {
 		buffer = appendRecord(buffer, record, func(buffer []byte) []byte {
-			return d.cipher.Seal(buffer, record.Index, record.Payload)
+			return d.cipher.Seal(buffer, uint64(record.Track.Series())<<32|uint64(record.Index), record.Payload)
 		})
 	}
 	*pooled, writtenBytes = buffer, int64(len(buffer))
 	if len(buffer) > 0 {
-		_, err = d.segment.Write(buffer)
+		_, err = target.file.Write(buffer)
 	}
 	if err == nil && write.sync {
-		err = d.syncSegment()
+		err = d.syncSegment(target)
 	}
 	if err == nil && write.sealedName != "" {
 		// The rename needs no fsync: under either name the file yields the same frames.
-		if err = d.closeSegment(); err == nil {
+		if err = target.close(); err == nil {
 			err = d.fs.Rename(d.joinPath(write.name), d.joinPath(write.sealedName))
 		}
 	}
 	return writtenBytes, err
 }
 
-func (d *disk) syncSegment() error {
-	if err := d.segment.SyncData(); err != nil || !d.entryUnsynced {
+func (d *disk) syncSegment(target *segmentFile) error {
+	if err := target.file.SyncData(); err != nil || !target.entryUnsynced {
 		return err
 	}
-	d.entryUnsynced = false
+	target.entryUnsynced = false
 	return d.directory.Sync()
 }
 
-func (d *disk) closeSegment() error {
-	if d.segment == nil {
+func (f *segmentFile) close() error {
+	if f.file == nil {
 		return nil
 	}
-	file := d.segment
-	d.segment = nil
+	file := f.file
+	f.file = nil
 	return file.Close()
 }
 

@@ -126,46 +126,46 @@ func (s *Spool) recoverSegments() error {
 		if err != nil {
 			return err
 		}
-		if len(runs) == 0 || runs[len(runs)-1].ID != found.run.ID {
-			if i := slices.IndexFunc(s.state.Runs, func(r *run) bool { return r.ID == found.run.ID }); i >= 0 {
-				found.run = s.state.Runs[i]
+		if r := found.log.run; len(runs) == 0 || runs[len(runs)-1].ID != r.ID {
+			if i := slices.IndexFunc(s.state.Runs, func(saved *run) bool { return saved.ID == r.ID }); i >= 0 {
+				r = s.state.Runs[i]
 			}
-			runs = append(runs, found.run)
+			runs = append(runs, r.linkLogs())
 		}
-		found.run, found.size = runs[len(runs)-1], info.Size()
-		found.run.segments = append(found.run.segments, found)
+		found.log, found.size = &runs[len(runs)-1].Logs[found.log.series], info.Size()
+		found.log.segments = append(found.log.segments, found)
 		s.diskBytes += found.size
 	}
 	s.state.Runs = runs
-	for i, r := range runs {
-		s.recoverRun(r, i == len(runs)-1)
+	for l := range s.state.allLogs {
+		s.recoverLog(l, l.run == runs[len(runs)-1])
 	}
 	s.pruneRuns()
 	return nil
 }
 
-// recoverRun finds the pending frames of r.
-func (s *Spool) recoverRun(r *run, isLatest bool) {
-	isUnsaved := r.SealedKey == nil
-	for i, found := range r.segments {
-		isLast := i == len(r.segments)-1
-		if !found.sealed || r.SealedKey == nil || isLast && (isLatest || isUnsaved) {
+// recoverLog finds the pending frames of l.
+func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
+	isUnsaved := l.StartTime == spooledTime{}
+	for i, found := range l.segments {
+		isLast := i == len(l.segments)-1
+		if !found.sealed || l.run.SealedKey == nil || isLast && (isLatest || isUnsaved) {
 			s.scanSegment(found)
 		}
 		if !isLast {
 			// Frames after a failed write were written again to the next segment.
-			found.end = min(found.end, r.segments[i+1].first)
+			found.end = min(found.end, l.segments[i+1].first)
 		}
-		r.frameCount = found.end
-		r.pending.Add(found.indexes())
+		l.FrameCount = max(l.FrameCount, found.end)
+		l.pending.Add(found.indexes())
 	}
-	r.pending.Remove(newIndexRange(0, r.ReleasedBelow))
-	if r.SealedKey == nil {
-		s.corruptFrames += int(r.pending.Count())
-		r.pending = nil
+	l.pending.Remove(newIndexRange(0, l.ReleasedBelow))
+	if l.run.SealedKey == nil {
+		s.corruptFrames += int(l.pending.Count())
+		l.pending = nil
 	}
-	for _, found := range slices.Clone(r.segments) {
-		found.startTime, found.endTime = r.StartTime, r.EndTime
+	for _, found := range slices.Clone(l.segments) {
+		found.startTime, found.endTime = l.StartTime, l.EndTime
 		s.removeIfReleased(found)
 	}
 }
@@ -173,29 +173,38 @@ func (s *Spool) recoverRun(r *run, isLatest bool) {
 // scanSegment reads what the state and the file name do not say about a segment. An unreadable
 // segment is left on disk for a later Open, and does not keep the camera from streaming.
 func (s *Spool) scanSegment(target *segment) {
-	r := target.run
-	contents, err := s.job.disk.readSegment(nil, target.fileName(), r.ID)
+	l := target.log
+	contents, err := s.job.disk.readSegment(nil, target.fileName(), l.run.ID)
 	if err != nil {
-		s.openError, target.unscanned, r.unscanned = err, true, true
+		s.openError, target.unscanned, l.unscanned = err, true, true
 		return
 	}
 	s.state.ID = cmp.Or(s.state.ID, contents.spoolID)
-	if r.SealedKey == nil {
-		r.SealedKey = contents.sealedKey
+	if l.run.SealedKey == nil {
+		l.run.SealedKey = contents.sealedKey
 	}
 	if len(contents.records) == 0 {
 		return
 	}
 	last := contents.records[len(contents.records)-1]
-	r.StartTime = cmp.Or(r.StartTime, newSpooledTime(&contents.records[0].Frame))
-	r.EndTime = newSpooledTime(&last.Frame)
+	l.StartTime = cmp.Or(l.StartTime, newSpooledTime(&contents.records[0].Frame))
+	l.EndTime = newSpooledTime(&last.Frame)
 	if !target.sealed {
 		target.end = max(last.Index+1, target.first)
 	}
 }
 
 func (s *Spool) startRun() {
-	s.current = &run{ID: s.config.Run, SealedKey: s.config.Cipher.SealedKey(), StreamKeyID: s.config.StreamKeyID, LastContact: s.state.Metadata.LastContact}
+	s.current = &run{
+		ID:          s.config.Run,
+		SealedKey:   s.config.Cipher.SealedKey(),
+		StreamKeyID: s.config.StreamKeyID,
+		LastContact: s.state.Metadata.LastContact,
+	}
+	s.current.linkLogs()
+	for series := range s.writers {
+		s.writers[series].log = &s.current.Logs[series]
+	}
 	if count := len(s.state.Runs); count > 0 {
 		s.current.Number = s.state.Runs[count-1].Number + 1
 	}

@@ -9,7 +9,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// cachedSegmentCount allows for reading an old backlog and resending recent frames in turn.
+// cachedSegmentCount, which is per series, allows for reading an old backlog and resending recent frames in turn.
 const cachedSegmentCount = 2
 
 type loadedSegment struct {
@@ -23,18 +23,18 @@ type loadedSegment struct {
 // It returns false while a job loads the frame's segment, and for a frame that is not, or is found
 // not to be, in Sendable.
 func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []byte, ok bool) {
-	r, index := s.findRun(sequence)
-	if r == nil || !r.pending.Contains(media.Sequence(index)) || r.withheld.Contains(media.Sequence(index)) {
+	l, index := s.findLog(sequence)
+	if l == nil || !l.pending.Contains(media.Sequence(index)) || l.withheld.Contains(media.Sequence(index)) {
 		return media.Frame{}, nil, false
 	}
-	record, ok := s.readRecord(r, index)
-	if !ok || s.checkWithheld(r, record) {
+	record, ok := s.readRecord(l, index)
+	if !ok || s.checkWithheld(l, record) {
 		return media.Frame{}, nil, false
 	}
-	r.Correction.apply(&record.Frame)
+	l.run.Correction.apply(&record.Frame)
 	record.Sequence = sequence
-	if r != s.current {
-		sealedKey = r.SealedKey
+	if l.run != s.current {
+		sealedKey = l.run.SealedKey
 	}
 	return record.Frame, sealedKey, true
 }
@@ -42,33 +42,33 @@ func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []by
 // Resolve returns a frame of the current run, which the caller has kept, as Read would return it.
 func (s *Spool) Resolve(record Record) media.Frame {
 	s.current.Correction.apply(&record.Frame)
-	record.Run, record.Sequence = s.current.ID, s.FindSequence(record.Index)
+	record.Run, record.Sequence = s.current.ID, s.FindSequence(record.Track.Series(), record.Index)
 	return record.Frame
 }
 
-func (s *Spool) readRecord(r *run, index uint32) (Record, bool) {
-	if r != s.current {
-		return s.loadRecord(r, index)
+func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
+	if l.run != s.current {
+		return s.loadRecord(l, index)
 	}
-	if record, ok := findRecord(s.unsynced, index); ok {
+	if record, ok := findRecord(s.writers[l.series].unsynced, index); ok {
 		return record, true
 	}
-	if record, ok := findRecord(s.queued, index); ok {
+	if record, ok := findRecord(s.writers[l.series].queued, index); ok {
 		return record, true
 	}
-	record, ok := s.loadRecord(r, index)
+	record, ok := s.loadRecord(l, index)
 	if !ok {
 		return Record{}, false
 	}
 	var err error
 	if record.Payload, err = s.config.Cipher.Open(record.Payload); err != nil {
-		s.releaseCorruptFrames(r, newIndexRange(index, index+1))
+		s.releaseCorruptFrames(l, newIndexRange(index, index+1))
 	}
 	return record, err == nil
 }
 
 // loadRecord returns a record from the cache, after requesting its segment if necessary.
-func (s *Spool) loadRecord(r *run, index uint32) (Record, bool) {
+func (s *Spool) loadRecord(l *frameLog, index uint32) (Record, bool) {
 	target := r.findSegment(index)
 	if record, ok := s.findCachedRecord(target, index); ok || target == s.job.load.segment {
 		return record, ok
@@ -79,7 +79,7 @@ func (s *Spool) loadRecord(r *run, index uint32) (Record, bool) {
 }
 
 func (s *Spool) findCachedRecord(target *segment, index uint32) (Record, bool) {
-	for _, loaded := range s.cache {
+	for _, loaded := range s.cache[target.log.series] {
 		if loaded.segment == target {
 			return findRecord(loaded.records, index)
 		}
@@ -97,19 +97,20 @@ func findRecord(records []Record, index uint32) (Record, bool) {
 
 // evictSegment makes room in the cache for target, and returns the evicted buffer, if any, for reuse.
 func (s *Spool) evictSegment(target *segment) []byte {
-	i := slices.IndexFunc(s.cache, func(l loadedSegment) bool { return l.segment == target })
-	if i < 0 && len(s.cache) < cachedSegmentCount {
+	cache := &s.cache[target.log.series]
+	i := slices.IndexFunc(*cache, func(l loadedSegment) bool { return l.segment == target })
+	if i < 0 && len(*cache) < cachedSegmentCount {
 		return nil
 	}
 	i = max(i, 0)
-	buffer := s.cache[i].data
-	s.cache = slices.Delete(s.cache, i, i+1)
+	buffer := (*cache)[i].data
+	*cache = slices.Delete(*cache, i, i+1)
 	return buffer
 }
 
 func (s *Spool) completeLoad(now media.Instant, job *Job) {
 	target := job.load.segment
-	if target.run.findSegment(target.first) != target {
+	if target.log.findSegment(target.first) != target {
 		return // acknowledged and removed in the meantime
 	}
 	if job.loadError != nil && !errors.Is(job.loadError, fs.ErrNotExist) {
@@ -118,18 +119,19 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 		s.unreadable, s.sendableStale = append(s.unreadable, target), true
 		return
 	}
-	s.cache = append(s.cache, loadedSegment{target, job.loaded})
+	cache := &s.cache[target.log.series]
+	*cache = append(*cache, loadedSegment{target, job.loaded})
 	missing := media.NewSequenceSet(target.indexes())
 	for _, record := range job.loaded.records {
 		missing.Remove(newIndexRange(record.Index, record.Index+1))
-		s.checkWithheld(target.run, record)
+		s.checkWithheld(target.log, record)
 	}
 	for _, indexes := range missing {
-		s.releaseCorruptFrames(target.run, indexes)
+		s.releaseCorruptFrames(target.log, indexes)
 	}
 }
 
-func (s *Spool) releaseCorruptFrames(r *run, indexes media.SequenceRange) {
+func (s *Spool) releaseCorruptFrames(l *frameLog, indexes media.SequenceRange) {
 	s.corruptFrames += int(r.pending.Intersect(indexes).Count())
-	s.releaseFrames(r, indexes)
+	s.releaseFrames(l, indexes)
 }

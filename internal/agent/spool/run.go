@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"slices"
 	"sort"
 
 	"example.com/fieldcam/internal/media"
@@ -9,16 +10,9 @@ import (
 // run is the frames that one agent process captured. The state file holds its exported fields.
 type run struct {
 	// Number orders the runs of a spool.
-	Number    uint32      `cbor:"1,keyasint"`
-	ID        media.RunID `cbor:"2,keyasint"`
-	SealedKey []byte      `cbor:"3,keyasint"`
-	// Bindings cover consecutive index ranges from 0. Frames after the last one have no sequence.
-	Bindings []binding `cbor:"4,keyasint"`
-	// ReleasedBelow is an index below which no frame was pending when the state was saved.
-	ReleasedBelow uint32 `cbor:"5,keyasint"`
-	// StartTime and EndTime are the capture times of the first and the last frame.
-	StartTime  spooledTime     `cbor:"6,keyasint"`
-	EndTime    spooledTime     `cbor:"7,keyasint"`
+	Number     uint32          `cbor:"1,keyasint"`
+	ID         media.RunID     `cbor:"2,keyasint"`
+	SealedKey  []byte          `cbor:"3,keyasint"`
 	Correction *TimeCorrection `cbor:"8,keyasint"`
 	// StreamKeyID identifies the stream key that the run had, and LastContact is the latest known
 	// cluster time at which it, or a run before it, had a session.
@@ -27,14 +21,51 @@ type run struct {
 	// EndedBefore is the start of the first later run that reached the cluster, in cluster time, or zero.
 	// Stored states may have a key 11 with another meaning.
 	EndedBefore media.Timestamp `cbor:"12,keyasint"`
+	// Logs is indexed by series. Format version 1 has only the main series, with its keys among those of the run.
+	Logs [media.SeriesCount]frameLog `cbor:"13,keyasint"`
+}
 
-	frameCount uint32
-	// pending and withheld are sets of indexes, not of sequences.
-	pending  media.SequenceSet
-	withheld media.SequenceSet
-	segments []*segment // in index order, not overlapping
+// frameLog is the frames of one series of a run. An index is the number of earlier frames in the log.
+type frameLog struct {
+	// Bindings cover consecutive index ranges from 0. Frames after the last one have no sequence.
+	Bindings []binding `cbor:"4,keyasint,omitempty"`
+	// ReleasedBelow is an index below which no frame was pending when the state was saved.
+	ReleasedBelow uint32 `cbor:"5,keyasint,omitempty"`
+	// StartTime and EndTime are the capture times of the first and the last frame.
+	StartTime  spooledTime `cbor:"6,keyasint,omitzero"`
+	EndTime    spooledTime `cbor:"7,keyasint,omitzero"`
+	FrameCount uint32      `cbor:"14,keyasint,omitempty"`
+
+	run    *run
+	series media.Series
+	// pending is a set of indexes, not of sequences. withheld and refused are subsets of it.
+	pending, withheld, refused media.SequenceSet
+	segments                   []*segment // in index order, not overlapping
 	// unscanned is true if any segment is, so that pending may be incomplete.
 	unscanned bool
+}
+
+// linkLogs completes a run that was just created or decoded.
+func (r *run) linkLogs() *run {
+	for series := range r.Logs {
+		r.Logs[series].run, r.Logs[series].series = r, media.Series(series)
+	}
+	return r
+}
+
+func (r *run) hasSegments() bool {
+	return slices.ContainsFunc(r.Logs[:], func(l frameLog) bool { return len(l.segments) > 0 })
+}
+
+// allLogs yields every series of every run, oldest run first.
+func (s *state) allLogs(yield func(*frameLog) bool) {
+	for _, r := range s.Runs {
+		for series := range r.Logs {
+			if !yield(&r.Logs[series]) {
+				return
+			}
+		}
+	}
 }
 
 func newIndexRange(first, end uint32) media.SequenceRange {
@@ -42,24 +73,24 @@ func newIndexRange(first, end uint32) media.SequenceRange {
 }
 
 // searchSegments returns the position of the first segment that ends after index.
-func (r *run) searchSegments(index uint32) int {
-	return sort.Search(len(r.segments), func(i int) bool { return r.segments[i].end > index })
+func (l *frameLog) searchSegments(index uint32) int {
+	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].end > index })
 }
 
 // findSegment returns the segment that holds index, or nil.
-func (r *run) findSegment(index uint32) *segment {
-	if i := r.searchSegments(index); i < len(r.segments) && r.segments[i].first <= index {
-		return r.segments[i]
+func (l *frameLog) findSegment(index uint32) *segment {
+	if i := l.searchSegments(index); i < len(l.segments) && l.segments[i].first <= index {
+		return l.segments[i]
 	}
 	return nil
 }
 
 // estimatePendingBytes counts each pending frame on disk at its segment's mean frame size.
-func (r *run) estimatePendingBytes() int64 {
+func (l *frameLog) estimatePendingBytes() int64 {
 	var total int64
-	for _, indexes := range r.pending {
+	for _, indexes := range l.pending {
 		first, end := uint32(indexes.Start), uint32(indexes.End)
-		for _, s := range r.segments[r.searchSegments(first):] {
+		for _, s := range l.segments[l.searchSegments(first):] {
 			if s.first >= end {
 				break
 			}

@@ -3,8 +3,6 @@ package spool
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"syscall"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -15,14 +13,6 @@ const (
 	SyncInterval       = 250 * time.Millisecond
 	writeRetryInterval = time.Second
 	readRetryInterval  = 30 * time.Second
-
-	// A segment is sealed at a fixed share of the bytes on disk: small segments return space promptly
-	// while the camera is connected, and large ones bound the file count of a long backlog.
-	minSegmentSize      = 256 << 10
-	maxSegmentSize      = 1 << 20
-	segmentShareDivisor = 16
-	// maxRecordOverhead is at least what a record's prefix, its encryption and a segment header add.
-	maxRecordOverhead = 512
 )
 
 // schedule is the part of a Spool that decides what the next job does.
@@ -36,12 +26,10 @@ type schedule struct {
 	loadRequest   *segment
 	unreadable    []*segment
 
-	syncAt       media.Instant // valid while there are unsynced frames
-	retryWriteAt media.Instant // valid while writeError is set
 	retryStateAt media.Instant // valid while stateError is set
 	retryReadAt  media.Instant // valid while readError is set
 
-	writeError, stateError, readError, openError error
+	stateError, readError, openError error
 }
 
 // Poll starts the disk work that is due. Call it after Append, Acknowledge, Bind, SetMetadata and
@@ -68,11 +56,14 @@ func (s *Spool) Deadline() media.Instant {
 	if s.jobRunning {
 		return deadline
 	}
-	if len(s.unsynced) > 0 {
-		deadline = s.syncAt
-	}
-	if s.writeError != nil && s.retryWriteAt > s.now {
-		deadline = min(deadline, s.retryWriteAt)
+	for i := range s.writers {
+		w := &s.writers[i]
+		if len(w.unsynced) > 0 {
+			deadline = min(deadline, w.syncAt)
+		}
+		if w.err != nil && w.retryAt > s.now {
+			deadline = min(deadline, w.retryAt)
+		}
 	}
 	if s.stateError != nil {
 		deadline = min(deadline, s.retryStateAt)
@@ -93,67 +84,28 @@ func (s *Spool) planJob() bool {
 		job.state, s.stateDirty = s.state.encode(), false
 	}
 	job.obsoleteFiles, s.obsoleteFiles = s.obsoleteFiles, nil
-	if s.writeError == nil || s.now >= s.retryWriteAt {
-		s.planWrite(&job.write)
+	hasWrite := false
+	for i := range s.writers {
+		if w := &s.writers[i]; w.err == nil || s.now >= w.retryAt {
+			s.planWrite(w, &job.writes[i])
+			hasWrite = hasWrite || job.writes[i].name != ""
+		}
 	}
 	if target := s.loadRequest; target != nil {
-		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.run.ID, s.evictSegment(target)}, nil
-		if target == s.active && job.write.sealedName != "" {
-			job.load.name = job.write.sealedName
+		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.log.run.ID, s.evictSegment(target)}, nil
+		if write := s.findWrite(target); write.sealedName != "" {
+			job.load.name = write.sealedName
 		}
 	}
-	return job.state != nil || job.obsoleteFiles != nil || job.write.name != "" || job.load.segment != nil
+	return job.state != nil || job.obsoleteFiles != nil || hasWrite || job.load.segment != nil
 }
 
-func (s *Spool) planWrite(write *segmentWrite) {
-	// Sealing a segment that cannot be continued lets its space be freed.
-	seal := s.active != nil && len(s.queued) > 0 && (s.queued[0].Index != s.active.end || !s.hasRoom(0, &s.queued[0]))
-	if !seal && len(s.queued) > 0 && s.hasRoom(0, &s.queued[0]) {
-		if write.create = s.active == nil; write.create {
-			s.active = &segment{run: s.current, first: s.queued[0].Index, end: s.queued[0].Index, startTime: newSpooledTime(&s.queued[0].Frame)}
-			s.activeName = s.active.fileName()
-			s.current.segments = append(s.current.segments, s.active)
-		}
-		write.records, seal = s.takeRecords()
+// findWrite returns what the job does to target, which is nothing unless target is active.
+func (s *Spool) findWrite(target *segment) segmentWrite {
+	if series := target.log.series; target == s.writers[series].active {
+		return s.job.writes[series]
 	}
-	write.sync = len(s.unsynced) > 0 && (seal || s.now >= s.syncAt)
-	if seal {
-		write.sealedName = s.active.sealedFileName()
-	}
-	if seal || write.sync || len(write.records) > 0 {
-		write.name = s.activeName
-	}
-}
-
-// takeRecords moves the queued frames that fit into the active segment to s.unsynced.
-func (s *Spool) takeRecords() (records []Record, segmentFull bool) {
-	if len(s.unsynced) == 0 {
-		s.syncAt = s.now.Add(SyncInterval)
-	}
-	remaining := min(max(s.diskBytes/segmentShareDivisor, minSegmentSize), maxSegmentSize) - s.active.size
-	var takenBytes int64
-	count := 0
-	for ; count < len(s.queued) && remaining > 0; count++ {
-		record := &s.queued[count]
-		if record.Index != s.active.end || !s.hasRoom(takenBytes, record) {
-			break
-		}
-		takenBytes += int64(record.EncodedSize() + maxRecordOverhead)
-		remaining -= int64(record.EncodedSize())
-		s.queuedBytes -= record.EncodedSize()
-		s.active.end, s.active.endTime = record.Index+1, newSpooledTime(&record.Frame)
-	}
-	s.unsynced = append(s.unsynced, s.queued[:count]...)
-	s.queued = slices.Delete(s.queued, 0, count)
-	return s.unsynced[len(s.unsynced)-count:], remaining <= 0
-}
-
-func (s *Spool) hasRoom(plannedBytes int64, record *Record) bool {
-	return s.diskBytes+plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Limit
-}
-
-func (s *Spool) isFull() bool {
-	return len(s.queued) > 0 && !s.hasRoom(0, &s.queued[0]) || errors.Is(s.writeError, syscall.ENOSPC)
+	return segmentWrite{}
 }
 
 // CompleteJob applies the results of an executed job.
@@ -164,9 +116,11 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 		}
 	}
 	// After a failed write, a load of the same segment may have used a name that it never got.
-	isLoadValid := job.load.segment != nil && (job.writeError == nil || job.load.segment != s.active)
-	if job.write.name != "" {
-		s.completeWrite(now, job)
+	isLoadValid := job.load.segment != nil && s.findWrite(job.load.segment).err == nil
+	for i := range job.writes {
+		if job.writes[i].name != "" {
+			s.completeWrite(now, &s.writers[i], &job.writes[i])
+		}
 	}
 	if isLoadValid {
 		s.completeLoad(now, job)
@@ -203,19 +157,26 @@ func (s *Spool) completeWrite(now media.Instant, job *Job) {
 // running. It fails if a pending frame could not be written.
 func (s *Spool) Close() error {
 	s.config.StartJob = nil
-	s.stateDirty, s.retryStateAt, s.retryWriteAt = true, s.now, s.now
+	s.stateDirty, s.retryStateAt = true, s.now
+	for i := range s.writers {
+		s.writers[i].retryAt = s.now
+	}
 	s.Poll(s.now)
 	s.Poll(s.now.Add(SyncInterval))
-	err := errors.Join(s.stateError, s.job.disk.closeSegment())
-	if len(s.queued) > 0 {
-		err = errors.Join(err, fmt.Errorf("%d frames could not be written", len(s.queued)), s.writeError)
-		s.queued = nil
+	err := s.stateError
+	for i := range s.writers {
+		w := &s.writers[i]
+		err = errors.Join(err, s.job.disk.segments[i].close())
+		if len(w.queued) > 0 {
+			err = errors.Join(err, fmt.Errorf("%d frames could not be written", len(w.queued)), w.err)
+			w.queued = nil
+		}
+		if last := w.active; last != nil {
+			w.active = nil
+			s.removeIfReleased(last)
+		}
 	}
-	if last := s.active; last != nil {
-		s.active = nil
-		s.removeIfReleased(last)
-		s.Poll(s.now)
-	}
+	s.Poll(s.now)
 	if err := errors.Join(err, s.job.disk.directory.Sync(), s.job.disk.directory.Close()); err != nil {
 		return fmt.Errorf("close spool %q: %w", s.config.Directory, err)
 	}

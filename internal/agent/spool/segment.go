@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"strconv"
+	"strings"
 
 	"example.com/fieldcam/internal/media"
 )
 
-// A segment file holds consecutive frames of one run, as records:
+// A segment file holds consecutive frames of one series of one run, as records:
 //
 //	0       3         4                     8
 //	| "FCR" | version | CRC-32C of the rest | media.Frame encoding |
@@ -18,23 +20,25 @@ import (
 // track trackHeader, and its payload is the spool ID and the run's sealed key, so that segments
 // outlive the loss of the state files.
 const (
+	recordVersion                = 1
 	recordPrefixSize             = 8
 	trackHeader      media.Track = 255
 	spoolIDSize                  = 8
 
-	// A sealed segment's name includes its end index, so that Open need not read it.
+	// A name has the run's number and ID and the first index. A sealed segment's also has its end index, so that
+	// Open need not read it. Series other than the main one add a dot and their number.
 	openNameFormat   = "%08x-%016x-%08x.open"
 	sealedNameFormat = "%08x-%016x-%08x-%08x.segment"
 )
 
 var (
-	recordMagic = []byte{'F', 'C', 'R', formatVersion}
+	recordMagic = []byte{'F', 'C', 'R', recordVersion}
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// segment describes the file that holds the frames [first, end) of a run.
+// segment describes the file that holds the frames [first, end) of a log.
 type segment struct {
-	run        *run
+	log        *frameLog
 	first, end uint32
 	size       int64
 	sealed     bool
@@ -50,17 +54,29 @@ func (s *segment) fileName() string {
 	if s.sealed {
 		return s.sealedFileName()
 	}
-	return fmt.Sprintf(openNameFormat, s.run.Number, s.run.ID, s.first)
+	return fmt.Sprintf(openNameFormat, s.log.run.Number, s.log.run.ID, s.first) + formatSeriesSuffix(s.log.series)
 }
 
 func (s *segment) sealedFileName() string {
-	return fmt.Sprintf(sealedNameFormat, s.run.Number, s.run.ID, s.first, s.end)
+	return fmt.Sprintf(sealedNameFormat, s.log.run.Number, s.log.run.ID, s.first, s.end) + formatSeriesSuffix(s.log.series)
 }
 
-// parseSegmentName is the inverse of fileName. The segment's run has only Number and ID.
+func formatSeriesSuffix(series media.Series) string {
+	if series == media.SeriesMain {
+		return ""
+	}
+	return "." + strconv.Itoa(int(series))
+}
+
+// parseSegmentName is the inverse of fileName. The segment's log has only its series, and a run with Number and ID.
 func parseSegmentName(name string) (*segment, bool) {
-	s := &segment{run: &run{}}
-	_, err := fmt.Sscanf(name, sealedNameFormat, &s.run.Number, &s.run.ID, &s.first, &s.end)
+	s := &segment{log: &frameLog{run: &run{}}}
+	for series := range media.Series(media.SeriesCount) {
+		if strings.HasSuffix(name, formatSeriesSuffix(series)) {
+			s.log.series = series
+		}
+	}
+	_, err := fmt.Sscanf(name, sealedNameFormat, &s.log.run.Number, &s.log.run.ID, &s.first, &s.end)
 	if s.sealed = err == nil; !s.sealed {
 		s.end = s.first
 	}

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// maxQueuedBytes limits the frames that wait in memory for a full, failed or stalled disk.
+	// maxQueuedBytes limits the frames of one series that wait in memory for a full, failed or stalled disk.
 	maxQueuedBytes = 8 << 20
 	// maxRunFrames leaves half of an incarnation's counters to earlier runs.
 	maxRunFrames = math.MaxInt32
@@ -23,8 +24,8 @@ const (
 type Cipher interface {
 	// SealedKey returns the run's key in a form that only the cluster can open.
 	SealedKey() []byte
-	// Seal appends the ciphertext of the frame with the given index to buffer.
-	Seal(buffer []byte, index uint32, plaintext []byte) []byte
+	// Seal appends the ciphertext of a frame to buffer. Within a run, nonce names one frame.
+	Seal(buffer []byte, nonce uint64, plaintext []byte) []byte
 	// Open returns the plaintext of a frame of the current run.
 	Open(ciphertext []byte) ([]byte, error)
 }
@@ -52,15 +53,16 @@ type Config struct {
 // Record is a spooled frame. Its Sequence is not set.
 type Record struct {
 	media.Frame
-	// Index is the number of frames that the run captured before this one.
+	// Index is the number of frames of its series that the run captured before this one.
 	Index uint32
 }
 
 // Status describes a spool's backlog and health.
 type Status struct {
-	// PendingFrames have no durable acknowledgement. They include WithheldFrames.
+	// PendingFrames have no durable acknowledgement. They include WithheldFrames and RefusedFrames.
 	PendingFrames  int
 	WithheldFrames int
+	RefusedFrames  int
 	// PendingBytes estimates the size of PendingFrames.
 	PendingBytes int64
 	// DroppedFrames could be neither written nor sent by this run.
@@ -81,18 +83,13 @@ type Spool struct {
 	state   state
 	current *run // the last of state.Runs
 
-	// A frame moves from queued to unsynced when its write starts, and leaves memory after fsync.
-	queued      []Record
-	queuedBytes int
-	unsynced    []Record
-	active      *segment // the segment being appended to, or nil
-	activeName  string
-	diskBytes   int64
+	writers   [media.SeriesCount]writer
+	diskBytes int64
 
 	sendable      media.SequenceSet
 	sendableStale bool
 	withheld      []media.TimeRange
-	cache         []loadedSegment // most recently loaded last
+	cache         [media.SeriesCount][]loadedSegment // most recently loaded last
 
 	schedule
 	droppedFrames, corruptFrames int
@@ -111,50 +108,68 @@ func (s *Spool) SetMetadata(metadata Metadata) {
 }
 
 // Append adds a frame to the current run and returns its index. A frame with FlagEstimatedTime is
-// dated again by CorrectTime.
+// dated again by CorrectTime. A frame of a series that is not backfilled is only numbered.
 func (s *Spool) Append(frame media.Frame) (uint32, error) {
-	index := s.current.frameCount
+	w := &s.writers[frame.Track.Series()]
+	index := w.log.FrameCount
 	if index == maxRunFrames {
 		return 0, fmt.Errorf("append to spool: the run has reached its limit of %d frames; restart the agent", maxRunFrames)
 	}
+	if w.log.FrameCount++; !w.log.series.IsBackfilled() {
+		return index, nil
+	}
 	frame.Run = s.current.ID
 	if index == 0 {
-		s.current.StartTime = newSpooledTime(&frame)
+		w.log.StartTime = newSpooledTime(&frame)
 		s.stateDirty = true
 	}
-	s.current.frameCount++
-	s.current.EndTime = newSpooledTime(&frame)
-	s.current.pending.Add(newIndexRange(index, index+1))
+	w.log.EndTime = newSpooledTime(&frame)
+	w.log.pending.Add(newIndexRange(index, index+1))
 	s.sendableStale = true
-	s.queued = append(s.queued, Record{frame, index})
-	s.queuedBytes += frame.EncodedSize()
-	s.trimQueue()
+	w.queued = append(w.queued, Record{frame, index})
+	w.queuedBytes += frame.EncodedSize()
+	s.trimQueue(w)
 	return index, nil
 }
 
 // Acknowledge releases the frames in sequences and calls visit for each one that was pending.
 func (s *Spool) Acknowledge(sequences media.SequenceRange, visit func(media.RunID, uint32, media.Sequence)) {
-	for _, r := range s.state.Runs {
-		for _, b := range r.Bindings {
-			for _, indexes := range r.pending.Intersect(b.toIndexes(sequences)) {
-				for index := uint32(indexes.Start); index < uint32(indexes.End); index++ {
-					visit(r.ID, index, b.toSequence(index))
-				}
-				s.releaseFrames(r, indexes)
-			}
+	s.visitPending(sequences, func(l *frameLog, b binding, indexes media.SequenceRange) {
+		for index := uint32(indexes.Start); index < uint32(indexes.End); index++ {
+			visit(l.run.ID, index, b.toSequence(index))
 		}
-	}
-	s.trimQueue()
+		s.releaseFrames(l, indexes)
+	})
+	s.trimQueue(&s.writers[sequences.Start.Series()])
 	s.pruneRuns()
 }
 
-// releaseFrames removes indexes from r's pending frames and deletes segments that hold no others.
-func (s *Spool) releaseFrames(r *run, indexes media.SequenceRange) {
-	r.pending.Remove(indexes)
-	r.withheld.Remove(indexes)
+// MarkRefused takes frames that the owner will not store out of Sendable. They stay pending, and the next run offers them again.
+func (s *Spool) MarkRefused(sequences media.SequenceRange) {
+	s.visitPending(sequences, func(l *frameLog, _ binding, indexes media.SequenceRange) { l.refused.Add(indexes) })
 	s.sendableStale = true
-	for i := r.searchSegments(uint32(indexes.Start)); i < len(r.segments) && r.segments[i].first < uint32(indexes.End); {
-		if !s.removeIfReleased(r.segments[i]) {
+}
+
+// visitPending calls visit for each range of pending frames in sequences, which are of one series.
+func (s *Spool) visitPending(sequences media.SequenceRange, visit func(l *frameLog, b binding, indexes media.SequenceRange)) {
+	for _, r := range s.state.Runs {
+		l := &r.Logs[sequences.Start.Series()]
+		for _, b := range l.Bindings {
+			for _, indexes := range l.pending.Intersect(b.toIndexes(sequences)) {
+				visit(l, b, indexes)
+			}
+		}
+	}
+}
+
+// releaseFrames removes indexes from l's pending frames and deletes segments that hold no others.
+func (s *Spool) releaseFrames(l *frameLog, indexes media.SequenceRange) {
+	l.pending.Remove(indexes)
+	l.withheld.Remove(indexes)
+	l.refused.Remove(indexes)
+	s.sendableStale = true
+	for i := l.searchSegments(uint32(indexes.Start)); i < len(l.segments) && l.segments[i].first < uint32(indexes.End); {
+		if !s.removeIfReleased(l.segments[i]) {
 			i++
 		}
 	}
@@ -162,13 +177,13 @@ func (s *Spool) releaseFrames(r *run, indexes media.SequenceRange) {
 
 // removeIfReleased deletes a segment that is complete and has no pending frame.
 func (s *Spool) removeIfReleased(target *segment) bool {
-	r := target.run
-	if target == s.active || target.unscanned || len(r.pending.Intersect(target.indexes())) > 0 {
+	l := target.log
+	if target == s.writers[l.series].active || target.unscanned || len(l.pending.Intersect(target.indexes())) > 0 {
 		return false
 	}
-	if i := slices.Index(r.segments, target); i >= 0 {
-		r.segments = slices.Delete(r.segments, i, i+1)
-		s.cache = slices.DeleteFunc(s.cache, func(l loadedSegment) bool { return l.segment == target })
+	if i := slices.Index(l.segments, target); i >= 0 {
+		l.segments = slices.Delete(l.segments, i, i+1)
+		s.cache[l.series] = slices.DeleteFunc(s.cache[l.series], func(loaded loadedSegment) bool { return loaded.segment == target })
 		s.obsoleteFiles = append(s.obsoleteFiles, target.fileName())
 		s.diskBytes -= target.size
 	}
@@ -176,32 +191,14 @@ func (s *Spool) removeIfReleased(target *segment) bool {
 }
 
 func (s *Spool) pruneRuns() {
-	s.state.Runs = slices.DeleteFunc(s.state.Runs, func(r *run) bool { return r != s.current && len(r.segments) == 0 })
-}
-
-// trimQueue removes leading frames that were acknowledged before their write began, and then the
-// oldest frames while the queue is over its limit.
-func (s *Spool) trimQueue() {
-	count := 0
-	for _, record := range s.queued {
-		if s.current.pending.Contains(media.Sequence(record.Index)) {
-			if s.queuedBytes <= maxQueuedBytes {
-				break
-			}
-			s.droppedFrames++
-			s.releaseFrames(s.current, newIndexRange(record.Index, record.Index+1))
-		}
-		s.queuedBytes -= record.EncodedSize()
-		count++
-	}
-	s.queued = slices.Delete(s.queued, 0, count)
+	s.state.Runs = slices.DeleteFunc(s.state.Runs, func(r *run) bool { return r != s.current && !r.hasSegments() })
 }
 
 // PendingFrames returns the number of frames that have no durable acknowledgement.
 func (s *Spool) PendingFrames() int {
 	count := 0
-	for _, r := range s.state.Runs {
-		count += int(r.pending.Count())
+	for l := range s.state.allLogs {
+		count += int(l.pending.Count())
 	}
 	return count
 }
@@ -210,17 +207,22 @@ func (s *Spool) PendingFrames() int {
 func (s *Spool) Status() Status {
 	status := Status{
 		PendingFrames: s.PendingFrames(),
-		PendingBytes:  int64(s.queuedBytes),
 		DroppedFrames: s.droppedFrames,
 		CorruptFrames: s.corruptFrames,
 		DiskBytes:     s.diskBytes,
 		LimitBytes:    s.config.Limit,
-		Full:          s.isFull(),
-		DiskError:     errors.Join(s.writeError, s.stateError, s.readError, s.openError),
 	}
-	for _, r := range s.state.Runs {
-		status.WithheldFrames += int(r.withheld.Count())
-		status.PendingBytes += r.estimatePendingBytes()
+	for i := range s.writers {
+		w := &s.writers[i]
+		status.PendingBytes += int64(w.queuedBytes)
+		status.Full = status.Full || s.isFull(w)
+		status.DiskError = cmp.Or(status.DiskError, w.err)
+	}
+	status.DiskError = errors.Join(status.DiskError, s.stateError, s.readError, s.openError)
+	for l := range s.state.allLogs {
+		status.WithheldFrames += int(l.withheld.Count())
+		status.RefusedFrames += int(l.refused.Count())
+		status.PendingBytes += l.estimatePendingBytes()
 	}
 	return status
 }

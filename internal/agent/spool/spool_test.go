@@ -79,7 +79,7 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 		binary.BigEndian.PutUint32(data[8:], checksumState(data[:8], body))
 		return data
 	})
-	assert.EqualError(t, f.tryStartRun(), `open spool "spool": format version 2 is not the supported version 1`)
+	assert.EqualError(t, f.tryStartRun(), `open spool "spool": format version 3 is newer than supported version 2`)
 	assert.Len(t, f.listSegments(), 1)
 }
 
@@ -108,14 +108,14 @@ func FuzzParseSegmentName(f *testing.F) {
 	f.Add("00000001-00000000000000ff-00000002-00000009.segment")
 	f.Fuzz(func(t *testing.T, name string) {
 		if parsed, ok := parseSegmentName(name); ok {
-			require.Regexp(t, `^[0-9a-f-]{34}(\.open|-[0-9a-f]{8}\.segment)$`, name)
+			require.Regexp(t, `^[0-9a-f-]{34}(\.open|-[0-9a-f]{8}\.segment)(\.[1-3])?$`, name)
 			require.LessOrEqual(t, parsed.first, parsed.end)
 		}
 	})
 }
 
 func FuzzParseState(f *testing.F) {
-	f.Add((&state{ID: 1, Runs: []*run{{ID: 2, Bindings: []binding{{0, 5, 9}}}}}).encode())
+	f.Add((&state{ID: 1, Runs: []*run{{ID: 2, Logs: [4]frameLog{{Bindings: []binding{{0, 5, 9}}}}}}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseState(data); err == nil {
 			again, err := parseState(parsed.encode())

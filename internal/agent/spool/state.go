@@ -22,7 +22,7 @@ import (
 // after the other, so a torn write or a flipped bit leaves one intact, and a full disk does not
 // prevent a save.
 const (
-	formatVersion   = 1
+	formatVersion   = 2
 	stateMagic      = "FCS"
 	stateHeaderSize = 12
 	stateBlockSize  = 4096
@@ -55,13 +55,13 @@ type state struct {
 }
 
 func (s *state) encode() []byte {
-	for _, r := range s.Runs {
-		if r.unscanned {
+	for l := range s.allLogs {
+		if l.unscanned {
 			continue
 		}
-		r.ReleasedBelow = r.frameCount
-		if len(r.pending) > 0 {
-			r.ReleasedBelow = uint32(r.pending[0].Start)
+		l.ReleasedBelow = l.FrameCount
+		if len(l.pending) > 0 {
+			l.ReleasedBelow = uint32(l.pending[0].Start)
 		}
 	}
 	body, err := cbor.Marshal(s)
@@ -88,12 +88,32 @@ func parseState(data []byte) (state, error) {
 	if uint64(size) > uint64(len(body)) || checksumState(data[:8], body[:size]) != binary.BigEndian.Uint32(data[8:]) {
 		return state{}, errCorruptState
 	}
-	if version := data[len(stateMagic)]; version != formatVersion {
-		return state{}, fmt.Errorf("format version %d is not the supported version %d", version, formatVersion)
+	return decodeState(data[len(stateMagic)], body[:size])
+}
+
+func decodeState(version uint8, body []byte) (state, error) {
+	if version > formatVersion {
+		return state{}, fmt.Errorf("format version %d is newer than supported version %d", version, formatVersion)
 	}
 	var decoded state
-	if err := cbor.Unmarshal(body[:size], &decoded); err != nil {
+	var version1 struct {
+		MainLogs []frameLog `cbor:"4,keyasint"`
+	}
+	err := cbor.Unmarshal(body, &decoded)
+	if err == nil && version == 1 {
+		err = cbor.Unmarshal(body, &version1)
+	}
+	if err != nil {
 		return state{}, fmt.Errorf("decode state: %w", err)
+	}
+	for i, r := range decoded.Runs {
+		if r == nil {
+			return state{}, fmt.Errorf("decode state: run %d is null", i)
+		}
+		if version == 1 {
+			r.Logs[media.SeriesMain] = version1.MainLogs[i]
+		}
+		r.linkLogs()
 	}
 	return decoded, nil
 }

@@ -13,13 +13,14 @@ func (s *Spool) SetWithheld(ranges []media.TimeRange) {
 		return
 	}
 	s.withheld, s.sendableStale = ranges, true
-	for _, r := range s.state.Runs {
-		r.withheld = nil
+	for l := range s.state.allLogs {
+		l.withheld = nil
 	}
 }
 
 // checkWithheld reports whether record may have been captured under a revoked key, and notes it.
-func (s *Spool) checkWithheld(r *run, record Record) bool {
+func (s *Spool) checkWithheld(l *frameLog, record Record) bool {
+	r := l.run
 	r.Correction.apply(&record.Frame)
 	latestTime := record.CaptureTime
 	if r.hasOnlyWallClock() && record.Flags&media.FlagEstimatedTime != 0 {
@@ -32,8 +33,8 @@ func (s *Spool) checkWithheld(r *run, record Record) bool {
 		hadRevokedKey := r.StreamKeyID != s.config.StreamKeyID && r.LastContact < period.End
 		return period.Contains(record.CaptureTime) || hadRevokedKey && latestTime >= period.Start
 	})
-	if isWithheld && r.pending.Contains(media.Sequence(record.Index)) {
-		r.withheld.AddSequence(media.Sequence(record.Index))
+	if isWithheld && l.pending.Contains(media.Sequence(record.Index)) {
+		l.withheld.AddSequence(media.Sequence(record.Index))
 		s.sendableStale = true
 	}
 	return isWithheld

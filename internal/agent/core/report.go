@@ -1,0 +1,94 @@
+package core
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// Statuses are not retransmitted, so new details go into detailsRepeatCount consecutive ones, and then into one in detailsPeriod.
+	detailsRepeatCount = 3
+	detailsPeriod      = 10
+
+	udpOverIPv4HeaderSize = 28
+	udpOverIPv6HeaderSize = 48
+)
+
+// report is what a Core keeps only for its status.
+type report struct {
+	videoCapturedAt             media.Instant
+	position                    Sample
+	sourceError, lowSourceError string
+	usage                       [wire.MaxPaths]wire.ModemUsage
+	// headerSizes has the size of the IP and UDP headers of each path's latest datagram.
+	headerSizes [wire.MaxPaths]int
+	// statusCount is the number of statuses sent since the session began or a source's error changed.
+	statusCount int
+}
+
+func (r *report) observeSample(sample Sample) {
+	switch sample.Track {
+	case media.TrackVideo:
+		r.videoCapturedAt = sample.Captured
+	case media.TrackPosition:
+		r.position = sample
+	}
+}
+
+func (r *report) countSent(datagram Datagram) {
+	r.headerSizes[datagram.Path] = udpOverIPv4HeaderSize
+	if strings.HasPrefix(datagram.Address, "[") {
+		r.headerSizes[datagram.Path] = udpOverIPv6HeaderSize
+	}
+	r.usage[datagram.Path].SentBytes += uint64(r.headerSizes[datagram.Path] + len(datagram.Payload))
+}
+
+func (r *report) countReceived(path int, payload []byte) {
+	r.usage[path].ReceivedBytes += uint64(r.headerSizes[path] + len(payload))
+}
+
+// advanceStatusCount reports whether the next status carries the details.
+func (r *report) advanceStatusCount() bool {
+	r.statusCount++
+	return r.statusCount <= detailsRepeatCount || r.statusCount%detailsPeriod == 0
+}
+
+// SetSourceError tells the cluster what is wrong with the source of media.TrackVideo or media.TrackLowVideo. Nil clears it.
+func (c *Core) SetSourceError(track media.Track, err error) {
+	target, text := &c.report.sourceError, ""
+	if track == media.TrackLowVideo {
+		target = &c.report.lowSourceError
+	}
+	if err != nil {
+		text = strings.ToValidUTF8(err.Error(), "?")
+	}
+	if *target != text {
+		*target, c.report.statusCount = text, 0
+	}
+}
+
+func (c *Core) buildFix() *wire.Fix {
+	position := &c.report.position
+	if position.Payload == nil || !c.clock.isMeasured {
+		return nil
+	}
+	return &wire.Fix{Time: c.clock.measuredOrigin.Add(time.Duration(position.Captured)), Position: position.Payload}
+}
+
+func (c *Core) buildDetails() *wire.AgentDetails {
+	usage := slices.Clone(c.report.usage[:len(c.paths)])
+	for i, modem := range c.config.Modems {
+		usage[i].Unmetered = modem.IsUnmetered()
+	}
+	return &wire.AgentDetails{
+		Version:        c.config.Version,
+		SourceError:    c.report.sourceError,
+		LowSourceError: c.report.lowSourceError,
+		Run:            c.run,
+		Usage:          usage,
+	}
+}
