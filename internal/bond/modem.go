@@ -25,6 +25,9 @@ type Modem struct {
 	servedBytes [classCount]int64
 }
 
+// IsUnmetered reports whether the bytes of m cost nothing.
+func (m *Modem) IsUnmetered() bool { return m.config.IsUnmetered }
+
 // NewModem returns a Modem that no Sender uses yet.
 func NewModem(config ModemConfig) *Modem { return &Modem{config: config} }
 

@@ -41,7 +41,13 @@ func TestRTSPServesFeedsUnderTheAccessOfTheAPI(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, group.Wait()) })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	token, outsiderToken := f.addUser(t, "wall", client.RoleViewer, "patrol"), f.addUser(t, "outsider", client.RoleViewer, "drones")
+	createToken := func(name, group string) string {
+		identity := client.Identity{Name: name, Role: client.RoleViewer, Groups: []string{group}}
+		created, err := f.newClient(t, 1, f.Administrator.APIToken).CreateToken(ctx, client.NewToken{Identity: identity})
+		require.NoError(t, err)
+		return created.Secret
+	}
+	token, outsiderToken := createToken("wall", "patrol"), createToken("outsider", "drones")
 
 	for url, dimensions := range map[string]string{
 		fmt.Sprintf("rtsps://any:%s@%s:8322/cameras/1", token, host):      "640x360",
@@ -66,12 +72,12 @@ func TestRTSPServesFeedsUnderTheAccessOfTheAPI(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, reader.Start())
 	require.True(t, bufio.NewScanner(frames).Scan())
-	require.NoError(t, f.admin.DeleteUser(ctx, "wall"))
+	require.NoError(t, f.admin.RevokeToken(ctx, "wall"))
 	_, _ = io.Copy(io.Discard, frames)
 	_ = reader.Wait() // Its exit code depends on where the stream was cut.
-	require.NoError(t, ctx.Err(), "the feed outlasted its user")
+	require.NoError(t, ctx.Err(), "the feed outlasted its token")
 	waitUntil(t, "the audit log has the reader", func() bool {
-		page, err := f.admin.SearchAudit(ctx, client.AuditFilter{Actor: "wall", Camera: 2, Text: "RTSP"}, "", 0)
+		page, err := f.admin.SearchAudit(ctx, client.AuditFilter{Actor: "token:wall", Camera: 2, Text: "RTSP"}, "", 0)
 		return err == nil && len(page.Events) > 0
 	})
 }

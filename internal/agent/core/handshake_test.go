@@ -62,13 +62,13 @@ func TestNewIncarnationRenumbersOnlyFramesThatWereNeverSent(t *testing.T) {
 	f.isOffline = true
 	f.advanceTime(3 * time.Second)
 	f.owner.EndSession()
-	f.owner.Epoch, f.owner.LastLive, f.isOffline = 2, 0, false
+	f.owner.Epoch, f.owner.LastLive, f.isOffline = 2, media.SeriesSequences{}, false
 	f.advanceTime(2 * time.Second)
 	f.drainSpool()
 
 	assert.Empty(t, f.listMissing())
 	assert.Len(t, f.bySequence, len(f.frames), "no frame has two sequences")
-	assert.Equal(t, media.Epoch(2), f.owner.LastLive.Incarnation().Epoch())
+	assert.Equal(t, media.Epoch(2), f.owner.LastLive[media.SeriesMain].Incarnation().Epoch())
 }
 
 func TestLowerEpochIsRejectedEvenAfterAPowerLoss(t *testing.T) {

@@ -69,7 +69,7 @@ func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
 
 // loadRecord returns a record from the cache, after requesting its segment if necessary.
 func (s *Spool) loadRecord(l *frameLog, index uint32) (Record, bool) {
-	target := r.findSegment(index)
+	target := l.findSegment(index)
 	if record, ok := s.findCachedRecord(target, index); ok || target == s.job.load.segment {
 		return record, ok
 	}
@@ -132,6 +132,6 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 }
 
 func (s *Spool) releaseCorruptFrames(l *frameLog, indexes media.SequenceRange) {
-	s.corruptFrames += int(r.pending.Intersect(indexes).Count())
+	s.corruptFrames += int(l.pending.Intersect(indexes).Count())
 	s.releaseFrames(l, indexes)
 }

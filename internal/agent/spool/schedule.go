@@ -128,31 +128,6 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 	s.job, s.jobRunning = Job{disk: job.disk}, false
 }
 
-func (s *Spool) completeWrite(now media.Instant, job *Job) {
-	written := s.active
-	written.size += job.writtenBytes
-	s.diskBytes += job.writtenBytes
-	if s.writeError = job.writeError; s.writeError != nil {
-		// After a failed fsync the kernel may have discarded the dirty pages, and a second fsync would
-		// succeed without them. So the segment ends at its last synced frame, and the rest is written
-		// to a new file.
-		s.retryWriteAt = now.Add(writeRetryInterval)
-		written.end -= uint32(len(s.unsynced))
-		for i := range s.unsynced {
-			s.queuedBytes += s.unsynced[i].EncodedSize()
-		}
-		s.queued = slices.Insert(s.queued, 0, s.unsynced...)
-	}
-	if s.writeError != nil || job.write.sync {
-		s.unsynced = slices.Delete(s.unsynced, 0, len(s.unsynced))
-	}
-	if s.writeError != nil || job.write.sealedName != "" {
-		written.sealed, s.active = s.writeError == nil, nil
-		s.removeIfReleased(written)
-		s.trimQueue()
-	}
-}
-
 // Close writes and syncs the frames in memory, saves the state and closes the files. No job may be
 // running. It fails if a pending frame could not be written.
 func (s *Spool) Close() error {
