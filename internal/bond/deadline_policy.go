@@ -12,8 +12,6 @@ const (
 	minSkipAge = 400 * time.Millisecond
 	// maxCatchUpAge is the age of the oldest live frame above which a queued keyframe always wins.
 	maxCatchUpAge = LiveDeadline + 500*time.Millisecond
-	// maxLowGOPOverlap is how long a low-rate GOP is kept after the next has begun.
-	maxLowGOPOverlap = time.Second
 	// maxLiveQueueSize and maxLiveQueueLength bound the live queue when no keyframe comes.
 	maxLiveQueueSize        = 12 << 20
 	maxLiveQueueLength      = 1024
@@ -81,13 +79,15 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 		return keyframeIndex
 	}
 	spareBytes := s.computeSpareBytes(now, q, frames[keyframeIndex])
+	// A low-rate backlog on paths that carry that rate is the GOP with which a switch began, not a lasting shortage.
+	isEntryGOP := q.series == media.SeriesLow && s.fallback.capacity.value > 2*q.stream.estimateRate(now)
 	pendingBytes, onTimeBytes := 0.0, 0.0
 	for _, frame := range frames[start:keyframeIndex] {
 		if pendingBytes += float64(frame.pending.size()); pendingBytes > s.forecastBytes(now, q, frame.CapturedAt.Add(LiveDeadline)) {
 			continue
 		}
 		// Frames that are mostly sent are cheaper to finish than any frame of the next GOP.
-		if onTimeBytes += float64(frame.EncodedSize()); pendingBytes <= max(spareBytes, onTimeBytes/2) {
+		if onTimeBytes += float64(frame.EncodedSize()); isEntryGOP || pendingBytes <= max(spareBytes, onTimeBytes/2) {
 			return keyframeIndex
 		}
 	}
@@ -104,7 +104,7 @@ func (s *Sender) isFirstGOPObsolete(now media.Instant, q *liveQueue, keyframe *o
 		return true
 	case q.series == media.SeriesLow:
 		// Its old frames are sent for the sake of the later ones, which stand in for main frames that are waiting.
-		return now.Sub(keyframe.CapturedAt) > maxLowGOPOverlap ||
+		return now.Sub(keyframe.CapturedAt) > LiveDeadline ||
 			first.CapturedAt >= q.heldFrom && !s.live[media.SeriesMain].hasPendingBytesBefore(keyframe.CapturedAt)
 	default:
 		return first.CapturedAt >= q.heldFrom || now.Sub(first.CapturedAt) > maxCatchUpAge+s.clock.ackLag && !first.pending.isEmpty()
