@@ -146,9 +146,6 @@ func (h *Hub) Demand(camera media.CameraID) media.Demand {
 	return 0
 }
 
-// IsWatched reports whether camera has any demand.
-func (h *Hub) IsWatched(camera media.CameraID) bool { return h.Demand(camera) != 0 }
-
 // IsIsolated reports whether this node has peers and reaches none of them.
 func (h *Hub) IsIsolated() bool { return mesh.IsIsolated(h.config.Mesh.Peers()) }
 

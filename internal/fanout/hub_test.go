@@ -21,7 +21,7 @@ func TestOwnerSendsOneStreamPerNode(t *testing.T) {
 		c.SetRoute(camera, 1, 1)
 		viewers := make([]*fanout.Viewer, 50)
 		for index := range viewers {
-			viewers[index] = openViewer(c.Hubs[2], fanout.Position{})
+			viewers[index] = openViewer(c.Hubs[2], fanout.Subscription{})
 		}
 		c.PublishFrames(camera, 1, 1, 0, 3)
 		for _, viewer := range viewers {
@@ -35,7 +35,7 @@ func TestOwnerSendsOneStreamPerNode(t *testing.T) {
 func TestStaleOwnerReachesNoViewer(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
-		viewer := openViewer(c.Hubs[3], fanout.Position{})
+		viewer := openViewer(c.Hubs[3], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 5)
 		requireFrames(t, viewer, 0, 0, 5)
 		c.Hubs[3].SetRoute(camera, 2, 2)
@@ -53,7 +53,7 @@ func TestStaleOwnerReachesNoViewer(t *testing.T) {
 func TestPromotedReplicaServesFramesThatOwnerDidNotSend(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
-		viewer := openViewer(c.Hubs[3], fanout.Position{})
+		viewer := openViewer(c.Hubs[3], fanout.Subscription{})
 		time.Sleep(time.Minute)
 		c.PublishFrames(camera, 1, 1, 0, 58)
 		requireFrames(t, viewer, 0, 0, 58)
@@ -68,7 +68,7 @@ func TestFramesThatMeshLosesOrRefusesAreSentAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 				c.SetRoute(camera, 1, 1)
-				viewer := openViewer(c.Hubs[2], fanout.Position{})
+				viewer := openViewer(c.Hubs[2], fanout.Subscription{})
 				c.PublishFrames(camera, 1, 1, 0, 5)
 				c.SetLinks(state, 1, 2)
 				c.PublishFrames(camera, 1, 1, 5, 10)
@@ -82,7 +82,7 @@ func TestFramesThatMeshLosesOrRefusesAreSentAgain(t *testing.T) {
 
 func TestConnectionStateReachesRemoteViewer(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := openViewer(c.Hubs[2], fanout.Position{})
+		viewer := openViewer(c.Hubs[2], fanout.Subscription{})
 		assert.True(t, viewer.IsOffline(1), "a camera with no owner")
 		c.SetRoute(camera, 1, 1)
 		for _, connected := range []bool{true, false, true} {
@@ -96,14 +96,14 @@ func TestConnectionStateReachesRemoteViewer(t *testing.T) {
 func TestUnusedSubscriptionsAndFramesExpire(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
-		assert.False(t, c.Hubs[1].IsWatched(camera))
-		viewer := openViewer(c.Hubs[2], fanout.Position{})
+		assert.Zero(t, c.Hubs[1].Demand(camera))
+		viewer := openViewer(c.Hubs[2], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 61)
 		time.Sleep(10 * time.Second)
-		assert.True(t, c.Hubs[1].IsWatched(camera))
+		assert.NotZero(t, c.Hubs[1].Demand(camera))
 		viewer.Close()
 		time.Sleep(10 * time.Second)
-		assert.False(t, c.Hubs[1].IsWatched(camera))
+		assert.Zero(t, c.Hubs[1].Demand(camera))
 		assert.Zero(t, c.GetMetric(2, "cache_bytes"))
 		assert.InEpsilon(t, fanouttest.KeyframeSize, c.GetMetric(1, "cache_bytes"), 0.01)
 		time.Sleep(time.Minute)
@@ -114,7 +114,7 @@ func TestUnusedSubscriptionsAndFramesExpire(t *testing.T) {
 func TestCacheLimitEvictsUnwatchedCamerasFirst(t *testing.T) {
 	const limit = 4 << 20
 	fanouttest.Run(t, limit, func(t *testing.T, c *fanouttest.Cluster) {
-		stalledViewer := openViewer(c.Hubs[1], fanout.Position{})
+		stalledViewer := openViewer(c.Hubs[1], fanout.Subscription{})
 		for index := range fanouttest.GOPLength {
 			for published := media.CameraID(1); published <= 50; published++ {
 				c.PublishFrames(published, 1, 1, index, index+1)
@@ -154,8 +154,8 @@ func TestOrderAndGapsHoldUnderRandomFaults(t *testing.T) {
 func runRandomFaults(c *fanouttest.Cluster, random *rand.Rand) (items []fanout.Item) {
 	drawNode := func() mesh.NodeID { return mesh.NodeID(1 + random.IntN(fanouttest.NodeCount)) }
 	epoch, owner, nextIndex := media.Epoch(1), drawNode(), 0
-	var position fanout.Position
-	viewer := openViewer(c.Hubs[drawNode()], position)
+	var request fanout.Subscription
+	viewer := openViewer(c.Hubs[drawNode()], request)
 	for range 1000 {
 		switch draw := random.IntN(100); {
 		case draw < 2:
@@ -165,14 +165,14 @@ func runRandomFaults(c *fanouttest.Cluster, random *rand.Rand) (items []fanout.I
 			nextIndex += fanouttest.GOPLength - nextIndex%fanouttest.GOPLength
 		case draw < 8:
 			viewer.Close()
-			viewer = openViewer(c.Hubs[drawNode()], position)
+			viewer = openViewer(c.Hubs[drawNode()], request)
 		case draw < 15:
 			c.SetLinks(fanouttest.LinkState(max(0, random.IntN(8)-5)), drawNode(), drawNode())
 		case draw < 35:
 			c.Hubs[drawNode()].SetRoute(camera, epoch, owner)
 		case draw < 55:
 			for _, item := range takeItems(viewer) {
-				items, position = append(items, item), fanout.Position{Epoch: item.Epoch, Sequence: item.Frame.Sequence}
+				items, request = append(items, item), fanout.Subscription{Epoch: item.Epoch, After: media.SeriesSequences{item.Frame.Sequence}}
 			}
 		default:
 			c.PublishFrames(camera, epoch, owner, nextIndex, nextIndex+3)

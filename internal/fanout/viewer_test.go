@@ -19,9 +19,10 @@ const (
 	first      = fanouttest.FirstSequence
 )
 
-func openViewer(hub *fanout.Hub, position fanout.Position) *fanout.Viewer {
+func openViewer(hub *fanout.Hub, request fanout.Subscription) *fanout.Viewer {
 	viewer := hub.NewViewer()
-	viewer.Subscribe(media.Now(), 1, camera, position)
+	request.Camera = camera
+	viewer.AddSubscription(media.Now(), 1, request)
 	synctest.Wait()
 	return viewer
 }
@@ -56,7 +57,7 @@ func TestJoinStartsAtNewestKeyframe(t *testing.T) {
 		c.SetRoute(camera, 1, 1)
 		c.PublishFrames(camera, 1, 1, 0, 70)
 		for _, hub := range c.Hubs {
-			requireFrames(t, openViewer(hub, fanout.Position{}), 60, 60, 70)
+			requireFrames(t, openViewer(hub, fanout.Subscription{}), 60, 60, 70)
 		}
 	})
 }
@@ -65,12 +66,12 @@ func TestJoinAfterAnEpochChangeSkipsTheOutdatedCache(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
 		c.PublishFrames(camera, 1, 1, 0, 10)
-		openViewer(c.Hubs[2], fanout.Position{}).Close()
+		openViewer(c.Hubs[2], fanout.Subscription{}).Close()
 		c.SetRoute(camera, 2, 3)
 		c.PublishFrames(camera, 2, 3, 10, 70)
 		// Node 1 has the first GOP as the former owner, and node 2 has it from its former viewer.
 		c.SetLinks(fanouttest.LinkDown, 3, 1, 2)
-		viewers := []*fanout.Viewer{openViewer(c.Hubs[1], fanout.Position{}), openViewer(c.Hubs[2], fanout.Position{})}
+		viewers := []*fanout.Viewer{openViewer(c.Hubs[1], fanout.Subscription{}), openViewer(c.Hubs[2], fanout.Subscription{})}
 		for _, viewer := range viewers {
 			require.Empty(t, takeItems(viewer), "frames before the owner has answered")
 		}
@@ -84,7 +85,7 @@ func TestJoinAfterAnEpochChangeSkipsTheOutdatedCache(t *testing.T) {
 
 func TestGapEndsAtKeyframeAndCoversPositionFrames(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 10)
 		requireFrames(t, viewer, 0, 0, 10)
 		position := fanouttest.NewDelivery(camera, 59)
@@ -98,7 +99,7 @@ func TestGapEndsAtKeyframeAndCoversPositionFrames(t *testing.T) {
 
 func TestBackfillIsNotDelivered(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{})
 		backfill := fanouttest.NewDelivery(camera, 0)
 		backfill.Live = false
 		c.Hubs[1].Publish(1, backfill)
@@ -108,7 +109,7 @@ func TestBackfillIsNotDelivered(t *testing.T) {
 
 func TestLaggingViewerSkipsOnlyWhenKeyframeIsAhead(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := openViewer(c.Hubs[1], fanout.Position{})
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{})
 		c.PublishFrames(camera, 1, 1, 0, 5)
 		requireFrames(t, viewer, 0, 0, 5)
 		c.PublishFrames(camera, 1, 1, 5, 30)
@@ -126,7 +127,7 @@ func TestKeyframesOfAllFeedsComeFirst(t *testing.T) {
 		viewer := c.Hubs[1].NewViewer()
 		for id, after := range []media.Sequence{first, first, 0} {
 			c.PublishFrames(media.CameraID(id), 1, 1, 0, 3)
-			viewer.Subscribe(media.Now(), uint32(id), media.CameraID(id), fanout.Position{Sequence: after})
+			viewer.AddSubscription(media.Now(), uint32(id), fanout.Subscription{Camera: media.CameraID(id), After: media.SeriesSequences{after}})
 		}
 		var order []fanout.SubscriptionID
 		for _, item := range takeItems(viewer) {
@@ -139,14 +140,14 @@ func TestKeyframesOfAllFeedsComeFirst(t *testing.T) {
 func TestResumeOnAnotherNodeCrossesGOPBoundary(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
-		openViewer(c.Hubs[2], fanout.Position{})
+		openViewer(c.Hubs[2], fanout.Subscription{})
 		time.Sleep(time.Minute)
 		c.SetLinks(fanouttest.LinkDown, 2, 1, 3)
 		c.PublishFrames(camera, 1, 1, 0, 70)
 		time.Sleep(1900 * time.Millisecond)
-		requireFrames(t, openViewer(c.Hubs[3], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 51, 70)
+		requireFrames(t, openViewer(c.Hubs[3], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 50}}), 51, 51, 70)
 		time.Sleep(3 * time.Second)
-		requireFrames(t, openViewer(c.Hubs[3], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 60, 70)
+		requireFrames(t, openViewer(c.Hubs[3], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 50}}), 51, 60, 70)
 	})
 }
 
@@ -154,13 +155,13 @@ func TestResumeFetchesOnlyTheFramesThatAViewerLacks(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
 		c.PublishFrames(camera, 1, 1, 0, 50)
-		ahead := openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 1000})
-		resumed := openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 45})
+		ahead := openViewer(c.Hubs[2], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 1000}})
+		resumed := openViewer(c.Hubs[2], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 45}})
 		requireFrames(t, resumed, 46, 46, 50)
 		require.Less(t, c.GetByteCount(1, 2), 5*fanouttest.DeltaSize)
 
-		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 40}), 41, 41, 50)
-		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{}), 0, 0, 50)
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 40}}), 41, 41, 50)
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Subscription{}), 0, 0, 50)
 		c.PublishFrames(camera, 1, 1, 50, 55)
 		requireFrames(t, resumed, 50, 50, 55)
 		require.Empty(t, takeItems(ahead))
@@ -171,19 +172,19 @@ func TestResumeOnANodeWhoseLingerHasJustEndedHasNoGap(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
 		time.Sleep(50 * time.Millisecond)
-		openViewer(c.Hubs[2], fanout.Position{}).Close()
+		openViewer(c.Hubs[2], fanout.Subscription{}).Close()
 		// Node 2 keeps no history now, and stays subscribed until its next Tick.
 		time.Sleep(3050 * time.Millisecond)
 		c.PublishFrames(camera, 1, 1, 0, 70)
 		synctest.Wait()
-		requireFrames(t, openViewer(c.Hubs[2], fanout.Position{Epoch: 1, Sequence: first + 50}), 51, 51, 70)
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Subscription{Epoch: 1, After: media.SeriesSequences{first + 50}}), 51, 51, 70)
 	})
 }
 
 func TestResumeWaitsUntilNodeKnowsViewersEpoch(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.PublishFrames(camera, 1, 1, 0, 10)
-		viewer := openViewer(c.Hubs[1], fanout.Position{Epoch: 2, Sequence: first + 8})
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{Epoch: 2, After: media.SeriesSequences{first + 8}})
 		assert.Empty(t, takeItems(viewer))
 		c.SetRoute(camera, 2, 2)
 		assert.Equal(t, media.Epoch(2), requireFrames(t, viewer, 9, 9, 10)[0].Epoch)
@@ -193,7 +194,7 @@ func TestResumeWaitsUntilNodeKnowsViewersEpoch(t *testing.T) {
 func TestViewerNeedsOtherNodeOnlyIfOneWouldHelp(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
 		c.SetRoute(camera, 1, 1)
-		viewer, ownerViewer := openViewer(c.Hubs[2], fanout.Position{}), openViewer(c.Hubs[1], fanout.Position{})
+		viewer, ownerViewer := openViewer(c.Hubs[2], fanout.Subscription{}), openViewer(c.Hubs[1], fanout.Subscription{})
 		assert.False(t, viewer.NeedsOtherNode())
 		c.SetLinks(fanouttest.LinkDown, 1, 2)
 		time.Sleep(time.Second)

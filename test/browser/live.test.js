@@ -168,8 +168,8 @@ test("a subscription resumes from the highest epoch and sequence that it receive
     socket.close();
   }));
   await signInWithLink(page, cluster, "/?cameras=3");
-  const { epoch, after } = await waitUntil("the viewer subscribes again", () => requests[1]);
-  assert.deepEqual({ epoch, after }, { epoch: 5, after: "9" });
+  const resumed = await waitUntil("the viewer subscribes again", () => requests[1]);
+  assert.deepEqual([resumed.epoch, resumed.after], [5, "9"]);
 });
 
 test("an unsupported browser and plain HTTP each get instructions", async (t) => {

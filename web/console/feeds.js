@@ -15,6 +15,7 @@ export const RECORDING_STATE_LABELS = {
   not_uploaded: "Still uploading",
   never_captured: "Not recorded",
   lost: "Lost",
+  unknown: "No footage",
   expired: "Expired",
   unavailable: "Storage unavailable",
 };

@@ -3,7 +3,7 @@ import { getClusterTime } from "../lib/clock.js";
 import { requestJSON } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
 import { FrameBuffer } from "../stream/frame-buffer.js";
-import { readVideo } from "../stream/replay-request.js";
+import { readReplay } from "../stream/replay-request.js";
 
 /** Pictures are listed this far to both sides of a time. */
 const WINDOW_MS = 2000;
@@ -81,7 +81,7 @@ function findAdjacentTime(times, position, direction) {
  */
 async function listPictureTimes(cameraId, time) {
   const buffer = new FrameBuffer();
-  await readVideo({ cameraId, onFrames: (frames) => frames.forEach((frame) => buffer.addFrame(frame)) },
+  await readReplay({ cameraId, onFrames: (frames) => frames.forEach((frame) => buffer.addFrame(frame)) },
     { start: time - WINDOW_MS, end: time + WINDOW_MS });
   return buffer.listVideoFrames().flatMap(({ picture }) => (picture.isHidden ? [] : picture.time)).sort((first, second) => first - second);
 }
@@ -95,7 +95,7 @@ async function listPictureTimes(cameraId, time) {
 async function findFootageBeyond(cameraId, time, direction) {
   const query = encodeRange(direction > 0 ? { start: time, end: time + MAX_GAP_MS } : { start: time - MAX_GAP_MS, end: time });
   /** @type {{ranges: {start: string, end: string, state: string}[]}} */
-  const { ranges } = await requestJSON("GET", `/cameras/${cameraId}/timeline?${query}`);
+  const { ranges } = await requestJSON("GET", `/cameras/${cameraId}/timeline?tracks=low_video&${query}`);
   const footage = ranges.map(parseRange).filter(({ state }) => STATES_WITH_PICTURES.includes(state));
   const edge = direction > 0 ? footage[0]?.start : footage.at(-1)?.end;
   if (edge === undefined) throw new Error(`The recording has no ${direction > 0 ? "later" : "earlier"} picture within 24 hours.`);

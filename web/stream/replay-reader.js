@@ -1,7 +1,7 @@
 import { pollRepeatedly } from "../lib/async.js";
 import { getClusterTime, readClock } from "../lib/clock.js";
 import { formatError } from "../lib/format.js";
-import { readTrack, readVideo } from "./replay-request.js";
+import { readReplay } from "./replay-request.js";
 
 /** @import { Gap, ReplayTarget } from "./replay-request.js" */
 
@@ -31,7 +31,6 @@ export class ReplayReader {
   position;
   /** @type {ReplayTarget} */
   #target;
-  #hasAudio;
   /** The time up to which the frames and gaps have been read. */
   #readUntil;
   #rangeDurationMs = FIRST_RANGE_DURATION_MS;
@@ -46,13 +45,13 @@ export class ReplayReader {
     const { signal } = this.#controller;
     this.#target = {
       cameraId,
+      hasAudio,
       signal,
       onFrames: (frames) => {
         this.#newestFrameTime = frames.findLast(({ track }) => track === "video")?.picture.time ?? this.#newestFrameTime;
         onFrames(frames);
       },
     };
-    this.#hasAudio = hasAudio;
     this.position = position;
     this.#readUntil = position - REORDER_MARGIN_MS;
     pollRepeatedly(() => this.#readNextRange(), {
@@ -92,7 +91,7 @@ export class ReplayReader {
 
   /** @param {import("../lib/time-range.js").TimeRange} range */
   async #readRange(range) {
-    const [gaps] = await Promise.all([readVideo(this.#target, range), this.#hasAudio && readTrack(this.#target, range, "audio")]);
+    const gaps = await readReplay(this.#target, range);
     const before = this.#gaps.map((gap) => ({ ...gap, end: Math.min(gap.end, range.start) }));
     const after = this.#gaps.map((gap) => ({ ...gap, start: Math.max(gap.start, range.end) }));
     this.#gaps = [...before, ...gaps, ...after].filter((gap) => gap.start < gap.end);

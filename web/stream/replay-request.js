@@ -5,7 +5,11 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
 /** @import { TimeRange } from "../lib/time-range.js" */
 /**
  * @typedef {TimeRange & {reason: string}} Gap
- * @typedef {{cameraId: number, signal?: AbortSignal, onFrames: (frames: import("./records.js").Frame[]) => void}} ReplayTarget
+ * @typedef {object} ReplayTarget
+ * @property {number} cameraId
+ * @property {boolean} [hasAudio]
+ * @property {AbortSignal} [signal]
+ * @property {(frames: import("./records.js").Frame[]) => void} onFrames
  */
 
 const RECORD_FRAME = 1;
@@ -15,30 +19,16 @@ const RECORD_ERROR = 4;
 const REQUEST_TIMEOUT_MS = 15_000;
 
 /**
- * Reads the main video of range, and the low rate where that has gaps. Returns the gaps of the main video.
+ * Reads range from the keyframe at or before its start, with the low rate where the main video is missing.
  * @param {ReplayTarget} target
  * @param {TimeRange} range
+ * @returns {Promise<Gap[]>} The gaps of the main video.
  */
-export async function readVideo(target, range) {
-  const gaps = await readTrack(target, range, "video");
-  const start = Math.max(range.start, gaps[0]?.start ?? Infinity);
-  const end = Math.min(range.end, gaps.at(-1)?.end ?? -Infinity);
-  if (end - start >= 1) await readTrack(target, { start, end }, "low_video");
-  return gaps;
-}
-
-/**
- * Reads one track from the keyframe at or before the start of range, and returns its gaps.
- * @param {ReplayTarget} target
- * @param {TimeRange} range
- * @param {string} track
- * @returns {Promise<Gap[]>}
- */
-export async function readTrack({ cameraId, signal: targetSignal, onFrames }, range, track) {
+export async function readReplay({ cameraId, hasAudio, signal: targetSignal, onFrames }, range) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const signal = AbortSignal.any([timeout, targetSignal ?? timeout]);
   const query = encodeRange(range);
-  if (track !== "video") query.set("track", track);
+  query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
   const response = await sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const parser = new RecordParser();
