@@ -181,6 +181,7 @@ func (h *Hub) Tick(now media.Instant) {
 	streams := h.streamList
 	h.mutex.RUnlock()
 	renewals := map[mesh.NodeID][]byte{}
+	var hasRemoved bool
 	for _, s := range streams {
 		s.mutex.Lock()
 		s.expireUnused(now)
@@ -189,8 +190,12 @@ func (h *Hub) Tick(now media.Instant) {
 		}
 		if s.isObsolete() {
 			h.removeStream(s)
+			hasRemoved = true
 		}
 		s.mutex.Unlock()
+	}
+	if hasRemoved {
+		h.compactStreamList()
 	}
 	for _, owner := range slices.Sorted(maps.Keys(renewals)) {
 		h.config.Mesh.Send(owner, mesh.KindFanoutControl, renewals[owner])
@@ -235,11 +240,16 @@ func (h *Hub) getOrCreateStream(camera media.CameraID) *stream {
 	return h.streams[camera]
 }
 
-// removeStream requires the mutex of removed.
+// removeStream requires the mutex of removed, so either mutex suffices to read isRemoved.
 func (h *Hub) removeStream(removed *stream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	removed.isRemoved = true
 	delete(h.streams, removed.camera)
-	h.streamList = slices.DeleteFunc(slices.Clone(h.streamList), func(s *stream) bool { return s == removed })
+}
+
+func (h *Hub) compactStreamList() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streamList = slices.DeleteFunc(slices.Clone(h.streamList), func(s *stream) bool { return s.isRemoved })
 }

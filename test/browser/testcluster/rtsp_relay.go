@@ -18,6 +18,8 @@ type rtspRelay struct {
 	streams map[string]*gortsplib.ServerStream
 }
 
+var _ gortsplib.ServerHandlerOnPlay = (*rtspRelay)(nil)
+
 // startRTSPRelay returns the base URL of a relay that lasts as long as the process.
 func startRTSPRelay() (string, error) {
 	r := &rtspRelay{streams: map[string]*gortsplib.ServerStream{}}
