@@ -100,6 +100,7 @@ func (r *Registry) buildOps(t *transaction, batch []Change) []control.Op {
 		change := &batch[index]
 		if change.OldGroup == "" {
 			change.ID = t.allocateID()
+			change.CreatedAt = r.config.Now()
 			key := r.NewStreamKey(change.ID)
 			change.StreamKey = key.Encode()
 			ops = append(ops, r.config.NewRecordOp(change.ID, key.Private.Public()))

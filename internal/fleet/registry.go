@@ -26,6 +26,8 @@ type Camera struct {
 	ID    media.CameraID `json:"id"`
 	Name  string         `json:"name"`
 	Group string         `json:"group"`
+	// CreatedAt is the cluster time of the registration. It is zero for a camera that the first release added.
+	CreatedAt media.Timestamp `json:"created_at,omitzero"`
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp `json:"former_groups,omitempty"`
 
