@@ -78,6 +78,7 @@ func newHoldAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer warnOfMissingVideo(in, ids, request.TimeRange)
 		return in.printResult(hold, func(table textTable) { addHoldRows(table, hold) })
 	}))
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number`")

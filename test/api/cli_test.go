@@ -125,6 +125,7 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("hold list 27-1", hold.ID)
 		w.runCommand("hold release " + hold.ID)
 		w.waitForOutput("hold list --json", "[]")
+		require.Contains(t, w.runRedirected("hold add 214 --case 27-0 --start 2h --end 1h", "output.txt"), "214 has no video")
 		w.requireFailure("retention set patrol 6m", `"months" or "minutes"`)
 		w.requireFailure("retention set patrol 99999d", "99999 days is more than the limit of 100 years")
 		w.requireFailure("hold add 214 --case 1 --start 1h --end 2h", "UTC is not after start")

@@ -138,6 +138,8 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await page.getByRole("link", { name: "Legal holds" }).click();
   await clickButton(page, "Add hold");
   await submitForm(dialog, { "Case number": "27-00431", Cameras: "Unit 214\nunit 211", Note: MARKUP_NAME }, "Add");
+  await dialog.getByText("Unit 214 is missing video").waitFor();
+  await clickButton(dialog, "Close");
   await clickButton(getRow(page, "27-00431", "Unit 214", MARKUP_NAME), "Release");
   await clickButton(dialog, "Release hold");
   await page.getByText("No legal holds.").waitFor();

@@ -1,6 +1,8 @@
 import { getClusterTime } from "../lib/clock.js";
-import { createElement } from "../lib/dom.js";
+import { createElement, openDialog } from "../lib/dom.js";
+import { describeMissingVideo } from "../lib/missing-video.js";
 import { requestJSON } from "../lib/request.js";
+import { parseRange } from "../lib/time-range.js";
 import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
 import { findCameraId } from "./cameras.js";
 import { createActions, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE } from "./elements.js";
@@ -49,13 +51,26 @@ function openAddForm(onChange) {
     const cameras = await Promise.all(splitList(names.value, "\n").map(findCameraId));
     const range = { start: await parseTimeInput(start, { isStart: true }), end: await parseTimeInput(end) };
     if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
-    await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
+    const hold = await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
     onChange();
+    await warnOfMissingVideo(hold);
   };
   openForm({ title: "Add legal hold", submitText: "Add", submit },
     createField("Case number", caseNumber), createField("Cameras", names, "One camera name per line."),
     createElement("div", { className: "field-pair" }, createField(`Start (${TIME_ZONE})`, start), createField(`End (${TIME_ZONE})`, end)),
     createField("Note (optional)", note));
+}
+
+/** @param {Hold} hold */
+async function warnOfMissingVideo(hold) {
+  const cameras = hold.cameras.map((id, index) => ({ id, name: hold.camera_names[index] }));
+  const warnings = await describeMissingVideo(cameras, parseRange(hold));
+  if (warnings.length === 0) return;
+  /** @type {HTMLDialogElement} */
+  const dialog = openDialog("The hold was added, but video is missing", createElement("div", { className: "stack" },
+    ...warnings.map((warning) => createElement("p", {}, warning)),
+    createElement("p", { className: "muted" }, "The hold also keeps footage of this period that arrives later."),
+    createActions(createButton("Close", () => dialog.close(), "primary"))));
 }
 
 /**
