@@ -90,7 +90,7 @@ func DefaultTuning() Tuning {
 		BucketShare:           0.75,
 		MeteredPenalty:        400 * time.Millisecond,
 		FreshFeedbackDelay:    400 * time.Millisecond,
-		LoadPenalty:           0.1,
+		LoadPenalty:           0.05,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,

@@ -107,10 +107,17 @@ func TestCamerasOnSharedModemsStayLiveWhileTheyUploadABacklog(t *testing.T) {
 }
 
 func TestBackfillYieldsToATCPUploadAndLiveVideoDoesNot(t *testing.T) {
-	for name, algorithm := range map[string]TCPAlgorithm{"CUBIC": CUBIC, "BBR": BBR} {
+	for name, test := range map[string]struct {
+		algorithm   TCPAlgorithm
+		narrowModem string
+	}{
+		"CUBIC": {CUBIC, `"kbps":2800`},
+		// BBR ignores the losses of a full queue, so the video cannot get much more than half of the link.
+		"BBR": {BBR, `"kbps":3400`},
+	} {
 		t.Run(name, func(t *testing.T) {
-			options := Options{CrossTraffic: CrossTraffic{Uploads: []TCPAlgorithm{algorithm}}}
-			narrow := buildCase(t, SweepCase{Paths: []string{`"kbps":2800`}}, 3, 30)
+			options := Options{CrossTraffic: CrossTraffic{Uploads: []TCPAlgorithm{test.algorithm}}}
+			narrow := buildCase(t, SweepCase{Paths: []string{test.narrowModem}}, 3, 30)
 			// The sender needs this long to recognize a bulk transfer.
 			narrow.Warmup = 30
 			assert.Greater(t, runToDrain(t, narrow, options).OnTimeRatio(), 0.95)

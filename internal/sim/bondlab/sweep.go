@@ -135,6 +135,7 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "download-all", Paths: repeat(3, modem), CrossTraffic: CrossTraffic{HasDownloads: true}},
 		{Name: "bbr-all", Paths: repeat(3, modem), CrossTraffic: uploads(3, BBR)},
 		{Name: "bbr-tight", Paths: repeat(2, `"kbps":1500`), CrossTraffic: uploads(2, BBR)},
+		{Name: "bbr-one-modem", Paths: []string{`"kbps":2800`}, CrossTraffic: uploads(1, BBR)},
 		{Name: "bbr-shallow", Paths: repeat(2, `"kbps":2000,"queue_kb":20`), CrossTraffic: uploads(2, BBR)},
 	}
 	for _, vehicle := range []SweepCase{
