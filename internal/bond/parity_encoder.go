@@ -36,7 +36,7 @@ type parityEncoder struct {
 // needsParity reports whether the round trip is so long that the resend of a packet lost on p would
 // miss the live deadline even for a frame captured now. Otherwise a resend is cheaper and as good.
 func (s *Sender) needsParity(now media.Instant, p *path) bool {
-	detectedAt := now.Add(p.baseDelay() + lossDetectionTime + s.clock.ackLag)
+	detectedAt := now.Add(p.baseDelay() + 2*p.jitter + lossDetectionTime + s.clock.ackLag)
 	return s.feedback.isWatched &&
 		detectedAt.Add(s.findFastestPath().baseDelay()) > s.toMappedDeadline(now.Add(LiveDeadline-s.tuning.ParityMargin))
 }
