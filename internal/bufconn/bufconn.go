@@ -6,6 +6,7 @@ package bufconn
 import (
 	"bufio"
 	"cmp"
+	"io"
 	"net"
 	"sync"
 )
@@ -28,8 +29,8 @@ type Conn struct {
 	writer     *bufio.Writer
 }
 
-// BufferReads makes each system call read up to size bytes. Only the goroutine that reads may call it.
-func (c *Conn) BufferReads(size int) { c.reader = bufio.NewReaderSize(c.Conn, size) }
+// BufferReads makes c read from source, up to size bytes at a time. Only the goroutine that reads may call it.
+func (c *Conn) BufferReads(source io.Reader, size int) { c.reader = bufio.NewReaderSize(source, size) }
 
 func (c *Conn) Read(buffer []byte) (int, error) {
 	if c.reader != nil {

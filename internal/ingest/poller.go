@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -26,44 +28,88 @@ type poller struct {
 	shard *shard.Shard
 }
 
-// Run polls the shards until ctx ends. Each tick queues the idle shards and starts one worker, which ends when
-// the queue is empty. Workers overlap only if they outlast a tick, so their number follows the load, and no
-// shard waits for a particular other one.
+// task is a shard or an inbound mesh lane. Poll does a bounded amount of work, and reports whether more is waiting.
+type task interface {
+	Poll() (hasBacklog bool)
+}
+
+// flushTask starts the writes of the urgent messages that the shards ahead of it have sent.
+type flushTask struct{ mesh *mesh.Mesh }
+
+func (t flushTask) Poll() bool {
+	t.mesh.Flush()
+	return false
+}
+
+// runQueue holds the tasks that are due.
+type runQueue struct {
+	mutex sync.Mutex // A leaf lock.
+	tasks []task
+}
+
+func (q *runQueue) push(tasks ...task) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tasks = append(q.tasks, tasks...)
+}
+
+// pop returns nil if the queue is empty.
+func (q *runQueue) pop() (first task) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.tasks) > 0 {
+		first = q.tasks[0]
+		q.tasks = slices.Delete(q.tasks, 0, 1)
+	}
+	return first
+}
+
+// Run polls the mesh and the shards until ctx ends. Each tick queues the idle tasks and starts one worker, which
+// ends when the queue is empty. Workers overlap only if they outlast a tick, so their number follows the load,
+// and no shard waits for a particular other one.
 func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	runQueue := make(chan *poller, len(s.pollers))
+	var queue runQueue
 	ticker := time.NewTicker(shard.PollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		<-ticker.C
-		for _, p := range s.pollers {
-			if p.isScheduled.CompareAndSwap(false, true) {
-				runQueue <- p
-			}
-		}
-		workers.Go(func() { s.runWorker(ctx, runQueue) })
+		s.queueTasks(&queue)
+		workers.Go(func() { s.runWorker(ctx, &queue) })
 	}
 	return nil
 }
 
-func (s *Service) runWorker(ctx context.Context, runQueue chan *poller) {
-	defer s.config.Mesh.Flush()
-	for ctx.Err() == nil {
-		select {
-		case p := <-runQueue:
-			if hasBacklog := p.poll(); hasBacklog {
-				runQueue <- p
-			} else {
-				p.isScheduled.Store(false)
-			}
-		default:
-			return
+// queueTasks puts the urgent lanes ahead of the shards, which then have their messages in the same tick.
+func (s *Service) queueTasks(queue *runQueue) {
+	var otherLanes []task
+	for reader := range s.meshPoller.TakeReady {
+		if reader.IsUrgent() {
+			queue.push(reader)
+		} else {
+			otherLanes = append(otherLanes, reader)
+		}
+	}
+	for _, p := range s.pollers {
+		if p.isScheduled.CompareAndSwap(false, true) {
+			queue.push(p)
+		}
+	}
+	queue.push(flushTask{s.config.Mesh})
+	queue.push(otherLanes...)
+}
+
+func (s *Service) runWorker(ctx context.Context, queue *runQueue) {
+	for next := queue.pop(); next != nil && ctx.Err() == nil; next = queue.pop() {
+		if hasBacklog := next.Poll(); hasBacklog {
+			queue.push(next)
 		}
 	}
 }
 
-func (p *poller) poll() (hasBacklog bool) {
+// Poll implements task.
+func (p *poller) Poll() (hasBacklog bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isSocketEmpty := p.readSocket()
@@ -71,7 +117,9 @@ func (p *poller) poll() (hasBacklog bool) {
 	if errorCount := p.socket.Flush(); errorCount > 0 {
 		p.group.CountDrops(shard.DropSendError, errorCount)
 	}
-	return !isSocketEmpty || p.shard.HasBacklog()
+	hasBacklog = !isSocketEmpty || p.shard.HasBacklog()
+	p.isScheduled.Store(hasBacklog)
+	return hasBacklog
 }
 
 func (p *poller) readSocket() (isEmpty bool) {

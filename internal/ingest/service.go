@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,12 +31,17 @@ type Config struct {
 // Service is one node's data plane.
 type Service struct {
 	*shard.Group
-	config  Config
-	pollers []*poller
+	config     Config
+	pollers    []*poller
+	meshPoller *mesh.ReadPoller
 }
 
 // New binds the ingest port, with one socket per shard. Close releases it.
 func New(config Config) (*Service, error) {
+	meshPoller, err := config.Mesh.StartPolling()
+	if err != nil {
+		return nil, err
+	}
 	sockets, err := udpsocket.Listen(udpsocket.Config{
 		Network:         "udp",
 		Address:         config.ListenAddress,
@@ -44,10 +50,10 @@ func New(config Config) (*Service, error) {
 		MaxDatagramSize: wire.MaxDatagramSize,
 	})
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, meshPoller.Close())
 	}
 	config.Network, config.Random = config.Mesh, rand.Reader
-	s := &Service{Group: shard.NewGroup(config.Config), config: config}
+	s := &Service{Group: shard.NewGroup(config.Config), config: config, meshPoller: meshPoller}
 	for index, socket := range sockets {
 		outputs := config.Outputs
 		outputs.SendDatagram, outputs.SendMessage = socket.Send, config.Mesh.Send
@@ -80,8 +86,9 @@ func (s *Service) readShards(read func(*shard.Shard)) {
 	}
 }
 
-// Close releases the ingest port. Run must have returned.
+// Close releases the ingest port. Run, and the mesh's, must have returned.
 func (s *Service) Close() {
+	s.meshPoller.Close()
 	for _, p := range s.pollers {
 		p.socket.Close()
 	}

@@ -1,9 +1,9 @@
 package mesh
 
 import (
-	"cmp"
 	"syscall"
 
+	"example.com/fieldcam/internal/rawsocket"
 	"golang.org/x/sys/unix"
 )
 
@@ -11,9 +11,8 @@ import (
 // Heartbeats use one lane only, so they miss a fault that drops the packets of another connection.
 const laneTimeout = reconnectAfterTicks * heartbeatInterval
 
-func setLaneTimeout(_, _ string, conn syscall.RawConn) (err error) {
-	controlErr := conn.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(laneTimeout.Milliseconds()))
+func setLaneTimeout(_, _ string, conn syscall.RawConn) error {
+	return rawsocket.CallWithDescriptor(conn, func(descriptor int) error {
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(laneTimeout.Milliseconds()))
 	})
-	return cmp.Or(controlErr, err)
 }

@@ -47,8 +47,9 @@ type Mesh struct {
 	slowPeers, degradedNodes []NodeID
 	handlers                 [kindCount]atomic.Pointer[Handler]
 	// peers and states are immutable snapshots that the heartbeat goroutine replaces.
-	peers  atomic.Pointer[map[NodeID]*peer]
-	states atomic.Pointer[[]PeerState]
+	peers      atomic.Pointer[map[NodeID]*peer]
+	states     atomic.Pointer[[]PeerState]
+	readPoller atomic.Pointer[ReadPoller]
 	// changed wakes the heartbeat goroutine before its next tick.
 	changed chan struct{}
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,4 +130,37 @@ func TestEarliestLocalIsALowerBound(t *testing.T) {
 	require.True(t, ok)
 	require.LessOrEqual(t, earliest, now)
 	require.Greater(t, earliest, now.Add(-timeout))
+}
+
+func TestPolledLanesDeliverOnlyInPollsAndEndWithTheirConnection(t *testing.T) {
+	cluster := meshtest.New(t, 2)
+	receiver := cluster.Meshes[0]
+	poller, err := receiver.StartPolling()
+	require.NoError(t, err)
+	defer poller.Close()
+	defer cluster.Stop(0)
+	cluster.Restart(1)
+	pollUntil := func(condition func() bool) {
+		require.Eventually(t, func() bool {
+			for reader := range poller.TakeReady {
+				for hasBacklog := true; hasBacklog; {
+					hasBacklog = reader.Poll()
+				}
+			}
+			return condition()
+		}, timeout, pollInterval)
+	}
+
+	var received [][]byte
+	receiver.Handle(mesh.KindFanout, func(_ mesh.Member, message []byte) { received = append(received, bytes.Clone(message)) })
+	sent := [][]byte{{1}, bytes.Repeat([]byte{2}, media.MaxPayloadSize), {3}}
+	for _, message := range sent {
+		require.True(t, cluster.Meshes[1].Send(1, mesh.KindFanout, message))
+	}
+	pollUntil(func() bool { return len(received) == len(sent) })
+	require.True(t, slices.EqualFunc(sent, received, bytes.Equal))
+
+	before := receiver.Peers()[0].Disconnects
+	cluster.Stop(1)
+	pollUntil(func() bool { return receiver.Peers()[0].Disconnects >= before+2*uint64(mesh.LaneCount) })
 }

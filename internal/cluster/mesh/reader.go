@@ -27,7 +27,6 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 		return fmt.Errorf("preface %+v names an unknown node or lane", opening)
 	}
 	socket := conn.NetConn().(*bufconn.Conn)
-	socket.BufferReads(opening.Lane.getReadBufferSize())
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -45,16 +44,25 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	return readMessages(conn, func(kind Kind, message []byte) {
-		switch handler := m.handlers[kind].Load(); {
-		case kind == kindHeartbeat:
-			m.handleHeartbeat(p, opening.From.Process, message)
-		case kind == kindLoadProbe:
-			p.queues[laneBulk].push(kindLoadProbeEcho, message)
-		case handler != nil:
-			(*handler)(opening.From, message)
-		}
-	})
+	readLoop := func(source io.Reader) error {
+		socket.BufferReads(source, opening.Lane.getReadBufferSize())
+		return readMessages(conn, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
+	}
+	if poller := m.readPoller.Load(); poller != nil && opening.Lane != laneControl {
+		return poller.runReader(ctx, opening.Lane, socket.Conn, readLoop)
+	}
+	return readLoop(socket.Conn)
+}
+
+func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) {
+	switch handler := m.handlers[kind].Load(); {
+	case kind == kindHeartbeat:
+		m.handleHeartbeat(p, from.Process, message)
+	case kind == kindLoadProbe:
+		p.queues[laneBulk].push(kindLoadProbeEcho, message)
+	case handler != nil:
+		(*handler)(from, message)
+	}
 }
 
 // readMessages calls dispatch for each message of a known kind until reader fails.

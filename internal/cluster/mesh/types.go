@@ -55,6 +55,6 @@ type PeerState struct {
 	slowPeers []NodeID
 }
 
-// Handler receives a message on its connection's reader goroutine. It must not block, and message
+// Handler receives a message in its connection's read loop. It must not block, and message
 // is valid only during the call.
 type Handler = func(from Member, message []byte)

@@ -2,7 +2,7 @@
 //
 // The sockets are kept out of Go's network poller, which would wake a thread for every arriving
 // datagram. The kernel stamps arrival times, so polling does not blur them. The package imports only
-// media and starts no goroutine. One goroutine at a time may use a Socket.
+// media and rawsocket, and starts no goroutine. One goroutine at a time may use a Socket.
 package udpsocket
 
 import (
@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"syscall"
 
+	"example.com/fieldcam/internal/rawsocket"
 	"golang.org/x/sys/unix"
 )
 
@@ -78,32 +79,18 @@ func Listen(config Config) ([]*Socket, error) {
 	return sockets, nil
 }
 
-// bindDescriptor returns a duplicate of a bound, non-blocking socket. Closing the original removes
-// the socket from the network poller.
+// bindDescriptor returns a bound, non-blocking socket.
 func bindDescriptor(network string, address netip.AddrPort) (descriptor int, err error) {
 	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return callWithDescriptor(raw, func(original int) error { return unix.SetsockoptInt(original, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		return rawsocket.CallWithDescriptor(raw, func(original int) error {
+			return unix.SetsockoptInt(original, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+		})
 	}}
 	conn, err := listenConfig.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
 		return 0, err
 	}
-	defer conn.Close()
-	raw, err := conn.(*net.UDPConn).SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	err = callWithDescriptor(raw, func(original int) (err error) {
-		descriptor, err = unix.FcntlInt(uintptr(original), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
-	return descriptor, err
-}
-
-func callWithDescriptor(raw syscall.RawConn, operation func(descriptor int) error) error {
-	var operationErr error
-	err := raw.Control(func(descriptor uintptr) { operationErr = operation(int(descriptor)) })
-	return errors.Join(err, operationErr)
+	return rawsocket.Detach(conn.(*net.UDPConn))
 }
 
 func (s *Socket) setOptions(config Config) error {
