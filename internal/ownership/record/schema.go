@@ -67,7 +67,7 @@ func AdvanceForRestore(entry control.Entry, age time.Duration) (control.Entry, e
 	}
 	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
 	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
-	restored.Epoch += media.Epoch(min(skipped, int64(media.MaxEpoch-restored.Epoch)/2))
+	restored.Epoch += media.Epoch(min(skipped, int64(media.MaxEpoch-min(restored.Epoch, media.MaxEpoch))/2))
 	restored.clearMembers()
 	restored.Unsealed = nil
 	entry.Value = NewSwapOp(restored).Value

@@ -17,6 +17,7 @@ const (
 	pathLoss      = 0.01
 	frameInterval = 100 * time.Millisecond
 	gopLength     = 10
+	lowGOPLength  = 7
 	// pollInterval is the least time between two polls of an agent by its timer.
 	pollInterval = 4 * time.Millisecond
 )
@@ -91,7 +92,7 @@ func (a *agent) startRun() {
 	a.core, a.capturedCount, a.highestEpoch = run, 0, 0
 	s.scheduleEvery(frameInterval, func() bool {
 		if a.core == run && a.camera.isCapturing {
-			a.captureFrame()
+			a.captureFrames()
 		}
 		return a.core == run
 	})
@@ -104,12 +105,21 @@ func (a *agent) killRun(isPowerLoss bool) {
 	a.core, a.fileSystem = nil, cloneAfterCrash(a.fileSystem, isPowerLoss)
 }
 
-func (a *agent) captureFrame() {
-	isKeyframe := a.capturedCount%gopLength == 0
+// captureFrames captures one frame of each track. The two video tracks differ in their GOP phase.
+func (a *agent) captureFrames() {
+	a.captureFrame(media.TrackVideo, a.capturedCount%gopLength == 0)
+	if a.sim.config.HasFurtherTracks {
+		a.captureFrame(media.TrackLowVideo, a.capturedCount%lowGOPLength == 0)
+		a.captureFrame(media.TrackAudio, true)
+	}
 	a.capturedCount++
-	_, err := a.core.Capture(a.sim.now, core.Sample{Keyframe: isKeyframe, Captured: a.sim.now, Payload: a.camera.newPayload(a, isKeyframe)})
-	a.sim.requireSuccess(err)
 	a.sendDatagrams()
+}
+
+func (a *agent) captureFrame(track media.Track, isKeyframe bool) {
+	payload := a.camera.newPayload(a, track, isKeyframe)
+	_, err := a.core.Capture(a.sim.now, core.Sample{Track: track, Keyframe: isKeyframe, Captured: a.sim.now, Payload: payload})
+	a.sim.requireSuccess(err)
 }
 
 func (a *agent) sendDatagrams() {

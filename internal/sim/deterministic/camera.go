@@ -35,8 +35,9 @@ type camera struct {
 
 type capture struct {
 	at      media.Instant
+	track   media.Track
 	payload []byte
-	// isRequired is false for a frame that a fault on the device may have destroyed, or a clone's.
+	// isRequired is false for low-rate video, a clone's frame, and one that a fault on the device may have destroyed.
 	isRequired bool
 }
 
@@ -62,16 +63,17 @@ func newCamera(s *Simulation, id media.CameraID) *camera {
 	return c
 }
 
-// newPayload records a capture by a and returns its unique payload. A keyframe needs several packets.
-func (c *camera) newPayload(a *agent, isKeyframe bool) []byte {
+// newPayload records a capture by a and returns its unique payload. A main keyframe needs several packets.
+func (c *camera) newPayload(a *agent, track media.Track, isKeyframe bool) []byte {
 	size := 16 + c.sim.random.IntN(200)
-	if isKeyframe {
+	if isKeyframe && track == media.TrackVideo {
 		size += 1300
 	}
 	payload := make([]byte, size)
 	binary.BigEndian.PutUint32(payload, uint32(len(c.captures)))
 	binary.BigEndian.PutUint64(payload[size-8:], c.sim.random.Uint64())
-	c.captures = append(c.captures, capture{at: c.sim.now, payload: payload, isRequired: a == c.agent})
+	isRequired := a == c.agent && track.Series().IsBackfilled()
+	c.captures = append(c.captures, capture{at: c.sim.now, track: track, payload: payload, isRequired: isRequired})
 	return payload
 }
 

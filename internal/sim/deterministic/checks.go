@@ -52,43 +52,67 @@ func (c *camera) checkSession(a *agent, session core.SessionInfo) {
 	c.owners[session.Epoch], a.highestEpoch = session.OwnerProcess, session.Epoch
 }
 
-// checkPayload verifies that frame was captured and that its sequence names no other frame. It returns
-// the index of the capture.
-func (c *camera) checkPayload(frame *media.Frame) int {
-	if sent := c.sentFrames[frame.Sequence]; sent != nil && len(frame.Payload) >= 4 {
-		index := int(binary.BigEndian.Uint32(frame.Payload))
-		if sent.payload == nil && index < len(c.captures) {
-			sent.payload = c.captures[index].payload
+// checkPayload verifies that frame was captured on its track and that its sequence names no other frame. It
+// returns the capture, or nil for an event, which the agent makes itself.
+func (c *camera) checkPayload(frame *media.Frame) (captured *capture) {
+	expected := frame.Payload
+	if frame.Track != media.TrackEvent {
+		if captured = c.findCapture(frame); captured == nil {
+			c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x was not captured as %v", c.id, frame.Sequence, frame.Track)
+			return nil
 		}
-		if bytes.Equal(sent.payload, frame.Payload) {
-			return index
-		}
+		expected = captured.payload
 	}
-	c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x has another frame's payload", c.id, frame.Sequence)
-	return 0
+	sent := c.sentFrames[frame.Sequence]
+	if sent != nil && sent.payload == nil {
+		sent.payload = bytes.Clone(expected)
+	}
+	if sent == nil || !frame.HasValidTrack() || !bytes.Equal(sent.payload, frame.Payload) {
+		c.sim.reportViolation("corrupt_frame", "camera %d: sequence %#x has another frame's payload", c.id, frame.Sequence)
+	}
+	return captured
+}
+
+func (c *camera) findCapture(frame *media.Frame) *capture {
+	if len(frame.Payload) < 4 {
+		return nil
+	}
+	if index := int(binary.BigEndian.Uint32(frame.Payload)); index < len(c.captures) && c.captures[index].track == frame.Track {
+		return &c.captures[index]
+	}
+	return nil
 }
 
 func (v *viewer) checkItem(item *fanout.Item) {
 	c, s, sequence := v.camera, v.camera.sim, item.Frame.Sequence
-	v.pictureCapturedAt = c.captures[c.checkPayload(&item.Frame)].at
-	missing := media.SequenceRange{Start: v.position.Sequence + 1, End: sequence}
+	series, captured := sequence.Series(), c.checkPayload(&item.Frame)
+	last := v.subscription.After[series]
+	missing := media.SequenceRange{Start: last + 1, End: sequence}
 	switch {
-	case sequence <= v.position.Sequence:
-		s.reportViolation("order", "camera %d: sequence %#x follows %#x", c.id, sequence, v.position.Sequence)
-	case item.Epoch < v.position.Epoch:
-		s.reportViolation("epoch_conflict", "camera %d: viewer received epoch %d after %d", c.id, item.Epoch, v.position.Epoch)
-	case v.position.Sequence != 0 && item.Gap != missing && item.Gap.Len()+missing.Len() > 0:
+	case sequence <= last:
+		s.reportViolation("order", "camera %d: sequence %#x follows %#x", c.id, sequence, last)
+	case item.Epoch < v.subscription.Epoch:
+		s.reportViolation("epoch_conflict", "camera %d: viewer received epoch %d after %d", c.id, item.Epoch, v.subscription.Epoch)
+	case last != 0 && item.Gap != missing && item.Gap.Len()+missing.Len() > 0:
 		s.reportViolation("unreported_gap", "camera %d: gap is %v, expected %v", c.id, item.Gap, missing)
 	case missing.Len() > 0 && !item.Frame.IsKeyframe():
 		s.reportViolation("undecodable_frame", "camera %d: sequence %#x follows a gap and is not a keyframe", c.id, sequence)
-	case item.EarliestCapture+v.process.startedAt > v.pictureCapturedAt:
+	case series != media.SeriesMain && !v.subscription.FurtherSeries.Contains(series):
+		s.reportViolation("unrequested_series", "camera %d: viewer received sequence %#x", c.id, sequence)
+	case captured != nil && item.EarliestCapture+v.process.startedAt > captured.at:
 		s.reportViolation("unmarked_delay", "camera %d: sequence %#x is older than its age bound", c.id, sequence)
+	}
+	if captured != nil && captured.track.IsVideo() {
+		v.pictureCapturedAt = max(v.pictureCapturedAt, captured.at)
+	}
+	if captured != nil && captured.track == media.TrackAudio {
+		v.soundCapturedAt = captured.at
 	}
 	if item.Gap.Len() > 0 {
 		s.writeTrace("viewer of camera %d has a gap: %#x to %#x", c.id, item.Gap.Start, item.Gap.End)
-		s.summary.Gaps++
+		s.summary.Gaps[series]++
 	}
-	s.summary.DeliveredFrames++
+	s.summary.DeliveredFrames[series]++
 	s.updateDigest(sequence)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 )
 
@@ -263,5 +264,17 @@ func TestDegradedNodeHandsOverWithNoGapAndReturns(t *testing.T) {
 	assert.NotZero(t, s.countCamerasOn(s.nodes[0]))
 	assert.Less(t, s.takePeakPictureAge(), 1500*time.Millisecond)
 	assert.Zero(t, s.summary.Gaps)
+	requireRecovery(t, s)
+}
+
+func TestAudioHasNoGapAndBothVideoRatesStayLiveThroughAFailover(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 9, HasFurtherTracks: true})
+	s.nodes[0].killProcess(true)
+	s.runFor(3 * time.Second)
+	for _, series := range []media.Series{media.SeriesMain, media.SeriesLow, media.SeriesAudio} {
+		assert.NotZero(t, s.summary.DeliveredFrames[series], "series %d", series)
+	}
+	assert.Zero(t, s.summary.Gaps[media.SeriesAudio])
+	assert.Less(t, s.takePeakPictureAge(), 1500*time.Millisecond)
 	requireRecovery(t, s)
 }

@@ -40,6 +40,9 @@ func (s *Simulation) findDegradedCamera(since media.Instant) error {
 		if age := c.viewer.getPictureAge(); age > bond.LiveDeadline || c.viewer.pictureCapturedAt <= since {
 			return fmt.Errorf("picture of camera %d is %v old", c.id, age)
 		}
+		if c.viewer.subscription.FurtherSeries.Contains(media.SeriesAudio) && c.viewer.soundCapturedAt <= since {
+			return fmt.Errorf("camera %d has no live audio", c.id)
+		}
 	}
 	return nil
 }
@@ -68,8 +71,9 @@ func (s *Simulation) checkRecordings() {
 		}
 		isOnNode := map[frameKey]bool{}
 		s.requireSuccess(store.ScanFrames(n.disk.fileSystem, dataDirectories, func(frame media.Frame) {
-			c := s.getCamera(frame.Camera)
-			c.captures[c.checkPayload(&frame)].isRequired = false
+			if captured := s.getCamera(frame.Camera).checkPayload(&frame); captured != nil {
+				captured.isRequired = false
+			}
 			if key := (frameKey{frame.Camera, frame.Sequence}); !isOnNode[key] {
 				isOnNode[key] = true
 				copyCounts[key]++

@@ -29,6 +29,7 @@ func RunSeed(seed uint64, trace io.Writer) (Summary, error) {
 		config.QueueBytes = 8000 + random.Int64N(16000)
 	}
 	config.IsLoadBalanced = random.IntN(4) > 0
+	config.HasFurtherTracks = random.IntN(3) > 0
 	s := newSimulation(config)
 	s.writeTrace("%+v", config)
 	s.runFor(s.scheduleFaults())

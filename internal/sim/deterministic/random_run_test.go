@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/fieldcam/internal/media"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -43,8 +44,10 @@ func TestRandomFaults(t *testing.T) {
 			total.UnsealedEpochs += summary.UnsealedEpochs
 			total.Revocations += summary.Revocations
 			total.AcknowledgedFrames += summary.AcknowledgedFrames
-			total.DeliveredFrames += summary.DeliveredFrames
-			total.Gaps += summary.Gaps
+			for series := range media.SeriesCount {
+				total.DeliveredFrames[series] += summary.DeliveredFrames[series]
+				total.Gaps[series] += summary.Gaps[series]
+			}
 			total.Digest += summary.Digest
 			return nil
 		})

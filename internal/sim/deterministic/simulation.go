@@ -31,6 +31,8 @@ type Config struct {
 	// IsLoadBalanced lands each new source port on a random node, failed ones included, so the time to
 	// reach a working node has no bound. Otherwise a path moves on to the next node.
 	IsLoadBalanced bool
+	// HasFurtherTracks adds audio and low-rate video. Viewers then differ in the series that they accept.
+	HasFurtherTracks bool
 	// MemoryLimitBytes and QueueBytes limit each shard's replication memory and each mesh queue. Zero
 	// selects limits that are never reached.
 	MemoryLimitBytes, QueueBytes int64
@@ -63,11 +65,12 @@ type Simulation struct {
 
 // Summary counts what happened in a run. Equal seeds give equal summaries.
 type Summary struct {
-	Steps, Faults                       uint64
-	EpochChanges, UnsealedEpochs        uint64
-	Revocations                         uint64
-	AcknowledgedFrames, DeliveredFrames uint64
-	Gaps                                uint64
+	Steps, Faults                uint64
+	EpochChanges, UnsealedEpochs uint64
+	Revocations                  uint64
+	AcknowledgedFrames           uint64
+	// DeliveredFrames and Gaps are indexed by series.
+	DeliveredFrames, Gaps [media.SeriesCount]uint64
 	// Digest depends on the time and order of every acknowledgement and delivery.
 	Digest uint64
 }

@@ -13,6 +13,8 @@ const (
 	viewerSilenceTimeout = 400 * time.Millisecond
 )
 
+var viewerOptions = []fanout.Options{{}, {FurtherSeries: media.AllSeries}, {FurtherSeries: media.AllSeries, IsDecoderLimited: true}}
+
 // viewer watches one camera for the whole run, and moves to another node when its own fails.
 type viewer struct {
 	camera *camera
@@ -20,14 +22,18 @@ type viewer struct {
 	process     *process
 	connection  *fanout.Viewer
 	lastHeardAt media.Instant
-	position    fanout.Position
-	// pictureCapturedAt is the capture time of the newest frame delivered.
-	pictureCapturedAt media.Instant
-	peakPictureAge    time.Duration
+	// subscription resumes after the frames delivered so far.
+	subscription fanout.Subscription
+	// These are the capture times of the newest video and audio delivered.
+	pictureCapturedAt, soundCapturedAt media.Instant
+	peakPictureAge                     time.Duration
 }
 
 func newViewer(c *camera) *viewer {
-	v := &viewer{camera: c}
+	v := &viewer{camera: c, subscription: fanout.Subscription{Camera: c.id}}
+	if c.sim.config.HasFurtherTracks {
+		v.subscription.Options = viewerOptions[(c.sim.config.Seed+uint64(c.id))%uint64(len(viewerOptions))]
+	}
 	c.sim.scheduleEvery(viewerPollInterval, func() bool {
 		v.pollConnection()
 		return true
@@ -52,21 +58,22 @@ func (v *viewer) pollConnection() {
 		v.lastHeardAt = s.now
 		for item, exists := v.connection.TakeItem(v.process.getNow()); exists; item, exists = v.connection.TakeItem(v.process.getNow()) {
 			v.checkItem(&item)
-			v.position = fanout.Position{Epoch: item.Epoch, Sequence: item.Frame.Sequence}
+			v.subscription.Epoch = item.Epoch
+			v.subscription.After.Advance(item.Frame.Sequence)
 		}
 	}
-	if v.position.Sequence != 0 {
+	if v.pictureCapturedAt != 0 {
 		v.peakPictureAge = max(v.peakPictureAge, v.getPictureAge())
 	}
 }
 
 func (v *viewer) connectToNode(n *node) {
-	if !n.isRunning() || n.process.hub.IsIsolated() {
+	if !n.isRunning() || n.process.hub.CheckHealth() != nil {
 		return
 	}
 	if v.process != nil {
 		v.process.deliverInput(v.connection.Close)
 	}
 	v.process, v.connection, v.lastHeardAt = n.process, n.process.hub.NewViewer(), n.sim.now
-	v.connection.Subscribe(n.process.getNow(), 0, v.camera.id, v.position)
+	v.connection.AddSubscription(n.process.getNow(), 0, v.subscription)
 }
