@@ -48,7 +48,7 @@ func (c *cursor) chooseVideo(now media.Instant) {
 		return
 	}
 	main, low := &s.caches[media.SeriesMain], &s.caches[media.SeriesLow]
-	chosen := media.ChooseVideoSeries(c.video.current, c.video.preferred, low.newestPicture.Sub(main.newestPicture))
+	chosen := media.ChooseVideoSeries(c.video.current, c.video.preferred, low.newestPicture.Sub(main.newestPicture), now.Sub(main.newestPicture))
 	switch {
 	case low.upstreamPosition() == 0:
 		chosen = media.SeriesMain

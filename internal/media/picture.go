@@ -13,19 +13,22 @@ const (
 	recoveredLag = 200 * time.Millisecond
 )
 
+// maxMainAge is the age of the main picture from which any clearly newer low-rate picture replaces it.
+const maxMainAge = 800 * time.Millisecond
+
 // maxAgeBoundError exceeds the amount by which the EarliestCapture of two simultaneous frames differs.
 const maxAgeBoundError = 2 * time.Second
 
 // ChooseVideoSeries returns the series to send to a viewer who now gets current. Both current and preferred
 // are SeriesMain or SeriesLow. mainLag is the capture time of the newest low-rate picture minus that of the
-// newest main picture.
-func ChooseVideoSeries(current, preferred Series, mainLag time.Duration) Series {
+// newest main picture, and mainAge is the age of the latter.
+func ChooseVideoSeries(current, preferred Series, mainLag, mainAge time.Duration) Series {
 	fallback, lag, maxLag := SeriesLow, mainLag, maxMainLag
 	if preferred == SeriesLow {
 		fallback, lag, maxLag = SeriesMain, -mainLag, maxLowLag
 	}
 	switch {
-	case lag > maxLag:
+	case lag > maxLag, preferred == SeriesMain && lag >= recoveredLag && mainAge > maxMainAge:
 		return fallback
 	case lag < recoveredLag:
 		return preferred
