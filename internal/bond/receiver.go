@@ -17,8 +17,6 @@ type ReceiverConfig struct {
 	Format Format
 	// ResumeAfter is the newest frame of each series that an earlier session delivered live.
 	ResumeAfter media.SeriesSequences
-	// LastLive is ResumeAfter for callers that have only the main series.
-	LastLive media.Sequence
 	// Deliver gets each complete frame and owns its payload. A frame that the sender resends for
 	// lack of a durable ack is delivered again, as backfill.
 	Deliver func(media.Delivery)
@@ -53,7 +51,6 @@ func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
 	r := &Receiver{start: now, ackDeadline: media.Never, ackTime: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
 	r.parity.budget = config.Budget
 	r.outcomes.format = config.Format
-	config.ResumeAfter.Advance(config.LastLive)
 	r.frames = newReassembler(now, config, &r.outcomes)
 	return r
 }
@@ -193,14 +190,6 @@ func (r *Receiver) SetDemand(demand media.Demand) {
 	}
 	r.demand = demand
 	r.frames.isWatched = demand.Has(media.DemandWatched)
-}
-
-// SetWatched is SetDemand for viewers of the main series.
-func (r *Receiver) SetWatched(isWatched bool) {
-	r.SetDemand(0)
-	if isWatched {
-		r.SetDemand(media.DemandWatched | media.DemandMainOnly)
-	}
 }
 
 // SetBackfillPaused withdraws or restores the sender's credit for backfill.

@@ -22,8 +22,6 @@ type Session struct {
 	Format Format
 	// ResumeAfter is the newest live frame of each series that the cluster has.
 	ResumeAfter media.SeriesSequences
-	// LastLive is ResumeAfter for callers that have only the main series.
-	LastLive media.Sequence
 	// Held are frames that the owner has and will acknowledge without a resend.
 	Held media.SequenceSet
 	// Unacknowledged are all frames in the spool with no durable ack.
@@ -34,11 +32,10 @@ type Session struct {
 }
 
 // StartSession replaces the current session, if any. now is when the Welcome arrived, or later.
-// Packet numbers restart at zero. Live video resumes after LastLive if the sender still has that
+// Packet numbers restart at zero. Each series resumes after ResumeAfter if the sender still has that
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
 	s.hasSession, s.catchUpUntil = true, distantPast
-	session.ResumeAfter.Advance(session.LastLive)
 	s.format = session.Format
 	if session.ResumeAfter != (media.SeriesSequences{}) {
 		s.catchUpUntil = now.Add(maxCatchUpDuration)

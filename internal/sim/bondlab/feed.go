@@ -44,7 +44,8 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 		frame.liveAt = media.Never
 		newest[series] = frame.CaptureTime
 		unsent[series] = append(unsent[series], frame)
-		current = media.ChooseVideoSeries(current, media.SeriesMain, newest[media.SeriesLow].Sub(newest[media.SeriesMain]))
+		newestMain := newest[media.SeriesMain]
+		current = media.ChooseVideoSeries(current, media.SeriesMain, newest[media.SeriesLow].Sub(newestMain), now.Sub(newestMain))
 		f.forwardFrames(now, unsent[current])
 		unsent[current] = unsent[current][:0]
 	}
