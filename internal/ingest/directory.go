@@ -128,10 +128,9 @@ func (d *Directory) fetchPeerStatuses(ctx context.Context, node mesh.NodeID, sta
 func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, reported []CameraStatus) map[media.CameraID]CameraStatus {
 	merged := maps.Clone(known)
 	for camera, status := range merged {
-		if status.Connected && now.Sub(status.LastContact) > shard.ConnectedTimeout {
-			status.Connected = false
-			merged[camera] = status
-		}
+		status.ClampTimes(now)
+		status.Connected = status.Connected && now.Sub(status.LastContact) <= shard.ConnectedTimeout
+		merged[camera] = status
 	}
 	for _, newer := range reported {
 		merged[newer.Camera] = shard.MergeStatuses(merged[newer.Camera], newer)

@@ -83,3 +83,10 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	require.Equal(t, enrolledSpool, status.Spool)
 	require.WithinDuration(t, time.Now(), status.LastContact.Time(), 2*testTimeout)
 }
+
+func TestCameraGoesOfflineAfterABackwardStepOfClusterTime(t *testing.T) {
+	now := media.NewTimestamp(time.Now())
+	statuses := map[media.CameraID]CameraStatus{testCamera: {Connected: true, LastContact: now.Add(time.Hour)}}
+	statuses = mergeStatuses(now, statuses, nil)
+	require.False(t, mergeStatuses(now.Add(time.Minute), statuses, nil)[testCamera].Connected)
+}

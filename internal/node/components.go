@@ -115,7 +115,6 @@ func (n *node) buildOwnership() error {
 		Logger:      n.logger,
 		Registerer:  n.registry,
 	})
-	n.ownership.HandleCommit = n.ingest.HandleCommit
 	n.addComponent("ownership", n.ownership.Run)
 	return nil
 }

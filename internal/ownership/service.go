@@ -12,7 +12,6 @@ import (
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/placement"
 	"example.com/fieldcam/internal/ownership/record"
-	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -24,9 +23,6 @@ const (
 
 // Service is one process's ownership and replication.
 type Service struct {
-	// HandleCommit is that of the data plane.
-	HandleCommit func([]store.Commit, error)
-
 	config    Config
 	nodes     *control.NodeTable
 	stopWatch func()

@@ -59,6 +59,16 @@ func (s *CameraStatus) inheritDetails(previous *wire.AgentDetails) {
 	}
 }
 
+// ClampTimes replaces the times that a backward step of cluster time has left in the future, where they would
+// hide every later report.
+func (s *CameraStatus) ClampTimes(now media.Timestamp) {
+	for _, field := range []*media.Timestamp{&s.LastContact, &s.LastVideo, &s.PositionTime, &s.AgentReportedAt} {
+		if field.Sub(now) > ConnectedTimeout {
+			*field = now
+		}
+	}
+}
+
 // MergeStatuses combines what two owners knew of one camera. The second wins a tie.
 func MergeStatuses(older, newer CameraStatus) CameraStatus {
 	if older.LastContact > newer.LastContact {
@@ -81,6 +91,7 @@ func (s *Shard) AppendStatuses(statuses []CameraStatus, now media.Instant) []Cam
 	clusterTime, _ := s.config.Network.ClusterTime()
 	for _, c := range s.cameras {
 		if c.hasHadSession() {
+			c.status.ClampTimes(clusterTime)
 			status := c.status
 			status.Connected = c.isConnected
 			status.LastContact = clusterTime.Add(c.lastContactAt.Sub(now))
