@@ -60,7 +60,12 @@ func (n *node) applyAddresses(nodes []control.NodeInfo) {
 }
 
 func (n *node) buildFanout() (err error) {
-	if n.hub, err = fanout.New(fanout.Config{Mesh: n.mesh, CacheBytes: n.budget.fanout, Logger: n.logger, Registerer: n.registry}); err != nil {
+	if n.hub, err = fanout.New(fanout.Config{
+		Mesh:       n.mesh,
+		CacheBytes: n.budget.fanout,
+		Logger:     n.logger,
+		Registerer: n.registry,
+	}); err != nil {
 		return err
 	}
 	n.addComponent("fan-out", n.hub.Run)

@@ -15,7 +15,7 @@ type statistics struct {
 func (s *Service) getStatistics() statistics {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return statistics{s.coordinator.Statistics(), s.coordinator.View().GetLoads()[s.config.Mesh.Self().Node]}
+	return statistics{s.coordinator.Statistics(), s.coordinator.View().Loads()[s.config.Mesh.Self().Node]}
 }
 
 // logChanges writes one line for the record changes since previous, and returns the current counters.
@@ -60,7 +60,8 @@ func (s *Service) registerMetrics() {
 		func(v statistics) uint64 { return v.control.MalformedMessages })
 
 	addGauge("owned_cameras", "Cameras that this node owns.", func(v statistics) int64 { return int64(v.load.Owned) })
-	addGauge("replicated_cameras", "Cameras for which this node is the replica.", func(v statistics) int64 { return int64(v.load.Replicated) })
+	addGauge("replicated_cameras", "Cameras for which this node is the replica.",
+		func(v statistics) int64 { return int64(v.load.Replicated) })
 	addGauge("unsealed_cameras", "Cameras with an epoch that was replaced while both members were unreachable.",
 		func(v statistics) int64 { return int64(v.control.UnsealedCameras) })
 }

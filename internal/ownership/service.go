@@ -152,5 +152,5 @@ func (s *Service) HandleReport(report coordinator.Report) {
 func (s *Service) Loads() map[mesh.NodeID]Load {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.coordinator.View().GetLoads()
+	return s.coordinator.View().Loads()
 }

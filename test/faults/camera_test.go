@@ -88,7 +88,13 @@ func (c *testCamera) startAgent(t *testing.T, key string) {
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	agent, err := core.New(media.Now(), core.Config{
-		Key: key, FS: c.spool, Directory: "/spool", SpoolLimit: 1 << 30, PathCount: 1, MaxBitrate: 100_000, WallClock: media.NewTimestamp(time.Now()),
+		Key:        key,
+		FS:         c.spool,
+		Directory:  "/spool",
+		SpoolLimit: 1 << 30,
+		PathCount:  1,
+		MaxBitrate: 100_000,
+		WallClock:  media.NewTimestamp(time.Now()),
 		Observer: core.Observer{
 			OnRefusal: func(_ media.Instant, reason error) { c.updateState(func(s *cameraState) { s.refusal = reason }) },
 			OnDurable: func(_ media.Instant, frame core.FrameID, sequence media.Sequence, _ media.Epoch) {
@@ -120,7 +126,11 @@ func (c *testCamera) runAgent(ctx context.Context, t *testing.T, agent *core.Cor
 			captureAt = now.Add(c.frameInterval)
 			c.updateState(func(s *cameraState) {
 				if !s.isCaptureStopped {
-					_, err := agent.Capture(now, core.Sample{Keyframe: s.capturedCount%gopLength == 0, Captured: now, Payload: c.newPayload(c.id, s.capturedCount)})
+					_, err := agent.Capture(now, core.Sample{
+						Keyframe: s.capturedCount%gopLength == 0,
+						Captured: now,
+						Payload:  c.newPayload(c.id, s.capturedCount),
+					})
 					assert.NoError(t, err)
 					s.capturedCount++
 				}

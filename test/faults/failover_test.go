@@ -62,7 +62,8 @@ func TestWorkingPairStreamsAndAdmitsWithoutQuorum(t *testing.T) {
 	var otherVoters []int
 	for _, camera = range c.cameras {
 		members := c.getMemberIndexes(camera)
-		if otherVoters = slices.DeleteFunc(slices.Clone(voters), func(index int) bool { return slices.Contains(members, index) }); len(otherVoters) == 2 {
+		otherVoters = slices.DeleteFunc(slices.Clone(voters), func(index int) bool { return slices.Contains(members, index) })
+		if len(otherVoters) == 2 {
 			break
 		}
 	}

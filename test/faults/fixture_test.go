@@ -31,7 +31,8 @@ type testCluster struct {
 }
 
 func startTestCluster(t *testing.T, nodeCount, cameraCount int) *testCluster {
-	return startCameras(t, clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Partitionable: true}), cameraCount, lightWorkload)
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: nodeCount, Partitionable: true})
+	return startCameras(t, cluster, cameraCount, lightWorkload)
 }
 
 func startCameras(t *testing.T, cluster *localcluster.Cluster, cameraCount int, load workload) *testCluster {
@@ -67,7 +68,9 @@ func (c *testCluster) waitUntilLive(cameras ...*testCamera) {
 		capturedCounts[camera] = camera.getState().capturedCount
 	}
 	c.waitUntil("every camera is live", func() bool {
-		return !slices.ContainsFunc(cameras, func(camera *testCamera) bool { return camera.getState().viewedCount <= capturedCounts[camera] })
+		return !slices.ContainsFunc(cameras, func(camera *testCamera) bool {
+			return camera.getState().viewedCount <= capturedCounts[camera]
+		})
 	})
 }
 

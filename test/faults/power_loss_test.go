@@ -112,7 +112,8 @@ func TestPowerLossRecovery(t *testing.T) {
 
 	apiClient, replayed := restartCluster(t, manifest), map[frameKey]bool{}
 	for camera := range cameras {
-		for item, err := range apiClient.Replay(t.Context(), camera, client.NewTimeRange(manifest.StartedAt.Add(-time.Minute), time.Now())) {
+		period := client.NewTimeRange(manifest.StartedAt.Add(-time.Minute), time.Now())
+		for item, err := range apiClient.Replay(t.Context(), camera, period) {
 			require.NoError(t, err)
 			if item.Gap == nil && isIntact(item.Frame) {
 				replayed[frameKey{camera, item.Frame.Sequence}] = true

@@ -38,7 +38,13 @@ func (c *peerClock) addSample(now media.Instant, process ProcessID, received hea
 		drift := now.Sub(c.sampledAt) / maxDriftDivisor
 		least, greatest = max(least, c.leastOffset-drift), min(greatest, c.greatestOffset+drift)
 	}
-	return &peerClock{process: process, leastOffset: least, greatestOffset: greatest, wallOffset: received.WallOffset - least, sampledAt: now}
+	return &peerClock{
+		process:        process,
+		leastOffset:    least,
+		greatestOffset: greatest,
+		wallOffset:     received.WallOffset - least,
+		sampledAt:      now,
+	}
 }
 
 // isPrecise is false while every round trip so far was slow, as when a node is paused at its start.

@@ -41,7 +41,9 @@ func (m *Mesh) SendStream(ctx context.Context, node NodeID, method, path string,
 	return m.sendWithClient(ctx, m.streamClient, node, method, path, body, readBody)
 }
 
-func (m *Mesh) sendWithClient(ctx context.Context, client *http.Client, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error {
+func (m *Mesh) sendWithClient(
+	ctx context.Context, client *http.Client, node NodeID, method, path string, body io.Reader, readBody func(io.Reader) error,
+) error {
 	request, err := http.NewRequestWithContext(ctx, method, m.formatURL(node, path), body)
 	if err != nil {
 		return err

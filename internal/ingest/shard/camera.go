@@ -42,7 +42,12 @@ type camera struct {
 
 func (s *Shard) getOrCreateCamera(e *entry) *camera {
 	if e.camera == nil {
-		e.camera = &camera{shard: s, entry: e, id: e.record.Camera, helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond)}
+		e.camera = &camera{
+			shard:      s,
+			entry:      e,
+			id:         e.record.Camera,
+			helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond),
+		}
 		s.cameras = append(s.cameras, e.camera)
 	}
 	return e.camera

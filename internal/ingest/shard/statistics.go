@@ -27,7 +27,8 @@ const (
 
 func (r DropReason) String() string {
 	return [DropReasonCount]string{
-		"malformed", "unauthenticated", "unknown_session", "replayed", "stale_token", "rate_limited", "no_owner", "queue_full", "send_error",
+		"malformed", "unauthenticated", "unknown_session", "replayed", "stale_token",
+		"rate_limited", "no_owner", "queue_full", "send_error",
 	}[r]
 }
 

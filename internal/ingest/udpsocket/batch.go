@@ -55,7 +55,8 @@ func newBatch(bufferSize int) *batch {
 
 // transfer calls recvmmsg or sendmmsg. They never block, so the Go scheduler is not notified.
 func (s *Socket) transfer(call uintptr, headers []messageHeader) (count int) {
-	result, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
+	result, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])),
+		uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0
 	}

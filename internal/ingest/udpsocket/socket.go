@@ -104,7 +104,10 @@ func (s *Socket) setOptions(config Config) error {
 		setOption(unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
 		setOption(unix.SOL_SOCKET, unix.SO_RCVBUF, kernelBufferSize),
 		setOption(unix.SOL_SOCKET, unix.SO_SNDBUF, kernelBufferSize),
-		unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(steering)), Filter: &steering[0]}),
+		unix.SetsockoptSockFprog(s.descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{
+			Len:    uint16(len(steering)),
+			Filter: &steering[0],
+		}),
 	)
 	if config.Interface != "" {
 		err = errors.Join(err, unix.BindToDevice(s.descriptor, config.Interface))

@@ -35,7 +35,10 @@ func TestDatagramsAreSteeredByKeyAndAnsweredFromTheirDestination(t *testing.T) {
 				require.NoError(t, err)
 				socket := sockets[key%3]
 				var received []Datagram
-				require.Eventually(t, func() bool { received = socket.Receive(); return len(received) == 1 }, 30*time.Second, time.Millisecond)
+				require.Eventually(t, func() bool {
+					received = socket.Receive()
+					return len(received) == 1
+				}, 30*time.Second, time.Millisecond)
 				require.Equal(t, request, received[0].Data)
 				require.LessOrEqual(t, received[0].ArrivedAt, media.Now())
 

@@ -34,16 +34,16 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	if !c.view.IsAlive(member) {
 		return record.Pair{}
 	}
-	own, partner := c.view.GetNode(c.self.Node), c.view.GetNode(member.Node)
-	penalty := partner.GetPartnerPenalty(own)
-	if penalty == 0 || (member == camera.record.Owner && own.GetPenalty() >= partner.GetPenalty()) {
+	own, partner := c.view.Node(c.self.Node), c.view.Node(member.Node)
+	penalty := partner.PartnerPenalty(own)
+	if penalty == 0 || (member == camera.record.Owner && own.Penalty() >= partner.Penalty()) {
 		return record.Pair{}
 	}
 	successor := c.view.ChooseReplica(camera.id, own)
-	if successor == nil || successor.GetPartnerPenalty(own) >= penalty {
+	if successor == nil || successor.PartnerPenalty(own) >= penalty {
 		return record.Pair{}
 	}
-	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.checkOrSchedule(successor.GetStableAt())) {
+	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.checkOrSchedule(successor.StableAt())) {
 		return record.Pair{}
 	}
 	if !camera.status.IsSynchronized {
@@ -54,7 +54,7 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 
 // takeHandOverToken paces hand-overs, except those for which a viewer is waiting.
 func (c *Coordinator) takeHandOverToken(camera *cameraState) bool {
-	if camera.isWatched() && c.view.GetNode(camera.record.GetPartner(c.self).Node).Health.Degraded {
+	if camera.isWatched() && c.view.Node(camera.record.GetPartner(c.self).Node).Health.Degraded {
 		return true
 	}
 	if c.handOverTokens == 0 {
@@ -89,7 +89,7 @@ func (c *Coordinator) runBalancer() {
 		if move.NewReplica == nil {
 			c.requestPair(camera, c.completePair(camera, move.Replica), ReasonRebalance)
 		} else {
-			c.requestPair(camera, camera.newPair(c.view.GetNode(c.self.Node), move.NewReplica), ReasonRebalance)
+			c.requestPair(camera, camera.newPair(c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
 		}
 	}
 }

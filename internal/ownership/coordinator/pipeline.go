@@ -182,7 +182,7 @@ func (c *Coordinator) proposeChange(camera *cameraState) {
 func (c *Coordinator) finishCommit(camera *cameraState, result Result) {
 	if result.IsApplied {
 		c.statistics.Changes[camera.reason]++
-		for _, node := range c.view.GetReachablePeers() {
+		for _, node := range c.view.ReachablePeers() {
 			outgoing := c.getOrCreateOutgoing(node)
 			outgoing.Announcements = append(outgoing.Announcements, *result.Record)
 		}

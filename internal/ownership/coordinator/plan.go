@@ -74,13 +74,13 @@ func (c *Coordinator) hasEnded(current *record.Record, pair record.Pair) bool {
 	if pair.HasNode(c.self.Node) {
 		return true
 	}
-	return current.Revision <= c.observedRevision && c.view.GetNode(pair.Owner.Node) == nil && c.view.GetNode(pair.Replica.Node) == nil
+	return current.Revision <= c.observedRevision && c.view.Node(pair.Owner.Node) == nil && c.view.Node(pair.Replica.Node) == nil
 }
 
 // planPair returns the pair that should follow the camera's current one, or an unassigned pair.
 func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 	switch {
-	case c.view.GetNode(c.self.Node) == nil:
+	case c.view.Node(c.self.Node) == nil:
 		return record.Pair{}, 0
 	case !camera.record.IsAssigned():
 		if !camera.isClaimed || camera.record.Revoked {
@@ -90,7 +90,7 @@ func (c *Coordinator) planPair(camera *cameraState) (record.Pair, Reason) {
 	case !camera.record.HasMember(c.self):
 		return c.planRecovery(camera), ReasonTakeover
 	case c.needsTakeover(camera):
-		return c.completePair(camera, c.view.GetNode(c.self.Node)), ReasonTakeover
+		return c.completePair(camera, c.view.Node(c.self.Node)), ReasonTakeover
 	}
 	if requested := camera.requestedPair; requested.IsAssigned() {
 		if c.view.IsAlive(requested.Owner) && c.view.IsAlive(requested.Replica) {

@@ -35,13 +35,13 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	if c.view.IsAlive(partner) {
 		return false
 	}
-	node := c.view.GetNode(partner.Node)
+	node := c.view.Node(partner.Node)
 	if node == nil || node.Reachable {
 		return c.checkOrSchedule(camera.pairAppliedAt.Add(restartDelay))
 	}
 	var dampingDelay time.Duration
 	if !camera.isWatched() {
-		dampingDelay = node.GetSuspicionDelay()
+		dampingDelay = node.SuspicionDelay()
 	}
 	if c.view.IsReachedByPeer(partner.Node) {
 		return c.checkOrSchedule(max(node.ChangedAt, camera.pairAppliedAt).Add(dampingDelay + roleFactor*partialPartitionDelay))
@@ -66,7 +66,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 		if !c.view.IsAlive(survivor) || !c.checkOrSchedule(firstFailedAt.Add(recoveryDelay)) {
 			return record.Pair{}
 		}
-		return c.completePair(camera, c.view.GetNode(survivor.Node))
+		return c.completePair(camera, c.view.Node(survivor.Node))
 	}
 	deadline := lastFailedAt
 	if !c.reachesAnyNode(current) {
@@ -79,8 +79,8 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 		return record.Pair{}
 	}
 	// After a restart of both nodes, the former placement is balanced and holds the camera's recordings.
-	owner, replica := c.view.GetNode(current.Owner.Node), c.view.GetNode(current.Replica.Node)
-	if owner != nil && replica != nil && owner.CanPairWith(replica) && owner.GetPenalty()+replica.GetPenalty() == 0 {
+	owner, replica := c.view.Node(current.Owner.Node), c.view.Node(current.Replica.Node)
+	if owner != nil && replica != nil && owner.CanPairWith(replica) && owner.Penalty()+replica.Penalty() == 0 {
 		return camera.newPair(owner, replica)
 	}
 	return c.completePair(camera, c.view.ChooseOwner(camera.id))
@@ -90,7 +90,7 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 // or may be alive behind a partial partition.
 func (c *Coordinator) getFailureTime(camera *cameraState, member mesh.Member) media.Instant {
 	earliest := camera.pairAppliedAt.Add(restartDelay)
-	node := c.view.GetNode(member.Node)
+	node := c.view.Node(member.Node)
 	switch {
 	case node == nil:
 		return earliest
@@ -99,12 +99,12 @@ func (c *Coordinator) getFailureTime(camera *cameraState, member mesh.Member) me
 	case node.Reachable || c.view.IsReachedByPeer(member.Node):
 		return media.Never
 	default:
-		return max(earliest, node.ChangedAt.Add(node.GetSuspicionDelay()))
+		return max(earliest, node.ChangedAt.Add(node.SuspicionDelay()))
 	}
 }
 
 // reachesAnyNode reports whether any process of either member's node is reachable.
 func (c *Coordinator) reachesAnyNode(pair record.Pair) bool {
-	owner, replica := c.view.GetNode(pair.Owner.Node), c.view.GetNode(pair.Replica.Node)
+	owner, replica := c.view.Node(pair.Owner.Node), c.view.Node(pair.Replica.Node)
 	return (owner != nil && owner.Reachable) || (replica != nil && replica.Reachable)
 }

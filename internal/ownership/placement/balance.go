@@ -28,7 +28,7 @@ type Move struct {
 func (v *View) getBalancedNodes(now media.Instant) (nodes []*Node, meanOwned float64) {
 	ownedCount := 0
 	for _, node := range v.nodes {
-		if node.isCandidate() && node.GetPenalty() == 0 && now >= node.GetStableAt() {
+		if node.isCandidate() && node.Penalty() == 0 && now >= node.StableAt() {
 			nodes = append(nodes, node)
 			ownedCount += v.loads[node.Info.ID].Owned
 		}
@@ -47,11 +47,11 @@ func (v *View) IsImbalanced(now media.Instant) bool {
 // ChooseMoves returns the kinds of move that would each improve the balance, best first.
 func (v *View) ChooseMoves(now media.Instant) []Move {
 	nodes, meanOwned := v.getBalancedNodes(now)
-	own := v.GetNode(v.self.Node)
+	own := v.Node(v.self.Node)
 	if !slices.Contains(nodes, own) {
 		return nil
 	}
-	partners := slices.DeleteFunc(nodes, func(node *Node) bool { return !node.CanPairWith(own) || node.GetPartnerPenalty(own) > 0 })
+	partners := slices.DeleteFunc(nodes, func(node *Node) bool { return !node.CanPairWith(own) || node.PartnerPenalty(own) > 0 })
 	if len(partners) == 0 {
 		return nil
 	}

@@ -28,8 +28,8 @@ const (
 	penaltyStopping
 )
 
-// GetPenalty returns zero for a node that is fit to keep its cameras, and more the less fit it is.
-func (n *Node) GetPenalty() int {
+// Penalty returns zero for a node that is fit to keep its cameras, and more the less fit it is.
+func (n *Node) Penalty() int {
 	switch {
 	case n.Health.Stopping:
 		return penaltyStopping
@@ -44,12 +44,12 @@ func (n *Node) GetPenalty() int {
 	}
 }
 
-// GetPartnerPenalty returns the penalty of n as the other member of a pair with partner.
-func (n *Node) GetPartnerPenalty(partner *Node) int {
+// PartnerPenalty returns the penalty of n as the other member of a pair with partner.
+func (n *Node) PartnerPenalty(partner *Node) int {
 	if n.Info.FailureDomain != "" && n.Info.FailureDomain == partner.Info.FailureDomain {
-		return n.GetPenalty() + penaltySameDomain
+		return n.Penalty() + penaltySameDomain
 	}
-	return n.GetPenalty()
+	return n.Penalty()
 }
 
 // MoveLoad moves one camera between two pairs, either of which may be unassigned.
@@ -69,13 +69,13 @@ func (v *View) addLoad(pair record.Pair, count int) {
 	v.pairLoads[nodePair{pair.Owner.Node, pair.Replica.Node}] += count
 }
 
-// GetLoads returns a copy of every node's load.
-func (v *View) GetLoads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
+// Loads returns a copy of every node's load.
+func (v *View) Loads() map[mesh.NodeID]Load { return maps.Clone(v.loads) }
 
 // ChooseOwner returns the fittest, least loaded node that has a possible replica, or nil.
 func (v *View) ChooseOwner(camera media.CameraID) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
-		return node.GetPenalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
+		return node.Penalty(), v.loads[node.Info.ID].Owned, slices.ContainsFunc(v.nodes, node.CanPairWith)
 	})
 }
 
@@ -84,7 +84,7 @@ func (v *View) ChooseOwner(camera media.CameraID) *Node {
 func (v *View) ChooseReplica(camera media.CameraID, owner *Node) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
 		load := v.getPairLoad(owner, node)*len(v.nodes) + v.loads[node.Info.ID].Replicated
-		return node.GetPartnerPenalty(owner), load, node.CanPairWith(owner)
+		return node.PartnerPenalty(owner), load, node.CanPairWith(owner)
 	})
 }
 

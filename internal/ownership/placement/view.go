@@ -85,12 +85,12 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 	n.PeerState = state
 }
 
-// GetNode returns nil if id is not in the node table.
-func (v *View) GetNode(id mesh.NodeID) *Node { return v.nodesByID[id] }
+// Node returns nil if id is not in the node table.
+func (v *View) Node(id mesh.NodeID) *Node { return v.nodesByID[id] }
 
 // IsAlive reports whether the process member is reachable.
 func (v *View) IsAlive(member mesh.Member) bool {
-	node := v.GetNode(member.Node)
+	node := v.Node(member.Node)
 	return node != nil && node.Reachable && node.Member == member
 }
 
@@ -104,9 +104,9 @@ func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })
 }
 
-// GetReachablePeers returns the other reachable nodes, in rising order.
-func (v *View) GetReachablePeers() []mesh.NodeID {
-	if own := v.GetNode(v.self.Node); own != nil {
+// ReachablePeers returns the other reachable nodes, in rising order.
+func (v *View) ReachablePeers() []mesh.NodeID {
+	if own := v.Node(v.self.Node); own != nil {
 		return own.Reaches
 	}
 	return nil
@@ -127,12 +127,12 @@ func (v *View) IsResponsible(camera media.CameraID) bool {
 	return count > 0 && int(camera%media.CameraID(count)) == ownIndex
 }
 
-// GetSuspicionDelay returns the extra time to wait before the node's cameras are taken over.
-func (n *Node) GetSuspicionDelay() time.Duration { return n.damping.getDelay(n.ChangedAt) }
+// SuspicionDelay returns the extra time to wait before the node's cameras are taken over.
+func (n *Node) SuspicionDelay() time.Duration { return n.damping.getDelay(n.ChangedAt) }
 
-// GetStableAt returns the time from which the node may take cameras from a working pair.
-func (n *Node) GetStableAt() media.Instant {
-	return n.ChangedAt.Add(StableDuration + stabilityFactor*n.GetSuspicionDelay())
+// StableAt returns the time from which the node may take cameras from a working pair.
+func (n *Node) StableAt() media.Instant {
+	return n.ChangedAt.Add(StableDuration + stabilityFactor*n.SuspicionDelay())
 }
 
 func (n *Node) isCandidate() bool { return n.Reachable && !n.Info.VoterOnly }

@@ -71,7 +71,9 @@ func TestListsStayBoundedAndWithholdEveryRevokedTime(t *testing.T) {
 	}
 	for index := range 20 {
 		r.AddSpool(media.SpoolID(index + 1))
-		assert.True(t, slices.ContainsFunc(r.Withheld, func(withheld media.TimeRange) bool { return withheld.Contains(media.Timestamp(index * 10)) }))
+		assert.True(t, slices.ContainsFunc(r.Withheld, func(withheld media.TimeRange) bool {
+			return withheld.Contains(media.Timestamp(index * 10))
+		}))
 	}
 	assert.Len(t, r.Withheld, wire.MaxRanges)
 	assert.Len(t, r.ProvisionalSpools, MaxProvisionalSpools)

@@ -66,7 +66,9 @@ func (r *Replicator) IsLastLiveRun(camera media.CameraID, run media.RunID) bool 
 
 // listHeld returns the wire.MaxRanges ranges of the ledger that spare the agent the most resends.
 func (s *stream) listHeld() media.SequenceSet {
-	held := slices.DeleteFunc(slices.Clone(s.ledger.unacknowledged), func(r media.SequenceRange) bool { return !r.Start.Series().IsBackfilled() })
+	held := slices.DeleteFunc(slices.Clone(s.ledger.unacknowledged), func(r media.SequenceRange) bool {
+		return !r.Start.Series().IsBackfilled()
+	})
 	slices.SortStableFunc(held, func(a, b media.SequenceRange) int { return cmp.Compare(b.Len(), a.Len()) })
 	return media.NewSequenceSet(held[:min(len(held), wire.MaxRanges)]...)
 }

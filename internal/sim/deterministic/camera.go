@@ -54,7 +54,12 @@ type sentFrame struct {
 func newCamera(s *Simulation, id media.CameraID) *camera {
 	c := &camera{
 		sim: s, id: id, keyGeneration: 1, isCapturing: true, decrypter: wire.BacklogDecrypter{Camera: id, ClusterKey: s.clusterKey},
-		key:        wire.StreamKey{Camera: id, Private: s.drawKey(), Cluster: s.clusterKey.Public(), Addresses: []string{"balancer.test:1"}},
+		key: wire.StreamKey{
+			Camera:    id,
+			Private:   s.drawKey(),
+			Cluster:   s.clusterKey.Public(),
+			Addresses: []string{"balancer.test:1"},
+		},
 		sentFrames: map[media.Sequence]*sentFrame{}, owners: map[media.Epoch]uint64{}, endedAt: map[media.Epoch]media.Instant{},
 	}
 	s.control.swapRecord(record.New(id, c.key.Private.Public()))

@@ -147,7 +147,8 @@ func (s *Simulation) checkRecovery(n *node, reopened *store.Store) {
 		recovered := reopened.Sequences(c.id)
 		for _, reported := range n.disk.reported[c.id] {
 			if !n.disk.hasLostData && recovered.Intersect(reported).Count() != reported.Len() {
-				s.reportViolation("synced_frame_lost", "node %d, camera %d: recovered %v of %v", n.info.ID, c.id, recovered.Intersect(reported), reported)
+				s.reportViolation("synced_frame_lost", "node %d, camera %d: recovered %v of %v",
+					n.info.ID, c.id, recovered.Intersect(reported), reported)
 			}
 		}
 	}

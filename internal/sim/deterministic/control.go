@@ -116,7 +116,8 @@ func (c *controlStore) applyRequest(p *process, request *coordinator.Request) []
 		results[index].IsApplied = request.Proposals != nil && c.swapRecord(request.Proposals[index])
 		results[index].Record = c.records[id]
 		if committed := c.records[id]; results[index].IsApplied {
-			c.sim.writeTrace("node %d commits camera %d: %v, unsealed %v, revoked %v", p.self.Node, id, committed.Pair, committed.Unsealed, committed.Revoked)
+			c.sim.writeTrace("node %d commits camera %d: %v, unsealed %v, revoked %v",
+				p.self.Node, id, committed.Pair, committed.Unsealed, committed.Revoked)
 		}
 	}
 	return results

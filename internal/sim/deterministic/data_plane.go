@@ -67,7 +67,8 @@ func (p *process) receiveDatagram(from *agent, port bond.PortIndex, data []byte)
 
 func (s *Simulation) sendToAgent(to *udpsocket.Endpoint, data []byte) {
 	if header, err := wire.ParseHeader(data); s.requireSuccess(err) {
-		s.agents[binary.BigEndian.Uint64(to[:])].receiveDatagram(header.Path, bond.PortIndex(binary.BigEndian.Uint64(to[8:])), bytes.Clone(data))
+		agentIndex, port := binary.BigEndian.Uint64(to[:]), binary.BigEndian.Uint64(to[8:])
+		s.agents[agentIndex].receiveDatagram(header.Path, bond.PortIndex(port), bytes.Clone(data))
 	}
 }
 

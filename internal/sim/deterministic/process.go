@@ -57,8 +57,12 @@ type process struct {
 func newProcess(n *node) *process {
 	s := n.sim
 	p := &process{
-		sim: s, node: n, self: mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)}, startedAt: s.now, committedAt: s.now,
-		handlers: map[mesh.Kind]mesh.Handler{}, detector: newDetector(n),
+		sim:         s,
+		node:        n,
+		self:        mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)},
+		startedAt:   s.now,
+		committedAt: s.now,
+		handlers:    map[mesh.Kind]mesh.Handler{}, detector: newDetector(n),
 		tickCount: s.random.IntN(ticksPerCommit), isViewStale: true,
 	}
 	var storeErr, hubErr error

@@ -10,6 +10,8 @@ import (
 // faultPeriod is the time in which faults start.
 const faultPeriod = 6 * time.Second
 
+var maxFaultDurations = []time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second, 7 * time.Second}
+
 // RunSeed runs a cluster, its limits and a schedule of overlapping faults that are all drawn from seed.
 // It returns the first violation. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (Summary, error) {
@@ -50,7 +52,7 @@ func (s *Simulation) scheduleFaults() (lastEnd time.Duration) {
 	maxGap := s.drawDuration(500*time.Millisecond, 3*time.Second)
 	for start := s.drawDuration(0, 2*time.Second); start < faultPeriod; start += s.drawDuration(0, maxGap) {
 		f := choices[s.random.IntN(len(choices))]
-		duration := s.drawDuration(0, [...]time.Duration{500 * time.Millisecond, 2 * time.Second, 4 * time.Second, 7 * time.Second}[s.random.IntN(4)])
+		duration := s.drawDuration(0, maxFaultDurations[s.random.IntN(len(maxFaultDurations))])
 		lastEnd = max(lastEnd, start+duration)
 		s.scheduleAfter(start, func() {
 			// Members are chosen more often than other nodes, since their faults matter most.
