@@ -3,12 +3,15 @@ package faults
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
 func TestOneWayCutBetweenOwnerAndReplica(t *testing.T) {
@@ -81,5 +84,21 @@ func TestWorkingPairStreamsAndAdmitsWithoutQuorum(t *testing.T) {
 		assert.NoError(t, c.Resume(index))
 	}
 	require.NoError(t, c.WaitUntilReady(t.Context()))
+	c.checkRecordings()
+}
+
+func TestSlowNodeHandsOverItsCamerasUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	c := startCameras(t, clustertest.Start(t, localcluster.Options{NodeCount: 3, Degradable: true}), 9, lightWorkload)
+	slowIndex := c.getMemberIndexes(c.cameras[0])[0]
+	usesSlowNode := func(camera *testCamera) bool { return slices.Contains(c.getMemberIndexes(camera), slowIndex) }
+	// This delay is too short for a suspicion.
+	degradation := link.Degradation{Delay: 170 * time.Millisecond}
+	c.Port(slowIndex).AddDegradation(degradation)
+	c.waitUntil("no camera uses the slow node", func() bool { return !slices.ContainsFunc(c.cameras, usesSlowNode) })
+	c.waitUntilLive(c.cameras...)
+
+	c.Port(slowIndex).RemoveDegradation(degradation)
+	c.waitUntil("cameras return", func() bool { return slices.ContainsFunc(c.cameras, usesSlowNode) })
 	c.checkRecordings()
 }

@@ -43,7 +43,8 @@ func (c *Coordinator) planHandOver(camera *cameraState) record.Pair {
 	if successor == nil || successor.PartnerPenalty(own) >= penalty {
 		return record.Pair{}
 	}
-	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (!partner.Health.Stopping && !c.checkOrSchedule(successor.StableAt())) {
+	canWait := !partner.Health.Stopping && !partner.Health.Degraded
+	if !c.checkOrSchedule(camera.pairAppliedAt.Add(minHandOverEpochAge)) || (canWait && !c.checkOrSchedule(successor.StableAt())) {
 		return record.Pair{}
 	}
 	if !camera.status.IsSynchronized {
