@@ -49,8 +49,7 @@ func (c *Client) ListCameraPositions(ctx context.Context, camera CameraID, perio
 	return fetchJSON[FeatureCollection](ctx, c, newQuery(formatCameraPath(camera, "/positions"), encodePeriod(period)))
 }
 
-// FindCamerasNear returns the cameras that, during period, were in the square that extends
-// radiusMeters in each direction from a point.
+// FindCamerasNear returns the cameras that, during period, were within radiusMeters of a point.
 func (c *Client) FindCamerasNear(ctx context.Context, latitude, longitude, radiusMeters float64, period TimeRange) (FeatureCollection, error) {
 	query := encodePeriod(period)
 	query.Set("latitude", fmt.Sprint(latitude))

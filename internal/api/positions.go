@@ -1,7 +1,6 @@
 package api
 
 import (
-	"fmt"
 	"math"
 	"strconv"
 	"strings"
@@ -10,12 +9,10 @@ import (
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/store"
 )
 
-const (
-	metersPerDegree = 111_195 // on a sphere with the Earth's mean radius
-	maxRadiusMeters = 1_000_000
-)
+const maxRadiusMeters = 1_000_000
 
 func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 	features := []client.Feature{}
@@ -50,7 +47,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	if c.query.err != nil {
 		return client.FeatureCollection{}, c.query.err
 	}
-	c.auditAccess("positions.search", nil, fmt.Sprintf("%s, bbox %.6f,%.6f,%.6f,%.6f", formatPeriod(period), area.West, area.South, area.East, area.North))
+	c.auditAccess("positions.search", nil, formatPeriod(period)+", "+area.String())
 	sightings, err := s.Recording.FindCameras(c.ctx, area, period)
 	features := []client.Feature{}
 	for _, sighting := range sightings {
@@ -63,7 +60,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	return newFeatureCollection(features), err
 }
 
-// readArea reads a bounding box, or a center and radius as the square around that circle.
+// readArea reads a bounding box, or a center and radius.
 func readArea(query *queryParser) recording.Area {
 	hasCenter := query.values.Has("latitude") || query.values.Has("longitude") || query.values.Has("radius_m")
 	if hasBox := query.readString("bbox") != ""; hasBox == hasCenter {
@@ -72,13 +69,8 @@ func readArea(query *queryParser) recording.Area {
 		return readParameter(query, "bbox", "west,south,east,north in degrees", parseBoundingBox)
 	}
 	query.requireParameters("latitude", "longitude", "radius_m")
-	latitude, longitude := query.readNumber("latitude", -90, 90), query.readNumber("longitude", -180, 180)
-	halfHeight := query.readNumber("radius_m", 1, maxRadiusMeters) / metersPerDegree
-	area := recording.Area{West: -180, South: max(latitude-halfHeight, -90), East: 180, North: min(latitude+halfHeight, 90)}
-	if halfWidth := halfHeight / math.Cos(max(-area.South, area.North)*math.Pi/180); halfWidth < 180 {
-		area.West, area.East = math.Remainder(longitude-halfWidth, 360), math.Remainder(longitude+halfWidth, 360)
-	}
-	return area
+	center := media.Position{Latitude: query.readNumber("latitude", -90, 90), Longitude: query.readNumber("longitude", -180, 180)}
+	return store.NewCircle(center, query.readNumber("radius_m", 1, maxRadiusMeters))
 }
 
 func parseBoundingBox(text string) (recording.Area, bool) {

@@ -1,6 +1,11 @@
 package store
 
-import "example.com/fieldcam/internal/media"
+import (
+	"fmt"
+	"math"
+
+	"example.com/fieldcam/internal/media"
+)
 
 // Area is a box in degrees, bounds included. West exceeds East if it crosses the antimeridian.
 type Area struct {
@@ -8,6 +13,50 @@ type Area struct {
 	South float64 `json:"south"`
 	East  float64 `json:"east"`
 	North float64 `json:"north"`
+	// RadiusMeters, if set, limits the box to the circle around Center.
+	RadiusMeters float64        `json:"radius_m,omitempty"`
+	Center       media.Position `json:"center,omitzero"`
+}
+
+const (
+	metersPerDegree  = 111_195 // on a sphere with the Earth's mean radius
+	radiansPerDegree = math.Pi / 180
+)
+
+// NewCircle returns the area within radiusMeters of center.
+func NewCircle(center media.Position, radiusMeters float64) Area {
+	halfHeight := radiusMeters / metersPerDegree
+	area := Area{
+		West:         -180,
+		South:        max(center.Latitude-halfHeight, -90),
+		East:         180,
+		North:        min(center.Latitude+halfHeight, 90),
+		RadiusMeters: radiusMeters,
+		Center:       center,
+	}
+	if halfWidth := halfHeight / math.Cos(max(-area.South, area.North)*radiansPerDegree); halfWidth < 180 {
+		area.West, area.East = math.Remainder(center.Longitude-halfWidth, 360), math.Remainder(center.Longitude+halfWidth, 360)
+	}
+	return area
+}
+
+func (a Area) contains(position media.Position) bool {
+	return a.intersects(position, position) && (a.RadiusMeters == 0 || computeDistance(a.Center, position) <= a.RadiusMeters)
+}
+
+// computeDistance returns the great-circle distance in meters.
+func computeDistance(a, b media.Position) float64 {
+	computeHaversine := func(degrees float64) float64 { return math.Pow(math.Sin(degrees*radiansPerDegree/2), 2) }
+	cosineProduct := math.Cos(a.Latitude*radiansPerDegree) * math.Cos(b.Latitude*radiansPerDegree)
+	haversine := computeHaversine(a.Latitude-b.Latitude) + cosineProduct*computeHaversine(a.Longitude-b.Longitude)
+	return 2 * math.Asin(math.Sqrt(min(haversine, 1))) / radiansPerDegree * metersPerDegree
+}
+
+func (a Area) String() string {
+	if a.RadiusMeters != 0 {
+		return fmt.Sprintf("within %.0f m of %.6f, %.6f", a.RadiusMeters, a.Center.Latitude, a.Center.Longitude)
+	}
+	return fmt.Sprintf("bbox %.6f,%.6f,%.6f,%.6f", a.West, a.South, a.East, a.North)
 }
 
 // Fix is a recorded position.

@@ -70,7 +70,7 @@ func (s *Store) FindCameras(ctx context.Context, area Area, times media.TimeRang
 	sightings := Sightings{}
 	matchCount := 0
 	collect := func(fix Fix) {
-		if times.Contains(fix.Time) && area.intersects(fix.Position, fix.Position) {
+		if times.Contains(fix.Time) && area.contains(fix.Position) {
 			sightings.Add(fix)
 			matchCount++
 		}
