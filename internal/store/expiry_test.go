@@ -47,7 +47,7 @@ func TestHoldKeepsItsGOPsInAtMostTwiceTheirBytes(t *testing.T) {
 			}
 			_, err := os.Stat(segments[1])
 			require.Equal(t, name == "hole punching", err == nil, "only compaction replaces the segment file")
-			sightings, err := f.FindCameras(t.Context(), Area{-180, -90, 180, 90}, held.Times(0, 240))
+			sightings, err := f.FindCameras(t.Context(), Area{West: -180, South: -90, East: 180, North: 90}, held.Times(0, 240))
 			require.NoError(t, err)
 			require.Len(t, sightings, 1)
 			require.Equal(t, held.Time(149), sightings[1].First.Time)

@@ -108,7 +108,7 @@ func BenchmarkRetainedFootage(b *testing.B) {
 			b.ReportMetric((float64(measureHeapBytes())-float64(heapBefore))/(1<<20), "heap-MiB")
 
 			start = time.Now()
-			sightings, err := f.FindCameras(b.Context(), Area{0, 0, 0.1, 0.1}, storetest.NewStream(1).Times(0, 1<<30))
+			sightings, err := f.FindCameras(b.Context(), Area{West: 0, South: 0, East: 0.1, North: 0.1}, storetest.NewStream(1).Times(0, 1<<30))
 			require.NoError(b, err)
 			require.NotEmpty(b, sightings)
 			b.ReportMetric(float64(time.Since(start).Milliseconds()), "area-search-ms")
