@@ -78,6 +78,8 @@ type path struct {
 	hasLivePackets bool
 	// isStallSpurious says that the ack being processed showed the overdue packets late, not lost.
 	isStallSpurious bool
+	// holdsProbes says that the modem queued the probes of the latest long stall. Fast probes would only lengthen that queue.
+	holdsProbes bool
 	// lateAllowance delays stalls and reinjection after spurious stalls.
 	lateAllowance time.Duration
 	// predictionError is how wrong a predicted arrival may be because the capacity estimate is old.

@@ -28,7 +28,7 @@ func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 	switch stallDuration := now.Sub(p.stalledAt); {
 	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.suspectsDelayStep():
 		return min(max(fastProbeInterval, p.predictServiceTime(probeShareDivisor*probeSize)), outageProbeInterval)
-	case p.isStalled && stallDuration < outageProbeDuration:
+	case p.isStalled && stallDuration < outageProbeDuration && !p.holdsProbes:
 		return outageProbeInterval
 	}
 	return probeInterval

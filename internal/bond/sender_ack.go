@@ -103,6 +103,9 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		p.observeInOrder()
 		p.observeArrival(packet, arrivedAt, number == p.sampledEnd, p.modem.log.listRange(p.replayStart, packet.logIndex))
 		p.queueLimit.observeDelivery(packet, int(min(p.rate*toSeconds(p.lastDeparture().Sub(packet.sentAt)), maxQueueLimit)))
+		if packet.isPortProbe && p.isDown {
+			p.holdsProbes = number == p.sampledEnd
+		}
 		p.sampledEnd = number + 1
 	}
 	p.ackedEnd, p.hasProgress = number+1, true
