@@ -13,9 +13,14 @@ import (
 
 func (n *node) buildStore() (err error) {
 	n.store, err = store.Open(store.Config{
-		Directories: n.settings.Storage.DataDirectories, ClusterID: fmt.Sprintf("%x", n.getClusterKey().Public()),
+		Directories:    n.settings.Storage.DataDirectories,
+		ClusterID:      fmt.Sprintf("%x", n.getClusterKey().Public()),
+		Now:            n.readClusterTime,
 		OnCommit:       func(commits []store.Commit, err error) { n.ingest.HandleCommit(commits, err) },
-		CommitInterval: n.settings.Storage.CommitInterval, BufferBytes: n.budget.store, Logger: n.logger, Registerer: n.registry,
+		CommitInterval: n.settings.Storage.CommitInterval,
+		BufferBytes:    n.budget.store,
+		Logger:         n.logger,
+		Registerer:     n.registry,
 	})
 	if err != nil {
 		return err
@@ -27,15 +32,26 @@ func (n *node) buildStore() (err error) {
 
 func (n *node) buildRecording() (err error) {
 	n.fleet = fleet.New(fleet.Config{
-		Store: n.cluster.Store(), ClusterKey: n.getClusterKey().Public(), IngestAddresses: n.getIngestAddresses,
-		NewRecordOp: ownership.NewRecordOp, Logger: n.logger,
+		Store:           n.cluster.Store(),
+		ClusterKey:      n.getClusterKey().Public(),
+		IngestAddresses: n.getIngestAddresses,
+		NewRecordOp:     ownership.NewRecordOp,
+		Now:             n.readClusterTime,
+		Logger:          n.logger,
 	})
 	n.addCleanup(n.fleet.Close)
 	n.recording, err = recording.New(recording.Config{
-		Store: n.store, Mesh: n.mesh, Control: n.cluster.Store(), ExportKey: n.cluster.Secrets().ExportKey,
-		GetGroup: n.getGroup, GetBacklog: n.getBacklog, RepairDelay: n.settings.Storage.RepairDelay,
+		Store:                n.store,
+		Mesh:                 n.mesh,
+		Control:              n.cluster.Store(),
+		ExportKey:            n.cluster.Secrets().ExportKey,
+		FindCamera:           n.findCamera,
+		GetBacklog:           n.getBacklog,
+		RepairDelay:          n.settings.Storage.RepairDelay,
 		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
-		MaxExports:           max(1, n.budget.exports/exportBytes), Logger: n.logger, Registerer: n.registry,
+		MaxExports:           max(1, n.budget.exports/exportBytes),
+		Logger:               n.logger,
+		Registerer:           n.registry,
 	})
 	if err != nil {
 		return err
@@ -44,11 +60,12 @@ func (n *node) buildRecording() (err error) {
 	return nil
 }
 
-func (n *node) getGroup(id media.CameraID) (group string, found bool) {
-	if camera := n.fleet.GetCamera(id); camera != nil {
-		return camera.Group, true
+func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
+	camera := n.fleet.GetCamera(id)
+	if camera == nil {
+		return recording.Camera{}, false
 	}
-	return "", false
+	return recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}, true
 }
 
 func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {

@@ -49,11 +49,16 @@ type testNode struct {
 func startCluster(t testing.TB, nodeCount int, config Config, adjustStore ...func(*store.Config)) *testCluster {
 	config.InventoryInterval, config.RetentionInterval = 50*time.Millisecond, 50*time.Millisecond
 	config.ExportKey, config.Logger = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), slog.New(slog.DiscardHandler)
-	config.GetGroup = func(camera media.CameraID) (string, bool) { return []string{"even", "odd"}[camera%2], true }
+	if config.FindCamera == nil {
+		config.FindCamera = func(id media.CameraID) (Camera, bool) { return Camera{Group: []string{"even", "odd"}[id%2]}, true }
+	}
 	c := &testCluster{t: t, config: config, meshes: meshtest.New(t, nodeCount), control: controltest.NewStore()}
 	for index := range nodeCount {
 		c.control.PutNode(control.NodeInfo{ID: control.NodeID(index + 1), Name: fmt.Sprint("node", index)})
 		node := &testNode{storeConfig: store.Config{FS: vfs.NewMem(), Directories: []string{"/data"}, CommitInterval: pollInterval, Logger: config.Logger}}
+		if config.ReadClocks != nil {
+			node.storeConfig.Now = func() media.Timestamp { return config.ReadClocks().ClusterTime }
+		}
 		for _, adjust := range adjustStore {
 			adjust(&node.storeConfig)
 		}

@@ -46,7 +46,7 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 
 // fetchCoverage asks every node for its frames of camera.
 func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
-	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.getPolicy()(camera)}
+	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.buildPolicy()(camera)}
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
 	caughtUpCount := 0

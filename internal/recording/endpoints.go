@@ -39,6 +39,7 @@ type seekRequest struct {
 
 type inventoryResponse struct {
 	Inventory store.Inventory
+	Estimates map[media.CameraID]store.Estimates
 	Disks     []store.DiskStatus
 }
 
@@ -66,7 +67,7 @@ func (s *Service) registerEndpoints() {
 			if err := local.WaitForCommits(ctx); err != nil {
 				return inventoryResponse{}, err
 			}
-			return inventoryResponse{local.Inventory(s.config.RepairDelay), local.Disks()}, nil
+			return inventoryResponse{local.Inventory(s.config.RepairDelay), local.ListEstimates(), local.Disks()}, nil
 		}),
 		fixes: registerEndpoint(m, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
 			return local.ListFixes(r.Camera, r.Times, MaxFixes+1)

@@ -15,7 +15,8 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// The response to readFramesName and the request of copyFramesName are concatenated encoded frames.
+// The response to readFramesName and the request of copyFramesName are concatenated encoded frames. In the
+// latter, the two big-endian times of its store.Estimate.Bounds follow a frame with an estimated time.
 const (
 	readFramesName     = "read-frames"
 	copyFramesName     = "copy-frames"
@@ -122,16 +123,30 @@ func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, reques
 	})
 }
 
+func writeCopy(writer *bufio.Writer, frame *media.Frame, estimates store.Estimates) error {
+	if err := writeFrame(writer, frame); err != nil || frame.Flags&media.FlagEstimatedTime == 0 {
+		return err
+	}
+	return binary.Write(writer, binary.BigEndian, estimates.FindBounds(frame.Sequence))
+}
+
+func readCopy(reader *bufio.Reader) (frame media.Frame, bounds media.TimeRange, err error) {
+	if frame, err = readFrame(reader); err == nil && frame.Flags&media.FlagEstimatedTime != 0 {
+		err = binary.Read(reader, binary.BigEndian, &bounds)
+	}
+	return frame, bounds, err
+}
+
 func (s *Service) handleCopyFrames(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), repairTransferTimeout)
 	defer cancel()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(repairTransferTimeout))
 	for reader := bufio.NewReaderSize(r.Body, transferBufferSize); ; {
-		frame, err := readFrame(reader)
+		frame, bounds, err := readCopy(reader)
 		if errors.Is(err, io.EOF) {
 			return
 		} else if err == nil {
-			err = s.config.Store.AppendCopy(ctx, frame)
+			err = s.config.Store.AppendCopyWithBounds(ctx, frame, bounds)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -16,6 +16,7 @@ type nodeState struct {
 	info control.NodeInfo
 	// current is the last inventory received, or nil, and previous is current as of one round earlier.
 	current, previous store.Inventory
+	estimates         map[media.CameraID]store.Estimates
 	disks             []store.DiskStatus
 	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
 	// for less than the repair delay.
@@ -67,6 +68,9 @@ func (v *clusterView) isEvacuated(node mesh.NodeID) bool {
 func (s *Service) Status() Status {
 	view := s.latest.Load()
 	status := view.status
+	if _, checkpoint := s.clock.readTrustedTime(); s.rules.Len() > 0 || s.hasUnconfirmedRestore.Load() {
+		status.DeletionPause = s.describeDeletionPause(checkpoint)
+	}
 	if !slices.Equal(view.participants, s.listParticipants(s.listStorageNodes())) {
 		status.RepairComplete, status.Nodes = false, slices.Clone(status.Nodes)
 		for i := range status.Nodes {
@@ -99,7 +103,7 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	}
 
 	comparisonStart := time.Now()
-	result := compareInventories(m.nodes, s.self, previous.unavailable, s.getPolicy())
+	result := compareInventories(m.nodes, s.self, previous.unavailable, s.buildPolicy())
 	m.comparisonTime = time.Since(comparisonStart)
 
 	// Frames are compared one round after they appear, so a conclusion needs two rounds with the same
@@ -135,7 +139,7 @@ func (m *monitor) fetchInventories(ctx context.Context, infos []control.NodeInfo
 		node.info, node.previous = info, node.current
 		var response inventoryResponse
 		if response, node.isPresent = responses[node.id()]; node.isPresent {
-			node.current, node.disks = response.Inventory, response.Disks
+			node.current, node.estimates, node.disks = response.Inventory, response.Estimates, response.Disks
 		}
 		node.isExpectedBack = !node.isPresent && !info.Draining && time.Since(node.absentSince) < m.service.config.RepairDelay
 		nodes[i] = node

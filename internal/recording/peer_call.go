@@ -18,7 +18,7 @@ import (
 
 const (
 	// pathPrefix carries the version of the protocol between nodes.
-	pathPrefix       = "/recording/v1/"
+	pathPrefix       = "/recording/v2/"
 	maxRequestBytes  = 4 << 10
 	maxResponseBytes = 256 << 20
 	// reachabilityCheckInterval is how often a request in progress consults the failure detector.

@@ -41,7 +41,11 @@ func compareInventories(nodes []*nodeState, self mesh.NodeID, unavailable store.
 	}
 	result := redundancy{unavailable: store.Inventory{}, toCopy: store.Inventory{}, isNeeded: map[mesh.NodeID]bool{}}
 	for camera, holders := range holdersByCamera {
-		result.addCamera(cameraCopies{camera, holders, policy(camera)}, self, unavailable[camera])
+		expiry := policy(camera)
+		for _, holder := range holders {
+			expiry.Estimates = append(expiry.Estimates, holder.estimates[camera]...)
+		}
+		result.addCamera(cameraCopies{camera, holders, expiry}, self, unavailable[camera])
 	}
 	return result
 }

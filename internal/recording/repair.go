@@ -92,9 +92,10 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 	avoided := maps.Clone(r.failedTargets)
 	clear(r.failedTargets)
 	source := nodes[slices.IndexFunc(nodes, func(node *nodeState) bool { return node.id() == s.self })]
-	policy := s.getPolicy()
+	policy, estimates := s.buildPolicy(), s.config.Store.ListEstimates()
 	for camera, spans := range toCopy {
 		expiry := policy(camera)
+		expiry.Estimates = estimates[camera]
 		if spans = removeExpired(spans, s.extendHolds(ctx, camera, expiry, false)); len(spans) == 0 {
 			continue
 		}
@@ -181,11 +182,11 @@ func (r *repairer) copyChunk(ctx context.Context, chunk repairTask) error {
 	sentBytes := 0
 	sourceErr, targetErr := s.copyToNode(ctx, chunk.target, func(writer *bufio.Writer) error {
 		return s.config.Store.ReadFrames(ctx, chunk.camera, chunk.Sequences, store.PriorityBackground, func(frame media.Frame) error {
-			if chunk.expiry.Covers(store.NewSpan(&frame).Time) {
+			if chunk.expiry.Covers(store.NewSpan(&frame)) {
 				return nil
 			}
 			sentBytes += frame.EncodedSize()
-			return writeFrame(writer, &frame)
+			return writeCopy(writer, &frame, chunk.expiry.Estimates)
 		})
 	})
 	if targetErr != nil {

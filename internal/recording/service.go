@@ -36,16 +36,18 @@ const (
 	DefaultMaxExports           = 4
 )
 
-// Config configures a Service. Store, Mesh, Control and ExportKey are required.
+// Config configures a Service. Store, Mesh, Control, ExportKey and FindCamera are required.
 type Config struct {
 	Store   *store.Store
 	Mesh    *mesh.Mesh
 	Control control.Store
 	// ExportKey signs export manifests.
 	ExportKey ed25519.PrivateKey
-	// GetGroup returns a camera's group from a cache of Control. Footage of a camera for which it
-	// returns false is never deleted.
-	GetGroup func(media.CameraID) (group string, found bool)
+	// FindCamera returns a camera from a cache of Control. Footage of a camera for which it returns
+	// false is never deleted.
+	FindCamera func(media.CameraID) (Camera, bool)
+	// ReadClocks defaults to the monotonic clock and the cluster time of Mesh.
+	ReadClocks func() ClockReading
 	// GetBacklog returns a camera's last report, or the zero Backlog if there is none.
 	GetBacklog func(context.Context, media.CameraID) Backlog
 	// RepairDelay is how long a node may be absent before its copies are replaced.
@@ -66,6 +68,15 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
+// Camera is what the control state says about a camera.
+type Camera struct {
+	Group string
+	// FormerGroups has the cluster time at which the camera last left each group.
+	FormerGroups map[string]media.Timestamp
+	// CreatedAt is zero if it is not known.
+	CreatedAt media.Timestamp
+}
+
 // Backlog is what a camera last said about the frames that it has not uploaded.
 type Backlog struct {
 	ReportedAt media.Timestamp
@@ -75,16 +86,19 @@ type Backlog struct {
 
 // Service is one node's access to the recordings of the whole cluster.
 type Service struct {
-	config      Config
-	self        mesh.NodeID
-	nodes       *control.NodeTable
-	rules       *control.Table[RetentionRule]
-	holds       *holdTable
-	keyframes   keyframeCache
-	endpoints   endpoints
-	replaySlots *semaphore.Weighted
-	exportSlots *semaphore.Weighted
-	metrics     *metrics
+	config                Config
+	self                  mesh.NodeID
+	nodes                 *control.NodeTable
+	rules                 *control.Table[RetentionRule]
+	holds                 *holdTable
+	clock                 *deletionClock
+	stopRestoreWatch      func()
+	hasUnconfirmedRestore atomic.Bool
+	keyframes             keyframeCache
+	endpoints             endpoints
+	replaySlots           *semaphore.Weighted
+	exportSlots           *semaphore.Weighted
+	metrics               *metrics
 	// startingReplays counts the replays that have not yet read their first frames.
 	startingReplays atomic.Int64
 	// latest is the result of the last comparison of inventories. It is never nil.
@@ -93,8 +107,9 @@ type Service struct {
 
 // New returns a Service and adds its routes to the mesh.
 func New(config Config) (*Service, error) {
-	if config.Store == nil || config.Mesh == nil || config.Control == nil || len(config.ExportKey) != ed25519.PrivateKeySize {
-		return nil, errors.New("create recording service: Store, Mesh, Control and ExportKey are required")
+	if config.Store == nil || config.Mesh == nil || config.Control == nil || config.FindCamera == nil ||
+		len(config.ExportKey) != ed25519.PrivateKeySize {
+		return nil, errors.New("create recording service: Store, Mesh, Control, ExportKey and FindCamera are required")
 	}
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
@@ -103,7 +118,15 @@ func New(config Config) (*Service, error) {
 	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
 	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.ReadClocks == nil {
+		config.ReadClocks = func() ClockReading {
+			now, uncertainty := config.Mesh.ClusterTime()
+			return ClockReading{media.Now(), now, uncertainty}
+		}
+	}
+	checkpoints := control.TableConfig[clockCheckpoint]{Store: config.Control, Schema: checkpointSchema, Logger: config.Logger}
 	s := &Service{
+		clock:       &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints)},
 		config:      config,
 		self:        config.Mesh.Self().Node,
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
@@ -113,6 +136,11 @@ func New(config Config) (*Service, error) {
 		replaySlots: semaphore.NewWeighted(config.MaxReplays),
 		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}
+	s.stopRestoreWatch = config.Control.Watch(control.RestoreSchema.Prefix, func(update control.Update) {
+		for _, entry := range update.Entries {
+			s.hasUnconfirmedRestore.Store(entry.Exists())
+		}
+	})
 	s.latest.Store(&clusterView{})
 	s.metrics = newMetrics(s)
 	s.registerEndpoints()
@@ -128,6 +156,8 @@ func (s *Service) Run(ctx context.Context) error {
 	s.nodes.Close()
 	s.rules.Close()
 	s.holds.stopWatch()
+	s.clock.checkpoints.Close()
+	s.stopRestoreWatch()
 	return nil
 }
 
@@ -145,8 +175,7 @@ func listNodeIDs(nodes []control.NodeInfo) []mesh.NodeID {
 }
 
 func (s *Service) getClusterTime() media.Timestamp {
-	now, _ := s.config.Mesh.ClusterTime()
-	return now
+	return s.config.ReadClocks().ClusterTime
 }
 
 func validateTimes(times media.TimeRange) error {

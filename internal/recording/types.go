@@ -99,6 +99,8 @@ type Status struct {
 	// the recordings do not grow.
 	DaysLeft *float64     `json:"days_left"`
 	Nodes    []NodeStatus `json:"nodes"`
+	// DeletionPause is a sentence that says why expired footage is kept until ResumeDeletion, or "".
+	DeletionPause string `json:"deletion_pause,omitempty"`
 }
 
 // NodeStatus is the storage state of one node. For an unreachable node it is the last known one.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -50,7 +51,7 @@ func (d *disk) commitQueue() {
 		}
 		start := time.Now()
 		b.sortFrames()
-		err := d.writeFrames(d.selectNewFrames(b))
+		err := d.writeBatch(b)
 		d.store.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		d.store.finishBatch(b, err)
 		d.inFlight.Store(nil)
@@ -90,11 +91,12 @@ func (d *disk) selectNewFrames(b *batch) []*media.Frame {
 	return frames
 }
 
-// writeFrames makes frames durable and visible to readers. It requires commitMutex.
-func (d *disk) writeFrames(frames []*media.Frame) (err error) {
+// writeBatch makes the frames of b durable and visible to readers. It requires commitMutex.
+func (d *disk) writeBatch(b *batch) (err error) {
 	if d.isFailed.Load() {
 		return fmt.Errorf("data directory %q has failed", d.dataDirectory)
 	}
+	frames := d.selectNewFrames(b)
 	if len(frames) == 0 {
 		return nil
 	}
@@ -103,7 +105,9 @@ func (d *disk) writeFrames(frames []*media.Frame) (err error) {
 	}
 	var extents []extent
 	if err == nil {
-		extents, err = d.writer.writeCommit(frames)
+		extents, err = d.writer.writeCommit(frames, func(e *extent) media.TimeRange {
+			return cmp.Or(b.copiedBounds[frameID{e.camera, e.Sequences.End - 1}], d.computeBounds(e, d.store.config.Now()))
+		})
 	}
 	if d.recordWriteResult(err); err != nil {
 		// Linux reports a write-back error once, so a later sync of this file would prove nothing.

@@ -54,6 +54,8 @@ type Config struct {
 	// are not kept. Every accepted frame is reported, duplicates too. Calls for different data
 	// directories may be concurrent. It may call Append and Health.
 	OnCommit func([]Commit, error)
+	// Now returns cluster time, which dates the arrival of frames. It defaults to the wall clock.
+	Now func() media.Timestamp
 	// CommitInterval is the longest time that a frame waits for its group commit to start.
 	CommitInterval time.Duration
 	// BufferBytes limits the frames that are accepted and not yet durable. Their payloads are
@@ -79,6 +81,9 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	if c.Now == nil {
+		c.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
+	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.CommitInterval = cmp.Or(c.CommitInterval, DefaultCommitInterval)
 	c.BufferBytes = cmp.Or(c.BufferBytes, DefaultBufferBytes)

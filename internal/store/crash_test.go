@@ -83,7 +83,7 @@ func runRandomOperation(f *fixture, random *rand.Rand, streams []storetest.Strea
 	case 0:
 		_ = f.disks[0].sealAndIndex(func(*unindexedSegment) bool { return true })
 	case 1:
-		_ = f.expire(map[media.CameraID]Expiry{2: {streams[1].Time(1000), []media.TimeRange{streams[1].Times(40, 60)}}})
+		_ = f.expire(map[media.CameraID]Expiry{2: {Before: streams[1].Time(1000), Holds: []media.TimeRange{streams[1].Times(40, 60)}}})
 	default:
 		for _, stream := range streams {
 			start := random.IntN(200)

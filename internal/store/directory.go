@@ -12,8 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// formatVersion covers every file in a directory.
-const formatVersion = 1
+// formatVersion covers every file in a directory. Version 2 adds time sources to tables, and the files of
+// version 1 are valid in it.
+const formatVersion = 2
 
 // segmentID is a segment's creation time in nanoseconds, raised if needed to exceed all earlier IDs
 // of its directory.
@@ -116,10 +117,10 @@ func (d directory) checkFormat(clusterID string) error {
 		ClusterID string `json:"cluster_id"`
 	}
 	path := d.joinPath("format.json")
+	current, _ := json.Marshal(format{formatVersion, clusterID})
 	file, err := d.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		data, _ := json.Marshal(format{formatVersion, clusterID})
-		return d.replaceFile(path, data)
+		return d.replaceFile(path, current)
 	} else if err != nil {
 		return err
 	}
@@ -128,10 +129,12 @@ func (d directory) checkFormat(clusterID string) error {
 	switch err := json.NewDecoder(file).Decode(&actual); {
 	case err != nil:
 		return fmt.Errorf("read %q: %w", path, err)
-	case actual.Version != formatVersion:
-		return fmt.Errorf("%w: format version %d is not the supported version %d", errIncompatible, actual.Version, formatVersion)
+	case actual.Version < 1 || actual.Version > formatVersion:
+		return fmt.Errorf("%w: format version %d is not one of the supported versions 1 to %d", errIncompatible, actual.Version, formatVersion)
 	case actual.ClusterID != clusterID:
 		return fmt.Errorf("%w: it holds recordings of cluster %q, and this node belongs to %q", errIncompatible, actual.ClusterID, clusterID)
+	case actual.Version < formatVersion:
+		return d.replaceFile(path, current)
 	}
 	return nil
 }

@@ -16,28 +16,46 @@ type Expiry struct {
 	Before media.Timestamp
 	// Holds are kept nevertheless. To be decodable, each must start at a keyframe.
 	Holds []media.TimeRange
+	// Inherited are the capture times that the period of a former group still keeps.
+	Inherited []media.TimeRange
+	// Estimates are the frames whose capture times cannot be trusted.
+	Estimates Estimates
 }
 
-// Covers reports whether all footage within times is to be deleted.
-func (e Expiry) Covers(times media.TimeRange) bool {
-	return e.Before != 0 && times.End <= e.Before && !slices.ContainsFunc(e.Holds, times.Overlaps)
+// Covers reports whether all frames of span are to be deleted. Nothing else decides a deletion, or that
+// frames need no second copy. Frames with estimated times must have expired at every time at which they
+// can have been captured.
+func (e Expiry) Covers(span Span) bool {
+	return e.coversTimes(span.Time) && !slices.ContainsFunc(e.Estimates, func(estimate Estimate) bool {
+		isShared := estimate.Sequences.Start < span.Sequences.End && span.Sequences.Start < estimate.Sequences.End
+		return isShared && !e.coversTimes(estimate.Bounds)
+	})
 }
 
-// mayCoverPart reports whether times can contain a whole extent that is to be deleted. It is false
+func (e Expiry) coversTimes(times media.TimeRange) bool {
+	return e.Before != 0 && times.End <= e.Before &&
+		!slices.ContainsFunc(e.Holds, times.Overlaps) && !slices.ContainsFunc(e.Inherited, times.Overlaps)
+}
+
+// mayCoverPart reports whether span can contain a whole extent that is to be deleted. It is false
 // for what remains of a hold, so held footage costs nothing in later passes.
-func (e Expiry) mayCoverPart(times media.TimeRange) bool {
-	if e.Before == 0 {
+func (e Expiry) mayCoverPart(span Span) bool {
+	keepsSpan := func(estimate Estimate) bool {
+		return joinSequences(estimate.Sequences, span.Sequences) == estimate.Sequences && !e.coversTimes(estimate.Bounds)
+	}
+	if e.Before == 0 || slices.ContainsFunc(e.Estimates, keepsSpan) {
 		return false
 	}
+	times, kept := span.Time, slices.Concat(e.Holds, e.Inherited)
 	for times.Start < min(times.End, e.Before) {
 		// An extent that overlaps a hold is kept whole.
-		index := slices.IndexFunc(e.Holds, func(hold media.TimeRange) bool {
+		index := slices.IndexFunc(kept, func(hold media.TimeRange) bool {
 			return hold.Start <= times.Start.Add(maxExtentDuration) && times.Start.Add(-maxExtentDuration) < hold.End
 		})
 		if index < 0 {
 			return true
 		}
-		times.Start = min(e.Holds[index].End, times.End).Add(maxExtentDuration)
+		times.Start = min(kept[index].End, times.End).Add(maxExtentDuration)
 	}
 	return false
 }
@@ -68,13 +86,13 @@ func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Contex
 	inventory, expiries := Inventory{}, map[media.CameraID]Expiry{}
 	d.addToInventory(inventory)
 	for camera := range inventory {
-		expiries[camera] = policy(camera)
+		expiries[camera] = d.computeExpiry(policy, camera)
 	}
 	// A failure to index, as on a full disk, must not prevent the deletions that would cure it.
 	errs := d.sealAndIndex(func(active *unindexedSegment) bool {
 		for camera, extents := range active.extents {
 			expiry := expiries[camera]
-			if slices.ContainsFunc(extents, func(e extent) bool { return expiry.Covers(e.Time) }) {
+			if slices.ContainsFunc(extents, func(e extent) bool { return expiry.Covers(e.Span) }) {
 				return true
 			}
 		}
@@ -91,17 +109,24 @@ func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Contex
 	return errs
 }
 
+// computeExpiry returns the Expiry of camera under policy, with the estimates of d.
+func (d *disk) computeExpiry(policy Policy, camera media.CameraID) Expiry {
+	expiry := policy(camera)
+	expiry.Estimates = append(d.listEstimates(camera), expiry.Estimates...)
+	return expiry
+}
+
 // findExpiredSegments returns the segments that have an expired run, oldest first.
 func (d *disk) findExpiredSegments(inventory Inventory, expiries map[media.CameraID]Expiry) ([]segmentID, error) {
 	segments := map[segmentID]bool{}
 	for camera, spans := range inventory {
 		expiry := expiries[camera]
 		for _, span := range spans {
-			if !expiry.mayCoverPart(span.Time) {
+			if !expiry.mayCoverPart(span) {
 				continue
 			}
 			err := d.index.visitRuns(camera, span.Sequences, func(entry runEntry) bool {
-				if entry.Time.End <= expiry.Before && expiry.mayCoverPart(entry.Time) {
+				if entry.Time.End <= expiry.Before && expiry.mayCoverPart(entry.Span) {
 					segments[entry.table.segment] = true
 				}
 				return entry.Time.Start < expiry.Before
@@ -118,15 +143,18 @@ func (d *disk) expireSegment(ctx context.Context, id segmentID, policy Policy) e
 	d.maintenanceMutex.Lock()
 	defer d.maintenanceMutex.Unlock()
 	previous, err := d.readIndexedTable(id)
+	if err == nil {
+		err = d.resolveTimeSources(previous)
+	}
 	if err != nil {
 		return err
 	}
 	expiries := map[media.CameraID]Expiry{}
 	next, expired := previous.partition(func(e *extent) bool {
 		if _, isKnown := expiries[e.camera]; !isKnown {
-			expiries[e.camera] = policy(e.camera)
+			expiries[e.camera] = d.computeExpiry(policy, e.camera)
 		}
-		return expiries[e.camera].Covers(e.Time)
+		return expiries[e.camera].Covers(e.Span)
 	})
 	if len(expired) == 0 {
 		return nil

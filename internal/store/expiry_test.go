@@ -36,7 +36,7 @@ func TestHoldKeepsItsGOPsInAtMostTwiceTheirBytes(t *testing.T) {
 				f.recordStreams(start, start+120, held, other)
 			}
 			segments := storetest.ListFiles(t, vfs.Default, f.config.Directories[0], ".segment")
-			expiries := map[media.CameraID]Expiry{1: {held.Time(240), []media.TimeRange{held.Times(140, 200)}}, 2: {Before: held.Time(240)}}
+			expiries := map[media.CameraID]Expiry{1: {Before: held.Time(240), Holds: []media.TimeRange{held.Times(140, 200)}}, 2: {Before: held.Time(240)}}
 			for range 2 {
 				require.NoError(t, f.expire(expiries))
 				f = f.reopen()
@@ -80,7 +80,7 @@ func TestHoldPlacedDuringAPassTakesEffect(t *testing.T) {
 	f.recordStreams(0, 20, stream)
 	var holds []media.TimeRange
 	require.NoError(t, f.DeleteExpired(t.Context(), func(context.Context) (Policy, error) {
-		expiry := Expiry{stream.Time(100), holds}
+		expiry := Expiry{Before: stream.Time(100), Holds: holds}
 		holds = []media.TimeRange{stream.Times(0, 20)}
 		return func(media.CameraID) Expiry { return expiry }, nil
 	}))
@@ -92,7 +92,7 @@ func TestHeldFootageIsNotExaminedAgain(t *testing.T) {
 	stream := storetest.NewStream(1)
 	f.recordStreams(0, 300, stream)
 	f.indexAll()
-	expiry := Expiry{stream.Time(300), []media.TimeRange{stream.Times(101, 202), stream.Times(52, 103)}}
+	expiry := Expiry{Before: stream.Time(300), Holds: []media.TimeRange{stream.Times(101, 202), stream.Times(52, 103)}}
 	for _, expectedCount := range []int{1, 0} {
 		segments, err := f.disks[0].findExpiredSegments(f.Inventory(0), map[media.CameraID]Expiry{1: expiry})
 		require.NoError(t, err)

@@ -31,7 +31,10 @@ type extent struct {
 	Span
 	camera     media.CameraID
 	isKeyframe bool
-	offset     int64
+	timeSource timeSource
+	// bounds is Estimate.Bounds if timeSource is timeEstimated.
+	bounds media.TimeRange
+	offset int64
 	// fixes repeats the extent's position frames, so that position queries read no video.
 	fixes []byte
 }
@@ -44,7 +47,7 @@ func appendToExtents(extents []extent, frame *media.Frame) []extent {
 	if last := len(extents) - 1; last >= 0 && extents[last].canAppend(frame, span) {
 		extents[last].Span = extents[last].merge(span)
 	} else {
-		extents = append(extents, extent{Span: span, camera: frame.Camera, isKeyframe: frame.IsKeyframe()})
+		extents = append(extents, extent{Span: span, camera: frame.Camera, isKeyframe: frame.IsKeyframe(), timeSource: findTimeSource(frame)})
 	}
 	if frame.Track == media.TrackPosition && len(frame.Payload) == positionSize {
 		last := &extents[len(extents)-1]
@@ -55,7 +58,7 @@ func appendToExtents(extents []extent, frame *media.Frame) []extent {
 
 func (e *extent) canAppend(frame *media.Frame, span Span) bool {
 	startsGOP := frame.IsKeyframe() && frame.Track.IsVideo()
-	return e.camera == frame.Camera && !startsGOP && e.isContinuedBy(span) &&
+	return e.camera == frame.Camera && !startsGOP && e.timeSource == findTimeSource(frame) && e.isContinuedBy(span) &&
 		e.Bytes+span.Bytes <= maxExtentBytes && frame.CaptureTime.Sub(e.Time.Start) <= maxExtentDuration
 }
 

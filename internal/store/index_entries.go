@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -13,15 +14,17 @@ import (
 //
 //	's' segment                    -> extent count
 //	'c' camera                     -> expired-before time, spans of all indexed frames
+//	'e' camera                     -> sequences, stated times and bounds of each estimate
 //	'r' camera, end sequence       -> segment, its extent count, first extent index, extent count, span
 //	'f' camera, minute, segment    -> fixes
 //	'b' minute, camera, segment    -> south-west and north-east corners of those fixes
 const (
-	prefixSegment = 's'
-	prefixCamera  = 'c'
-	prefixRun     = 'r'
-	prefixFixes   = 'f'
-	prefixBounds  = 'b'
+	prefixSegment   = 's'
+	prefixCamera    = 'c'
+	prefixEstimates = 'e'
+	prefixRun       = 'r'
+	prefixFixes     = 'f'
+	prefixBounds    = 'b'
 )
 
 func encodeKey(prefix byte, fields ...uint64) []byte { return appendFields([]byte{prefix}, fields...) }
@@ -37,7 +40,8 @@ func getField(data []byte, index int) uint64 { return binary.BigEndian.Uint64(da
 
 // cameraRecord is what one directory holds of one camera.
 type cameraRecord struct {
-	spans SpanSet
+	spans     SpanSet
+	estimates Estimates
 	// expiredBefore is the end of the newest footage that retention deleted.
 	expiredBefore media.Timestamp
 }
@@ -54,6 +58,17 @@ func (c cameraRecords) addExtents(extents []extent) {
 		record.spans = record.spans.Add(extents[i].Span)
 		c[extents[i].camera] = record
 	}
+	c.addEstimates(extents)
+}
+
+func (c cameraRecords) addEstimates(extents []extent) {
+	for i := range extents {
+		if e := &extents[i]; e.timeSource == timeEstimated {
+			record := c[e.camera]
+			record.estimates = record.estimates.addExtent(e)
+			c[e.camera] = record
+		}
+	}
 }
 
 // deletion lists extents that are corrupt or, with isExpired, past their retention period.
@@ -66,6 +81,9 @@ func (c cameraRecords) applyDeletion(deleted deletion) {
 	for _, e := range deleted.extents {
 		record := c[e.camera]
 		record.spans = record.spans.Remove(e.Span)
+		record.estimates = slices.DeleteFunc(record.estimates, func(estimate Estimate) bool {
+			return len(record.spans.Overlapping(estimate.Sequences)) == 0
+		})
 		if deleted.isExpired {
 			record.expiredBefore = max(record.expiredBefore, e.Time.End)
 		}
@@ -83,7 +101,14 @@ func (x *index) loadCameras() (cameraRecords, error) {
 		records[media.CameraID(getField(key[1:], 0))] = record
 		return parseErr == nil
 	})
-	return records, errors.Join(err, parseErr)
+	estimatesErr := x.view([]byte{prefixEstimates}, []byte{prefixEstimates + 1}, func(key, value []byte) bool {
+		camera := media.CameraID(getField(key[1:], 0))
+		record := records[camera]
+		record.estimates = parseEstimates(value)
+		records[camera] = record
+		return true
+	})
+	return records, errors.Join(err, parseErr, estimatesErr)
 }
 
 // listTables returns the tables of up to limit indexed segments, in order, starting at first.
@@ -148,15 +173,17 @@ func (x *index) replaceTable(previous, next table, deleted deletion) error {
 	if err != nil {
 		return err
 	}
-	changed := deleted.extents
+	records.addEstimates(next.extents)
 	records.applyDeletion(deleted)
 	if len(previous.extents) == 0 {
-		changed = next.extents
 		records.addExtents(next.extents)
 	}
-	for i := range changed {
-		if camera := changed[i].camera; i == 0 || camera != changed[i-1].camera {
-			update[string(encodeKey(prefixCamera, uint64(camera)))] = records[camera].encode()
+	for _, changed := range [][]extent{deleted.extents, next.extents} {
+		for i := range changed {
+			if camera := changed[i].camera; i == 0 || camera != changed[i-1].camera {
+				update[string(encodeKey(prefixCamera, uint64(camera)))] = records[camera].encode()
+				update[string(encodeKey(prefixEstimates, uint64(camera)))] = records[camera].estimates.encode()
+			}
 		}
 	}
 	return x.applyUpdate(update)

@@ -29,6 +29,11 @@ type queuedFrame struct {
 	epoch media.Epoch
 }
 
+type frameID struct {
+	camera   media.CameraID
+	sequence media.Sequence
+}
+
 // A batch is the frames of one group commit on one disk.
 type batch struct {
 	frames   []queuedFrame
@@ -37,12 +42,14 @@ type batch struct {
 	sorted   sync.Once
 	finished sync.Once
 	done     chan struct{}
+	// copiedBounds holds the bounds that were passed to AppendCopyWithBounds.
+	copiedBounds map[frameID]media.TimeRange
 }
 
 // Append queues frame for the next group commit, whose result goes to Config.OnCommit. It does not
 // block, and keeps a reference to the payload. A frame that is already stored is not written again.
 func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
-	err := s.enqueueFrame(queuedFrame{frame, epoch}, s.config.BufferBytes)
+	err := s.enqueueFrame(queuedFrame{frame, epoch}, media.TimeRange{}, s.config.BufferBytes)
 	if err != nil {
 		s.metrics.refusedFrames.Inc()
 	}
@@ -53,8 +60,13 @@ func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
 // is in use, so that it never causes Append to fail. The frame is not reported to Config.OnCommit;
 // it appears in the Inventory once it is durable.
 func (s *Store) AppendCopy(ctx context.Context, frame media.Frame) error {
+	return s.AppendCopyWithBounds(ctx, frame, media.TimeRange{})
+}
+
+// AppendCopyWithBounds is AppendCopy for a frame that has the given Estimate.Bounds on the other node.
+func (s *Store) AppendCopyWithBounds(ctx context.Context, frame media.Frame, bounds media.TimeRange) error {
 	for {
-		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
+		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, bounds, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
 			return err
 		}
 		if err := wait.Sleep(ctx, copyRetryInterval); err != nil {
@@ -63,7 +75,7 @@ func (s *Store) AppendCopy(ctx context.Context, frame media.Frame) error {
 	}
 }
 
-func (s *Store) enqueueFrame(frame queuedFrame, limitBytes int64) error {
+func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitBytes int64) error {
 	if len(frame.Payload) > media.MaxPayloadSize || frame.Sequence == math.MaxUint64 {
 		return fmt.Errorf("append frame of camera %d: sequence %d or payload size %d is out of range", frame.Camera, frame.Sequence, len(frame.Payload))
 	}
@@ -81,6 +93,12 @@ func (s *Store) enqueueFrame(frame queuedFrame, limitBytes int64) error {
 		d.queue = &batch{frames: make([]queuedFrame, 0, s.lastBatchLength+s.lastBatchLength/8), done: make(chan struct{})}
 	}
 	d.queue.frames = append(d.queue.frames, frame)
+	if bounds != (media.TimeRange{}) {
+		if d.queue.copiedBounds == nil {
+			d.queue.copiedBounds = map[frameID]media.TimeRange{}
+		}
+		d.queue.copiedBounds[frameID{frame.Camera, frame.Sequence}] = bounds
+	}
 	d.queue.bytes += size
 	s.bufferedBytes += size
 	if d.queue.bytes*3*int64(len(s.disks)) >= s.config.BufferBytes {

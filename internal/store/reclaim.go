@@ -93,7 +93,9 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 	var pendingBytes int64
 	commitPending := func() error {
 		slices.SortFunc(pending, compareFrames)
-		extents, err := writer.writeCommit(pending)
+		extents, err := writer.writeCommit(pending, func(e *extent) media.TimeRange {
+			return d.listEstimates(e.camera).FindBounds(e.Sequences.End - 1)
+		})
 		result.extents, result.endOffset = append(result.extents, extents...), writer.size
 		pending, pendingBytes = nil, 0
 		return err

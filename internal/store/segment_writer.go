@@ -56,16 +56,21 @@ func createSegment(directory directory, id segmentID, staging *stagingBuffer) (*
 	return &segmentWriter{directory: directory, id: id, file: file, staging: staging}, nil
 }
 
-// writeCommit durably appends frames, which are sorted by camera and sequence and unique.
-func (w *segmentWriter) writeCommit(frames []*media.Frame) ([]extent, error) {
+// writeCommit durably appends frames, which are sorted by camera and sequence and unique. findBounds
+// supplies the bounds of each extent with estimated times.
+func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*extent) media.TimeRange) ([]extent, error) {
 	commit := table{segment: w.id, offset: w.size}
 	for _, frame := range frames {
 		commit.extents = appendToExtents(commit.extents, frame)
 	}
 	dataEnd := w.size + int64(commit.encodedSize())
 	for i := range commit.extents {
-		commit.extents[i].offset = dataEnd
-		dataEnd = commit.extents[i].endOffset()
+		e := &commit.extents[i]
+		if e.timeSource == timeEstimated {
+			e.bounds = findBounds(e)
+		}
+		e.offset = dataEnd
+		dataEnd = e.endOffset()
 	}
 	commit.endOffset = alignUp(dataEnd)
 

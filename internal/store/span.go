@@ -57,7 +57,7 @@ func (s Span) isContinuedBy(next Span) bool {
 // merge returns the union of two spans that overlap or are adjacent.
 func (s Span) merge(other Span) Span {
 	s.Bytes += other.Bytes - other.prorateBytes(s.Sequences)
-	s.Sequences = media.SequenceRange{Start: min(s.Sequences.Start, other.Sequences.Start), End: max(s.Sequences.End, other.Sequences.End)}
+	s.Sequences = joinSequences(s.Sequences, other.Sequences)
 	s.Time = joinTimes(s.Time, other.Time)
 	if !s.HasVideo() {
 		s.Video = other.Video
@@ -65,6 +65,10 @@ func (s Span) merge(other Span) Span {
 		s.Video = joinTimes(s.Video, other.Video)
 	}
 	return s
+}
+
+func joinSequences(a, b media.SequenceRange) media.SequenceRange {
+	return media.SequenceRange{Start: min(a.Start, b.Start), End: max(a.End, b.End)}
 }
 
 func joinTimes(a, b media.TimeRange) media.TimeRange {
@@ -98,12 +102,19 @@ func appendSpan(buffer []byte, s Span) []byte {
 
 // parseSpan decodes the first spanSize bytes of data.
 func parseSpan(data []byte) Span {
-	return Span{
-		Sequences: media.SequenceRange{Start: media.Sequence(getField(data, 0)), End: media.Sequence(getField(data, 1))},
-		Time:      media.TimeRange{Start: media.Timestamp(getField(data, 2)), End: media.Timestamp(getField(data, 3))},
-		Video:     media.TimeRange{Start: media.Timestamp(getField(data, 4)), End: media.Timestamp(getField(data, 5))},
-		Bytes:     int64(getField(data, 6)),
-	}
+	return Span{Sequences: parseSequences(data), Time: parseTimes(data[16:]), Video: parseTimes(data[32:]), Bytes: int64(getField(data, 6))}
+}
+
+func parseSequences(data []byte) media.SequenceRange {
+	return media.SequenceRange{Start: media.Sequence(getField(data, 0)), End: media.Sequence(getField(data, 1))}
+}
+
+func appendTimes(buffer []byte, times media.TimeRange) []byte {
+	return appendFields(buffer, uint64(times.Start), uint64(times.End))
+}
+
+func parseTimes(data []byte) media.TimeRange {
+	return media.TimeRange{Start: media.Timestamp(getField(data, 0)), End: media.Timestamp(getField(data, 1))}
 }
 
 // SpanSet is a set of frames of one camera, as spans that are sorted by sequence and disjoint. Add

@@ -140,6 +140,21 @@ func (d *disk) addToInventory(inventory Inventory) {
 	}
 }
 
+// ListEstimates returns the estimates of every camera that has any.
+func (s *Store) ListEstimates() map[media.CameraID]Estimates {
+	estimates := map[media.CameraID]Estimates{}
+	for _, d := range s.disks {
+		d.mutex.RLock()
+		for camera, record := range d.cameras {
+			if len(record.estimates) > 0 {
+				estimates[camera] = append(estimates[camera], record.estimates...)
+			}
+		}
+		d.mutex.RUnlock()
+	}
+	return estimates
+}
+
 // CameraSummary describes what a node holds of one camera.
 type CameraSummary struct {
 	// Spans are the frames on working data directories, and UnreadableSpans those on the others.
@@ -147,6 +162,7 @@ type CameraSummary struct {
 	UnreadableSpans SpanSet `cbor:"2,keyasint"`
 	// ExpiredBefore is the end of the newest footage that retention has deleted.
 	ExpiredBefore media.Timestamp `cbor:"3,keyasint"`
+	Estimates     Estimates       `cbor:"4,keyasint"`
 }
 
 // SummarizeCamera describes the durable frames of camera, from memory.
@@ -159,6 +175,7 @@ func (s *Store) SummarizeCamera(camera media.CameraID) (summary CameraSummary) {
 		} else {
 			summary.UnreadableSpans = summary.UnreadableSpans.Add(record.spans...)
 		}
+		summary.Estimates = append(summary.Estimates, record.estimates...)
 		summary.ExpiredBefore = max(summary.ExpiredBefore, record.expiredBefore)
 		d.mutex.RUnlock()
 	}

@@ -117,9 +117,9 @@ func TestOpenRefusesForeignAndLockedDirectories(t *testing.T) {
 	require.ErrorContains(t, err, `cluster "first"`)
 
 	directory := newDirectory(config.FS, dataDirectory)
-	require.NoError(t, directory.replaceFile(directory.joinPath("format.json"), []byte(`{"version":2}`)))
+	require.NoError(t, directory.replaceFile(directory.joinPath("format.json"), []byte(`{"version":3}`)))
 	_, err = Open(f.config)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestPlacementFollowsWeights(t *testing.T) {

@@ -22,10 +22,10 @@ const (
 // big-endian.
 //
 //	header:  0       4         12       20           28            32          36            40        44
-//	         | magic | segment | offset | end offset | entry count | fix bytes | body CRC-32 | CRC-32C |
-//	entries: 0        4      60       68         69          73        77
-//	         | camera | span | offset | keyframe | fix bytes | CRC-32C |
-//	fixes:   those of each entry in turn
+//	         | magic | segment | offset | end offset | entry count | details   | body CRC-32 | CRC-32C |
+//	entries: 0        4      60       68                        69             73        77
+//	         | camera | span | offset | time source*2 + keyframe | detail bytes | CRC-32C |
+//	details: for each entry in turn, its bounds if its times are estimated, then its fixes
 //
 // Entries have their own checksums so that one camera's entries can be read alone. The segment and
 // offset fields keep a frame payload that imitates a table from being taken for one.
@@ -39,7 +39,7 @@ type table struct {
 func (t *table) encodedSize() int {
 	size := tableHeaderSize + len(t.extents)*tableEntrySize
 	for i := range t.extents {
-		size += len(t.extents[i].fixes)
+		size += t.extents[i].detailSize()
 	}
 	return size
 }
@@ -49,8 +49,11 @@ func (t *table) encode() []byte {
 	for i := range t.extents {
 		data = appendTableEntry(data, &t.extents[i])
 	}
-	fixesStart := len(data)
+	detailsStart := len(data)
 	for i := range t.extents {
+		if t.extents[i].timeSource == timeEstimated {
+			data = appendTimes(data, t.extents[i].bounds)
+		}
 		data = append(data, t.extents[i].fixes...)
 	}
 	copy(data, tableMagic)
@@ -58,10 +61,17 @@ func (t *table) encode() []byte {
 	binary.BigEndian.PutUint64(data[12:], uint64(t.offset))
 	binary.BigEndian.PutUint64(data[20:], uint64(t.endOffset))
 	binary.BigEndian.PutUint32(data[28:], uint32(len(t.extents)))
-	binary.BigEndian.PutUint32(data[32:], uint32(len(data)-fixesStart))
+	binary.BigEndian.PutUint32(data[32:], uint32(len(data)-detailsStart))
 	binary.BigEndian.PutUint32(data[36:], crc32.ChecksumIEEE(data[tableHeaderSize:]))
 	binary.BigEndian.PutUint32(data[40:], crc32.Checksum(data[:40], castagnoli))
 	return data
+}
+
+func (e *extent) detailSize() int {
+	if e.timeSource == timeEstimated {
+		return boundsSize + len(e.fixes)
+	}
+	return len(e.fixes)
 }
 
 func appendTableEntry(data []byte, e *extent) []byte {
@@ -69,11 +79,11 @@ func appendTableEntry(data []byte, e *extent) []byte {
 	data = binary.BigEndian.AppendUint32(data, uint32(e.camera))
 	data = appendSpan(data, e.Span)
 	data = binary.BigEndian.AppendUint64(data, uint64(e.offset))
-	var keyframe byte
+	flags := byte(e.timeSource) << 1
 	if e.isKeyframe {
-		keyframe = 1
+		flags |= 1
 	}
-	data = binary.BigEndian.AppendUint32(append(data, keyframe), uint32(len(e.fixes)))
+	data = binary.BigEndian.AppendUint32(append(data, flags), uint32(e.detailSize()))
 	return binary.BigEndian.AppendUint32(data, crc32.Checksum(data[start:], castagnoli))
 }
 
@@ -103,20 +113,25 @@ func readTable(file io.ReaderAt, fileSize int64, segment segmentID, offset int64
 	if result.extents, err = parseTableEntries(body[:entriesSize]); err != nil {
 		return table{}, err
 	}
-	fixes := body[entriesSize:]
+	details := body[entriesSize:]
 	for i := range result.extents {
-		size := int64(binary.BigEndian.Uint32(body[i*tableEntrySize+69:]))
-		if size > int64(len(fixes)) || size%fixSize != 0 {
-			return table{}, fmt.Errorf("table at offset %d: entry %d has %d fix bytes: %w", offset, i, size, ErrCorrupt)
+		e := &result.extents[i]
+		fixesStart, size := int64(e.detailSize()), int64(binary.BigEndian.Uint32(body[i*tableEntrySize+69:]))
+		if size > int64(len(details)) || size < fixesStart || (size-fixesStart)%fixSize != 0 {
+			return table{}, fmt.Errorf("table at offset %d: entry %d has %d detail bytes: %w", offset, i, size, ErrCorrupt)
 		}
-		if size > 0 {
-			result.extents[i].fixes, fixes = fixes[:size:size], fixes[size:]
+		if fixesStart > 0 {
+			e.bounds = parseTimes(details)
 		}
+		if size > fixesStart {
+			e.fixes = details[fixesStart:size:size]
+		}
+		details = details[size:]
 	}
 	return result, nil
 }
 
-// parseTableEntries decodes whole entries, without their fixes.
+// parseTableEntries decodes whole entries, without their details.
 func parseTableEntries(data []byte) ([]extent, error) {
 	extents := make([]extent, len(data)/tableEntrySize)
 	for i := range extents {
@@ -125,10 +140,11 @@ func parseTableEntries(data []byte) ([]extent, error) {
 			camera:     media.CameraID(binary.BigEndian.Uint32(entry)),
 			Span:       parseSpan(entry[4:]),
 			offset:     int64(binary.BigEndian.Uint64(entry[60:])),
-			isKeyframe: entry[68] != 0,
+			isKeyframe: entry[68]&1 != 0,
+			timeSource: timeSource(entry[68] >> 1),
 		}
 		if !hasValidChecksum(entry) || e.Sequences.Len() == 0 || e.offset < 0 || e.offset > maxSegmentOffset ||
-			e.Bytes <= 0 || e.Bytes > media.FrameHeaderSize+media.MaxPayloadSize {
+			e.timeSource > timeEstimated || e.Bytes <= 0 || e.Bytes > media.FrameHeaderSize+media.MaxPayloadSize {
 			return nil, fmt.Errorf("table entry %d is invalid: %w", i, ErrCorrupt)
 		}
 		extents[i] = e

@@ -18,7 +18,7 @@ func FuzzSegment(f *testing.F) {
 	root := directory{fs: vfs.NewMem(), path: "/"}
 	writer, err := createSegment(root, 1, &stagingBuffer{})
 	require.NoError(f, err)
-	_, err = writer.writeCommit([]*media.Frame{new(stream.Frame(9)), new(stream.Frame(10))})
+	_, err = writer.writeCommit([]*media.Frame{new(stream.Frame(9)), new(stream.Frame(10))}, nil)
 	require.NoError(f, err)
 	file, err := root.fs.Open(root.segmentPath(1))
 	require.NoError(f, err)

@@ -1,0 +1,123 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
+)
+
+// deletionMargin is how much deletion keeps after the end of a hold. Nodes cut their copies at
+// different frames; the margin puts the difference outside the hold, where repair ignores it.
+const deletionMargin = 250 * time.Millisecond
+
+// describeDeletionPause returns a sentence that says why nothing is deleted, or "".
+func (s *Service) describeDeletionPause(checkpoint clockCheckpoint) string {
+	switch {
+	case s.hasUnconfirmedRestore.Load():
+		return "Deletion of expired footage is paused because the cluster was restored from a backup."
+	case checkpoint.SteppedTo != 0:
+		return fmt.Sprintf("Deletion of expired footage is paused because cluster time jumped from %v to %v, or no node ran in between.",
+			checkpoint.Time.Time().Format(time.RFC3339), checkpoint.SteppedTo.Time().Format(time.RFC3339))
+	}
+	return ""
+}
+
+// ResumeDeletion records an administrator's confirmation that cluster time, the holds and the retention
+// periods are right.
+func (s *Service) ResumeDeletion(ctx context.Context) error {
+	now := s.getClusterTime()
+	checkpoint := clockCheckpoint{Time: now, ConfirmedAt: now}
+	if _, err := s.config.Control.Commit(ctx, checkpointSchema.PutOp("", checkpoint), control.RestoreSchema.DeleteOp("")); err != nil {
+		return fmt.Errorf("resume deletion: %w", err)
+	}
+	return nil
+}
+
+// buildPolicy returns what the cached control state expires now. Deletion, repair and the timeline all
+// apply its result with store.Expiry.Covers.
+func (s *Service) buildPolicy() store.Policy {
+	// Rules are read first, so that a rule never applies without a hold or a restore that preceded it.
+	periods := map[string]time.Duration{}
+	for _, rule := range s.ListRetention() {
+		periods[rule.Group] = rule.Period
+	}
+	holds := s.holds.getTimesByCamera()
+	reading, checkpoint := s.clock.readTrustedTime()
+	isPaused, now := s.describeDeletionPause(checkpoint) != "", reading.ClusterTime.Add(-reading.Uncertainty)
+	return func(id media.CameraID) store.Expiry {
+		camera, isKnown := s.config.FindCamera(id)
+		period, hasRule := periods[camera.Group]
+		if isPaused || !isKnown || !hasRule {
+			return store.Expiry{}
+		}
+		expiry := store.Expiry{Before: now.Add(-period), Holds: holds[id]}
+		for group, leftAt := range camera.FormerGroups {
+			inherited := media.TimeRange{Start: math.MinInt64, End: leftAt.Add(store.MaxFrameInterval)}
+			if formerPeriod, hasFormerRule := periods[group]; hasFormerRule {
+				inherited.Start = now.Add(-formerPeriod)
+			}
+			if inherited.Start < min(inherited.End, expiry.Before) {
+				expiry.Inherited = append(expiry.Inherited, inherited)
+			}
+		}
+		return expiry
+	}
+}
+
+// addDeletionMargin returns expiry with deletionMargin added to the end of each range that it keeps.
+func addDeletionMargin(expiry store.Expiry) store.Expiry {
+	expiry.Holds, expiry.Inherited = slices.Clone(expiry.Holds), slices.Clone(expiry.Inherited)
+	for _, ranges := range [][]media.TimeRange{expiry.Holds, expiry.Inherited} {
+		for i, kept := range ranges {
+			ranges[i].End = max(kept.End, kept.End.Add(deletionMargin)) // the sum overflows for an open-ended hold
+		}
+	}
+	return expiry
+}
+
+// loadDeletionPolicy returns a policy that reflects every hold committed before the call. Without a
+// quorum it fails, so a node with stale control state deletes nothing.
+func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) {
+	if err := s.config.Control.Sync(ctx); err != nil {
+		return nil, err
+	}
+	policy := s.buildPolicy()
+	return func(camera media.CameraID) store.Expiry {
+		return addDeletionMargin(s.extendHolds(ctx, camera, policy(camera), false))
+	}, s.holds.getDecodeError()
+}
+
+func (s *Service) deleteExpired(ctx context.Context) error {
+	if s.rules.Len() == 0 {
+		return nil
+	}
+	if err := s.clock.saveCheckpoint(ctx); err != nil {
+		return err
+	}
+	return s.config.Store.DeleteExpired(ctx, s.loadDeletionPolicy)
+}
+
+func (s *Service) runRetention(ctx context.Context) {
+	for wait.Sleep(ctx, s.config.RetentionInterval) == nil {
+		if err := s.deleteExpired(ctx); err != nil && ctx.Err() == nil {
+			s.config.Logger.Warn("delete expired footage", "error", err)
+		}
+	}
+}
+
+// removeExpired returns spans without those that retention deletes anyway. The end time of a span
+// that was cut is that of the next frame, which may not have expired.
+func removeExpired(spans store.SpanSet, expiry store.Expiry) store.SpanSet {
+	if expiry.Before == 0 {
+		return spans
+	}
+	expiry.Before = expiry.Before.Add(store.MaxFrameInterval)
+	return slices.DeleteFunc(spans, expiry.Covers)
+}

@@ -1,0 +1,103 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxClockStep is the difference between cluster time and elapsed monotonic time that pauses deletion.
+	maxClockStep = time.Minute
+	// The deletion clock follows a smaller step forward at 1/catchUpDivisor of the elapsed time.
+	catchUpDivisor     = 100
+	checkpointInterval = time.Minute
+	// maxCheckpointAge replaces maxClockStep for a process that has just started. It cannot tell a step
+	// from a period in which no node ran.
+	maxCheckpointAge = 10 * time.Minute
+)
+
+// ClockReading is one simultaneous reading of a node's clocks.
+type ClockReading struct {
+	Instant     media.Instant
+	ClusterTime media.Timestamp
+	// Uncertainty bounds the error of ClusterTime.
+	Uncertainty time.Duration
+}
+
+// clockCheckpoint carries the trust in cluster time across restarts.
+type clockCheckpoint struct {
+	// Time is the last cluster time that was trusted.
+	Time media.Timestamp `json:"time"`
+	// SteppedTo is not zero while a step from Time awaits confirmation.
+	SteppedTo media.Timestamp `json:"stepped_to,omitzero"`
+	// ConfirmedAt is the cluster time of the last confirmation.
+	ConfirmedAt media.Timestamp `json:"confirmed_at,omitzero"`
+}
+
+var checkpointSchema = control.Schema[clockCheckpoint]{Prefix: "recording/clock", Version: 1}
+
+// deletionClock is the time by which footage expires. It is cluster time as far as the monotonic clock
+// confirms it.
+type deletionClock struct {
+	store       control.Store
+	readClocks  func() ClockReading
+	checkpoints *control.Table[clockCheckpoint]
+
+	mutex sync.Mutex
+	// anchor is the last trusted reading. It is zero at first, and valid until the next confirmation.
+	anchor      ClockReading
+	confirmedAt media.Timestamp
+}
+
+// readTrustedTime returns a reading whose ClusterTime is not ahead of the elapsed time, and the
+// checkpoint that describes it. The reading is valid only if the checkpoint's SteppedTo is zero.
+func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	row, _ := c.checkpoints.Get("")
+	reading, checkpoint := c.readClocks(), row.Value
+	now := reading.ClusterTime
+	expected, tolerance := now, maxCheckpointAge
+	switch {
+	case checkpoint.SteppedTo != 0:
+		return reading, checkpoint
+	case c.anchor != ClockReading{} && c.confirmedAt == checkpoint.ConfirmedAt:
+		elapsed := reading.Instant.Sub(c.anchor.Instant)
+		expected, tolerance = c.anchor.ClusterTime.Add(elapsed), maxClockStep
+		reading.ClusterTime = min(now, expected.Add(elapsed/catchUpDivisor))
+	case checkpoint.Time != 0:
+		expected = checkpoint.Time
+	}
+	if checkpoint.Time = reading.ClusterTime; now.Sub(expected).Abs() > tolerance {
+		checkpoint.Time, checkpoint.SteppedTo = expected, now
+	}
+	return reading, checkpoint
+}
+
+// saveCheckpoint makes a step durable, or else moves the anchor and the checkpoint to the present. It
+// needs a quorum, without which cluster time may be this node's own clock.
+func (c *deletionClock) saveCheckpoint(ctx context.Context) error {
+	if err := c.store.Sync(ctx); err != nil {
+		return err
+	}
+	stored, _ := c.checkpoints.Get("")
+	reading, checkpoint := c.readTrustedTime()
+	if checkpoint.SteppedTo == 0 {
+		c.mutex.Lock()
+		c.anchor, c.confirmedAt = reading, checkpoint.ConfirmedAt
+		c.mutex.Unlock()
+	}
+	if checkpoint.SteppedTo == stored.Value.SteppedTo && checkpoint.Time.Sub(stored.Value.Time) < checkpointInterval {
+		return nil
+	}
+	_, err := c.store.Commit(ctx, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))
+	if errors.Is(err, control.ErrConflict) {
+		return nil // Another node has written it.
+	}
+	return err
+}
