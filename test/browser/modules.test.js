@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { getDistance, indexCameras, searchCameras, sortByDistance } from "../../web/console/camera-search.js";
 import { raceAddresses } from "../../web/lib/async.js";
 import { parseAudioPacket } from "../../web/player/audio-packet.js";
-import { convertToAnnexB } from "../../web/player/h264.js";
+import { convertToAnnexB, listPrimerFrames, parseCoding } from "../../web/player/h264.js";
 import { parseFrame, RecordParser } from "../../web/stream/records.js";
 
 test("search ignores case, accents and punctuation, and puts whole numbers first", () => {
@@ -67,13 +67,15 @@ test("records are reassembled from chunks of any size", () => {
 
 test("an access unit gets start codes and yields its codec string", () => {
   const payload = Uint8Array.of(0, 0, 0, 4, 0x67, 0x64, 0, 0x1f, 0, 0, 0, 2, 0x65, 0x88);
-  assert.equal(convertToAnnexB(payload), "avc1.64001f");
-  assert.deepEqual([...payload], [0, 0, 0, 1, 0x67, 0x64, 0, 0x1f, 0, 0, 0, 1, 0x65, 0x88]);
+  assert.equal(parseCoding(payload).codec, "avc1.64001f");
+  assert.deepEqual([...convertToAnnexB(payload)], [0, 0, 0, 1, 0x67, 0x64, 0, 0x1f, 0, 0, 0, 1, 0x65, 0x88]);
 });
 
 test("the parsers accept random input or throw a RangeError", () => {
   const parsers = [
     convertToAnnexB,
+    parseCoding,
+    (bytes) => listPrimerFrames(Uint8Array.from([7, 8, 1].flatMap((type) => [0, 0, 0, bytes.length + 1, type, ...bytes.map((byte) => ~byte)]))),
     parseAudioPacket,
     (bytes) => parseFrame(bytes.buffer, 0),
     (bytes) => [...new RecordParser().parseChunk(bytes)],

@@ -12,7 +12,7 @@ const POSITION = { track: "position", isVideo: false };
 /** Adds frames, whose sequences are also their times, in reverse order. */
 function addFrames(buffer, track, frames) {
   for (const [sequence, properties] of Object.entries(frames).reverse()) {
-    buffer.addFrame({ sequence: BigInt(sequence), track, isVideo: true, picture: { time: Number(sequence) }, ...properties });
+    buffer.addFrame({ sequence: BigInt(sequence), track, isVideo: true, coding: {}, picture: { time: Number(sequence) }, ...properties });
   }
 }
 

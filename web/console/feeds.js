@@ -14,6 +14,7 @@ export const RECORDING_STATE_LABELS = {
   low_rate: "Low quality only",
   not_uploaded: "Still uploading",
   never_captured: "Not recorded",
+  never_connected: "Never connected",
   lost: "Lost",
   unknown: "No footage",
   expired: "Expired",

@@ -1,6 +1,6 @@
 import { getClusterTime, readClock } from "../lib/clock.js";
 import { AudioPlayer } from "../player/audio-player.js";
-import { FrameBuffer } from "../stream/frame-buffer.js";
+import { findEntryIndex, FrameBuffer } from "../stream/frame-buffer.js";
 import { COMMIT_MARGIN_MS, REORDER_MARGIN_MS, ReplayReader } from "../stream/replay-reader.js";
 import { describeDecodingError, describeSound, RECORDING_STATE_LABELS } from "./feeds.js";
 
@@ -119,10 +119,9 @@ export class ReplayFeed {
     const position = this.#model.playback.getTime();
     /** @param {number} time */
     const findIndexAt = (time) => this.#videoFrames.findLastIndex(({ picture }) => !picture.isHidden && picture.time <= time);
-    const earliestIndex = findIndexAt(position - REORDER_MARGIN_MS);
-    const keyframeIndex = this.#videoFrames.findLastIndex((frame, index) => frame.isKeyframe && index <= earliestIndex);
+    const entryIndex = findEntryIndex(this.#videoFrames, findIndexAt(position - REORDER_MARGIN_MS));
     const endIndex = findIndexAt(position + SUBMIT_AHEAD_MS) + 1 + REORDER_FRAME_COUNT;
-    const needed = this.#videoFrames.slice(Math.max(keyframeIndex, 0), endIndex);
+    const needed = this.#videoFrames.slice(entryIndex, endIndex);
     const startIndex = this.#submitted.indexOf(needed[0]?.sequence);
     this.#submitted = startIndex < 0 ? this.#submitted : this.#submitted.slice(startIndex);
     if (this.#submitted.some((sequence, index) => sequence !== needed[index]?.sequence)) this.#restartPlayer();

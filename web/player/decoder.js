@@ -1,4 +1,4 @@
-import { convertToAnnexB } from "./h264.js";
+import { convertToAnnexB, listPrimerFrames } from "./h264.js";
 
 /** @import { Frame, Picture } from "../stream/records.js" */
 /** @typedef {{image: VideoFrame, picture: Picture}} DecodedPicture Its holder must close the image. */
@@ -6,7 +6,7 @@ import { convertToAnnexB } from "./h264.js";
 /** Limits the entries of frames for which the decoder never gives a picture. */
 const MAX_PENDING_PICTURES = 4096;
 
-/** A VideoDecoder that recovers at the next keyframe from errors and from being reclaimed. */
+/** A VideoDecoder that recovers at the next keyframe from errors and from being reclaimed. It outputs only intact pictures. */
 export class Decoder {
   /** @type {VideoDecoder | undefined} */
   #decoder;
@@ -14,6 +14,16 @@ export class Decoder {
   /** @type {Map<number, Picture>} By chunk timestamp. B-frames come out in another order. */
   #pendingPictures = new Map();
   #listener;
+  /** Of the keyframe at which decoding started, until the next. B-frames before it are not decoded. */
+  #entryTime = -Infinity;
+  /** @type {Frame[]} The start of an open GOP, whose primer depends on the next reference picture. */
+  #heldFrames = [];
+  /** Of the picture that completed an intra refresh. B-frames before it refer to incomplete pictures. */
+  #recoveryTime = -Infinity;
+  /** The reference pictures that an intra refresh still takes. */
+  #recoveryCount = 0;
+  /** @type {import("./h264.js").Orientation | undefined} */
+  #orientation;
 
   /** @param {{onPicture: (decoded: DecodedPicture) => void, onError: (error: unknown) => void, onDequeue?: () => void}} listener */
   constructor(listener) {
@@ -26,18 +36,14 @@ export class Decoder {
   }
 
   /** @param {Frame} frame A keyframe, or the successor of the previous frame. */
-  decodeFrame({ payload, isKeyframe, picture }) {
+  decodeFrame(frame) {
+    const { isKeyframe, coding, picture } = frame;
     try {
-      const codec = convertToAnnexB(payload);
-      if (isKeyframe && codec && (codec !== this.#codec || this.#decoder?.state !== "configured")) this.#configure(codec);
-      if (this.#decoder?.state !== "configured") return;
-      const timestamp = Math.round(picture.time * 1000);
-      this.#pendingPictures.set(timestamp, picture);
-      if (this.#pendingPictures.size > MAX_PENDING_PICTURES) {
-        const [oldestTimestamp] = this.#pendingPictures.keys();
-        this.#pendingPictures.delete(oldestTimestamp);
-      }
-      this.#decoder.decode(new EncodedVideoChunk({ type: isKeyframe ? "key" : "delta", timestamp, data: payload }));
+      if (!isKeyframe && picture.time < this.#entryTime) return;
+      if (this.#heldFrames.length > 0 && coding.isReference) this.#startDecoding(isKeyframe ? undefined : frame.payload);
+      if (isKeyframe) this.#decodeKeyframe(frame);
+      else if (this.#heldFrames.length > 0) this.#heldFrames.push(frame);
+      else this.#submitFrame(frame, false);
     } catch (error) {
       this.reset();
       this.#listener.onError(error);
@@ -48,11 +54,84 @@ export class Decoder {
   reset() {
     if (this.#decoder?.state !== "closed") this.#decoder?.close();
     this.#decoder = undefined;
+    this.#heldFrames = [];
     this.#pendingPictures.clear();
   }
 
-  /** @param {string} codec */
-  #configure(codec) {
+  /** @param {Frame} frame */
+  #decodeKeyframe(frame) {
+    const { codec, isBrokenLink, isIdr, recoveryCount } = frame.coding;
+    const isContinuation = !frame.startsRun && !isBrokenLink && codec === this.#codec && this.#decoder?.state === "configured";
+    this.#entryTime = isContinuation || isIdr ? -Infinity : frame.picture.time;
+    if (isContinuation) return this.#submitFrame(frame, false);
+    this.#heldFrames = [frame];
+    if (isIdr || recoveryCount) this.#startDecoding();
+  }
+
+  /** @param {Uint8Array} [nextReference] */
+  #startDecoding(nextReference) {
+    const frames = this.#heldFrames.splice(0);
+    const [{ payload, coding, picture }] = frames;
+    if (!coding.codec) return;
+    // Hardware decoders differ in how they treat the gaps in frame numbers around a primer.
+    this.#configure(coding.codec, coding.isIdr ? "no-preference" : "prefer-software");
+    const primer = coding.isIdr ? [] : listPrimerFrames(payload, nextReference);
+    primer.forEach((data, index) => this.#submitChunk(data, Math.round(picture.time * 1000) - primer.length + index, index === 0));
+    frames.forEach((frame, index) => this.#submitFrame(frame, index === 0));
+  }
+
+  /**
+   * @param {Frame} frame
+   * @param {boolean} isEntry
+   */
+  #submitFrame(frame, isEntry) {
+    if (this.#decoder?.state !== "configured") return;
+    const { payload, isKeyframe, coding, picture } = frame;
+    const timestamp = Math.round(picture.time * 1000);
+    if (isKeyframe || coding.orientation) this.#orientation = coding.orientation;
+    if (this.#trackRecovery(frame, isEntry) && !picture.isHidden) this.#addPendingPicture(timestamp, picture);
+    this.#submitChunk(convertToAnnexB(payload), timestamp, coding.isIdr);
+  }
+
+  /**
+   * Returns whether the decoder has every reference of the next frame.
+   * @param {Frame} frame
+   * @param {boolean} isEntry
+   */
+  #trackRecovery({ coding, isKeyframe, picture }, isEntry) {
+    if (isKeyframe) this.#recoveryTime = -Infinity;
+    if (coding.isIdr) this.#recoveryCount = 0;
+    else if (isEntry) this.#recoveryCount = coding.recoveryCount ?? 0;
+    else if (coding.isReference && --this.#recoveryCount === 0) this.#recoveryTime = picture.time;
+    return this.#recoveryCount <= 0 && picture.time >= this.#recoveryTime;
+  }
+
+  /**
+   * @param {number} timestamp
+   * @param {Picture} picture
+   */
+  #addPendingPicture(timestamp, picture) {
+    this.#pendingPictures.set(timestamp, { ...picture, orientation: this.#orientation });
+    if (this.#pendingPictures.size > MAX_PENDING_PICTURES) {
+      const [oldestTimestamp] = this.#pendingPictures.keys();
+      this.#pendingPictures.delete(oldestTimestamp);
+    }
+  }
+
+  /**
+   * @param {Uint8Array} data
+   * @param {number} timestamp
+   * @param {boolean | undefined} isIdr
+   */
+  #submitChunk(data, timestamp, isIdr) {
+    this.#decoder?.decode(new EncodedVideoChunk({ type: isIdr ? "key" : "delta", timestamp, data }));
+  }
+
+  /**
+   * @param {string} codec
+   * @param {HardwareAcceleration} hardwareAcceleration
+   */
+  #configure(codec, hardwareAcceleration) {
     // A working decoder is kept, so that it outputs the frames that it has queued.
     if (this.#decoder?.state !== "configured") {
       this.reset();
@@ -60,14 +139,14 @@ export class Decoder {
       this.#decoder.ondequeue = this.#listener.onDequeue ?? null;
     }
     this.#codec = codec;
-    this.#decoder.configure({ codec, optimizeForLatency: true });
+    this.#decoder.configure({ codec, hardwareAcceleration, optimizeForLatency: true });
   }
 
   /** @param {VideoFrame} image */
   #handleOutput(image) {
     const picture = this.#pendingPictures.get(image.timestamp);
     this.#pendingPictures.delete(image.timestamp);
-    if (picture && !picture.isHidden) this.#listener.onPicture({ image, picture });
+    if (picture) this.#listener.onPicture({ image, picture });
     else image.close();
   }
 }

@@ -34,13 +34,15 @@ export class Renderer {
     if (!this.#pending) return;
     const { image, picture } = this.#pending;
     const { canvas } = this.#context;
+    const { isMirrored = false, quarterTurns = 0 } = picture.orientation ?? {};
     if (!picture.isLowRate) this.#aspectRatio = image.displayWidth / image.displayHeight;
-    const width = this.#aspectRatio ? Math.round(image.displayHeight * this.#aspectRatio) : image.displayWidth;
-    if (canvas.width !== width || canvas.height !== image.displayHeight) {
-      canvas.width = width;
-      canvas.height = image.displayHeight;
-    }
-    this.#context.drawImage(image, 0, 0, canvas.width, canvas.height);
+    const height = image.displayHeight;
+    const width = this.#aspectRatio ? Math.round(height * this.#aspectRatio) : image.displayWidth;
+    const size = quarterTurns % 2 === 0 ? { width, height } : { width: height, height: width };
+    if (canvas.width !== size.width || canvas.height !== size.height) Object.assign(canvas, size);
+    const center = new DOMMatrix().translate(size.width / 2, size.height / 2);
+    this.#context.setTransform(center.rotate(-90 * quarterTurns).scale(isMirrored ? -1 : 1, 1));
+    this.#context.drawImage(image, -width / 2, -height / 2, width, height);
     this.discardPending();
     // After a GPU reset, drawing does nothing and raises no error.
     if (!this.#context.isContextLost?.()) this.onDrawn(picture);

@@ -35,6 +35,26 @@ function listDecodableRuns(frames) {
 }
 
 /**
+ * Returns the index of the last keyframe from which the frame at index decodes intact, or else of the first frame of
+ * its run. With intra refresh, that is not the nearest keyframe.
+ * @param {Frame[]} frames
+ * @param {number} index
+ */
+export function findEntryIndex(frames, index) {
+  for (let entryIndex = index, referenceCount = 0; entryIndex > 0; entryIndex--) {
+    const { isKeyframe, startsRun, coding: { isReference, recoveryCount = 0 } } = frames[entryIndex];
+    if (startsRun || (isKeyframe && recoveryCount <= referenceCount)) return entryIndex;
+    if (isReference) referenceCount++;
+  }
+  return 0;
+}
+
+/** @param {Frame[]} run */
+function markStart(run) {
+  return run.map((frame, index) => (index === 0 ? { ...frame, startsRun: true } : frame));
+}
+
+/**
  * Returns the frames of run that show its pictures between two times, after the hidden ones that they depend on.
  * @param {Frame[]} run
  * @param {number} start
@@ -44,8 +64,7 @@ function sliceRun(run, start, end) {
   const isShown = (/** @type {Frame} */ { picture }) => start < picture.time && picture.time < end;
   const firstIndex = run.findIndex(isShown);
   if (firstIndex < 0) return [];
-  const keyframeIndex = run.findLastIndex((frame, index) => frame.isKeyframe && index <= firstIndex);
-  return run.slice(keyframeIndex, run.findLastIndex(isShown) + 1)
+  return run.slice(findEntryIndex(run, firstIndex), run.findLastIndex(isShown) + 1)
     .map((frame) => (isShown(frame) ? frame : { ...frame, picture: { ...frame.picture, isHidden: true } }));
 }
 
@@ -68,7 +87,7 @@ export class FrameBuffer {
   /** @param {number} time Frames that nothing from this time on depends on are dropped. */
   dropBefore(time) {
     for (const frames of Object.values(this.#frames)) {
-      frames.splice(0, frames.findLastIndex((frame) => frame.isKeyframe && frame.picture.time <= time));
+      frames.splice(0, findEntryIndex(frames, frames.findLastIndex(({ picture }) => picture.time <= time)));
     }
   }
 
@@ -77,9 +96,9 @@ export class FrameBuffer {
     const lowRuns = listDecodableRuns(this.#frames.low_video);
     let coveredUntil = -Infinity;
     return [...listDecodableRuns(this.#frames.video), []].flatMap((mainRun) => {
-      const substitutes = lowRuns.flatMap((run) => sliceRun(run, coveredUntil, mainRun[0]?.picture.time ?? Infinity));
+      const substitutes = lowRuns.map((run) => sliceRun(run, coveredUntil, mainRun[0]?.picture.time ?? Infinity));
       coveredUntil = mainRun.reduce((time, { picture }) => Math.max(time, picture.time), coveredUntil);
-      return [...substitutes, ...mainRun];
+      return [...substitutes, mainRun].flatMap(markStart);
     });
   }
 }

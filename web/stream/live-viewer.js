@@ -125,7 +125,8 @@ export class LiveViewer {
       subscription.isOnLowRate = frame.picture.isLowRate;
     }
     // After a missing frame, a decoder shows a corrupt picture and raises no error.
-    series.isDecodable = frame.isKeyframe || (series.isDecodable && frame.sequence === series.lastSequence + 1n);
+    frame.startsRun = !series.isDecodable || frame.sequence !== series.lastSequence + 1n;
+    series.isDecodable = frame.isKeyframe || !frame.startsRun;
     series.lastSequence = frame.sequence;
     if (series.isDecodable) subscription.onFrame(frame);
   }

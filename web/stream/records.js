@@ -1,4 +1,5 @@
 // The record framing and frame encoding that the live and replay streams share.
+import { parseCoding } from "../player/h264.js";
 
 const RECORD_HEADER_SIZE = 5;
 const FRAME_HEADER_SIZE = 42;
@@ -17,6 +18,7 @@ const FLAG_DAMAGED = 32;
  * @property {boolean} isTimeEstimated
  * @property {boolean} isProvisional
  * @property {boolean} isLowRate
+ * @property {import("../player/h264.js").Orientation} [orientation] The decoder sets it.
  * @property {boolean} [isHidden] It is decoded only as a reference for other pictures.
  * @property {number} [submittedAt] Of a live frame: when it went to its decoder, on readClock().
  * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
@@ -30,6 +32,8 @@ const FLAG_DAMAGED = 32;
  * @property {boolean} isDamaged A reference of this picture is missing, so it must not be shown.
  * @property {boolean} isKeyframe
  * @property {boolean} isContinuous Of a replayed frame: the jump in sequence before it omits nothing that decoding needs.
+ * @property {boolean} [startsRun] Pictures are missing before this keyframe.
+ * @property {import("../player/h264.js").Coding} coding Empty unless isVideo is set.
  * @property {Picture} picture
  * @property {Uint8Array<ArrayBuffer>} payload
  */
@@ -76,10 +80,13 @@ export function parseFrame(body, offset) {
   const header = new DataView(body, offset, FRAME_HEADER_SIZE);
   const flags = header.getUint8(5);
   const track = TRACK_NAMES[header.getUint8(4)] ?? "";
+  const isVideo = track === "video" || track === "low_video";
+  const payload = new Uint8Array(body, offset + FRAME_HEADER_SIZE, header.getUint32(38));
   return {
     sequence: header.getBigUint64(6),
     track,
-    isVideo: track === "video" || track === "low_video",
+    isVideo,
+    coding: isVideo ? parseCoding(payload) : {},
     isDamaged: (flags & FLAG_DAMAGED) !== 0,
     isKeyframe: (flags & FLAG_KEYFRAME) !== 0,
     isContinuous: (flags & FLAG_CONTINUOUS) !== 0,
@@ -89,7 +96,7 @@ export function parseFrame(body, offset) {
       isProvisional: (flags & FLAG_PROVISIONAL) !== 0,
       isLowRate: track === "low_video",
     },
-    payload: new Uint8Array(body, offset + FRAME_HEADER_SIZE, header.getUint32(38)),
+    payload,
   };
 }
 

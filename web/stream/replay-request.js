@@ -17,6 +17,7 @@ const RECORD_GAP = 2;
 const RECORD_END = 3;
 const RECORD_ERROR = 4;
 const REQUEST_TIMEOUT_MS = 15_000;
+const MAX_PRESENTATION_OFFSET_MS = 250;
 
 /**
  * Reads range from the keyframe at or before its start, with the low rate where the main video is missing.
@@ -24,7 +25,20 @@ const REQUEST_TIMEOUT_MS = 15_000;
  * @param {TimeRange} range
  * @returns {Promise<Gap[]>} The gaps of the main video.
  */
-export async function readReplay({ cameraId, hasAudio, signal: targetSignal, onFrames }, range) {
+export async function readReplay(target, range) {
+  const { gaps, keyframe } = await readResponse(target, range);
+  // With intra refresh, the pictures after a keyframe are complete only together with the previous GOP.
+  if (keyframe?.coding.recoveryCount && keyframe.picture.time <= range.start + MAX_PRESENTATION_OFFSET_MS) {
+    await readResponse(target, { start: keyframe.picture.time - MAX_PRESENTATION_OFFSET_MS, end: keyframe.picture.time });
+  }
+  return gaps;
+}
+
+/**
+ * @param {ReplayTarget} target
+ * @param {TimeRange} range
+ */
+async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames }, range) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const signal = AbortSignal.any([timeout, targetSignal ?? timeout]);
   const query = encodeRange(range);
@@ -33,14 +47,17 @@ export async function readReplay({ cameraId, hasAudio, signal: targetSignal, onF
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const parser = new RecordParser();
   const gaps = [];
+  let keyframe;
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     signal.throwIfAborted();
     const records = [...parser.parseChunk(chunk.value)];
-    onFrames(records.filter(({ type }) => type === RECORD_FRAME).map(({ body }) => parseFrame(body, 0)));
+    const frames = records.filter(({ type }) => type === RECORD_FRAME).map(({ body }) => parseFrame(body, 0));
+    keyframe ??= frames.find(({ isVideo }) => isVideo);
+    onFrames(frames);
     for (const { type, body } of records) {
       if (type === RECORD_GAP) gaps.push(parseRange(/** @type {{start: string, end: string, reason: string}} */ (parseJSON(body))));
       if (type === RECORD_ERROR) throw new Error(parseJSON(body).message);
-      if (type === RECORD_END) return gaps;
+      if (type === RECORD_END) return { gaps, keyframe };
     }
   }
   throw new Error("The replay response was truncated.");
