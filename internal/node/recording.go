@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
@@ -65,10 +66,23 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	if camera == nil {
 		return recording.Camera{}, false
 	}
-	return recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}, true
+	record, hasRecord := n.ownership.Lookup(id)
+	return recording.Camera{
+		Group:             camera.Group,
+		FormerGroups:      camera.FormerGroups,
+		CreatedAt:         camera.CreatedAt,
+		HasNeverConnected: hasRecord && record.EnrolledSpool == 0 && record.KeyGeneration == 1,
+	}, true
 }
 
 func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {
 	status, _ := n.directory.Status(ctx, camera)
-	return recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending}
+	if status.Provisional {
+		return recording.Backlog{} // The report says nothing about the enrolled device.
+	}
+	backlog := recording.Backlog{ReportedAt: status.AgentReportedAt, Pending: status.Agent.Pending}
+	if status.Agent.Details != nil {
+		backlog.IdleSince = backlog.ReportedAt.Add(-time.Duration(status.Agent.CaptureAgeSeconds) * time.Second)
+	}
+	return backlog
 }

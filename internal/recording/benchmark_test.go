@@ -83,7 +83,8 @@ func BenchmarkCompareInventories(b *testing.B) {
 				nodes[camera%8].current[camera], nodes[(camera+1)%8].current[camera] = spans, spans
 			}
 			for b.Loop() {
-				require.Zero(b, compareInventories(nodes, 1, nil, func(media.CameraID) store.Expiry { return store.Expiry{} }).underReplicatedBytes)
+				keepAll := func(media.CameraID) store.Expiry { return store.Expiry{} }
+				require.Zero(b, compareInventories(nodes, 1, catalog{}, keepAll, new(Service).removeDeleted).underReplicatedBytes)
 			}
 		})
 	}

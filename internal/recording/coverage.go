@@ -25,16 +25,22 @@ type coverage struct {
 	byNode map[mesh.NodeID]store.SpanSet
 	// readable is the union of byNode.
 	readable store.SpanSet
-	// unavailable holds frames that are known to have been stored and cannot be read now.
-	unavailable store.SpanSet
-	// isComplete is set when every acknowledged frame is in readable or unavailable.
+	// missing holds frames that are known to have been stored and cannot be read now.
+	missing   store.SpanSet
+	estimates store.Estimates
+	// isComplete is set when every acknowledged frame is in readable or missing.
 	isComplete bool
+	// isExhaustive is set when every disk that may hold a frame has been searched, so missing frames are gone.
+	isExhaustive bool
+	// isTransient is set when a node has not answered and is not down.
+	isTransient bool
 	// isPartitioned is set when the coverage is incomplete and another node may well have a better one.
 	isPartitioned bool
-	expiry        store.Expiry
 	// deletedBefore is the end of the newest footage that any node has deleted.
 	deletedBefore media.Timestamp
+	registration  Camera
 	backlog       Backlog
+	records       captureRecords
 }
 
 // isAnswerComplete reports whether the nodes that answered a query hold a copy of every acknowledged
@@ -46,35 +52,49 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 
 // fetchCoverage asks every node for its frames of camera.
 func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
-	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}, expiry: s.buildPolicy()(camera)}
+	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}}
+	c.registration, _ = s.config.FindCamera(camera)
+	// The view must be older than the responses, so that it has no frame that is too new for them.
+	view := s.latest.Load()
+	c.deletedBefore = view.catalog.ExpiredBefore[camera]
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
-	caughtUpCount := 0
+	caughtUpCount, hasUnreadableDisk := 0, false
 	for node, response := range responses {
 		c.byNode[node] = response.Summary.Spans
 		c.readable = c.readable.Add(response.Summary.Spans...)
-		c.unavailable = c.unavailable.Add(response.Summary.UnreadableSpans...)
+		c.missing = c.missing.Add(response.Summary.UnreadableSpans...)
+		c.estimates = append(c.estimates, response.Summary.Estimates...)
+		hasUnreadableDisk = hasUnreadableDisk || response.HasUnreadableDisk
 		c.deletedBefore = max(c.deletedBefore, response.Summary.ExpiredBefore)
 		if response.IsCaughtUp {
 			caughtUpCount++
 		}
 	}
-	view := s.latest.Load()
-	c.unavailable = c.unavailable.Add(view.unavailable[camera]...).Remove(c.readable...)
+	c.missing = c.missing.Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(c.readable...)
+	if len(c.missing) > 0 {
+		deleted := store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(camera).Inherited}
+		c.missing = s.removeDeleted(camera, c.missing, deleted, view.catalog.ObservedAt)
+	}
 	requiredCount := countRequiredNodes(view, nodes, responses)
 	c.isComplete = isAnswerComplete(requiredCount, len(responses), caughtUpCount)
-	isMissingOnlyHere := func(node mesh.NodeID) bool {
+	c.isExhaustive = len(responses) == requiredCount && !hasUnreadableDisk
+	c.isTransient = slices.ContainsFunc(nodes, func(node mesh.NodeID) bool {
 		_, hasAnswered := responses[node]
-		return !hasAnswered && mesh.IsReachedByPeer(s.config.Mesh.Peers(), node)
-	}
-	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || slices.ContainsFunc(nodes, isMissingOnlyHere))
+		return !hasAnswered && !s.outages.isDown(node)
+	})
+	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || c.isTransient)
 	return c, ctx.Err()
 }
 
-// waitForCoverage is fetchCoverage, repeated for up to maxPartitionWait while this node is partitioned.
+// waitForCoverage is fetchCoverage, repeated for up to maxPartitionWait while this node is partitioned, and
+// for as long again until the absent nodes count as down.
 func (s *Service) waitForCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
 	c, err := s.fetchCoverage(ctx, camera)
-	for start := time.Now(); err == nil && c.isPartitioned && time.Since(start) < maxPartitionWait; {
+	for start := time.Now(); err == nil && c.isPartitioned; {
+		if elapsed := time.Since(start); elapsed >= 2*maxPartitionWait || elapsed >= maxPartitionWait && !c.isTransient {
+			break
+		}
 		time.Sleep(partitionPollInterval)
 		c, err = s.fetchCoverage(ctx, camera)
 	}

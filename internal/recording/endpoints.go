@@ -29,6 +29,8 @@ type summaryResponse struct {
 	Summary store.CameraSummary
 	// IsCaughtUp is clusterView.isCaughtUp of the answering node.
 	IsCaughtUp bool
+	// HasUnreadableDisk is set if a disk may hold frames that Summary does not list as readable.
+	HasUnreadableDisk bool
 }
 
 type seekRequest struct {
@@ -39,8 +41,10 @@ type seekRequest struct {
 
 type inventoryResponse struct {
 	Inventory store.Inventory
-	Estimates map[media.CameraID]store.Estimates
+	Histories map[media.CameraID]store.CameraHistory
 	Disks     []store.DiskStatus
+	// Catalog has no Readable. It tells a node with a new disk what was lost or deleted.
+	Catalog catalog
 }
 
 type fixesRequest struct {
@@ -57,7 +61,7 @@ func (s *Service) registerEndpoints() {
 	m, local := s.config.Mesh, s.config.Store
 	s.endpoints = endpoints{
 		summary: registerEndpoint(m, "summary", memoryQueryTimeout, func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
-			return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp}, nil
+			return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk()}, nil
 		}),
 		seek: registerEndpoint(m, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
 			return local.FindSeekPoint(ctx, r.Camera, r.Sequences, r.Target)
@@ -67,7 +71,14 @@ func (s *Service) registerEndpoints() {
 			if err := local.WaitForCommits(ctx); err != nil {
 				return inventoryResponse{}, err
 			}
-			return inventoryResponse{local.Inventory(s.config.RepairDelay), local.ListEstimates(), local.Disks()}, nil
+			known := s.latest.Load().catalog
+			known.Readable = nil
+			return inventoryResponse{
+				Inventory: local.Inventory(s.config.RepairDelay),
+				Histories: local.ListHistories(),
+				Disks:     local.Disks(),
+				Catalog:   known,
+			}, nil
 		}),
 		fixes: registerEndpoint(m, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
 			return local.ListFixes(r.Camera, r.Times, MaxFixes+1)

@@ -77,7 +77,7 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	writer := bufio.NewWriterSize(w, transferBufferSize)
 	defer writer.Flush()
 	err := s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, func(frame media.Frame) error {
-		err := writeFrame(writer, &frame)
+		err := errors.Join(s.paceRead(r.Context(), &request, &frame), writeFrame(writer, &frame))
 		if err == nil && request.isPastEnd(&frame) {
 			return errReadEnded
 		}
@@ -86,6 +86,14 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	if err != nil && !errors.Is(err, errReadEnded) {
 		s.config.Logger.Debug("frame transfer ended early", "camera", request.Camera, "error", err)
 	}
+}
+
+// paceRead delays every frame but the first few of a replay. Both the holder and the reader call it.
+func (s *Service) paceRead(ctx context.Context, request *readRequest, frame *media.Frame) error {
+	if request.Sequences.Len() <= startupFrameCount {
+		return nil
+	}
+	return s.pacer.waitForFrame(ctx, frame)
 }
 
 // readFromHolder calls visit for the first frameCount requested frames until it returns false, and
@@ -111,6 +119,9 @@ func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, reques
 			s.metrics.replayedBytes.Add(float64(frame.EncodedSize()))
 			request.Sequences.Start++
 			idleTimer.Stop() // a slow consumer is not the holder's failure
+			if err := s.paceRead(ctx, &sent, &frame); err != nil {
+				return err
+			}
 			if request.isPastEnd(&frame) {
 				request.Sequences.End = request.Sequences.Start
 			} else if !visit(frame) {

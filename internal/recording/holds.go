@@ -77,6 +77,17 @@ func (t *holdTable) getTimesByCamera() map[media.CameraID][]media.TimeRange {
 	return t.byCamera
 }
 
+func (t *holdTable) listTimesCreatedBefore(camera media.CameraID, end media.Timestamp) (times []media.TimeRange) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, hold := range t.byKey {
+		if _, hasCamera := slices.BinarySearch(hold.Cameras, camera); hasCamera && hold.CreatedAt < end {
+			times = append(times, hold.TimeRange)
+		}
+	}
+	return times
+}
+
 // AddHold stores hold under a new ID. Its range may lie in the future, and covers footage that is
 // uploaded later.
 func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {

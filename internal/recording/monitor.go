@@ -16,8 +16,10 @@ type nodeState struct {
 	info control.NodeInfo
 	// current is the last inventory received, or nil, and previous is current as of one round earlier.
 	current, previous store.Inventory
-	estimates         map[media.CameraID]store.Estimates
-	disks             []store.DiskStatus
+	histories         map[media.CameraID]store.CameraHistory
+	// catalog is what the node reported in the last round.
+	catalog catalog
+	disks   []store.DiskStatus
 	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
 	// for less than the repair delay.
 	isPresent, isExpectedBack bool
@@ -54,7 +56,7 @@ func (s *Service) listParticipants(nodes []control.NodeInfo) (participants []par
 type clusterView struct {
 	status       Status
 	participants []participant
-	unavailable  store.Inventory
+	catalog      catalog
 	// isCaughtUp is set once this process has seen that every frame has two copies. Until then, its disk
 	// may lack frames that it acknowledged before it started.
 	isCaughtUp bool
@@ -88,6 +90,9 @@ type monitor struct {
 	previousRoundAt          media.Timestamp
 	peakUnderReplicatedBytes int64
 	growth                   growthEstimator
+	// missingAtStart is the Missing of the catalog that this process loaded.
+	missingAtStart   store.Inventory
+	unavailableBytes int64
 	// comparisonTime is the duration of the last comparison.
 	comparisonTime time.Duration
 }
@@ -103,7 +108,7 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	}
 
 	comparisonStart := time.Now()
-	result := compareInventories(m.nodes, s.self, previous.unavailable, s.buildPolicy())
+	result := compareInventories(m.nodes, s.self, previous.catalog, s.buildPolicy(), s.removeDeleted)
 	m.comparisonTime = time.Since(comparisonStart)
 
 	// Frames are compared one round after they appear, so a conclusion needs two rounds with the same
@@ -112,7 +117,9 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 		view.participants = nil
 	}
 	isStable := view.participants != nil && slices.Equal(view.participants, previous.participants)
-	view.status, view.unavailable = m.buildStatus(result, isStable), result.unavailable
+	view.status = m.buildStatus(result, isStable)
+	view.catalog = result.catalog
+	view.catalog.ObservedAt = startedAt
 	isUnknown := func(node *nodeState) bool { return node.current == nil }
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
 	m.previousRoundAt = startedAt
@@ -139,8 +146,9 @@ func (m *monitor) fetchInventories(ctx context.Context, infos []control.NodeInfo
 		node.info, node.previous = info, node.current
 		var response inventoryResponse
 		if response, node.isPresent = responses[node.id()]; node.isPresent {
-			node.current, node.estimates, node.disks = response.Inventory, response.Estimates, response.Disks
+			node.current, node.histories, node.disks = response.Inventory, response.Histories, response.Disks
 		}
+		node.catalog = response.Catalog
 		node.isExpectedBack = !node.isPresent && !info.Draining && time.Since(node.absentSince) < m.service.config.RepairDelay
 		nodes[i] = node
 	}
@@ -153,7 +161,7 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 		CheckedAt:            m.previousRoundAt,
 		RepairComplete:       isStable && result.underReplicatedBytes == 0,
 		UnderReplicatedBytes: result.underReplicatedBytes,
-		UnavailableBytes:     result.unavailableBytes,
+		UnavailableBytes:     m.updateUnavailableBytes(result.Missing, isStable),
 		RepairProgress:       1,
 	}
 	if m.peakUnderReplicatedBytes = max(m.peakUnderReplicatedBytes, result.underReplicatedBytes); result.underReplicatedBytes == 0 {
@@ -177,10 +185,26 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks, Evacuated: isEvacuated})
 	}
 	if isStable && unknownCount <= 1 {
-		m.growth.addSample(time.Now(), result.uniqueBytes+result.unavailableBytes)
+		m.growth.addSample(time.Now(), result.uniqueBytes+status.UnavailableBytes)
 	}
 	status.DaysLeft = m.growth.estimateDaysLeft(computeCapacity(m.nodes, result.underReplicatedBytes), m.service.rules.Len() > 0)
 	return status
+}
+
+// updateUnavailableBytes lets the figure rise only while every node has answered or is down. A node that is
+// starting, or slow to answer, has lost nothing.
+func (m *monitor) updateUnavailableBytes(missing store.Inventory, isStable bool) int64 {
+	var total int64
+	for camera, spans := range missing {
+		total += slices.Clone(spans).Remove(m.missingAtStart[camera]...).Bytes()
+	}
+	isInDoubt := func(node *nodeState) bool {
+		return !node.isPresent && (node.current == nil && node.isExpectedBack || !m.service.outages.isDown(node.id()))
+	}
+	if total < m.unavailableBytes || isStable && !slices.ContainsFunc(m.nodes, isInDoubt) {
+		m.unavailableBytes = total
+	}
+	return m.unavailableBytes
 }
 
 func (m *monitor) logChange(previous, current Status) {

@@ -11,10 +11,9 @@ import (
 // redundancy is the result of comparing the inventories of all nodes. Its cost is proportional to the
 // number of spans, which does not grow while a camera records without interruption.
 type redundancy struct {
+	catalog
 	// uniqueBytes counts every readable frame once.
-	uniqueBytes, underReplicatedBytes, unavailableBytes int64
-	// unavailable holds the frames that some node once had and no present node has.
-	unavailable store.Inventory
+	uniqueBytes, underReplicatedBytes int64
 	// toCopy holds the frames that this node must send to another, unless they have expired.
 	toCopy store.Inventory
 	// isNeeded is set for the nodes that hold a frame without two copies on other nodes. It is computed
@@ -22,30 +21,48 @@ type redundancy struct {
 	isNeeded map[mesh.NodeID]bool
 }
 
+// deletionFilter removes from missing the frames of camera that retention may have deleted.
+type deletionFilter func(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet
+
 // compareInventories finds the frames with fewer than two copies. nodes are sorted by ID, and
-// unavailable is that of the previous comparison.
-func compareInventories(nodes []*nodeState, self mesh.NodeID, unavailable store.Inventory, policy store.Policy) redundancy {
+// previous is the result of the previous comparison.
+func compareInventories(nodes []*nodeState, self mesh.NodeID, previous catalog, policy store.Policy, filter deletionFilter) redundancy {
 	holdersByCamera := map[media.CameraID][]*nodeState{}
-	for camera := range unavailable {
-		holdersByCamera[camera] = nil
+	known := []store.Inventory{previous.Readable, previous.Missing}
+	for _, node := range nodes {
+		known = append(known, node.catalog.Missing)
+	}
+	for _, inventory := range known {
+		for camera := range inventory {
+			holdersByCamera[camera] = nil
+		}
 	}
 	for _, node := range nodes {
 		for camera := range node.current {
 			holdersByCamera[camera] = append(holdersByCamera[camera], node)
 		}
-		for camera := range node.previous {
-			if node.current[camera] == nil {
-				holdersByCamera[camera] = append(holdersByCamera[camera], node)
-			}
-		}
 	}
-	result := redundancy{unavailable: store.Inventory{}, toCopy: store.Inventory{}, isNeeded: map[mesh.NodeID]bool{}}
+	result := redundancy{
+		catalog:  catalog{Readable: store.Inventory{}, Missing: store.Inventory{}, ExpiredBefore: mergeExpiredBefore(previous, nodes)},
+		toCopy:   store.Inventory{},
+		isNeeded: map[mesh.NodeID]bool{},
+	}
 	for camera, holders := range holdersByCamera {
-		expiry := policy(camera)
-		for _, holder := range holders {
-			expiry.Estimates = append(expiry.Estimates, holder.estimates[camera]...)
+		c := cameraCopies{camera, holders, policy(camera)}
+		deleted := store.Expiry{Before: result.ExpiredBefore[camera], Inherited: c.expiry.Inherited}
+		for _, node := range nodes {
+			c.expiry.Estimates = append(c.expiry.Estimates, node.histories[camera].Estimates...)
 		}
-		result.addCamera(cameraCopies{camera, holders, expiry}, self, unavailable[camera])
+		atRisk := result.addCopies(c, self)
+		var missing store.SpanSet
+		for _, inventory := range known {
+			missing = missing.Add(inventory[camera]...)
+		}
+		missing = missing.Remove(result.Readable[camera]...)
+		if missing = filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt); len(missing) > 0 {
+			result.Missing[camera] = missing
+		}
+		result.markNeededNodes(c, atRisk.Add(missing...))
 	}
 	return result
 }
@@ -57,11 +74,10 @@ type cameraCopies struct {
 	expiry  store.Expiry
 }
 
-func (r *redundancy) addCamera(c cameraCopies, self mesh.NodeID, previouslyUnavailable store.SpanSet) {
-	var readable, atRisk store.SpanSet
-	known := slices.Clone(previouslyUnavailable)
+// addCopies counts the copies on the present nodes, and returns the frames that have too few.
+func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.SpanSet) {
+	var readable store.SpanSet
 	for _, holder := range c.holders {
-		known = known.Add(holder.previous[c.camera]...)
 		if !holder.isPresent {
 			continue
 		}
@@ -77,11 +93,13 @@ func (r *redundancy) addCamera(c cameraCopies, self mesh.NodeID, previouslyUnava
 		atRisk = atRisk.Add(deficit...)
 	}
 	r.uniqueBytes += readable.Bytes()
-	if unavailable := removeExpired(known.Remove(readable...), c.expiry); len(unavailable) > 0 {
-		r.unavailable[c.camera] = unavailable
-		r.unavailableBytes += unavailable.Bytes()
-		atRisk = atRisk.Add(unavailable...)
+	if len(readable) > 0 {
+		r.Readable[c.camera] = readable
 	}
+	return atRisk
+}
+
+func (r *redundancy) markNeededNodes(c cameraCopies, atRisk store.SpanSet) {
 	isAtRisk := func(span store.Span) bool { return len(atRisk.Overlapping(span.Sequences)) > 0 }
 	for _, holder := range c.holders {
 		if !holder.isPermanent() && (slices.ContainsFunc(holder.current[c.camera], isAtRisk) || len(c.findUnsettled(holder)) > 0) {

@@ -34,7 +34,7 @@ const (
 
 // runRepair alternates between comparing inventories and copying what this node is responsible for.
 func (s *Service) runRepair(ctx context.Context) {
-	m := monitor{service: s}
+	m := monitor{service: s, missingAtStart: s.latest.Load().catalog.Missing}
 	r := repairer{
 		service: s, failedTargets: map[mesh.NodeID]bool{},
 		limiter: rate.NewLimiter(rate.Limit(s.config.RepairBytesPerSecond), maxRepairChunkBytes),
@@ -92,10 +92,10 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 	avoided := maps.Clone(r.failedTargets)
 	clear(r.failedTargets)
 	source := nodes[slices.IndexFunc(nodes, func(node *nodeState) bool { return node.id() == s.self })]
-	policy, estimates := s.buildPolicy(), s.config.Store.ListEstimates()
+	policy, histories := s.buildPolicy(), s.config.Store.ListHistories()
 	for camera, spans := range toCopy {
 		expiry := policy(camera)
-		expiry.Estimates = estimates[camera]
+		expiry.Estimates = histories[camera].Estimates
 		if spans = removeExpired(spans, s.extendHolds(ctx, camera, expiry, false)); len(spans) == 0 {
 			continue
 		}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestRepairRestoresTwoCopies(t *testing.T) {
+	t.Parallel()
 	stream := storetest.NewStream(1)
 	for name, injectFault := range map[string]func(c *testCluster, oldDisk vfs.FS){
 		"empty disk":  func(c *testCluster, _ vfs.FS) { c.stopNode(0); c.restartNode(0, vfs.NewMem()) },
@@ -48,6 +49,7 @@ func TestRepairRestoresTwoCopies(t *testing.T) {
 }
 
 func TestNodeThatReturnsWithinTheRepairDelayCausesNoCopy(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: time.Hour})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
@@ -66,6 +68,7 @@ func TestNodeThatReturnsWithinTheRepairDelayCausesNoCopy(t *testing.T) {
 }
 
 func TestDrainingNodesAreEvacuated(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 4, Config{RepairDelay: time.Hour, RepairBytesPerSecond: 4000})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
@@ -82,6 +85,7 @@ func TestDrainingNodesAreEvacuated(t *testing.T) {
 }
 
 func TestTargetSelection(t *testing.T) {
+	t.Parallel()
 	stream := storetest.NewStream(1)
 	newNode := func(id control.NodeID, domain string, disk store.DiskStatus) *nodeState {
 		return &nodeState{info: control.NodeInfo{ID: id, FailureDomain: domain}, isPresent: true, disks: []store.DiskStatus{disk}}
@@ -105,6 +109,7 @@ func TestTargetSelection(t *testing.T) {
 }
 
 func TestDaysLeftFollowsNetGrowth(t *testing.T) {
+	t.Parallel()
 	var growth growthEstimator
 	now, bytes := time.Now(), int64(0)
 	recordFor := func(duration time.Duration, bytesPerMinute int64) {

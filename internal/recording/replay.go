@@ -57,7 +57,8 @@ type replay struct {
 	reportStart func()
 	yield       func(Item, error) bool
 
-	coverage *coverage
+	coverage   *coverage
+	duplicates *duplicateFilter
 	// times is the range being read.
 	times       media.TimeRange
 	reportsGaps bool
@@ -113,7 +114,7 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 		return store.SeekPoint{Sequence: span.Sequences.Start}, nil
 	}
 	point, isComplete := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, r.times.Start})
-	if point.Sequence == 0 && !isComplete {
+	if !isComplete && (point.Sequence == 0 || !point.IsKeyframe && span.HasVideo()) {
 		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
 	}
 	// If only positions follow, no picture needs the keyframe.
@@ -153,7 +154,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 	r.yieldedUntil = max(span.Time.Start, r.times.Start)
 	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
 	visit := func(frame media.Frame) bool {
-		if frame.Sequence >= r.nextSequence && (start.IsKeyframe || frame.CaptureTime >= r.times.Start) {
+		if frame.Sequence >= r.nextSequence && (start.IsKeyframe || frame.CaptureTime >= r.times.Start) && r.duplicates.addFrame(&frame) {
 			r.nextSequence = frame.Sequence + 1
 			r.yieldGapsBefore(frame.CaptureTime)
 			r.yieldItem(Item{Frame: frame})
@@ -164,7 +165,9 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
 		next := request.Sequences.Start
 		holders := r.coverage.listHolders(next.ToRange())
-		if len(holders) == 0 {
+		if len(holders) == 0 && r.coverage.isTransient {
+			return errNoAnswer
+		} else if len(holders) == 0 {
 			r.skipUnavailable(span, &request)
 			continue
 		}
@@ -228,6 +231,8 @@ func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
 	}
 	if gap.End.Add(-store.MaxFrameInterval) <= r.coverage.deletedBefore && r.coverage.isComplete {
 		gap.State = StateExpired
+	} else if r.coverage.isExhaustive && r.series.IsBackfilled() {
+		gap.State = StateLost
 	}
 	if gap.End = min(gap.End, r.times.End); r.reportsGaps && gap.Start < gap.End {
 		r.yieldGapsBefore(gap.Start)

@@ -52,7 +52,7 @@ func (r *replay) listSources(
 			continue
 		}
 		source, ranges := *r, []media.TimeRange{times}
-		source.series = series
+		source.series, source.duplicates = series, newDuplicateFilter(r.coverage.estimates, series, times)
 		if series == primary {
 			source.reportsGaps = true
 			source.gaps = slices.DeleteFunc(slices.Clone(timeline), func(interval Interval) bool { return interval.State == StateSaved })

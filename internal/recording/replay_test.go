@@ -14,6 +14,7 @@ import (
 )
 
 func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 4, Config{})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 23), 0, 1)
@@ -34,6 +35,7 @@ func TestReplayIsTheUnionOfAllHoldersFromThePrecedingKeyframe(t *testing.T) {
 }
 
 func TestReplayFindsTheKeyframeInThePreviousIncarnation(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2, Config{})
 	stream := storetest.NewStream(1)
 	frames := stream.Frames(0, 30)
@@ -51,6 +53,7 @@ func TestReplayFindsTheKeyframeInThePreviousIncarnation(t *testing.T) {
 }
 
 func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2, Config{})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(5, 30), 0, 1)
@@ -68,14 +71,16 @@ func TestReplayRefusesAnEmptyRangeAndStopsOnBreak(t *testing.T) {
 }
 
 func TestBacklogReportSeparatesNeverCapturedFromNotUploaded(t *testing.T) {
+	t.Parallel()
 	stream := storetest.NewStream(1)
 	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog {
-		return Backlog{ReportedAt: stream.Time(500), Pending: []media.TimeRange{stream.Times(100, 200)}}
+		return Backlog{ReportedAt: stream.Time(500), IdleSince: stream.Time(200), Pending: []media.TimeRange{stream.Times(100, 200)}}
 	}})
-	require.Equal(t, []State{StateNeverCaptured, StateNotUploaded, StateNeverCaptured, StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
+	require.Equal(t, []State{StateUnknown, StateNotUploaded, StateNeverCaptured, StateNotUploaded}, c.listStates(0, stream.Times(0, 600)))
 }
 
 func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, Config{MaxReplays: 1})
 	times := storetest.NewStream(1).Times(0, 10)
 	var errs []error
@@ -92,6 +97,7 @@ func TestReplaysBeyondTheLimitAreRefused(t *testing.T) {
 }
 
 func TestReplayContinuesWhenItsHolderStops(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{})
 	stream := storetest.NewStream(1)
 	stream.PayloadSize = 400_000 // more in total than the socket buffers hold
@@ -110,7 +116,8 @@ func TestReplayContinuesWhenItsHolderStops(t *testing.T) {
 	require.Equal(t, 58, count)
 }
 
-func TestFramesCorruptOnEveryHolderAreAnUnavailableGap(t *testing.T) {
+func TestFramesCorruptOnEveryHolderAreLost(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 2, Config{}, disableCommitTimer)
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 40), 0, 1)
@@ -119,10 +126,11 @@ func TestFramesCorruptOnEveryHolderAreAnUnavailableGap(t *testing.T) {
 	}
 	frames, gaps := c.collectReplay(0, stream.Times(0, 35))
 	require.Equal(t, slices.Concat(stream.Frames(0, 10), stream.Frames(20, 35)), frames)
-	require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(9) + 1, End: stream.Time(19) + 1}, StateUnavailable}}, gaps)
+	require.Equal(t, []Interval{{media.TimeRange{Start: stream.Time(9) + 1, End: stream.Time(19) + 1}, StateLost}}, gaps)
 }
 
 func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	times := stream.Times(0, 100)
@@ -148,6 +156,7 @@ func TestFootageOfAbsentHoldersIsUnavailableNotMissing(t *testing.T) {
 }
 
 func TestPartitionedNodeWithholdsAnIncompleteAnswer(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
@@ -160,6 +169,7 @@ func TestPartitionedNodeWithholdsAnIncompleteAnswer(t *testing.T) {
 }
 
 func TestReplayFailsWhenItsNodeIsPartitionedMidway(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
@@ -175,6 +185,7 @@ func TestReplayFailsWhenItsNodeIsPartitionedMidway(t *testing.T) {
 }
 
 func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: waitTimeout})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 50), 0, 1)
@@ -193,6 +204,7 @@ func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
 }
 
 func TestPositionsAreMergedAcrossNodes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{})
 	first, second := storetest.NewStream(1), storetest.NewStream(2)
 	c.storeFrames(slices.Concat(first.Frames(0, 20), second.Frames(0, 40)), 0, 1)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestHeldFootageSurvivesRetentionAndALostDisk(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{})
 	held, otherGroup := storetest.NewStream(1), storetest.NewStream(2)
 	c.storeFrames(slices.Concat(held.Frames(0, 43), otherGroup.Frames(0, 150)), 0, 1)
@@ -44,6 +45,7 @@ func TestHeldFootageSurvivesRetentionAndALostDisk(t *testing.T) {
 }
 
 func TestHoldKeepsNothingBeforeItsKeyframe(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{})
 	stream := storetest.NewStream(1)
 	c.storeFrames(stream.Frames(0, 43), 0, 1)
@@ -59,6 +61,7 @@ func TestHoldKeepsNothingBeforeItsKeyframe(t *testing.T) {
 }
 
 func TestNothingIsDeletedUnlessAllHoldsAreKnown(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, Config{})
 	_, err := c.nodes[0].loadDeletionPolicy(t.Context())
 	require.NoError(t, err)
@@ -71,6 +74,7 @@ func TestNothingIsDeletedUnlessAllHoldsAreKnown(t *testing.T) {
 }
 
 func TestInvalidHoldsAndRulesAreRefused(t *testing.T) {
+	t.Parallel()
 	service := startCluster(t, 1, Config{}).nodes[0]
 	cameras, times := []media.CameraID{1}, media.TimeRange{Start: 1, End: 2}
 	for expected, hold := range map[string]Hold{

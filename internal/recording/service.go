@@ -2,7 +2,7 @@
 // search and export. It also keeps two copies of every frame, and applies retention and legal holds.
 //
 // It imports media, store, mesh and control. All methods of Service are safe for concurrent use. Run
-// owns the goroutine that compares inventories and repairs, and the one that applies retention.
+// owns the goroutines that repair, apply retention, save the catalog and pace reads.
 package recording
 
 import (
@@ -74,7 +74,8 @@ type Camera struct {
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp
 	// CreatedAt is zero if it is not known.
-	CreatedAt media.Timestamp
+	CreatedAt         media.Timestamp
+	HasNeverConnected bool
 }
 
 // Backlog is what a camera last said about the frames that it has not uploaded.
@@ -82,6 +83,8 @@ type Backlog struct {
 	ReportedAt media.Timestamp
 	// Pending covers the capture times of those frames.
 	Pending []media.TimeRange
+	// IdleSince is the time after which the camera has captured no main video, or zero if that is not known.
+	IdleSince media.Timestamp
 }
 
 // Service is one node's access to the recordings of the whole cluster.
@@ -98,6 +101,8 @@ type Service struct {
 	endpoints             endpoints
 	replaySlots           *semaphore.Weighted
 	exportSlots           *semaphore.Weighted
+	pacer                 readPacer
+	outages               *outageTracker
 	metrics               *metrics
 	// startingReplays counts the replays that have not yet read their first frames.
 	startingReplays atomic.Int64
@@ -118,6 +123,9 @@ func New(config Config) (*Service, error) {
 	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
 	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.GetBacklog == nil {
+		config.GetBacklog = func(context.Context, media.CameraID) Backlog { return Backlog{} }
+	}
 	if config.ReadClocks == nil {
 		config.ReadClocks = func() ClockReading {
 			now, uncertainty := config.Mesh.ClusterTime()
@@ -126,6 +134,8 @@ func New(config Config) (*Service, error) {
 	}
 	checkpoints := control.TableConfig[clockCheckpoint]{Store: config.Control, Schema: checkpointSchema, Logger: config.Logger}
 	s := &Service{
+		pacer:       newReadPacer(),
+		outages:     newOutageTracker(config.Mesh),
 		clock:       &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints)},
 		config:      config,
 		self:        config.Mesh.Self().Node,
@@ -141,7 +151,7 @@ func New(config Config) (*Service, error) {
 			s.hasUnconfirmedRestore.Store(entry.Exists())
 		}
 	})
-	s.latest.Store(&clusterView{})
+	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs())})
 	s.metrics = newMetrics(s)
 	s.registerEndpoints()
 	return s, nil
@@ -152,6 +162,8 @@ func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.runRepair(ctx) })
 	group.Go(func() { s.runRetention(ctx) })
+	group.Go(func() { s.runCatalogWriter(ctx) })
+	group.Go(func() { s.pacer.run(ctx) })
 	group.Wait()
 	s.nodes.Close()
 	s.rules.Close()

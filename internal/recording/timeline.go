@@ -3,15 +3,17 @@ package recording
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/store"
 )
 
 // backlogReportDelay bounds how much older than its ReportedAt a camera's report can be.
 const backlogReportDelay = 5 * time.Second
+
+var errNoAnswer = fmt.Errorf("%w: a node that may hold them did not answer in time; try again", ErrUnavailable)
 
 // Timeline divides times into consecutive intervals of differing State. It describes the lowest of the
 // requested series, or the main series if there is none.
@@ -20,7 +22,7 @@ func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times med
 	return timeline, err
 }
 
-// fetchTimeline asks for the camera's backlog only if that can change the state of a gap.
+// fetchTimeline asks for the camera's backlog and records only if they can change the state of a gap.
 func (s *Service) fetchTimeline(
 	ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series,
 ) (*coverage, []Interval, error) {
@@ -28,81 +30,37 @@ func (s *Service) fetchTimeline(
 		return nil, nil, err
 	}
 	c, err := s.waitForCoverage(ctx, camera)
+	if err != nil {
+		return nil, nil, err
+	}
 	timeline, reportedBefore := c.buildTimeline(times, series...), s.getClusterTime().Add(-backlogReportDelay)
-	dependsOnBacklog := func(gap Interval) bool { return gap.State == StateNotUploaded && gap.Start < reportedBefore }
-	if err != nil || s.config.GetBacklog == nil || !slices.ContainsFunc(timeline, dependsOnBacklog) {
-		return c, timeline, err
+	dependsOnCamera := func(gap Interval) bool {
+		return gap.State != StateSaved && gap.State != StateLowRate && gap.State != StateUnavailable && gap.Start < reportedBefore
 	}
-	// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
-	backlog := s.config.GetBacklog(ctx, camera)
-	c, err = s.waitForCoverage(ctx, camera)
-	c.backlog = backlog
-	return c, c.buildTimeline(times, series...), err
+	if c.isComplete && slices.ContainsFunc(timeline, dependsOnCamera) {
+		// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
+		backlog := s.config.GetBacklog(ctx, camera)
+		if c, err = s.waitForCoverage(ctx, camera); err != nil {
+			return nil, nil, err
+		}
+		_, primary := selectSeries(series)
+		if c.records, err = s.readCaptureRecords(ctx, c, times, primary); err != nil {
+			return nil, nil, err
+		}
+		c.backlog = backlog
+		timeline = c.buildTimeline(times, series...)
+	}
+	if c.isTransient && !c.isComplete && len(listTimes(timeline, StateUnavailable)) > 0 {
+		return nil, nil, errNoAnswer
+	}
+	return c, timeline, nil
 }
 
-// A timelineRule gives its state to the times in its ranges that no earlier rule covers.
+// A timelineRule that applies gives its state to the times in its ranges that no earlier rule covers.
 type timelineRule struct {
-	state  State
-	ranges []media.TimeRange
-}
-
-func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Series) []Interval {
-	selected, series := selectSeries(requested)
-	readable := c.readable.Overlapping(series.Sequences())
-	var video, withoutVideo, missingSequences, unavailable, lowRate []media.TimeRange
-	for _, span := range c.readable.Overlapping(media.SeriesLow.Sequences()) {
-		if selected.Contains(media.SeriesLow) {
-			lowRate = append(lowRate, span.Time)
-		}
-	}
-	for i, span := range readable {
-		if series != media.SeriesMain {
-			span.Video = span.Time
-		}
-		video, withoutVideo = append(video, span.Video), append(withoutVideo, span.Time)
-		if i == 0 {
-			continue
-		}
-		previous := readable[i-1]
-		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
-		if previous.Sequences.End == span.Sequences.Start {
-			withoutVideo = append(withoutVideo, between)
-		} else if previous.Sequences.Start.Incarnation() == span.Sequences.Start.Incarnation() {
-			missingSequences = append(missingSequences, between)
-		}
-	}
-	for _, span := range c.unavailable.Overlapping(series.Sequences()) {
-		unavailable = append(unavailable, span.Time)
-	}
-	if !c.isComplete {
-		unavailable = append(unavailable, times)
-	}
-	unreported := media.TimeRange{Start: c.backlog.ReportedAt.Add(-backlogReportDelay), End: times.End}
-	return applyRules(times, []timelineRule{
-		{StateSaved, video},
-		{StateSaved, listShortMargins(readable)},
-		{StateLowRate, lowRate},
-		{StateNeverCaptured, withoutVideo},
-		{StateUnavailable, unavailable},
-		{StateExpired, []media.TimeRange{{End: c.deletedBefore}}},
-		{StateNotUploaded, slices.Concat(missingSequences, c.backlog.Pending)},
-		{StateExpired, []media.TimeRange{{End: c.expiry.Before}}},
-		{StateNotUploaded, []media.TimeRange{unreported}},
-		{StateNeverCaptured, []media.TimeRange{times}},
-	})
-}
-
-// listShortMargins returns the times between the ends of spans and their video that are no longer than
-// a frame interval may be. They come from a position frame at the end of a span, and are not gaps.
-func listShortMargins(spans store.SpanSet) (margins []media.TimeRange) {
-	for _, span := range spans {
-		for _, margin := range []media.TimeRange{{Start: span.Time.Start, End: span.Video.Start}, {Start: span.Video.End, End: span.Time.End}} {
-			if span.HasVideo() && margin.End.Sub(margin.Start) <= store.MaxFrameInterval {
-				margins = append(margins, margin)
-			}
-		}
-	}
-	return margins
+	state   State
+	applies bool
+	ranges  []media.TimeRange
 }
 
 // applyRules sweeps over the range boundaries of rules, the last of which covers all of times.
@@ -114,7 +72,7 @@ func applyRules(times media.TimeRange, rules []timelineRule) (timeline []Interva
 	var boundaries []boundary
 	for i, rule := range rules {
 		for _, r := range rule.ranges {
-			if start, end := max(r.Start, times.Start), min(r.End, times.End); start < end {
+			if start, end := max(r.Start, times.Start), min(r.End, times.End); rule.applies && start < end {
 				boundaries = append(boundaries, boundary{start, i, 1}, boundary{end, i, -1})
 			}
 		}

@@ -29,6 +29,8 @@ const (
 	StateLowRate State = "low_rate"
 	// StateLost marks footage that was captured and is gone.
 	StateLost State = "lost"
+	// StateNeverConnected marks the time since the registration of a camera that has never connected.
+	StateNeverConnected State = "never_connected"
 	// StateUnknown marks a range without footage for which nothing proves a reason.
 	StateUnknown State = "unknown"
 	// StateNotUploaded marks a range whose frames, if there are any, are still on the camera.
@@ -38,7 +40,7 @@ const (
 	// StateExpired marks a range that is past its retention period.
 	StateExpired State = "expired"
 	// StateUnavailable marks a range whose content is unknown, because nodes that may hold it are
-	// unreachable or have lost data.
+	// unreachable or have a failed disk.
 	StateUnavailable State = "unavailable"
 )
 
@@ -91,7 +93,8 @@ type Status struct {
 	RepairComplete bool `json:"repair_complete"`
 	// UnderReplicatedBytes estimates the footage with fewer than two such copies.
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
-	// UnavailableBytes estimates the footage that was seen earlier and is on no running node.
+	// UnavailableBytes estimates the footage that was seen earlier and is on no running node. It
+	// omits what was already missing when this node started.
 	UnavailableBytes int64 `json:"unavailable_bytes"`
 	// RepairProgress is the repaired share, 0 to 1, of the peak of UnderReplicatedBytes.
 	RepairProgress float64 `json:"repair_progress"`

@@ -32,6 +32,7 @@ type tableID struct {
 //	format.json          format version and cluster ID
 //	SEGMENT.segment      commits
 //	SEGMENT-COUNT.table  the extents of a sealed segment that are still valid
+//	catalog              what all nodes have stored
 //	index/               Pebble database, derived from the table files
 type directory struct {
 	fs   vfs.FS

@@ -98,6 +98,11 @@ func (s *Store) Health() Health {
 	return Health{Stalled: !isWorking, Full: isWorking}
 }
 
+// HasUnreadableDisk reports whether a data directory has failed or is stalled. It takes no lock.
+func (s *Store) HasUnreadableDisk() bool {
+	return slices.ContainsFunc(s.disks, func(d *disk) bool { return !d.isWorking() })
+}
+
 // Disks returns the status of each data directory.
 func (s *Store) Disks() []DiskStatus {
 	statuses := make([]DiskStatus, len(s.disks))
@@ -140,19 +145,26 @@ func (d *disk) addToInventory(inventory Inventory) {
 	}
 }
 
-// ListEstimates returns the estimates of every camera that has any.
-func (s *Store) ListEstimates() map[media.CameraID]Estimates {
-	estimates := map[media.CameraID]Estimates{}
+// CameraHistory is what deciding on a camera's expiry needs to know of one node, beyond its Inventory.
+type CameraHistory struct {
+	Estimates Estimates `cbor:"1,keyasint,omitempty"`
+	// ExpiredBefore is the end of the newest footage that retention has deleted.
+	ExpiredBefore media.Timestamp `cbor:"2,keyasint,omitempty"`
+}
+
+// ListHistories returns the history of every camera for which it is not zero.
+func (s *Store) ListHistories() map[media.CameraID]CameraHistory {
+	histories := map[media.CameraID]CameraHistory{}
 	for _, d := range s.disks {
 		d.mutex.RLock()
 		for camera, record := range d.cameras {
-			if len(record.estimates) > 0 {
-				estimates[camera] = append(estimates[camera], record.estimates...)
+			if known := histories[camera]; len(record.estimates) > 0 || record.expiredBefore != 0 {
+				histories[camera] = CameraHistory{append(known.Estimates, record.estimates...), max(known.ExpiredBefore, record.expiredBefore)}
 			}
 		}
 		d.mutex.RUnlock()
 	}
-	return estimates
+	return histories
 }
 
 // CameraSummary describes what a node holds of one camera.

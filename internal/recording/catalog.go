@@ -1,0 +1,82 @@
+package recording
+
+import (
+	"context"
+	"maps"
+	"math"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
+)
+
+// catalogBytesPerSecond limits the disk writes that keep a large catalog current.
+const catalogBytesPerSecond = 1 << 20
+
+// catalog lists the footage that the cluster has stored and retention has not deleted. Every node keeps
+// one on disk, so footage whose copies are all destroyed is still known to have existed. It is immutable.
+type catalog struct {
+	ObservedAt media.Timestamp `cbor:"1,keyasint"`
+	// Readable holds the frames that a node had then, and Missing the others.
+	Readable store.Inventory `cbor:"2,keyasint"`
+	Missing  store.Inventory `cbor:"3,keyasint"`
+	// ExpiredBefore has the end of the newest footage that any node has deleted. It outlives that node's index.
+	ExpiredBefore map[media.CameraID]media.Timestamp `cbor:"4,keyasint"`
+}
+
+var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
+
+// parseNewestCatalog returns the zero catalog if none of encoded is valid.
+func parseNewestCatalog(encoded [][]byte) (newest catalog) {
+	for _, data := range encoded {
+		var candidate catalog
+		if catalogDecoder.Unmarshal(data, &candidate) == nil && candidate.ObservedAt > newest.ObservedAt {
+			newest = candidate
+		}
+	}
+	return newest
+}
+
+// runCatalogWriter saves the latest catalog periodically and when ctx ends. A stalled disk blocks only
+// this goroutine.
+func (s *Service) runCatalogWriter(ctx context.Context) {
+	for interval, isRunning := s.config.InventoryInterval, true; isRunning; {
+		isRunning = wait.Sleep(ctx, interval) == nil
+		data, err := cbor.Marshal(s.latest.Load().catalog)
+		if err == nil {
+			err = s.config.Store.SaveCatalog(data)
+		}
+		if err != nil {
+			s.config.Logger.Warn("save the catalog of recordings", "error", err)
+		}
+		interval = max(s.config.InventoryInterval, time.Duration(len(data))*time.Second/catalogBytesPerSecond)
+	}
+}
+
+// removeDeleted removes from missing the frames that retention may have deleted since observedAt, when
+// they existed. The present policy cannot tell: a rule, a hold or a pause may be newer than the deletion.
+func (s *Service) removeDeleted(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet {
+	if len(missing) == 0 || deleted.Before == 0 {
+		return missing
+	}
+	deleted.Holds = s.holds.listTimesCreatedBefore(camera, observedAt)
+	return removeExpired(missing, deleted)
+}
+
+// mergeExpiredBefore returns the next catalog's ExpiredBefore.
+func mergeExpiredBefore(previous catalog, nodes []*nodeState) map[media.CameraID]media.Timestamp {
+	merged := make(map[media.CameraID]media.Timestamp, len(previous.ExpiredBefore))
+	maps.Copy(merged, previous.ExpiredBefore)
+	for _, node := range nodes {
+		for camera, history := range node.histories {
+			merged[camera] = max(merged[camera], history.ExpiredBefore)
+		}
+		for camera, end := range node.catalog.ExpiredBefore {
+			merged[camera] = max(merged[camera], end)
+		}
+	}
+	return merged
+}

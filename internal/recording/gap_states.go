@@ -1,0 +1,116 @@
+package recording
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// borderTolerance allows for a frame interval between a described range and the frames that it borders.
+const borderTolerance = 100 * time.Millisecond
+
+// seriesTimes is what the stored frames of one series say about time.
+type seriesTimes struct {
+	saved []media.TimeRange
+	// paused are the times across which the sequences are consecutive.
+	paused []media.TimeRange
+	// holes are the times of the sequences that are missing within an incarnation.
+	holes []media.TimeRange
+}
+
+func classifySpans(spans store.SpanSet) (times seriesTimes) {
+	for i, span := range spans {
+		times.saved, times.paused = append(times.saved, findSavedTimes(span)), append(times.paused, span.Time)
+		if i == 0 {
+			continue
+		}
+		previous := spans[i-1]
+		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
+		if previous.Sequences.End == span.Sequences.Start {
+			times.paused = append(times.paused, between)
+		} else if previous.Sequences.Start.Incarnation() == span.Sequences.Start.Incarnation() {
+			times.holes = append(times.holes, between)
+		}
+	}
+	return times
+}
+
+// findSavedTimes returns the part of span that is not only positions. A margin of up to one frame interval
+// comes from a position at the end of the span, and is no gap.
+func findSavedTimes(span store.Span) media.TimeRange {
+	if span.Sequences.Start.Series() != media.SeriesMain {
+		return span.Time
+	}
+	saved := span.Video
+	if span.HasVideo() && saved.Start.Sub(span.Time.Start) <= store.MaxFrameInterval {
+		saved.Start = span.Time.Start
+	}
+	if span.HasVideo() && span.Time.End.Sub(saved.End) <= store.MaxFrameInterval {
+		saved.End = span.Time.End
+	}
+	return saved
+}
+
+func listSpanTimes(spans store.SpanSet, series media.Series) (ranges []media.TimeRange) {
+	for _, span := range spans.Overlapping(series.Sequences()) {
+		ranges = append(ranges, span.Time)
+	}
+	return ranges
+}
+
+func widenRanges(ranges []media.TimeRange, margin time.Duration) (widened []media.TimeRange) {
+	for _, r := range ranges {
+		widened = append(widened, media.TimeRange{Start: r.Start.Add(-margin), End: r.End.Add(margin)})
+	}
+	return widened
+}
+
+func listTimesBefore(end media.Timestamp) []media.TimeRange {
+	return []media.TimeRange{{Start: math.MinInt64, End: end}}
+}
+
+// removeEstimated removes the ranges that border frames with estimated times. Those frames may have been
+// captured within them.
+func (c *coverage) removeEstimated(ranges []media.TimeRange) []media.TimeRange {
+	var stated []media.TimeRange
+	for _, estimate := range c.estimates {
+		stated = append(stated, estimate.Stated)
+	}
+	stated = widenRanges(append(stated, c.records.estimated...), store.MaxFrameInterval)
+	return slices.DeleteFunc(slices.Clone(ranges), func(r media.TimeRange) bool { return slices.ContainsFunc(stated, r.Overlaps) })
+}
+
+// buildTimeline gives each time the state of the strongest evidence about it, or StateUnknown.
+func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Series) []Interval {
+	selected, series := selectSeries(requested)
+	stored, missing := classifySpans(c.readable.Overlapping(series.Sequences())), listSpanTimes(c.missing, series)
+	always, unreportedFrom := []media.TimeRange{times}, c.backlog.ReportedAt.Add(-backlogReportDelay)
+	isMain, isBackfilled := series == media.SeriesMain, series.IsBackfilled()
+	// The camera no longer has the frames of these holes.
+	abandoned := slices.DeleteFunc(slices.Clone(stored.holes), func(hole media.TimeRange) bool { return hole.End > unreportedFrom })
+	return applyRules(times, []timelineRule{
+		{StateSaved, true, stored.saved},
+		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
+		// Runs that were numbered together have consecutive sequences even if one lost its last frames.
+		{StateLost, c.isComplete, c.records.lost[series]},
+		{StateNeverCaptured, isBackfilled, c.removeEstimated(stored.paused)},
+		{StateUnavailable, !c.isExhaustive, missing},
+		{StateUnavailable, !c.isComplete, always},
+		{StateNotUploaded, isBackfilled, c.backlog.Pending},
+		{StateLost, isBackfilled, missing},
+		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
+		{StateNeverConnected, c.registration.HasNeverConnected && len(c.readable)+len(c.missing) == 0, always},
+		{StateNeverCaptured, isMain, widenRanges(c.removeEstimated(c.records.idle), borderTolerance)},
+		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}},
+		{StateExpired, c.deletedBefore != 0, listTimesBefore(c.deletedBefore.Add(borderTolerance))},
+		{StateLost, isBackfilled && c.isExhaustive, abandoned},
+		// The frame interval on either side of lost frames belongs to their gap.
+		{StateLost, true, widenRanges(c.records.lost[series], borderTolerance)},
+		{StateLost, isBackfilled && c.isExhaustive, widenRanges(missing, borderTolerance)},
+		{StateNotUploaded, isBackfilled, append(stored.holes, media.TimeRange{Start: unreportedFrom, End: times.End})},
+		{StateUnknown, true, always},
+	})
+}

@@ -1,0 +1,104 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestDestroyedFootageIsLostAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 30), 1, 2)
+	c.storeFrames(stream.Frames(30, 60), 0, 1)
+	c.waitForRepair()
+	c.restartAll(0, 1)
+	for range 2 {
+		c.waitForRepair()
+		require.Equal(t, []State{StateSaved, StateLost}, c.listStates(2, stream.Times(0, 59)))
+		require.Equal(t, []State{StateSaved, StateLost}, c.listStates(0, stream.Times(0, 59)))
+		c.restartAll()
+	}
+}
+
+func TestHoldAfterDeletionDoesNotMakeExpiredFootageLost(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 30), 0, 1)
+	c.waitForRepair()
+	c.stopNode(2)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 0, 30)
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 29)})
+	require.NoError(t, err)
+	c.restartNode(2, c.nodes[2].storeConfig.FS)
+	c.waitForRepair()
+	require.Equal(t, []State{StateExpired}, c.listStates(2, stream.Times(0, 29)))
+	require.Zero(t, c.nodes[2].Status().UnavailableBytes)
+}
+
+func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
+	t.Parallel()
+	first := storetest.NewStream(1)
+	second := first
+	second.Incarnation++
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: first.Time(9000)} }})
+	c.storeFrames(slices.Concat(first.Frames(0, 30), second.Frames(300, 330)), 0)
+	require.Equal(t, []State{StateSaved, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
+
+	events := second.WithSeries(media.SeriesEvent).Frames(0, 2)
+	events[0].CaptureTime, events[0].Payload = first.Time(100)-1, media.Loss{Times: first.Times(30, 100)}.Encode()
+	events[1].CaptureTime, events[1].Payload = first.Time(300)-1, media.Idle{Times: first.Times(5100, 5300)}.Encode()
+	c.storeFrames(events, 0)
+	require.Equal(t, []State{StateSaved, StateLost, StateNeverCaptured, StateSaved}, c.listStates(0, first.Times(0, 320)))
+	require.Equal(t, []State{StateLost}, c.listStates(0, first.Times(40, 50)))
+}
+
+func TestNodeThatFailsToAnswerCausesARetryableError(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	stream := storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 30), 0)
+	c.nodes[0].endpoints.summary.handle = func(context.Context, media.CameraID) (summaryResponse, error) {
+		return summaryResponse{}, errors.New("timeout")
+	}
+	_, err := c.nodes[0].Timeline(t.Context(), 1, stream.Times(0, 20))
+	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestBriefAbsenceOfBothHoldersRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 30), 0, 1)
+	c.waitForRepair()
+	stoppedAt := time.Now()
+	c.stopNode(0)
+	c.stopNode(1)
+	c.waitUntil("the footage is reported", func() bool { return c.nodes[2].Status().UnavailableBytes > 0 })
+	require.GreaterOrEqual(t, time.Since(stoppedAt), maxPartitionWait)
+}
+
+func TestRunUploadedAgainByARestoredSpoolIsReplayedOnce(t *testing.T) {
+	t.Parallel()
+	for _, shift := range []time.Duration{0, -time.Second, time.Minute} {
+		c := startCluster(t, 1, Config{})
+		stream := storetest.NewStream(1)
+		original, repeated := markEstimated(stream.Frames(0, 40)), markEstimated(stream.Frames(0, 50))
+		for i := range repeated {
+			repeated[i].Sequence = media.NewSequence(stream.Incarnation+1, uint32(i+7))
+			repeated[i].CaptureTime = repeated[i].CaptureTime.Add(shift)
+		}
+		c.storeFrames(slices.Concat(original, repeated), 0)
+		frames, _ := c.collectReplay(0, stream.Times(-100, 1000))
+		require.Equal(t, slices.Concat(original, repeated[40:]), frames)
+	}
+}

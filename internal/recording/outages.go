@@ -1,0 +1,46 @@
+package recording
+
+import (
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+// outageTracker tells a node that is down from one that has only failed to answer this node in time.
+type outageTracker struct {
+	mesh      *mesh.Mesh
+	startedAt time.Time
+
+	mutex sync.Mutex
+	// lostAt has the time at which each node last ceased to be reachable, or the zero time while it is.
+	lostAt map[mesh.NodeID]time.Time
+}
+
+func newOutageTracker(m *mesh.Mesh) *outageTracker {
+	t := &outageTracker{mesh: m, startedAt: time.Now(), lostAt: map[mesh.NodeID]time.Time{}}
+	m.OnPeerChange(func(peer mesh.PeerState) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if node := peer.Member.Node; peer.Reachable {
+			t.lostAt[node] = time.Time{}
+		} else if t.lostAt[node].IsZero() {
+			t.lostAt[node] = time.Now()
+		}
+	})
+	return t
+}
+
+// isDown reports whether node has been unreachable for maxPartitionWait, and no peer reaches it.
+func (t *outageTracker) isDown(node mesh.NodeID) bool {
+	if t.mesh.IsReachable(node) || mesh.IsReachedByPeer(t.mesh.Peers(), node) {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lostAt, isObserved := t.lostAt[node]
+	if !isObserved {
+		lostAt = t.startedAt
+	}
+	return !lostAt.IsZero() && time.Since(lostAt) >= maxPartitionWait
+}
