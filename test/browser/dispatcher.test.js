@@ -10,7 +10,7 @@ const PASSWORD = "correct horse battery";
 const MARKUP_NAME = "<b>Drone</b> & \"7\"";
 const cluster = await Cluster.start();
 const startTime = Date.now();
-const browser = await launchBrowser();
+const browser = await launchBrowser(["--host-resolver-rules=MAP console.test 127.0.0.1"]);
 after(() => Promise.all([browser.close(), cluster.stop()]));
 
 const idleCameras = Array.from({ length: 4000 }, (_, index) => ({ name: `Body camera ${1000 + index}`, group: `precinct-${index % 8}` }));
@@ -227,4 +227,14 @@ test("every display size shows whole marks, names and times, and usable pictures
         && parseFloat(getComputedStyle(element.querySelector(".mark")).fontSize) >= minFontSize;
     }, minMarkSize));
   }
+});
+
+test("an unsupported browser and plain HTTP each get instructions", async (t) => {
+  const page = await openTestPage(t, browser);
+  await page.goto(`http://console.test:${new URL(cluster.addresses[0]).port}`);
+  await page.getByText("Open https://console.test").waitFor();
+  assert.equal(await page.getByLabel("Password").count(), 0);
+  await page.addInitScript(() => delete window.VideoDecoder);
+  await page.goto(cluster.addresses[0]);
+  await page.getByText("current version of Chrome or Edge").waitFor();
 });

@@ -7,8 +7,8 @@ import { Tile } from "./harness/tile.js";
 
 const HOUR_MS = 3_600_000;
 const MAX_FAILOVER_FREEZE_MS = 1500;
-const cluster = await Cluster.start();
-const browser = await launchBrowser(["--host-resolver-rules=MAP console.test 127.0.0.1"]);
+const cluster = await Cluster.start("https");
+const browser = await launchBrowser();
 after(() => Promise.all([browser.close(), cluster.stop()]));
 
 async function openLiveTile(page, cameraId) {
@@ -170,16 +170,6 @@ test("a subscription resumes from the highest epoch and sequence that it receive
   await signInWithLink(page, cluster, "/?cameras=3");
   const resumed = await waitUntil("the viewer subscribes again", () => requests[1]);
   assert.deepEqual([resumed.epoch, resumed.after], [5, "9"]);
-});
-
-test("an unsupported browser and plain HTTP each get instructions", async (t) => {
-  const page = await openTestPage(t, browser);
-  await page.goto(`http://console.test:${new URL(cluster.addresses[0]).port}`);
-  await page.getByText("Open https://console.test").waitFor();
-  assert.equal(await page.getByLabel("Password").count(), 0);
-  await page.addInitScript(() => delete window.VideoDecoder);
-  await page.goto(cluster.addresses[0]);
-  await page.getByText("current version of Chrome or Edge").waitFor();
 });
 
 test("video goes on through node faults", async (t) => {

@@ -27,7 +27,13 @@ export function launchBrowser(flags = []) {
 
 /** Opens a page in a new profile. page.errors collects its uncaught exceptions. */
 export async function openPage(browser, options = {}) {
-  const context = await browser.newContext({ viewport: { width: 1600, height: 900 }, locale: "en-US", timezoneId: "America/Chicago", ...options });
+  const context = await browser.newContext({
+    viewport: { width: 1600, height: 900 },
+    locale: "en-US",
+    timezoneId: "America/Chicago",
+    ignoreHTTPSErrors: true,
+    ...options,
+  });
   context.setDefaultTimeout(TIMEOUT_MS);
   const page = await context.newPage();
   page.errors = [];

@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { request } from "playwright-core";
 
 const REPOSITORY_ROOT = new URL("../../..", import.meta.url);
 // The Go tests build into the same directory. `go build` does not link a binary that is up to date.
@@ -18,16 +19,19 @@ export const runCommand = promisify(execFile);
 export class Cluster {
   #child;
   #lines;
+  #api;
   #agents = [];
 
-  static async start() {
+  static async start(scheme = "http") {
     const cluster = new Cluster();
     cluster.directory = await mkdtemp(join(tmpdir(), "fieldcam-browser-"));
     cluster.binary = join(BINARY_DIRECTORY, "fieldcam");
     await runCommand("go", ["build", "-buildvcs=false", "-o", BINARY_DIRECTORY, "./cmd/fieldcam", "./test/browser/testcluster"], { cwd: REPOSITORY_ROOT });
-    cluster.#child = spawn(join(BINARY_DIRECTORY, "testcluster"), [cluster.binary, cluster.directory], { stdio: ["pipe", "pipe", "inherit"] });
+    cluster.#child = spawn(join(BINARY_DIRECTORY, "testcluster"), [cluster.binary, cluster.directory, scheme], { stdio: ["pipe", "pipe", "inherit"] });
     cluster.#lines = createInterface({ input: cluster.#child.stdout })[Symbol.asyncIterator]();
-    return Object.assign(cluster, await cluster.callMethod("getAccess"));
+    Object.assign(cluster, await cluster.callMethod("getAccess"));
+    cluster.#api = await request.newContext({ ignoreHTTPSErrors: true, extraHTTPHeaders: { Authorization: `Bearer ${cluster.token}` } });
+    return cluster;
   }
 
   /** Calls a method of the testcluster command on the node or camera at index. */
@@ -42,10 +46,9 @@ export class Cluster {
 
   /** Calls the HTTP API as the administrator. */
   async requestJSON(method, path, body) {
-    const headers = { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json" };
-    const response = await fetch(`${this.addresses[0]}/api/v1${path}`, { method, headers, body: JSON.stringify(body) });
+    const response = await this.#api.fetch(`${this.addresses[0]}/api/v1${path}`, { method, data: body });
     const text = await response.text();
-    assert.ok(response.ok, `${method} ${path}: ${text}`);
+    assert.ok(response.ok(), `${method} ${path}: ${text}`);
     return text && JSON.parse(text);
   }
 
@@ -61,6 +64,7 @@ export class Cluster {
 
   async stop() {
     for (const { agent } of this.#agents) agent.kill("SIGKILL");
+    await this.#api.dispose();
     this.#child.stdin.end();
     await Promise.all([this.#child.exitCode ?? once(this.#child, "exit"), ...this.#agents.map(({ exited }) => exited)]);
     await rm(this.directory, { recursive: true });

@@ -1,6 +1,6 @@
 // Command testcluster runs a local cluster with the demo's cameras for the browser tests. Its
-// arguments are the fieldcam binary and a temporary directory. It answers each JSON request on
-// standard input with one JSON line, and stops the cluster when standard input ends.
+// arguments are the fieldcam binary, a temporary directory and the API's URL scheme. It answers each
+// JSON request on standard input with one JSON line, and stops the cluster when standard input ends.
 package main
 
 import (
@@ -48,22 +48,22 @@ type fixture struct {
 }
 
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: testcluster BINARY DIRECTORY")
+	if len(os.Args) != 4 {
+		log.Fatal("usage: testcluster BINARY DIRECTORY http|https")
 	}
-	if err := runCluster(os.Args[1], os.Args[2]); err != nil {
+	if err := runCluster(os.Args[1], os.Args[2], os.Args[3]); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func runCluster(binary, directory string) (err error) {
+func runCluster(binary, directory, scheme string) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	f := fixture{directory: directory}
 	f.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Binary:        binary,
 		Directory:     directory,
-		PlainHTTP:     true,
+		PlainHTTP:     scheme == "http",
 		Partitionable: true,
 		Configure:     f.configureNode,
 	})
