@@ -55,12 +55,9 @@ func addClientFlags(command *cobra.Command) {
 
 // connectClient returns a client for the connection given by flags, environment and saved profile.
 func connectClient(ctx context.Context) (*client.Client, error) {
-	connection, err := resolveProfile()
+	connection, err := resolveSignedInProfile()
 	if err != nil {
 		return nil, err
-	}
-	if connection.Token == "" {
-		return nil, errors.New("no credential: run `fieldcam login`, pass --token-file, or set FIELDCAM_TOKEN")
 	}
 	apiClient, err := connection.newClient()
 	if err != nil {
@@ -69,19 +66,35 @@ func connectClient(ctx context.Context) (*client.Client, error) {
 	return apiClient, refreshProfile(ctx, connection, apiClient)
 }
 
+func resolveSignedInProfile() (profile, error) {
+	connection, err := resolveProfile()
+	if err == nil && connection.Token == "" {
+		err = errors.New("no credential: run `fieldcam login`, pass --token-file, or set FIELDCAM_TOKEN")
+	}
+	return connection, err
+}
+
 func (p profile) newClient() (*client.Client, error) {
+	config, err := p.buildClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func (p profile) buildClientConfig() (client.Config, error) {
 	config := client.Config{Addresses: p.Addresses, Token: p.Token}
 	if p.CertificateAuthority != "" {
 		authorities, err := x509.SystemCertPool()
 		if err != nil {
-			return nil, fmt.Errorf("load the system's certificate authorities: %w", err)
+			return config, fmt.Errorf("load the system's certificate authorities: %w", err)
 		}
 		if !authorities.AppendCertsFromPEM([]byte(p.CertificateAuthority)) {
-			return nil, errors.New("the certificate authority file contains no PEM certificate")
+			return config, errors.New("the certificate authority file contains no PEM certificate")
 		}
 		config.TLS = &tls.Config{RootCAs: authorities}
 	}
-	return client.New(config)
+	return config, nil
 }
 
 // resolveProfile applies the flags and the environment to the saved profile.

@@ -24,7 +24,11 @@ func init() { rootCommand.AddCommand(newSimCommand()) }
 
 type simFlags struct {
 	sim.Options
-	reportPath string
+	scenarioFlags
+}
+
+type scenarioFlags struct {
+	reportPath outputPath
 	scale      float64
 	seed       int64
 }
@@ -39,27 +43,42 @@ func newSimCommand() *cobra.Command {
 Exit code: 0 with no violation, 1 with any, 2 for a bad scenario or command line, and 3 for a run that
 is invalid because it did not finish or the simulator fell behind its schedule.`,
 		Example: "  fieldcam sim scenarios/smoke.json --report report.json",
-		Args: func(command *cobra.Command, arguments []string) error {
-			return addExitCode(cobra.ExactArgs(1)(command, arguments), simExitBadScenario)
-		},
-		RunE: func(command *cobra.Command, arguments []string) error {
-			spec, err := values.loadScenario(arguments[0], command.Flags().Changed("seed"))
-			if err != nil {
-				return addExitCode(err, simExitBadScenario)
-			}
-			return values.runScenario(command, spec)
-		},
 	}
+	values.attachScenario(command, values.runScenario)
+	command.AddCommand(newSimLoadCommand(), newSimMergeCommand())
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return addExitCode(err, simExitBadScenario) })
 	flags := command.Flags()
-	flags.StringVar(&values.reportPath, "report", "", "write the report as JSON to `FILE`")
 	flags.StringVar(&values.HistoryDirectory, "history", "", "write every client-side event as JSON Lines to `DIR`")
 	flags.StringVar(&values.DataDirectory, "data-dir", os.TempDir(), "keep the nodes' data under `DIR` until the run ends")
 	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs and metrics in `DIR`")
 	flags.StringVar(&values.CPUProfilePath, "cpu-profile", "", "write the simulator's own CPU profile to `FILE`")
-	flags.Float64Var(&values.scale, "scale", 1, "multiply every count by `F`")
-	flags.Int64Var(&values.seed, "seed", 0, "use seed `N` instead of the scenario's")
 	return command
+}
+
+// attachScenario makes command load the scenario that its argument names, and pass it to run.
+func (f *scenarioFlags) attachScenario(command *cobra.Command, run func(*cobra.Command, *scenario.Scenario) error) {
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		return addExitCode(cobra.ExactArgs(1)(command, arguments), simExitBadScenario)
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		spec, err := f.loadScenario(arguments[0], command.Flags().Changed("seed"))
+		if err == nil {
+			// Emptying the report first finds a bad path before the run, and leaves no earlier run's report.
+			err = f.reportPath.write(nil)
+		}
+		if err != nil {
+			return addExitCode(err, simExitBadScenario)
+		}
+		return run(command, spec)
+	}
+	addReportFlag(command, &f.reportPath)
+	command.Flags().Float64Var(&f.scale, "scale", 1, "multiply every count by `F`")
+	command.Flags().Int64Var(&f.seed, "seed", 0, "use seed `N` instead of the scenario's")
+}
+
+func addReportFlag(command *cobra.Command, path *outputPath) {
+	path.flag = "report"
+	command.Flags().StringVar(&path.path, path.flag, "", "write the report as JSON to `FILE`")
 }
 
 func addExitCode(err error, code int) error {
@@ -69,7 +88,7 @@ func addExitCode(err error, code int) error {
 	return exitError{err, code}
 }
 
-func (f *simFlags) loadScenario(path string, hasSeed bool) (*scenario.Scenario, error) {
+func (f *scenarioFlags) loadScenario(path string, hasSeed bool) (*scenario.Scenario, error) {
 	spec, err := scenario.Load(path)
 	if err != nil {
 		return nil, err
@@ -81,10 +100,6 @@ func (f *simFlags) loadScenario(path string, hasSeed bool) (*scenario.Scenario, 
 }
 
 func (f *simFlags) runScenario(command *cobra.Command, spec *scenario.Scenario) (err error) {
-	// Emptying the report first finds a bad path before the run, and leaves no earlier run's report.
-	if err := f.writeReport(nil); err != nil {
-		return addExitCode(err, simExitBadScenario)
-	}
 	if f.Binary, err = os.Executable(); err != nil {
 		return addExitCode(err, simExitInvalidRun)
 	}
@@ -94,19 +109,33 @@ func (f *simFlags) runScenario(command *cobra.Command, spec *scenario.Scenario) 
 		return addExitCode(err, simExitInvalidRun)
 	}
 	result.Run.Scale, result.Run.Version = f.scale, version
+	return publishReport(command, result, f.reportPath)
+}
+
+// publishReport writes result and prints its summary, or its JSON with --json. The error has the run's exit code.
+func publishReport(command *cobra.Command, result *report.Report, path outputPath) error {
 	encoded, err := json.MarshalIndent(result, "", "  ")
-	if err := errors.Join(err, f.writeReport(append(encoded, '\n')), result.WriteSummary(command.OutOrStdout())); err != nil {
+	err = errors.Join(err, path.write(append(encoded, '\n')))
+	if clientFlags.json {
+		fmt.Fprintf(command.OutOrStdout(), "%s\n", encoded)
+	} else {
+		err = errors.Join(err, result.WriteSummary(command.OutOrStdout()))
+	}
+	if err != nil {
 		return addExitCode(err, simExitInvalidRun)
 	}
 	return checkSimResult(result)
 }
 
-func (f *simFlags) writeReport(content []byte) error {
-	if f.reportPath == "" {
+// outputPath is the value of a flag that names an optional output file.
+type outputPath struct{ flag, path string }
+
+func (p outputPath) write(content []byte) error {
+	if p.path == "" {
 		return nil
 	}
-	if err := os.WriteFile(f.reportPath, content, 0o644); err != nil {
-		return fmt.Errorf("write --report: %w", err)
+	if err := os.WriteFile(p.path, content, 0o644); err != nil {
+		return fmt.Errorf("write --%s: %w", p.flag, err)
 	}
 	return nil
 }

@@ -24,6 +24,7 @@ func TestSimRefusesBadInputWithExitCode2(t *testing.T) {
 	require.NoError(t, os.WriteFile(invalid, []byte(`{"duration": 5}`), 0o600))
 	for _, arguments := range [][]string{
 		{}, {invalid}, {invalid + ".missing"}, {smoke, "--scale", "0"}, {smoke, "--seed", "x"}, {smoke, "--report", filepath.Join(invalid, "report.json")},
+		{"load", smoke, "--share", "3/2"}, {"load", smoke, "--share", "1/2x"}, {"load", smoke, "--share", "1/2"}, {"merge"}, {"merge", smoke},
 	} {
 		command := newSimCommand()
 		command.SetOut(io.Discard)

@@ -29,12 +29,6 @@ func (r *run) startActions(ctx context.Context, group *errgroup.Group) {
 			return nil
 		})
 	}
-	group.Go(func() error {
-		if !r.clock.waitUntil(ctx, r.plan.Measured.Start) {
-			return nil
-		}
-		return r.snapshotDisksOnce()
-	})
 }
 
 // prepareAction adds the action's records to the history, and returns the function that performs it.
@@ -51,7 +45,7 @@ func (r *run) prepareAction(action plan.Action) func(context.Context) error {
 		r.history.Revocations = append(r.history.Revocations, revocation)
 		return func(ctx context.Context) error { return r.revokeKeys(ctx, action, revocation) }
 	default:
-		return func(ctx context.Context) error { return r.runFault(ctx, action) }
+		return func(ctx context.Context) error { return r.target.runFault(ctx, action) }
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 )
 
 // addCameras registers the plan's cameras with the cluster and adds their devices to the emulator.
-func (r *run) addCameras(ctx context.Context) error {
+func (r *run) addCameras(ctx context.Context, namePrefix, group string) error {
 	requests := make([]client.NewCamera, len(r.plan.Cameras))
 	for i := range requests {
-		requests[i].Name = fmt.Sprintf("camera-%d", i)
+		requests[i] = client.NewCamera{Name: fmt.Sprintf("%s-%d", namePrefix, i), Group: group}
 	}
 	keys, err := r.api.AddCameras(ctx, requests...)
 	if err != nil {

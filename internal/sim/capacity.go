@@ -25,20 +25,33 @@ const (
 	resetPeakRSSCommand = "5"
 )
 
-// prepareCapacity checks that the recordings fit in dataDirectory, and prefaults about the memory
-// that the run will use.
-func (r *run) prepareCapacity(filesystemType string) error {
-	var bytesPerSecond float64
+// estimateSizes returns the total rate of the video, and the size of both copies of the recordings.
+func (r *run) estimateSizes() (bytesPerSecond, dataBytes float64) {
 	for _, camera := range r.plan.Cameras {
-		bytesPerSecond += scenario.BytesPerSecond(camera.Encoder.Kbps)
+		bytesPerSecond += scenario.BytesPerSecond(camera.Encoder.Kbps + camera.Tracks.AudioKbps)
+		if low := camera.Tracks.Low; low != nil {
+			bytesPerSecond += scenario.BytesPerSecond(low.Kbps)
+		}
 	}
-	memoryBytes, dataBytes := bytesPerSecond*bufferedSeconds, 2*bytesPerSecond*r.plan.Scenario.CaptureEnd().Seconds()
+	return bytesPerSecond, 2 * bytesPerSecond * r.plan.Scenario.CaptureEnd().Seconds()
+}
+
+// prepareCapacity checks that the recordings fit in the data directory, and prepares the memory.
+func (r *localRun) prepareCapacity(filesystemType string) error {
+	bytesPerSecond, dataBytes := r.estimateSizes()
 	if err := checkFreeSpace(r.options.DataDirectory, dataBytes); err != nil {
 		return err
 	}
+	memoryBytes := bytesPerSecond * bufferedSeconds
 	if filesystemType == "tmpfs" {
 		memoryBytes += dataBytes
 	}
+	return r.prepareMemory(memoryBytes)
+}
+
+// prepareMemory prefaults the spools, and memoryBytes more.
+func (r *run) prepareMemory(memoryBytes float64) error {
+	bytesPerSecond, _ := r.estimateSizes()
 	if err := r.emulator.ReserveSpoolMemory(int(bytesPerSecond * spooledSeconds)); err != nil {
 		return err
 	}

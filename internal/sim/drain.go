@@ -38,14 +38,14 @@ func (r *run) isDrained() bool {
 
 // waitForRepair counts the copies of every frame, and repeats that while an acknowledged frame has
 // fewer than two and the drain has time left. The cluster's status only says when to count again.
-func (r *run) waitForRepair(ctx context.Context) error {
+func (r *localRun) waitForRepair(ctx context.Context) error {
 	indexes := map[media.CameraID]*history.FrameIndex{}
 	for _, camera := range r.history.Cameras {
 		indexes[camera.ID] = history.NewFrameIndex(camera)
 	}
 	for {
 		r.history.End = r.clock.now()
-		underReplicatedCount, err := r.countCopies(indexes)
+		underReplicatedCount, err := r.countCopies(ctx, indexes)
 		if err != nil || underReplicatedCount == 0 || r.history.End >= r.plan.DrainEnd {
 			return err
 		}
@@ -58,7 +58,7 @@ func (r *run) waitForRepair(ctx context.Context) error {
 	}
 }
 
-func (r *run) isRepairComplete(ctx context.Context) bool {
+func (r *localRun) isRepairComplete(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	status, err := r.api.GetStatus(ctx)
@@ -66,13 +66,13 @@ func (r *run) isRepairComplete(ctx context.Context) bool {
 }
 
 // countCopies sets each frame's CopyCount from the segment files of the running nodes.
-func (r *run) countCopies(indexes map[media.CameraID]*history.FrameIndex) (underReplicatedCount int, err error) {
-	nodes := r.listRunningNodes()
+func (r *localRun) countCopies(ctx context.Context, indexes map[media.CameraID]*history.FrameIndex) (underReplicatedCount int, err error) {
+	nodes := r.listRunningNodes(ctx)
 	holdings := make([]map[media.CameraID]media.SequenceSet, len(nodes))
 	var group errgroup.Group
 	for i, index := range nodes {
 		group.Go(func() (err error) {
-			holdings[i], err = scanIntactFrames(r.nodes[index].DataDirectories, indexes)
+			holdings[i], err = scanIntactFrames(r.processes[index].DataDirectories, indexes)
 			return err
 		})
 	}

@@ -19,9 +19,8 @@ const (
 	nodePollInterval    = 50 * time.Millisecond
 )
 
-// runFault performs a node event from its start to its end. A fault that would outlast the drain
-// is permanent.
-func (r *run) runFault(ctx context.Context, action plan.Action) error {
+// runFault treats a fault that would outlast the drain as permanent.
+func (r *localRun) runFault(ctx context.Context, action plan.Action) error {
 	n := r.selectNode(ctx, action)
 	if n == nil {
 		return nil
@@ -64,15 +63,15 @@ func (r *run) runFault(ctx context.Context, action plan.Action) error {
 
 // restoreLanding puts a restarted or resumed node back in the draw once it passes its readiness
 // check, as a load balancer does. Until then the node is out of the draw from removalTime on.
-func (r *run) restoreLanding(ctx context.Context, n *node, removalTime media.Instant) {
+func (r *localRun) restoreLanding(ctx context.Context, n *localNode, removalTime media.Instant) {
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, nodePollInterval, func() bool {
-		return r.updateLanding(ctx, n, &removalTime) || !slices.Contains(r.listRunningNodes(), n.index)
+		return r.updateLanding(ctx, n, &removalTime) || !slices.Contains(r.listRunningNodes(ctx), n.index)
 	})
 }
 
 // updateLanding checks the node's readiness once. removalTime is when the node leaves the draw
 // unless it passes a check, and media.Never after one that it has passed.
-func (r *run) updateLanding(ctx context.Context, n *node, removalTime *media.Instant) (isReady bool) {
+func (r *localRun) updateLanding(ctx context.Context, n *localNode, removalTime *media.Instant) (isReady bool) {
 	ctx, cancel := context.WithTimeout(ctx, landingRemovalDelay)
 	defer cancel()
 	if isReady = r.api.CheckReady(ctx, n.BaseURL) == nil; isReady {
@@ -93,9 +92,9 @@ func newDegradation(event scenario.Event) link.Degradation {
 }
 
 // selectNode returns the node that action names, or nil if the run ends before a camera has an owner.
-func (r *run) selectNode(ctx context.Context, action plan.Action) *node {
+func (r *localRun) selectNode(ctx context.Context, action plan.Action) *localNode {
 	if action.Node != scenario.BusiestNode {
-		return r.nodes[action.Node]
+		return r.processes[action.Node]
 	}
 	for {
 		for _, camera := range r.plan.ListCamerasByFeedCount(action.Start) {
@@ -105,8 +104,8 @@ func (r *run) selectNode(ctx context.Context, action plan.Action) *node {
 			if err != nil {
 				break
 			}
-			if index := slices.IndexFunc(r.nodes, func(n *node) bool { return int(n.ID) == detail.OwnerNode }); index >= 0 {
-				return r.nodes[index]
+			if index := slices.IndexFunc(r.processes, func(n *localNode) bool { return int(n.ID) == detail.OwnerNode }); index >= 0 {
+				return r.processes[index]
 			}
 		}
 		if !r.clock.waitUntil(ctx, r.clock.now().Add(nodePollInterval)) {
@@ -116,7 +115,7 @@ func (r *run) selectNode(ctx context.Context, action plan.Action) *node {
 }
 
 // beginFault returns the fault's index in the node's history.
-func (n *node) beginFault(action plan.Action, start media.Instant) (faultIndex int, err error) {
+func (n *localNode) beginFault(action plan.Action, start media.Instant) (faultIndex int, err error) {
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()
 	n.activeFaults[action.Type]++
@@ -139,7 +138,7 @@ func (n *node) beginFault(action plan.Action, start media.Instant) (faultIndex i
 }
 
 // endFault undoes a fault, unless another of the same type is still in effect.
-func (n *node) endFault(action plan.Action, faultIndex int, end media.Instant) error {
+func (n *localNode) endFault(action plan.Action, faultIndex int, end media.Instant) error {
 	n.faultMutex.Lock()
 	defer n.faultMutex.Unlock()
 	n.record.Faults[faultIndex].End = end
@@ -171,7 +170,7 @@ func (n *node) endFault(action plan.Action, faultIndex int, end media.Instant) e
 }
 
 // snapshotDisks copies the disks of the nodes that an event may restart with an old disk.
-func (r *run) snapshotDisks() error {
+func (r *localRun) snapshotDisks() error {
 	var indexes []int
 	for _, action := range r.plan.Actions {
 		if action.Disk != scenario.DiskOld {

@@ -3,10 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -30,46 +27,35 @@ func (r *run) getMetricsInterval() time.Duration {
 func (r *run) sampleMetrics(ctx context.Context, n *node) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	text, err := r.api.GetMetrics(ctx, n.BaseURL)
+	text, err := r.api.GetMetrics(ctx, n.baseURL)
 	if err != nil {
 		return
 	}
 	timeS := r.clock.now().Sub(r.plan.Measured.Start).Round(time.Millisecond).Seconds()
-	if r.options.LogDirectory != "" {
-		n.metricsText = fmt.Appendf(n.metricsText, "# time_s %v\n%s", timeS, text)
-	}
+	fmt.Fprintf(n.metricsLog, "# time_s %v\n%s", timeS, text)
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
 		return
 	}
-	getGauge := func(name string) (total float64) {
+	sumMetric := func(name string) (total float64) {
 		for _, metric := range families[name].GetMetric() {
-			total += metric.GetGauge().GetValue()
+			total += metric.GetGauge().GetValue() + metric.GetCounter().GetValue()
 		}
 		return total
 	}
 	sample := report.NodeSample{
 		TimeS:       timeS,
-		RSSMiB:      report.ToMiB(getGauge("process_resident_memory_bytes")),
-		HeapMiB:     report.ToMiB(getGauge("go_memstats_heap_inuse_bytes")),
-		Goroutines:  int(getGauge("go_goroutines")),
-		Descriptors: int(getGauge("process_open_fds")),
+		CPUS:        sumMetric("process_cpu_seconds_total"),
+		RSSMiB:      report.ToMiB(sumMetric("process_resident_memory_bytes")),
+		HeapMiB:     report.ToMiB(sumMetric("go_memstats_heap_inuse_bytes")),
+		Goroutines:  int(sumMetric("go_goroutines")),
+		Descriptors: int(sumMetric("process_open_fds")),
 	}
 	if families[reorderPeakMetric] != nil {
-		sample.ReorderPeakMiB = new(report.ToMiB(getGauge(reorderPeakMetric)))
+		sample.ReorderPeakMiB = new(report.ToMiB(sumMetric(reorderPeakMetric)))
 	}
 	n.samples = append(n.samples, sample)
-}
-
-// writeMetricsFiles writes each node's samples beside its log, if the logs are kept.
-func (r *run) writeMetricsFiles() (err error) {
-	for _, n := range r.nodes {
-		if len(n.metricsText) > 0 {
-			err = errors.Join(err, os.WriteFile(strings.TrimSuffix(n.LogFile, ".log")+".metrics", n.metricsText, 0o644))
-		}
-	}
-	return err
 }
 
 // addNodeMetrics adds the figures that come from the nodes' own metrics to result.

@@ -54,7 +54,8 @@ func (r *run) addReplayRecords(action plan.Action) (replays []*history.Replay) {
 
 // replayAllCameras reads back every camera's whole recording, through all running nodes in parallel.
 func (r *run) replayAllCameras(ctx context.Context) error {
-	nodes := r.listRunningNodes()
+	r.printProgress("verification: replaying %d cameras", len(r.history.Cameras))
+	nodes := r.target.listRunningNodes(ctx)
 	if len(nodes) == 0 {
 		nodes = []int{0} // Every replay fails, and records why.
 	}

@@ -1,13 +1,12 @@
-// Package sim runs a scenario: it starts real node processes, drives them with real agents and
-// viewers over loopback sockets, injects the events, and checks the recorded history.
+// Package sim runs a scenario: it drives real node processes, its own or installed ones, with real
+// agents and viewers, injects the events, and checks the recorded history.
 //
-// No product package imports it. Run owns every goroutine and process that it starts, and all have
+// No product package imports it. A run owns every goroutine and process that it starts, and all have
 // ended when it returns.
 package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,35 +22,40 @@ import (
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
 	"example.com/fieldcam/internal/sim/link"
-	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/report"
-	"example.com/fieldcam/internal/sim/scenario"
 )
 
 // requestTimeout bounds the simulator's own status and metrics requests.
 const requestTimeout = 5 * time.Second
 
-// Options are the settings of a run that are not part of its scenario.
-type Options struct {
-	// Binary is the fieldcam executable that runs the nodes.
-	Binary string
-	// DataDirectory is where Run creates, and later removes, a directory for the nodes.
-	DataDirectory string
-	// HistoryDirectory, LogDirectory and CPUProfilePath name optional outputs.
-	HistoryDirectory, LogDirectory, CPUProfilePath string
-	// Progress receives lines of text from several goroutines.
-	Progress io.Writer
+// target is the cluster under test.
+type target interface {
+	// monitorNodes runs from the start of warm-up until ctx ends.
+	monitorNodes(ctx context.Context) error
+	// runFault performs a node event from its start to its end.
+	runFault(ctx context.Context, action plan.Action) error
+	listRunningNodes(ctx context.Context) (indexes []int)
+}
+
+// node is what the simulator observes of a node of any target.
+type node struct {
+	baseURL string
+	record  *history.Node
+	samples []report.NodeSample
+	// metricsLog receives the text of each sample.
+	metricsLog io.Writer
 }
 
 // run is the state of one simulation.
 type run struct {
-	options Options
-	plan    *plan.Plan
-	history *history.History
-	clock   clock
+	progress   io.Writer
+	plan       *plan.Plan
+	history    *history.History
+	clock      clock
+	setupStart time.Time
 
-	cluster      *localcluster.Cluster
+	target       target
 	nodes        []*node
 	api          *client.Client
 	clientConfig client.Config
@@ -60,7 +64,6 @@ type run struct {
 	recorders    []*deviceRecorder // By camera index; clones are not included.
 	viewers      []*viewer
 
-	snapshotDisksOnce func() error
 	// pendingActionCount is the number of actions for which the drain waits.
 	pendingActionCount atomic.Int64
 	ownUsage           processUsage
@@ -69,84 +72,52 @@ type run struct {
 	lag                report.Distribution
 }
 
-// Run runs spec. An error means that the run did not finish; violations are part of the report.
-func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *report.Report, err error) {
-	setupStart := time.Now()
-	if err := createDirectories(options); err != nil {
-		return nil, err
-	}
-	filesystemType, err := findFilesystemType(options.DataDirectory)
-	if err != nil {
-		return nil, err
-	}
-	stopProfile, err := startCPUProfile(options.CPUProfilePath)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, stopProfile()) }()
-
-	r := &run{options: options, plan: plan.Build(spec), cells: link.NewCells(spec)}
-	r.snapshotDisksOnce = sync.OnceValue(r.snapshotDisks)
+func newRun(runPlan *plan.Plan, progress io.Writer) *run {
+	r := &run{progress: progress, plan: runPlan, cells: link.NewCells(runPlan.Scenario), setupStart: time.Now()}
 	r.history = &history.History{
-		WarmupEnd: r.plan.Measured.Start, CaptureEnd: r.plan.Measured.End, NodeMemoryBytes: int64(spec.NodeMemoryMiB) << 20,
+		WarmupEnd:       runPlan.Measured.Start,
+		CaptureEnd:      runPlan.Measured.End,
+		NodeMemoryBytes: int64(runPlan.Scenario.NodeMemoryMiB) << 20,
 	}
-	r.printProgress("set-up: %d nodes, %d cameras, %d viewers", spec.Nodes, len(r.plan.Cameras), len(r.plan.Viewers))
-	if err := r.startCluster(ctx); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, r.cluster.Close()) }()
-	if err := r.addCameras(ctx); err != nil {
-		return nil, err
-	}
-	r.addViewers()
-	if err := r.prepareCapacity(filesystemType); err != nil {
-		return nil, err
-	}
-	setupTime := time.Since(setupStart)
-
-	if err := errors.Join(r.runWorkload(ctx), r.writeMetricsFiles()); err != nil {
-		return nil, err
-	}
-	result, err := r.verifyHistory(ctx)
-	if err != nil {
-		return nil, err
-	}
-	result.Simulator.SetupS = setupTime.Seconds()
-	result.Run = report.Run{Scenario: spec.Name, Seed: int64(spec.Seed), CPUCount: runtime.NumCPU(), DataFilesystem: filesystemType}
-	return result, nil
+	r.printProgress("set-up: %d nodes, %d cameras, %d viewers", runPlan.Scenario.Nodes, len(runPlan.Cameras), len(runPlan.Viewers))
+	return r
 }
 
-// verifyHistory reads the recordings back, and computes the report.
-func (r *run) verifyHistory(ctx context.Context) (*report.Report, error) {
-	r.printProgress("verification: reading the data directories")
-	if err := r.waitForRepair(ctx); err != nil {
-		return nil, err
+func (r *run) addNode(baseURL string) *node {
+	n := &node{baseURL: baseURL, record: &history.Node{}, metricsLog: io.Discard}
+	r.nodes, r.history.Nodes = append(r.nodes, n), append(r.history.Nodes, n.record)
+	return n
+}
+
+// getClientConfig returns the configuration of a client that tries the given nodes in order.
+func (r *run) getClientConfig(nodeIndexes []int) client.Config {
+	config := r.clientConfig
+	config.Addresses = nil
+	for _, index := range nodeIndexes {
+		config.Addresses = append(config.Addresses, r.nodes[index].baseURL)
 	}
-	r.printProgress("verification: replaying %d cameras", len(r.history.Cameras))
-	if err := r.replayAllCameras(ctx); err != nil {
-		return nil, err
-	}
-	r.recordFinalNodeStates()
-	if r.options.HistoryDirectory != "" {
-		if err := r.history.Write(r.options.HistoryDirectory); err != nil {
-			return nil, err
-		}
-	}
-	result := check.Evaluate(r.history, func(index int, getWeight func(media.Instant) int) int {
+	return config
+}
+
+// evaluateHistory checks the complete history, and adds the figures of the processes.
+func (r *run) evaluateHistory() *check.Totals {
+	totals := check.Evaluate(r.history, func(index int, getWeight func(media.Instant) int) int {
 		camera := r.plan.Cameras[index]
 		return bound.CountOnTime(camera.ListNominalFrames(r.plan.Measured.End), camera.Paths, getWeight)
 	})
-	r.addNodeMetrics(result)
+	r.addNodeMetrics(totals.Counts)
 	_, peakRSSBytes := r.ownUsage.update(os.Getpid())
-	result.Simulator = report.Simulator{
+	totals.Counts.Run = report.Run{Scenario: r.plan.Scenario.Name, Seed: int64(r.plan.Scenario.Seed), CPUCount: runtime.NumCPU()}
+	totals.Counts.Simulator = report.Simulator{
 		Cores:         r.ownCPUTime.Seconds() / float64(r.plan.Scenario.Duration),
 		LagMs:         r.lag.Summarize(),
 		PeakRSSMiB:    report.ToMiB(peakRSSBytes),
+		SetupS:        r.history.Origin.Time().Sub(r.setupStart).Seconds(),
 		VerificationS: r.clock.now().Sub(r.history.End).Seconds(),
 	}
-	return result, nil
+	return totals
 }
 
 func (r *run) printProgress(format string, arguments ...any) {
-	fmt.Fprintf(r.options.Progress, format+"\n", arguments...)
+	fmt.Fprintf(r.progress, format+"\n", arguments...)
 }

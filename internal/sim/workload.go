@@ -14,11 +14,7 @@ import (
 	"example.com/fieldcam/internal/sim/history"
 )
 
-const (
-	progressInterval = 5 * time.Second
-	// usageInterval bounds the CPU time and RSS that go unseen when a node crashes.
-	usageInterval = 250 * time.Millisecond
-)
+const progressInterval = 5 * time.Second
 
 // runWorkload runs cameras, viewers and events from the start of warm-up until every frame is
 // acknowledged and every event has ended, or until the drain times out.
@@ -38,41 +34,37 @@ func (r *run) runWorkload(parent context.Context) error {
 	for _, v := range r.viewers {
 		group.Go(func() error { return r.runViewer(ctx, v) })
 	}
+	group.Go(func() error { return r.target.monitorNodes(ctx) })
 	r.startActions(ctx, group)
 	startPeriodicTask(sampleInterval, r.sampleMarks)
 	startPeriodicTask(progressInterval, r.printWorkloadProgress)
 	for _, n := range r.nodes {
-		startPeriodicTask(usageInterval, func() { n.updateUsage() })
 		startPeriodicTask(r.getMetricsInterval(), func() { r.sampleMetrics(ctx, n) })
 	}
 
-	r.measureCPUTime(ctx)
+	r.ownCPUTime = r.measureCPUTime(ctx, func() (time.Duration, int64) { return r.ownUsage.update(os.Getpid()) })
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, drainPollInterval, r.isDrained)
 	stop()
 	if err := errors.Join(group.Wait(), context.Cause(parent)); err != nil {
 		return err
 	}
+	r.history.End = r.clock.now()
 	for _, name := range slices.Sorted(maps.Keys(r.cells)) {
 		r.history.Cells = append(r.history.Cells, history.Cell{Name: name, Utilization: r.cells[name].Utilization()})
 	}
-	for _, index := range r.listRunningNodes() {
+	for _, index := range r.target.listRunningNodes(parent) {
 		r.sampleMetrics(parent, r.nodes[index])
 	}
 	return nil
 }
 
-// measureCPUTime waits through the measured time, and records the CPU time of each process in it.
-func (r *run) measureCPUTime(ctx context.Context) {
-	for _, instant := range []media.Instant{r.plan.Measured.Start, r.plan.Measured.End} {
-		r.clock.waitUntil(ctx, instant)
-		// The first pass stores each total, and the second the difference from it.
-		ownTotal, _ := r.ownUsage.update(os.Getpid())
-		r.ownCPUTime = ownTotal - r.ownCPUTime
-		for _, n := range r.nodes {
-			total, _ := n.updateUsage()
-			n.record.CPUTime = total - n.record.CPUTime
-		}
-	}
+// measureCPUTime waits through the measured time, and returns the CPU time that a process used in it.
+func (r *run) measureCPUTime(ctx context.Context, readUsage func() (cpuTime time.Duration, peakRSSBytes int64)) time.Duration {
+	r.clock.waitUntil(ctx, r.plan.Measured.Start)
+	start, _ := readUsage()
+	r.clock.waitUntil(ctx, r.plan.Measured.End)
+	end, _ := readUsage()
+	return end - start
 }
 
 func (r *run) recordLag(scheduled media.Instant, lag time.Duration) {

@@ -17,26 +17,10 @@ import (
 // the camera with the given index; see bound.CountOnTime.
 type BoundFunc func(cameraIndex int, getWeight func(captureTime media.Instant) int) int
 
-// checker accumulates the figures of all cameras.
+// checker checks one history.
 type checker struct {
+	*Totals
 	history *history.History
-	report  *report.Report
-
-	live         liveTotals
-	groups       map[string]*groupTotals
-	slowSwitches switchRate
-
-	slowPictureAge, failoverPictureAge     report.Distribution
-	joinFirstFrame, joinLive               report.Distribution
-	reconnectResume, reconnectLive         report.Distribution
-	ackDelay, replayFirstFrame, revokeCall report.Distribution
-	uplinkBytes, recordedBytes             int64
-}
-
-// groupTotals accumulates the figures of one camera group.
-type groupTotals struct {
-	live     liveTotals
-	ackDelay report.Distribution
 }
 
 // cameraChecker checks one camera.
@@ -61,18 +45,16 @@ type frameViolation struct {
 	violation report.Violation
 }
 
-// Evaluate returns every part of the report that follows from h.
-func Evaluate(h *history.History, countBound BoundFunc) *report.Report {
-	c := &checker{history: h, report: report.New(), groups: map[string]*groupTotals{}}
+// Evaluate returns the figures and violations that follow from h.
+func Evaluate(h *history.History, countBound BoundFunc) *Totals {
+	c := &checker{Totals: NewTotals(), history: h}
+	c.CameraCount = len(h.Cameras)
 	revocations := c.measureRevocations()
 	for index, camera := range h.Cameras {
-		if c.groups[camera.Group] == nil {
-			c.groups[camera.Group] = &groupTotals{}
-		}
 		cameraCheck := &cameraChecker{
 			checker:         c,
 			camera:          camera,
-			group:           c.groups[camera.Group],
+			group:           c.ensureGroup(camera.Group),
 			frames:          history.NewFrameIndex(camera),
 			revocationTimes: revocations[camera.ID],
 			flagged:         map[frameViolation]bool{},
@@ -83,8 +65,10 @@ func Evaluate(h *history.History, countBound BoundFunc) *report.Report {
 		cameraCheck.checkSubscriptions(func(getWeight func(media.Instant) int) int { return countBound(index, getWeight) })
 	}
 	c.checkNodes()
-	c.summarize()
-	return c.report
+	for _, cell := range h.Cells {
+		c.Counts.Cells[cell.Name] = report.Cell{Utilization: cell.Utilization}
+	}
+	return c.Totals
 }
 
 func (c *checker) measureRevocations() map[media.CameraID]revocationTimes {
@@ -93,7 +77,7 @@ func (c *checker) measureRevocations() map[media.CameraID]revocationTimes {
 		times[camera.ID] = revocationTimes{media.Never, media.Never}
 	}
 	for _, revocation := range c.history.Revocations {
-		c.revokeCall.Add(c.completeAtEnd(revocation.Succeeded).Sub(revocation.Requested))
+		c.RevokeCall.Add(c.completeAtEnd(revocation.Succeeded).Sub(revocation.Requested))
 		for _, id := range revocation.Cameras {
 			times[id] = revocationTimes{min(times[id].revokeRequested, revocation.Requested), min(times[id].revokeSucceeded, revocation.Succeeded)}
 		}
@@ -103,37 +87,18 @@ func (c *checker) measureRevocations() map[media.CameraID]revocationTimes {
 
 func (c *checker) checkNodes() {
 	var cpuTime time.Duration
-	cost := &c.report.Cost
+	cost := &c.Counts.Cost
 	for index, node := range c.history.Nodes {
 		cpuTime += node.CPUTime
 		cost.NodePeakRSSMiB = max(cost.NodePeakRSSMiB, report.ToMiB(node.PeakRSSBytes))
 		if node.PeakRSSBytes > c.history.NodeMemoryBytes {
-			c.report.AddViolation(report.MemoryBudget, "node %d: RSS reached %.0f MiB", index, report.ToMiB(node.PeakRSSBytes))
+			c.Counts.AddViolation(report.MemoryBudget, "node %d: RSS reached %.0f MiB", index, report.ToMiB(node.PeakRSSBytes))
 		}
 		for _, crash := range node.Crashes {
-			c.report.AddViolation(report.NodeCrash, "node %d: %s", index, crash.Reason)
+			c.Counts.AddViolation(report.NodeCrash, "node %d: %s", index, crash.Reason)
 		}
 	}
 	cost.NodeCores = cpuTime.Seconds() / c.history.CaptureEnd.Sub(c.history.WarmupEnd).Seconds()
-	cost.CamerasPerCore = report.Divide(float64(len(c.history.Cameras)), cost.NodeCores)
-}
-
-func (c *checker) summarize() {
-	r := c.report
-	r.Live = c.live.summarize()
-	for name, totals := range c.groups {
-		r.Groups[name] = report.Group{Live: totals.live.summarize(), AckMs: totals.ackDelay.Summarize()}
-	}
-	for _, cell := range c.history.Cells {
-		r.Cells[cell.Name] = report.Cell{Utilization: cell.Utilization}
-	}
-	r.SlowViewers.SwitchesPerMinute = c.slowSwitches.summarize()
-	r.SlowViewers.PictureAgeMs, r.Failover.PictureAgeMs = c.slowPictureAge.Summarize(), c.failoverPictureAge.Summarize()
-	r.Join.FirstFrameMs, r.Join.LiveMs = c.joinFirstFrame.Summarize(), c.joinLive.Summarize()
-	r.Reconnect.ResumeMs, r.Reconnect.LiveMs = c.reconnectResume.Summarize(), c.reconnectLive.Summarize()
-	r.Recording.AckMs, r.Replay.FirstFrameMs = c.ackDelay.Summarize(), c.replayFirstFrame.Summarize()
-	r.Revoke.CallMs = c.revokeCall.Summarize()
-	r.Uplink.OverheadRatio = report.Divide(c.uplinkBytes, c.recordedBytes)
 }
 
 // completeAtEnd returns completion, or the end of the run for an operation that never completed.
@@ -162,7 +127,7 @@ func (c *cameraChecker) measureOperation(durations *report.Distribution, start, 
 
 // addViolation counts a violation at instant. The example gives the time as a scenario's at_s does.
 func (c *cameraChecker) addViolation(violation report.Violation, instant media.Instant, format string, arguments ...any) {
-	c.report.AddViolation(violation, "camera %d at %.3f s: %s", c.camera.ID, instant.Sub(c.history.WarmupEnd).Seconds(), fmt.Sprintf(format, arguments...))
+	c.Counts.AddViolation(violation, "camera %d at %.3f s: %s", c.camera.ID, instant.Sub(c.history.WarmupEnd).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // flagFrame counts a violation at most once for frame.

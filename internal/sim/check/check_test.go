@@ -53,7 +53,9 @@ func newFixture() *fixture {
 
 func getSequence(frameIndex int) media.Sequence { return media.NewSequence(512, uint32(frameIndex)) }
 
-func (f *fixture) evaluate() *report.Report {
+func (f *fixture) evaluate() *report.Report { return f.computeTotals().Summarize() }
+
+func (f *fixture) computeTotals() *Totals {
 	return Evaluate(f.History, func(_ int, getWeight func(media.Instant) int) (total int) {
 		for _, frame := range f.device.Series[media.SeriesMain] {
 			total += getWeight(frame.Captured)

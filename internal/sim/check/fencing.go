@@ -29,7 +29,7 @@ func (c *cameraChecker) checkEpochs() {
 				c.addViolation(report.EpochConflict, session.Time, "the agent accepted epoch %d after epoch %d", session.Epoch, highest)
 			}
 			if deviceIndex == 0 && i > 0 && session.Epoch != device.Sessions[i-1].Epoch && session.Time >= c.history.WarmupEnd {
-				c.report.Reconnect.EpochChanges++
+				c.Counts.Reconnect.EpochChanges++
 			}
 			highest = max(highest, session.Epoch)
 		}

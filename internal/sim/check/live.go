@@ -7,55 +7,10 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/bound"
 	"example.com/fieldcam/internal/sim/history"
-	"example.com/fieldcam/internal/sim/report"
 )
 
 // falseDegradedAge is the picture age below which a mark other than live counts as false.
 const falseDegradedAge = time.Second
-
-// liveTotals accumulates the live figures of a set of cameras.
-type liveTotals struct {
-	frameCount, onTimeCount, boundCount            int
-	sampleCount, degradedCount, falseDegradedCount int
-	fullRateCount, audioCount, audioOnTimeCount    int
-	switches                                       switchRate
-	onTimeBytes                                    int64
-	subscribedSeconds                              float64
-	cameraRatios                                   []float64
-	delay, pictureAge                              report.Distribution
-}
-
-func (t *liveTotals) summarize() report.Live {
-	live := report.Live{
-		OnTimeRatio:        report.Divide(t.onTimeCount, t.frameCount),
-		OnTimeBound:        report.Divide(t.boundCount, t.frameCount),
-		DelayMs:            t.delay.Summarize(),
-		PictureAgeMs:       t.pictureAge.Summarize(),
-		OnTimeKbps:         report.Divide(float64(t.onTimeBytes)*8/1000, t.subscribedSeconds),
-		DegradedRatio:      report.Divide(t.degradedCount, t.sampleCount),
-		FalseDegradedRatio: report.Divide(t.falseDegradedCount, t.sampleCount),
-		FullRateRatio:      report.Divide(t.fullRateCount, t.frameCount),
-		SwitchesPerMinute:  t.switches.summarize(),
-		AudioOnTimeRatio:   report.Divide(t.audioOnTimeCount, t.audioCount),
-	}
-	if len(t.cameraRatios) > 0 {
-		slices.Sort(t.cameraRatios)
-		live.CameraP5OnTimeRatio = &t.cameraRatios[report.NearestRank(5, len(t.cameraRatios))-1]
-	}
-	return live
-}
-
-// switchRate accumulates the changes of the displayed track.
-type switchRate struct{ count, minutes float64 }
-
-func (r *switchRate) addView(view *view, start, end media.Instant) {
-	if start < end {
-		r.count += float64(view.countSwitches(start, end))
-		r.minutes += end.Sub(start).Minutes()
-	}
-}
-
-func (r *switchRate) summarize() *float64 { return report.Divide(r.count, r.minutes) }
 
 // cameraLive adds one camera's subscriptions to the totals of the run and of the camera's group.
 type cameraLive struct {
@@ -114,8 +69,8 @@ func (l *cameraLive) addFrames(view *view, start, end media.Instant) {
 		}
 	}
 	for _, totals := range l.totals {
-		totals.audioCount += l.countFramesBefore(media.TrackAudio, end) - l.countFramesBefore(media.TrackAudio, start)
-		totals.subscribedSeconds += end.Sub(start).Seconds()
+		totals.AudioCount += l.countFramesBefore(media.TrackAudio, end) - l.countFramesBefore(media.TrackAudio, start)
+		totals.SubscribedSeconds += end.Sub(start).Seconds()
 	}
 }
 
@@ -123,28 +78,28 @@ func (t *liveTotals) addDecodable(view *view, decodable arrival) {
 	frame := decodable.frame
 	delay := decodable.time.Sub(frame.Captured)
 	if frame.Track == media.TrackVideo {
-		t.delay.Add(delay)
+		t.Delay.Add(delay)
 	}
 	switch {
 	case delay > bound.OnTimeLimit:
 	case frame.Track == media.TrackAudio:
-		t.audioOnTimeCount++
+		t.AudioOnTimeCount++
 	case frame.Track == media.TrackVideo:
-		t.onTimeBytes += int64(frame.Size)
+		t.OnTimeBytes += int64(frame.Size)
 		if view.isFullRate(decodable) {
-			t.fullRateCount++
+			t.FullRateCount++
 		}
 	}
 }
 
 func (l *cameraLive) addSample(age time.Duration, hasPicture, isLive bool) {
 	for _, totals := range l.totals {
-		totals.sampleCount++
-		totals.pictureAge.Add(age)
+		totals.SampleCount++
+		totals.PictureAge.Add(age)
 		if !isLive {
-			totals.degradedCount++
+			totals.DegradedCount++
 			if hasPicture && age < falseDegradedAge {
-				totals.falseDegradedCount++
+				totals.FalseDegradedCount++
 			}
 		}
 	}
@@ -167,9 +122,9 @@ func (l *cameraLive) finishCamera(countBound func(getWeight func(media.Instant) 
 		return startedCount - endedCount
 	})
 	for _, totals := range l.totals {
-		totals.frameCount += l.frameCount
-		totals.onTimeCount += l.onTimeCount
-		totals.boundCount += boundCount
-		totals.cameraRatios = append(totals.cameraRatios, float64(l.onTimeCount)/float64(l.frameCount))
+		totals.FrameCount += l.frameCount
+		totals.OnTimeCount += l.onTimeCount
+		totals.BoundCount += boundCount
+		totals.CameraRatios = append(totals.CameraRatios, float64(l.onTimeCount)/float64(l.frameCount))
 	}
 }

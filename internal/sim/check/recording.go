@@ -15,9 +15,9 @@ const maxCaptureTimeError = time.Second
 // checkRecording checks every captured frame against its acknowledgement and the replays.
 func (c *cameraChecker) checkRecording() {
 	for _, replay := range c.camera.Replays {
-		c.replayFirstFrame.Add(c.completeAtEnd(replay.FirstFrame).Sub(replay.Requested))
+		c.ReplayFirstFrame.Add(c.completeAtEnd(replay.FirstFrame).Sub(replay.Requested))
 		if replay.Error != "" {
-			c.report.Replay.Failed++
+			c.Counts.Replay.Failed++
 		}
 		c.checkReplay(replay)
 	}
@@ -35,7 +35,7 @@ func (c *cameraChecker) checkRecording() {
 			}
 		}
 	}
-	c.uplinkBytes += c.camera.Devices[0].UplinkBytes
+	c.UplinkBytes += c.camera.Devices[0].UplinkBytes
 }
 
 // checkReplay returns, by device, series and frame index, which frames replay returned intact.
@@ -79,17 +79,17 @@ func (c *cameraChecker) checkAcknowledgedFrame(frame *history.Frame, isReplayed 
 
 // measureFrame adds a spooled frame that the camera itself captured before any revocation.
 func (c *cameraChecker) measureFrame(frame *history.Frame, isReplayed bool) {
-	recording := &c.report.Recording
+	recording := &c.Counts.Recording
 	if frame.Track != media.TrackPosition {
-		c.recordedBytes += int64(frame.Size)
+		c.RecordedBytes += int64(frame.Size)
 	}
 	if frame.Track == media.TrackVideo {
 		countFrame(&recording.WholeRun, frame, isReplayed)
 		if c.isCounted(frame.Captured) {
 			countFrame(&recording.FrameCounts, frame, isReplayed)
 		}
-		c.measureOperation(&c.ackDelay, frame.Captured, frame.Acknowledged)
-		c.measureOperation(&c.group.ackDelay, frame.Captured, frame.Acknowledged)
+		c.measureOperation(&c.AckDelay, frame.Captured, frame.Acknowledged)
+		c.measureOperation(&c.group.AckDelay, frame.Captured, frame.Acknowledged)
 	}
 	if c.revokeRequested != media.Never {
 		return
@@ -124,6 +124,6 @@ func (c *cameraChecker) measureReconnects() {
 	slices.Sort(ackTimes)
 	for _, reconnect := range c.camera.Reconnects {
 		next, _ := slices.BinarySearch(ackTimes, reconnect)
-		c.measureOperation(&c.reconnectResume, reconnect, ackTimes[next])
+		c.measureOperation(&c.ReconnectResume, reconnect, ackTimes[next])
 	}
 }

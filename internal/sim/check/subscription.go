@@ -13,7 +13,7 @@ const failoverWindow = 10 * time.Second
 
 // checkSubscriptions checks and measures every subscription of the camera.
 func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.Instant) int) int) {
-	live := cameraLive{totals: [2]*liveTotals{&c.live, &c.group.live}}
+	live := cameraLive{totals: [2]*liveTotals{&c.Live, &c.group.Live}}
 	if len(c.camera.Subscriptions) > 0 {
 		live.indexCaptureTimes(c.camera.Devices[0])
 	}
@@ -24,20 +24,20 @@ func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.
 		c.measureRecovery(subscription, view)
 		start, end := max(subscription.Start, c.history.WarmupEnd), min(subscription.End, c.revokeRequested)
 		if subscription.IsLimited {
-			c.slowSwitches.addView(view, start, end)
+			c.SlowSwitches.addView(view, start, end)
 			continue
 		}
 		for _, totals := range live.totals {
-			totals.switches.addView(view, start, end)
+			totals.Switches.addView(view, start, end)
 		}
-		c.measureOperation(&c.joinFirstFrame, subscription.Start, c.completeAtClose(subscription, view.findFirstPicture()))
-		c.measureOperation(&c.joinLive, subscription.Start, c.completeAtClose(subscription, view.findLive(subscription.Start)))
+		c.measureOperation(&c.JoinFirstFrame, subscription.Start, c.completeAtClose(subscription, view.findFirstPicture()))
+		c.measureOperation(&c.JoinLive, subscription.Start, c.completeAtClose(subscription, view.findLive(subscription.Start)))
 		live.addFrames(view, start, min(subscription.End.Add(-bound.OnTimeLimit), end))
 	}
 	live.finishCamera(countBound)
 	for _, instant := range c.camera.Devices[0].KeyframeRequests {
 		if c.isCounted(instant) {
-			c.report.Join.KeyframeRequests++
+			c.Counts.Join.KeyframeRequests++
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (c *cameraChecker) checkSamples(subscription *history.Subscription, view *v
 		switch {
 		case !c.isCounted(sample.Time):
 		case subscription.IsLimited:
-			c.slowPictureAge.Add(age)
+			c.SlowPictureAge.Add(age)
 		default:
 			live.addSample(age, hasPicture, sample.IsLive)
 		}
@@ -116,14 +116,14 @@ func (c *cameraChecker) checkSamples(subscription *history.Subscription, view *v
 func (c *cameraChecker) measureRecovery(subscription *history.Subscription, view *view) {
 	for _, reconnect := range c.camera.Reconnects {
 		if subscription.Start <= reconnect && reconnect < subscription.End {
-			c.measureOperation(&c.reconnectLive, reconnect, c.completeAtClose(subscription, view.findLive(reconnect)))
+			c.measureOperation(&c.ReconnectLive, reconnect, c.completeAtClose(subscription, view.findLive(reconnect)))
 		}
 	}
 	for _, node := range c.history.Nodes {
 		for _, fault := range node.Faults {
 			start, end := max(fault.Start, subscription.Start), min(fault.Start.Add(failoverWindow), subscription.End, c.revokeRequested)
 			if start < end {
-				c.failoverPictureAge.Add(view.findPeakAge(start, end))
+				c.FailoverPictureAge.Add(view.findPeakAge(start, end))
 			}
 		}
 	}

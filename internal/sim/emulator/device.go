@@ -54,7 +54,7 @@ func (v *vehicle) addDevice(config DeviceConfig, spoolMemory *blockPool) *Device
 	for i, path := range v.paths {
 		random := config.Plan.Seed.Derive("modem", i).NewRandom("landing")
 		device.modems = append(device.modems, modem{device: device, index: i, path: path, random: random})
-		device.modems[i].ports.OnClose = func(port sourcePort) { delete(v.loop.modems, port.address) }
+		device.modems[i].ports.OnClose = func(port sourcePort) { v.loop.releaseAddress(port.address) }
 	}
 	v.devices = append(v.devices, device)
 	return device

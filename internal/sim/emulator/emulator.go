@@ -1,8 +1,8 @@
 // Package emulator runs real agent cores behind modelled cellular links, and exchanges their
-// datagrams with real nodes over loopback UDP.
+// datagrams with real nodes over UDP.
 //
 // Vehicles are divided among a few event loops. Each loop is one goroutine that owns its devices and
-// one socket, on which every path has its own 127.x.y.z source address. A device's Source and
+// a network, on which every path has its own 127.x.y.z source address. A device's Source and
 // Observer are called only from its loop. Instant 0 is the origin passed to Run.
 package emulator
 
@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,9 @@ const (
 
 // Config configures an Emulator.
 type Config struct {
+	// IsRemote sends packets over the host's network to the address that the agent names. Nodes,
+	// NodePorts and DirectLanding then do not apply.
+	IsRemote bool
 	// Nodes are the ingest addresses of the nodes, on IPv4 loopback.
 	Nodes []netip.AddrPort
 	// NodePorts has the port model of each node that may be degraded. It runs on media.Now.
@@ -58,6 +62,8 @@ type Emulator struct {
 	vehiclesByPlan map[*plan.Vehicle]*vehicle
 	spoolMemory    blockPool
 	isUnavailable  []atomic.Bool // By node index.
+
+	resolvedAddresses sync.Map
 }
 
 // New returns an emulator with no device.
@@ -115,7 +121,10 @@ func (e *Emulator) Run(ctx context.Context, origin media.Instant) error {
 }
 
 // chooseNode returns the node that a new source address reaches, or the zero value for none.
-func (e *Emulator) chooseNode(namedAddress string, random *rand.Rand) netip.AddrPort {
+func (e *Emulator) chooseNode(namedAddress string, random *rand.Rand) (netip.AddrPort, error) {
+	if e.config.IsRemote {
+		return e.resolveAddress(namedAddress)
+	}
 	for _, index := range random.Perm(len(e.config.Nodes)) {
 		node := e.config.Nodes[index]
 		isChosen := !e.isUnavailable[index].Load()
@@ -123,8 +132,8 @@ func (e *Emulator) chooseNode(namedAddress string, random *rand.Rand) netip.Addr
 			isChosen = node.String() == namedAddress
 		}
 		if isChosen {
-			return node
+			return node, nil
 		}
 	}
-	return netip.AddrPort{}
+	return netip.AddrPort{}, nil
 }

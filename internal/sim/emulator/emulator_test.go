@@ -67,7 +67,7 @@ func newFixture(t *testing.T, isDirect bool, pathFields, events string) *fixture
 	device := emulator.AddDevice(DeviceConfig{Plan: plan.Build(spec).Cameras[0]})
 	device.loop, err = newLoop(emulator, media.Now())
 	require.NoError(t, err)
-	t.Cleanup(func() { device.loop.socket.Close() })
+	t.Cleanup(func() { device.loop.network.(loopbackNetwork).Close() })
 	f.loop, f.modem = device.loop, &device.modems[0]
 	return f
 }

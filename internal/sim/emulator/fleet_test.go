@@ -53,7 +53,7 @@ func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *f
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		f.socket.Close()
-		f.loop.socket.Close()
+		f.loop.network.Close()
 		assert.NoError(t, emulator.spoolMemory.close())
 	})
 	for index, camera := range plan.Build(spec).Cameras {

@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -45,8 +46,10 @@ type uplinkPacket struct {
 type loop struct {
 	emulator *Emulator
 	origin   media.Instant
-	socket   *udpsocket.Socket
+	network  network
 	cells    []*link.Cell
+	// routeError is the first failure to open a route. It ends the loop.
+	routeError error
 
 	modems       map[sourceAddress]*modem
 	addressCount int
@@ -60,20 +63,18 @@ type loop struct {
 }
 
 func newLoop(emulator *Emulator, origin media.Instant) (*loop, error) {
-	// The wildcard address receives for every 127.x.y.z, and the interface keeps it on loopback.
-	sockets, err := udpsocket.Listen(udpsocket.Config{
-		Network: "udp4", Address: "0.0.0.0:0", Interface: "lo", DontFragment: true, Count: 1, MaxDatagramSize: core.MaxDatagramSize,
-	})
-	if err != nil {
-		return nil, err
+	newNetwork := newLoopbackNetwork
+	if emulator.config.IsRemote {
+		newNetwork = newRoutedNetwork
 	}
-	return &loop{emulator: emulator, origin: origin, socket: sockets[0], modems: map[sourceAddress]*modem{}}, nil
+	network, err := newNetwork()
+	return &loop{emulator: emulator, origin: origin, network: network, modems: map[sourceAddress]*modem{}}, err
 }
 
 // run drives vehicles until ctx ends, and then closes the socket. It wakes phase after each multiple of
 // ticksPerWakeup ticks. Loops that woke together would preempt every node at once.
 func (l *loop) run(ctx context.Context, vehicles []*vehicle, ticksPerWakeup int, phase media.Instant) error {
-	defer l.socket.Close()
+	defer l.network.Close()
 	for _, vehicle := range vehicles {
 		vehicle.loop = l
 		l.scheduleWakeup(vehicle, 0, 0)
@@ -85,7 +86,7 @@ func (l *loop) run(ctx context.Context, vehicles []*vehicle, ticksPerWakeup int,
 	}
 	for tick := media.Instant(0); ctx.Err() == nil; tick += tickInterval {
 		l.sleepUntil(phase + roundUp(tick-phase, tickInterval*media.Instant(ticksPerWakeup)))
-		if err := l.runTick(tick); err != nil {
+		if err := cmp.Or(l.runTick(tick), l.routeError); err != nil {
 			return err
 		}
 		if onTick := l.emulator.config.OnTick; onTick != nil {
@@ -127,7 +128,7 @@ func (l *loop) runTick(tick media.Instant) error {
 // the time at which the kernel received it.
 func (l *loop) receiveFromNodes(tick media.Instant) {
 	for {
-		datagrams := l.socket.Receive()
+		datagrams := l.network.Receive()
 		for i := range datagrams {
 			datagram := &datagrams[i]
 			address := sourceAddress(datagram.From.LocalAddress().As4())
@@ -171,11 +172,11 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 	l.prefetchSum = sum
 	for _, p := range l.duePackets {
 		for range p.copies {
-			l.socket.Send(&p.route, p.data[:p.size])
+			l.network.Send(&p.route, p.data[:p.size])
 		}
 		l.freeBuffer(p.data)
 	}
-	if errorCount := l.socket.Flush(); errorCount > 0 {
+	if errorCount := l.network.Flush(); errorCount > 0 {
 		return fmt.Errorf("the kernel refused to send %d datagrams to the nodes", errorCount)
 	}
 	return nil
@@ -230,4 +231,9 @@ func (l *loop) allocateAddress(m *modem) sourceAddress {
 			return address
 		}
 	}
+}
+
+func (l *loop) releaseAddress(address sourceAddress) {
+	delete(l.modems, address)
+	l.network.closeAddress(address)
 }

@@ -1,6 +1,7 @@
 package emulator
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 
@@ -38,10 +39,7 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 	}
 	port := m.ports.SelectPort(now, datagram.Port)
 	if port.address == (sourceAddress{}) {
-		port.address = loop.allocateAddress(m)
-		node := loop.emulator.chooseNode(datagram.Address, m.random)
-		port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), node.IsValid()
-		port.nodePort = loop.emulator.config.NodePorts[node]
+		loop.routeError = cmp.Or(loop.routeError, m.openRoute(port, datagram.Address))
 	}
 	p := uplinkPacket{packet{data: buffer, size: size}, port.route, port.nodePort}
 	if m.path.Cell() != nil {
@@ -49,6 +47,18 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 		return true
 	}
 	return loop.scheduleUplink(&p, port.hasRoute, m.path.SendUplink(now, size))
+}
+
+func (m *modem) openRoute(port *sourcePort, namedAddress string) error {
+	loop := m.device.loop
+	port.address = loop.allocateAddress(m)
+	node, err := loop.emulator.chooseNode(namedAddress, m.random)
+	if !node.IsValid() {
+		return err
+	}
+	port.route, port.hasRoute = udpsocket.NewEndpoint(node, netip.AddrFrom4(port.address)), true
+	port.nodePort = loop.emulator.config.NodePorts[node]
+	return loop.network.openAddress(port.address, node)
 }
 
 // sendInCell is separate because its callback costs an allocation.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -25,13 +26,48 @@ type Distribution struct {
 }
 
 // Add records one duration.
-func (d *Distribution) Add(duration time.Duration) {
+func (d *Distribution) Add(duration time.Duration) { d.record(duration.Microseconds(), 1) }
+
+func (d *Distribution) record(microseconds, count int64) {
 	if d.microseconds == nil {
 		d.microseconds = hdrhistogram.New(1, maxDuration.Microseconds(), significantDigits)
 	}
-	value := min(max(duration, 0), maxDuration).Microseconds()
-	_ = d.microseconds.RecordValue(value) // It fails only for a value out of range.
+	value := min(max(microseconds, 0), maxDuration.Microseconds())
+	_ = d.microseconds.RecordValues(value, count) // It fails only for a value out of range.
 	d.maximum = max(d.maximum, value)
+}
+
+// listCounts returns the number of samples by their value in microseconds.
+func (d *Distribution) listCounts() map[int64]int64 {
+	counts := map[int64]int64{}
+	if d.microseconds != nil {
+		for _, bar := range d.microseconds.Distribution() {
+			if bar.Count > 0 {
+				counts[min(bar.To, d.maximum)] = bar.Count
+			}
+		}
+	}
+	return counts
+}
+
+func (d *Distribution) addCounts(counts map[int64]int64) {
+	for microseconds, count := range counts {
+		d.record(microseconds, count)
+	}
+}
+
+// Merge adds the samples of other.
+func (d *Distribution) Merge(other *Distribution) { d.addCounts(other.listCounts()) }
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (d *Distribution) MarshalBinary() ([]byte, error) { return json.Marshal(d.listCounts()) }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (d *Distribution) UnmarshalBinary(data []byte) error {
+	var counts map[int64]int64
+	err := json.Unmarshal(data, &counts)
+	d.addCounts(counts)
+	return err
 }
 
 // Summarize returns nearest-rank percentiles, rounded up by at most 0.1%, or nil with no sample.

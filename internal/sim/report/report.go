@@ -23,8 +23,9 @@ type Report struct {
 	Uplink      Uplink           `json:"uplink"`
 	Cost        Cost             `json:"cost"`
 	Simulator   Simulator        `json:"simulator"`
-	// Violations has a count for every Violation.
+	// Violations has a count for every Violation that is not in Unchecked.
 	Violations map[Violation]int `json:"violations"`
+	Unchecked  []Violation       `json:"unchecked,omitempty"`
 	// ViolationExamples describes the first few occurrences of each violation.
 	ViolationExamples map[Violation][]string `json:"violation_examples"`
 	Nodes             []Node                 `json:"nodes"`
@@ -38,6 +39,8 @@ type Run struct {
 	Version        string  `json:"version"`
 	CPUCount       int     `json:"cpu_count"`
 	DataFilesystem string  `json:"data_filesystem"`
+	// LoadHostCount is 0 for a local cluster.
+	LoadHostCount int `json:"load_host_count,omitempty"`
 }
 
 // Live holds the figures of the viewers with an unlimited downlink.
@@ -149,7 +152,9 @@ type Node struct {
 // NodeSample is one reading of a node's metrics.
 type NodeSample struct {
 	// TimeS counts from the end of warm-up.
-	TimeS       float64 `json:"time_s"`
+	TimeS float64 `json:"time_s"`
+	// CPUS is the CPU time since the node's process started.
+	CPUS        float64 `json:"cpu_s"`
 	RSSMiB      float64 `json:"rss_mib"`
 	HeapMiB     float64 `json:"heap_mib"`
 	Goroutines  int     `json:"goroutines"`

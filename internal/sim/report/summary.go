@@ -11,7 +11,11 @@ import (
 // WriteSummary prints the main figures and every violation. Figures with no sample are left out.
 func (r *Report) WriteSummary(output io.Writer) error {
 	table := summaryTable{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
-	table.addRow("scenario", "%q, seed %d, scale %g, %d CPUs, data on %s", r.Run.Scenario, r.Run.Seed, r.Run.Scale, r.Run.CPUCount, r.Run.DataFilesystem)
+	cluster := "data on " + r.Run.DataFilesystem
+	if r.Run.LoadHostCount > 0 {
+		cluster = fmt.Sprintf("an installed cluster and %d load hosts", r.Run.LoadHostCount)
+	}
+	table.addRow("scenario", "%q, seed %d, scale %g, %d CPUs, %s", r.Run.Scenario, r.Run.Seed, r.Run.Scale, r.Run.CPUCount, cluster)
 	table.addOnTimeRow("on time", r.Live)
 	if len(r.Groups) > 1 {
 		for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
@@ -61,6 +65,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		if count := r.Violations[violation]; count > 0 {
 			table.addRow("  "+string(violation), "%d, such as %s", count, r.ViolationExamples[violation][0])
 		}
+	}
+	if len(r.Unchecked) > 0 {
+		table.addRow("not checked", "%s", r.Unchecked)
 	}
 	return table.Flush()
 }

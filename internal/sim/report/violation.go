@@ -54,3 +54,12 @@ func (r *Report) CountViolations() int {
 	}
 	return total
 }
+
+// MarkUnchecked discards violations that the run had no means to observe.
+func (r *Report) MarkUnchecked(violations ...Violation) {
+	r.Unchecked = violations
+	for _, violation := range violations {
+		delete(r.Violations, violation)
+		delete(r.ViolationExamples, violation)
+	}
+}

@@ -25,6 +25,9 @@ const (
 	NodeDegrade   EventType = "node_degrade"
 )
 
+// IsNodeFault reports whether events of type t act on a node.
+func (t EventType) IsNodeFault() bool { return slices.Contains(eventFields[t].required, "node") }
+
 // Values of Event.Disk.
 const (
 	DiskKeep  = "keep"

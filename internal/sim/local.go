@@ -1,0 +1,201 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/sim/emulator"
+	"example.com/fieldcam/internal/sim/history"
+	"example.com/fieldcam/internal/sim/link"
+	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/sim/plan"
+	"example.com/fieldcam/internal/sim/report"
+	"example.com/fieldcam/internal/sim/scenario"
+)
+
+// usageInterval bounds the CPU time and RSS that go unseen when a node crashes.
+const usageInterval = 250 * time.Millisecond
+
+// Options are the settings of a local run that are not part of its scenario.
+type Options struct {
+	// Binary is the fieldcam executable that runs the nodes.
+	Binary string
+	// DataDirectory is where Run creates, and later removes, a directory for the nodes.
+	DataDirectory string
+	// HistoryDirectory, LogDirectory and CPUProfilePath name optional outputs.
+	HistoryDirectory, LogDirectory, CPUProfilePath string
+	// Progress receives lines of text from several goroutines.
+	Progress io.Writer
+}
+
+// localRun is a run on node processes that the simulator starts.
+type localRun struct {
+	*run
+	options           Options
+	cluster           *localcluster.Cluster
+	processes         []*localNode
+	snapshotDisksOnce func() error
+}
+
+// Run runs spec on a new local cluster. An error means that the run did not finish; violations are
+// part of the report.
+func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *report.Report, err error) {
+	if err := createDirectories(options); err != nil {
+		return nil, err
+	}
+	filesystemType, err := findFilesystemType(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	stopProfile, err := startCPUProfile(options.CPUProfilePath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, stopProfile()) }()
+
+	r := &localRun{run: newRun(plan.Build(spec), options.Progress), options: options}
+	r.target, r.snapshotDisksOnce = r, sync.OnceValue(r.snapshotDisks)
+	if err := r.startCluster(ctx); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	if err := r.addCameras(ctx, "camera", ""); err != nil {
+		return nil, err
+	}
+	r.addViewers()
+	if err := r.prepareCapacity(filesystemType); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.runWorkload(ctx), r.writeMetricsFiles()); err != nil {
+		return nil, err
+	}
+	if err := r.completeHistory(ctx); err != nil {
+		return nil, err
+	}
+	result := r.evaluateHistory().Summarize()
+	result.Run.DataFilesystem = filesystemType
+	return result, nil
+}
+
+func (r *localRun) startCluster(ctx context.Context) (err error) {
+	spec := r.plan.Scenario
+	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		Binary:           r.options.Binary,
+		Directory:        r.options.DataDirectory,
+		LogDirectory:     r.options.LogDirectory,
+		NodeCount:        spec.Nodes,
+		MemoryMiB:        spec.NodeMemoryMiB,
+		ReorderBudgetMiB: spec.ReorderBudgetMiB,
+		Partitionable:    spec.HasEvent(scenario.NodePartition),
+		Degradable:       spec.HasEvent(scenario.NodeDegrade),
+	})
+	if err != nil {
+		return err
+	}
+	r.api, r.clientConfig = r.cluster.Client(), r.cluster.ClientConfig()
+	emulatorConfig := emulator.Config{
+		DirectLanding: spec.Landing == scenario.LandingDirect,
+		Cells:         r.cells,
+		NodePorts:     map[netip.AddrPort]*link.NodePort{},
+		OnTick:        r.recordLag,
+	}
+	for index, properties := range r.cluster.Nodes() {
+		n := &localNode{
+			node:         r.addNode(properties.BaseURL),
+			Node:         properties,
+			cluster:      r.cluster,
+			index:        index,
+			activeFaults: map[scenario.EventType]int{},
+			restartDisk:  localcluster.DiskKeep,
+		}
+		if r.options.LogDirectory != "" {
+			n.metricsLog = &n.metricsText
+		}
+		if len(r.plan.Cameras) >= largeFleetSize {
+			n.niceIncrement = nodeNiceIncrement
+		}
+		n.lowerPriority()
+		r.processes = append(r.processes, n)
+		emulatorConfig.Nodes = append(emulatorConfig.Nodes, n.IngestAddress)
+		if spec.HasEvent(scenario.NodeDegrade) {
+			emulatorConfig.NodePorts[n.IngestAddress] = r.cluster.Port(index)
+		}
+	}
+	r.emulator = emulator.New(emulatorConfig)
+	return nil
+}
+
+func (r *localRun) monitorNodes(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, n := range r.processes {
+		group.Go(func() { r.clock.runPeriodically(ctx, usageInterval, func() { n.updateUsage() }) })
+		group.Go(func() { n.record.CPUTime = r.measureCPUTime(ctx, n.updateUsage) })
+	}
+	if !r.clock.waitUntil(ctx, r.plan.Measured.Start) {
+		return nil
+	}
+	if err := r.snapshotDisksOnce(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// listRunningNodes returns the indexes of the nodes that have a process that is not paused.
+func (r *localRun) listRunningNodes(context.Context) (indexes []int) {
+	for _, n := range r.processes {
+		n.faultMutex.Lock()
+		if !n.isStopped() && r.cluster.PID(n.index) != 0 {
+			indexes = append(indexes, n.index)
+		}
+		n.faultMutex.Unlock()
+	}
+	return indexes
+}
+
+// writeMetricsFiles writes each node's samples beside its log, if the logs are kept.
+func (r *localRun) writeMetricsFiles() (err error) {
+	for _, n := range r.processes {
+		if n.metricsText.Len() > 0 {
+			err = errors.Join(err, os.WriteFile(strings.TrimSuffix(n.LogFile, ".log")+".metrics", n.metricsText.Bytes(), 0o644))
+		}
+	}
+	return err
+}
+
+// completeHistory reads the recordings back, and writes the history if it is kept.
+func (r *localRun) completeHistory(ctx context.Context) error {
+	r.printProgress("verification: reading the data directories")
+	if err := r.waitForRepair(ctx); err != nil {
+		return err
+	}
+	if err := r.replayAllCameras(ctx); err != nil {
+		return err
+	}
+	r.recordFinalNodeStates()
+	if r.options.HistoryDirectory == "" {
+		return nil
+	}
+	return r.history.Write(r.options.HistoryDirectory)
+}
+
+// recordFinalNodeStates records peak memory and crashes, including those during verification.
+func (r *localRun) recordFinalNodeStates() {
+	for _, n := range r.processes {
+		_, n.record.PeakRSSBytes = n.updateUsage()
+	}
+	for _, exit := range r.cluster.UnexpectedExits() {
+		record := r.nodes[exit.Index].record
+		record.Crashes = append(record.Crashes, history.Crash{Reason: exit.Status})
+		r.printProgress("node %d ended with %s. The end of its log:\n%s", exit.Index, exit.Status, exit.LogTail)
+	}
+}
