@@ -40,8 +40,9 @@ test-browser: node_modules/.package-lock.json
 dist:
 	packaging/build.sh
 
-release-check: dist
+release-check: dist node_modules/.package-lock.json
 	packaging/check.sh
+	npm run test:firefox
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -5,6 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 (cd dist && sha256sum --quiet --check SHA256SUMS)
+go test -tags release -count=1 ./test/upgrade
 run_tests() { go test -tags release -count=1 -timeout 20m "$@" ./test/deployment; }
 run_tests -skip TestDeploymentGuide
 as_root=()

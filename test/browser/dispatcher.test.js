@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
 import { Tile } from "./harness/tile.js";
 
@@ -229,7 +229,7 @@ test("every display size shows whole marks, names and times, and usable pictures
   }
 });
 
-test("an unsupported browser and plain HTTP each get instructions", async (t) => {
+test("an unsupported browser and plain HTTP each get instructions", { skip: IS_FIREFOX && "it has no flag that maps a host name" }, async (t) => {
   const page = await openTestPage(t, browser);
   await page.goto(`http://console.test:${new URL(cluster.addresses[0]).port}`);
   await page.getByText("Open https://console.test").waitFor();

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
 import { readPixel, startScreencast } from "./harness/screencast.js";
 import { Tile } from "./harness/tile.js";
@@ -76,7 +76,7 @@ test("steps of the browser's wall clock never keep a frozen picture live", async
     Math.abs(await page.getByLabel("Local date and time").evaluate((input) => Date.parse(input.value)) - Date.now()) < 5000);
 });
 
-test("a decoder that stops marks the feed degraded although frames arrive", async (t) => {
+test("a decoder that stops marks the feed degraded although frames arrive", { skip: IS_FIREFOX && "its driver cannot reach workers" }, async (t) => {
   const page = await openTestPage(t, browser);
   const tile = await openLiveTile(page, 3);
   const runInWorkers = (script) => Promise.all(page.workers().map((worker) => worker.evaluate(script)));
@@ -108,7 +108,7 @@ test("a hidden page and a page that has slept are not live", async (t) => {
   await tile.waitForMark("live");
 });
 
-test("a live mark expires on the screen while the main thread is blocked", async (t) => {
+test("a live mark expires on the screen while the main thread is blocked", { skip: IS_FIREFOX && "its driver has no screencast" }, async (t) => {
   const page = await openTestPage(t, browser, { viewport: { width: 800, height: 500 } });
   const tile = await openLiveTile(page, 3);
   const { x, y, height } = await tile.locator.locator(".mark").boundingBox();
@@ -174,10 +174,17 @@ test("a subscription resumes from the highest epoch and sequence that it receive
 
 test("video goes on through node faults", async (t) => {
   const page = await openTestPage(t, browser);
-  let servingNodeIndex;
-  page.on("websocket", (socket) => socket.once("framesent", () => {
-    servingNodeIndex = cluster.addresses.findIndex((address) => new URL(address).port === new URL(socket.url()).port);
-  }));
+  await page.addInitScript(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (message) {
+      window.servingPort = new URL(this.url).port;
+      send.call(this, message);
+    };
+  });
+  const findServingNode = async () => {
+    const port = await page.evaluate(() => window.servingPort);
+    return cluster.addresses.findIndex((address) => new URL(address).port === port);
+  };
   const tile = await openLiveTile(page, 4);
   const checkFault = async (method, nodeIndex) => {
     await tile.startRecording();
@@ -202,6 +209,6 @@ test("video goes on through node faults", async (t) => {
   };
   // One of these nodes is the camera's owner when it is killed, and the first served the page.
   for (const nodeIndex of cluster.addresses.keys()) await checkFault("killNode", nodeIndex);
-  await checkFault("pauseNode", servingNodeIndex);
-  await checkFault("partitionNode", servingNodeIndex);
+  await checkFault("pauseNode", await findServingNode());
+  await checkFault("partitionNode", await findServingNode());
 });
