@@ -51,14 +51,17 @@ type fallbackController struct {
 func (s *Sender) updateHolds(now media.Instant) {
 	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
 	f, demand, goodput := &s.fallback, s.feedback.demand, s.sumGoodput()
-	s.reportedCapacity.update(now, goodput, reportedCapacityWindow)
+	isOnline := s.hasSession && goodput > 0
+	if isOnline {
+		s.reportedCapacity.update(now, goodput, reportedCapacityWindow)
+	}
 	hasLow := s.format.Series().Contains(media.SeriesLow) && low.stream.isFlowing(now) && low.isDecodable
 	needsLow := hasLow && demand.Has(media.DemandLow)
 	if !hasLow || !demand.Has(media.DemandEitherRate) {
 		f.isActive = false
 	} else {
 		// With no usable path, neither video would arrive sooner.
-		if goodput > 0 && s.hasSession {
+		if isOnline {
 			s.updateFallback(now, goodput)
 		}
 		needsLow = needsLow || f.isActive || f.capacity.value < f.tuning.EarlyLowMargin*main.stream.estimateRate(now)

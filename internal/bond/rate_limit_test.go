@@ -43,6 +43,14 @@ func TestRateLimitSlowsMainVideoAndLeavesAudioLive(t *testing.T) {
 	}
 }
 
+func TestReportedCapacityLeavesOutAnOutage(t *testing.T) {
+	p := newUnwatchedPair(t)
+	p.route = routeNone
+	p.streamTracks(3*time.Second, allTracks...)
+	stats := p.sender.UplinkStats(p.now)
+	assert.Greater(t, stats.Capacity, stats.CaptureRate)
+}
+
 func TestRateLimitExpiresWithoutRenewal(t *testing.T) {
 	p := newUnwatchedPair(t)
 	p.sender.SetRateLimit(p.now, RateLimit{MinRateLimit, time.Hour}, emptySpool)

@@ -14,7 +14,7 @@ const reportedCapacityWindow = 700 * time.Millisecond
 type UplinkStats struct {
 	// CaptureRate is the mean rate of the series that are spooled.
 	CaptureRate int
-	// Capacity is the recent mean of what the usable paths could carry.
+	// Capacity is the recent mean of what the usable paths could carry, outages aside. It is zero until one is usable.
 	Capacity int
 	// RateLimit is the limit in force, or zero.
 	RateLimit int

@@ -98,14 +98,14 @@ func (c *Controller) isBackingOff(now media.Instant, report Report) bool {
 // allowsTrial reports whether watched is a watched camera outside any zone that lacks capacity, and most of the
 // cameras that a trial around it would limit are not backing off.
 func (c *Controller) allowsTrial(now media.Instant, watched Report, unassigned []Report) bool {
-	if !watched.IsWatched || !watched.lacksCapacity() || c.isBackingOff(now, watched) ||
+	if !watched.IsWatched || !watched.lacksCapacity || c.isBackingOff(now, watched) ||
 		slices.ContainsFunc(c.zones, func(z *zone) bool { return watched.isNear(z.center) }) {
 		return false
 	}
 	balance := 0
 	for _, report := range unassigned {
 		switch {
-		case report.IsWatched || !report.lacksCapacity() || !report.isNear(watched.position()):
+		case report.IsWatched || !report.lacksCapacity || !report.isNear(watched.position()):
 		case c.isBackingOff(now, report):
 			balance--
 		default:

@@ -178,6 +178,19 @@ func TestCameraOnAnotherCarrierIsNotLimitedAfterItWasWatched(t *testing.T) {
 	}
 }
 
+func TestPassingDipOnAnotherCarrierCausesNoLastingLimit(t *testing.T) {
+	for dipDuration, timeout := range map[time.Duration]time.Duration{Interval: 0, 5 * Interval: time.Minute} {
+		m := newCellModel()
+		m.cameras[5].isInCell = false
+		m.run(20 * time.Second)
+		m.cameras[5].modemKbps = 500
+		m.run(dipDuration)
+		m.cameras[5].modemKbps = 3000
+		m.run(timeout)
+		assert.Zero(t, m.run(time.Minute)[5], "after a dip of %v", dipDuration)
+	}
+}
+
 func TestCamerasThatCannotTakePartAreNotReported(t *testing.T) {
 	for name, change := range map[string]func(*wire.AgentStatus){
 		"no GPS":                 func(s *wire.AgentStatus) { s.Fix = nil },

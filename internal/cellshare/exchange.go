@@ -33,6 +33,8 @@ func ParseReports(message []byte) (reports []Report, err error) {
 // AddReports replaces the earlier reports of the same cameras, whichever node they came from.
 func (c *Controller) AddReports(now media.Instant, reports []Report) {
 	for _, report := range reports {
+		previous := c.reports[report.Camera]
+		report.lacksCapacity = report.isBelowCaptureRate() && previous.isBelowCaptureRate()
 		c.reports[report.Camera] = datedReport{report, now}
 	}
 }

@@ -15,7 +15,7 @@ type member struct {
 
 func (m *member) update(now media.Instant, report Report) {
 	m.Report = report
-	m.hasLackedCapacity = m.hasLackedCapacity || report.lacksCapacity()
+	m.hasLackedCapacity = m.hasLackedCapacity || report.lacksCapacity
 	m.ceiling = max(m.ceiling, m.capacity())
 	if now.Sub(m.joinedAt) < reportDelay-Interval {
 		m.baseline = m.capacity()
@@ -42,4 +42,11 @@ func hasGained(factor float64, members ...*member) bool {
 		excess += m.capacity() - factor*m.baseline
 	}
 	return excess > 0
+}
+
+func sumCapacity(members []*member) (total float64) {
+	for _, m := range members {
+		total += m.capacity()
+	}
+	return total
 }

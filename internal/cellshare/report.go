@@ -28,12 +28,14 @@ type Report struct {
 	// HasBacklog says that more than minBacklog of footage has no durable ack.
 	HasBacklog                bool
 	CaptureKbps, CapacityKbps uint32
+	// lacksCapacity is set by the controller if this report and the previous one are below the capture rate.
+	lacksCapacity bool
 }
 
 // NewReport returns false for a camera that has no part in any zone: one with no current GPS fix, with an
 // agent that takes no limit, or with ample capacity and neither a viewer nor a limit.
 func NewReport(now media.Timestamp, camera media.CameraID, status *wire.AgentStatus, demand media.Demand) (Report, bool) {
-	if status.Fix == nil || now.Sub(status.Fix.Time) > maxFixAge || status.CaptureKbps == 0 {
+	if status.Fix == nil || now.Sub(status.Fix.Time) > maxFixAge || status.CaptureKbps == 0 || status.CapacityKbps == 0 {
 		return Report{}, false
 	}
 	position, err := media.ParsePosition(status.Fix.Position)
@@ -58,7 +60,7 @@ func (r *Report) capacity() float64 { return float64(r.CapacityKbps) }
 
 func (r *Report) requiredCapacity() float64 { return capacityMargin * float64(r.CaptureKbps) }
 
-func (r *Report) lacksCapacity() bool { return r.HasBacklog && r.CapacityKbps < r.CaptureKbps }
+func (r *Report) isBelowCaptureRate() bool { return r.HasBacklog && r.CapacityKbps < r.CaptureKbps }
 
 // isNear compares latitudes first, which rules out most of a fleet without trigonometry.
 func (r *Report) isNear(center media.Position) bool {

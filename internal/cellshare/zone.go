@@ -25,6 +25,8 @@ const (
 	settledRise = 1.05
 	// ceilingShare is the part of its capacity under the lowest limit that a watched camera may claim.
 	ceilingShare = 0.85
+	// outlierFactor exceeds the ratio between the capacity estimates of two cameras in one full cell.
+	outlierFactor = 1.5
 	// idleTimeout keeps a zone through a dispatcher's change from one of its cameras to another.
 	idleTimeout = 2 * time.Second
 )
@@ -78,7 +80,7 @@ func (z *zone) update(now media.Instant, reports []Report) bool {
 		return cmp.Compare(z.center.DistanceTo(a.position()), z.center.DistanceTo(b.position()))
 	}).position()
 	if z.trialStart == media.Never {
-		z.adjustLimit(now, protected, len(limited))
+		z.adjustLimit(now, protected, limited)
 	}
 	return true
 }
@@ -91,7 +93,7 @@ func (z *zone) updateMembers(now media.Instant, reports []Report) {
 	z.members = z.members[:0]
 	for _, report := range reports {
 		m := previous[report.Camera]
-		if m == nil && (report.IsWatched || report.lacksCapacity()) {
+		if m == nil && (report.IsWatched || report.lacksCapacity) {
 			m = &member{joinedAt: now, ceiling: math.Inf(1)}
 		}
 		if m != nil {
@@ -104,10 +106,7 @@ func (z *zone) updateMembers(now media.Instant, reports []Report) {
 // updateTrial returns false once the lowest limit has had trialTimeout, and has helped no watched camera.
 func (z *zone) updateTrial(now media.Instant) bool {
 	previousCapacity := z.totalCapacity
-	z.totalCapacity = 0
-	for _, m := range z.members {
-		z.totalCapacity += m.capacity()
-	}
+	z.totalCapacity = sumCapacity(z.members)
 	// One camera's capacity often rises by chance, so the total must have risen too.
 	z.isShared = hasGained(minGain, z.members...)
 	hasHelped := z.isShared && slices.ContainsFunc(z.members, func(m *member) bool { return m.IsWatched && m.wasHelped() })
@@ -132,12 +131,21 @@ func (z *zone) confirmTrial() {
 	}
 }
 
-func (z *zone) adjustLimit(now media.Instant, protected []*member, limitedCount int) {
+func (z *zone) adjustLimit(now media.Instant, protected, limited []*member) {
 	worst := slices.MinFunc(protected, func(a, b *member) int { return cmp.Compare(a.headroom(), b.headroom()) })
 	if worst.headroom() > 0 {
-		z.limit.raise(worst.headroom(), worst.capacity(), limitedCount)
-	} else if z.limit.lower(); z.limit.kbps == minLimitKbps {
+		z.limit.raise(worst.headroom(), worst.capacity(), len(limited))
+		return
+	}
+	if z.limit.lower(); z.limit.kbps == minLimitKbps {
 		z.trialStart = now
+	}
+	// A full cell gives its cameras equal shares. One that has far more was limited for a passing dip of its own.
+	meanCapacity := sumCapacity(limited) / float64(len(limited))
+	for _, m := range limited {
+		if m.capacity() > max(outlierFactor*meanCapacity, outlierFactor*worst.capacity(), m.requiredCapacity()) {
+			m.hasLackedCapacity = false
+		}
 	}
 }
 
