@@ -5,5 +5,5 @@
 // safe for concurrent use, and their callbacks must not call back into them. Budget is the only type
 // that goroutines share. The package imports media and wire only.
 //
-// docs/bonding.md describes the mechanisms and the message formats.
+// docs/bonding.md describes the mechanisms and the message formats, and docs/tracks.md the series and rate limits.
 package bond

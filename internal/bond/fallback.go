@@ -23,8 +23,8 @@ type FallbackTuning struct {
 	// CapacityWindow is the time constant of the capacity that is compared with ReturnMargin.
 	CapacityWindow time.Duration
 	// EarlyLowMargin is the capacity, over the rate of the main video, below which the low-rate video is sent
-	// beside it. That shortens the freeze when capacity collapses, but costs bytes and full-rate time, so it
-	// is zero. Raise it for links that collapse often and are not metered (journal/tracks-switching.md).
+	// beside it. That shortens the freeze when capacity collapses, but costs bytes and 5 to 20 points of
+	// full-rate time, so it is zero. It pays only where a freeze matters more than both (journal/tracks-switching.md).
 	EarlyLowMargin float64
 }
 

@@ -9,7 +9,7 @@ type Format uint8
 const (
 	// FormatInitial carries the main series only. A peer that names no format has this one.
 	FormatInitial Format = iota
-	// FormatSeries adds the other series and refusals of frames.
+	// FormatSeries adds the other series, refusals of frames and a shorter frame header.
 	FormatSeries
 	// LatestFormat is the highest format that this package supports.
 	LatestFormat = FormatSeries

@@ -44,9 +44,8 @@ func FuzzReceiver(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte, number uint32) {
 		budget := NewBudget(1 << 20)
 		format := LatestFormat - Format(number>>31)
-		receiver := NewReceiver(0, ReceiverConfig{Camera: testCamera, Budget: budget, Format: format, Deliver: func(delivery media.Delivery) {
-			require.Equal(t, testCamera, delivery.Camera)
-		}})
+		checkCamera := func(delivery media.Delivery) { require.Equal(t, testCamera, delivery.Camera) }
+		receiver := NewReceiver(0, ReceiverConfig{Camera: testCamera, Budget: budget, Format: format, Deliver: checkCamera})
 		for index, packet := range []wire.Packet{{Number: 5, Payload: first}, {Number: wire.PacketNumber(number), Payload: second}} {
 			now := media.Instant(time.Duration(index) * time.Second)
 			_ = receiver.HandlePacket(now, packet)

@@ -11,7 +11,9 @@ import (
 const minFragmentSpace = 96
 
 // buildDataPacket fills a packet from frame, and then from the frames that findNext returns.
-func (s *Sender) buildDataPacket(now media.Instant, p *path, buffer []byte, frame *outgoingFrame, findNext func() *outgoingFrame) wire.Packet {
+func (s *Sender) buildDataPacket(
+	now media.Instant, p *path, buffer []byte, frame *outgoingFrame, findNext func() *outgoingFrame,
+) wire.Packet {
 	header := s.buildHeader(p)
 	record := sentPacket{isLive: frame.state == frameLive}
 	header.isShard = record.isLive && s.needsParity(now, p)

@@ -183,7 +183,7 @@ func TestPassingDipOnAnotherCarrierCausesNoLastingLimit(t *testing.T) {
 		m := newCellModel()
 		m.cameras[5].isInCell = false
 		m.run(20 * time.Second)
-		m.cameras[5].modemKbps = 500
+		m.cameras[5].modemKbps = 1000
 		m.run(dipDuration)
 		m.cameras[5].modemKbps = 3000
 		m.run(timeout)

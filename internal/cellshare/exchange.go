@@ -34,7 +34,7 @@ func ParseReports(message []byte) (reports []Report, err error) {
 func (c *Controller) AddReports(now media.Instant, reports []Report) {
 	for _, report := range reports {
 		previous := c.reports[report.Camera]
-		report.lacksCapacity = report.isBelowCaptureRate() && previous.isBelowCaptureRate()
+		report.lacksCapacity = report.isBelowCaptureRate() && (previous.isBelowCaptureRate() || report.CapacityKbps < report.CaptureKbps/2)
 		c.reports[report.Camera] = datedReport{report, now}
 	}
 }

@@ -28,7 +28,7 @@ type Report struct {
 	// HasBacklog says that more than minBacklog of footage has no durable ack.
 	HasBacklog                bool
 	CaptureKbps, CapacityKbps uint32
-	// lacksCapacity is set by the controller if this report and the previous one are below the capture rate.
+	// lacksCapacity is set by the controller if a shortage is deep, or has lasted for two reports.
 	lacksCapacity bool
 }
 

@@ -17,10 +17,10 @@ const (
 	// evidenceTimeout ends a zone whose total gain stays below clearGain, and so may be due to chance. If the
 	// cell is crowded after all, a new trial follows at once.
 	evidenceTimeout = 30 * time.Second
-	// minGain is the factor by which a trial must raise a capacity to count as helping. clearGain is the
-	// neighbors' total gain beside which one that has less than minGain is not in their cell.
+	// minGain is the factor by which a trial must raise a capacity to count as helping. clearGain is
+	// one that is unlikely to be due to chance.
 	minGain   = 1.25
-	clearGain = 1.7
+	clearGain = 1.55
 	// settledRise is the factor between two total capacities below which a trial has shown its effect.
 	settledRise = 1.05
 	// ceilingShare is the part of its capacity under the lowest limit that a watched camera may claim.
@@ -44,7 +44,7 @@ type zone struct {
 	// trialStart is media.Never outside a trial.
 	trialStart                     media.Instant
 	lastWatchedAt, lastClearGainAt media.Instant
-	// isShared says that the first trial raised the members' total capacity, and isConfirmed that it also
+	// isShared says that the last trial raised the members' total capacity, and isConfirmed that one also
 	// helped a watched camera.
 	isShared, isConfirmed bool
 }

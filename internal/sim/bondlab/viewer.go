@@ -59,7 +59,8 @@ func (v *viewer) observeDelivery(delivery *media.Delivery) error {
 	case sequence <= previous || sequence != previous+1 && !frame.IsKeyframe:
 		return fmt.Errorf("live frame %d is not decodable after frame %d", sequence, previous)
 	case delivery.EarliestCapture > frame.CaptureTime:
-		return fmt.Errorf("frame %d has earliest capture %d, after its capture at %d", sequence, delivery.EarliestCapture, frame.CaptureTime)
+		return fmt.Errorf("frame %d has earliest capture %d, after its capture at %d",
+			sequence, delivery.EarliestCapture, frame.CaptureTime)
 	}
 	frame.liveAt = v.camera.now.Add(clusterDelay)
 	v.lastLive.Advance(sequence)

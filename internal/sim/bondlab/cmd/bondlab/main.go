@@ -48,7 +48,7 @@ func main() {
 	flag.Float64Var(&config.scale, "scale", 1, "factor for every count")
 	flag.DurationVar(&config.hostPause, "host-pause", 0, "how long every node freezes, once per -pause-interval")
 	flag.DurationVar(&config.pauseInterval, "pause-interval", 10*time.Second, "period of -host-pause")
-	flag.Func("tuning", "changes to bond.Tuning for one row, such as ackdelay=10ms,bitratefactor=0.7; repeatable", func(value string) error {
+	flag.Func("tuning", "changes to bond.Tuning for one row, as ackdelay=10ms,flappenalty=0; repeatable", func(value string) error {
 		config.tunings = append(config.tunings, value)
 		return nil
 	})
@@ -130,7 +130,12 @@ func (r *row) runSeeds(config options) error {
 	if err := yaml.UnmarshalWithOptions([]byte("{"+strings.ReplaceAll(r.override, "=", ": ")+"}"), &tuning, yaml.Strict()); err != nil {
 		return fmt.Errorf("parse tuning %q: %w", r.override, err)
 	}
-	labOptions := bondlab.Options{Tuning: &tuning, HostPause: config.hostPause, PauseInterval: config.pauseInterval, CrossTraffic: r.traffic}
+	labOptions := bondlab.Options{
+		Tuning:        &tuning,
+		HostPause:     config.hostPause,
+		PauseInterval: config.pauseInterval,
+		CrossTraffic:  r.traffic,
+	}
 	for index := range config.seedCount {
 		spec := *r.spec
 		spec.Seed += scenario.Seed(seedStride * (config.firstSeed + index))
