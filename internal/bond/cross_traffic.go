@@ -14,11 +14,11 @@ const (
 	crossWindowTrains = 16
 
 	// bulkStandingTime is the bulkDetector.standingTime that shows a bulk transfer.
-	bulkStandingTime = 30 * time.Second
+	bulkStandingTime = 45 * time.Second
 	// Time without own packets in the queue counts unloadedQueueWeight times if others are in it, and
 	// else emptyQueueWeight times against.
-	unloadedQueueWeight = 4
-	emptyQueueWeight    = 100
+	unloadedQueueWeight = 6
+	emptyQueueWeight    = 150
 
 	// minBackfillShare is the part of a link that backfill keeps beside flows that never let the queue drain.
 	minBackfillShare = 0.03

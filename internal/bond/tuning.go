@@ -79,7 +79,7 @@ func DefaultTuning() Tuning {
 		QueueTarget:           100 * time.Millisecond,
 		CatchUpQueueTarget:    40 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,
-		CrossThreshold:        0.2,
+		CrossThreshold:        0.1,
 		CrossQueueTarget:      150 * time.Millisecond,
 		BulkQueueTarget:       time.Second,
 		CrossLoadPenalty:      0.5,
