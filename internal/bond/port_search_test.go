@@ -95,3 +95,29 @@ func TestPortTableClosesOnlyUnusedPorts(t *testing.T) {
 	table.CloseExpired(media.Never)
 	assert.Equal(t, []string{"second", "first"}, closed)
 }
+
+func TestOutageIsNotLossWhenTheFirstAckRepeatsEarlierArrivals(t *testing.T) {
+	p := newConnectedPair(t)
+	for _, phase := range []struct {
+		frameCount  int
+		isDelivered func(packet wire.Packet, isUplink bool) bool
+	}{
+		{10, func(_ wire.Packet, isUplink bool) bool { return isUplink }},
+		{100, func(wire.Packet, bool) bool { return false }},
+		// Path 1 returns first, and its ack reports what path 0 delivered before the outage.
+		{4, func(packet wire.Packet, _ bool) bool { return packet.Path == 1 }},
+		{10, func(wire.Packet, bool) bool { return true }},
+	} {
+		p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
+			if phase.isDelivered(packet, isUplink) {
+				return routeAll(packet, isUplink)
+			}
+			return nil
+		}
+		p.streamGOP(phase.frameCount)
+	}
+	for _, stats := range p.sender.AppendPathStats(nil) {
+		assert.Equal(t, PathActive, stats.State)
+		assert.Less(t, stats.Loss, 0.2)
+	}
+}

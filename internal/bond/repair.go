@@ -54,10 +54,11 @@ func (p *path) detectLosses(ackTime time.Duration) {
 	p.dropRecords(resolvedCount)
 }
 
-// observeLoss ignores the losses of an outage, of a dead edge and of MTU probes.
+// observeLoss ignores the losses of an outage, of a dead edge and of MTU probes. An outage's losses can be
+// detected after its end, since the first ack may only repeat the arrivals from before it.
 func (p *path) observeLoss(packet *sentPacket) {
 	fate := fateIgnored
-	if !p.isDown && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
+	if !p.isDown && packet.sentAt >= p.upSince && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
 		p.sampleLoss(1)
 		p.queueLimit.observeLoss(packet)
 		fate = fateLost

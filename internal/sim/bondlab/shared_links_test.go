@@ -149,3 +149,14 @@ func TestUnmeteredInterfaceTakesAllThatItCanCarry(t *testing.T) {
 		})
 	}
 }
+
+func TestVideoFlowsOnRoundTripsOfManySeconds(t *testing.T) {
+	for _, fields := range []string{`"delay_ms":1250`, `"delay_ms":2750`, `"delay_ms":3500`, `"delay_ms":5000`} {
+		t.Run(fields, func(t *testing.T) {
+			paths := slices.Repeat([]string{`"kbps":2500,` + fields}, 2)
+			result := runToDrain(t, buildCase(t, SweepCase{Paths: paths}, 1, 40), Options{})
+			assert.Positive(t, result.Delay.Milliseconds(50), "some frames arrive live")
+			assert.Less(t, result.OverheadRatio(), 1.8)
+		})
+	}
+}

@@ -141,7 +141,7 @@ func ListSharedLinkCases() []SweepCase {
 	for _, vehicle := range []SweepCase{
 		{Name: "vehicle-2", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(3, modem)},
 		{Name: "vehicle-3", Encoder: `"cameras_per_vehicle":3`, Paths: repeat(3, wideModem)},
-		{Name: "vehicle-backlog", Encoder: slowCameras, Paths: repeat(2, `"kbps":2000,"queue_kb":80`), Events: outage},
+		{Name: "vehicle-backlog", Encoder: slowCameras, Paths: repeat(2, `"kbps":2000,"queue_kb":80,"delay_ms":[30,60]`), Events: outage},
 		{Name: "vehicle-policed", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(2, `"kbps":2400,"policer_kb":10`)},
 	} {
 		separate := vehicle
