@@ -65,6 +65,11 @@ func (c *Client) SetRetention(ctx context.Context, group string, period time.Dur
 	return c.sendCommand(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/retention", body))
 }
 
+// ConfirmRetention resumes deletion after a restore or a step of cluster time has paused it.
+func (c *Client) ConfirmRetention(ctx context.Context) error {
+	return c.sendCommand(ctx, newRequest(http.MethodPost, "/retention/confirm", nil))
+}
+
 // ListHolds returns the part of each hold that covers cameras in the caller's groups.
 func (c *Client) ListHolds(ctx context.Context) ([]Hold, error) {
 	list, err := fetchJSON[HoldList](ctx, c, newQuery("/holds", nil))

@@ -13,14 +13,15 @@ type AlarmKind string
 
 // The kinds of alarm.
 const (
-	AlarmNodeDown     AlarmKind = "node_down"
-	AlarmQuorumLost   AlarmKind = "quorum_lost"
-	AlarmNotSaving    AlarmKind = "not_saving"
-	AlarmDiskFault    AlarmKind = "disk_fault"
-	AlarmDiskLow      AlarmKind = "disk_low"
-	AlarmDiskFilling  AlarmKind = "disk_filling" // Only administrators get it.
-	AlarmNodeDegraded AlarmKind = "node_degraded"
-	AlarmClock        AlarmKind = "clock"
+	AlarmNodeDown       AlarmKind = "node_down"
+	AlarmQuorumLost     AlarmKind = "quorum_lost"
+	AlarmNotSaving      AlarmKind = "not_saving"
+	AlarmDiskFault      AlarmKind = "disk_fault"
+	AlarmDiskLow        AlarmKind = "disk_low"
+	AlarmDiskFilling    AlarmKind = "disk_filling"    // Only administrators get it.
+	AlarmDeletionPaused AlarmKind = "deletion_paused" // Only administrators get it.
+	AlarmNodeDegraded   AlarmKind = "node_degraded"
+	AlarmClock          AlarmKind = "clock"
 )
 
 // Alarm is one active condition that needs an operator.

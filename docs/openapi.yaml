@@ -685,6 +685,15 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Find the cameras that were in an area during a period, as GeoJSON.
       x-role: viewer
+  /api/v1/retention/confirm:
+    post:
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Confirm a restore or a step of cluster time, so that deletion resumes.
+      x-role: administrator
   /api/v1/session:
     delete:
       responses:
@@ -1305,6 +1314,7 @@ components:
             - disk_low
             - disk_filling
             - clock
+            - deletion_paused
           type: string
         message:
           type: string

@@ -63,7 +63,7 @@ func newRestoreCommand() *cobra.Command {
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
 Start %s with %s; the other nodes will follow it.
 Later holds, revocations and other changes return from each node's data directories when it starts.
-No footage is deleted until an administrator confirms the restore.
+No footage is deleted until an administrator runs "fieldcam retention confirm".
 `, savedAt.Format(time.RFC1123), node.Name, startHint)
 		return err
 	})

@@ -19,6 +19,7 @@ func init() {
 	rootCommand.AddCommand(
 		newCommandGroup("retention", "Show and set how long each camera group's footage is kept",
 			newClientCommand("list", "List camera groups and their retention periods", cobra.NoArgs, listRetention),
+			newClientCommand("confirm", "Resume deletion after a restore or a step of cluster time", cobra.NoArgs, confirmRetention),
 			newClientCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or "7 years"; "forever" keeps all`,
 				cobra.ExactArgs(2), setRetention),
 		),
@@ -44,6 +45,10 @@ func listRetention(in invocation) error {
 			table.addRow(group.Name, group.CameraCount, formatRetention(time.Duration(group.RetentionSeconds)*time.Second))
 		}
 	})
+}
+
+func confirmRetention(in invocation) error {
+	return in.printConfirmation(in.client.ConfirmRetention(in.ctx), "Expired footage is deleted again from now on.")
 }
 
 func setRetention(in invocation) (err error) {

@@ -22,7 +22,7 @@ const (
 
 var alarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving,
-	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock,
+	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 }
 
 type alarmList []client.Alarm
@@ -47,6 +47,7 @@ func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules [
 	alarms := alarmList{}
 	alarms.addOutages(nodes, s.HasQuorum())
 	alarms.addNodeFaults(nodes)
+	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
 		days := *storage.DaysLeft
 		alarms.add(days < 1, client.AlarmDiskLow, "The disks will be full in %.1f h. Add storage or set retention.", days*24)

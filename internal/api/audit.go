@@ -34,6 +34,7 @@ var auditActionLabels = map[string]string{
 	"device.approve":    "Approved device",
 	"hold.add":          "Added hold",
 	"hold.release":      "Released hold",
+	"retention.confirm": "Resumed deletion",
 	"retention.set":     "Set retention",
 	"session.start":     "Signed in",
 	"session.end":       "Signed out",

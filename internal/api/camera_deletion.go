@@ -71,15 +71,17 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 		if exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 {
 			continue // It has never connected.
 		}
-		if err := s.checkNoFootage(ctx, camera); err != nil {
-			return err
+		for _, series := range media.SeriesByPriority {
+			if err := s.checkNoFootage(ctx, camera, series); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera) error {
-	timeline, err := s.Recording.Timeline(ctx, camera.ID, media.TimeRange{End: math.MaxInt64})
+func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera, series media.Series) error {
+	timeline, err := s.Recording.Timeline(ctx, camera.ID, media.TimeRange{End: math.MaxInt64}, series)
 	hasState := func(state recording.State) bool {
 		return slices.ContainsFunc(timeline, func(interval recording.Interval) bool { return interval.State == state })
 	}

@@ -20,11 +20,16 @@ import (
 // maxRetentionDays is 100 years.
 const maxRetentionDays = 36_525
 
-// listGroups returns the groups that have a camera or a retention period.
+// listGroups returns the groups that have or had a camera, or have a retention period.
 func (s *Server) listGroups(c *call) (client.GroupList, error) {
 	cameraCounts, periods := s.Fleet.CountByGroup(), map[string]time.Duration{}
 	for name := range cameraCounts {
 		periods[name] = 0
+	}
+	for _, camera := range s.Fleet.ListCameras() {
+		for name := range camera.FormerGroups {
+			periods[name] = 0
+		}
 	}
 	for _, rule := range s.Recording.ListRetention() {
 		periods[rule.Group] = rule.Period
@@ -63,6 +68,14 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 		detail = fmt.Sprintf("delete footage after %.4g days (%d s)", rule.Period.Hours()/24, request.RetentionSeconds)
 	}
 	return c.auditSuccess(s.Recording.SetRetention(c.ctx, rule), "retention.set", &fleet.Camera{Group: name}, detail)
+}
+
+func (s *Server) confirmRetention(c *call) (noContent, error) {
+	if err := c.requireAllGroups(); err != nil {
+		return noContent{}, err
+	}
+	pause := s.Recording.Status().DeletionPause
+	return c.auditSuccess(s.Recording.ResumeDeletion(c.ctx), "retention.confirm", nil, pause)
 }
 
 // listVisibleCameras returns those cameras of hold that are in the caller's groups.

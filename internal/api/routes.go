@@ -79,6 +79,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds, "search")},
 		{"POST /api/v1/holds", supervisor, exchangeJSON(s.addHold)},
 		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold)},
+		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention)},
 		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention)},
 
 		{"GET /api/v1/users", administrator, serveJSON(s.listUsers)},

@@ -56,7 +56,7 @@ func (f *fixture) readCamera(index int) CameraHistory {
 }
 
 func (f *fixture) countRows(index int) (count int) {
-	require.NoError(f.t, f.nodes[index].database.scanRows([][]byte{{}}, func(row) error {
+	require.NoError(f.t, f.nodes[index].database.scanRows([][]byte{{keyMinute}, {keyUsage}}, func(row) error {
 		count++
 		return nil
 	}))

@@ -107,6 +107,9 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 		require.Contains(t, w.runCommand("camera list"), "revoked")
 		require.Regexp(t, "stays.*disabled", w.runCommand("user list"))
 		require.NotContains(t, w.runCommand("user list"), "leaves")
+		w.waitForOutput("status --json", "deletion_paused")
+		w.runCommand("retention confirm")
+		require.NotContains(t, w.runCommand("status --json"), "deletion_paused")
 	})
 }
 

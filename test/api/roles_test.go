@@ -83,6 +83,7 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/reissue-keys", ` {"cameras":[1]}`, administrator, 200, 404},
 	{"POST /api/v1/cameras/delete", ` {"cameras":[2]}`, administrator, 204, 404},
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
+	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", ` {"retention_s":86400}`, administrator, 204, 404},
 	{"POST /api/v1/users", ` {"name":"new","role":"viewer","groups":["*"],"password":"PASSWORD"}`, administrator, 200, 403},
 	{"GET /api/v1/users", "", administrator, 200, 200},

@@ -14,7 +14,11 @@ export function createRetentionPage({ isAdministrator }) {
   const { element, refresh } = createRegion(async (signal) => {
     /** @type {{groups: Group[]}} */
     const { groups } = await requestJSON("GET", "/groups", undefined, signal);
-    return [createTable(groups, "No camera groups yet. A group exists once it has a camera.", {
+    /** @type {{alarms: {kind: string, message: string}[]}} */
+    const { alarms } = await requestJSON("GET", "/alarms", undefined, signal);
+    const resumeButtons = alarms.filter((alarm) => alarm.kind === "deletion_paused")
+      .map((alarm) => createActions(createButton("Resume deletion", () => openResumeForm(alarm.message, refresh), "danger")));
+    return [...resumeButtons, createTable(groups, "No camera groups yet. A group exists once it has a camera.", {
       Group: (group) => group.name,
       Cameras: (group) => group.camera_count.toLocaleString(),
       "Footage is deleted": (group) => formatRetention(group.retention_s),
@@ -22,6 +26,16 @@ export function createRetentionPage({ isAdministrator }) {
     })];
   });
   return [createHeading("Retention", "Nothing is deleted until a group has a retention period. Footage under a legal hold is always kept."), element];
+}
+
+/**
+ * @param {string} reason Why deletion is paused.
+ * @param {() => void} onChange
+ */
+function openResumeForm(reason, onChange) {
+  const submit = () => requestJSON("POST", "/retention/confirm").then(onChange);
+  openForm({ title: "Resume deletion", submitText: "Resume", isDestructive: true, submit }, createElement("p", {}, reason),
+    "First check the clock above, the retention periods and the legal holds, and start every node that still has its disks.");
 }
 
 /** @param {number} seconds */
