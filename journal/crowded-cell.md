@@ -1,0 +1,55 @@
+# Crowded cell: who slows down, and for how long
+
+## Problem
+
+Forty cameras at an incident need 60 Mbit/s from cells that carry 20. Each gets 500 kbit/s, so the eight watched ones stay
+on the low rate. The cluster knows positions and capacities, but not cells: near cameras may share nothing.
+
+Figures are from `bondlab`, three seeds, with every report delayed by one more second.
+
+## Decision
+
+Find out by experiment: limit the neighbors to the minimum, see whose capacity rises, then give back what the watched
+cameras leave. Every node runs the controller on all reports and limits its own cameras. That needs one message type and no
+leader, and a failed node's limits expire. The state belongs to an area, not to a watched camera, because dispatchers change
+feeds more often than a trial should be repeated.
+
+## Each mechanism by itself
+
+| removed | case | without | with |
+| --- | --- | --- | --- |
+| The controller | crowded-cell | 0% at full rate; drain 134 s | 94.9%; 130 s |
+| Raising the limit after the trial | crowded-cell; 14 cameras | cells 90% and 62% used | 95% and 77% |
+| The check that a trial helped | 40 neighbors with private weak links | drain 161 s | 69 s; 64 s with no controller |
+| Alternating paths under a limit | one watched camera of 30 | cells 36% used | 58% |
+| No capacity probes under a limit | crowded-cell | bytes 1.095 | 1.091 |
+
+The low rate alone keeps 99.96% of frames on time here. The controller adds only quality.
+
+## Other incidents
+
+Percent at full rate; without the controller all but the second are at 0, and that one at 9.
+
+| cameras, watched, cells in Mbit/s | 80, 6, 20 | 14, 8, 20 | 30, 1, 20 | 6, 2, 5 | 2, 1, 2.4 | 40, 8, swinging 13-28 | 20 vehicles of 2, 8, 20 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| | 91 | 96 | 89 | 89 | 66 | 93 | 89 |
+
+Two cameras are the weak case: the total gain is about 1.3, close to what chance gives, so some trials fail.
+
+## What failed
+
+- **A verdict after 3 s.** With 80 cameras the modem queues take 4-6 s to drain. The trial failed, and only 32% of frames
+  were at full rate. A trial now goes on while capacity rises, and fails only after 5.5 s.
+- **The lowest early capacity as the baseline.** Cameras join because they are at a low, so private links "gained" by
+  returning to their mean, and stayed limited: drain 167 s against 63. The baseline is now the second report, the total
+  must gain in every trial, and a zone with a small gain ends after 30 s.
+- **Releasing every neighbor that gained under 25%.** A limited camera sends too little for a good estimate. Released ones
+  took the cell back, which released more. One is now released only if the others clearly gained.
+- **Reporting only watched and backlogged cameras.** A camera whose viewer left had no backlog, fell out of the zone and
+  kept its full rate. After three such changes the watched cameras were short again.
+- **Membership from one report.** On real nodes, but never in the lab, a camera on another carrier was limited for the whole
+  run (p99 ack delay 53 s). The likely cause is its first status: the capacity average included the time before the session.
+  That average now leaves out such time, a mild shortage must last for two reports, and a limited camera with 1.5 times the
+  others' capacity is released when the cell is full. The next run had 0.9 s.
+- **25% of headroom in place of 15%.** Noise in the estimates then held the limit near the minimum: cells 91% used against
+  95%, for 0.3 point of full-rate share.
