@@ -35,6 +35,9 @@ type readRequest struct {
 	Priority  store.Priority
 }
 
+// isShort reports whether r needs neither pacing nor a connection of its own.
+func (r *readRequest) isShort() bool { return r.Sequences.Len() <= startupFrameCount }
+
 // isPastEnd reports whether no later frame of the same span precedes EndTime. The time of a position
 // or an event may be slightly ahead of the frames around it.
 func (r *readRequest) isPastEnd(frame *media.Frame) bool {
@@ -77,7 +80,7 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	writer := bufio.NewWriterSize(w, transferBufferSize)
 	defer writer.Flush()
 	err := s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, func(frame media.Frame) error {
-		err := errors.Join(s.paceRead(r.Context(), &request, &frame), writeFrame(writer, &frame))
+		err := errors.Join(s.paceRead(r.Context(), &request, frame.EncodedSize()), writeFrame(writer, &frame))
 		if err == nil && request.isPastEnd(&frame) {
 			return errReadEnded
 		}
@@ -88,12 +91,12 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// paceRead delays every frame but the first few of a replay. Both the holder and the reader call it.
-func (s *Service) paceRead(ctx context.Context, request *readRequest, frame *media.Frame) error {
-	if request.Sequences.Len() <= startupFrameCount {
+// paceRead delays all but short requests, such as the first of a replay. Both the holder and the reader call it.
+func (s *Service) paceRead(ctx context.Context, request *readRequest, byteCount int) error {
+	if request.isShort() {
 		return nil
 	}
-	return s.pacer.waitForFrame(ctx, frame)
+	return s.pacer.waitForBytes(ctx, byteCount)
 }
 
 // readFromHolder calls visit for the first frameCount requested frames until it returns false, and
@@ -102,11 +105,18 @@ func (s *Service) paceRead(ctx context.Context, request *readRequest, frame *med
 func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, request *readRequest, frameCount uint64, visit func(media.Frame) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	idleTimer := time.AfterFunc(diskQueryTimeout, cancel)
-	defer idleTimer.Stop()
 	sent := *request
 	sent.Sequences.End = sent.Sequences.Start + media.Sequence(frameCount)
-	return postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
+	if err := s.paceRead(ctx, &sent, streamCost); err != nil {
+		return err
+	}
+	send := s.config.Mesh.SendStream
+	if sent.isShort() {
+		send = s.config.Mesh.SendRequest
+	}
+	idleTimer := time.AfterFunc(diskQueryTimeout, cancel)
+	defer idleTimer.Stop()
+	return postToNode(ctx, s.config.Mesh, send, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, transferBufferSize)
 		for request.Sequences.Start < min(request.Sequences.End, sent.Sequences.End) {
 			frame, err := readFrame(reader)
@@ -119,7 +129,7 @@ func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, reques
 			s.metrics.replayedBytes.Add(float64(frame.EncodedSize()))
 			request.Sequences.Start++
 			idleTimer.Stop() // a slow consumer is not the holder's failure
-			if err := s.paceRead(ctx, &sent, &frame); err != nil {
+			if err := s.paceRead(ctx, &sent, frame.EncodedSize()); err != nil {
 				return err
 			}
 			if request.isPastEnd(&frame) {

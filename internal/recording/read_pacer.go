@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -17,18 +16,22 @@ const (
 	maxSchedulingDelay = 5 * time.Millisecond
 	// minReadRate is the share that reads keep in any overload, in bytes per second.
 	minReadRate    = 8 << 20
-	readRateStep   = 8 << 20
-	readBurstBytes = media.FrameHeaderSize + media.MaxPayloadSize
+	idleReadRate   = 64 << 20
+	readRateStep   = 4 << 20
+	readBurstBytes = 2 << 20
+	// The start of a replay and a new stream, with their TLS handshakes, are charged as this many bytes.
+	replayStartCost = 64 << 10
+	streamCost      = 128 << 10
 )
 
 // readPacer gives replays and exports the CPU that live video leaves. Go has no priorities among goroutines,
 // so it limits their byte rate: the rate rises while it is used up, and halves when goroutines wait for a CPU.
 type readPacer struct{ limiter *rate.Limiter }
 
-func newReadPacer() readPacer { return readPacer{rate.NewLimiter(8*minReadRate, readBurstBytes)} }
+func newReadPacer() readPacer { return readPacer{rate.NewLimiter(idleReadRate, readBurstBytes)} }
 
-func (p readPacer) waitForFrame(ctx context.Context, frame *media.Frame) error {
-	return p.limiter.WaitN(ctx, frame.EncodedSize())
+func (p readPacer) waitForBytes(ctx context.Context, byteCount int) error {
+	return p.limiter.WaitN(ctx, min(byteCount, readBurstBytes))
 }
 
 func (p readPacer) run(ctx context.Context) {
@@ -38,11 +41,10 @@ func (p readPacer) run(ctx context.Context) {
 }
 
 func (p readPacer) adjustRate(now time.Time, schedulingDelay time.Duration) {
-	switch {
-	case p.limiter.TokensAt(now) > readBurstBytes/2: // Reads are not the cause of any delay.
+	switch limit := p.limiter.Limit(); {
 	case schedulingDelay > maxSchedulingDelay:
-		p.limiter.SetLimitAt(now, max(p.limiter.Limit()/2, minReadRate))
-	default:
-		p.limiter.SetLimitAt(now, p.limiter.Limit()+readRateStep)
+		p.limiter.SetLimitAt(now, max(limit/2, minReadRate))
+	case limit < idleReadRate || p.limiter.TokensAt(now) < readBurstBytes/2:
+		p.limiter.SetLimitAt(now, limit+readRateStep)
 	}
 }

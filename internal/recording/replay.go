@@ -38,6 +38,10 @@ func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media
 	return func(yield func(Item, error) bool) {
 		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
 		defer cancel()
+		if s.pacer.waitForBytes(waitCtx, replayStartCost) != nil {
+			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node has no capacity for another replay", ErrBusy)))
+			return
+		}
 		if s.replaySlots.Acquire(waitCtx, 1) != nil {
 			yield(Item{}, cmp.Or(ctx.Err(), fmt.Errorf("%w: this node runs its limit of %d replays", ErrBusy, s.config.MaxReplays)))
 			return
