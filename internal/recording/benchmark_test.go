@@ -73,7 +73,8 @@ func BenchmarkCompareInventories(b *testing.B) {
 			var nodes []*nodeState
 			for id := range control.NodeID(8) {
 				inventory := store.Inventory{}
-				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, current: inventory, previous: inventory})
+				nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, current: inventory,
+					previous: inventory})
 			}
 			for camera := range media.CameraID(4000) {
 				var spans store.SpanSet
@@ -115,7 +116,8 @@ func BenchmarkConcurrentReplays(b *testing.B) {
 	var group sync.WaitGroup
 	for i := range replayCount {
 		group.Go(func() {
-			for _, err := range c.nodes[i*nodeCount/replayCount].Replay(b.Context(), media.CameraID(i), storetest.NewStream(1).Times(25, 590)) {
+			for _, err := range c.nodes[i*nodeCount/replayCount].Replay(b.Context(), media.CameraID(i),
+				storetest.NewStream(1).Times(25, 590)) {
 				assert.NoError(b, err)
 				delays[i] = cmp.Or(delays[i], time.Since(start))
 			}

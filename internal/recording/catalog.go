@@ -33,7 +33,7 @@ var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
 func parseNewestCatalog(encoded [][]byte) (newest catalog) {
 	for _, data := range encoded {
 		var candidate catalog
-		if catalogDecoder.Unmarshal(data, &candidate) == nil && candidate.ObservedAt > newest.ObservedAt {
+		if catalogDecoder.Unmarshal(data, &candidate) == nil && candidate.ObservedAt >= newest.ObservedAt {
 			newest = candidate
 		}
 	}
@@ -58,7 +58,9 @@ func (s *Service) runCatalogWriter(ctx context.Context) {
 
 // removeDeleted removes from missing the frames that retention may have deleted since observedAt, when
 // they existed. The present policy cannot tell: a rule, a hold or a pause may be newer than the deletion.
-func (s *Service) removeDeleted(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet {
+func (s *Service) removeDeleted(
+	camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp,
+) store.SpanSet {
 	if len(missing) == 0 || deleted.Before == 0 {
 		return missing
 	}

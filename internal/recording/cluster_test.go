@@ -55,7 +55,8 @@ func startCluster(t testing.TB, nodeCount int, config Config, adjustStore ...fun
 	c := &testCluster{t: t, config: config, meshes: meshtest.New(t, nodeCount), control: controltest.NewStore()}
 	for index := range nodeCount {
 		c.control.PutNode(control.NodeInfo{ID: control.NodeID(index + 1), Name: fmt.Sprint("node", index)})
-		node := &testNode{storeConfig: store.Config{FS: vfs.NewMem(), Directories: []string{"/data"}, CommitInterval: pollInterval, Logger: config.Logger}}
+		node := &testNode{storeConfig: store.Config{FS: vfs.NewMem(), Directories: []string{"/data"}, CommitInterval: pollInterval,
+			Logger: config.Logger}}
 		if config.ReadClocks != nil {
 			node.storeConfig.Now = func() media.Timestamp { return config.ReadClocks().ClusterTime }
 		}

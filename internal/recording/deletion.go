@@ -95,10 +95,7 @@ func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) 
 }
 
 func (s *Service) deleteExpired(ctx context.Context) error {
-	if s.rules.Len() == 0 {
-		return nil
-	}
-	if err := s.clock.saveCheckpoint(ctx); err != nil {
+	if err := s.clock.saveCheckpoint(ctx); err != nil || s.rules.Len() == 0 {
 		return err
 	}
 	return s.config.Store.DeleteExpired(ctx, s.loadDeletionPolicy)
@@ -106,7 +103,7 @@ func (s *Service) deleteExpired(ctx context.Context) error {
 
 func (s *Service) runRetention(ctx context.Context) {
 	for wait.Sleep(ctx, s.config.RetentionInterval) == nil {
-		if err := s.deleteExpired(ctx); err != nil && ctx.Err() == nil {
+		if err := s.deleteExpired(ctx); err != nil && ctx.Err() == nil && s.rules.Len() > 0 {
 			s.config.Logger.Warn("delete expired footage", "error", err)
 		}
 	}

@@ -47,6 +47,8 @@ type deletionClock struct {
 	store       control.Store
 	readClocks  func() ClockReading
 	checkpoints *control.Table[clockCheckpoint]
+	// While rules is empty, only a step is written, so the age of the checkpoint proves nothing.
+	rules *control.Table[RetentionRule]
 
 	mutex sync.Mutex
 	// anchor is the last trusted reading. It is zero at first, and valid until the next confirmation.
@@ -70,7 +72,7 @@ func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
 		elapsed := reading.Instant.Sub(c.anchor.Instant)
 		expected, tolerance = c.anchor.ClusterTime.Add(elapsed), maxClockStep
 		reading.ClusterTime = min(now, expected.Add(elapsed/catchUpDivisor))
-	case checkpoint.Time != 0:
+	case checkpoint.Time != 0 && c.rules.Len() > 0:
 		expected = checkpoint.Time
 	}
 	if checkpoint.Time = reading.ClusterTime; now.Sub(expected).Abs() > tolerance {
@@ -92,7 +94,8 @@ func (c *deletionClock) saveCheckpoint(ctx context.Context) error {
 		c.anchor, c.confirmedAt = reading, checkpoint.ConfirmedAt
 		c.mutex.Unlock()
 	}
-	if checkpoint.SteppedTo == stored.Value.SteppedTo && checkpoint.Time.Sub(stored.Value.Time) < checkpointInterval {
+	isDue := c.rules.Len() > 0 && checkpoint.Time.Sub(stored.Value.Time) >= checkpointInterval
+	if checkpoint.SteppedTo == stored.Value.SteppedTo && !isDue {
 		return nil
 	}
 	_, err := c.store.Commit(ctx, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))

@@ -60,9 +60,10 @@ type sightingsRequest struct {
 func (s *Service) registerEndpoints() {
 	m, local := s.config.Mesh, s.config.Store
 	s.endpoints = endpoints{
-		summary: registerEndpoint(m, "summary", memoryQueryTimeout, func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
-			return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk()}, nil
-		}),
+		summary: registerEndpoint(m, "summary", memoryQueryTimeout,
+			func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
+				return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk()}, nil
+			}),
 		seek: registerEndpoint(m, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
 			return local.FindSeekPoint(ctx, r.Camera, r.Sequences, r.Target)
 		}),
@@ -71,8 +72,11 @@ func (s *Service) registerEndpoints() {
 			if err := local.WaitForCommits(ctx); err != nil {
 				return inventoryResponse{}, err
 			}
-			known := s.latest.Load().catalog
-			known.Readable = nil
+			view := s.latest.Load()
+			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore}
+			if view.hasAllNodes {
+				known.Missing = view.catalog.Missing
+			}
 			return inventoryResponse{
 				Inventory: local.Inventory(s.config.RepairDelay),
 				Histories: local.ListHistories(),

@@ -102,7 +102,9 @@ func (s *Service) paceRead(ctx context.Context, request *readRequest, byteCount 
 // readFromHolder calls visit for the first frameCount requested frames until it returns false, and
 // advances request.Sequences past each. This node is read like any other: the connection is the
 // read-ahead buffer, and its timeout ends a read from a hung disk.
-func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, request *readRequest, frameCount uint64, visit func(media.Frame) bool) error {
+func (s *Service) readFromHolder(
+	ctx context.Context, holder mesh.NodeID, request *readRequest, frameCount uint64, visit func(media.Frame) bool,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sent := *request
@@ -124,7 +126,8 @@ func (s *Service) readFromHolder(ctx context.Context, holder mesh.NodeID, reques
 				return fmt.Errorf("read sequence %d from node %d: %w", request.Sequences.Start, holder, err)
 			}
 			if frame.Camera != request.Camera || frame.Sequence != request.Sequences.Start {
-				return fmt.Errorf("node %d sent sequence %d of camera %d, expected %d of %d", holder, frame.Sequence, frame.Camera, request.Sequences.Start, request.Camera)
+				return fmt.Errorf("node %d sent sequence %d of camera %d, expected %d of %d", holder, frame.Sequence, frame.Camera,
+					request.Sequences.Start, request.Camera)
 			}
 			s.metrics.replayedBytes.Add(float64(frame.EncodedSize()))
 			request.Sequences.Start++

@@ -48,7 +48,8 @@ func (s *Service) extendHolds(ctx context.Context, camera media.CameraID, expiry
 		bound := cached[hold.Start]
 		if !bound.isFinal && (refresh || time.Since(bound.foundAt) > bound.refreshInterval) {
 			bound.time, bound.isFinal = s.findKeyframeBound(ctx, camera, hold.Start)
-			bound.foundAt, bound.refreshInterval = time.Now(), min(max(2*bound.refreshInterval, s.config.RetentionInterval/2), maxKeyframeRefreshInterval)
+			bound.foundAt, bound.refreshInterval = time.Now(),
+				min(max(2*bound.refreshInterval, s.config.RetentionInterval/2), maxKeyframeRefreshInterval)
 		}
 		bounds[hold.Start], expiry.Holds[i].Start = bound, bound.time
 	}

@@ -78,6 +78,9 @@ func (t *holdTable) getTimesByCamera() map[media.CameraID][]media.TimeRange {
 }
 
 func (t *holdTable) listTimesCreatedBefore(camera media.CameraID, end media.Timestamp) (times []media.TimeRange) {
+	if len(t.getTimesByCamera()[camera]) == 0 {
+		return nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, hold := range t.byKey {

@@ -51,7 +51,10 @@ func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
 	first := storetest.NewStream(1)
 	second := first
 	second.Incarnation++
-	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: first.Time(9000)} }})
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context,
+		media.CameraID) Backlog {
+		return Backlog{ReportedAt: first.Time(9000)}
+	}})
 	c.storeFrames(slices.Concat(first.Frames(0, 30), second.Frames(300, 330)), 0)
 	require.Equal(t, []State{StateSaved, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
 

@@ -18,7 +18,8 @@ func newMetrics(s *Service) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}
 	addGauge := func(name, help string, getValue func(*Status) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return getValue(&s.latest.Load().status) })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help},
+			func() float64 { return getValue(&s.latest.Load().status) })
 	}
 	addGauge("under_replicated_bytes", "Footage of the cluster with fewer than two copies.", func(status *Status) float64 {
 		return float64(status.UnderReplicatedBytes)

@@ -57,6 +57,8 @@ type clusterView struct {
 	status       Status
 	participants []participant
 	catalog      catalog
+	// hasAllNodes is set if every node answered, so that catalog.Missing is worth passing on.
+	hasAllNodes bool
 	// isCaughtUp is set once this process has seen that every frame has two copies. Until then, its disk
 	// may lack frames that it acknowledged before it started.
 	isCaughtUp bool
@@ -118,14 +120,17 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	}
 	isStable := view.participants != nil && slices.Equal(view.participants, previous.participants)
 	view.status = m.buildStatus(result, isStable)
-	view.catalog = result.catalog
-	view.catalog.ObservedAt = startedAt
 	isUnknown := func(node *nodeState) bool { return node.current == nil }
+	awaitsNode := slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
+	view.catalog, view.hasAllNodes = result.catalog, presentCount == len(infos)
+	if view.catalog.ObservedAt = startedAt; awaitsNode {
+		view.catalog.ObservedAt = previous.catalog.ObservedAt // That node may know of deletions since then.
+	}
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
 	m.previousRoundAt = startedAt
 	s.latest.Store(view)
 	m.logChange(previous.status, view.status)
-	if slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack }) {
+	if awaitsNode {
 		return nil
 	}
 	return result.toCopy
@@ -182,7 +187,8 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 			// only copy of a frame.
 			isEvacuated = isEvacuated && status.RepairComplete && node.current != nil
 		}
-		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks, Evacuated: isEvacuated})
+		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks,
+			Evacuated: isEvacuated})
 	}
 	if isStable && unknownCount <= 1 {
 		m.growth.addSample(time.Now(), result.uniqueBytes+status.UnavailableBytes)

@@ -35,7 +35,9 @@ type endpoint[Request, Response any] struct {
 	handle  func(context.Context, Request) (Response, error)
 }
 
-func registerEndpoint[Request, Response any](m *mesh.Mesh, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error)) endpoint[Request, Response] {
+func registerEndpoint[Request, Response any](
+	m *mesh.Mesh, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
+) endpoint[Request, Response] {
 	m.Mux().HandleFunc("POST "+pathPrefix+name, func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		if !decodeRequest(w, r, &request) {
@@ -108,7 +110,9 @@ type sendFunc func(ctx context.Context, node mesh.NodeID, method, path string, b
 
 // postToNode sends body and passes the response to readBody. The request ends as soon as the failure
 // detector suspects node, so a paused node does not hold a caller for a whole timeout.
-func postToNode(ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error) error {
+func postToNode(
+	ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error,
+) error {
 	if !m.IsReachable(node) {
 		return fmt.Errorf("request %s from node %d: %w", name, node, errUnreachable)
 	}

@@ -115,7 +115,9 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 // selectTarget returns the node for the next copy of sequences, or 0. In order of importance it prefers
 // a node that is not avoided, one in another failure domain, and one that has the adjacent frames, which
 // keeps spans few. Hashing by free space decides among the rest, so all nodes share a repair.
-func selectTarget(nodes []*nodeState, source *nodeState, avoided map[mesh.NodeID]bool, camera media.CameraID, sequences media.SequenceRange) (target mesh.NodeID) {
+func selectTarget(
+	nodes []*nodeState, source *nodeState, avoided map[mesh.NodeID]bool, camera media.CameraID, sequences media.SequenceRange,
+) (target mesh.NodeID) {
 	bestRank, bestScore := 0, 0.0
 	for _, node := range nodes {
 		var freeBytes int64
@@ -137,7 +139,8 @@ func selectTarget(nodes []*nodeState, source *nodeState, avoided map[mesh.NodeID
 				rank++
 			}
 		}
-		if score := store.ScorePlacement(camera, uint64(node.id())<<16, float64(freeBytes)); rank > bestRank || rank == bestRank && score > bestScore {
+		if score := store.ScorePlacement(camera, uint64(node.id())<<16, float64(freeBytes)); rank > bestRank || rank == bestRank &&
+			score > bestScore {
 			target, bestRank, bestScore = node.id(), rank, score
 		}
 	}

@@ -34,7 +34,8 @@ func TestRepairRestoresTwoCopies(t *testing.T) {
 				config.FS, config.ScrubPause, config.SegmentDuration = vfs.NewCrashableMem(), 100*time.Millisecond, time.Millisecond
 			})
 			c.storeFrames(stream.Frames(0, 35), 0, 1)
-			oldDisk := c.nodes[0].storeConfig.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			oldDisk := c.nodes[0].storeConfig.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100,
+				RNG: rand.New(rand.NewPCG(1, 1))})
 			c.storeFrames(stream.Frames(35, 70), 0, 1)
 			c.storeFrames(stream.Frames(70, 100), 0, 2)
 			c.waitForRepair()
@@ -91,7 +92,8 @@ func TestTargetSelection(t *testing.T) {
 		return &nodeState{info: control.NodeInfo{ID: id, FailureDomain: domain}, isPresent: true, disks: []store.DiskStatus{disk}}
 	}
 	free := store.DiskStatus{FreeBytes: 1 << 40}
-	nodes := []*nodeState{newNode(1, "a", free), newNode(2, "a", free), newNode(3, "b", free), newNode(4, "b", free), newNode(5, "c", store.DiskStatus{Full: true})}
+	nodes := []*nodeState{newNode(1, "a", free), newNode(2, "a", free), newNode(3, "b", free), newNode(4, "b", free),
+		newNode(5, "c", store.DiskStatus{Full: true})}
 	countTargets := func(avoided map[mesh.NodeID]bool) map[mesh.NodeID]int {
 		counts := map[mesh.NodeID]int{}
 		for camera := range media.CameraID(1000) {

@@ -122,7 +122,8 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
 	}
 	// If only positions follow, no picture needs the keyframe.
-	return store.SeekPoint{Sequence: max(point.Sequence, span.Sequences.Start), IsKeyframe: point.IsKeyframe && span.Video.End > r.times.Start}, nil
+	return store.SeekPoint{Sequence: max(point.Sequence, span.Sequences.Start), IsKeyframe: point.IsKeyframe &&
+		span.Video.End > r.times.Start}, nil
 }
 
 // seekAndReadSpan reads span from its seek point. A new incarnation can begin within a GOP, and the
@@ -134,7 +135,8 @@ func (r *replay) seekAndReadSpan(ctx context.Context, previous, span store.Span)
 	}
 	continuesPrevious := span.Sequences.Start.Counter() == 0 && span.Time.Start.Sub(previous.Time.End).Abs() <= store.MaxFrameInterval
 	if !start.IsKeyframe && continuesPrevious && previous.Time.End <= r.times.Start && r.startsWithinGOP(ctx, span) {
-		if point, _ := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, previous.Sequences, previous.Time.End}); point.IsKeyframe {
+		if point, _ := r.service.findSeekPoint(ctx, r.coverage,
+			seekRequest{r.camera, previous.Sequences, previous.Time.End}); point.IsKeyframe {
 			if err := r.readSpan(ctx, previous, point); err != nil {
 				return err
 			}

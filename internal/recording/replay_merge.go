@@ -53,10 +53,11 @@ func (r *replay) listSources(
 		}
 		source, ranges := *r, []media.TimeRange{times}
 		source.series, source.duplicates = series, newDuplicateFilter(r.coverage.estimates, series, times)
-		if series == primary {
+		switch series {
+		case primary:
 			source.reportsGaps = true
 			source.gaps = slices.DeleteFunc(slices.Clone(timeline), func(interval Interval) bool { return interval.State == StateSaved })
-		} else if series == media.SeriesLow {
+		case media.SeriesLow:
 			ranges = listTimes(timeline, StateLowRate)
 		}
 		sources = append(sources, source.readRanges(ctx, ranges))

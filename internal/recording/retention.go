@@ -19,9 +19,11 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule) error {
 	if rule.Period == 0 {
 		ops[0] = ruleSchema.DeleteOp(rule.Group)
 	}
-	// No node updates the checkpoint while there is no rule, so its age then proves no step.
-	if row, exists := s.clock.checkpoints.Get(""); exists && s.rules.Len() == 0 && row.Value.SteppedTo == 0 {
-		ops = append(ops, checkpointSchema.DeleteOp("").IfRevision(row.Revision))
+	// No node updates the checkpoint while there is no rule.
+	if s.rules.Len() == 0 {
+		stored, _ := s.clock.checkpoints.Get("")
+		_, checkpoint := s.clock.readTrustedTime()
+		ops = append(ops, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))
 	}
 	if _, err := s.config.Control.Commit(ctx, ops...); err != nil {
 		return fmt.Errorf("set retention of group %q: %w", rule.Group, err)

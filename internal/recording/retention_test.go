@@ -19,12 +19,14 @@ func TestHeldFootageSurvivesRetentionAndALostDisk(t *testing.T) {
 	held, otherGroup := storetest.NewStream(1), storetest.NewStream(2)
 	c.storeFrames(slices.Concat(held.Frames(0, 43), otherGroup.Frames(0, 150)), 0, 1)
 	c.storeFrames(held.Frames(43, 150), 1, 2) // the keyframe of the hold is not on node 2
-	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: " 25-0042 ", Cameras: []media.CameraID{1, 1}, TimeRange: held.Times(47, 85)})
+	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: " 25-0042 ", Cameras: []media.CameraID{1, 1},
+		TimeRange: held.Times(47, 85)})
 	require.NoError(t, err)
 	require.Equal(t, "25-0042", hold.CaseNumber)
 	require.Equal(t, []Hold{hold}, c.nodes[2].ListHolds())
 	require.NoError(t, c.nodes[1].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-	c.waitUntil("footage around the hold is deleted", func() bool { return c.countCopies(held, 0, 40)[1]+c.countCopies(held, 90, 150)[1] == 0 })
+	c.waitUntil("footage around the hold is deleted",
+		func() bool { return c.countCopies(held, 0, 40)[1]+c.countCopies(held, 90, 150)[1] == 0 })
 
 	for index := range c.nodes {
 		c.stopNode(index)

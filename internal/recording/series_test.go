@@ -21,7 +21,8 @@ func TestReplayGivesFurtherSeriesOnlyOnRequest(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	main := storetest.NewStream(1)
 	low, audio, times := main.WithSeries(media.SeriesLow), main.WithSeries(media.SeriesAudio), main.Times(13, 95)
-	c.storeFrames(slices.Concat(main.Frames(0, 33), main.Frames(35, 37), main.Frames(60, 100), low.Frames(0, 100), audio.Frames(0, 100)), 0, 1)
+	c.storeFrames(slices.Concat(main.Frames(0, 33), main.Frames(35, 37), main.Frames(60, 100), low.Frames(0, 100),
+		audio.Frames(0, 100)), 0, 1)
 	expectedMain := slices.Concat(main.Frames(10, 33), main.Frames(35, 37), main.Frames(60, 95))
 
 	frames, gaps := c.collectReplay(2, times)

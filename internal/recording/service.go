@@ -136,7 +136,6 @@ func New(config Config) (*Service, error) {
 	s := &Service{
 		pacer:       newReadPacer(),
 		outages:     newOutageTracker(config.Mesh),
-		clock:       &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints)},
 		config:      config,
 		self:        config.Mesh.Self().Node,
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
@@ -146,6 +145,8 @@ func New(config Config) (*Service, error) {
 		replaySlots: semaphore.NewWeighted(config.MaxReplays),
 		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}
+	s.clock = &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints),
+		rules: s.rules}
 	s.stopRestoreWatch = config.Control.Watch(control.RestoreSchema.Prefix, func(update control.Update) {
 		for _, entry := range update.Entries {
 			s.hasUnconfirmedRestore.Store(entry.Exists())

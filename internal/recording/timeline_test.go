@@ -32,16 +32,17 @@ func TestGapStates(t *testing.T) {
 		coverage coverage
 		expected State
 	}{
-		"consecutive sequences":     {afterPause, coverage{}, StateNeverCaptured},
-		"hole without a report":     {afterHole, coverage{isComplete: true, isExhaustive: true}, StateNotUploaded},
-		"hole in the backlog":       {afterHole, coverage{isComplete: true, isExhaustive: true, backlog: pending}, StateNotUploaded},
-		"hole in no backlog":        {afterHole, coverage{isComplete: true, isExhaustive: true, backlog: uploaded}, StateLost},
-		"restart without a report":  {afterRestart, coverage{isComplete: true}, StateNotUploaded},
-		"restart without proof":     {afterRestart, coverage{isComplete: true, backlog: uploaded}, StateUnknown},
-		"restart with backlog":      {afterRestart, coverage{isComplete: true, backlog: pending}, StateNotUploaded},
-		"deleted":                   {afterHole, coverage{isComplete: true, deletedBefore: stream.Time(100)}, StateExpired},
-		"holders unknown":           {afterRestart, coverage{backlog: uploaded}, StateUnavailable},
-		"holder known to be absent": {afterHole, coverage{isComplete: true, missing: collectSpans(stream.Frames(10, 110))}, StateUnavailable},
+		"consecutive sequences":    {afterPause, coverage{}, StateNeverCaptured},
+		"hole without a report":    {afterHole, coverage{isComplete: true, isExhaustive: true}, StateNotUploaded},
+		"hole in the backlog":      {afterHole, coverage{isComplete: true, isExhaustive: true, backlog: pending}, StateNotUploaded},
+		"hole in no backlog":       {afterHole, coverage{isComplete: true, isExhaustive: true, backlog: uploaded}, StateLost},
+		"restart without a report": {afterRestart, coverage{isComplete: true}, StateNotUploaded},
+		"restart without proof":    {afterRestart, coverage{isComplete: true, backlog: uploaded}, StateUnknown},
+		"restart with backlog":     {afterRestart, coverage{isComplete: true, backlog: pending}, StateNotUploaded},
+		"deleted":                  {afterHole, coverage{isComplete: true, deletedBefore: stream.Time(100)}, StateExpired},
+		"holders unknown":          {afterRestart, coverage{backlog: uploaded}, StateUnavailable},
+		"holder known to be absent": {afterHole, coverage{isComplete: true, missing: collectSpans(stream.Frames(10, 110))},
+			StateUnavailable},
 	} {
 		test.coverage.readable = collectSpans(stream.Frames(0, 20), test.after)
 		require.Equal(t, []Interval{

@@ -120,7 +120,8 @@ func (d *disk) writeBatch(b *batch) (err error) {
 	d.cameras.addExtents(extents)
 	d.mutex.Unlock()
 	config := &d.store.config
-	if d.active.size >= config.SegmentBytes || d.active.extentCount >= maxSegmentExtents || time.Since(d.active.createdAt) >= config.SegmentDuration {
+	if d.active.size >= config.SegmentBytes || d.active.extentCount >= maxSegmentExtents ||
+		time.Since(d.active.createdAt) >= config.SegmentDuration {
 		d.sealActiveSegment()
 	}
 	return nil

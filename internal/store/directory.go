@@ -131,9 +131,11 @@ func (d directory) checkFormat(clusterID string) error {
 	case err != nil:
 		return fmt.Errorf("read %q: %w", path, err)
 	case actual.Version < 1 || actual.Version > formatVersion:
-		return fmt.Errorf("%w: format version %d is not one of the supported versions 1 to %d", errIncompatible, actual.Version, formatVersion)
+		return fmt.Errorf("%w: format version %d is not one of the supported versions 1 to %d", errIncompatible, actual.Version,
+			formatVersion)
 	case actual.ClusterID != clusterID:
-		return fmt.Errorf("%w: it holds recordings of cluster %q, and this node belongs to %q", errIncompatible, actual.ClusterID, clusterID)
+		return fmt.Errorf("%w: it holds recordings of cluster %q, and this node belongs to %q", errIncompatible, actual.ClusterID,
+			clusterID)
 	case actual.Version < formatVersion:
 		return d.replaceFile(path, current)
 	}

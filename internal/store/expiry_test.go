@@ -36,7 +36,8 @@ func TestHoldKeepsItsGOPsInAtMostTwiceTheirBytes(t *testing.T) {
 				f.recordStreams(start, start+120, held, other)
 			}
 			segments := storetest.ListFiles(t, vfs.Default, f.config.Directories[0], ".segment")
-			expiries := map[media.CameraID]Expiry{1: {Before: held.Time(240), Holds: []media.TimeRange{held.Times(140, 200)}}, 2: {Before: held.Time(240)}}
+			expiries := map[media.CameraID]Expiry{1: {Before: held.Time(240), Holds: []media.TimeRange{held.Times(140, 200)}},
+				2: {Before: held.Time(240)}}
 			for range 2 {
 				require.NoError(t, f.expire(expiries))
 				f = f.reopen()

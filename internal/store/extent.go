@@ -47,7 +47,8 @@ func appendToExtents(extents []extent, frame *media.Frame) []extent {
 	if last := len(extents) - 1; last >= 0 && extents[last].canAppend(frame, span) {
 		extents[last].Span = extents[last].merge(span)
 	} else {
-		extents = append(extents, extent{Span: span, camera: frame.Camera, isKeyframe: frame.IsKeyframe(), timeSource: findTimeSource(frame)})
+		extents = append(extents, extent{Span: span, camera: frame.Camera, isKeyframe: frame.IsKeyframe(),
+			timeSource: findTimeSource(frame)})
 	}
 	if frame.Track == media.TrackPosition && len(frame.Payload) == positionSize {
 		last := &extents[len(extents)-1]
@@ -73,7 +74,8 @@ func (e *extent) parseFrames(data []byte) ([]media.Frame, error) {
 	for sequence := e.Sequences.Start; sequence < e.Sequences.End; sequence++ {
 		frame, rest, err := media.ParseFrame(data)
 		if err != nil || frame.Camera != e.camera || frame.Sequence != sequence {
-			return nil, fmt.Errorf("camera %d sequence %d is missing from the extent at offset %d: %w", e.camera, sequence, e.offset, ErrCorrupt)
+			return nil, fmt.Errorf("camera %d sequence %d is missing from the extent at offset %d: %w", e.camera, sequence, e.offset,
+				ErrCorrupt)
 		}
 		frames, data = append(frames, frame), rest
 	}

@@ -170,7 +170,8 @@ func TestDamagedCommitTableCostsOneCommit(t *testing.T) {
 	f := openFixture(t, Config{})
 	stream := storetest.NewStream(1)
 	f.recordStreams(0, 20, stream)
-	storetest.FlipBit(t, f.config.FS, storetest.ListFiles(t, f.config.FS, dataDirectory, ".segment")[0], func([]byte) int { return blockSize + 30 })
+	storetest.FlipBit(t, f.config.FS, storetest.ListFiles(t, f.config.FS, dataDirectory, ".segment")[0],
+		func([]byte) int { return blockSize + 30 })
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 5), stream.Sequences(10, 20)}, f.reopen().Sequences(1))
 }
 
@@ -202,7 +203,8 @@ func TestDamagedMetadataIsRebuilt(t *testing.T) {
 		"table deleted":   {damage: removeFirst(".table")},
 		"segment deleted": {damage: removeFirst(".segment"), firstFrame: 20},
 		"table entry": {damage: func(fileSystem vfs.FS) {
-			storetest.FlipBit(t, fileSystem, storetest.ListFiles(t, fileSystem, dataDirectory, ".table")[0], func([]byte) int { return tableHeaderSize + 10 })
+			storetest.FlipBit(t, fileSystem, storetest.ListFiles(t, fileSystem, dataDirectory, ".table")[0],
+				func([]byte) int { return tableHeaderSize + 10 })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

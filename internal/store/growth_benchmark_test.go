@@ -97,7 +97,8 @@ func BenchmarkRetainedFootage(b *testing.B) {
 				stream := storetest.NewStream(media.CameraID(1 + rand.IntN(cameraCount)))
 				second := 60*detailedMinuteStep*rand.IntN(test.hours+1) + rand.IntN(60)
 				start := time.Now()
-				point, err := f.FindSeekPoint(b.Context(), stream.Camera, stream.Sequences(0, 1<<30), stream.Start.Add(time.Duration(second)*time.Second))
+				point, err := f.FindSeekPoint(b.Context(), stream.Camera, stream.Sequences(0, 1<<30),
+					stream.Start.Add(time.Duration(second)*time.Second))
 				durations[i] = time.Since(start)
 				require.NoError(b, err)
 				require.EqualValues(b, second/2*60, point.Sequence.Counter())
@@ -108,7 +109,8 @@ func BenchmarkRetainedFootage(b *testing.B) {
 			b.ReportMetric((float64(measureHeapBytes())-float64(heapBefore))/(1<<20), "heap-MiB")
 
 			start = time.Now()
-			sightings, err := f.FindCameras(b.Context(), Area{West: 0, South: 0, East: 0.1, North: 0.1}, storetest.NewStream(1).Times(0, 1<<30))
+			sightings, err := f.FindCameras(b.Context(), Area{West: 0, South: 0, East: 0.1, North: 0.1},
+				storetest.NewStream(1).Times(0, 1<<30))
 			require.NoError(b, err)
 			require.NotEmpty(b, sightings)
 			b.ReportMetric(float64(time.Since(start).Milliseconds()), "area-search-ms")

@@ -128,7 +128,8 @@ type runEntry struct {
 }
 
 func (r runEntry) encode() []byte {
-	return appendSpan(appendFields(nil, uint64(r.table.segment), uint64(r.table.extentCount), uint64(r.firstIndex), uint64(r.extentCount)), r.Span)
+	return appendSpan(appendFields(nil, uint64(r.table.segment), uint64(r.table.extentCount), uint64(r.firstIndex),
+		uint64(r.extentCount)), r.Span)
 }
 
 // visitRuns calls visit, until it returns false, for each run of camera that overlaps sequences.
@@ -154,7 +155,8 @@ func deriveEntries(t table) indexUpdate {
 	}
 	entries[string(encodeKey(prefixSegment, uint64(t.segment)))] = appendFields(nil, uint64(len(t.extents)))
 	for r := range splitRuns(t.segment, t.extents) {
-		entries[string(encodeKey(prefixRun, uint64(r.camera), uint64(r.Sequences.End)))] = runEntry{r.Span, t.id(), r.firstIndex, len(r.extents)}.encode()
+		entries[string(encodeKey(prefixRun, uint64(r.camera), uint64(r.Sequences.End)))] = runEntry{r.Span, t.id(), r.firstIndex,
+			len(r.extents)}.encode()
 	}
 	addPositionEntries(entries, t)
 	return entries

@@ -67,7 +67,8 @@ func BenchmarkIngest(b *testing.B) {
 	for _, test := range []struct {
 		mode                    string
 		cameraCount, intervalMs int
-	}{{"direct", 667, 33}, {"direct", 667, 100}, {"direct", 667, 250}, {"direct", 667, 500}, {"direct", 667, 1000}, {"buffered", 667, 500}, {"direct", 1143, 500}} {
+	}{{"direct", 667, 33}, {"direct", 667, 100}, {"direct", 667, 250}, {"direct", 667, 500}, {"direct", 667, 1000},
+		{"buffered", 667, 500}, {"direct", 1143, 500}} {
 		b.Run(fmt.Sprintf("%s/%dcameras/%dms", test.mode, test.cameraCount, test.intervalMs), func(b *testing.B) {
 			f := openFixture(b, Config{
 				FS: fileSystems[test.mode], Directories: []string{b.TempDir()}, BufferBytes: 512 << 20,
@@ -77,7 +78,8 @@ func BenchmarkIngest(b *testing.B) {
 			defer cancel()
 			before := measureCPUTime()
 			measureIngest(ctx, b, f, test.cameraCount, 0)
-			b.ReportMetric(float64((measureCPUTime()-before).Microseconds())/duration.Seconds()/float64(test.cameraCount), "CPU-µs/camera-s")
+			b.ReportMetric(float64((measureCPUTime()-before).Microseconds())/duration.Seconds()/float64(test.cameraCount),
+				"CPU-µs/camera-s")
 		})
 	}
 }

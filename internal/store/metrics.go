@@ -34,11 +34,12 @@ func newMetrics(s *Store) *metrics {
 		}
 		return 1
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "buffered_bytes", Help: "Frames accepted and not yet durable."}, func() float64 {
-		s.queueMutex.Lock()
-		defer s.queueMutex.Unlock()
-		return float64(s.bufferedBytes)
-	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "buffered_bytes", Help: "Frames accepted and not yet durable."},
+		func() float64 {
+			s.queueMutex.Lock()
+			defer s.queueMutex.Unlock()
+			return float64(s.bufferedBytes)
+		})
 	return &metrics{
 		writtenBytes:   newCounter("written_bytes_total", "Bytes of successful group commits."),
 		refusedFrames:  newCounter("refused_frames_total", "Frames refused for lack of buffer space or a writable disk."),

@@ -77,7 +77,8 @@ func (s *Store) AppendCopyWithBounds(ctx context.Context, frame media.Frame, bou
 
 func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitBytes int64) error {
 	if len(frame.Payload) > media.MaxPayloadSize || frame.Sequence == math.MaxUint64 {
-		return fmt.Errorf("append frame of camera %d: sequence %d or payload size %d is out of range", frame.Camera, frame.Sequence, len(frame.Payload))
+		return fmt.Errorf("append frame of camera %d: sequence %d or payload size %d is out of range", frame.Camera, frame.Sequence,
+			len(frame.Payload))
 	}
 	size := int64(len(frame.Payload) + queuedFrameOverhead)
 	s.queueMutex.Lock()
@@ -156,7 +157,8 @@ func (b *batch) sortFrames() {
 			last := len(b.commits) - 1
 			switch {
 			case frame.epoch == repairEpoch:
-			case last >= 0 && b.commits[last].Camera == frame.Camera && b.commits[last].Epoch == frame.epoch && b.commits[last].Range.End >= frame.Sequence:
+			case last >= 0 && b.commits[last].Camera == frame.Camera && b.commits[last].Epoch == frame.epoch &&
+				b.commits[last].Range.End >= frame.Sequence:
 				b.commits[last].Range.End = frame.Sequence + 1
 			default:
 				b.commits = append(b.commits, Commit{frame.Camera, frame.epoch, frame.Sequence.ToRange()})

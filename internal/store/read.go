@@ -72,7 +72,9 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 // ReadFrames calls visit for each frame of camera in sequences, in order, until visit returns an
 // error. It stops with ErrNotStored or ErrCorrupt at the first frame that it cannot deliver. A payload
 // is valid only during its call.
-func (s *Store) ReadFrames(ctx context.Context, camera media.CameraID, sequences media.SequenceRange, priority Priority, visit func(media.Frame) error) error {
+func (s *Store) ReadFrames(
+	ctx context.Context, camera media.CameraID, sequences media.SequenceRange, priority Priority, visit func(media.Frame) error,
+) error {
 	deliver := func(_ extent, frames []media.Frame, corruption error) error {
 		for _, frame := range frames {
 			if sequences.Contains(frame.Sequence) {

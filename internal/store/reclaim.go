@@ -101,16 +101,17 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 		return err
 	}
 	sortByOffset(source.extents)
-	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground, func(e extent, frames []media.Frame, corruption error) error {
-		for i := range frames {
-			frames[i].Payload = slices.Clone(frames[i].Payload)
-			pending = append(pending, &frames[i])
-		}
-		if pendingBytes += e.Bytes; corruption == nil && pendingBytes >= compactionCommitBytes {
-			return commitPending()
-		}
-		return corruption
-	})
+	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground,
+		func(e extent, frames []media.Frame, corruption error) error {
+			for i := range frames {
+				frames[i].Payload = slices.Clone(frames[i].Payload)
+				pending = append(pending, &frames[i])
+			}
+			if pendingBytes += e.Bytes; corruption == nil && pendingBytes >= compactionCommitBytes {
+				return commitPending()
+			}
+			return corruption
+		})
 	if err == nil && len(pending) > 0 {
 		err = commitPending()
 	}

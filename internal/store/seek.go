@@ -21,7 +21,9 @@ type SeekPoint struct {
 // FindSeekPoint returns the last keyframe at or before target among this node's frames of camera in
 // sequences. Without such a keyframe within MaxGOPDuration, it returns the earliest video frame in
 // that period, or failing that any frame shortly before target.
-func (s *Store) FindSeekPoint(ctx context.Context, camera media.CameraID, sequences media.SequenceRange, target media.Timestamp) (SeekPoint, error) {
+func (s *Store) FindSeekPoint(
+	ctx context.Context, camera media.CameraID, sequences media.SequenceRange, target media.Timestamp,
+) (SeekPoint, error) {
 	var point SeekPoint
 	for _, span := range slices.Backward(s.SummarizeCamera(camera).Spans.Overlapping(sequences)) {
 		if span.Time.Start > target {

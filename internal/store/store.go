@@ -159,7 +159,8 @@ func (s *Store) ListHistories() map[media.CameraID]CameraHistory {
 		d.mutex.RLock()
 		for camera, record := range d.cameras {
 			if known := histories[camera]; len(record.estimates) > 0 || record.expiredBefore != 0 {
-				histories[camera] = CameraHistory{append(known.Estimates, record.estimates...), max(known.ExpiredBefore, record.expiredBefore)}
+				histories[camera] = CameraHistory{append(known.Estimates, record.estimates...),
+					max(known.ExpiredBefore, record.expiredBefore)}
 			}
 		}
 		d.mutex.RUnlock()

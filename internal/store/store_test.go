@@ -180,9 +180,12 @@ func TestPositionsAreFoundByCameraAndByArea(t *testing.T) {
 		times    media.TimeRange
 		expected Sightings
 	}{
-		"bounded by area":   {Area{West: 0, South: 0.5, East: 2, North: 1.55}, first.Times(0, 2000), Sightings{1: {getFix(first, 509), getFix(first, 1549)}}},
-		"bounded by time":   {Area{West: 0, South: 0, East: 2, North: 90}, first.Times(700, 720), Sightings{1: {getFix(first, 709), getFix(first, 719)}}},
-		"antimeridian":      {Area{West: 178, South: 0, East: -178, North: 0.01}, first.Times(0, 2000), Sightings{179: {getFix(second, 9), getFix(second, 9)}}},
+		"bounded by area": {Area{West: 0, South: 0.5, East: 2, North: 1.55}, first.Times(0, 2000),
+			Sightings{1: {getFix(first, 509), getFix(first, 1549)}}},
+		"bounded by time": {Area{West: 0, South: 0, East: 2, North: 90}, first.Times(700, 720),
+			Sightings{1: {getFix(first, 709), getFix(first, 719)}}},
+		"antimeridian": {Area{West: 178, South: 0, East: -178, North: 0.01}, first.Times(0, 2000),
+			Sightings{179: {getFix(second, 9), getFix(second, 9)}}},
 		"between two fixes": {Area{West: 0, South: 0.011, East: 2, North: 0.018}, first.Times(0, 2000), Sightings{}},
 	} {
 		actual, err := f.FindCameras(t.Context(), test.area, test.times)
