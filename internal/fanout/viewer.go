@@ -10,13 +10,6 @@ import (
 // SubscriptionID names one of a viewer's feeds. The caller chooses it.
 type SubscriptionID = uint32
 
-// Position is the last frame that a viewer received of a camera. A zero Sequence starts at the
-// newest keyframe. No frame is delivered while this node knows only epochs below Epoch.
-type Position struct {
-	Epoch    media.Epoch
-	Sequence media.Sequence
-}
-
 // Options are the properties of a subscription that may change while it lasts.
 type Options struct {
 	// FurtherSeries are the series that the viewer accepts besides SeriesMain.
@@ -66,11 +59,6 @@ func (h *Hub) NewViewer() *Viewer { return &Viewer{hub: h, ready: make(chan stru
 
 // Ready receives a value when TakeItem, having returned false, may have an item again.
 func (v *Viewer) Ready() <-chan struct{} { return v.ready }
-
-// Subscribe starts delivering camera's frames after position. It replaces a subscription with that id.
-func (v *Viewer) Subscribe(now media.Instant, id SubscriptionID, camera media.CameraID, position Position) {
-	v.AddSubscription(now, id, Subscription{Camera: camera, Epoch: position.Epoch, After: media.SeriesSequences{position.Sequence}})
-}
 
 // AddSubscription starts delivering frames. It replaces a subscription with that id.
 func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request Subscription) {

@@ -64,7 +64,11 @@ func startTLSNode(b *testing.B) (*fanout.Hub, *client.Client) {
 	hub, err := fanout.New(fanout.Config{Mesh: meshtest.New(b, 1).Meshes[0], CacheBytes: 64 << 20, Logger: logger})
 	require.NoError(b, err)
 	handler := live.NewHandler(live.Config{Hub: hub, Addresses: func() []string { return nil }, Logger: logger})
-	access := live.Access{Authorize: func(media.CameraID) error { return nil }, OnView: func(media.CameraID) {}}
+	access := live.Access{
+		Authorize: func(media.CameraID) error { return nil },
+		OnView:    func(media.CameraID) {},
+		OnViewEnd: func(media.CameraID) {},
+	}
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.Serve(w, r, access) }))
 	b.Cleanup(server.Close)
 	viewerClient, err := client.New(client.Config{Addresses: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})

@@ -32,14 +32,18 @@ type fixture struct {
 	t         *testing.T
 	listeners map[string]*memoryListener
 	// deniedCamera is the camera that viewers may not see.
-	deniedCamera atomic.Uint32
-	viewCount    atomic.Int64
+	deniedCamera              atomic.Uint32
+	viewCount, endedViewCount atomic.Int64
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 	fanouttest.Run(t, 64<<20, func(t *testing.T, cluster *fanouttest.Cluster) {
 		f := &fixture{Cluster: cluster, t: t, listeners: map[string]*memoryListener{}}
-		access := live.Access{Authorize: f.authorizeCamera, OnView: func(media.CameraID) { f.viewCount.Add(1) }}
+		access := live.Access{
+			Authorize: f.authorizeCamera,
+			OnView:    func(media.CameraID) { f.viewCount.Add(1) },
+			OnViewEnd: func(media.CameraID) { f.endedViewCount.Add(1) },
+		}
 		for node, hub := range cluster.Hubs {
 			handler := live.NewHandler(live.Config{
 				Hub: hub, Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
@@ -49,7 +53,10 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 			f.listeners[fmt.Sprint("localhost:", node)] = listener
 			go func() { _ = server.Serve(listener) }()
 		}
-		t.Cleanup(func() { time.Sleep(time.Minute) }) // Lets the connections' goroutines end.
+		t.Cleanup(func() {
+			time.Sleep(time.Minute) // Lets the connections' goroutines end.
+			assert.Equal(t, f.viewCount.Load(), f.endedViewCount.Load())
+		})
 		test(t, f)
 	})
 }

@@ -46,7 +46,7 @@ type Access struct {
 	Authorize func(media.CameraID) error
 	// OnView is called for each accepted subscription.
 	OnView func(media.CameraID)
-	// OnViewEnd, if set, is called once for each OnView, when that subscription ends.
+	// OnViewEnd is called once for each OnView, when that subscription ends.
 	OnViewEnd func(media.CameraID)
 }
 

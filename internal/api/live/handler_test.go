@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/media"
 )
 
 func TestDeniedCameraIsRefusedAndEnded(t *testing.T) {
@@ -81,15 +82,8 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				var link downlink
-				link.kbps.Store(lanKbps)
-				conn, _, err := websocket.Dial(t.Context(), addresses[0], &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
-					HTTPClient: &http.Client{Transport: &http.Transport{DialContext: f.newDialer(&link)}}, Subprotocols: []string{test.subprotocol},
-				})
-				require.NoError(t, err)
-				for _, request := range test.requests {
-					require.NoError(t, conn.Write(t.Context(), websocket.MessageText, []byte(request)))
-				}
+				conn := f.sendRequests(test.subprotocol, test.requests...)
+				var err error
 				for err == nil {
 					_, _, err = conn.Read(t.Context())
 				}
@@ -97,4 +91,39 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (f *fixture) sendRequests(subprotocol string, requests ...string) *websocket.Conn {
+	var link downlink
+	link.kbps.Store(lanKbps)
+	conn, _, err := websocket.Dial(f.t.Context(), addresses[0], &websocket.DialOptions{ //nolint:bodyclose // Dial owns the body.
+		HTTPClient:   &http.Client{Transport: &http.Transport{DialContext: f.newDialer(&link)}},
+		Subprotocols: []string{subprotocol},
+	})
+	require.NoError(f.t, err)
+	for _, request := range requests {
+		require.NoError(f.t, conn.Write(f.t.Context(), websocket.MessageText, []byte(request)))
+	}
+	return conn
+}
+
+func TestVersion1ViewerGetsOnlyMainVideo(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startTrackCamera(1)
+		f.newViewer(lanKbps, furtherTracks...).openScreen(1).SetDecoderLimited(true)
+		conn := f.sendRequests(protocol.NameV1, `{"type":"subscribe","subscription":1,"camera":1}`)
+		tracks := map[media.Track]bool{}
+		reader := websocket.NetConn(t.Context(), conn, websocket.MessageBinary)
+		time.AfterFunc(3*time.Second, func() { _ = conn.CloseNow() })
+		_ = protocol.ReadRecords(reader, func(recordType protocol.RecordType, body []byte) error {
+			if recordType == protocol.RecordAckRequest {
+				return conn.Write(t.Context(), websocket.MessageText, []byte(`{"type":"ack"}`))
+			}
+			if frame, err := protocol.ParseFrame(body); recordType == protocol.RecordFrame && assert.NoError(t, err) {
+				tracks[frame.Track] = true
+			}
+			return nil
+		})
+		assert.Equal(t, map[media.Track]bool{media.TrackVideo: true}, tracks)
+	})
 }

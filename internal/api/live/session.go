@@ -222,9 +222,7 @@ func (s *session) closeFeed(id fanout.SubscriptionID) {
 	}
 	s.viewer.Unsubscribe(id)
 	delete(s.feeds, id)
-	if s.access.OnViewEnd != nil {
-		s.access.OnViewEnd(f.camera)
-	}
+	s.access.OnViewEnd(f.camera)
 }
 
 func (s *session) endFeed(id fanout.SubscriptionID, reason error) {
