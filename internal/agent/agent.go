@@ -1,178 +1,128 @@
-// Package agent is the camera's process: it connects a core.Core to a video source, gpsd, the
-// modems' sockets, the disk and the local control interface.
+// Package agent is the vehicle's process: it connects one core.Core for each camera to its sources,
+// gpsd, the modems' sockets, the disk and the local control interface.
 //
-// One goroutine, the event loop, owns the Core and never blocks on I/O. Each of the other components has
+// One goroutine, the event loop, owns the Cores and never blocks on I/O. Each of the other components has
 // its own goroutine and reaches the loop through a channel.
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"path/filepath"
-	"sync"
-	"time"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"example.com/fieldcam/internal/agent/control"
-	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/agent/gpsd"
-	"example.com/fieldcam/internal/agent/modem"
-	"example.com/fieldcam/internal/agent/source"
-	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 )
 
-// eventQueueLength holds the acks of several hundred milliseconds. A full queue blocks its writers.
-const eventQueueLength = 64
+// eventsPerCamera is a queue length that holds the acks of several hundred milliseconds. A full queue
+// blocks its writers.
+const eventsPerCamera = 64
 
 // Config configures Run.
 type Config struct {
-	// Key is the stream key in its text form.
-	Key string
-	// Source is a source.Config.Location. Without one, Run only uploads the spool's backlog.
-	Source string
-	Stdin  io.Reader
-	Loop   bool
-	// Interfaces has one network interface for each path. Without any, one path follows the routing table.
-	Interfaces     []string
+	config.Vehicle
+	// UploadOnly ignores the sources and only uploads the spools' backlog.
+	UploadOnly     bool
 	SpoolDirectory string
-	// SpoolLimit is a core.Config.SpoolLimit.
-	SpoolLimit int64
-	// MinBitrateKbps and MaxBitrateKbps bound the target that the encoder is given.
-	MinBitrateKbps, MaxBitrateKbps int
-	// GPSDAddress is the "host:port" of gpsd, or empty to record no position.
-	GPSDAddress string
-	// ControlSocket is the path of the local interface, or empty for the one in the spool directory.
-	ControlSocket string
-	Logger        *slog.Logger
+	Stdin          io.Reader
+	Version        string
+	Logger         *slog.Logger
 }
 
-// ControlSocketPath returns where the local interface listens.
-func (c Config) ControlSocketPath() string {
-	return cmp.Or(c.ControlSocket, filepath.Join(c.SpoolDirectory, "agent.sock"))
-}
-
-// Run streams until ctx ends, or until the source has ended and its frames are acknowledged.
-func Run(ctx context.Context, config Config) error {
-	if config.MinBitrateKbps < 1 || config.MinBitrateKbps > config.MaxBitrateKbps {
-		return fmt.Errorf("minimum bitrate %d kbit/s is outside the range of 1 to the maximum, %d kbit/s", config.MinBitrateKbps, config.MaxBitrateKbps)
+// Run streams until ctx ends, or until every source has ended and its frames are acknowledged.
+func Run(ctx context.Context, settings Config) error {
+	if len(settings.Modems) == 0 {
+		settings.Modems = []config.Modem{{}}
 	}
-	if len(config.Interfaces) == 0 {
-		config.Interfaces = []string{""}
-	}
-	lock, err := spool.Lock(vfs.Default, config.SpoolDirectory)
-	if err != nil {
+	if err := settings.validate(); err != nil {
 		return err
 	}
-	defer lock.Close()
 	loop := &eventLoop{
-		config:   config,
-		events:   make(chan func(media.Instant), eventQueueLength),
-		diskJobs: make(chan *spool.Job, 1),
-		control:  control.NewServer(config.MaxBitrateKbps),
+		config:   settings,
+		events:   make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
+		diskJobs: make(chan func(media.Instant), len(settings.Cameras)),
 	}
-	if loop.core, err = core.New(readClock(), loop.buildCoreConfig()); err != nil {
-		return err
+	for _, modem := range settings.Modems {
+		loop.modems = append(loop.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
 	}
-	var goroutines sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
-	if err = loop.startComponents(ctx, &goroutines); err == nil {
+	err := loop.startCameras(ctx)
+	if err == nil {
 		err = loop.processEvents(ctx)
 	}
 	cancel()
-	goroutines.Wait()
+	loop.goroutines.Wait()
 	loop.drainEvents()
-	return errors.Join(err, loop.core.Close())
+	for _, c := range loop.cameras {
+		err = errors.Join(err, c.core.Close(), c.spoolLock.Close())
+	}
+	return err
 }
 
-func (l *eventLoop) buildCoreConfig() core.Config {
-	var names []string
-	for _, name := range l.config.Interfaces {
-		names = append(names, cmp.Or(name, "default"))
-	}
-	return core.Config{
-		Key:        l.config.Key,
-		FS:         vfs.Default,
-		Directory:  l.config.SpoolDirectory,
-		SpoolLimit: l.config.SpoolLimit,
-		PathCount:  len(names),
-		PathNames:  names,
-		MinBitrate: l.config.MinBitrateKbps * 1000,
-		MaxBitrate: l.config.MaxBitrateKbps * 1000,
-		WallClock:  media.NewTimestamp(time.Now()),
-		Observer: core.Observer{
-			OnSession: func(media.Instant, core.SessionInfo) { l.refusalCount = 0 },
-			OnRefusal: func(media.Instant, error) { l.refusalCount++ },
-		},
-		StartDiskJob: func(job *spool.Job) {
-			l.isDiskBusy = true
-			go func() { // drainEvents waits for it
-				job.Execute()
-				l.diskJobs <- job
-			}()
-		},
-	}
-}
-
-func (l *eventLoop) startComponents(ctx context.Context, goroutines *sync.WaitGroup) error {
-	logger := l.config.Logger
-	listener, err := control.Listen(l.config.ControlSocketPath())
-	if err != nil && l.config.ControlSocket != "" {
-		return err
-	}
-	goroutines.Go(func() {
-		if err == nil {
-			err = l.control.Serve(ctx, listener)
+func (c Config) validate() error {
+	for index, modem := range c.Modems {
+		if slices.ContainsFunc(c.Modems[:index], func(other config.Modem) bool { return other.Interface == modem.Interface }) {
+			return fmt.Errorf("interface %q is given twice", modem.Interface)
 		}
-		if err != nil {
-			// A spool on a FAT memory card cannot hold a socket, and video does not depend on one.
-			logger.Warn("the local interface is unavailable; give another path with --control-socket", "error", err)
-		}
-	})
-	for path, name := range l.config.Interfaces {
-		added := modem.New(modem.Config{
-			Interface: name,
-			Logger:    logger.With("interface", cmp.Or(name, "default")),
-			OnDatagram: func(port bond.PortIndex, datagram []byte) {
-				l.postEvent(ctx, func(now media.Instant) { l.core.HandleDatagram(now, path, port, datagram) })
-			},
-			OnLinkChange: func(isUp bool) {
-				l.postEvent(ctx, func(now media.Instant) { l.core.SetPathUp(now, path, isUp) })
-			},
-		})
-		l.modems = append(l.modems, added)
-		goroutines.Go(func() { added.Run(ctx) })
 	}
-	if l.sourceEnded = l.config.Source == ""; l.sourceEnded {
-		return nil
-	}
-	goroutines.Go(func() {
-		err := source.Run(ctx, source.Config{
-			Location: l.config.Source, Stdin: l.config.Stdin, Loop: l.config.Loop, Now: readClock, Logger: logger,
-			Emit: func(frame source.Frame) error {
-				l.postEvent(ctx, func(now media.Instant) { l.captureVideo(now, frame) })
-				return nil
-			},
-		})
-		if ctx.Err() == nil {
-			l.postEvent(ctx, func(media.Instant) { l.endSource(err) })
+	isStdinUsed := false
+	for _, camera := range c.Cameras {
+		for _, location := range []string{camera.Source, camera.LowSource} {
+			if location == "-" && isStdinUsed {
+				return errors.New(`only one source can be "-", the standard input`)
+			}
+			isStdinUsed = isStdinUsed || location == "-"
 		}
-	})
-	if l.config.GPSDAddress != "" {
-		goroutines.Go(func() {
-			gpsd.Watch(ctx, l.config.GPSDAddress, logger, func(fix gpsd.Fix) {
-				l.postEvent(ctx, func(now media.Instant) { l.capturePosition(now, fix) })
-			})
-		})
 	}
 	return nil
+}
+
+func (l *eventLoop) startCameras(ctx context.Context) error {
+	for _, settings := range l.config.Cameras {
+		c, err := l.openCamera(settings)
+		if err != nil {
+			return nameError(settings, err)
+		}
+		l.cameras = append(l.cameras, c)
+	}
+	for _, c := range l.cameras {
+		if err := c.startControl(ctx); err != nil {
+			return nameError(c.config, err)
+		}
+		c.startModems(ctx)
+		if !l.config.UploadOnly {
+			c.startSources(ctx)
+		}
+	}
+	if l.config.GPSDAddress != "" && !l.config.UploadOnly {
+		l.goroutines.Go(func() { l.watchPosition(ctx) })
+	}
+	return nil
+}
+
+func (l *eventLoop) watchPosition(ctx context.Context) {
+	gpsd.Watch(ctx, l.config.GPSDAddress, l.config.Logger, func(fix gpsd.Fix) {
+		l.postEvent(ctx, func(now media.Instant) {
+			for _, c := range l.cameras {
+				c.capturePosition(now, fix)
+			}
+		})
+	})
+}
+
+// nameError says which camera of a vehicle file err concerns.
+func nameError(camera config.Camera, err error) error {
+	if err == nil || camera.Name == "" {
+		return err
+	}
+	return fmt.Errorf("camera %q: %w", camera.Name, err)
 }
 
 // readClock reads CLOCK_BOOTTIME. Go's monotonic clock stops while the device is suspended, which

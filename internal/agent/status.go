@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -12,28 +13,64 @@ const (
 	// contactTimeout is how long the agent tries to connect before it says that it cannot.
 	contactTimeout    = 5 * time.Second
 	repeatLogInterval = time.Minute
+	// A node may refuse a key that it has not yet learned, so refusals are final only after a second.
+	finalRefusalCount = 4
 )
 
-func (l *eventLoop) buildStatus(now media.Instant) control.Status {
-	current := l.core.Status(now)
+func (c *camera) buildStatus(now media.Instant) control.Status {
+	current := c.core.Status(now)
 	status := control.Status{
+		Name:            c.config.Name,
+		SendErrors:      map[string]string{},
 		Camera:          current.Camera,
 		Connected:       current.Connected,
 		Epoch:           current.Session.Epoch,
 		Provisional:     current.Session.Provisional,
-		ReceivingVideo:  now < l.videoUntil,
+		ReceivingVideo:  now < c.videoUntil,
 		AgentStatus:     current.AgentStatus,
 		WithheldFrames:  current.Spool.WithheldFrames,
 		SpoolBytes:      current.Spool.DiskBytes,
 		SpoolLimitBytes: current.Spool.LimitBytes,
 	}
-	if current.Refusal != nil && l.refusalCount >= finalRefusalCount {
+	if current.Refusal != nil && c.refusalCount >= finalRefusalCount {
 		status.Refusal = current.Refusal.Error()
 	}
 	if current.Spool.DiskError != nil {
 		status.SpoolError = current.Spool.DiskError.Error()
 	}
+	if current.RefusedFrames > 0 {
+		status.FrameRefusal = current.FrameRefusal.String()
+	}
+	for path, modem := range c.modems {
+		if err := modem.SendError(); err != nil {
+			status.SendErrors[current.Modems[path].Name] = err.Error()
+		}
+	}
 	return status
+}
+
+// checkFinished reports whether the source never worked, or has ended and nothing more can be uploaded.
+func (c *camera) checkFinished(status control.Status) (bool, error) {
+	switch {
+	case !c.sourceEnded:
+		return false, nil
+	case c.sourceError != nil && c.videoUntil == 0:
+		return true, nil
+	case status.Refusal != "":
+		return true, fmt.Errorf("%s; %d frames stay in the spool %q", status.Refusal, status.BacklogFrames, c.spoolDirectory)
+	case status.BacklogFrames > uint64(status.WithheldFrames)+status.RefusedFrames:
+		return false, nil
+	case status.WithheldFrames > 0:
+		return true, fmt.Errorf("%d frames that may follow the revocation stay in the spool %q until a supervisor approves them",
+			status.WithheldFrames, c.spoolDirectory)
+	case status.RefusedFrames > 0:
+		return true, fmt.Errorf("%d frames that the cluster refused (%s) stay in the spool %q",
+			status.RefusedFrames, status.FrameRefusal, c.spoolDirectory)
+	case status.LostFrames > 0:
+		return true, fmt.Errorf("%d frames were lost in the spool %q; all others are acknowledged", status.LostFrames, c.spoolDirectory)
+	default:
+		return true, nil
+	}
 }
 
 // statusReporter logs each condition when it begins, and lasting ones once a minute.
@@ -65,7 +102,7 @@ func (r *statusReporter) logConnection(now media.Instant, status control.Status)
 		r.logger.Error("the cluster refuses this camera; frames stay in the spool", "reason", status.Refusal, "camera", status.Camera)
 		r.nextOfflineLogAt = now.Add(repeatLogInterval)
 	case now >= r.nextOfflineLogAt:
-		r.logger.Warn("no node answers; frames stay in the spool", "backlog_frames", status.BacklogFrames)
+		r.logger.Warn("no node answers; frames stay in the spool", "backlog_frames", status.BacklogFrames, "send_errors", status.SendErrors)
 		r.nextOfflineLogAt = now.Add(repeatLogInterval)
 	}
 	if status.Provisional && !r.previous.Provisional {
@@ -76,6 +113,9 @@ func (r *statusReporter) logConnection(now media.Instant, status control.Status)
 func (r *statusReporter) logSpool(now media.Instant, status control.Status) {
 	if status.WithheldFrames > 0 && r.previous.WithheldFrames == 0 {
 		r.logger.Warn("footage that may follow the revocation stays in the spool until a supervisor approves it")
+	}
+	if status.FrameRefusal != "" && status.FrameRefusal != r.previous.FrameRefusal {
+		r.logger.Error("the cluster refuses some frames, which stay in the spool", "reason", status.FrameRefusal)
 	}
 	if status.SpoolError != "" && r.previous.SpoolError == "" {
 		r.logger.Error("the spool's disk is failing; live video continues from memory", "error", status.SpoolError)

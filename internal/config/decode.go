@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,6 +23,11 @@ const maxTokenCount = 8192
 // decodeFile walks the syntax tree, because yaml.Unmarshal stops at the first problem and keeps no
 // line numbers for validation.
 func (d *decoder) decodeFile(text string, root reflect.Value) {
+	if len(text) > maxFileBytes {
+		d.problems = append(d.problems, fmt.Errorf("%s: the file is larger than the limit of %d bytes", d.fileName, maxFileBytes))
+		return
+	}
+	d.root = root
 	tokens := lexer.Tokenize(strings.ReplaceAll(text, "\r\n", "\n"))
 	if len(tokens) > maxTokenCount {
 		d.problems = append(d.problems, fmt.Errorf("%s: the file has more than the limit of %d YAML tokens", d.fileName, maxTokenCount))
@@ -66,15 +72,15 @@ func (d *decoder) decodeSection(sectionPath string, mapping *ast.MappingNode, se
 		case known:
 			d.decodeValue(path, pair.Value, field)
 		default:
-			d.reportProblem(path, "unknown setting; %s", suggestSetting(name, fields))
+			d.reportProblem(path, "unknown setting; %s", d.suggestSetting(name, fields))
 		}
 	}
 }
 
 // suggestSetting says how to correct a name that is not among the fields of its section.
-func suggestSetting(name string, fields map[string]reflect.Value) string {
+func (d *decoder) suggestSetting(name string, fields map[string]reflect.Value) string {
 	settings := map[string]reflect.Value{}
-	collectSettings("", reflect.ValueOf(Node{}), settings)
+	collectSettings("", d.root, settings)
 	if _, ok := settings[name]; ok && !strings.Contains(name, ".") {
 		return "it belongs at the top level, without indentation"
 	}
@@ -131,6 +137,8 @@ func (d *decoder) assignText(path, text string, target reflect.Value) {
 	var err error
 	valid := true
 	switch pointer := target.Addr().Interface().(type) {
+	case encoding.TextUnmarshaler:
+		err = pointer.UnmarshalText([]byte(text))
 	case *string:
 		*pointer = text
 	case *bool:
@@ -159,6 +167,9 @@ func (d *decoder) assignText(path, text string, target reflect.Value) {
 func describeType(target reflect.Type) string {
 	if target == reflect.TypeFor[time.Duration]() {
 		return "a duration with a unit, such as 30s, 5m or 16h"
+	}
+	if target == reflect.TypeFor[SpoolLimit]() {
+		return spoolLimitForm
 	}
 	switch target.Kind() {
 	case reflect.Bool:

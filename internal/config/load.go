@@ -22,24 +22,29 @@ const maxFileBytes = 64 << 10
 
 // Load reads the file at path and applies the process's environment.
 func Load(path string) (Node, error) {
+	text, err := readText(path)
+	if err != nil {
+		return Node{}, err
+	}
+	return Parse(path, text, os.Environ())
+}
+
+func readText(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return Node{}, fmt.Errorf("read configuration: %w", err)
+		return "", fmt.Errorf("read configuration: %w", err)
 	}
 	defer file.Close()
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
 	if err != nil {
-		return Node{}, fmt.Errorf("read configuration: %w", err)
+		return "", fmt.Errorf("read configuration: %w", err)
 	}
-	return Parse(path, string(text), os.Environ())
+	return string(text), nil
 }
 
 // Parse decodes text, applies environment (in the form of os.Environ), derives the defaults and
 // validates the result. The error has one line for each problem, which starts with its location.
 func Parse(fileName, text string, environment []string) (Node, error) {
-	if len(text) > maxFileBytes {
-		return Node{}, fmt.Errorf("%s: the file is larger than the limit of %d bytes", fileName, maxFileBytes)
-	}
 	node := NewDefault()
 	d := &decoder{fileName: fileName, locations: map[string]string{}}
 	root := reflect.ValueOf(&node).Elem()
@@ -69,6 +74,7 @@ var logLevels = map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.Lev
 // decoder collects the problems of one configuration.
 type decoder struct {
 	fileName string
+	root     reflect.Value
 	// locations maps a setting's path to the file and line, or the variable, that set it.
 	locations map[string]string
 	problems  []error

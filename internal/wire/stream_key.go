@@ -65,3 +65,8 @@ func ParseStreamKey(text string) (StreamKey, error) {
 	}
 	return key, nil
 }
+
+// DescribeCamera returns the text by which a spool records its camera. A rotation does not change it.
+func (k StreamKey) DescribeCamera() string {
+	return fmt.Sprintf("camera %d of cluster %x", k.Camera, k.Cluster[:8])
+}

@@ -70,10 +70,14 @@ func (d *device) readLog() string {
 }
 
 func (d *device) startAgent(arguments ...string) *agentProcess {
+	return d.startAgentWithoutKey(append(arguments, "--key-file", d.joinPath("key"))...)
+}
+
+func (d *device) startAgentWithoutKey(arguments ...string) *agentProcess {
 	log, err := os.OpenFile(d.joinPath("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(d.t, err)
 	defer log.Close()
-	arguments = slices.Concat(d.launcher, []string{clustertest.BuildBinary(d.t), "agent", "--key-file", d.joinPath("key"), "--spool-dir", d.joinPath("spool")}, arguments)
+	arguments = slices.Concat(d.launcher, []string{clustertest.BuildBinary(d.t), "agent", "--spool-dir", d.joinPath("spool")}, arguments)
 	command := exec.CommandContext(d.t.Context(), arguments[0], arguments[1:]...)
 	command.Stdin, command.Stderr = d.stdin, log
 	startProcess(d.t, command)
@@ -130,9 +134,9 @@ func addCamera(t testing.TB, api *client.Client) *camera {
 	return &camera{newDevice(t, keys[0].StreamKey), api, keys[0].ID, client.TimeRange{Start: now.Add(-time.Minute), End: now.Add(time.Hour)}}
 }
 
-func (c *camera) replayFrames() []client.Frame {
+func (c *camera) replayFrames(extraTracks ...media.Track) []client.Frame {
 	var frames []client.Frame
-	for item, err := range c.api.Replay(c.t.Context(), c.id, c.period) {
+	for item, err := range c.api.Replay(c.t.Context(), c.id, c.period, extraTracks...) {
 		require.NoError(c.t, err)
 		if item.Gap == nil {
 			frames = append(frames, item.Frame)

@@ -1,20 +1,24 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // FetchStatus returns the status of the agent that listens at socketPath.
 func FetchStatus(ctx context.Context, socketPath string) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := sendRequest(ctx, socketPath, StatusPath)
+	response, err := sendRequest(ctx, socketPath, http.MethodGet, StatusPath, nil)
 	if err != nil {
-		return Status{}, fmt.Errorf("no agent answers at %q: %w", socketPath, err)
+		return Status{}, err
 	}
 	defer response.Body.Close()
 	var status Status
@@ -24,13 +28,36 @@ func FetchStatus(ctx context.Context, socketPath string) (Status, error) {
 	return status, nil
 }
 
-func sendRequest(ctx context.Context, socketPath, path string) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://agent"+path, nil)
+// SendMarker has the agent that listens at socketPath record marker.
+func SendMarker(ctx context.Context, socketPath string, marker media.Marker) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	body, err := json.Marshal(marker)
+	if err := errors.Join(err, marker.Validate()); err != nil {
+		return err
+	}
+	response, err := sendRequest(ctx, socketPath, http.MethodPost, EventsPath, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusAccepted {
+		return fmt.Errorf("the agent at %q answered %s", socketPath, response.Status)
+	}
+	return nil
+}
+
+func sendRequest(ctx context.Context, socketPath, method, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	transport := http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
 	}}
-	return transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("no agent answers at %q: %w", socketPath, err)
+	}
+	return response, nil
 }

@@ -1,11 +1,14 @@
 // Package control is the agent's local interface: HTTP on a Unix socket, which serves the agent's
-// status and tells the encoder its bitrate target and when to send a keyframe.
+// status, takes alerts and bookmarks, and tells the encoder its bitrate target and when to send a keyframe.
 //
 // A Server is safe for concurrent use, and no client can block its callers. The package imports
 // media and wire.
 package control
 
 import (
+	"cmp"
+	"path/filepath"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -14,10 +17,18 @@ import (
 const (
 	StatusPath  = "/v1/status"
 	EncoderPath = "/v1/encoder"
+	EventsPath  = "/v1/events"
 )
+
+// SocketPath returns the default path of the socket of a camera. cameraName is empty without a vehicle file.
+func SocketPath(spoolDirectory, cameraName string) string {
+	return filepath.Join(spoolDirectory, cmp.Or(cameraName, "agent")+".sock")
+}
 
 // Status is the response at StatusPath.
 type Status struct {
+	// Name is the camera's name in the vehicle file.
+	Name        string         `json:"name,omitempty"`
 	Camera      media.CameraID `json:"camera"`
 	Connected   bool           `json:"connected"`
 	Epoch       media.Epoch    `json:"epoch"`
@@ -32,6 +43,10 @@ type Status struct {
 	SpoolBytes      int64  `json:"spool_bytes"`
 	SpoolLimitBytes int64  `json:"spool_limit_bytes"`
 	SpoolError      string `json:"spool_error,omitempty"`
+	// FrameRefusal is why the cluster refused the latest of RefusedFrames.
+	FrameRefusal string `json:"frame_refusal,omitempty"`
+	// SendErrors says, by modem, why its latest datagram was not sent.
+	SendErrors map[string]string `json:"send_errors,omitempty"`
 }
 
 // EncoderCommand is one line of the JSON Lines stream at EncoderPath.

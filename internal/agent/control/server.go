@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.com/fieldcam/internal/media"
 )
 
 const (
@@ -21,10 +24,13 @@ const (
 	urgentBitrateChange = 0.1
 	commandInterval     = time.Second
 	requestTimeout      = 5 * time.Second
+	maxEventBytes       = 4096
 )
 
 // Server holds what the agent last published.
 type Server struct {
+	recordMarker func(context.Context, media.Marker) error
+
 	mutex       sync.Mutex
 	status      Status
 	bitrateKbps int
@@ -36,8 +42,8 @@ type Server struct {
 }
 
 // NewServer returns a Server with an empty status.
-func NewServer(bitrateKbps int) *Server {
-	return &Server{bitrateKbps: bitrateKbps, signaledKbps: bitrateKbps, changed: make(chan struct{})}
+func NewServer(bitrateKbps int, recordMarker func(context.Context, media.Marker) error) *Server {
+	return &Server{recordMarker: recordMarker, bitrateKbps: bitrateKbps, signaledKbps: bitrateKbps, changed: make(chan struct{})}
 }
 
 // PublishStatus replaces the status.
@@ -82,6 +88,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+StatusPath, s.serveStatus)
 	mux.HandleFunc("GET "+EncoderPath, s.serveCommands)
+	mux.HandleFunc("POST "+EventsPath, s.serveEvent)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
@@ -96,6 +103,24 @@ func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	s.mutex.Unlock()
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(status) // fails only if the client has left
+}
+
+// serveEvent takes an empty body as an alert, so that the simplest button works.
+func (s *Server) serveEvent(w http.ResponseWriter, r *http.Request) {
+	marker := media.Marker{Kind: media.MarkerAlert}
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxEventBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&marker)
+	if err == nil || errors.Is(err, io.EOF) {
+		err = marker.Validate()
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if err := s.recordMarker(r.Context(), marker); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		w.WriteHeader(http.StatusAccepted)
+	}
 }
 
 func (s *Server) serveCommands(w http.ResponseWriter, r *http.Request) {

@@ -1,14 +1,20 @@
 package control
 
 import (
+	"context"
 	"encoding/json"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
 )
 
 const testSocket = "agent.sock"
@@ -16,7 +22,7 @@ const testSocket = "agent.sock"
 func startServer(t *testing.T) *Server {
 	listener, err := Listen(testSocket)
 	require.NoError(t, err)
-	server := NewServer(1500)
+	server := NewServer(1500, nil)
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() { assert.NoError(t, server.Serve(t.Context(), listener)) })
 	t.Cleanup(goroutine.Wait)
@@ -27,7 +33,7 @@ func TestEncoderGetsEachKeyframeRequestOnceWithTheLatestBitrate(t *testing.T) {
 	t.Chdir(t.TempDir())
 	server := startServer(t)
 	server.PublishCommand(EncoderCommand{1500, true})
-	response, err := sendRequest(t.Context(), testSocket, EncoderPath)
+	response, err := sendRequest(t.Context(), testSocket, "GET", EncoderPath, nil)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	lines := json.NewDecoder(response.Body)
@@ -61,4 +67,24 @@ func TestListenReplacesOnlyAStaleSocket(t *testing.T) {
 	status, err := FetchStatus(t.Context(), testSocket)
 	require.NoError(t, err)
 	assert.Equal(t, Status{Camera: 214}, status)
+}
+
+func TestOnlyValidEventsAreRecorded(t *testing.T) {
+	var recorded []media.Marker
+	server := NewServer(1500, func(_ context.Context, marker media.Marker) error {
+		recorded = append(recorded, marker)
+		return nil
+	})
+	postEvent := func(body string) int {
+		response := httptest.NewRecorder()
+		server.serveEvent(response, httptest.NewRequest(http.MethodPost, EventsPath, strings.NewReader(body)))
+		return response.Code
+	}
+	for _, body := range []string{"", `{"kind": "bookmark", "text": "stop"}`} {
+		require.Equal(t, http.StatusAccepted, postEvent(body))
+	}
+	for _, body := range []string{"help", `{"kind": "lost"}`, `{"txt": "a"}`, `{"text": "` + strings.Repeat("a", 5000) + `"}`} {
+		require.Equal(t, http.StatusBadRequest, postEvent(body))
+	}
+	require.Equal(t, []media.Marker{{Kind: media.MarkerAlert}, {Kind: media.MarkerBookmark, Text: "stop"}}, recorded)
 }

@@ -47,6 +47,8 @@ type Config struct {
 type Sample struct {
 	Track    media.Track
 	Keyframe bool
+	// Damaged sets media.FlagDamaged.
+	Damaged bool
 	// Captured is the decoding timestamp on the driver's clock. It is not later than the call that
 	// passes the sample.
 	Captured           media.Instant

@@ -108,6 +108,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if sample.Keyframe {
 		frame.Flags = media.FlagKeyframe
 	}
+	if sample.Damaged {
+		frame.Flags |= media.FlagDamaged
+	}
 	c.clock.stampFrame(sample.Captured, &frame)
 	index, err := c.spool.Append(frame)
 	if err != nil {

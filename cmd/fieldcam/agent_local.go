@@ -1,0 +1,103 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/fieldcam/internal/agent/control"
+	"example.com/fieldcam/internal/media"
+)
+
+func newAgentLocalCommands() []*cobra.Command {
+	status := newAgentLocalCommand("status", "Show the connection, the modems and the backlog of the agent on this device", printAgentStatus)
+	status.Args = cobra.NoArgs
+	status.Flags().BoolVar(&clientFlags.json, "json", false, "print one JSON object for each camera instead of a table")
+	return []*cobra.Command{
+		status,
+		newAgentMarkerCommand(media.MarkerAlert, "Raise an alert on the consoles, as an emergency button does"),
+		newAgentMarkerCommand(media.MarkerBookmark, "Bookmark this moment of the recording"),
+	}
+}
+
+// newAgentLocalCommand returns a command that calls run for the socket of each camera of this device.
+func newAgentLocalCommand(use, short string, run func(in invocation, socketPath string) error) *cobra.Command {
+	var spoolDirectory, socketPath, cameraName string
+	command := &cobra.Command{Use: use, Short: short}
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		paths := listSockets(spoolDirectory)
+		if socketPath != "" || cameraName != "" || len(paths) == 0 {
+			paths = []string{cmp.Or(socketPath, control.SocketPath(spoolDirectory, cameraName))}
+		}
+		for _, path := range paths {
+			err = errors.Join(err, run(invocation{Command: command, ctx: command.Context(), arguments: arguments}, path))
+		}
+		return err
+	}
+	addSpoolDirectoryFlag(command, &spoolDirectory)
+	command.Flags().StringVar(&socketPath, "control-socket", "", "`path` of the camera's socket, if it is not in the spool directory")
+	command.Flags().StringVar(&cameraName, "camera", "", "`name` of one camera in the vehicle file (default: all)")
+	command.MarkFlagsMutuallyExclusive("control-socket", "camera")
+	return command
+}
+
+func listSockets(spoolDirectory string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(spoolDirectory), control.SocketPath("", "*")) // It fails only for a malformed pattern.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(spoolDirectory, name))
+	}
+	return paths
+}
+
+func newAgentMarkerCommand(kind media.MarkerKind, short string) *cobra.Command {
+	return newAgentLocalCommand(string(kind)+" [TEXT]", short, func(in invocation, socketPath string) error {
+		return control.SendMarker(in.ctx, socketPath, media.Marker{Kind: kind, Text: strings.Join(in.arguments, " ")})
+	})
+}
+
+func printAgentStatus(in invocation, socketPath string) error {
+	status, err := control.FetchStatus(in.ctx, socketPath)
+	if err != nil {
+		return err
+	}
+	return in.printResult(status, func(table textTable) {
+		addAgentStatusRows(table, status)
+		addAgentModemRows(table, status)
+		if status.Name != "" {
+			table.addRow()
+		}
+	})
+}
+
+func addAgentStatusRows(table textTable, status control.Status) {
+	table.addRow("Camera", strings.TrimSpace(fmt.Sprint(status.Camera, " ", status.Name)))
+	table.addRow("State", joinConditions(
+		[]string{"connected", "offline", status.Refusal, "provisional", "no video", "low rate", "spool full", status.SpoolError},
+		status.Connected, !status.Connected, status.Refusal != "", status.Provisional,
+		!status.ReceivingVideo, status.LowRate, status.SpoolFull, status.SpoolError != ""))
+	if details := status.Details; details != nil && details.SourceError != "" {
+		table.addRow("Source", details.SourceError)
+	}
+	if details := status.Details; details != nil && details.LowSourceError != "" {
+		table.addRow("Low source", details.LowSourceError)
+	}
+	table.addRow("Bitrate target", fmt.Sprintf("%d kbit/s", status.BitrateTargetKbps))
+	table.addRow("Backlog", fmt.Sprintf("%s in %d frames; %d withheld, %d refused, %d lost",
+		formatByteCount(int64(status.BacklogBytes)), status.BacklogFrames, status.WithheldFrames, status.RefusedFrames, status.LostFrames))
+	table.addRow("Spool", formatByteCount(status.SpoolBytes)+" of "+formatByteCount(status.SpoolLimitBytes))
+}
+
+func addAgentModemRows(table textTable, status control.Status) {
+	table.addRow()
+	table.addRow("MODEM", "STATE", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
+	for _, modem := range status.Modems {
+		state := strings.TrimSuffix(modem.State+": "+status.SendErrors[modem.Name], ": ")
+		table.addRow(modem.Name, state, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
+	}
+}

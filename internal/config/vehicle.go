@@ -1,0 +1,156 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/fieldcam/internal/wire"
+)
+
+// The default range of the bitrate target that an encoder is given.
+const (
+	DefaultMinBitrateKbps = 300
+	DefaultMaxBitrateKbps = 1500
+)
+
+const (
+	maxVehicleCameras = 16
+	// minSpoolLimit catches a limit that was typed without its unit.
+	minSpoolLimit  = 1_000_000
+	spoolLimitForm = "a size of at least 1MB, such as 32GB"
+)
+
+// A camera's name is part of the name of its socket.
+var cameraNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN _-]{0,31}$`)
+
+// Vehicle configures one agent process.
+type Vehicle struct {
+	Cameras []Camera `yaml:"cameras"`
+	// Without Modems, one path follows the routing table.
+	Modems []Modem `yaml:"modems"`
+	// GPSDAddress is the "host:port" of gpsd, or empty to record no position.
+	GPSDAddress string     `yaml:"gpsd"`
+	SpoolLimit  SpoolLimit `yaml:"spool_limit"`
+}
+
+// Camera is one camera of a vehicle.
+type Camera struct {
+	// Name is empty for a camera that is given on the command line.
+	Name string `yaml:"name"`
+	// Key is the stream key in its text form.
+	Key     string `yaml:"key"`
+	KeyFile string `yaml:"key_file"`
+
+	Source    string `yaml:"source"`
+	LowSource string `yaml:"low_source"`
+	NoAudio   bool   `yaml:"no_audio"`
+	Loop      bool   `yaml:"loop"`
+
+	MinBitrateKbps int `yaml:"min_bitrate_kbps"`
+	MaxBitrateKbps int `yaml:"max_bitrate_kbps"`
+	// ControlSocket is the path of the local interface, or empty for one in the spool directory.
+	ControlSocket string `yaml:"control_socket"`
+}
+
+// Modem is one uplink of a vehicle.
+type Modem struct {
+	Interface   string `yaml:"interface"`
+	IsUnmetered bool   `yaml:"unmetered"`
+}
+
+// UnmarshalText reads the short form of a modem, which is the name of its interface.
+func (m *Modem) UnmarshalText(text []byte) error {
+	m.Interface = string(text)
+	return nil
+}
+
+// SpoolLimit is the most bytes that a vehicle's spools take together, or 0 for the default.
+type SpoolLimit int64
+
+// UnmarshalText reads a size such as "32GB".
+func (l *SpoolLimit) UnmarshalText(text []byte) error {
+	limit, err := humanize.ParseBytes(string(text))
+	// ParseBytes ignores commas, and would read "1,5GB" as 15 GB.
+	if err != nil || limit < minSpoolLimit || slices.Contains(text, ',') {
+		return errors.New("expected " + spoolLimitForm)
+	}
+	*l = SpoolLimit(min(limit, math.MaxInt64))
+	return nil
+}
+
+// LoadVehicle reads the vehicle file at path, and the key files that it names.
+func LoadVehicle(path string) (Vehicle, error) {
+	text, err := readText(path)
+	if err != nil {
+		return Vehicle{}, err
+	}
+	var vehicle Vehicle
+	d := &decoder{fileName: path, locations: map[string]string{}}
+	if d.decodeFile(text, reflect.ValueOf(&vehicle).Elem()); len(d.problems) == 0 {
+		d.completeVehicle(&vehicle)
+	}
+	return vehicle, errors.Join(d.problems...)
+}
+
+func (d *decoder) completeVehicle(vehicle *Vehicle) {
+	if count := len(vehicle.Cameras); count == 0 || count > maxVehicleCameras {
+		d.reportProblem("cameras", "%d cameras are listed; expected 1 to %d", count, maxVehicleCameras)
+		return
+	}
+	for index, modem := range vehicle.Modems {
+		if modem.Interface == "" {
+			d.reportProblem(fmt.Sprintf("modems[%d].interface", index), "required, such as wwan0")
+		}
+	}
+	for index := range vehicle.Cameras {
+		camera, path := &vehicle.Cameras[index], fmt.Sprintf("cameras[%d]", index)
+		if !cameraNamePattern.MatchString(camera.Name) {
+			d.reportProblem(path+".name", "expected 1 to 32 letters, digits, spaces, _ and -, such as front, not %q", camera.Name)
+		} else if slices.ContainsFunc(vehicle.Cameras[:index], func(other Camera) bool { return strings.EqualFold(other.Name, camera.Name) }) {
+			d.reportProblem(path+".name", "another camera is named %q", camera.Name)
+		}
+		d.completeCamera(path, camera)
+	}
+}
+
+func (d *decoder) completeCamera(path string, camera *Camera) {
+	camera.MaxBitrateKbps = cmp.Or(camera.MaxBitrateKbps, DefaultMaxBitrateKbps)
+	camera.MinBitrateKbps = cmp.Or(camera.MinBitrateKbps, DefaultMinBitrateKbps)
+	if camera.Source == "" {
+		d.reportProblem(path+".source", "required, such as rtsp://192.168.1.64/stream")
+	}
+	if (camera.Key == "") == (camera.KeyFile == "") {
+		d.reportProblem(path+".key", "give exactly one of key and key_file")
+	} else if camera.KeyFile != "" {
+		if err := camera.ReadKeyFile(filepath.Dir(d.fileName)); err != nil {
+			d.reportProblem(path+".key_file", "%v", err)
+		}
+	}
+}
+
+// ReadKeyFile sets Key from KeyFile, which may be relative to directory.
+func (c *Camera) ReadKeyFile(directory string) error {
+	if _, err := wire.ParseStreamKey(c.KeyFile); err == nil { // The error of ReadFile would log the key.
+		return errors.New("this is a stream key, not a path; save the key in a file and name that file")
+	}
+	path := c.KeyFile
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(directory, path)
+	}
+	key, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read the stream key: %w", err)
+	}
+	c.Key = string(key)
+	return nil
+}

@@ -1,0 +1,46 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const frontCamera = "cameras:\n- name: front\n  key_file: front.key\n  source: rtsp://user:p#ss@camera/main\n"
+
+func loadVehicleText(t *testing.T, text string) (Vehicle, error) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "front.key"), []byte("secret"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "vehicle.yaml"), []byte(text), 0o600))
+	return LoadVehicle(filepath.Join(directory, "vehicle.yaml"))
+}
+
+func TestVehicleFileAcceptsBothFormsOfAModem(t *testing.T) {
+	vehicle, err := loadVehicleText(t, "\ufeffspool_limit: 32 gb\r\nmodems:\r\n- wwan0\r\n- interface: wlan0\r\n  unmetered: Yes\r\n"+frontCamera)
+	require.NoError(t, err)
+	assert.Equal(t, SpoolLimit(32e9), vehicle.SpoolLimit)
+	assert.Equal(t, []Modem{{Interface: "wwan0"}, {Interface: "wlan0", IsUnmetered: true}}, vehicle.Modems)
+	assert.Equal(t, "secret", vehicle.Cameras[0].Key)
+	assert.Equal(t, "rtsp://user:p#ss@camera/main", vehicle.Cameras[0].Source)
+}
+
+func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                                  "cameras: 0 cameras are listed",
+		frontCamera + "  lowsource: x":      `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
+		frontCamera + "  gpsd: x":           "it belongs at the top level",
+		frontCamera + "  key: x":            ":5: cameras[0].key: give exactly one",
+		frontCamera + "- name: Front":       `:5: cameras[1].name: another camera is named "Front"`,
+		frontCamera + "- name: ../rear":     `:5: cameras[1].name: expected 1 to 32 letters`,
+		frontCamera + "- key_file: missing": ":5: cameras[1].key_file: read the stream key",
+		frontCamera + "spool_limit: 32":     ":5: spool_limit: expected a size",
+		frontCamera + "spool_limit: 1,5GB":  ":5: spool_limit: expected a size",
+		frontCamera + "modems: [{}]":        ":5: modems[0].interface: required",
+	} {
+		_, err := loadVehicleText(t, text)
+		assert.ErrorContains(t, err, expected)
+	}
+}
