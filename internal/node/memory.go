@@ -33,7 +33,7 @@ type memoryBudget struct {
 func divideMemory(settings config.Node) memoryBudget {
 	total := int64(settings.MemoryMiB) * mebibyte
 	budget := memoryBudget{
-		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 8, reorder: total / 12,
+		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 12, reorder: total / 12,
 		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {

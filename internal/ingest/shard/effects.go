@@ -64,7 +64,7 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 		if !outputs.SendMessage(box.to, box.kind, s.messageParts[:]...) {
 			s.group.CountDrops(DropQueueFull, box.entryCount)
 		}
-		box.message, box.entryCount = box.message[:0], 0
+		box.reset()
 	}
 	for index := range e.replies {
 		outputs.SendDatagram(&e.replies[index].to, e.replies[index].data)

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 
+	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -26,6 +27,13 @@ type outbox struct {
 	outboxKey
 	message    []byte
 	entryCount int
+}
+
+// reset empties o, and keeps no memory from a burst.
+func (o *outbox) reset() {
+	if o.message, o.entryCount = o.message[:0], 0; cap(o.message) > chunkqueue.ChunkSize {
+		o.message = nil
+	}
 }
 
 func appendEntry(buffer []byte, d *datagram) []byte {
