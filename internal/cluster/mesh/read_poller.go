@@ -69,12 +69,15 @@ type LaneReader struct {
 // IsUrgent reports whether viewers wait for the reader's messages.
 func (r *LaneReader) IsUrgent() bool { return r.lane == laneUrgent }
 
-// Poll reads once, without blocking, and dispatches the complete messages. Call it again while it returns true.
+// Poll reads without blocking and dispatches the complete messages. It reads once, or, on the urgent lane, until
+// the socket is empty. Call it again while it returns true.
 func (r *LaneReader) Poll() (hasBacklog bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasBacklog = false
-	r.resume()
+	for shouldRead := true; shouldRead; shouldRead = r.hasBacklog && r.IsUrgent() {
+		r.hasBacklog = false
+		r.resume()
+	}
 	r.isTaken.Store(r.hasBacklog)
 	return r.hasBacklog
 }

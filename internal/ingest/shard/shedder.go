@@ -11,7 +11,7 @@ const (
 	// maxMeanDelay is the mean wait of datagrams in the cluster above which a shard lacks CPU.
 	maxMeanDelay = 2 * batchInterval
 	// After each batch, the shed share rises or falls by one of these steps.
-	shedShareRise = 0.1
+	shedShareRise = 0.25
 	shedShareFall = 0.01
 	// rotationPeriod is the time in which every camera gets its turn.
 	rotationPeriod = 16 * time.Second
