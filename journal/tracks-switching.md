@@ -23,7 +23,7 @@ Two seeds not used in tuning. Percent on time, percent at full rate, bytes over 
 `-tuning fallbackdelay=1h`, `earlylowmargin=1.2` and `earlylowmargin=1000` give the other three columns.
 
 The guess was that sending early is nearly free, since the viewer need not switch. It is not: the low rate has priority,
-so sending it on a thin margin causes the shortage that it insures against. It does not help in a sudden collapse either,
+so sending it on a thin margin causes the shortage that it insures against. It hardly helps in a sudden collapse,
 where the margin was wide a moment before. It buys 130-320 ms of p99 picture age, outages aside.
 
 ## One mechanism: a held queue
@@ -38,7 +38,7 @@ Nothing on the wire announces a switch. Fan-out sees which video has the newer p
 | change | result |
 | --- | --- |
 | Switch at a predicted delay of 0.5, 0.9, 1.3 s | two-modems-low: 85.7, 87.8, 89.3% at full rate; 100, 99.998, 99.98% on time. Most dips pass by themselves. |
-| A third state with both videos before the main one is held | Hardly ever entered at 1.3 s. Removed. |
+| A third state with both videos before the main one is held | Its threshold, 0.9 s, ended up below that of the switch. Removed. |
 | Keep the low rate until the returning main video has caught up | 90.1% at full rate against 90.6%, with no gain in picture age. Removed. |
 | Wait for a low-rate keyframe that is due, in place of the GOP so far | sudden-congestion: 99.93% to 99.90% on time. Removed. |
 | Predict 0, 0.6 or 1.2 s ahead, with the threshold to match | Moves along the same curve of on-time against full-rate share. |
