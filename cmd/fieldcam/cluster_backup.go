@@ -100,7 +100,7 @@ func addRecipientFlags(command *cobra.Command) func() ([]age.Recipient, error) {
 }
 
 func parseRecipients(flagName, text string) ([]age.Recipient, error) {
-	recipients, err := age.ParseRecipients(strings.NewReader(text))
+	recipients, err := age.ParseRecipients(strings.NewReader(text)) //nolint:staticcheck // Older age-keygen makes only X25519 keys.
 	if err != nil {
 		return nil, fmt.Errorf("%s does not hold age public keys, which start with \"age1\": %w", flagName, err)
 	}

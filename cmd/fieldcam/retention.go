@@ -77,15 +77,16 @@ func formatRetention(period time.Duration) string {
 func newHoldAddCommand() *cobra.Command {
 	var request client.NewHold
 	const summary = "Place a legal hold on a period of footage"
-	command := newClientCommand("add CAMERA...", summary, cobra.MinimumNArgs(1), runOnCameras(func(in invocation, ids []client.CameraID) error {
-		request.Cameras = ids
-		hold, err := in.client.AddHold(in.ctx, request)
-		if err != nil {
-			return err
-		}
-		defer warnOfMissingVideo(in, ids, request.TimeRange)
-		return in.printResult(hold, func(table textTable) { addHoldRows(table, hold) })
-	}))
+	command := newClientCommand("add CAMERA...", summary, cobra.MinimumNArgs(1),
+		runOnCameras(func(in invocation, ids []client.CameraID) error {
+			request.Cameras = ids
+			hold, err := in.client.AddHold(in.ctx, request)
+			if err != nil {
+				return err
+			}
+			defer warnOfMissingVideo(in, ids, request.TimeRange)
+			return in.printResult(hold, func(table textTable) { addHoldRows(table, hold) })
+		}))
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number`")
 	command.Flags().StringVar(&request.Note, "note", "", "`text` that describes the hold")
 	cobra.CheckErr(command.MarkFlagRequired("case"))

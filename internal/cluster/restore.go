@@ -109,7 +109,8 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 	case err != nil || localErr != nil:
 		return backup, errors.Join(err, localErr)
 	case localRecord.Value.Secrets.NoiseKey != backupRecord.Value.Secrets.NoiseKey:
-		return backup, fmt.Errorf("%q is a backup of another cluster; pass --overwrite to replace this node's cluster with it", options.BackupFile)
+		return backup, fmt.Errorf("%q is a backup of another cluster; pass --overwrite to replace this node's cluster with it",
+			options.BackupFile)
 	case local.Snapshot.Revision > backup.Snapshot.Revision:
 		return backup, fmt.Errorf("this node's own state is newer than %q; restore without a file, or pass --overwrite", options.BackupFile)
 	}
@@ -126,7 +127,8 @@ func findNewestRevision(ctx context.Context, restored *store, options RestoreOpt
 		status, err := statusMethod.Call(attempt, restored.endpoints.client, node.ControlAddress, statusRequest{})
 		cancel()
 		if err == nil && status.View.HasLeader {
-			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
+			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first",
+				node.Name)
 		}
 		if err == nil && status.Revision > newest {
 			newest, newestNode = status.Revision, node.Name

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -73,6 +75,39 @@ func TestAlertReachesItsGroupsAndSurvivesItsNode(t *testing.T) {
 		w.runCommand("event list id:1 --start 1h"))
 	require.Equal(t, "[]\n", w.runCommand("event open --json"))
 	waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: "desk1", Action: "alert.acknowledge"})
+}
+
+func TestAgentsAlertArrivesOnceAndKeepsItsTimeAcrossAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, localcluster.Options{})
+	camera, w := f.addPatrolCamera(t, "214"), f.newWorkstation(t)
+	spoolDirectory, err := os.MkdirTemp("", "spool") // The path of its socket must be short.
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(spoolDirectory) })
+	stopAgent := startAgent(t, camera.StreamKey, spoolDirectory)
+	f.waitForFootage(t, camera.ID)
+	_, updates := followAlerts(t, f.admin)
+	w.runCommand("agent alert online --spool-dir " + spoolDirectory)
+	require.Equal(t, "online", receiveUpdate(t, updates).Opened[0].Text)
+	waitUntil(t, "the alert is acknowledged", func() bool {
+		list, _ := f.admin.ListEvents(t.Context(), camera.ID, client.NewTimeRange(time.Now().Add(-time.Hour), time.Now()))
+		return len(list.Events) == 1 && f.admin.AcknowledgeAlert(t.Context(), camera.ID, list.Events[0].ID) == nil
+	})
+
+	require.NoError(t, errors.Join(f.Kill(0), f.Kill(1), f.Kill(2)))
+	start := time.Now()
+	w.runCommand("agent alert offline --spool-dir " + spoolDirectory)
+	end := time.Now()
+	stopAgent()
+	for index := range f.Nodes() {
+		require.NoError(t, f.Restart(index, localcluster.DiskKeep))
+	}
+	require.NoError(t, f.WaitUntilReady(t.Context()))
+	startAgent(t, camera.StreamKey, spoolDirectory)
+	w.waitForOutput("event open", "offline")
+	current, _ := followAlerts(t, f.admin)
+	require.Len(t, current.Opened, 1)
+	require.WithinRange(t, current.Opened[0].Time.Time(), start.Add(-time.Second/2), end.Add(time.Second/2))
 }
 
 // BenchmarkAlertDelivery times an alert from the start of its request until the last of 600 streams has it.

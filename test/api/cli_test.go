@@ -107,7 +107,8 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("timeline 214 --start 1h", "saved")
 		w.waitForOutput("status", "1 live")
 		require.True(t, strings.HasPrefix(w.runCommand("replay 214 --start 1h"), "\x00\x00\x00\x01"))
-		require.Contains(t, w.runCommand("position search --latitude 1 --longitude 1 --radius 0.5mi --start 1h --json"), "FeatureCollection")
+		require.Contains(t, w.runCommand("position search --latitude 1 --longitude 1 --radius 0.5mi --start 1h --json"),
+			"FeatureCollection")
 
 		w.runCommand("export 214 --start 1h --case 27-1 -o incident.zip")
 		w.runCommand("verify incident.zip --public-key " + w.runCommand("export-key"))

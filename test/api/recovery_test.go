@@ -83,7 +83,7 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 
 	t.Run("an encrypted backup is restored, and later changes and the audit log survive with the recordings", func(t *testing.T) {
 		w, configFlag := workstation{t, remote.directory}, " --config "+f.Nodes()[1].ConfigFile
-		identity, err := age.GenerateX25519Identity()
+		identity, err := age.GenerateHybridIdentity()
 		require.NoError(t, err)
 		w.writeFile("identity.txt", identity.String())
 		w.requireFailure("cluster backup control.age --recipient="+configFlag, "age public keys")
@@ -92,7 +92,8 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, string(backup), "authority_pem")
 
-		for _, line := range []string{"hold add 214 --case 27-1 --start 1h", "user disable stays", "user delete leaves", "camera revoke 214"} {
+		for _, line := range []string{"hold add 214 --case 27-1 --start 1h", "user disable stays", "user delete leaves",
+			"camera revoke 214"} {
 			w.runCommand(line + " --server " + f.Nodes()[1].BaseURL)
 		}
 		require.NoError(t, errors.Join(f.Kill(1), f.Kill(2)))
