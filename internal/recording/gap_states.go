@@ -90,7 +90,9 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 	always, unreportedFrom := []media.TimeRange{times}, c.backlog.ReportedAt.Add(-backlogReportDelay)
 	isMain, isBackfilled := series == media.SeriesMain, series.IsBackfilled()
 	// The camera no longer has the frames of these holes.
-	abandoned := slices.DeleteFunc(slices.Clone(stored.holes), func(hole media.TimeRange) bool { return hole.End > unreportedFrom })
+	abandoned := slices.DeleteFunc(slices.Clone(stored.holes), func(hole media.TimeRange) bool {
+		return hole.End > unreportedFrom || slices.ContainsFunc(c.backlog.Pending, hole.Overlaps)
+	})
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
@@ -99,7 +101,8 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateNeverCaptured, isBackfilled, c.removeEstimated(stored.paused)},
 		{StateUnavailable, !c.isExhaustive, missing},
 		{StateUnavailable, !c.isComplete, always},
-		{StateNotUploaded, isBackfilled, c.backlog.Pending},
+		// A report that is older than deleted footage lists frames that have since been uploaded and have expired.
+		{StateNotUploaded, isBackfilled && unreportedFrom > c.deletedBefore, c.backlog.Pending},
 		{StateLost, isBackfilled, missing},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
 		{StateNeverConnected, c.registration.HasNeverConnected && len(c.readable)+len(c.missing) == 0, always},
@@ -110,7 +113,8 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		// The frame interval on either side of lost frames belongs to their gap.
 		{StateLost, true, widenRanges(c.records.lost[series], borderTolerance)},
 		{StateLost, isBackfilled && c.isExhaustive, widenRanges(missing, borderTolerance)},
-		{StateNotUploaded, isBackfilled, append(stored.holes, media.TimeRange{Start: unreportedFrom, End: times.End})},
+		{StateNotUploaded, isBackfilled, slices.Concat(stored.holes, c.backlog.Pending)},
+		{StateNotUploaded, isBackfilled, []media.TimeRange{{Start: unreportedFrom, End: times.End}}},
 		{StateUnknown, true, always},
 	})
 }
