@@ -102,11 +102,11 @@ func TestOutageIsNotLossWhenTheFirstAckRepeatsEarlierArrivals(t *testing.T) {
 		frameCount  int
 		isDelivered func(packet wire.Packet, isUplink bool) bool
 	}{
-		{10, func(_ wire.Packet, isUplink bool) bool { return isUplink }},
+		{2, func(_ wire.Packet, isUplink bool) bool { return isUplink }},
 		{100, func(wire.Packet, bool) bool { return false }},
 		// Path 1 returns first, and its ack reports what path 0 delivered before the outage.
 		{4, func(packet wire.Packet, _ bool) bool { return packet.Path == 1 }},
-		{10, func(wire.Packet, bool) bool { return true }},
+		{6, func(wire.Packet, bool) bool { return true }},
 	} {
 		p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
 			if phase.isDelivered(packet, isUplink) {
@@ -118,6 +118,6 @@ func TestOutageIsNotLossWhenTheFirstAckRepeatsEarlierArrivals(t *testing.T) {
 	}
 	for _, stats := range p.sender.AppendPathStats(nil) {
 		assert.Equal(t, PathActive, stats.State)
-		assert.Less(t, stats.Loss, 0.2)
+		assert.Less(t, stats.Loss, 0.1)
 	}
 }
