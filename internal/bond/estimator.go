@@ -47,6 +47,8 @@ type estimator struct {
 	// sender's clock. It combines the base delay with the offset between the clocks.
 	departureOrigin media.Instant
 	hasBase         bool
+	// isBaseConfirmed says that a probe of this session has found the link idle.
+	isBaseConfirmed bool
 	lastArrival     time.Duration
 	lastProbeOrigin media.Instant
 	lastSentAt      media.Instant
@@ -101,6 +103,7 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	if !e.hasBase {
 		e.departureOrigin, e.hasBase, e.idleProbeCount, isConsecutive = origin, true, 0, false
 		e.lastArrival, e.crossDelay = arrivedAt, 0
+		e.isBaseConfirmed = false
 	}
 	e.departureOrigin, e.candidateOrigin = max(e.departureOrigin, origin), max(e.candidateOrigin, origin)
 	if packet.isProbe && packet.queuedBytes == 0 {
@@ -109,12 +112,11 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	departure := e.departureOrigin.Add(arrivedAt)
 	start, size := e.findBusyPeriod(e.lastDeparture(), packet, between)
 	ownDeparture := start.Add(e.predictServiceTime(size))
-	idleGap := arrivedAt - e.lastArrival - e.predictServiceTime(size-int(packet.size))*3/2
 	switch {
 	case !isConsecutive:
 	case !packet.isProbe:
 		e.sampleServiceTime(packet, departure, between)
-	case idleGap >= max(minIdleGap, e.jitter, 3*e.predictServiceTime(probeSize)):
+	case size == probeSize && e.wasLinkIdle(arrivedAt-e.lastArrival, between):
 		e.observeIdleProbe(origin)
 	}
 	e.lastArrival, e.lastSentAt = arrivedAt, packet.sentAt
@@ -125,6 +127,15 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 		share := e.computeLiveShare(e.crossDelay, e.tuning)
 		e.rate, e.meanRate = max(e.trainRate.current*share, minRate), e.trainRate.mean
 	}
+}
+
+// wasLinkIdle reports whether the arrival gap before a probe is longer than the packets between explain.
+// Unlike the queue model, this does not depend on the base delay.
+func (e *estimator) wasLinkIdle(gap time.Duration, between []loggedPacket) bool {
+	for _, other := range between {
+		gap -= e.predictServiceTime(int(other.size)) * 9 / 8
+	}
+	return gap >= max(minIdleGap, e.jitter, 3*e.predictServiceTime(probeSize))
 }
 
 // findBusyPeriod returns the start and the size of the run of logged packets that ends with packet, and that
@@ -158,6 +169,7 @@ func (e *estimator) sampleJitter(origin media.Instant) {
 // observeIdleProbe lets the base delay rise. Only a probe that found the queue empty can tell a
 // longer path from a longer queue.
 func (e *estimator) observeIdleProbe(origin media.Instant) {
+	e.isBaseConfirmed = true
 	if e.hasCrossTraffic {
 		e.observeProbeInCrossTraffic(origin)
 		return

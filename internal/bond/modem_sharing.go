@@ -45,30 +45,30 @@ func (s *Sender) liveClass() trafficClass {
 	return classLive
 }
 
-// claimSendTime is findSendTime among the senders of a vehicle. One that must give way fills the queue
-// only to a depth that the other never lets it drain to. So priority is strict, and yet the modem is never
-// idle, whatever the other sender does.
+// claimSendTime is findSendTime among the senders of a vehicle. One that must give way fills the queue only to a
+// depth that the other never lets it drain to, so priority is strict and yet the modem is not idle.
+//
+// If the other starves all the same, the two disagree about the base delay. The modem is then left idle briefly,
+// which lets both measure it.
 func (p *path) claimSendTime(now media.Instant, class trafficClass, queueTarget time.Duration) media.Instant {
-	if p.isOutranked(now, class) {
-		queueTarget /= 2
+	sendTime, ownTarget := now, queueTarget
+	for _, other := range p.modem.paths {
+		if other == p || now > other.claim.expiresAt || other.claim.class < class {
+			continue
+		}
+		isHigher, lead := other.claim.class > class, p.servedBytes[class]-other.servedBytes[class]
+		if isHigher || lead > fairnessQuantum {
+			ownTarget = queueTarget / 2
+		}
+		if isHigher && now.Sub(other.lastDataAt) > p.tuning.QueueTarget || !isHigher && lead > maxFairnessCredit-fairnessQuantum {
+			sendTime = max(sendTime, min(other.claim.expiresAt+1, p.busyUntil.Add(p.tuning.QueueTarget)))
+		}
 	}
-	sendTime := p.findSendTime(now, queueTarget)
+	sendTime = max(sendTime, p.findSendTime(now, ownTarget))
 	if sendTime > now && sendTime != media.Never && class > p.claim.class {
 		p.claim = modemClaim{class, sendTime.Add(claimSlack)}
 	}
 	return sendTime
-}
-
-func (p *path) isOutranked(now media.Instant, class trafficClass) bool {
-	for _, other := range p.modem.paths {
-		if other == p || now > other.claim.expiresAt {
-			continue
-		}
-		if other.claim.class > class || other.claim.class == class && p.servedBytes[class] > other.servedBytes[class]+fairnessQuantum {
-			return true
-		}
-	}
-	return false
 }
 
 func (p *path) addServedBytes(packet *sentPacket) {
@@ -78,6 +78,16 @@ func (p *path) addServedBytes(packet *sentPacket) {
 	}
 	p.servedBytes[class] = max(p.servedBytes[class], p.modem.servedBytes[class]-maxFairnessCredit) + int64(packet.size)
 	p.modem.servedBytes[class] = max(p.modem.servedBytes[class], p.servedBytes[class])
+}
+
+// limitBaseDelay lends a path the base delay of the modem's other paths until it has confirmed its own. A session
+// that starts behind their queue would otherwise take that queue for base delay, and keep it full.
+func (p *path) limitBaseDelay(clockOrigin media.Instant) {
+	for _, other := range p.modem.paths {
+		if !p.isBaseConfirmed && other != p && other.hasBase && !other.isStalled {
+			p.departureOrigin = max(p.departureOrigin, clockOrigin.Add(-other.baseDelay()))
+		}
+	}
 }
 
 // divideGoodput sets each path's goodput to the part of its modem's that this sender's live data can get.

@@ -115,6 +115,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 // updatePath brings a path's losses, predictions and state up to date after an ack.
 func (s *Sender) updatePath(now media.Instant, p *path) {
 	if p.hasBase {
+		p.limitBaseDelay(s.clock.origin)
 		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0) + p.crossDelay
 	}
 	p.isUnwatched = !s.feedback.isWatched

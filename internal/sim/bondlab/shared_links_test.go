@@ -160,3 +160,11 @@ func TestVideoFlowsOnRoundTripsOfManySeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestCamerasThatStartBehindEachOthersQueueAllGetTheirLowRate(t *testing.T) {
+	vehicle := SweepCase{
+		Encoder: `"cameras_per_vehicle":3,"bitrate_kbps":1000,"low_bitrate_kbps":250,"low_fps":15,"audio_kbps":32`,
+		Paths:   []string{`"kbps":600`, `"kbps":600`},
+	}
+	assert.Greater(t, runToDrain(t, buildCase(t, vehicle, 9, 15), Options{}).OnTimeRatio(), 0.99)
+}

@@ -142,6 +142,7 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "vehicle-2", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(3, modem)},
 		{Name: "vehicle-3", Encoder: `"cameras_per_vehicle":3`, Paths: repeat(3, wideModem)},
 		{Name: "vehicle-backlog", Encoder: slowCameras, Paths: repeat(2, `"kbps":2000,"queue_kb":80,"delay_ms":[30,60]`), Events: outage},
+		{Name: "vehicle-narrow", Encoder: slowCameras + `,"low_bitrate_kbps":250,"low_fps":15,"audio_kbps":32`, Paths: repeat(2, `"kbps":600`)},
 		{Name: "vehicle-policed", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(2, `"kbps":2400,"policer_kb":10`)},
 	} {
 		separate := vehicle
