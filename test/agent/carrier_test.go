@@ -83,16 +83,20 @@ func (d *device) waitForActiveModem(index int) {
 	d.waitForStatus("the modem is active", func(status control.Status) bool { return status.Modems[index].State == "active" })
 }
 
-func TestHostNamesResolveBesideADeadDefaultRoute(t *testing.T) {
+func TestHostNamesResolveBesideADeadDefaultRouteAndAfterARestartWithoutDNS(t *testing.T) {
 	t.Parallel()
 	network := newTestNetwork(t)
 	network.addModem("wwan0", 1)
 	network.addModem("wwan1", 2)
 	// wwan0 keeps the best route, but no device has this link address.
 	network.runIP("-n %s neighbor replace 10.0.1.1 lladdr 02:00:00:00:00:01 dev wwan0", network.vehicle)
-	network.serveDNS("192.0.2.1:53", map[string][]string{"ingest.example.": {"192.0.2.1"}})
+	stopDNS := network.serveDNS("192.0.2.1:53", map[string][]string{"ingest.example.": {"192.0.2.1"}})
 	d := network.newVehicleDevice("ingest.example:7000", ingestAddress.String(), "198.51.100.1", "192.0.2.1")
 
+	agent := network.startStreaming(d, "wwan0", "wwan1")
+	d.waitForActiveModem(1)
+	agent.stopAgent()
+	stopDNS()
 	network.startStreaming(d, "wwan0", "wwan1")
 	d.waitForActiveModem(1)
 }
