@@ -53,3 +53,9 @@ Two cameras are the weak case: the total gain is about 1.3, close to what chance
   others' capacity is released when the cell is full. The next run had 0.9 s.
 - **25% of headroom in place of 15%.** Noise in the estimates then held the limit near the minimum: cells 91% used against
   95%, for 0.3 point of full-rate share.
+
+## On real nodes
+
+Three nodes, one run each. crowded-cell: 100% on time, 96.5% at full rate, cells 95% and 98% used. With 16 cameras on
+12 Mbit/s, four feeds, and the busiest node killed for 8 s: 100% on time, 87.0% at full rate, no violation, and a p99 ack
+delay of 1.2 s on the other carrier.
