@@ -1,0 +1,51 @@
+# Transport: cross traffic
+
+## Problem
+
+With a TCP upload on each modem, real agents had 80% (CUBIC) and 64% (BBR) of frames on time. The estimator counted the wait behind
+foreign bytes as service time, and so yielded the link. Three probes took a standing queue for base delay, so the backfill of
+separate agents filled the queue. `bondlab`'s CUBIC came close to the kernel's only after it got fast convergence and an early end of slow start.
+
+## Decision
+
+Keep the queue model, but let it hold only the vehicle's own bytes, served at the rate measured within packet trains. The rest of a
+packet's wait is cross delay. Live data takes the share Q / (Q + cross delay) of the link, which keeps Q of its own bytes queued.
+
+No single Q works. Against TCP a large one wins capacity. Between two agents in a shortage it wins nothing and delays both. So Q grows from 150 ms
+to 1 s while the queue never drains.
+
+## Each mechanism by itself
+
+One mechanism off at a time, on a seed not used in tuning (`-first-seed 9 -scale 0.6`). Percent on time. Differences under one
+point are noise in the TCP columns. The backlog case has a 20 s outage, and a bound of 67.8.
+
+| removed | tuning | cubic-all | cubic-tight | bbr-all | bbr-tight | 2 separate agents | 3 with a backlog (bytes) |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| nothing | | 87.7 | 73.7 | 88.4 | 84.4 | 98.5 | 65.1 (1.15) |
+| detection, and so everything | `crossthreshold=9` | 84.5 | 59.0 | 70.4 | 45.3 | 95.6 | 52.5 (1.27) |
+| the large Q | `bulkqueuetarget=150ms` | 85.4 | 59.9 | 90.8 | 77.4 | 98.6 | 65.0 (1.15) |
+| the small Q | `crossqueuetarget=1s` | 89.5 | 84.8 | 87.8 | 94.7 | 96.3 | 63.0 (1.22) |
+| spreading the load | `crossloadpenalty=0` | 88.7 | 73.3 | 83.9 | 83.4 | 98.2 | 64.4 (1.16) |
+| backfill yields to cross delay | `backfillcrossdelay=1h` | 87.8 | 72.0 | 88.4 | 85.7 | 98.5 | 60.1 (1.31) |
+| backfill waits for late live data | `backfillliveage=1h` | 87.6 | 71.2 | 88.0 | 82.8 | 98.5 | 64.8 (1.15) |
+
+The six scenarios with private links changed by at most 0.01 point on two fresh seeds.
+
+## What failed
+
+CUBIC on every swinging modem stays below 90%. Its window holds 40-100 kB whatever the capacity, so when a modem falls to 1 Mbit/s the queue
+alone takes most of the deadline, and taking more of the link lengthens it. With radio loss removed for our packets and Q up to 800 ms, the
+lab still gave only 88-89%. Commit 7a32365 has several of these attempts as switches.
+
+| attempt | result |
+| --- | --- |
+| Duplicate packets that approach their deadline on another path | 1 to 5 points worse: frames are late because capacity is short. |
+| Reinject from slowed paths, as on private links | 0.9 point worse with BBR and with two agents. It is off under cross traffic. |
+| Parity under long queues | Within 1.7 points with CUBIC; up to 9 points worse with BBR. |
+| Avoid narrow or delayed paths, or weigh cross delay double | 0 to 2 points worse. |
+| Stop sending live frames that cannot be on time | No change once backfill waits as well. |
+| Limit the rate, or the forecast, to a multiple of the delivered share | Within noise with TCP. |
+| Share = min(1, Q / cross delay) | Agents each claimed a whole idle link, and overflowed its queue: 1.20 times the bytes. |
+
+The first detector averaged late first packets and late later packets separately. Arrival times in 5 ms steps set it off, and a collapse
+of capacity was then noticed too late. It now votes once per train, and ignores waits under 15 ms.
