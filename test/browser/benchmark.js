@@ -1,9 +1,10 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [map] [--minutes 10]
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [map] [alerts] [--minutes 10]
 // --minutes is the duration of wall, and the length of the footage of recordings.
 import { readFile } from "node:fs/promises";
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
+import { measureAlerts } from "./alert-benchmark.js";
 import { encodeVideo, watchBarcodes, writeFrames } from "./harness/barcode-video.js";
 import { launchBrowser, openPage, signInWithLink } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
@@ -15,7 +16,7 @@ import { measureRecordings, measureViews } from "./view-benchmarks.js";
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
 const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings, map: measureMap };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {

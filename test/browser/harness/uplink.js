@@ -1,7 +1,7 @@
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 
-const NODE_COUNT = 3;
+const RELAY_COUNT = 3;
 const DELAY_MS = 20;
 const QUEUE_BYTES = 150_000;
 const HEADER_BYTES = 28;
@@ -21,7 +21,7 @@ export class Uplink {
 
   static async start() {
     const uplink = new Uplink();
-    for (let index = 0; index < NODE_COUNT; index++) await uplink.#addRelay(index);
+    for (let index = 0; index < RELAY_COUNT; index++) await uplink.#addRelay(index);
     return uplink;
   }
 

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -41,8 +43,16 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %q: %w", directory, err)
 	}
-	path := filepath.Join(directory, "fieldcam")
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "example.com/fieldcam/cmd/fieldcam").CombinedOutput(); err != nil {
+	path, hasRaceDetector := filepath.Join(directory, "fieldcam"), false
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		path, hasRaceDetector = path+"-race", true
+	}
+	// A race then ends the process, which fails the test.
+	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
+		return "", err
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "example.com/fieldcam/cmd/fieldcam")
+	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build fieldcam: %w\n%s", err, output)
 	}
 	return path, nil
