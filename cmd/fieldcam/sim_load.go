@@ -84,7 +84,11 @@ func (f *simLoadFlags) runShare(command *cobra.Command, spec *scenario.Scenario)
 	if err := errors.Join(err, f.resultPath.write(content)); err != nil {
 		return addExitCode(err, simExitInvalidRun)
 	}
-	return publishReport(command, result.Totals.Summarize(), f.reportPath)
+	summary := result.Totals.Summarize()
+	if f.Share.Count > 1 { // The nodes also served the other shares.
+		summary.Cost.CamerasPerCore = nil
+	}
+	return publishReport(command, summary, f.reportPath)
 }
 
 func newSimMergeCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,17 +16,20 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule) error {
 	if rule.Period != 0 && rule.Period < time.Second {
 		return fmt.Errorf("set retention of group %q: %w: period %v is under 1s", rule.Group, ErrInvalidArgument, rule.Period)
 	}
-	ops := []control.Op{ruleSchema.PutOp(rule.Group, rule)}
+	op := ruleSchema.PutOp(rule.Group, rule)
 	if rule.Period == 0 {
-		ops[0] = ruleSchema.DeleteOp(rule.Group)
+		op = ruleSchema.DeleteOp(rule.Group)
 	}
-	// No node updates the checkpoint while there is no rule.
+	// No node updates the checkpoint while there is no rule. A conflict means that another call just has.
 	if s.rules.Len() == 0 {
 		stored, _ := s.clock.checkpoints.Get("")
 		_, checkpoint := s.clock.readTrustedTime()
-		ops = append(ops, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))
+		_, err := s.config.Control.Commit(ctx, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))
+		if err != nil && !errors.Is(err, control.ErrConflict) {
+			return fmt.Errorf("set retention of group %q: %w", rule.Group, err)
+		}
 	}
-	if _, err := s.config.Control.Commit(ctx, ops...); err != nil {
+	if _, err := s.config.Control.Commit(ctx, op); err != nil {
 		return fmt.Errorf("set retention of group %q: %w", rule.Group, err)
 	}
 	return nil

@@ -22,6 +22,8 @@ const (
 	// retentionMargin is how long an installed cluster keeps the recordings beyond the run's length.
 	retentionMargin = 24 * time.Hour
 	cleanupTimeout  = time.Minute
+	// finalStatusTime lets the agents, which send a status each second, report that they have no backlog.
+	finalStatusTime = 3 * time.Second
 )
 
 // InstalledOptions are the settings of a run on an installed cluster.
@@ -57,7 +59,7 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	if options.Share.Index > 0 {
 		clear(r.cells)
 	}
-	r.target, r.api, r.clientConfig = r, api, options.Client
+	r.target, r.api, r.clientConfig, r.idleTime = r, api, options.Client, finalStatusTime
 	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, OnTick: r.recordLag})
 	for _, node := range nodes {
 		r.addNode(node.Address)

@@ -54,6 +54,8 @@ type run struct {
 	history    *history.History
 	clock      clock
 	setupStart time.Time
+	// idleTime is how long the agents stay connected after the drain.
+	idleTime time.Duration
 
 	target       target
 	nodes        []*node
