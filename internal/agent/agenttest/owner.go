@@ -26,6 +26,8 @@ type Owner struct {
 	Addresses []string
 	// LastLive is reported in each Welcome. While it is zero, each run gets a new incarnation.
 	LastLive media.SeriesSequences
+	// OwnerAddress is announced in each Welcome.
+	OwnerAddress string
 	// Format is the newest transport format that the owner speaks.
 	Format bond.Format
 	// Demand is what the viewers need from each new session.
@@ -98,7 +100,7 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 	}
 	welcome := wire.Welcome{
 		Refusal: o.Refusal, Epoch: o.Epoch, Incarnation: handshake.Hello.Incarnation,
-		Withheld: o.Withheld, ClusterTime: o.ToClusterTime(o.now),
+		Withheld: o.Withheld, OwnerAddress: o.OwnerAddress, ClusterTime: o.ToClusterTime(o.now),
 	}
 	welcome.SetResumeAfter(o.LastLive)
 	welcome.Format, _ = handshake.Hello.SelectFormat(uint8(o.Format))

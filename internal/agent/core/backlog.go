@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"example.com/fieldcam/internal/agent/spool"
@@ -42,7 +41,7 @@ func (c *Core) openSpool(newID media.SpoolID) error {
 		FS:          c.config.FS,
 		Directory:   c.config.Directory,
 		Limit:       c.config.SpoolLimit,
-		Camera:      fmt.Sprintf("camera %d of cluster %x", c.key.Camera, c.key.Cluster[:8]),
+		Camera:      c.key.DescribeCamera(),
 		StreamKeyID: binary.BigEndian.Uint64(keyDigest[:]),
 		NewID:       newID,
 		Run:         c.run,

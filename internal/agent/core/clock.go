@@ -27,8 +27,7 @@ const (
 // clock maps the monotonic clock to cluster time. An origin is the UTC time of instant zero.
 //
 // Until a measurement settles it, frames are spooled with an estimate from the wall clock at the
-// start of the run, and the spool holds their correction. No later step of the wall clock affects
-// this run.
+// start of the run, and the spool holds their correction.
 type clock struct {
 	spool     *spool.Spool
 	startedAt media.Instant
@@ -36,7 +35,7 @@ type clock struct {
 	wallOrigin           media.Timestamp
 	estimatedOrigin      media.Timestamp
 	estimatedUncertainty time.Duration
-	hasGPSTime           bool
+	gps                  gpsVote
 
 	isMeasured, isSettled bool
 	measuredOrigin        media.Timestamp
@@ -90,10 +89,13 @@ func (c *clock) getUncertainty(instant media.Instant) time.Duration {
 // addMeasurement takes a cluster time that was read between sentAt and now.
 func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Timestamp, clusterUncertainty time.Duration) {
 	isFirstContact := !c.isMeasured
-	halfRoundTrip := now.Sub(sentAt) / 2
-	origin, uncertainty := computeOrigin(sentAt.Add(halfRoundTrip), clusterTime), halfRoundTrip+clusterUncertainty
+	// Most of a long round trip is the uplink's queue. If it is not, the next measurement steps forward, not back.
+	downlinkDelay := min(now.Sub(sentAt)/2, settledUncertainty)
+	origin := computeOrigin(now.Add(-downlinkDelay), clusterTime)
+	uncertainty := now.Sub(sentAt) - downlinkDelay + clusterUncertainty
 	// A less certain measurement counts only if it contradicts the previous one.
-	if previous := c.getUncertainty(now); !c.isMeasured || uncertainty <= previous || origin.Sub(c.measuredOrigin).Abs() > uncertainty+previous {
+	previous := c.getUncertainty(now)
+	if !c.isMeasured || uncertainty <= previous || origin.Sub(c.measuredOrigin).Abs() > uncertainty+previous {
 		c.isMeasured, c.measuredOrigin, c.measuredUncertainty, c.measuredAt = true, origin, uncertainty, now
 		c.applyMeasurement(now)
 	}
@@ -122,7 +124,7 @@ func (c *clock) applyMeasurement(now media.Instant) {
 		// Earlier runs used a measured offset, which this run's error says nothing about.
 		offset = 0
 	}
-	c.spool.CorrectEarlierRuns(offset, c.measuredOrigin.Add(time.Duration(c.startedAt)))
+	c.spool.CorrectEarlierRuns(offset, c.measuredOrigin.Add(time.Duration(c.startedAt)), c.getUncertainty(c.startedAt))
 }
 
 // saveOffset records the wall clock's error for a later run that starts offline.
@@ -131,21 +133,5 @@ func (c *clock) saveOffset(now media.Instant) {
 		metadata := c.spool.Metadata()
 		metadata.ClusterTime, metadata.WallClockOffset = c.measuredOrigin.Add(time.Duration(now)), c.measuredOrigin.Sub(c.wallOrigin)
 		c.spool.SetMetadata(metadata)
-	}
-}
-
-// SetWallClock reports the camera's own UTC time, so that the saved offset follows its steps.
-func (c *Core) SetWallClock(now media.Instant, wallClock media.Timestamp) {
-	previous := c.clock.wallOrigin
-	if c.clock.wallOrigin = computeOrigin(now, wallClock); c.clock.wallOrigin.Sub(previous).Abs() > savedOffsetTolerance {
-		c.clock.saveOffset(now)
-	}
-}
-
-// SetGPSTime reports a GPS receiver's UTC time. It dates the run's frames until the cluster does.
-func (c *Core) SetGPSTime(now media.Instant, gpsTime media.Timestamp) {
-	if !c.clock.isMeasured && !c.clock.hasGPSTime {
-		c.clock.hasGPSTime = true
-		c.spool.CorrectTime(spool.TimeCorrection{Offset: computeOrigin(now, gpsTime).Sub(c.clock.estimatedOrigin), Uncertainty: nominalUncertainty})
 	}
 }

@@ -24,13 +24,6 @@ const (
 	// disk. After that live video goes first: a crash before the save ends can then record frames
 	// twice, but cannot lose one or reuse a sequence.
 	stateSaveTimeout = 150 * time.Millisecond
-
-	// A run discards up to maxLateWelcomes first Welcomes that are too late to settle its clock. It discards
-	// those that would leave more than nominalUncertainty until their round trips, each counted up to
-	// maxCountedRoundTrip, total slowLinkTimeout. After that the link itself is taken to be that slow.
-	maxLateWelcomes     = 3
-	maxCountedRoundTrip = 5 * time.Second
-	slowLinkTimeout     = time.Minute
 )
 
 // RefusalError is the cluster's reason for granting no session.
@@ -59,9 +52,8 @@ type handshake struct {
 	nextHelloAt  media.Instant
 	refusal      error // of the latest answer
 	refusalDelay time.Duration
-
-	lateWelcomeCount int
-	lateWelcomeTime  time.Duration
+	// previousRoundTrip is how long the previous Hello waited for its answer.
+	previousRoundTrip time.Duration
 }
 
 type grant struct {
@@ -81,9 +73,15 @@ func (h *handshake) getDeadline() media.Instant {
 	}
 }
 
-func (h *handshake) isTooLateForClock(roundTrip time.Duration) bool {
-	return roundTrip > 2*settledUncertainty && h.lateWelcomeCount < maxLateWelcomes ||
-		roundTrip > 2*nominalUncertainty && h.lateWelcomeTime < slowLinkTimeout
+// wasInterrupted reports whether the Hello waited much longer than the link takes, as in an outage.
+func (h *handshake) wasInterrupted(now media.Instant) bool {
+	return now.Sub(h.firstHelloAt) > 2*max(settledUncertainty, h.previousRoundTrip)
+}
+
+// replaceHello schedules a new Hello in response to the answer to the current one.
+func (h *handshake) replaceHello(now media.Instant) {
+	h.previousRoundTrip = now.Sub(h.firstHelloAt)
+	h.initiator, h.startAt = nil, now
 }
 
 // requestHandshake schedules a handshake unless one is under way. A session goes on until it ends.
@@ -166,7 +164,8 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 		c.sender.RebindPath(wire.PathID(path))
 		c.postponeHandshake(now, RefusalError{})
 	case reset.Token != h.initiator.Token():
-		h.token, h.initiator, h.startAt = reset.Token, nil, now
+		h.token = reset.Token
+		h.replaceHello(now)
 	}
 }
 
@@ -193,12 +192,9 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 		c.sender.RebindPath(wire.PathID(path))
 		h.startAt = now.Add(minHelloInterval)
 		return
-	case !c.clock.isMeasured && h.isTooLateForClock(now.Sub(h.firstHelloAt)):
-		// The first measurement dates the whole backlog, and is wrong by up to half of its round trip,
-		// which includes any outage or wait at the owner. A new Hello is answered at once.
-		h.lateWelcomeCount++
-		h.lateWelcomeTime += min(now.Sub(h.firstHelloAt), maxCountedRoundTrip)
-		h.startAt = now
+	case !c.clock.isMeasured && h.wasInterrupted(now):
+		// The first measurement dates the whole backlog. This link answers a new Hello at once.
+		h.replaceHello(now)
 		return
 	}
 	c.endSession()
@@ -220,6 +216,7 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.session, c.nextStatusAt = granted.session, now
 	c.report.statusCount = 0
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
+	c.setOwnerAddress(welcome.OwnerAddress)
 	c.sender.StartSession(now, bond.Session{
 		Format:         bond.Format(welcome.Format),
 		ResumeAfter:    welcome.ResumeAfter(),

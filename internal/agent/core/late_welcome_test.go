@@ -9,7 +9,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func TestOverloadDuringTheFirstHandshakesDoesNotShiftCaptureTimes(t *testing.T) {
+func TestOverloadDuringTheFirstHandshakesFlagsCaptureTimesWithTheirError(t *testing.T) {
 	const queueDelay, overloadDuration = 4*time.Second + 1, 40 * time.Second
 	for name, isUplinkDelayed := range map[string]bool{"uplink": true, "downlink": false} {
 		t.Run(name, func(t *testing.T) {
@@ -27,21 +27,25 @@ func TestOverloadDuringTheFirstHandshakesDoesNotShiftCaptureTimes(t *testing.T) 
 			f.advanceTime(3 * time.Second)
 			f.drainSpool()
 			for index, frame := range f.frames {
-				require.Less(t, frame.received.CaptureTime.Sub(f.owner.ToClusterTime(frame.capturedAt)).Abs(), time.Second, "frame %d", index)
+				timeError := frame.received.CaptureTime.Sub(f.owner.ToClusterTime(frame.capturedAt)).Abs()
+				require.LessOrEqual(t, timeError, frame.received.TimeUncertainty, "frame %d", index)
+				require.True(t, timeError < time.Second || frame.received.Flags&media.FlagEstimatedTime != 0, "frame %d", index)
 			}
 		})
 	}
 }
 
-func TestPermanentlySlowLinkUploadsWithEstimatedTimes(t *testing.T) {
-	f := newFixture(t)
-	for path := range f.delays {
-		f.delays[path] = 1100 * time.Millisecond
+func TestVideoOnASlowLinkDoesNotWaitForABetterClock(t *testing.T) {
+	for _, delay := range []time.Duration{1250 * time.Millisecond, 2750 * time.Millisecond, 3500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := newFixture(t)
+			f.delays, f.payloadSize = []time.Duration{delay, delay}, 200
+			f.startRun()
+			// One round trip fetches a token, one is the handshake, one measures the path, and then video travels one way.
+			f.advanceTime(7*delay + 2*time.Second)
+			require.NotEmpty(t, f.bySequence)
+			f.drainSpool()
+			f.requireCaptureTimes(f.frames, delay, true)
+		})
 	}
-	f.startRun()
-	f.advanceTime(time.Second)
-	f.isCapturing = false
-	f.advanceTime(slowLinkTimeout + 30*time.Second)
-	require.Empty(t, f.listMissing())
-	require.NotZero(t, f.frames[0].received.Flags&media.FlagEstimatedTime)
 }

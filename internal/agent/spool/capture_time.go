@@ -8,9 +8,12 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// UnboundedUncertainty marks a capture time that is only a lower bound, because the camera's clock
-// was found to have stepped back. It is the largest uncertainty that a frame can carry.
+// UnboundedUncertainty marks a capture time that is only a bound, because the camera's clock
+// was found to be wrong. It is the largest uncertainty that a frame can carry.
 const UnboundedUncertainty = math.MaxUint32 * time.Millisecond
+
+// maxClockDisagreement is how far GPS time or a correct wall clock may be from cluster time.
+const maxClockDisagreement = 5 * time.Second
 
 // TimeCorrection dates again the frames that a run spooled with FlagEstimatedTime.
 type TimeCorrection struct {
@@ -20,6 +23,8 @@ type TimeCorrection struct {
 	Uncertainty time.Duration `cbor:"2,keyasint"`
 	// Measured means that Offset was measured against cluster time, and clears FlagEstimatedTime.
 	Measured bool `cbor:"3,keyasint"`
+	// FromWallClock means that Offset comes from the device's own clock.
+	FromWallClock bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *TimeCorrection) apply(frame *media.Frame) {
@@ -54,7 +59,7 @@ func (r *run) correctTime(spooled spooledTime) media.Timestamp {
 
 // hasOnlyWallClock reports whether neither the cluster nor GPS has dated the run.
 func (r *run) hasOnlyWallClock() bool {
-	return r.Correction == nil || !r.Correction.Measured && r.Correction.Uncertainty == 0
+	return r.Correction == nil || r.Correction.FromWallClock || !r.Correction.Measured && r.Correction.Uncertainty == 0
 }
 
 // CorrectTime sets the correction of the current run, from cluster time or GPS time.
@@ -66,7 +71,8 @@ func (s *Spool) CorrectTime(correction TimeCorrection) {
 // CorrectEarlierRuns fixes the estimated times of the preceding runs that had neither cluster time
 // nor GPS time. Each moves by offset, or by less where it would otherwise end after its successor
 // starts. currentStart is when the current run started, in cluster time, and bounds the end of all earlier runs.
-func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Timestamp) {
+// A correction that ends a run after currentStart and its uncertainty is wrong, and is discarded.
+func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Timestamp, uncertainty time.Duration) {
 	earlierRuns, limit := s.state.Runs[:len(s.state.Runs)-1], currentStart
 	for _, r := range earlierRuns {
 		if r.EndedBefore == 0 {
@@ -74,14 +80,21 @@ func (s *Spool) CorrectEarlierRuns(offset time.Duration, currentStart media.Time
 		}
 	}
 	for _, r := range slices.Backward(earlierRuns) {
-		if !r.Logs[media.SeriesMain].EndTime.Estimated {
-			break
+		main := &r.Logs[media.SeriesMain]
+		if main.FrameCount == 0 {
+			continue
 		}
-		if r.Correction == nil {
-			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(r.Logs[media.SeriesMain].EndTime.Time))}
+		if c := r.Correction; c != nil && !c.Measured && r.correctTime(main.EndTime).Sub(r.EndedBefore) > uncertainty+maxClockDisagreement {
+			r.Correction = nil
+		}
+		if r.Correction == nil && main.EndTime.Estimated {
+			r.Correction = &TimeCorrection{Offset: min(offset, limit.Sub(main.EndTime.Time)), FromWallClock: true}
+			if shift := offset - r.Correction.Offset; shift > uncertainty+maxClockDisagreement {
+				r.Correction.Uncertainty = UnboundedUncertainty
+			}
 			s.stateDirty = true
 		}
-		limit = r.correctTime(r.Logs[media.SeriesMain].StartTime)
+		limit = r.correctTime(main.StartTime)
 	}
 }
 
