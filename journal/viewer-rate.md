@@ -42,8 +42,9 @@ A failed low-rate source first took 2 s to be replaced by the main video, which 
 
 ## The pacer
 
-Above 100 feeds on a node, frames waited up to 50 ms to share a write. That added about 20 ms to the median delay of
-watched cameras ([county](county.md)), and it would have hidden saturation from the capacity samples. It was removed.
+Above 100 feeds on a node, frames waited up to 50 ms to share a write. That saved about 5% of the nodes' CPU
+([county](county.md)). With it, the median delay at 1,000 cameras was 109 ms, of which the links take about 78, against a
+target of 90. It bought CPU with delay for watched cameras, so it was removed.
 
 ## Sound
 
