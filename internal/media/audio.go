@@ -1,6 +1,13 @@
 package media
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+)
 
 // AudioCodec is the encoding of an AudioPacket. Audio is never transcoded.
 type AudioCodec uint8
@@ -16,6 +23,13 @@ const (
 	CodecALaw
 )
 
+func (c AudioCodec) String() string {
+	if c < CodecAAC || c > CodecALaw {
+		return fmt.Sprintf("audio codec %d", uint8(c))
+	}
+	return [...]string{CodecAAC: "aac", CodecOpus: "opus", CodecMuLaw: "g711_mulaw", CodecALaw: "g711_alaw"}[c]
+}
+
 const audioHeaderSize = 6
 
 // AudioPacket is the payload of a TrackAudio frame. It repeats its format, so that decoding can start anywhere.
@@ -27,6 +41,34 @@ type AudioPacket struct {
 	// Config has at most 255 bytes.
 	Config []byte
 	Data   []byte
+}
+
+// SampleCount returns the length of p in samples per channel, at SampleRate.
+func (p AudioPacket) SampleCount() int {
+	switch p.Codec {
+	case CodecAAC:
+		const frameLength, shortFrameLength = 1024, 960
+		var config mpeg4audio.AudioSpecificConfig
+		if config.Unmarshal(p.Config) == nil && config.FrameLengthFlag {
+			return shortFrameLength
+		}
+		return frameLength
+	case CodecOpus:
+		return int(opus.PacketDuration2(p.Data))
+	default:
+		return len(p.Data) / int(p.ChannelCount)
+	}
+}
+
+// Duration returns the playing time of p.
+func (p AudioPacket) Duration() time.Duration {
+	return time.Duration(p.SampleCount()) * time.Second / time.Duration(p.SampleRate)
+}
+
+// HasSameFormat reports whether p and other differ only in Data.
+func (p AudioPacket) HasSameFormat(other AudioPacket) bool {
+	return p.Codec == other.Codec && p.ChannelCount == other.ChannelCount && p.SampleRate == other.SampleRate &&
+		bytes.Equal(p.Config, other.Config)
 }
 
 // Append appends the encoding of p. Integers are big-endian.

@@ -35,7 +35,6 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 			c, clip, address := addCamera(t, api), generateClip(t, formName), findFreeAddress(t)
 			server := startRTSPCamera(t, address, clip)
 			c.checkLoopedSource("rtsp://"+rtspCredentials+"@"+address+"/stream", clip, func() { (<-server.players).Close() })
-			assert.Contains(t, c.readLog(), "the audio track is not recorded")
 		}
 	}
 	for name, urls := range map[string]struct{ agent, encoder string }{

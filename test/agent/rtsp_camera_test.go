@@ -68,7 +68,7 @@ func startRTSPCamera(t *testing.T, address, clip string) *rtspCamera {
 	}
 	var goroutine sync.WaitGroup
 	goroutine.Go(func() {
-		err := source.Run(t.Context(), source.Config{Location: clip, Loop: true, Now: media.Now, Emit: sendFrame, Logger: slog.New(slog.DiscardHandler)})
+		err := source.Run(t.Context(), source.Config{Location: clip, Loop: true, NoAudio: true, Now: media.Now, Emit: sendFrame, Logger: slog.New(slog.DiscardHandler)})
 		assert.ErrorIs(t, err, context.Canceled)
 	})
 	t.Cleanup(func() {

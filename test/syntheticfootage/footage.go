@@ -40,7 +40,7 @@ func WriteFootage(ctx context.Context, cluster *localcluster.Cluster, minuteCoun
 	if err != nil {
 		return period, err
 	}
-	keyframe, _ := new(h264.Normalizer).Normalize(h264.SplitAnnexB(clip))
+	keyframe := new(h264.Normalizer).Normalize(h264.SplitAnnexB(clip), true).Payload
 	var writers errgroup.Group
 	nodes := cluster.Nodes()
 	for index := 1; index < len(nodes); index++ {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"math"
+	"time"
 
 	"github.com/abema/go-mp4"
 
@@ -13,24 +16,125 @@ import (
 	"example.com/fieldcam/internal/media/h264"
 )
 
+// g711PacketSize is the size up to which the one-byte samples of G.711 are joined: 40 ms of mono at 8 kHz.
+const g711PacketSize = 320
+
 var videoCodecNames = map[string]string{
 	"hvc1": nameH265, "hev1": nameH265, "av01": "AV1", "vp08": "VP8", "vp09": "VP9",
 	"mp4v": "MPEG-4 Visual, MPEG-2 or Motion JPEG", "jpeg": "Motion JPEG",
 }
 
-// mp4Track is the boxes of one trak that locate and time its samples. Any of them may be nil.
-type mp4Track struct {
-	id, timescale        uint32
-	handler, sampleEntry string
-	codecConfig          *mp4.AVCDecoderConfiguration
-	durations            []mp4.SttsEntry
-	offsets              *mp4.Ctts
-	chunks               []mp4.StscEntry
-	sizes                *mp4.Stsz
-	chunkPositions       []uint64
+func newSampleEntryError(sampleEntry string) error {
+	return CodecError{cmp.Or(videoCodecNames[sampleEntry], sampleEntry)}
 }
 
-// mp4Sample locates one access unit. Times are in the track's timescale.
+// readMP4 reads the first H.264 track of a plain or fragmented MP4 file, and the first audio track that can be recorded.
+func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
+	tracks, err := readMP4Tracks(file)
+	if len(tracks) == 0 {
+		return errors.Join(errors.New("the MP4 file has no track index (moov box); it may be incomplete"), err)
+	}
+	video, err := selectMP4Video(tracks)
+	if err != nil {
+		return err
+	}
+	lengthSize := s.addDecoderConfig(video.codecConfig)
+	s.normalizer.Orientation = h264.ConvertMatrix(video.matrix)
+	nextAudio, stop := iter.Pull2(readMP4Audio(file, tracks, s))
+	defer stop()
+	audioTime, audioPacket, hasAudio := nextAudio()
+	writeAudioBefore := func(end time.Duration) {
+		for ; hasAudio && audioTime < end && ctx.Err() == nil; audioTime, audioPacket, hasAudio = nextAudio() {
+			s.writeAudio([]media.AudioPacket{audioPacket}, audioTime)
+		}
+	}
+	err = video.visitAllSamples(file, func(sample mp4Sample) error {
+		decodeTime := video.convertTime(sample.decodeTicks)
+		writeAudioBefore(decodeTime)
+		data, err := sample.readData(file)
+		if err == nil {
+			s.writeLengthPrefixed(data, lengthSize, decodeTime, video.convertTime(sample.decodeTicks+sample.presentationOffset))
+		}
+		return cmp.Or(err, ctx.Err())
+	})
+	writeAudioBefore(math.MaxInt64)
+	return err
+}
+
+// addDecoderConfig takes the parameter sets of config, and returns the size of the length before each NAL unit.
+func (s *stream) addDecoderConfig(config *mp4.AVCDecoderConfiguration) (lengthSize int) {
+	for _, set := range append(config.SequenceParameterSets, config.PictureParameterSets...) {
+		s.normalizer.AddParameterSets(set.NALUnit)
+	}
+	return int(config.LengthSizeMinusOne) + 1
+}
+
+func selectMP4Video(tracks []*mp4Track) (*mp4Track, error) {
+	err := errNoVideo
+	for _, track := range tracks {
+		switch {
+		case track.codecConfig != nil && track.timescale != 0:
+			return track, nil
+		case track.handler == "vide" && track.sampleEntry != "avc1" && track.sampleEntry != "":
+			err = newSampleEntryError(track.sampleEntry)
+		case track.handler == "vide":
+			err = cmp.Or(track.err, err)
+		}
+	}
+	return nil, err
+}
+
+// readMP4Audio yields the packets of the first audio track that can be recorded, with their times.
+func readMP4Audio(file *io.SectionReader, tracks []*mp4Track, s *stream) iter.Seq2[time.Duration, media.AudioPacket] {
+	return func(yield func(time.Duration, media.AudioPacket) bool) {
+		var err error
+		for _, track := range tracks {
+			if track.handler != "soun" || track.timescale == 0 || s.config.NoAudio {
+				continue
+			}
+			var format media.AudioPacket
+			if format, err = track.parseAudioFormat(); err == nil {
+				err = track.visitAudio(file, format, yield)
+				break
+			}
+		}
+		if !errors.Is(err, context.Canceled) {
+			s.reportAudioError(err)
+		}
+	}
+}
+
+// visitAudio returns context.Canceled once yield has returned false.
+func (t *mp4Track) visitAudio(file *io.SectionReader, packet media.AudioPacket, yield func(time.Duration, media.AudioPacket) bool) error {
+	isG711 := packet.Codec == media.CodecMuLaw || packet.Codec == media.CodecALaw
+	var pending mp4Sample
+	flushPending := func() (err error) {
+		if packet.Data, err = pending.readData(file); err == nil && pending.size > 0 && !yield(t.convertTime(pending.decodeTicks), packet) {
+			return context.Canceled
+		}
+		return err
+	}
+	err := t.visitAllSamples(file, func(sample mp4Sample) error {
+		if isG711 {
+			// QuickTime gives a size of 1 whatever the number of channels.
+			sample.size = max(sample.size, uint32(packet.ChannelCount))
+			isAdjacent := sample.position == pending.position+uint64(pending.size) && sample.decodeTicks-pending.decodeTicks <= int64(pending.size)
+			if isAdjacent && uint64(pending.size)+uint64(sample.size) <= g711PacketSize {
+				pending.size += sample.size
+				return nil
+			}
+		}
+		err := flushPending()
+		pending = sample
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return flushPending()
+}
+
+// mp4Sample locates one access unit or audio packet. Times are in the track's timescale.
 type mp4Sample struct {
 	position           uint64
 	size               uint32
@@ -38,120 +142,13 @@ type mp4Sample struct {
 	presentationOffset int64
 }
 
-// readMP4 reads the first H.264 track of a plain or fragmented MP4 file.
-func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
-	track, err := selectMP4Video(file, s)
-	if err != nil {
-		return err
+func (s mp4Sample) readData(file io.ReaderAt) ([]byte, error) {
+	if s.size > maxUnparsedBytes {
+		return nil, fmt.Errorf("sample size %d exceeds the limit of %d bytes", s.size, maxUnparsedBytes)
 	}
-	for _, set := range append(track.codecConfig.SequenceParameterSets, track.codecConfig.PictureParameterSets...) {
-		s.normalizer.Normalize([][]byte{set.NALUnit})
+	data := make([]byte, s.size)
+	if size, err := file.ReadAt(data, int64(s.position)); size < len(data) {
+		return nil, fmt.Errorf("read the sample at byte %d; the file is truncated: %w", s.position, err)
 	}
-	writeSample := func(sample mp4Sample) error {
-		if sample.size == 0 || sample.size > media.MaxPayloadSize {
-			return fmt.Errorf("sample size %d is outside the range of 1 to %d bytes", sample.size, media.MaxPayloadSize)
-		}
-		data := make([]byte, sample.size)
-		if _, err := file.ReadAt(data, int64(sample.position)); err != nil {
-			return fmt.Errorf("read the sample at byte %d; the file is truncated: %w", sample.position, err)
-		}
-		units, err := h264.SplitLengthPrefixed(data, int(track.codecConfig.LengthSizeMinusOne)+1)
-		if err != nil {
-			s.reportDamage(err)
-			return ctx.Err()
-		}
-		timescale := int64(track.timescale)
-		return s.writeAccessUnit(ctx, units, convertTicks(sample.decodeTicks, timescale), convertTicks(sample.decodeTicks+sample.presentationOffset, timescale))
-	}
-	endTicks, err := track.visitSamples(writeSample)
-	if err != nil {
-		return err
-	}
-	fragments := fragmentReader{trackID: track.id, decodeTicks: endTicks, visit: writeSample}
-	return fragments.readFragments(file)
-}
-
-func selectMP4Video(file *io.SectionReader, s *stream) (*mp4Track, error) {
-	tracks, err := readMP4Tracks(file)
-	if len(tracks) == 0 {
-		return nil, errors.Join(errors.New("the MP4 file has no track index (moov box); it may be incomplete"), err)
-	}
-	var selected *mp4Track
-	err = cmp.Or(err, errNoVideo)
-	for _, track := range tracks {
-		switch {
-		case track.handler == "soun":
-			s.reportAudio(track.sampleEntry)
-		case track.codecConfig != nil && track.timescale != 0:
-			selected = cmp.Or(selected, track)
-		case track.handler == "vide" && track.sampleEntry != "avc1" && track.sampleEntry != "":
-			err = CodecError{cmp.Or(videoCodecNames[track.sampleEntry], track.sampleEntry)}
-		}
-	}
-	if selected == nil {
-		return nil, err
-	}
-	return selected, nil
-}
-
-func init() {
-	// avc3 differs from avc1 only in that its parameter sets may be in the samples.
-	mp4.AddAnyTypeBoxDef(&mp4.VisualSampleEntry{}, mp4.StrToBoxType("avc3"))
-}
-
-// readMP4Tracks returns the tracks that precede the end of the file or its first malformed box.
-func readMP4Tracks(file io.ReadSeeker) ([]*mp4Track, error) {
-	const maxDepth = 8 // moov/trak/mdia/minf/stbl/stsd/avc1/avcC
-	var tracks []*mp4Track
-	track := &mp4Track{}
-	_, err := mp4.ReadBoxStructure(file, func(handle *mp4.ReadHandle) (any, error) {
-		name, depth := handle.BoxInfo.Type.String(), len(handle.Path)
-		if depth > maxDepth {
-			return nil, nil
-		}
-		if depth > 1 && handle.Path[depth-2] == mp4.BoxTypeStsd() {
-			track.sampleEntry = name
-		}
-		switch name {
-		case "trak":
-			track = &mp4Track{}
-			tracks = append(tracks, track)
-			return handle.Expand()
-		case "moov", "mdia", "minf", "stbl", "stsd", "avc1", "avc3":
-			return handle.Expand()
-		case "tkhd", "mdhd", "hdlr", "avcC", "stts", "ctts", "stsc", "stsz", "stco", "co64":
-			box, _, err := handle.ReadPayload()
-			track.addBox(box)
-			return nil, err
-		}
-		return nil, nil
-	})
-	return tracks, err
-}
-
-func (t *mp4Track) addBox(box mp4.IBox) {
-	switch box := box.(type) {
-	case *mp4.Tkhd:
-		t.id = box.TrackID
-	case *mp4.Mdhd:
-		t.timescale = box.Timescale
-	case *mp4.Hdlr:
-		t.handler = cmp.Or(t.handler, string(box.HandlerType[:]))
-	case *mp4.AVCDecoderConfiguration:
-		t.codecConfig = cmp.Or(t.codecConfig, box)
-	case *mp4.Stts:
-		t.durations = box.Entries
-	case *mp4.Ctts:
-		t.offsets = box
-	case *mp4.Stsc:
-		t.chunks = box.Entries
-	case *mp4.Stsz:
-		t.sizes = box
-	case *mp4.Co64:
-		t.chunkPositions = box.ChunkOffset
-	case *mp4.Stco:
-		for _, position := range box.ChunkOffset {
-			t.chunkPositions = append(t.chunkPositions, uint64(position))
-		}
-	}
+	return data, nil
 }

@@ -8,6 +8,17 @@ import (
 	"github.com/abema/go-mp4"
 )
 
+// visitAllSamples visits the samples of the track's tables, and then those of the file's fragments.
+func (t *mp4Track) visitAllSamples(file *io.SectionReader, visit func(mp4Sample) error) error {
+	endTicks, err := t.visitSamples(visit)
+	if err != nil {
+		return err
+	}
+	fragments := fragmentReader{trackID: t.id, decodeTicks: endTicks, visit: visit}
+	// Each track needs a read position of its own.
+	return fragments.readFragments(io.NewSectionReader(file, 0, file.Size()))
+}
+
 // visitSamples expands the run-length tables of a track (ISO/IEC 14496-12 sections 8.6 and 8.7) and
 // returns the decoding time after its last sample. It consumes the tables.
 func (t *mp4Track) visitSamples(visit func(mp4Sample) error) (endTicks int64, err error) {

@@ -2,90 +2,153 @@ package source
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 
-	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 )
 
-// selectVideo chooses the first H.264 track of a program.
-func (r *packetReader) selectVideo(program *astits.PMTData) error {
-	err := errNoVideo
-	for _, track := range program.ElementaryStreams {
-		switch {
-		case track.StreamType == astits.StreamTypeH264Video && r.videoPID == 0:
-			r.videoPID = track.ElementaryPID
-		case track.StreamType == astits.StreamTypeH265Video:
-			err = CodecError{nameH265}
-		case track.StreamType.IsVideo():
-			err = CodecError{track.StreamType.String()}
-		case track.StreamType.IsAudio():
-			r.stream.reportAudio(track.StreamType.String())
-		default:
-			r.stream.logger.Info("an audio or data track is not recorded", "stream_type", uint8(track.StreamType))
-		}
-	}
-	if r.videoPID == 0 {
-		return err
-	}
-	return nil
+// maxDatagramSize is also the size of one read from a file or a pipe.
+const maxDatagramSize = 1 << 16
+
+var errNotMPEGTS = errors.New("it is neither MPEG-TS nor an MP4 file; convert it with: ffmpeg -i INPUT -c copy -f mpegts")
+
+// tsDemuxer extracts the first H.264 track of a transport stream, and the audio of the same program.
+type tsDemuxer struct {
+	stream *stream
+	// unparsed is the input after the last whole packet.
+	unparsed  []byte
+	isAligned bool
+	// skippedBytes counts the input since the last packet.
+	skippedBytes int
+
+	tables  programTables
+	program tsProgram
+	// clock unwraps the 33-bit timestamps of both tracks.
+	clock mpegts.TimeDecoder
+	video tsVideo
+	audio tsAudio
+}
+
+func newTSDemuxer(s *stream) *tsDemuxer {
+	d := &tsDemuxer{stream: s, video: tsVideo{stream: s}, audio: tsAudio{stream: s}}
+	d.video.packets = pesAssembler{clock: &d.clock, onPacket: d.video.addPES, onLoss: d.video.markLoss}
+	d.audio.packets = pesAssembler{clock: &d.clock, onPacket: d.audio.addPES, onLoss: d.audio.markLoss}
+	return d
 }
 
 // readMPEGTS reads a transport stream until input ends.
 func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
-	// The buffer holds the largest datagram.
-	packets := &packetReader{stream: s, input: bufio.NewReaderSize(input, 1<<16+tsPacketSize)}
-	header, err := packets.input.Peek(boxHeaderSize)
+	reader := bufio.NewReader(input)
+	header, err := reader.Peek(boxHeaderSize)
 	if err != nil {
 		return fmt.Errorf("no data arrived: %w", err)
 	}
 	if header[0] != tsSyncByte && isMP4Header(header) {
 		return errors.New("it is MP4, which can be read only from a file; pass the file's path, or send MPEG-TS")
 	}
-	if err := packets.findVideo(ctx); err != nil {
-		return err
-	}
-	assembler := pesAssembler{stream: s}
-	for packet := new(tsPacket); ctx.Err() == nil; {
-		if _, err := packets.Read(packet[:]); err != nil {
-			return errors.Join(assembler.flushPES(ctx), assembler.flushAccessUnit(ctx), packets.getEndError())
+	demuxer := newTSDemuxer(s)
+	for buffer := make([]byte, maxDatagramSize); ; {
+		size, readError := reader.Read(buffer)
+		switch err := cmp.Or(demuxer.addData(buffer[:size]), ctx.Err(), readError); {
+		case errors.Is(err, io.EOF) && demuxer.program.videoPID == 0:
+			return cmp.Or(demuxer.tables.err, errNotMPEGTS)
+		case errors.Is(err, io.EOF):
+			demuxer.flushTracks(len(demuxer.unparsed) == 0)
+			return nil
+		case err != nil:
+			demuxer.flushTracks(false)
+			return err
 		}
-		if packet.getPID() == packets.videoPID {
-			if err := assembler.addPacket(ctx, packet); err != nil {
+	}
+}
+
+// readDatagrams reads a transport stream until receive fails. followsLoss is set if datagrams are missing before data.
+func readDatagrams(s *stream, receive func() (data []byte, followsLoss bool, err error)) error {
+	demuxer := newTSDemuxer(s)
+	defer demuxer.flushTracks(false)
+	for {
+		data, followsLoss, err := receive()
+		if err == nil {
+			err = demuxer.addDatagram(data, followsLoss)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// addDatagram takes the transport's report of loss, since a continuity counter misses one loss in 16.
+func (d *tsDemuxer) addDatagram(data []byte, followsLoss bool) error {
+	if followsLoss {
+		d.isAligned = d.isAligned && len(d.unparsed) == 0
+		d.unparsed = nil
+		d.video.packets.markLoss()
+		d.audio.packets.markLoss()
+	}
+	return d.addData(data)
+}
+
+// addData takes the next bytes of the stream, which may start and end anywhere.
+func (d *tsDemuxer) addData(data []byte) error {
+	d.unparsed = append(d.unparsed, data...)
+	rest := d.unparsed
+	for len(rest) > tsPacketSize || len(rest) == tsPacketSize && d.isAligned {
+		// Any byte can be 0x47, so alignment takes two sync bytes.
+		wasAligned := d.isAligned
+		if d.isAligned = rest[0] == tsSyncByte && (d.isAligned || rest[tsPacketSize] == tsSyncByte); d.isAligned {
+			if err := d.addPacket((*tsPacket)(rest)); err != nil {
 				return err
 			}
+			rest, d.skippedBytes = rest[tsPacketSize:], 0
+			continue
 		}
-		packets.unparsedBytes = len(assembler.pes) + len(assembler.accessUnit)
-	}
-	return ctx.Err()
-}
-
-// findVideo reads up to the first program map.
-func (r *packetReader) findVideo(ctx context.Context) error {
-	demuxer := astits.NewDemuxer(ctx, r, astits.DemuxerOptPacketSize(tsPacketSize))
-	for ctx.Err() == nil {
-		switch data, err := demuxer.NextData(); {
-		case errors.Is(err, astits.ErrNoMorePackets):
-			return r.getEndError()
-		case err != nil:
-			r.stream.reportDamage(err)
-		case data.PMT != nil:
-			return r.selectVideo(data.PMT)
+		if wasAligned {
+			d.video.packets.flushPES(false) // The last packet may have lost bytes.
+		}
+		if rest, d.skippedBytes = rest[1:], d.skippedBytes+1; d.skippedBytes > maxUnparsedBytes {
+			return errNotMPEGTS
 		}
 	}
-	return ctx.Err()
+	d.unparsed = append(d.unparsed[:0], rest...)
+	return nil
 }
 
-// getEndError returns why the input ended, or nil for the regular end of a transport stream.
-func (r *packetReader) getEndError() error {
-	switch {
-	case !errors.Is(r.err, io.EOF):
-		return r.err
-	case r.videoPID == 0:
-		return errors.New("it is neither MPEG-TS nor an MP4 file; convert it with: ffmpeg -i INPUT -c copy -f mpegts")
-	default:
-		return nil
+func (d *tsDemuxer) addPacket(packet *tsPacket) error {
+	switch pid := packet.pid(); {
+	case packet.hasTransportError():
+	case d.tables.isTablePID(pid):
+		program, err := d.tables.addPacket(packet)
+		if program.videoPID != 0 && program != d.program {
+			d.selectProgram(program)
+		}
+		return err
+	case pid == d.program.videoPID:
+		d.video.packets.addPacket(packet)
+	case pid == d.program.audioPID && !d.stream.config.NoAudio:
+		d.audio.packets.addPacket(packet)
 	}
+	return nil
+}
+
+func (d *tsDemuxer) selectProgram(program tsProgram) {
+	if d.program.videoPID != 0 && d.program.videoPID != program.videoPID {
+		d.video.packets.markLoss()
+	}
+	d.audio.packets.flushPES(false)
+	d.program, d.audio.streamType = program, program.audioType
+	d.audio.channelCount = program.opusChannelCount
+	if program.audioPID == 0 && program.unsupportedAudio != "" {
+		d.stream.reportAudioError(newAudioCodecError(program.unsupportedAudio))
+	}
+}
+
+// flushTracks outputs what remains at the end of the input. isRegularEnd is false if the input was cut off.
+func (d *tsDemuxer) flushTracks(isRegularEnd bool) {
+	d.video.packets.flushPES(isRegularEnd)
+	d.video.flushAccessUnit()
+	d.audio.packets.flushPES(isRegularEnd)
 }

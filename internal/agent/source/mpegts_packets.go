@@ -1,10 +1,8 @@
 package source
 
 import (
-	"bufio"
+	"bytes"
 	"errors"
-	"fmt"
-	"io"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -22,60 +20,34 @@ var errPacketLoss = errors.New("MPEG-TS packets were lost")
 // tsPacket is one transport packet (ITU-T H.222.0 section 2.4.3.2).
 type tsPacket [tsPacketSize]byte
 
-func (p *tsPacket) getPID() uint16           { return uint16(p[1]&0x1f)<<8 | uint16(p[2]) }
-func (p *tsPacket) getCounter() uint8        { return p[3] & counterMask }
+func (p *tsPacket) pid() uint16              { return uint16(p[1]&0x1f)<<8 | uint16(p[2]) }
+func (p *tsPacket) counter() uint8           { return p[3] & counterMask }
 func (p *tsPacket) startsPayloadUnit() bool  { return p[1]&0x40 != 0 }
 func (p *tsPacket) hasAdaptationField() bool { return p[3]&0x20 != 0 }
 func (p *tsPacket) hasPayload() bool         { return p[3]&0x10 != 0 }
 func (p *tsPacket) hasTransportError() bool  { return p[1]&0x80 != 0 }
 
-func (p *tsPacket) getPayload() []byte {
+func (p *tsPacket) payload() []byte {
 	if p.hasAdaptationField() {
 		return p[min(5+int(p[4]), tsPacketSize):]
 	}
 	return p[4:]
 }
 
-// packetReader gives one aligned packet per Read.
-type packetReader struct {
-	stream   *stream
-	input    *bufio.Reader
-	videoPID uint16 // zero until the program map has been read
-	// unparsedBytes counts garbage and video since the last complete access unit.
-	unparsedBytes int
-	aligned       bool
-	err           error
+// hasDiscontinuity reports whether the multiplexer declares a jump of the counter.
+func (p *tsPacket) hasDiscontinuity() bool {
+	return p.hasAdaptationField() && p[4] > 0 && p[5]&0x80 != 0
 }
 
-// Read reports every failure as io.EOF, which alone ends the demultiplexer. getEndError has the cause.
-func (r *packetReader) Read(buffer []byte) (int, error) {
-	if r.err == nil {
-		r.err = r.readAlignedPacket((*tsPacket)(buffer))
-	}
-	if r.err != nil {
-		return 0, io.EOF
-	}
-	r.unparsedBytes += tsPacketSize
-	return tsPacketSize, nil
+// hasStuffing reports whether the adaptation field pads the packet, as opposed to carrying only flags or a PCR.
+func (p *tsPacket) hasStuffing() bool {
+	const pcrFlag, otherFieldFlags, pcrSize = 0x10, 0x0f, 6
+	length, flags := p[4], p[5]
+	return p.hasAdaptationField() &&
+		(length == 0 || flags == 0 || flags&otherFieldFlags == 0 && length > 1+(flags&pcrFlag)/pcrFlag*pcrSize)
 }
 
-func (r *packetReader) readAlignedPacket(packet *tsPacket) error {
-	for ; r.unparsedBytes <= maxUnparsedBytes; r.unparsedBytes++ {
-		size := tsPacketSize
-		if !r.aligned {
-			size++ // Any byte can be 0x47, so alignment takes two sync bytes.
-		}
-		data, err := r.input.Peek(size)
-		if err != nil {
-			return err
-		}
-		if r.aligned = data[0] == tsSyncByte && (r.aligned || data[tsPacketSize] == tsSyncByte); r.aligned {
-			_, err := io.ReadFull(r.input, packet[:])
-			return err
-		}
-		if _, err := r.input.Discard(1); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%d bytes of input hold no complete MPEG-TS picture", r.unparsedBytes)
+// isDuplicateOf ignores the adaptation field, since a repeated packet has a new PCR.
+func (p *tsPacket) isDuplicateOf(other *tsPacket) bool {
+	return p[3] == other[3] && bytes.Equal(p.payload(), other.payload())
 }

@@ -3,14 +3,11 @@ package source
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
 	"slices"
 	"testing"
 
 	"github.com/asticode/go-astits"
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/media"
 )
 
 // muxKeyframes returns a transport stream of three keyframes, each filled with its number from 1.
@@ -22,20 +19,19 @@ func muxKeyframes(t testing.TB, pictureSize int) []byte {
 	muxer.SetPCRPID(pid)
 	for number := byte(1); number <= 3; number++ {
 		header := &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: &astits.ClockReference{Base: 3000 * int64(number)}}
-		data := append([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x65"), bytes.Repeat([]byte{number}, pictureSize)...)
+		data := append([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x65\x88"), bytes.Repeat([]byte{number}, pictureSize)...)
 		_, err := muxer.WriteData(&astits.MuxerData{PID: pid, PES: &astits.PESData{Header: &astits.PESHeader{OptionalHeader: header}, Data: data}})
 		require.NoError(t, err)
 	}
 	return output.Bytes()
 }
 
-// demuxPictureNumbers is the inverse of muxKeyframes. It requires each picture to be complete.
+// demuxPictureNumbers is the inverse of muxKeyframes. It omits damaged pictures, and requires the others to be complete.
 func demuxPictureNumbers(t testing.TB, input []byte, pictureSize int) (numbers []byte) {
-	queue := make(chan timedFrame, queueLength)
-	require.NoError(t, readMPEGTS(t.Context(), bytes.NewReader(input), &stream{now: media.Now, queue: queue, logger: slog.New(slog.DiscardHandler)}))
-	close(queue)
-	for frame := range queue {
-		_, picture, _ := bytes.Cut(frame.Payload, []byte{0x65})
+	var frames []*timedFrame
+	require.NoError(t, readMPEGTS(t.Context(), bytes.NewReader(input), newTestStream(&frames)))
+	for _, frame := range slices.DeleteFunc(frames, func(frame *timedFrame) bool { return frame.Damaged }) {
+		_, picture, _ := bytes.Cut(frame.Payload, []byte{0x65, 0x88})
 		require.Equal(t, pictureSize, bytes.Count(picture, picture[:1]))
 		numbers = append(numbers, picture[0])
 	}

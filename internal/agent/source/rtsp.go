@@ -1,169 +1,203 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
-	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
-	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp"
-
-	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
 )
 
+// responseTimeout is how long a camera may take to answer one RTSP request.
+const responseTimeout = 2 * readTimeout
+
+var errSetup = errors.New("set up the video track")
+
 func newRTSPReader(location *url.URL) (readFunc, error) {
+	tlsConfig, err := buildTLSConfig(location)
+	if err != nil {
+		return nil, err
+	}
+	location.Fragment = ""
 	address, err := base.ParseURL(location.String())
 	if err != nil {
 		return nil, err
 	}
 	return func(ctx context.Context, s *stream) error {
-		ctx, stop := s.watchFrames(ctx)
-		defer stop()
-		err := readRTSP(ctx, address, s)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+		var firstError error
+		// TCP comes first, since it loses no packets.
+		for _, protocol := range []gortsplib.Protocol{gortsplib.ProtocolTCP, gortsplib.ProtocolUDP, gortsplib.ProtocolUDPMulticast} {
+			err := newRTSPSession(address, protocol, tlsConfig, s).readTracks(ctx, address)
+			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil {
+				return explainSecurityError(err)
+			}
+			firstError = cmp.Or(firstError, err)
 		}
-		if status, ok := errors.AsType[liberrors.ErrClientBadStatusCode](err); ok && status.Code == base.StatusUnauthorized {
-			return fmt.Errorf("the camera refused the user name or password; give them as rtsp://USER:PASSWORD@HOST/PATH: %w", err)
-		}
-		return err
+		return firstError
 	}, nil
 }
 
-// readRTSP plays the H.264 track at address over TCP, which loses no packets.
-func readRTSP(ctx context.Context, address *base.URL, s *stream) error {
-	client := gortsplib.Client{
-		Scheme: address.Scheme, Host: address.Host, Protocol: new(gortsplib.ProtocolTCP),
-		ReadTimeout: readTimeout, WriteTimeout: readTimeout,
+// rtspSession is one connection to a camera.
+type rtspSession struct {
+	client gortsplib.Client
+	// mutex guards the fields below. Over UDP, each track has a goroutine.
+	mutex  sync.Mutex
+	stream *stream
+	// videoEpoch is the camera's wall clock at the video's time zero, or zero before its first sender report.
+	videoEpoch time.Time
+}
+
+func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, s *stream) *rtspSession {
+	authenticator := digestAuthenticator{user: address.User}
+	var method base.Method
+	var localHost string
+	return &rtspSession{stream: s, client: gortsplib.Client{
+		Scheme:        address.Scheme,
+		Host:          address.Host,
+		Protocol:      &protocol,
+		TLSConfig:     tlsConfig,
+		ReadTimeout:   responseTimeout,
+		WriteTimeout:  responseTimeout,
+		AnyPortEnable: true,
 		OnDecodeError: s.reportDamage,
-		OnPacketsLost: func(count uint64) { s.reportDamage(fmt.Errorf("the camera dropped %d RTP packets", count)) },
-	}
-	if err := client.Start(); err != nil {
-		return err
-	}
-	defer client.Close()
-	defer context.AfterFunc(ctx, client.Close)()
-	session, _, err := client.Describe(address)
-	if err != nil {
-		return err
-	}
-	track, videoFormat, err := selectRTSPVideo(session, s)
-	if err != nil {
-		return err
-	}
-	assembler := rtpAssembler{stream: s}
-	assembler.extractor.Initialize()
-	if assembler.decoder, err = videoFormat.CreateDecoder(); err != nil {
-		return err
-	}
-	s.normalizer.Normalize([][]byte{videoFormat.SPS, videoFormat.PPS})
-	if _, err := client.Setup(session.BaseURL, track, 0, 0); err != nil {
-		return err
-	}
-	client.OnPacketRTP(track, videoFormat, func(packet *rtp.Packet) { assembler.addPacket(ctx, packet) })
-	if _, err := client.Play(nil); err != nil {
-		return err
-	}
-	return client.Wait()
+		OnPacketsLost: func(count uint64) { s.reportDamage(fmt.Errorf("%d RTP packets were lost", count)) },
+		OnRequest: func(request *base.Request) {
+			method = request.Method
+			authenticator.authorizeRequest(request)
+		},
+		OnResponse: func(response *base.Response) {
+			if authenticator.readChallenge(response); method == base.Describe && response.StatusCode == base.StatusOK {
+				response.Header["Content-Type"] = base.HeaderValue{"application/sdp"}
+				response.Body = sanitizeSDP(response.Body, s.reportAudioError)
+			}
+		},
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil {
+				localHost = connection.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().String()
+			}
+			return connection, err
+		},
+		// RTP is received on the address that faces the camera. The client drops packets from other senders.
+		ListenPacket: func(network, address string) (net.PacketConn, error) {
+			host, port, _ := net.SplitHostPort(address) // ListenPacket reports a malformed address.
+			connection, err := net.ListenPacket(network, net.JoinHostPort(cmp.Or(host, localHost), port))
+			if err == nil {
+				_ = connection.(*net.UDPConn).SetReadBuffer(udpBufferSize) // The default size works at low bit rates.
+			}
+			return connection, err
+		},
+	}}
 }
 
-func selectRTSPVideo(session *description.Session, s *stream) (*description.Media, *format.H264, error) {
-	err := errNoVideo
+func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
+	if err := r.client.Start(); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	defer context.AfterFunc(ctx, r.client.Close)()
+	session, _, err := r.client.Describe(address)
+	if err != nil {
+		return err
+	}
+	track, videoFormat, err := selectRTSPVideo(session)
+	if err != nil {
+		return err
+	}
+	if err := r.setUpTrack(session, track); err != nil {
+		return fmt.Errorf("%w: %w", errSetup, err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if h264Format, isH264 := videoFormat.(*format.H264); isH264 {
+		r.stream.normalizer.AddParameterSets(h264Format.SPS, h264Format.PPS)
+		assembler := newRTPVideo(r.stream)
+		defer assembler.endInput()
+		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, sentAt time.Time) {
+			if assembler.addPacket(packet); !sentAt.IsZero() {
+				r.videoEpoch = sentAt.Add(-convertTicks(assembler.presentationTicks, videoClockRate))
+			}
+		})
+		r.stream.reportAudioError(r.setUpAudio(session))
+	} else {
+		demuxer := newTSDemuxer(r.stream)
+		defer demuxer.flushTracks(false)
+		var sequence rtpSequence
+		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, _ time.Time) {
+			if err := demuxer.addDatagram(packet.Payload, sequence.detectLoss(packet)); err != nil {
+				cancel(err)
+			}
+		})
+	}
+	return r.stream.readWithWatchdog(ctx, r.client.Close, func() error {
+		if err := sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }); err != nil {
+			return err
+		}
+		return r.client.Wait()
+	})
+}
+
+func (r *rtspSession) setUpTrack(session *description.Session, track *description.Media) error {
+	return sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) })
+}
+
+// handlePackets passes a track's packets to handle, each with the camera's wall clock if a sender report has given it.
+func (r *rtspSession) handlePackets(track *description.Media, trackFormat format.Format, handle func(*rtp.Packet, time.Time)) {
+	r.client.OnPacketRTP(track, trackFormat, func(packet *rtp.Packet) {
+		sentAt, _ := r.client.PacketNTP(track, packet)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		handle(packet, sentAt)
+	})
+}
+
+// setUpAudio adds the first audio track that can be recorded.
+func (r *rtspSession) setUpAudio(session *description.Session) (err error) {
 	for _, track := range session.Medias {
-		// The description's parser guarantees one format.
-		name, _, _ := strings.Cut(track.Formats[0].RTPMap(), "/")
-		switch {
-		case track.Type == description.MediaTypeAudio:
-			s.reportAudio(name)
-		case name == "H265":
-			err = CodecError{nameH265}
-		case track.Type == description.MediaTypeVideo:
-			err = CodecError{name}
+		if track.Type != description.MediaTypeAudio || track.IsBackChannel || r.stream.config.NoAudio {
+			continue
 		}
-	}
-	var videoFormat *format.H264
-	if track := session.FindFormat(&videoFormat); track != nil {
-		return track, videoFormat, nil
-	}
-	return nil, nil, err
-}
-
-// rtpAssembler joins RTP packets into access units and derives their decoding timestamps.
-type rtpAssembler struct {
-	stream    *stream
-	decoder   *rtph264.Decoder
-	extractor codec.DTSExtractor
-
-	units     [][]byte
-	unitBytes int
-	// presentationTicks is the unwrapped RTP timestamp of units.
-	presentationTicks int64
-	decodeTicks       int64
-}
-
-func (a *rtpAssembler) addPacket(ctx context.Context, packet *rtp.Packet) {
-	// Some cameras never set the marker, so a new timestamp also ends an access unit.
-	if step := int32(packet.Timestamp - uint32(a.presentationTicks)); step != 0 {
-		a.flushAccessUnit(ctx)
-		a.presentationTicks += int64(step)
-	}
-	units, err := a.extractUnits(*packet)
-	if err != nil && !errors.Is(err, rtph264.ErrMorePacketsNeeded) && !errors.Is(err, rtph264.ErrNonStartingPacketAndNoPrevious) {
-		a.stream.reportDamage(err)
-	}
-	a.units, a.unitBytes = append(a.units, units...), a.unitBytes+len(packet.Payload)
-	if packet.Marker || a.unitBytes > media.MaxPayloadSize {
-		a.flushAccessUnit(ctx)
-	}
-}
-
-// extractUnits returns the NAL units that packet completes. The decoder refuses more than 50 in an
-// access unit, so it gets no aggregation packet, and a marker that makes it return each unit at once.
-func (a *rtpAssembler) extractUnits(packet rtp.Packet) ([][]byte, error) {
-	if len(packet.Payload) > 0 && codec.NALUType(packet.Payload[0]&0x1f) == codec.NALUTypeSTAPA {
-		if units, err := h264.SplitLengthPrefixed(packet.Payload[1:], 2); err == nil {
-			return units, nil
+		decoders := map[format.Format]rtpAudioDecoder{}
+		for _, audioFormat := range track.Formats {
+			if decoders[audioFormat], err = newRTPAudioDecoder(audioFormat); err != nil {
+				delete(decoders, audioFormat)
+			}
 		}
+		if len(decoders) == 0 {
+			continue
+		}
+		if err = r.setUpTrack(session, track); err != nil {
+			continue
+		}
+		for audioFormat, decode := range decoders {
+			r.receiveAudio(track, audioFormat, decode)
+		}
+		break
 	}
-	packet.Marker = true
-	return a.decoder.Decode(&packet)
+	return err
 }
 
-func (a *rtpAssembler) flushAccessUnit(ctx context.Context) {
-	payload, isKeyframe := a.stream.buildPayload(a.units)
-	if a.units, a.unitBytes = nil, 0; payload == nil {
-		return
-	}
-	decodeTime := a.deriveDecodeTime(payload)
-	offset := convertTicks(a.presentationTicks, videoClockRate) - decodeTime
-	// The only error is the end of ctx, which also closes the client.
-	_ = a.stream.writeFrame(ctx, Frame{PresentationOffset: offset, Keyframe: isKeyframe, Payload: payload}, decodeTime)
-}
-
-// deriveDecodeTime computes the decoding timestamp, which RTP does not carry, from the picture order
-// count. Where the extractor cannot follow a stream, pictures keep their presentation times and
-// decoding times only rise, until the next IDR picture.
-func (a *rtpAssembler) deriveDecodeTime(payload []byte) time.Duration {
-	units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize) // the normalizer wrote the lengths
-	ticks, err := a.extractor.Extract(units, a.presentationTicks)
-	if err != nil {
-		a.extractor = codec.DTSExtractor{}
-		a.extractor.Initialize()
-		ticks = a.presentationTicks
-	}
-	if behind := a.decodeTicks - ticks; a.stream.frameCount > 0 && behind >= 0 && behind < videoClockRate {
-		ticks = a.decodeTicks + videoClockRate/1000
-	}
-	a.decodeTicks = ticks
-	return convertTicks(ticks, videoClockRate)
+func (r *rtspSession) receiveAudio(track *description.Media, audioFormat format.Format, decode rtpAudioDecoder) {
+	var ticks int64
+	r.handlePackets(track, audioFormat, func(packet *rtp.Packet, sentAt time.Time) {
+		ticks = unwrapTimestamp(ticks, packet)
+		start := convertTicks(ticks, int64(audioFormat.ClockRate()))
+		var videoOffset *time.Duration
+		if !sentAt.IsZero() && !r.videoEpoch.IsZero() {
+			videoOffset = new(sentAt.Sub(r.videoEpoch) - start)
+		}
+		packets, err := decode(packet)
+		r.stream.reportAudioError(err)
+		r.stream.writeOffsetAudio(packets, start, videoOffset)
+	})
 }

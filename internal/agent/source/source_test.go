@@ -14,7 +14,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -99,10 +98,10 @@ func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"clip.ts", "-f lavfi -i sine=duration=1 -map 1", "no video track"},
 		{"clip.mkv", "-c:v libx264", "neither MPEG-TS nor an MP4 file"},
 		{filepath.Join(t.TempDir(), "absent.mp4"), "", "no such file"},
-		{"rtmp://user:secret@127.0.0.1/live", "", `scheme "rtmp" is not supported`},
+		{"rtmp://user:secret@127.0.0.1/live", "", "only rtsp and rtsps URLs take a user name"},
 		{"rtsp://user:secret%@127.0.0.1/live", "", "percent-encode"},
 		{"rtsp://localhost:1/secret@127.0.0.1/live", "", "percent-encode"},
-		{"rtmp://127.0.0.1/user=admin&password=secret&channel=1", "", `scheme "rtmp" is not supported`},
+		{"http://127.0.0.1/user=admin&password=secret&channel=1", "", `scheme "http" is not supported`},
 		{"srt://127.0.0.1:1?mode=rendezvous&passphrase=secretsecret", "", `mode "rendezvous" is not supported`},
 		{"srt://127.0.0.1:1?latency=200000", "", "give it in milliseconds"},
 		{"udp://127.0.0.1", "", "port"},
@@ -120,22 +119,30 @@ func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 	}
 }
 
-// fuzzReader checks that read, given any input, ends and starts its frames with a keyframe.
+// newTestStream returns a stream that appends its output to frames.
+func newTestStream(frames *[]*timedFrame) *stream {
+	config := Config{Now: media.Now, Logger: slog.New(slog.DiscardHandler)}
+	return newStream(config, func(frame *timedFrame) { *frames = append(*frames, frame) })
+}
+
+// fuzzReader checks that read, given any input, ends, starts each track with a keyframe and gives valid audio packets.
 func fuzzReader(t *testing.T, read readFunc) {
-	queue := make(chan timedFrame)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	go func() {
-		defer close(queue)
-		_ = read(ctx, &stream{now: media.Now, queue: queue, logger: slog.New(slog.DiscardHandler)}) // most inputs are malformed
-	}()
-	count := 0
-	for frame := range queue {
+	var frames synchronizer
+	s, count := newTestStream(nil), 0
+	s.output = func(frame *timedFrame) {
 		assert.True(t, frame.Keyframe || !frame.isFirst)
+		assert.False(t, frame.Keyframe && frame.Damaged)
+		if frames.addFrame(frame); frame.Track == media.TrackAudio {
+			_, err := media.ParseAudioPacket(frame.Payload)
+			assert.NoError(t, err)
+		}
 		if count++; count == 1000 {
 			cancel()
 		}
 	}
+	_ = read(ctx, s) // most inputs are malformed
 }
 
 func FuzzReadMP4(f *testing.F) {
@@ -161,11 +168,10 @@ func FuzzReadMPEGTS(f *testing.F) {
 func FuzzAssembleRTP(f *testing.F) {
 	f.Add([]byte("\x18\x00\x05\x67\x42\x00\x1e\x80\x00\x02\x68\x80"), []byte("\x7c\x85\x01"), []byte("\x7c\x45\x02"), uint32(3000))
 	f.Fuzz(func(t *testing.T, first, second, third []byte, timestamp uint32) {
-		fuzzReader(t, func(ctx context.Context, s *stream) error {
-			assembler := rtpAssembler{stream: s, decoder: &rtph264.Decoder{PacketizationMode: 1}}
-			assembler.extractor.Initialize()
+		fuzzReader(t, func(_ context.Context, s *stream) error {
+			assembler := newRTPVideo(s)
 			for i, payload := range [][]byte{first, second, third} {
-				assembler.addPacket(ctx, &rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}, Payload: payload})
+				assembler.addPacket(&rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}, Payload: payload})
 			}
 			return nil
 		})

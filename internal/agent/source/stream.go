@@ -1,10 +1,14 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
@@ -16,98 +20,168 @@ const videoClockRate = 90_000
 // keyframeWarningCount is 10 s of video at 30 frames a second.
 const keyframeWarningCount = 300
 
-// timedFrame is a frame that has the source's timestamp and no capture time yet.
+var (
+	errVideoTimeout = fmt.Errorf("no video for %v", readTimeout)
+	errNoKeyframe   = errors.New("the video has had no keyframe with an SPS and a PPS; set the encoder's keyframe interval to 2 s")
+	errClosed       = errors.New("the encoder closed the connection")
+)
+
+// timedFrame is a frame with the source's timestamp.
 type timedFrame struct {
 	Frame
 	decodeTime time.Duration
 	arrived    media.Instant
-	// isFirst marks the first frame after the source was opened. Its decodeTime has a new origin.
+	// isFirst marks the first frame of a track after the source was opened. Its decodeTime has a new origin.
 	isFirst bool
 	// isRecorded marks a frame from a file, and isPiped one from a pipe, which may carry a file.
 	isRecorded, isPiped bool
+	// followsPicture is set if the source has given a picture since it was opened.
+	followsPicture bool
+	// isDated is set once a timeline has set Captured.
+	isDated bool
+	// videoTime is an audio frame's decodeTime on the video's clock, or nil if the source does not relate the two.
+	videoTime *time.Duration
 }
 
-// stream receives the access units of one opening of a source.
+// stream receives what a source's reader extracts. One goroutine at a time may use it.
 type stream struct {
-	now                 func() media.Instant
-	queue               chan<- timedFrame
-	logger              *slog.Logger
-	onError             func(error)
+	config Config
+	output func(*timedFrame)
+	input
+
+	damageLog, failureLog, audioLog rate.Sometimes
+}
+
+// input is the state of one opening of a source, or of one connection to a listener.
+type input struct {
 	isRecorded, isPiped bool
-
-	normalizer      h264.Normalizer
-	accessUnitCount int
-	frameCount      int
-	damageLoggedAt  time.Time
-	watchdog        *time.Timer
+	normalizer          h264.Normalizer
+	accessUnitCount     int
+	frameCount          int
+	hasAudio            bool
+	watchdog            *time.Timer
 }
 
-// writeAccessUnit queues the frame that units make, if they make one.
-func (s *stream) writeAccessUnit(ctx context.Context, units [][]byte, decodeTime, presentationTime time.Duration) error {
-	payload, isKeyframe := s.buildPayload(units)
-	if payload == nil {
-		return nil
-	}
-	return s.writeFrame(ctx, Frame{PresentationOffset: presentationTime - decodeTime, Keyframe: isKeyframe, Payload: payload}, decodeTime)
-}
-
-func (s *stream) writeFrame(ctx context.Context, frame Frame, decodeTime time.Duration) error {
-	if s.frameCount++; s.frameCount == 1 && !s.isRecorded {
-		s.logger.Info("receiving video")
-		s.reportError(nil)
-	}
-	select {
-	case s.queue <- timedFrame{frame, decodeTime, s.now(), s.frameCount == 1, s.isRecorded, s.isPiped}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+func newStream(config Config, output func(*timedFrame)) *stream {
+	return &stream{
+		config:     config,
+		output:     output,
+		damageLog:  rate.Sometimes{Interval: 10 * time.Second},
+		failureLog: rate.Sometimes{Interval: time.Minute},
+		audioLog:   rate.Sometimes{Interval: time.Hour},
 	}
 }
 
-func (s *stream) reportError(err error) {
-	if s.onError != nil {
-		s.onError(err)
+// endInput reports why a network source stopped, and prepares for its next opening.
+func (s *stream) endInput(ctx context.Context, err error) {
+	if errors.Is(cmp.Or(err, io.EOF), io.EOF) {
+		err = errClosed
+	}
+	if s.frameCount > 0 {
+		s.failureLog = rate.Sometimes{Interval: s.failureLog.Interval}
+	}
+	if s.input = (input{}); ctx.Err() == nil {
+		s.reportFailure(err)
 	}
 }
 
-func (s *stream) reportAudio(codec string) {
-	s.logger.Info("the audio track is not recorded", "codec", codec)
+func (s *stream) setError(err error) {
+	if s.config.OnError != nil {
+		s.config.OnError(err)
+	}
 }
 
-// reportDamage logs, at most once in 10 s, that part of the input was lost or malformed.
+func (s *stream) reportFailure(err error) {
+	s.setError(err)
+	s.failureLog.Do(func() { s.config.Logger.Warn("the source gives no usable video", "error", err) })
+}
+
+// reportDamage logs that part of the input was lost or malformed.
 func (s *stream) reportDamage(err error) {
-	if time.Since(s.damageLoggedAt) > 10*time.Second {
-		s.logger.Warn("skipped damaged input", "error", err)
-		s.damageLoggedAt = time.Now()
+	s.damageLog.Do(func() { s.config.Logger.Warn("the input is damaged", "error", err) })
+}
+
+// reportVideoLoss marks the pictures up to the next keyframe as damaged.
+func (s *stream) reportVideoLoss(err error) {
+	s.reportDamage(err)
+	s.normalizer.MarkLoss()
+}
+
+// writeAccessUnit outputs the frame that units make, if they make one.
+func (s *stream) writeAccessUnit(units [][]byte, isComplete bool, decodeTime, presentationTime time.Duration) {
+	if picture := s.buildPicture(units, isComplete); picture.Payload != nil {
+		s.writePicture(picture, decodeTime, presentationTime)
 	}
+}
+
+// writeLengthPrefixed outputs an access unit in the format of MP4 and RTMP.
+func (s *stream) writeLengthPrefixed(data []byte, lengthSize int, decodeTime, presentationTime time.Duration) {
+	units, err := h264.SplitLengthPrefixed(data, lengthSize)
+	if err != nil {
+		s.reportVideoLoss(err)
+	}
+	s.writeAccessUnit(units, true, decodeTime, presentationTime)
+}
+
+// buildPicture normalizes an access unit, and notes that the source is alive.
+func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
+	if len(units) > 0 {
+		if s.watchdog != nil {
+			s.watchdog.Reset(readTimeout)
+		}
+		if s.accessUnitCount++; s.frameCount == 0 && s.accessUnitCount == keyframeWarningCount {
+			s.reportFailure(errNoKeyframe)
+		}
+	}
+	picture := s.normalizer.Normalize(units, isComplete)
+	if size := len(picture.Payload); size > media.MaxPayloadSize {
+		s.reportVideoLoss(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate", size, media.MaxPayloadSize))
+		return h264.Picture{}
+	}
+	if picture.IsDamaged {
+		s.reportDamage(errors.New("a picture is missing or incomplete; video resumes at the next keyframe"))
+	}
+	return picture
+}
+
+func (s *stream) writePicture(picture h264.Picture, decodeTime, presentationTime time.Duration) {
+	if s.frameCount++; s.frameCount == 1 {
+		s.setError(nil)
+		if !s.isRecorded {
+			s.config.Logger.Info("receiving video")
+		}
+	}
+	frame := Frame{
+		Track:              media.TrackVideo,
+		PresentationOffset: presentationTime - decodeTime,
+		Keyframe:           picture.IsKeyframe,
+		Damaged:            picture.IsDamaged,
+		Payload:            picture.Payload,
+	}
+	s.writeFrame(&timedFrame{Frame: frame, decodeTime: decodeTime, isFirst: s.frameCount == 1})
+}
+
+func (s *stream) writeFrame(frame *timedFrame) {
+	frame.arrived = s.config.Now()
+	frame.followsPicture = s.frameCount > 0
+	frame.isRecorded, frame.isPiped = s.isRecorded, s.isPiped
+	s.output(frame)
+}
+
+// readWithWatchdog calls read, and interrupts it with closeInput when ctx ends or no access unit arrives for
+// readTimeout. A connection can outlive its encoder, or carry only audio.
+func (s *stream) readWithWatchdog(ctx context.Context, closeInput func(), read func() error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.watchdog = time.AfterFunc(readTimeout, func() { cancel(errVideoTimeout) })
+	defer s.watchdog.Stop()
+	defer closeInput()
+	defer context.AfterFunc(ctx, closeInput)()
+	err := read()
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // convertTicks converts a timestamp without overflow.
 func convertTicks(ticks, ticksPerSecond int64) time.Duration {
 	return time.Duration(ticks/ticksPerSecond)*time.Second + time.Duration(ticks%ticksPerSecond)*time.Second/time.Duration(ticksPerSecond)
-}
-
-// watchFrames returns a context that ends when no access unit arrives for readTimeout. A connection
-// can outlive its encoder, or carry only audio.
-func (s *stream) watchFrames(ctx context.Context) (context.Context, func()) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	s.watchdog = time.AfterFunc(readTimeout, func() { cancel(fmt.Errorf("no video for %v", readTimeout)) })
-	return ctx, func() {
-		s.watchdog.Stop()
-		cancel(nil)
-	}
-}
-
-// buildPayload normalizes an access unit, and notes that the source is alive.
-func (s *stream) buildPayload(units [][]byte) (payload []byte, isKeyframe bool) {
-	if len(units) == 0 {
-		return nil, false
-	}
-	if s.watchdog != nil {
-		s.watchdog.Reset(readTimeout)
-	}
-	if s.accessUnitCount++; s.frameCount == 0 && s.accessUnitCount == keyframeWarningCount {
-		s.logger.Warn("the video has had no keyframe with an SPS and a PPS; set the encoder's keyframe interval to 2 s")
-	}
-	return s.normalizer.Normalize(units)
 }

@@ -1,12 +1,10 @@
 package source
 
 import (
-	"context"
 	"math"
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -32,19 +30,21 @@ const (
 	stallTolerance = 500 * time.Millisecond
 )
 
-// timeline maps a source's timestamps to capture instants. It keeps the intervals that the encoder
+// timeline maps the timestamps of one track to capture instants. It keeps the intervals that the encoder
 // gave, so that arrival jitter does not reach the recording, and follows the drift of its clock.
 type timeline struct {
-	// origin is the instant of the source's timestamp zero.
-	origin     media.Instant
 	isRecorded bool
-	previous   timedFrame
-	interval   time.Duration
-	started    bool
+	// previous is the latest dated frame, and position its capture time before that was made to rise.
+	previous *timedFrame
+	position media.Instant
+	interval time.Duration
+	// restartAt is the earliest time at which a looped recording starts again.
+	restartAt media.Instant
+	clockRate clockRateEstimator
 
 	// burst holds a stream's first frames until its live edge is found. Cameras and ffmpeg start with
 	// buffered video, which must be dated back, not played late.
-	burst      []timedFrame
+	burst      []burstFrame
 	burstBytes int
 	gainedAt   media.Instant
 	gainOrigin media.Instant
@@ -55,71 +55,111 @@ type timeline struct {
 	pendingSlew time.Duration
 }
 
-// addFrame returns the frames that now have a capture time, which may be in the future.
-func (t *timeline) addFrame(frame timedFrame) []Frame {
-	var dated []Frame
-	frameOrigin := frame.arrived.Add(-frame.decodeTime)
+type burstFrame struct {
+	*timedFrame
+	// elapsed is the source's time since the first frame of the burst, without discontinuities.
+	elapsed time.Duration
+}
+
+// addFrame dates frame now or during a later call. The capture time may be in the future.
+func (t *timeline) addFrame(frame *timedFrame) {
 	if frame.isFirst {
-		dated = t.endBurst(false)
-		t.origin, t.gainOrigin, t.gainedAt, t.isRecorded = frameOrigin, frameOrigin, frame.arrived, frame.isRecorded
+		t.endBurst(false)
+		t.isRecorded, t.clockRate = frame.isRecorded, clockRateEstimator{}
 	}
-	if t.isRecorded || !frame.isFirst && t.burst == nil {
-		return append(dated, t.stampFrame(frame))
+	switch {
+	case t.isRecorded:
+		t.dateRecordedFrame(frame, frame.arrived)
+	case frame.isFirst || t.burst != nil:
+		t.extendBurst(frame)
+	default:
+		t.dateLiveFrame(frame)
 	}
-	if count := len(t.burst); count > 0 && frame.arrived.Sub(t.burst[count-1].arrived) > (frame.decodeTime-t.burst[count-1].decodeTime)/2 {
-		t.waitCount++
+}
+
+func (t *timeline) extendBurst(frame *timedFrame) {
+	var elapsed time.Duration
+	if count := len(t.burst); count > 0 {
+		last := t.burst[count-1]
+		interval, waited := frame.decodeTime-last.decodeTime, frame.arrived.Sub(last.arrived)
+		if interval < 0 || interval-waited > maxLiveTimestampJump {
+			interval = waited
+		}
+		if waited > interval/2 {
+			t.waitCount++
+		}
+		t.clockRate.addInterval(interval, waited)
+		elapsed = last.elapsed + interval
 	}
-	t.burst, t.burstBytes = append(t.burst, frame), t.burstBytes+len(frame.Payload)
-	if t.origin = min(t.origin, frameOrigin); t.gainOrigin.Sub(t.origin) > probeTolerance {
-		t.gainOrigin, t.gainedAt, t.waitCount = t.origin, frame.arrived, 0
+	t.burst = append(t.burst, burstFrame{frame, elapsed})
+	t.burstBytes += len(frame.Payload)
+	if origin := frame.arrived.Add(-elapsed); frame.isFirst || t.gainOrigin.Sub(origin) > probeTolerance {
+		t.gainOrigin, t.gainedAt, t.waitCount = origin, frame.arrived, 0
 	}
-	isTooLong := frame.decodeTime-t.burst[0].decodeTime > maxBurstDuration || t.burstBytes > maxBurstBytes
-	if isTooLong || frame.arrived.Sub(t.gainedAt) >= probeWindow && t.waitCount >= probeWaitCount {
-		dated = append(dated, t.endBurst(isTooLong && frame.isPiped)...)
+	if elapsed > maxBurstDuration || t.burstBytes > maxBurstBytes {
+		t.endBurst(frame.isPiped)
+	} else if frame.arrived.Sub(t.gainedAt) >= probeWindow && t.waitCount >= probeWaitCount {
+		t.clockRate = clockRateEstimator{} // The gain came from buffered frames, not from a fast clock.
+		t.endBurst(false)
 	}
-	return dated
 }
 
 // endBurst dates the held frames: up to now if they are live, or from now on if they are recorded.
-func (t *timeline) endBurst(isRecorded bool) []Frame {
+func (t *timeline) endBurst(isRecorded bool) {
 	if t.burst == nil {
-		return nil
+		return
 	}
 	now := t.burst[len(t.burst)-1].arrived
-	if t.isRecorded = isRecorded; isRecorded {
-		t.origin = now.Add(-t.burst[0].decodeTime)
+	origin := now
+	for _, frame := range t.burst {
+		origin = min(origin, frame.arrived.Add(-t.clockRate.scaleInterval(frame.elapsed)))
 	}
-	// A timestamp discontinuity within the burst must not date its first frames back without limit.
-	t.origin = max(t.origin, t.burst[0].arrived.Add(-t.burst[0].decodeTime-maxBurstDuration))
+	for _, frame := range t.burst {
+		if isRecorded {
+			t.dateRecordedFrame(frame.timedFrame, now)
+		} else {
+			t.setCaptureTime(frame.timedFrame, origin.Add(t.clockRate.scaleInterval(frame.elapsed)))
+		}
+	}
+	t.isRecorded = isRecorded
 	t.windowEnd, t.minLateness, t.pendingSlew = now.Add(driftWindow), 0, 0
-	dated := make([]Frame, len(t.burst))
-	for i, frame := range t.burst {
-		dated[i] = t.stampFrame(frame)
-	}
-	t.burst, t.burstBytes, t.waitCount = nil, 0, 0
-	return dated
+	t.burst, t.burstBytes = nil, 0
 }
 
-func (t *timeline) stampFrame(frame timedFrame) Frame {
-	interval := frame.decodeTime - t.previous.decodeTime
-	captured := t.origin.Add(frame.decodeTime)
-	switch {
-	case !t.started, frame.isFirst && !t.isRecorded:
-	case t.isRecorded && (frame.isFirst || interval < 0 || interval > maxRecordedTimestampJump):
-		captured = t.previous.Captured.Add(t.interval)
-	case t.isRecorded:
-		t.interval = interval
-	case interval < 0 || captured.Sub(frame.arrived) > maxLiveTimestampJump:
-		captured = frame.arrived
-	default:
-		captured = captured.Add(t.correctDrift(frame.arrived, frame.arrived.Sub(captured), interval))
+func (t *timeline) dateRecordedFrame(frame *timedFrame, now media.Instant) {
+	if t.previous == nil {
+		t.setCaptureTime(frame, now)
+		return
 	}
-	t.origin = captured.Add(-frame.decodeTime)
-	if frame.Captured = captured; t.started {
+	if frame.isFirst {
+		t.setCaptureTime(frame, max(t.position.Add(t.interval), t.restartAt))
+		return
+	}
+	if interval := frame.decodeTime - t.previous.decodeTime; interval >= 0 && interval <= maxRecordedTimestampJump {
+		t.interval = interval
+	}
+	t.setCaptureTime(frame, t.position.Add(t.interval))
+}
+
+func (t *timeline) dateLiveFrame(frame *timedFrame) {
+	sourceInterval := frame.decodeTime - t.previous.decodeTime
+	interval := t.clockRate.scaleInterval(sourceInterval)
+	captured := t.position.Add(interval)
+	isDiscontinuous := interval < 0 || captured.Sub(frame.arrived) > maxLiveTimestampJump
+	if isDiscontinuous || t.clockRate.addInterval(sourceInterval, frame.arrived.Sub(t.previous.arrived)) {
+		t.minLateness, t.pendingSlew = 0, 0
+		t.setCaptureTime(frame, frame.arrived)
+		return
+	}
+	t.setCaptureTime(frame, captured.Add(t.correctDrift(frame.arrived, frame.arrived.Sub(captured), interval)))
+}
+
+func (t *timeline) setCaptureTime(frame *timedFrame, captured media.Instant) {
+	if frame.Captured = captured; t.previous != nil {
 		frame.Captured = max(captured, t.previous.Captured.Add(minFrameInterval))
 	}
-	t.previous, t.started = frame, true
-	return frame.Frame
+	frame.isDated = true
+	t.previous, t.position = frame, captured
 }
 
 // correctDrift returns how far to move the origin at a frame that arrived lateness after its time.
@@ -141,26 +181,4 @@ func (t *timeline) correctDrift(now media.Instant, lateness, interval time.Durat
 	slew := min(t.pendingSlew, interval/slewDivisor, lateness-correction)
 	t.pendingSlew -= slew
 	return correction + slew
-}
-
-// emitFrames dates the queued frames and emits each one no earlier than its capture time.
-func emitFrames(ctx context.Context, queue <-chan timedFrame, config Config) error {
-	emit := func(frames []Frame) error {
-		for _, frame := range frames {
-			if err := wait.Sleep(ctx, frame.Captured.Sub(config.Now())); err != nil {
-				return err
-			}
-			if err := config.Emit(frame); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	var t timeline
-	for frame := range queue {
-		if err := emit(t.addFrame(frame)); err != nil {
-			return err
-		}
-	}
-	return emit(t.endBurst(true))
 }

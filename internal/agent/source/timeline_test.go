@@ -17,14 +17,16 @@ const testInterval = 40 * time.Millisecond
 // returns its timestamp and its arrival time.
 func stampFrames(t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration)) []time.Duration {
 	var line timeline
-	var frames []Frame
+	var frames []*timedFrame
 	for index := range count {
 		timestamp, arrival := describe(time.Duration(index) * testInterval)
 		template.decodeTime, template.arrived, template.isFirst = timestamp, media.Instant(arrival), index == 0
-		frames = append(frames, line.addFrame(template)...)
+		frames = append(frames, new(template))
+		line.addFrame(frames[index])
 	}
+	line.endBurst(template.isPiped)
 	var times []time.Duration
-	for _, frame := range append(frames, line.endBurst(true)...) {
+	for _, frame := range frames {
 		times = append(times, frame.Captured.Sub(0))
 	}
 	require.Len(t, times, count)

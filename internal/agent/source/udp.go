@@ -1,52 +1,138 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"net"
+	"net/netip"
 	"net/url"
+	"os"
+	"time"
+
+	"github.com/pion/rtp"
+	"golang.org/x/sys/unix"
 )
 
-// udpBufferSize lets the kernel hold a keyframe that arrives in one burst.
-const udpBufferSize = 4 << 20
+const (
+	// udpBufferSize lets the kernel hold a keyframe that arrives in one burst.
+	udpBufferSize = 4 << 20
+	// mpegtsPayloadType is the RTP payload type of MPEG-TS (RFC 3551).
+	mpegtsPayloadType = 33
+)
 
 // newUDPReader returns the reader of MPEG-TS datagrams on a local or multicast address.
-func newUDPReader(location *url.URL) (readFunc, error) {
-	address, err := net.ResolveUDPAddr("udp", location.Host)
+func newUDPReader(location *url.URL, modems []string) (readFunc, error) {
+	// The other options tune ffmpeg's buffers. They have no effect here.
+	options, err := parseOptions(location.RawQuery, interfaceOption, "pkt_size", "buffer_size", "fifo_size", "overrun_nonfatal")
 	if err != nil {
 		return nil, err
 	}
-	if address.Port == 0 {
-		return nil, errors.New("the URL has no port")
-	}
+	policy, err := newListenPolicy(location, options, modems)
 	return func(ctx context.Context, s *stream) error {
-		var connection *net.UDPConn
-		var err error
-		if address.IP.IsMulticast() {
-			connection, err = net.ListenMulticastUDP("udp", nil, address)
-		} else {
-			connection, err = net.ListenUDP("udp", address)
-		}
+		guard := socketGuard{policy: policy}
+		defer guard.close()
+		connection, err := listenUDP(ctx, &guard)
 		if err != nil {
 			return err
 		}
-		if err := connection.SetReadBuffer(udpBufferSize); err != nil {
-			return errors.Join(err, connection.Close())
+		defer connection.Close()
+		receiver := udpReceiver{connection: connection, buffer: make([]byte, maxDatagramSize)}
+		// The socket stays open between inputs, so that no datagram of a starting encoder is lost.
+		interrupt := func() { _ = connection.SetReadDeadline(time.Now()) } // It fails only on a closed socket.
+		for ctx.Err() == nil {
+			if err := connection.SetReadDeadline(time.Time{}); err != nil {
+				return err
+			}
+			err := s.readWithWatchdog(ctx, interrupt, func() error { return readDatagrams(s, receiver.receiveDatagram) })
+			if errors.Is(err, errVideoTimeout) {
+				err = policy.explainSilence(err)
+			}
+			s.endInput(ctx, err)
 		}
-		return readConnection(ctx, connection, s)
-	}, nil
+		return ctx.Err()
+	}, err
 }
 
-// readConnection reads MPEG-TS from connection, and closes it.
-func readConnection(ctx context.Context, connection io.ReadCloser, s *stream) error {
-	defer connection.Close()
-	ctx, stop := s.watchFrames(ctx)
-	defer stop()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	if err := readMPEGTS(ctx, connection, s); ctx.Err() == nil {
-		return err
+func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
+	var opened net.PacketConn
+	var err error
+	isMulticast := guard.policy.address.Addr().IsMulticast()
+	if isMulticast {
+		opened, err = bindToGroup(guard.policy.address)
+	} else {
+		opened, err = (&net.ListenConfig{Control: guard.guardSocket}).ListenPacket(ctx, "udp", guard.policy.formatAddress())
 	}
-	return fmt.Errorf("read: %w", context.Cause(ctx))
+	if err != nil {
+		return nil, err
+	}
+	connection := opened.(*net.UDPConn)
+	socket, err := connection.SyscallConn()
+	if err == nil && isMulticast {
+		err = guard.guardSocket("", "", socket)
+	}
+	if err == nil {
+		err = connection.SetReadBuffer(udpBufferSize)
+	}
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}
+
+// bindToGroup opens a socket that receives only datagrams for a multicast address. Package net would bind it to the
+// wildcard address, which also receives unicast datagrams and those of other groups.
+func bindToGroup(group netip.AddrPort) (net.PacketConn, error) {
+	ipv6Address := &unix.SockaddrInet6{Port: int(group.Port()), Addr: group.Addr().As16()}
+	if zone, err := net.InterfaceByName(group.Addr().Zone()); err == nil {
+		ipv6Address.ZoneId = uint32(zone.Index)
+	}
+	family, address := unix.AF_INET6, unix.Sockaddr(ipv6Address)
+	if group.Addr().Is4() {
+		family, address = unix.AF_INET, &unix.SockaddrInet4{Port: int(group.Port()), Addr: group.Addr().As4()}
+	}
+	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socket", err)
+	}
+	file := os.NewFile(uintptr(descriptor), group.String())
+	defer file.Close()
+	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(descriptor, address)); err != nil {
+		return nil, os.NewSyscallError("bind", err)
+	}
+	return net.FilePacketConn(file)
+}
+
+// joinGroup ignores errors: a membership may exist already, and the next poll of the interfaces tries again.
+func joinGroup(descriptor int, group netip.Addr, interfaces []net.Interface) {
+	for _, allowed := range interfaces {
+		if group.Is4() {
+			request := unix.IPMreqn{Multiaddr: group.As4(), Ifindex: int32(allowed.Index)}
+			_ = unix.SetsockoptIPMreqn(descriptor, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &request)
+		} else {
+			request := unix.IPv6Mreq{Multiaddr: group.As16(), Interface: uint32(allowed.Index)}
+			_ = unix.SetsockoptIPv6Mreq(descriptor, unix.IPPROTO_IPV6, unix.IPV6_JOIN_GROUP, &request)
+		}
+	}
+}
+
+// udpReceiver reads datagrams of MPEG-TS, with or without an RTP header.
+type udpReceiver struct {
+	connection *net.UDPConn
+	buffer     []byte
+	sequence   rtpSequence
+}
+
+func (r *udpReceiver) receiveDatagram() (data []byte, followsLoss bool, err error) {
+	size, err := r.connection.Read(r.buffer)
+	if err != nil {
+		return nil, false, err
+	}
+	data = r.buffer[:size]
+	var packet rtp.Packet
+	isRTP := packet.Unmarshal(data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
+	if isRTP && len(packet.Payload)%tsPacketSize == 0 && bytes.HasPrefix(packet.Payload, []byte{tsSyncByte}) {
+		return packet.Payload, r.sequence.detectLoss(&packet), nil
+	}
+	return data, false, nil
 }

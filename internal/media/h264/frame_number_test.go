@@ -9,6 +9,8 @@ import (
 // baselineSPS is from x264, and has a frame_num of 4 bits.
 var baselineSPS = []byte{0x67, 0x42, 0xc0, 0x28, 0xd9, 0x00, 0x78, 0x02, 0x27, 0xe5, 0x84, 0, 0, 3, 0, 4, 0, 0, 3, 0, 0xf0, 0x3c, 0x60, 0xc9, 0x20}
 
+var baselinePPS = []byte{0x68, 0xcb, 0x8c, 0xb2}
+
 func newSlice(nalHeader, frameNumber byte) []byte { return []byte{nalHeader, 0xe1 | frameNumber<<1} }
 
 func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
@@ -20,7 +22,7 @@ func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
 		expected bool
 	}{
 		{"no SPS", [][]byte{newSlice(reference, 0)}, false},
-		{"first picture", [][]byte{baselineSPS, newSlice(idr, 0)}, false},
+		{"first picture", [][]byte{baselineSPS, baselinePPS, newSlice(idr, 0)}, false},
 		{"non-reference picture", [][]byte{newSlice(nonReference, 1)}, true},
 		{"reference picture after it", [][]byte{userData, newSlice(reference, 1)}, true},
 		{"missing pictures", [][]byte{newSlice(reference, 15)}, false},
@@ -33,12 +35,12 @@ func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
 }
 
 func FuzzReferenceTracker(f *testing.F) {
-	f.Add(joinLengthPrefixed([][]byte{baselineSPS, newSlice(0x65, 0)}), joinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
+	f.Add(joinLengthPrefixed([][]byte{baselineSPS, baselinePPS, newSlice(0x65, 0)}), joinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var tracker ReferenceTracker
 		require.False(t, tracker.AddPicture(first))
 		if tracker.AddPicture(second) {
-			require.Less(t, tracker.expectedNumber, uint64(1<<16))
+			require.Less(t, tracker.FrameNumber(), 1<<16)
 		}
 	})
 }

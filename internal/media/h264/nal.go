@@ -55,27 +55,21 @@ func SplitLengthPrefixed(data []byte, lengthSize int) ([][]byte, error) {
 	return units, nil
 }
 
-// hasRecoveryPoint reports whether an SEI unit has a recovery point message (H.264 section D.1.8).
-func hasRecoveryPoint(unit []byte) bool {
-	const recoveryPointType = 6
-	messages := codec.EmulationPreventionRemove(unit[1:])
-	readValue := func() int {
-		value := 0
-		for len(messages) > 0 {
-			b := messages[0]
-			value, messages = value+int(b), messages[1:]
-			if b != 0xff {
-				break
-			}
-		}
-		return value
+// AppendAnnexB appends the NAL units of a frame's payload to buffer as a byte stream.
+func AppendAnnexB(buffer, payload []byte) ([]byte, error) {
+	units, err := SplitLengthPrefixed(payload, LengthSize)
+	for _, unit := range units {
+		buffer = append(append(append(buffer, 0), startCode...), unit...)
 	}
-	for len(messages) > 1 {
-		if readValue() == recoveryPointType {
-			return true
-		}
-		size := readValue()
-		messages = messages[min(size, len(messages)):]
-	}
-	return false
+	return buffer, err
+}
+
+// IsSlice reports whether unit starts with a slice header.
+func IsSlice(unit []byte) bool {
+	unitType := getUnitType(unit)
+	return unitType == codec.NALUTypeIDR || unitType == codec.NALUTypeNonIDR || unitType == codec.NALUTypeDataPartitionA
+}
+
+func isParameterSet(unit []byte) bool {
+	return getUnitType(unit) == codec.NALUTypeSPS || getUnitType(unit) == codec.NALUTypePPS
 }

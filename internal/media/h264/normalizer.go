@@ -18,52 +18,109 @@ const (
 	maxParameterSetSize = 4096
 	// maxLeadingUnits bounds the units that are kept while no picture arrives.
 	maxLeadingUnits = 64
+	// maxKeyframeInterval is the number of pictures without an IDR picture or a recovery point after which a stream
+	// is taken to have none. An encoder that marks its keyframes may refer across its other intra pictures.
+	maxKeyframeInterval = 300
 )
 
-// Normalizer turns one stream's access units into frame payloads, so that every keyframe can be
-// decoded by itself. The zero value is ready for use.
-type Normalizer struct {
-	sps, pps map[uint32][]byte
-	// leading holds units that arrived without a picture, and belong to the next one.
-	leading [][]byte
-	started bool
+// Picture is one normalized access unit.
+type Picture struct {
+	Payload    []byte
+	IsKeyframe bool
+	// IsDamaged is set if the picture is incomplete, or may refer to a missing or incomplete picture.
+	IsDamaged bool
 }
 
-// Normalize returns the payload for the NAL units of one access unit. A keyframe is an IDR
-// picture or a recovery point; its payload starts with every known SPS and PPS. Delimiters and
-// filler are removed. The payload is nil if units hold no picture, and before the first keyframe.
-func (n *Normalizer) Normalize(units [][]byte) (payload []byte, isKeyframe bool) {
-	units, n.leading = append(n.leading, units...), nil
-	units = slices.DeleteFunc(units, func(unit []byte) bool {
-		return len(unit) == 0 || getUnitType(unit) == codec.NALUTypeAccessUnitDelimiter || getUnitType(unit) == codec.NALUTypeFillerData
-	})
-	hasPicture := false
-	for _, unit := range units {
-		switch unitType := getUnitType(unit); unitType {
-		case codec.NALUTypeSPS:
-			n.sps = storeParameterSet(n.sps, unit, spsIDOffset, maxSPSID)
-		case codec.NALUTypePPS:
-			n.pps = storeParameterSet(n.pps, unit, ppsIDOffset, maxPPSID)
-		case codec.NALUTypeSEI:
-			isKeyframe = isKeyframe || hasRecoveryPoint(unit)
-		case codec.NALUTypeIDR, codec.NALUTypeNonIDR, codec.NALUTypeDataPartitionA:
-			hasPicture, isKeyframe = true, isKeyframe || unitType == codec.NALUTypeIDR
-		}
-	}
-	if !hasPicture {
+// Normalizer turns one stream's access units into frame payloads, so that every keyframe can be
+// decoded by itself. It never changes a NAL unit. The zero value is ready for use.
+type Normalizer struct {
+	// Orientation, unless it is zero, is added to each picture as an SEI message.
+	Orientation Orientation
+
+	sps, pps   map[uint32][]byte
+	references ReferenceTracker
+	// leading holds units that arrived without a picture, and belong to the next one.
+	leading [][]byte
+	// started is set from the first keyframe on, and isIntact from each keyframe to the next loss.
+	started, isIntact bool
+	// intraHoldoff is the number of pictures for which an intra picture is not yet taken as a keyframe.
+	intraHoldoff int
+}
+
+// MarkLoss reports that pictures may be missing before the next access unit.
+func (n *Normalizer) MarkLoss() { n.isIntact = false }
+
+// Normalize returns the picture that the NAL units of one access unit make. isComplete is false if a part of
+// them may be missing. A keyframe's payload starts with every known SPS and PPS. Delimiters and filler are
+// removed. The payload is nil if units hold no picture, and before the first keyframe.
+func (n *Normalizer) Normalize(units [][]byte, isComplete bool) Picture {
+	units = n.collectUnits(units)
+	n.isIntact = n.isIntact && isComplete
+	if !slices.ContainsFunc(units, IsSlice) {
 		n.leading = units[max(0, len(units)-maxLeadingUnits):]
-		return nil, false
+		return Picture{}
 	}
-	if isKeyframe = isKeyframe && len(n.sps) > 0 && len(n.pps) > 0; isKeyframe {
-		n.started = true
-		units = slices.Concat(sortByID(n.sps), sortByID(n.pps), slices.DeleteFunc(units, func(unit []byte) bool {
-			return getUnitType(unit) == codec.NALUTypeSPS || getUnitType(unit) == codec.NALUTypePPS
-		}))
+	isComplete = isComplete && slices.ContainsFunc(units, isFirstSlice)
+	if n.references.addUnits(units) == orderGap || !isComplete {
+		n.MarkLoss()
+	}
+	isKeyframe, added := false, n.Orientation.buildUnits()
+	if isComplete && len(n.sps) > 0 && len(n.pps) > 0 {
+		var entry [][]byte
+		isKeyframe, entry = n.classifyPicture(units)
+		added = append(entry, added...)
+	}
+	units = slices.Insert(units, slices.IndexFunc(units, IsSlice), added...)
+	if isKeyframe {
+		n.started, n.isIntact = true, true
+		units = slices.Concat(sortByID(n.sps), sortByID(n.pps), slices.DeleteFunc(units, isParameterSet))
 	}
 	if !n.started {
-		return nil, false
+		return Picture{}
 	}
-	return joinLengthPrefixed(units), isKeyframe
+	return Picture{Payload: joinLengthPrefixed(units), IsKeyframe: isKeyframe, IsDamaged: !n.isIntact}
+}
+
+// AddParameterSets stores each SPS and PPS among units for the following keyframes.
+func (n *Normalizer) AddParameterSets(units ...[]byte) {
+	for _, unit := range units {
+		switch {
+		case len(unit) == 0:
+			continue
+		case getUnitType(unit) == codec.NALUTypeSPS:
+			n.sps = storeParameterSet(n.sps, unit, spsIDOffset, maxSPSID)
+		case getUnitType(unit) == codec.NALUTypePPS:
+			n.pps = storeParameterSet(n.pps, unit, ppsIDOffset, maxPPSID)
+		}
+		n.references.parameters.addUnit(unit)
+	}
+}
+
+// collectUnits returns the leading units and those of units that a payload keeps.
+func (n *Normalizer) collectUnits(units [][]byte) [][]byte {
+	n.AddParameterSets(units...)
+	units, n.leading = append(n.leading, units...), nil
+	return slices.DeleteFunc(units, func(unit []byte) bool {
+		return len(unit) == 0 || getUnitType(unit) == codec.NALUTypeAccessUnitDelimiter || getUnitType(unit) == codec.NALUTypeFillerData
+	})
+}
+
+// classifyPicture reports whether decoding can start at a picture: an IDR picture, a recovery point, or an intra
+// picture of a stream that has neither. It returns a recovery point to add where the picture has none, or where
+// the pictures before it are missing.
+func (n *Normalizer) classifyPicture(units [][]byte) (isKeyframe bool, added [][]byte) {
+	point, hasPoint := findRecoveryPoint(units)
+	isIDR := slices.ContainsFunc(units, func(unit []byte) bool { return getUnitType(unit) == codec.NALUTypeIDR })
+	if isIDR || hasPoint {
+		n.intraHoldoff = maxKeyframeInterval
+	} else if n.intraHoldoff = max(0, n.intraHoldoff-1); n.intraHoldoff > 0 || !isIntraReference(units) {
+		return false, nil
+	}
+	if isIDR || hasPoint && n.isIntact {
+		return true, nil
+	}
+	point.isBrokenLink = !n.isIntact
+	return true, [][]byte{point.buildUnit()}
 }
 
 // storeParameterSet adds unit to sets under its identifier. It ignores a malformed unit.

@@ -8,15 +8,15 @@ import (
 )
 
 var (
-	firstSPS      = []byte{0x67, 66, 0, 30, 0x80}
-	changedSPS    = []byte{0x67, 100, 0, 40, 0x80}
-	firstPPS      = []byte{0x68, 0x80}
-	secondPPS     = []byte{0x68, 0x40}
-	delimiter     = []byte{0x09, 0xf0}
-	idrSlice      = []byte{0x65, 1}
-	deltaSlice    = []byte{0x41, 2}
-	userData      = []byte{0x06, 5, 1, 6, 0x80}
-	recoveryPoint = []byte{0x06, 5, 1, 9, 6, 1, 0xc4, 0x80}
+	firstSPS     = []byte{0x67, 66, 0, 30, 0x80}
+	changedSPS   = []byte{0x67, 100, 0, 40, 0x80}
+	firstPPS     = []byte{0x68, 0x80}
+	secondPPS    = []byte{0x68, 0x40}
+	delimiter    = []byte{0x09, 0xf0}
+	idrSlice     = []byte{0x65, 0x88}
+	deltaSlice   = []byte{0x41, 0x9a}
+	userData     = []byte{0x06, 5, 1, 6, 0x80}
+	recoveryUnit = []byte{0x06, 5, 1, 9, 6, 1, 0xc4, 0x80}
 )
 
 func TestNormalizeMakesEveryKeyframeSelfContained(t *testing.T) {
@@ -33,27 +33,27 @@ func TestNormalizeMakesEveryKeyframeSelfContained(t *testing.T) {
 		{name: "SEI by itself", units: [][]byte{userData}},
 		{"delta frame after it", [][]byte{deltaSlice}, [][]byte{userData, deltaSlice}, false},
 		{"changed SPS", [][]byte{changedSPS, idrSlice}, [][]byte{changedSPS, firstPPS, secondPPS, idrSlice}, true},
-		{"recovery point", [][]byte{recoveryPoint, deltaSlice}, [][]byte{changedSPS, firstPPS, secondPPS, recoveryPoint, deltaSlice}, true},
+		{"recovery point", [][]byte{recoveryUnit, deltaSlice}, [][]byte{changedSPS, firstPPS, secondPPS, recoveryUnit, deltaSlice}, true},
 	} {
-		payload, isKeyframe := normalizer.Normalize(step.units)
-		units, err := SplitLengthPrefixed(payload, LengthSize)
+		picture := normalizer.Normalize(step.units, true)
+		units, err := SplitLengthPrefixed(picture.Payload, LengthSize)
 		require.NoError(t, err)
 		assert.Equal(t, step.expected, units, step.name)
-		assert.Equal(t, step.isKeyframe, isKeyframe, step.name)
+		assert.Equal(t, step.isKeyframe, picture.IsKeyframe, step.name)
 	}
 }
 
 func TestSplitAnnexBRemovesStartCodesAndPadding(t *testing.T) {
-	assert.Equal(t, [][]byte{delimiter, idrSlice}, SplitAnnexB([]byte{7, 0, 0, 0, 1, 0x09, 0xf0, 0, 0, 1, 0, 0, 0, 1, 0x65, 1, 0, 0}))
+	assert.Equal(t, [][]byte{delimiter, idrSlice}, SplitAnnexB([]byte{7, 0, 0, 0, 1, 0x09, 0xf0, 0, 0, 1, 0, 0, 0, 1, 0x65, 0x88, 0, 0}))
 }
 
 func FuzzNormalize(f *testing.F) {
-	f.Add([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x06\x06\x01\xc4\x80\x00\x00\x01\x41\x02"))
+	f.Add([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x06\x06\x01\xc4\x80\x00\x00\x01\x41\x9a"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		payload, isKeyframe := new(Normalizer).Normalize(SplitAnnexB(data))
-		units, err := SplitLengthPrefixed(payload, LengthSize)
+		picture := new(Normalizer).Normalize(SplitAnnexB(data), true)
+		units, err := SplitLengthPrefixed(picture.Payload, LengthSize)
 		require.NoError(t, err)
-		require.Equal(t, isKeyframe, len(units) >= 3)
+		require.Equal(t, picture.IsKeyframe, len(units) >= 3)
 	})
 }
 

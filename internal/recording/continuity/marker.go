@@ -48,6 +48,6 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 // mayOmitIDRPicture reports whether step is long enough for frame_num to have restarted at a missing IDR
 // picture and reached its latest value, which takes as many missing frames.
 func (m *Marker) mayOmitIDRPicture(step time.Duration) bool {
-	frameNumber := m.references.GetFrameNumber()
+	frameNumber := m.references.FrameNumber()
 	return frameNumber > 0 && m.step > 0 && step > m.step*time.Duration(frameNumber)+m.step/2
 }

@@ -84,7 +84,8 @@ func splitVideo(stream []byte, track media.Track) []core.Sample {
 	frames := make([]core.Sample, len(accessUnits))
 	for index, units := range accessUnits {
 		frames[index].Track = track
-		frames[index].Payload, frames[index].Keyframe = normalizer.Normalize(units)
+		picture := normalizer.Normalize(units, true)
+		frames[index].Payload, frames[index].Keyframe = picture.Payload, picture.IsKeyframe
 	}
 	return frames
 }

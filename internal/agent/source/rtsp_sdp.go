@@ -1,0 +1,100 @@
+package source
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/description"
+	"github.com/bluenviron/gortsplib/v5/pkg/format"
+	"github.com/bluenviron/gortsplib/v5/pkg/sdpunmarshaler"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+)
+
+const sdpHeader = "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n"
+
+var (
+	sessionLinePattern = regexp.MustCompile(`^a=(control:|key-mgmt:mikey )`)
+	mediaLinePattern   = regexp.MustCompile(`^a=(control:|key-mgmt:mikey |rtpmap:|fmtp:|sendonly)`)
+	formatLinePattern  = regexp.MustCompile(`a=fmtp:.*\n`)
+	aacMapPattern      = regexp.MustCompile(`(?i)a=rtpmap:(\d+) mpeg4-generic/(\d{1,6})(?:/([1-6]))?`)
+)
+
+// sanitizeSDP returns the lines of a session description that playback needs, without the tracks that gortsplib cannot
+// parse. gortsplib refuses the whole description for a fault in any line.
+func sanitizeSDP(body []byte, onAudioError func(error)) []byte {
+	sanitized := []byte(sdpHeader)
+	var tracks []string
+	for line := range strings.Lines(string(body)) {
+		switch line = strings.TrimSpace(line) + "\r\n"; {
+		case strings.HasPrefix(line, "m="):
+			tracks = append(tracks, line)
+		case tracks == nil && sessionLinePattern.MatchString(line):
+			sanitized = append(sanitized, line...)
+		case tracks != nil && mediaLinePattern.MatchString(line):
+			tracks[len(tracks)-1] += line
+		}
+	}
+	for _, track := range tracks {
+		if validateTrack(track) != nil {
+			track = replaceFormatParameters(track)
+		}
+		if err := validateTrack(track); err == nil {
+			sanitized = append(sanitized, track...)
+		} else if strings.HasPrefix(track, "m=audio") {
+			onAudioError(fmt.Errorf("parse the SDP of the audio track: %w", err))
+		}
+	}
+	return sanitized
+}
+
+func validateTrack(track string) error {
+	parsed, err := sdpunmarshaler.Unmarshal([]byte(sdpHeader + track))
+	if err != nil {
+		return err
+	}
+	return new(description.Session).Unmarshal2(parsed)
+}
+
+// replaceFormatParameters gives a track default parameters. H.264 needs none, since cameras repeat the parameter
+// sets in the stream. AAC is taken to be AAC-LC at the rate and with the channels of its rtpmap.
+func replaceFormatParameters(track string) string {
+	track = formatLinePattern.ReplaceAllString(track, "")
+	match := aacMapPattern.FindStringSubmatch(track)
+	if match == nil {
+		return track
+	}
+	sampleRate, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+	config := mpeg4audio.AudioSpecificConfig{
+		Type:          mpeg4audio.ObjectTypeAACLC,
+		SampleRate:    sampleRate,
+		ChannelConfig: cmp.Or(match[3], "1")[0] - '0',
+	}
+	encoded, _ := config.Marshal() // Without it, the track stays invalid.
+	return fmt.Sprintf("%sa=fmtp:%s mode=AAC-hbr;sizelength=13;indexlength=3;indexdeltalength=3;config=%x\r\n", track, match[1], encoded)
+}
+
+// selectRTSPVideo returns the first H.264 track, or else the first that carries MPEG-TS.
+func selectRTSPVideo(session *description.Session) (*description.Media, format.Format, error) {
+	var videoFormat *format.H264
+	if track := session.FindFormat(&videoFormat); track != nil {
+		// Mode 1 includes the packets of mode 0, which gortsplib refuses over UDP. Video is never a back channel.
+		videoFormat.PacketizationMode, track.IsBackChannel = 1, false
+		return track, videoFormat, nil
+	}
+	err := errNoVideo
+	for _, track := range session.Medias {
+		// The description's parser guarantees one format.
+		switch name, _, _ := strings.Cut(strings.ToUpper(track.Formats[0].RTPMap()), "/"); {
+		case name == "MP2T":
+			return track, track.Formats[0], nil
+		case name == "H265":
+			err = CodecError{nameH265}
+		case track.Type == description.MediaTypeVideo:
+			err = CodecError{name}
+		}
+	}
+	return nil, nil, err
+}

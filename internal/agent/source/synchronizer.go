@@ -1,0 +1,175 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// maxLiveSkew is the largest difference between the timestamps of audio and video that arrive together. With a
+	// larger one, one of the two has had a discontinuity, or the source relates their clocks wrongly.
+	maxLiveSkew = 3 * time.Second
+	// readAhead is how far a recording is read beyond the present, since a container may store audio after its video.
+	readAhead = time.Second
+	// maxQueuedFrames limits the frames of one track that wait for their capture time, or for the first picture.
+	maxQueuedFrames = 1024
+)
+
+// synchronizer dates both tracks and orders them by capture time.
+//
+// An audio frame is dated relative to the picture that arrived before it, so it follows every correction of the
+// video's timeline. Where the source does not relate the two, it advances by its own timeline.
+type synchronizer struct {
+	video, audio timeline
+	lastPicture  *timedFrame
+	pictures     []*timedFrame
+	undatedAudio []anchoredAudio
+	datedAudio   []Frame
+	// audioShift is the latest difference between an audio frame's time by the video's timeline and by its own.
+	audioShift time.Duration
+	// nextAudioAt is the earliest capture time of the next audio frame, or nil before the first.
+	nextAudioAt *media.Instant
+}
+
+type anchoredAudio struct {
+	*timedFrame
+	// picture is nil while the frame waits for the first picture of its input.
+	picture *timedFrame
+}
+
+func (s *synchronizer) addFrame(frame *timedFrame) {
+	if frame.Track == media.TrackAudio {
+		s.audio.addFrame(frame)
+		anchored := anchoredAudio{timedFrame: frame}
+		if frame.followsPicture {
+			anchored.picture = s.lastPicture
+		}
+		s.undatedAudio = append(s.undatedAudio, anchored)
+	} else {
+		s.video.addFrame(frame)
+		s.lastPicture, s.pictures = frame, append(s.pictures, frame)
+		for index := 0; frame.isFirst && index < len(s.undatedAudio); index++ {
+			s.undatedAudio[index].picture = cmp.Or(s.undatedAudio[index].picture, frame)
+		}
+	}
+	s.dateAudio()
+}
+
+// endInput dates the frames that are still held. A pipe that ends within its first burst carried a recording.
+func (s *synchronizer) endInput() {
+	s.video.endBurst(true)
+	s.audio.endBurst(true)
+	s.dateAudio()
+}
+
+func (s *synchronizer) dateAudio() {
+	for ; len(s.undatedAudio) > 0; s.undatedAudio = removeFirst(s.undatedAudio) {
+		frame := s.undatedAudio[0]
+		hasPicture := frame.picture != nil && frame.picture.isDated
+		if !frame.isDated && hasPicture && frame.videoTime != nil {
+			s.audio.endBurst(s.video.isRecorded) // The video has found the live edge for both tracks.
+		}
+		if !frame.isDated || !hasPicture && (frame.picture != nil || len(s.undatedAudio) < maxQueuedFrames) {
+			return
+		}
+		if hasPicture && frame.videoTime != nil {
+			s.alignAudio(frame)
+		}
+		dated := frame.Frame
+		if dated.Captured = frame.Captured.Add(s.audioShift); s.nextAudioAt != nil {
+			dated.Captured = max(dated.Captured, *s.nextAudioAt)
+		}
+		s.nextAudioAt = new(dated.Captured.Add(minFrameInterval))
+		s.video.restartAt = dated.Captured
+		s.datedAudio = append(s.datedAudio, dated)
+	}
+}
+
+// alignAudio updates audioShift, unless the timestamps of frame and its picture contradict their arrival.
+func (s *synchronizer) alignAudio(frame anchoredAudio) {
+	skew := *frame.videoTime - frame.picture.decodeTime
+	captured := frame.picture.Captured.Add(s.audio.clockRate.scaleInterval(skew))
+	isPlausible := skew.Abs() <= maxRecordedTimestampJump
+	if !s.video.isRecorded {
+		arrivalSkew := frame.arrived.Sub(frame.picture.arrived)
+		isPlausible = (skew-arrivalSkew).Abs() <= maxLiveSkew && captured.Sub(frame.arrived) <= maxLiveTimestampJump &&
+			(s.video.clockRate.ratio == 0) == (s.audio.clockRate.ratio == 0)
+	}
+	if isPlausible {
+		s.audioShift = captured.Sub(frame.Captured)
+	}
+}
+
+// peekFrame returns the dated frame with the earliest capture time, or nil.
+func (s *synchronizer) peekFrame() (next *Frame) {
+	if len(s.pictures) > 0 && s.pictures[0].isDated {
+		next = &s.pictures[0].Frame
+	}
+	if len(s.datedAudio) > 0 && (next == nil || s.datedAudio[0].Captured < next.Captured) {
+		next = &s.datedAudio[0]
+	}
+	return next
+}
+
+// emitDueFrames emits the frames whose capture time has come, and returns the next one, or nil.
+func (s *synchronizer) emitDueFrames(config Config) (*Frame, error) {
+	for {
+		next := s.peekFrame()
+		if next == nil || next.Captured > config.Now() {
+			return next, nil
+		}
+		if err := config.Emit(*next); err != nil {
+			return nil, err
+		}
+		if next.Track == media.TrackAudio {
+			s.datedAudio = removeFirst(s.datedAudio)
+		} else {
+			s.pictures = removeFirst(s.pictures)
+		}
+	}
+}
+
+// isFull reports whether reading should pause until a frame has been emitted.
+func (s *synchronizer) isFull(now media.Instant) bool {
+	return max(len(s.pictures), len(s.datedAudio)) >= maxQueuedFrames ||
+		s.video.previous != nil && s.video.previous.Captured.Sub(now) > readAhead
+}
+
+// removeFirst clears the element, so that the queue's array does not retain its payload.
+func removeFirst[T any](queue []T) []T {
+	clear(queue[:1])
+	return queue[1:]
+}
+
+// emitFrames dates the queued frames and emits each one no earlier than its capture time.
+func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) error {
+	var s synchronizer
+	for {
+		next, err := s.emitDueFrames(config)
+		if err != nil || next == nil && queue == nil {
+			return err
+		}
+		input := queue
+		var due <-chan time.Time
+		if next != nil {
+			if due = time.After(next.Captured.Sub(config.Now())); s.isFull(config.Now()) {
+				input = nil
+			}
+		}
+		select {
+		case frame, isOpen := <-input:
+			if isOpen {
+				s.addFrame(frame)
+			} else {
+				s.endInput()
+				queue = nil
+			}
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
