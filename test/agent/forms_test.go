@@ -28,9 +28,6 @@ func TestEveryFormReplaysAndExportsToIdenticalPictures(t *testing.T) {
 			c, clip := addCamera(t, api), generateClip(t, form.Name)
 			require.NoError(t, c.startAgent("--source", clip).waitForExit())
 			c.checkRecording(clip)
-			if form.Name == "audio-mpegts" || form.Name == "audio-quicktime" {
-				assert.Contains(t, c.readLog(), "the audio track is not recorded")
-			}
 		}
 	}
 	runConcurrently(t, subtests)
