@@ -37,26 +37,29 @@ export async function readSignals(path) {
   };
 }
 
-/** Returns the median distance from a beep to the nearest flash. */
+/** Returns the median distance from a beep to the nearest flash. The first and last may be observed only in part. */
 export function measureSyncError({ flashes, beeps }) {
-  const errors = beeps.map((beep) => Math.min(...flashes.map((flash) => Math.abs(flash - beep))));
+  const errors = beeps.slice(1, -1).map((beep) => Math.min(...flashes.map((flash) => Math.abs(flash - beep))));
   return Math.round(errors.sort((first, second) => first - second)[errors.length >> 1]);
 }
 
 /** Observes the pixels of tile and the samples that its page plays. Returns a function that takes what was observed. */
 export async function observeSignals(tile) {
-  await tile.locator.evaluate((element) => {
+  await tile.locator.evaluate(async (element) => {
+    const { readClock } = await import("/lib/clock.js");
     const canvas = element.querySelector("canvas");
     const context = new OffscreenCanvas(8, 8).getContext("2d", { willReadFrequently: true });
-    let observed, wasBright, lastLoudAt = 0;
+    let observed, wasBright, capturedAt = Infinity, lastLoudAt = 0;
     element.takeSignals = () => {
       const taken = observed;
-      observed = { flashes: [], beeps: [], blackFrameCount: 0, marks: {}, layouts: {} };
+      observed = { flashes: [], beeps: [], blackFrameCount: 0, peakAgeMs: 0, marks: {}, layouts: {} };
       return taken;
     };
     element.takeSignals();
     element.countBeeps = () => observed.beeps.length;
+    element.addEventListener("picture", ({ detail }) => (capturedAt = detail.earliestCapture));
     const sampleScreen = () => {
+      observed.peakAgeMs = Math.max(observed.peakAgeMs, readClock() - capturedAt);
       context.drawImage(canvas, 0, 0, 8, 8);
       const { data } = context.getImageData(0, 0, 8, 8);
       if (data[0] > 128 && !wasBright) observed.flashes.push(performance.now());
