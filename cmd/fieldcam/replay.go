@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -72,11 +71,10 @@ func writeReplayItem(in invocation, output io.Writer, filter *export.PictureFilt
 	if !filter.AcceptFrame(&item.Frame) {
 		return nil
 	}
-	units, err := h264.SplitLengthPrefixed(item.Frame.Payload, h264.LengthSize)
+	stream, err := h264.AppendAnnexB(nil, item.Frame.Payload)
 	if err != nil {
 		return fmt.Errorf("parse frame %d as H.264: %w", item.Frame.Sequence, err)
 	}
-	startCode := []byte{0, 0, 0, 1}
-	_, err = output.Write(append(startCode, bytes.Join(units, startCode)...))
+	_, err = output.Write(stream)
 	return err
 }

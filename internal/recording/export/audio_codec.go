@@ -8,7 +8,6 @@ import (
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -27,10 +26,17 @@ type audioCodec struct {
 	timescale   int
 	// sampleSize is 0 if each packet is one sample, and else the size of the samples of one tick each.
 	sampleSize int
-	// measurePacket returns the duration of a packet in ticks.
-	measurePacket func(data []byte) int64
+	// format has no Data.
+	format media.AudioPacket
 	// silence is a packet with no sound.
 	silence []byte
+}
+
+// measurePacket returns the duration of a packet in ticks.
+func (c *audioCodec) measurePacket(data []byte) int64 {
+	packet := c.format
+	packet.Data = data
+	return int64(packet.SampleCount())
 }
 
 func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
@@ -39,7 +45,8 @@ func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
 	if packet.SampleRate <= math.MaxUint16 {
 		entry.SampleRate = uint32(packet.SampleRate) * fixedPointOne
 	}
-	codec := audioCodec{sampleEntry: newBox(entry), timescale: packet.SampleRate}
+	packet.Config, packet.Data = bytes.Clone(packet.Config), nil
+	codec := audioCodec{sampleEntry: newBox(entry), timescale: packet.SampleRate, format: packet}
 	switch packet.Codec {
 	case media.CodecAAC:
 		var config mpeg4audio.AudioSpecificConfig
@@ -49,13 +56,10 @@ func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
 		entry.Type = mp4.BoxTypeMp4a()
 		codec.sampleEntry.children = []box{buildAACDescriptor(packet.Config)}
 		codec.timescale = config.SampleRate
-		frameLength := map[bool]int64{false: 1024, true: 960}[config.FrameLengthFlag]
-		codec.measurePacket = func([]byte) int64 { return frameLength }
 		codec.silence = buildAACSilence(config.ChannelConfig)
 	case media.CodecOpus:
 		entry.Type = mp4.BoxTypeOpus()
 		codec.sampleEntry.children = []box{newBox(&mp4.DOps{OutputChannelCount: packet.ChannelCount, InputSampleRate: uint32(packet.SampleRate)})}
-		codec.measurePacket = opus.PacketDuration2
 		codec.silence = []byte{0xf8, 0xff, 0xfe} // 20 ms of CELT with the silence flag (RFC 6716, 4.3).
 	default:
 		silentSample := byte(0xff)
@@ -63,7 +67,6 @@ func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
 			entry.Type, silentSample = boxTypeALaw, 0xd5
 		}
 		codec.sampleSize = int(packet.ChannelCount)
-		codec.measurePacket = func(data []byte) int64 { return int64(len(data) / codec.sampleSize) }
 		codec.silence = bytes.Repeat([]byte{silentSample}, 64*codec.sampleSize)
 	}
 	return codec, nil

@@ -69,6 +69,8 @@ type File struct {
 	AudioFrameCount         int   `json:"audio_frame_count"`
 	// InvalidAudioFrameCount counts the recorded audio frames that an MP4 track cannot hold.
 	InvalidAudioFrameCount int `json:"invalid_audio_frame_count,omitempty"`
+	// IncompleteFrameCount is the number of pictures that are correct only in part, while an intra refresh follows a gap.
+	IncompleteFrameCount int `json:"incomplete_frame_count,omitempty"`
 }
 
 func (f *File) addFrame(frame *media.Frame) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 	"example.com/fieldcam/internal/recording/continuity"
 )
 
@@ -17,6 +18,8 @@ type PictureFilter struct {
 	isDecodable   bool
 	firstKeyframe media.Frame
 	omitted       media.TimeRange
+	// refresh follows the pictures from firstKeyframe on.
+	refresh h264.RefreshTracker
 }
 
 // AcceptFrame takes the next frame of the series, and reports whether it is an intact picture.
@@ -25,7 +28,7 @@ func (f *PictureFilter) AcceptFrame(frame *media.Frame) bool {
 	if !frame.Track.IsVideo() {
 		return false
 	}
-	if !isContinuous {
+	if !isContinuous || frame.IsKeyframe() && h264.IsBrokenLink(frame.Payload) {
 		f.Restart()
 	}
 	if frame.IsDamaged() {
@@ -49,7 +52,7 @@ func (f *PictureFilter) Restart() {
 
 func (f *PictureFilter) restartAt(keyframe *media.Frame) {
 	f.Restart()
-	f.isDecodable, f.firstKeyframe = true, *keyframe
+	f.isDecodable, f.firstKeyframe, f.refresh = true, *keyframe, h264.RefreshTracker{}
 }
 
 // isLeadingPicture reports whether frame is decoded after keyframe and shown before it. Such a picture

@@ -178,3 +178,14 @@ func TestExportOmitsTheGOPOfAKeyframeThatIsMissingAfterAFrameNumberWraparound(t 
 	require.Equal(t, 16, entry.UndecodableFrameCount)
 	require.Equal(t, slices.Delete(pictures, 17, 34), actual)
 }
+
+func TestPicturesOfAnUnfinishedIntraRefreshAreCounted(t *testing.T) {
+	frames, pictures := encodeClip(t, "96x64", "bframes=0:intra-refresh=1", 0)
+	entry, _ := exportAndDecode(t, frames)
+	require.Zero(t, entry.Files[0].IncompleteFrameCount)
+	entry, actual := exportAndDecode(t, frames[1:])
+	// ffmpeg shows no picture until the refresh is complete.
+	require.Positive(t, entry.Files[0].IncompleteFrameCount)
+	require.Len(t, actual, entry.Files[0].FrameCount-entry.Files[0].IncompleteFrameCount)
+	require.Equal(t, pictures[len(pictures)-1].digest, actual[len(actual)-1].digest)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 )
 
 const (
@@ -79,6 +80,9 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 		return false, err
 	}
 	w.file.addFrame(frame)
+	if !w.filter.refresh.AddPicture(frame.Payload) {
+		w.file.IncompleteFrameCount++
+	}
 	return true, w.movie.writePicture(frame, &w.parameters)
 }
 
@@ -139,6 +143,9 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 		return true
 	}
 	movie, maxGap := w.movie, maxGapInFile
+	if keyframe.Track.IsVideo() && h264.ReadOrientation(keyframe.Payload) != movie.video.orientation {
+		return true
+	}
 	if len(movie.audio) > 0 {
 		maxGap = maxSilence
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/abema/go-mp4"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 )
 
 // defaultFrameInterval is the duration of the last sample if no earlier one suggests another.
@@ -18,8 +19,7 @@ const defaultFrameInterval = movieTimescale / 30
 type videoTrack struct {
 	sampleTable
 	descriptions []parameterSets
-	// rotation is in degrees clockwise.
-	rotation int
+	orientation  h264.Orientation
 
 	// Decoding times count from the first sample.
 	lastDecodingTime, lastFrameInterval         int64
@@ -32,6 +32,7 @@ type videoTrack struct {
 func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets) error {
 	t := &m.video
 	if frame.IsKeyframe() {
+		t.orientation = h264.ReadOrientation(frame.Payload)
 		index := slices.IndexFunc(t.descriptions, parameters.equals)
 		if index < 0 {
 			index = len(t.descriptions)
@@ -92,7 +93,7 @@ func (t *videoTrack) finish() finishedTrack {
 	}
 	width, height := t.descriptions[0].getPictureSize()
 	return finishedTrack{
-		header:      mp4.Tkhd{Matrix: buildMatrix(t.rotation), Width: uint32(width) * fixedPointOne, Height: uint32(height) * fixedPointOne},
+		header:      mp4.Tkhd{Matrix: t.orientation.Matrix(), Width: uint32(width) * fixedPointOne, Height: uint32(height) * fixedPointOne},
 		handler:     "vide",
 		mediaHeader: &mp4.Vmhd{FullBox: mp4.FullBox{Flags: [3]byte{2: 1}}},
 		sampleTable: t.buildBox(descriptions,
@@ -103,10 +104,4 @@ func (t *videoTrack) finish() finishedTrack {
 		mediaDuration: duration,
 		duration:      duration,
 	}
-}
-
-func buildMatrix(clockwiseDegrees int) [9]int32 {
-	sine, cosine := math.Sincos(float64(clockwiseDegrees) * math.Pi / 180)
-	a, b := int32(math.Round(cosine*fixedPointOne)), int32(math.Round(sine*fixedPointOne))
-	return [9]int32{a, b, 0, -b, a, 0, 0, 0, identityMatrix[8]}
 }
