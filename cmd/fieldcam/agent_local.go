@@ -81,11 +81,11 @@ func addAgentStatusRows(table textTable, status control.Status) {
 		[]string{"connected", "offline", status.Refusal, "provisional", "no video", "low rate", "spool full", status.SpoolError},
 		status.Connected, !status.Connected, status.Refusal != "", status.Provisional,
 		!status.ReceivingVideo, status.LowRate, status.SpoolFull, status.SpoolError != ""))
-	if details := status.Details; details != nil && details.SourceError != "" {
-		table.addRow("Source", details.SourceError)
+	if status.SourceError != "" {
+		table.addRow("Source", status.SourceError)
 	}
-	if details := status.Details; details != nil && details.LowSourceError != "" {
-		table.addRow("Low source", details.LowSourceError)
+	if status.LowSourceError != "" {
+		table.addRow("Low source", status.LowSourceError)
 	}
 	table.addRow("Bitrate target", fmt.Sprintf("%d kbit/s", status.BitrateTargetKbps))
 	table.addRow("Backlog", fmt.Sprintf("%s in %d frames; %d withheld, %d refused, %d lost",

@@ -27,6 +27,8 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 		Epoch:           current.Session.Epoch,
 		Provisional:     current.Session.Provisional,
 		ReceivingVideo:  now < c.videoUntil,
+		SourceError:     current.Details.SourceError,
+		LowSourceError:  current.Details.LowSourceError,
 		AgentStatus:     current.AgentStatus,
 		WithheldFrames:  current.Spool.WithheldFrames,
 		SpoolBytes:      current.Spool.DiskBytes,

@@ -36,7 +36,9 @@ type Status struct {
 	// Refusal is why the cluster refused the latest handshake.
 	Refusal string `json:"refusal,omitempty"`
 	// ReceivingVideo is true if the source gave a frame in the last few seconds.
-	ReceivingVideo bool `json:"receiving_video"`
+	ReceivingVideo bool   `json:"receiving_video"`
+	SourceError    string `json:"source_error,omitempty"`
+	LowSourceError string `json:"low_source_error,omitempty"`
 	wire.AgentStatus
 	// WithheldFrames wait for a supervisor's approval.
 	WithheldFrames  int    `json:"withheld_frames"`
