@@ -66,8 +66,9 @@ func (f *bucketFilter) drawLogUniform(low, high float64) float64 {
 
 func (f *bucketFilter) drawParticle(deliveredRate, weight float64) bucketParticle {
 	size := f.drawLogUniform(minBucketSize, maxBucketSize)
+	rate := max(deliveredRate*f.drawLogUniform(0.25, 4), minRate)
 	return bucketParticle{
-		tokenBucket: tokenBucket{rate: max(deliveredRate*f.drawLogUniform(0.25, 4), minRate), size: size, tokens: f.drawLogUniform(probeSize, size)},
+		tokenBucket: tokenBucket{rate: rate, size: size, tokens: f.drawLogUniform(probeSize, size)},
 		burstStart:  f.drawLogUniform(minBurstStart, maxBurstStart),
 		weight:      weight,
 	}

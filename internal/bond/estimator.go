@@ -139,9 +139,9 @@ func (e *estimator) wasLinkIdle(gap time.Duration, between []loggedPacket) bool 
 }
 
 // findBusyPeriod returns the start and the size of the run of logged packets that ends with packet, and that
-// the modem is predicted to send without a pause. The packet before between left at previousDeparture.
-func (e *estimator) findBusyPeriod(previousDeparture media.Instant, packet *sentPacket, between []loggedPacket) (start media.Instant, size int) {
-	start = previousDeparture
+// the modem is predicted to send without a pause. The packet before between left at origin.
+func (e *estimator) findBusyPeriod(origin media.Instant, packet *sentPacket, between []loggedPacket) (start media.Instant, size int) {
+	start = origin
 	addPacket := func(sentAt media.Instant, packetSize int32) {
 		if sentAt > start.Add(e.predictServiceTime(size)) {
 			start, size = sentAt, 0

@@ -20,7 +20,9 @@ const (
 )
 
 // packetSizes are the plaintext sizes that a path tries in turn.
-var packetSizes = [...]int{wire.MaxPlaintextSize, 1200 - linkOverhead, 1000 - linkOverhead, 800 - linkOverhead, 576 - linkOverhead, minPacketSize}
+var packetSizes = [...]int{
+	wire.MaxPlaintextSize, 1200 - linkOverhead, 1000 - linkOverhead, 800 - linkOverhead, 576 - linkOverhead, minPacketSize,
+}
 
 // mtuDetector gives a path that drops large packets the lowest packet size, so that video resumes at once.
 // It raises the size by one step whenever a larger probe arrives.

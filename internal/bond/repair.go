@@ -107,7 +107,8 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			alternative = min(alternative, p.predictArrival(now).Add(s.tuning.ReinjectionGain+slow.getLateAllowance()+slow.jitter+p.jitter+max(slow.delay-p.delay, 0)))
+			margin := s.tuning.ReinjectionGain + slow.getLateAllowance() + slow.jitter + p.jitter + max(slow.delay-p.delay, 0)
+			alternative = min(alternative, p.predictArrival(now).Add(margin))
 		}
 	}
 	if slow.busyUntil.Add(slow.delay) <= alternative {

@@ -142,7 +142,8 @@ func (m *Modem) checkLink() {
 	case found.problem != "":
 		m.config.Logger.Warn("the interface is unusable; waiting for it", "reason", found.problem)
 	case hasStrictReversePathFilter(m.config.Interface):
-		m.config.Logger.Warn("strict reverse path filtering can drop replies; make it loose", "command", formatLooseFilterCommand(m.config.Interface))
+		m.config.Logger.Warn("strict reverse path filtering can drop replies; make it loose",
+			"command", formatLooseFilterCommand(m.config.Interface))
 	case m.config.Interface != "":
 		m.config.Logger.Info("the interface is up", "addresses", found.addresses)
 	}

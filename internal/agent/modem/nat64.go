@@ -37,7 +37,8 @@ func findNAT64Prefix(answers []netip.Addr) (prefix netip.Prefix, isFound bool) {
 	for _, answer := range answers {
 		for _, length := range nat64PrefixLengths {
 			prefix = netip.PrefixFrom(answer, length).Masked()
-			if answer.Is6() && slices.ContainsFunc(nat64DiscoveryAddresses, func(ip netip.Addr) bool { return embedAddress(prefix, ip) == answer }) {
+			isEmbedded := func(ip netip.Addr) bool { return embedAddress(prefix, ip) == answer }
+			if answer.Is6() && slices.ContainsFunc(nat64DiscoveryAddresses, isEmbedded) {
 				return prefix, true
 			}
 		}

@@ -80,7 +80,8 @@ func TestAddressesAreTranslatedUnderEveryNAT64PrefixLength(t *testing.T) {
 }
 
 func FuzzNameServersAreDistinctAndRemote(f *testing.F) {
-	const text = "# nameserver 10.0.0.9\nnameserver 127.0.0.53\n nameserver\t10.0.0.1 # wwan0\r\nnameserver\nnameserver fe80::1%wwan1\nnameserver 10.0.0.1"
+	const text = "# nameserver 10.0.0.9\nnameserver 127.0.0.53\n nameserver\t10.0.0.1 # wwan0\r\n" +
+		"nameserver\nnameserver fe80::1%wwan1\nnameserver 10.0.0.1"
 	require.Equal(f, parseAddresses("10.0.0.1", "fe80::1%wwan1"), appendNameServers(nil, text))
 	f.Add(text)
 	f.Fuzz(func(t *testing.T, text string) {

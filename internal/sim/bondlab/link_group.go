@@ -80,12 +80,13 @@ func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells l
 	for index, profile := range vehicle.Paths {
 		path := cells.NewPath(profile)
 		downloadOffset := time.Duration(cameras[0].plan.Seed.Derive("download", index).NewRandom("phase").Int64N(int64(time.Hour)))
+		initial := modem{link: path, hasDownload: traffic.HasDownloads, downloadOffset: downloadOffset}
 		var view *bond.Modem
 		for _, c := range cameras {
 			if view == nil || traffic.HasSeparateAgents {
 				view = bond.NewModem(bond.ModemConfig{IsUnmetered: slices.Contains(options.UnmeteredPaths, index)})
 			}
-			c.network.modems = append(c.network.modems, modem{link: path, hasDownload: traffic.HasDownloads, downloadOffset: downloadOffset})
+			c.network.modems = append(c.network.modems, initial)
 			c.sender.AddModemPath(0, wire.PathID(index), view)
 		}
 		if index < len(traffic.Uploads) {

@@ -123,9 +123,10 @@ func (n *network) cloneDatagram(message *datagram) *datagram {
 	} else {
 		clone = &datagram{}
 	}
-	payload := append(clone.Payload[:0], message.Payload...)
+	buffer := clone.Payload[:0]
+	buffer = append(buffer, message.Payload...)
 	*clone = *message
-	clone.Payload = payload
+	clone.Payload = buffer
 	return clone
 }
 

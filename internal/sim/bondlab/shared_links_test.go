@@ -34,7 +34,8 @@ func measureSendRates(t *testing.T, spec *scenario.Scenario, options Options, st
 
 func TestPolicedLinksCarryEveryFrameOnTimeWithFewDrops(t *testing.T) {
 	for _, fields := range []string{
-		`"kbps":1200,"policer_kb":4`, `"kbps":900,"policer_kb":16`, `"kbps":1000,"policer_kb":300`, `"kbps":1200,"policer_kb":10,"loss":0.04`,
+		`"kbps":1200,"policer_kb":4`, `"kbps":900,"policer_kb":16`, `"kbps":1000,"policer_kb":300`,
+		`"kbps":1200,"policer_kb":10,"loss":0.04`,
 	} {
 		t.Run(fields, func(t *testing.T) {
 			result := runToDrain(t, buildCase(t, SweepCase{Paths: []string{fields, fields}}, 2, 30), Options{})
@@ -57,7 +58,8 @@ func TestCapacityEstimateFollowsAPolicerAndIgnoresRandomLoss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var estimates []int
-			runToDrain(t, buildCase(t, SweepCase{Paths: []string{test.fields}, Events: test.events}, 2, 30), Options{OnSample: func(sample Sample) {
+			spec := buildCase(t, SweepCase{Paths: []string{test.fields}, Events: test.events}, 2, 30)
+			runToDrain(t, spec, Options{OnSample: func(sample Sample) {
 				if sample.Time > 18*time.Second {
 					estimates = append(estimates, sample.Paths[0].Capacity/1000)
 				}
@@ -88,7 +90,11 @@ func TestCamerasOnSharedModemsStayLiveWhileTheyUploadABacklog(t *testing.T) {
 	for name, hasSeparateAgents := range map[string]bool{"one agent": false, "separate agents": true} {
 		t.Run(name, func(t *testing.T) {
 			const modem = `"kbps":2000,"queue_kb":80`
-			vehicle := SweepCase{Encoder: `"cameras_per_vehicle":3,"bitrate_kbps":1000`, Paths: []string{modem, modem}, Events: tenSecondOutage}
+			vehicle := SweepCase{
+				Encoder: `"cameras_per_vehicle":3,"bitrate_kbps":1000`,
+				Paths:   []string{modem, modem},
+				Events:  tenSecondOutage,
+			}
 			var pictureAge Distribution
 			result := runToDrain(t, buildCase(t, vehicle, 9, 40), Options{
 				CrossTraffic: CrossTraffic{HasSeparateAgents: hasSeparateAgents},

@@ -104,6 +104,7 @@ func ListSharedLinkCases() []SweepCase {
 		modem       = SwingingModem
 		wideModem   = `"walk":{"min_kbps":400,"max_kbps":6000,"step_ms":100,"step_kbps":300},"delay_ms":[30,60]`
 		slowCameras = `"cameras_per_vehicle":3,"bitrate_kbps":1000`
+		allTracks   = `,"low_bitrate_kbps":250,"low_fps":15,"audio_kbps":32`
 		throttle    = `{"at_s":5,"type":"link_change","duration_s":10,"capacity_factor":0.06}`
 		outage      = `{"at_s":5,"type":"link_outage","duration_s":20}`
 	)
@@ -142,7 +143,7 @@ func ListSharedLinkCases() []SweepCase {
 		{Name: "vehicle-2", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(3, modem)},
 		{Name: "vehicle-3", Encoder: `"cameras_per_vehicle":3`, Paths: repeat(3, wideModem)},
 		{Name: "vehicle-backlog", Encoder: slowCameras, Paths: repeat(2, `"kbps":2000,"queue_kb":80,"delay_ms":[30,60]`), Events: outage},
-		{Name: "vehicle-narrow", Encoder: slowCameras + `,"low_bitrate_kbps":250,"low_fps":15,"audio_kbps":32`, Paths: repeat(2, `"kbps":600`)},
+		{Name: "vehicle-narrow", Encoder: slowCameras + allTracks, Paths: repeat(2, `"kbps":600`)},
 		{Name: "vehicle-policed", Encoder: `"cameras_per_vehicle":2`, Paths: repeat(2, `"kbps":2400,"policer_kb":10`)},
 	} {
 		separate := vehicle

@@ -91,7 +91,8 @@ func (u *tcpUpload) handleAck(now media.Instant, index int) {
 	u.deliveredCount++
 	u.lastAckAt = now
 	u.roundTrip = now.Sub(segment.sentAt)
-	u.controller.observeAck(now, segment.sentAt, float64(u.deliveredCount-segment.priorDeliveredCount)/now.Sub(segment.priorAckAt).Seconds())
+	deliveryRate := float64(u.deliveredCount-segment.priorDeliveredCount) / now.Sub(segment.priorAckAt).Seconds()
+	u.controller.observeAck(now, segment.sentAt, deliveryRate)
 }
 
 func (u *tcpUpload) sendSegment(now media.Instant) {
