@@ -22,6 +22,8 @@ type tsDemuxer struct {
 	// unparsed is the input after the last whole packet.
 	unparsed  []byte
 	isAligned bool
+	// padding is the number of bytes between two packets.
+	padding int
 	// skippedBytes counts the input since the last packet.
 	skippedBytes int
 
@@ -57,7 +59,7 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 		case errors.Is(err, io.EOF) && demuxer.program.videoPID == 0:
 			return cmp.Or(demuxer.tables.err, errNotMPEGTS)
 		case errors.Is(err, io.EOF):
-			demuxer.flushTracks(len(demuxer.unparsed) == 0)
+			demuxer.flushTracks(len(demuxer.unparsed) <= demuxer.padding)
 			return nil
 		case err != nil:
 			demuxer.flushTracks(false)
@@ -96,18 +98,25 @@ func (d *tsDemuxer) addDatagram(data []byte, followsLoss bool) error {
 func (d *tsDemuxer) addData(data []byte) error {
 	d.unparsed = append(d.unparsed, data...)
 	rest := d.unparsed
-	for len(rest) > tsPacketSize || len(rest) == tsPacketSize && d.isAligned {
-		// Any byte can be 0x47, so alignment takes two sync bytes.
-		wasAligned := d.isAligned
-		if d.isAligned = rest[0] == tsSyncByte && (d.isAligned || rest[tsPacketSize] == tsSyncByte); d.isAligned {
-			if err := d.addPacket((*tsPacket)(rest)); err != nil {
+	for len(rest) > maxPacketSpacing || d.isAligned && len(rest) >= d.padding+tsPacketSize {
+		start := d.padding
+		if d.isAligned && rest[start] != tsSyncByte {
+			// The previous packet may have lost bytes, so its stuffing does not show that a picture is complete.
+			d.isAligned = false
+			d.video.packets.previous = tsPacket{}
+			d.video.packets.markLoss()
+			d.audio.packets.discardPES()
+		}
+		if !d.isAligned {
+			start = 0
+			d.padding, d.isAligned = findPadding(rest)
+		}
+		if d.isAligned {
+			if err := d.addPacket((*tsPacket)(rest[start:])); err != nil {
 				return err
 			}
-			rest, d.skippedBytes = rest[tsPacketSize:], 0
+			rest, d.skippedBytes = rest[start+tsPacketSize:], 0
 			continue
-		}
-		if wasAligned {
-			d.video.packets.flushPES(false) // The last packet may have lost bytes.
 		}
 		if rest, d.skippedBytes = rest[1:], d.skippedBytes+1; d.skippedBytes > maxUnparsedBytes {
 			return errNotMPEGTS

@@ -9,13 +9,26 @@ import (
 
 const (
 	tsPacketSize = 188
-	tsSyncByte   = 0x47
-	counterMask  = 0x0f
+	// maxPacketSpacing is that of packets with Reed-Solomon parity. Those of an M2TS file have a 4-byte time code.
+	maxPacketSpacing = tsPacketSize + 16
+	tsSyncByte       = 0x47
+	counterMask      = 0x0f
 	// maxUnparsedBytes is the most input that may pass without a packet boundary, or in one picture.
 	maxUnparsedBytes = 2 * media.MaxPayloadSize
 )
 
 var errPacketLoss = errors.New("MPEG-TS packets were lost")
+
+// findPadding reports whether data starts with a packet, and the number of bytes between that and the next. Any byte
+// can be 0x47, so alignment takes two sync bytes.
+func findPadding(data []byte) (padding int, isAligned bool) {
+	for _, spacing := range []int{tsPacketSize, tsPacketSize + 4, maxPacketSpacing} {
+		if len(data) > spacing && data[0] == tsSyncByte && data[spacing] == tsSyncByte {
+			return spacing - tsPacketSize, true
+		}
+	}
+	return 0, false
+}
 
 // tsPacket is one transport packet (ITU-T H.222.0 section 2.4.3.2).
 type tsPacket [tsPacketSize]byte

@@ -66,6 +66,11 @@ func (a *pesAssembler) markLoss() {
 	a.onLoss()
 }
 
+func (a *pesAssembler) discardPES() {
+	a.pes = a.pes[:0]
+	a.onLoss()
+}
+
 func readPESLength(pes []byte) int { return int(binary.BigEndian.Uint16(pes[4:])) }
 
 // decodeTimestamp reads 33 bits in groups of 3, 15 and 15, each followed by a marker bit.

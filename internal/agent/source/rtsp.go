@@ -106,7 +106,11 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	}
 	defer r.client.Close()
 	defer context.AfterFunc(ctx, r.client.Close)()
-	session, _, err := r.client.Describe(address)
+	var session *description.Session
+	err := sendAuthorized(func() (response *base.Response, err error) {
+		session, response, err = r.client.Describe(address)
+		return response, err
+	})
 	if err != nil {
 		return err
 	}

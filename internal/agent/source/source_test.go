@@ -104,6 +104,10 @@ func TestUnusableSourceGetsAnErrorThatNamesTheCause(t *testing.T) {
 		{"http://127.0.0.1/user=admin&password=secret&channel=1", "", `scheme "http" is not supported`},
 		{"srt://127.0.0.1:1?mode=rendezvous&passphrase=secretsecret", "", `mode "rendezvous" is not supported`},
 		{"srt://127.0.0.1:1?latency=200000", "", "give it in milliseconds"},
+		{"srt://127.0.0.1:1?mode=listener&streamid=#!::r=camera&pasphrase=secretsecret", "", `option "pasphrase" is unknown`},
+		{"srt://127.0.0.1:1?mode=listener&streamid=#!::r=camera,passphrase=secretsecret", "", "separate options with &"},
+		{"srt://127.0.0.1:1?mode=listener&passphrase=", "", "option 2 of the URL is not NAME=VALUE"},
+		{"srt://127.0.0.1:1?mode=listener&latency=200ms", "", "not an integer"},
 		{"udp://127.0.0.1", "", "port"},
 		{"-", "", "no data arrived"},
 	} {
@@ -147,7 +151,7 @@ func fuzzReader(t *testing.T, read readFunc) {
 
 func FuzzReadMP4(f *testing.F) {
 	for _, flags := range []string{"faststart", "frag_keyframe+empty_moov"} {
-		_, clip := encodeClip(f, "clip.mp4", "-c:v libx264 -s 16x16 -movflags "+flags)
+		_, clip := encodeClip(f, "clip.mp4", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16 -movflags "+flags)
 		f.Add(clip)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -158,7 +162,7 @@ func FuzzReadMP4(f *testing.F) {
 }
 
 func FuzzReadMPEGTS(f *testing.F) {
-	_, clip := encodeClip(f, "clip.ts", "-c:v libx264 -s 16x16")
+	_, clip := encodeClip(f, "clip.ts", "-f lavfi -i anullsrc=duration=0.1 -c:a aac -c:v libx264 -s 16x16")
 	f.Add(clip)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fuzzReader(t, func(ctx context.Context, s *stream) error { return readMPEGTS(ctx, bytes.NewReader(data), s) })

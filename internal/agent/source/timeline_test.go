@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +95,59 @@ func TestCaptureTimesFollowTheAgentsClock(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestShortStreamKeepsItsRealDuration(t *testing.T) {
+	jumpBy := func(step time.Duration) func(time.Duration) time.Duration {
+		return func(nominal time.Duration) time.Duration { return nominal + step*min(nominal/testInterval, 1) }
+	}
+	for name, getTimestamp := range map[string]func(time.Duration) time.Duration{
+		"jump of an hour at the second frame": jumpBy(time.Hour),
+		"jump of 5 s at the second frame":     jumpBy(5 * time.Second),
+		"jump back at the second frame":       jumpBy(-time.Hour),
+		"clock at half rate":                  func(nominal time.Duration) time.Duration { return nominal / 2 },
+		"clock at double rate":                func(nominal time.Duration) time.Duration { return nominal * 2 },
+		"clock in milliseconds":               func(nominal time.Duration) time.Duration { return nominal / 90 },
+	} {
+		for _, count := range []int{100, 200, 2000} {
+			times := stampFrames(t, timedFrame{}, count, func(nominal time.Duration) (time.Duration, time.Duration) {
+				return getTimestamp(nominal), nominal
+			})
+			assert.InDelta(t, time.Duration(count-1)*testInterval, times[count-1]-times[0], float64(testInterval), "%s, %d frames", name, count)
+			assert.InEpsilon(t, testInterval, times[count-1]-times[count-2], 0.1, "%s, %d frames", name, count)
+		}
+	}
+}
+
+func TestAudioStaysSynchronizedThroughDriftAndJumps(t *testing.T) {
+	const frameCount, encodingDelay = 90_000, 300 * time.Millisecond
+	for name, test := range map[string]struct{ videoDelay, statedOffset, tolerance time.Duration }{
+		"shared clock":        {videoDelay: encodingDelay, tolerance: 40 * time.Millisecond},
+		"wrong sender report": {statedOffset: time.Hour, tolerance: 100 * time.Millisecond},
+	} {
+		var arrivals []*timedFrame
+		random := rand.New(rand.NewPCG(1, 2))
+		for index := range frameCount {
+			nominal := time.Duration(index) * testInterval
+			timestamp := nominal - nominal/1000 - nominal/(25*time.Minute)*time.Minute
+			frame := timedFrame{decodeTime: timestamp, isFirst: index == 0, followsPicture: nominal > 2*encodingDelay}
+			frame.arrived = media.Instant(nominal + test.videoDelay + time.Duration(random.Int64N(int64(testInterval))))
+			arrivals = append(arrivals, new(frame))
+			frame.Track, frame.arrived, frame.videoTime = media.TrackAudio, media.Instant(nominal), new(timestamp+test.statedOffset)
+			arrivals = append(arrivals, new(frame))
+		}
+		slices.SortStableFunc(arrivals, func(a, b *timedFrame) int { return cmp.Compare(a.arrived, b.arrived) })
+		var s synchronizer
+		for _, frame := range arrivals {
+			s.addFrame(frame)
+		}
+		require.Len(t, s.datedAudio, frameCount)
+		var maxSkew time.Duration
+		for index, audio := range s.datedAudio {
+			maxSkew = max(maxSkew, audio.Captured.Sub(s.pictures[index].Captured).Abs())
+		}
+		t.Logf("%s: largest skew %v", name, maxSkew)
+		assert.LessOrEqual(t, maxSkew, test.tolerance, name)
 	}
 }

@@ -72,7 +72,9 @@ func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
 		err = guard.guardSocket("", "", socket)
 	}
 	if err == nil {
-		err = connection.SetReadBuffer(udpBufferSize)
+		err = errors.Join(connection.SetReadBuffer(udpBufferSize), controlSocket(connection, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
+		}))
 	}
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -121,18 +123,48 @@ type udpReceiver struct {
 	connection *net.UDPConn
 	buffer     []byte
 	sequence   rtpSequence
+	// dropMessage is the latest SO_RXQ_OVFL message, which counts the datagrams that the socket has dropped.
+	dropMessage []byte
+	// hasFilled is set once the socket's buffer has been over half full.
+	hasFilled bool
+}
+
+// detectOverrun reports whether the socket's buffer overflowed before the datagram with the given control message. The
+// kernel also counts datagrams that the listenPolicy refuses, so the count is ignored while the buffer has never filled.
+func (r *udpReceiver) detectOverrun(message []byte) bool {
+	if !r.hasFilled {
+		_ = controlSocket(r.connection, func(descriptor int) error { // The next read reports a closed socket.
+			usedBytes, usedError := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO)
+			size, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+			r.hasFilled = usedError != nil || usedBytes > size/2
+			return err
+		})
+	}
+	hasDropped := !bytes.Equal(message, r.dropMessage)
+	r.dropMessage = append(r.dropMessage[:0], message...)
+	return hasDropped && r.hasFilled
+}
+
+func controlSocket(connection *net.UDPConn, apply func(descriptor int) error) error {
+	socket, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlError := socket.Control(func(descriptor uintptr) { err = apply(int(descriptor)) })
+	return errors.Join(controlError, err)
 }
 
 func (r *udpReceiver) receiveDatagram() (data []byte, followsLoss bool, err error) {
-	size, err := r.connection.Read(r.buffer)
+	var control [32]byte
+	size, controlSize, _, _, err := r.connection.ReadMsgUDPAddrPort(r.buffer, control[:])
 	if err != nil {
 		return nil, false, err
 	}
-	data = r.buffer[:size]
+	data, followsLoss = r.buffer[:size], r.detectOverrun(control[:controlSize])
 	var packet rtp.Packet
 	isRTP := packet.Unmarshal(data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
 	if isRTP && len(packet.Payload)%tsPacketSize == 0 && bytes.HasPrefix(packet.Payload, []byte{tsSyncByte}) {
 		return packet.Payload, r.sequence.detectLoss(&packet), nil
 	}
-	return data, false, nil
+	return data, followsLoss, nil
 }

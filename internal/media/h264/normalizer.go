@@ -54,10 +54,18 @@ func (n *Normalizer) MarkLoss() { n.isIntact = false }
 // them may be missing. A keyframe's payload starts with every known SPS and PPS. Delimiters and filler are
 // removed. The payload is nil if units hold no picture, and before the first keyframe.
 func (n *Normalizer) Normalize(units [][]byte, isComplete bool) Picture {
+	// A truncated parameter set would make every later keyframe undecodable.
+	if isComplete {
+		n.AddParameterSets(units...)
+	} else if !n.started && len(units) > 0 {
+		n.AddParameterSets(units[:len(units)-1]...)
+	}
 	units = n.collectUnits(units)
 	n.isIntact = n.isIntact && isComplete
 	if !slices.ContainsFunc(units, IsSlice) {
-		n.leading = units[max(0, len(units)-maxLeadingUnits):]
+		if isComplete {
+			n.leading = units[max(0, len(units)-maxLeadingUnits):]
+		}
 		return Picture{}
 	}
 	isComplete = isComplete && slices.ContainsFunc(units, isFirstSlice)
@@ -98,7 +106,6 @@ func (n *Normalizer) AddParameterSets(units ...[]byte) {
 
 // collectUnits returns the leading units and those of units that a payload keeps.
 func (n *Normalizer) collectUnits(units [][]byte) [][]byte {
-	n.AddParameterSets(units...)
 	units, n.leading = append(n.leading, units...), nil
 	return slices.DeleteFunc(units, func(unit []byte) bool {
 		return len(unit) == 0 || getUnitType(unit) == codec.NALUTypeAccessUnitDelimiter || getUnitType(unit) == codec.NALUTypeFillerData

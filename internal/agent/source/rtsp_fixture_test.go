@@ -1,0 +1,213 @@
+package source
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/conn"
+	"github.com/bluenviron/gortsplib/v5/pkg/format/rtph264"
+	"github.com/bluenviron/gortsplib/v5/pkg/headers"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
+)
+
+const (
+	videoSDP = "m=video 0 RTP/AVP 96\r\na=rtpmap:96 H264/90000\r\na=control:96\r\n"
+	// sourceTestTimeout bounds a test that waits for frames on a loaded machine.
+	sourceTestTimeout = 30 * time.Second
+)
+
+// mockCamera is an RTSP server that sends packets in real time after each PLAY. A track's control URL is its payload type.
+type mockCamera struct {
+	sdp     string
+	packets []*rtp.Packet
+	// senderReports has, by payload type, a report that follows each packet over TCP.
+	senderReports map[uint8]rtcp.SenderReport
+	isUDPOnly     bool
+	responseDelay time.Duration
+	tlsConfig     *tls.Config
+	// refuse, if set, returns the response to a request that is not served, or nil.
+	refuse func(*base.Request) *base.Response
+}
+
+// startServer returns the camera's address.
+func (c mockCamera) startServer(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	datagrams, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	if c.tlsConfig != nil {
+		listener = tls.NewListener(listener, c.tlsConfig)
+	}
+	var goroutines sync.WaitGroup
+	t.Cleanup(func() {
+		listener.Close()
+		datagrams.Close()
+		goroutines.Wait()
+	})
+	goroutines.Go(func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			goroutines.Go(func() { c.serveConnection(t, connection, datagrams) })
+		}
+	})
+	return listener.Addr().String()
+}
+
+// serveConnection ignores write errors, since the client may leave at any time.
+func (c mockCamera) serveConnection(t *testing.T, connection net.Conn, datagrams net.PacketConn) {
+	defer connection.Close()
+	session := conn.NewConn(bufio.NewReader(connection), connection)
+	transports := map[string]headers.Transport{}
+	for received, err := session.Read(); err == nil; received, err = session.Read() {
+		request, isRequest := received.(*base.Request)
+		if !isRequest {
+			continue
+		}
+		time.Sleep(c.responseDelay)
+		response := c.buildResponse(t, request, transports)
+		response.Header["CSeq"] = request.Header["CSeq"]
+		if session.WriteResponse(response) != nil || request.Method != base.Play || response.StatusCode != base.StatusOK {
+			continue
+		}
+		start := time.Now()
+		for _, packet := range c.packets {
+			time.Sleep(time.Until(start.Add(convertTicks(int64(packet.Timestamp), videoClockRate))))
+			encoded, err := packet.Marshal()
+			assert.NoError(t, err)
+			if transport := transports[fmt.Sprint(packet.PayloadType)]; transport.InterleavedIDs != nil {
+				writeInterleaved(session, transport.InterleavedIDs[0], encoded)
+				if report, hasReport := c.senderReports[packet.PayloadType]; hasReport {
+					report.SSRC = packet.SSRC
+					encoded, err = report.Marshal()
+					assert.NoError(t, err)
+					writeInterleaved(session, transport.InterleavedIDs[1], encoded)
+				}
+			} else if transport.ClientPorts != nil {
+				_, _ = datagrams.WriteTo(encoded, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: transport.ClientPorts[0]})
+			}
+		}
+	}
+}
+
+func writeInterleaved(session *conn.Conn, channel int, payload []byte) {
+	frame := base.InterleavedFrame{Channel: channel, Payload: payload}
+	_ = session.WriteInterleavedFrame(&frame, make([]byte, frame.MarshalSize()))
+}
+
+func (c mockCamera) buildResponse(t *testing.T, request *base.Request, transports map[string]headers.Transport) *base.Response {
+	if c.refuse != nil {
+		if response := c.refuse(request); response != nil {
+			return response
+		}
+	}
+	response := &base.Response{StatusCode: base.StatusOK, Header: base.Header{}}
+	switch request.Method {
+	case base.Describe:
+		response.Header["Content-Type"] = base.HeaderValue{"application/sdp"}
+		response.Body = []byte("v=0\r\no=- 0 0 IN IP4 127.0.0.1\r\ns=camera\r\nt=0 0\r\n" + c.sdp)
+	case base.Setup:
+		var transport headers.Transport
+		assert.NoError(t, transport.Unmarshal(request.Header["Transport"]))
+		if c.isUDPOnly && transport.Protocol == headers.TransportProtocolTCP {
+			response.StatusCode = base.StatusUnsupportedTransport
+			break
+		}
+		transports[strings.TrimPrefix(request.URL.Path, "/stream/")] = transport
+		response.Header["Transport"], response.Header["Session"] = transport.Marshal(), base.HeaderValue{"1"}
+	}
+	return response
+}
+
+// readClipFrames returns the frames of a file, read in virtual time.
+func readClipFrames(t *testing.T, path string) (frames []Frame) {
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		frames, _, err = collectFrames(t, Config{Location: path}, 0)
+		require.NoError(t, err)
+	})
+	return frames
+}
+
+// packetizeVideo returns the RTP packets of each frame, with each NAL unit in packets of its own.
+func packetizeVideo(t *testing.T, frames []Frame, marksSlices bool) (pictures [][]*rtp.Packet) {
+	encoder := rtph264.Encoder{PayloadType: 96, PacketizationMode: 1, PayloadMaxSize: 100}
+	require.NoError(t, encoder.Init())
+	for index, frame := range frames {
+		units, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		require.NoError(t, err)
+		var packets []*rtp.Packet
+		for _, unit := range units {
+			encoded, err := encoder.Encode([][]byte{unit})
+			require.NoError(t, err)
+			packets = append(packets, encoded...)
+		}
+		for packetIndex, packet := range packets {
+			packet.Timestamp = uint32(index * videoClockRate / 25)
+			packet.Marker = packet.Marker && (marksSlices || packetIndex == len(packets)-1)
+		}
+		pictures = append(pictures, packets)
+	}
+	return pictures
+}
+
+// receiveUntil runs a network source until isDone accepts its frames and its latest error.
+func receiveUntil(t *testing.T, location string, isDone func([]Frame, error) bool) (frames []Frame, sourceError error) {
+	ctx, cancel := context.WithTimeout(t.Context(), sourceTestTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	applyUpdate := func(update func()) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if ctx.Err() == nil {
+			if update(); isDone(frames, sourceError) {
+				cancel()
+			}
+		}
+	}
+	err := Run(ctx, Config{
+		Location: location,
+		Now:      media.Now,
+		Logger:   slog.New(slog.DiscardHandler),
+		OnError:  func(err error) { applyUpdate(func() { sourceError = err }) },
+		Emit: func(frame Frame) error {
+			applyUpdate(func() { frames = append(frames, frame) })
+			return nil
+		},
+	})
+	require.ErrorIs(t, err, context.Canceled, "after %d frames, with the source error %v", len(frames), sourceError)
+	return frames, sourceError
+}
+
+func receiveFrames(t *testing.T, location string, count int) []Frame {
+	frames, _ := receiveUntil(t, location, func(frames []Frame, _ error) bool { return len(frames) == count })
+	return frames
+}
+
+func receiveError(t *testing.T, location string) error {
+	_, err := receiveUntil(t, location, func(_ []Frame, err error) bool { return err != nil })
+	return err
+}
+
+func listPayloads(frames []Frame, track media.Track) (payloads [][]byte) {
+	for _, frame := range frames {
+		if frame.Track == track && !frame.Damaged {
+			payloads = append(payloads, frame.Payload)
+		}
+	}
+	return payloads
+}
