@@ -29,6 +29,7 @@ var (
 			`(?: ?(z|utc|gmt|(?:[a-z]|ak)[sd]t|[+-]\d\d:?\d\d))?(?:,? (?:on )?(.+))?$`)
 	isoSeparatorPattern = regexp.MustCompile(`(\d)t(\d)`)
 	numericDatePattern  = regexp.MustCompile(`^\d+([-./]\d+){2}$`)
+	ordinalPattern      = regexp.MustCompile(`(\d)(?:st|nd|rd|th)\b(?: of\b)?`)
 	clockWords          = strings.NewReplacer("a.m.", "am", "p.m.", "pm", "noon", "12pm")
 	relativeDays        = map[string]int{"": 0, "today": 0, "yesterday": -1, "tomorrow": 1}
 )
@@ -131,6 +132,12 @@ func parseCalendarDate(text string, today time.Time) (time.Time, error) {
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
 		return time.Time{}, errUnknownForm // The library would read a year, a Unix time, or "9.15" as a date.
 	}
+	text = ordinalPattern.ReplaceAllString(text, "$1")
+	for _, layout := range []string{"Jan 2", "January 2", "2 Jan", "2 January"} {
+		if date, err := time.Parse(layout, text); err == nil {
+			return addCurrentYear(date, today)
+		}
+	}
 	date, err := dateparse.ParseIn(text, time.UTC)
 	dayFirst, dayFirstErr := dateparse.ParseIn(text, time.UTC, dateparse.PreferMonthFirst(false))
 	if err != nil {
@@ -145,11 +152,7 @@ func parseCalendarDate(text string, today time.Time) (time.Time, error) {
 			date.Format("January 2"), dayFirst.Format("January 2"))
 	}
 	if date.Year() == 0 {
-		thisYear := date.AddDate(today.Year(), 0, 0)
-		if thisYear.After(today) || thisYear.Day() != date.Day() {
-			return time.Time{}, fmt.Errorf("%s is ambiguous, because it has not occurred this year; add the year", date.Format("January 2"))
-		}
-		date = thisYear
+		return addCurrentYear(date, today)
 	}
 	if date.Year() < minYear || date.Year() > maxYear {
 		return time.Time{}, fmt.Errorf("year %d is not from %d to %d", date.Year(), minYear, maxYear)
@@ -157,11 +160,20 @@ func parseCalendarDate(text string, today time.Time) (time.Time, error) {
 	return date, nil
 }
 
+// addCurrentYear completes a date of year 0.
+func addCurrentYear(date, today time.Time) (time.Time, error) {
+	thisYear := date.AddDate(today.Year(), 0, 0)
+	if thisYear.After(today) || thisYear.Day() != date.Day() {
+		return time.Time{}, fmt.Errorf("%s is ambiguous, because it has not occurred this year; add the year", date.Format("January 2"))
+	}
+	return thisYear, nil
+}
+
 var tokenPattern = regexp.MustCompile(`\d+|\pL+|:`)
 
 // isFullyRead reports whether text names the day of date, and has no word or number but those of date.
 func isFullyRead(text string, date time.Time) bool {
-	known := strings.Fields(strings.ToLower(date.Format("2006 06 January Jan 1 01 2 02 Monday Mon")) + " st nd rd th")
+	known := strings.Fields(strings.ToLower(date.Format("2006 06 January Jan 1 01 2 02 Monday Mon")))
 	hasDay := false
 	for _, token := range tokenPattern.FindAllString(text, -1) {
 		if !slices.Contains(known, token) {

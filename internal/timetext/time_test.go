@@ -26,6 +26,8 @@ func TestParseTime(t *testing.T) {
 		"jan 28 9am":           "2027-01-28T15:00:00Z",
 		"last friday 9:00 UTC": "2027-01-29T09:00:00Z", "2 days ago 9am": "2027-01-29T15:00:00Z", "1/1/2027": "2027-01-01T06:00:00Z",
 		"2027-11-07 01:30:00 CDT": "2027-11-07T06:30:00Z", "2027-11-07 01:30:00 CST": "2027-11-07T07:30:00Z",
+		"8 Jan": "2027-01-08T06:00:00Z", "Jan 8th 9am": "2027-01-08T15:00:00Z", "1st of January": "2027-01-01T06:00:00Z",
+		"January 8": "2027-01-08T06:00:00Z", "August 1st, 2026 9am": "2026-08-01T14:00:00Z",
 		"9am last friday": "2027-01-29T15:00:00Z", "Thu Jan 28 09:15:00 CST 2027": "2027-01-28T15:15:00Z",
 	} {
 		parsed, err := ParseTime(text, now)
@@ -35,6 +37,7 @@ func TestParseTime(t *testing.T) {
 	for text, expectedMessage := range map[string]string{
 		"2027-03-14 02:30": "daylight saving", "2027-11-07 01:30": "daylight saving",
 		"01/02/2027": "January 2 or February 1", "dec 30": "add the year", "monday": "ambiguous", "9:00 EST": "UTC offset",
+		"30th December": "add the year", "29 Feb": "add the year",
 		"13pm": "time of day", "2/30/2027": "expected a time", "1405": "expected a time", "jan 28 2027 evening": "expected a time",
 		"9": "expected a time", "2027": "expected a time", "9.15": "expected a time", "1/28/2027 9": "expected a time",
 		"": "expected a time", "+10m": "expected a time", "999999d": "expected a time",
