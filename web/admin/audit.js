@@ -78,7 +78,7 @@ export function createAuditPage() {
 function createEventTable(events, actionLabels, emptyText) {
   return createTable(events, emptyText, {
     Time: (event) => createTime(event.time),
-    Until: (event) => event.until && `${formatDateTime(event.until)}${event.unfinished ? " or later" : ""}`,
+    Until: (event) => event.until && createElement("span", {}, createTime(event.until), event.unfinished && " or later"),
     User: (event) => event.actor,
     Action: (event) => createElement("span", { className: "nowrap", title: event.action }, actionLabels[event.action] ?? event.action),
     Camera: (event) => createElement("span", { className: "nowrap" }, event.camera_name),

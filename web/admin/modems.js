@@ -18,7 +18,10 @@ const MONTH_COUNT = 13;
 const MS_PER_HOUR = 3_600_000;
 
 /** @type {Record<string, (usage: ModemMonth) => string>} */
-const BYTE_COLUMNS = { Sent: (usage) => formatBytes(usage.sent_bytes), Received: (usage) => formatBytes(usage.received_bytes) };
+const BYTE_COLUMNS = {
+  Sent: (usage) => createElement("span", { className: "nowrap" }, formatBytes(usage.sent_bytes)),
+  Received: (usage) => createElement("span", { className: "nowrap" }, formatBytes(usage.received_bytes)),
+};
 
 /** Shows one camera's history if the URL names a camera, and otherwise the data use of all. */
 export function createModemsPage() {

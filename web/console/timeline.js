@@ -38,6 +38,7 @@ export class Timeline {
   #dragStart;
   #title = createElement("strong", { className: "truncate" });
   #hint = createElement("span", { className: "timeline-hint truncate muted" }, HINT);
+  #legend = createElement("div", { className: "timeline-legend" });
   #ranges = createElement("div", { className: "timeline-ranges" });
   #selectionBox = createElement("div", { className: "timeline-selection", hidden: true });
   #playhead = createElement("div", { className: "timeline-playhead" });
@@ -60,10 +61,8 @@ export class Timeline {
   /** @param {import("./console.js").Model} model */
   constructor(model) {
     this.#model = model;
-    const legend = Object.entries(RECORDING_STATE_LABELS).map(([state, label]) =>
-      createElement("span", { className: "timeline-legend" }, createElement("i", { "data-recording": state }), label));
     this.element = createElement("div", { className: "timeline" },
-      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, ...legend, this.#scale),
+      createElement("div", { className: "timeline-header" }, this.#title, this.#hint, this.#legend, this.#scale),
       this.#events, this.#track, this.#axis);
     this.#scale.onchange = () => this.#moveVisibleRange();
     blurAfterMouseChoice(this.#scale);
@@ -124,6 +123,9 @@ export class Timeline {
     for (const { start, end, state } of this.#recording) {
       this.#ranges.append(this.#positionElement(createElement("div", { "data-recording": state }), start, end));
     }
+    this.#legend.replaceChildren(...Object.entries(RECORDING_STATE_LABELS)
+      .filter(([state]) => this.#recording.some((range) => range.state === state))
+      .flatMap(([state, label]) => [createElement("i", { "data-recording": state }), label]));
   }
 
   /** @param {import("../lib/alert-stream.js").CameraEvent[]} events Alerts and bookmarks. None is ever removed. */
