@@ -11,6 +11,7 @@ later replies were lost. The records of 128 probes covered 7 s, after which an a
 | --- | --- |
 | Ports and probe records last 20 s | Paths work at a 10 s round trip. |
 | A GOP is skipped 2 s after the next keyframe even if all of it was sent | At 7 s: 2.52 to 1.29 times the bytes, and a drain of 17 s instead of 177. One lost packet had held back every later frame until the receiver dropped them. |
+| 4,096 packets in flight per path instead of 1,024 | A real agent with one modem and 7 s of uplink delay had carried less than its 1.5 Mbit/s. In the lab its backlog now drains. |
 | Timers grow by half of the round trip beyond 400 ms | Downloads on every modem: 98.3% to 98.9% on time. At 2.6 s: 48% to 51%. |
 | The load spreads over such paths | Downloads: 98.9% to 99.3%. Six times the weight cost 4 points at 2.6 s. |
 | Jitter counts toward the time of a resend, so parity starts sooner | 600 ms of jitter: 71.2% to 74.8%, for 1.28 times the bytes instead of 1.19. |

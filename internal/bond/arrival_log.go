@@ -13,8 +13,8 @@ const (
 	// maxLoggedGap is the longest run of missing packets that is reported one by one. The sender
 	// treats every packet before a block as lost.
 	maxLoggedGap = 128
-	// maxLoggedArrivals exceeds what a sender may have in flight on one path.
-	maxLoggedArrivals = 2 * maxPacketsInFlight
+	// maxLoggedArrivals exceeds what arrives on one path between two acks.
+	maxLoggedArrivals = 2048
 )
 
 // arrivalLog is the receiver's state for one path.

@@ -3,7 +3,7 @@ package bond
 import "example.com/fieldcam/internal/media"
 
 // maxLoggedPackets bounds a Modem's log while one of its paths gets no acks.
-const maxLoggedPackets = 8 * maxPacketsInFlight
+const maxLoggedPackets = 2 * maxPacketsInFlight
 
 // ModemConfig describes one network interface of a vehicle.
 type ModemConfig struct {

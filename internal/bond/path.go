@@ -13,7 +13,7 @@ const (
 	// typicalHeaderSize is the plaintext of a data packet that is not frame bytes.
 	typicalHeaderSize     = uplinkHeaderSize + 12
 	maxFragmentsPerPacket = 6
-	maxPacketsInFlight    = 1024
+	maxPacketsInFlight    = 4096
 	initialDelay          = 150 * time.Millisecond
 	// backgroundLoss is the loss ratio up to which the scheduler treats paths alike.
 	backgroundLoss = 0.03

@@ -174,3 +174,8 @@ func TestCamerasThatStartBehindEachOthersQueueAllGetTheirLowRate(t *testing.T) {
 	}
 	assert.Greater(t, runToDrain(t, buildCase(t, vehicle, 9, 15), Options{}).OnTimeRatio(), 0.99)
 }
+
+func TestOneModemCarriesMoreThanTheVideoRateOnASevenSecondRoundTrip(t *testing.T) {
+	spec := buildCase(t, SweepCase{Paths: []string{`"kbps":4000,"delay_ms":3500,"loss":0`}}, 1, 60)
+	assert.Less(t, runToDrain(t, spec, Options{}).DrainTime, 10*time.Second)
+}
