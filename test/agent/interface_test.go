@@ -48,9 +48,10 @@ func newTestNetwork(t *testing.T) *testNetwork {
 	return n
 }
 
-func (n *testNetwork) runIP(format string, values ...any) {
+func (n *testNetwork) runIP(format string, values ...any) string {
 	output, err := exec.Command("ip", strings.Fields(fmt.Sprintf(format, values...))...).CombinedOutput()
 	require.NoError(n.t, err, "%s", output)
+	return string(output)
 }
 
 func (n *testNetwork) addModem(name string, subnet int) {
