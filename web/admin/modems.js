@@ -17,7 +17,7 @@ import { createModemCharts } from "./modem-charts.js";
 const MONTH_COUNT = 13;
 const MS_PER_HOUR = 3_600_000;
 
-/** @type {Record<string, (usage: ModemMonth) => string>} */
+/** @type {Record<string, (usage: ModemMonth) => HTMLElement>} */
 const BYTE_COLUMNS = {
   Sent: (usage) => createElement("span", { className: "nowrap" }, formatBytes(usage.sent_bytes)),
   Received: (usage) => createElement("span", { className: "nowrap" }, formatBytes(usage.received_bytes)),
