@@ -49,5 +49,9 @@ target of 90. It bought CPU with delay for watched cameras, so it was removed.
 ## Sound
 
 Pictures are drawn on arrival, but sound needs a steady delay. The one audible feed therefore holds both for the
-recent peak age of its frames plus 200 ms. The delay shrinks by 2% of real time and the sound follows by resampling,
+recent peak age of its audio, or the lasting age of its pictures, plus 200 ms.
+The delay shrinks by 2% of real time and the sound follows by resampling,
 because dropping packets would drop syllables.
+
+At first every late picture raised the delay. A switch to the low rate then paused the sound, and 19 of 20 beeps played
+in the 20 s on a narrow link of `test/browser/tracks.test.js` in most runs. Ignoring lateness shorter than 500 ms gave 20 in three of three runs.

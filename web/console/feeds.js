@@ -32,5 +32,5 @@ export function describeSound(audio) {
 
 /** @param {import("../player/player.js").Player} player */
 export function describeDecodingError({ errorMessage }) {
-  return errorMessage && `Cannot decode the video (${errorMessage})`;
+  return errorMessage && `Cannot decode the video (${errorMessage}). Set the encoder to H.264 Main or High profile, 8-bit 4:2:0.`;
 }

@@ -11,6 +11,9 @@ const NAL_TYPE_SPS = 7;
 const NAL_TYPE_PPS = 8;
 const SEI_RECOVERY_POINT = 6;
 const SEI_DISPLAY_ORIENTATION = 47;
+/** Chromium refuses level 1b in a codec string. The next level includes it. */
+const LEVEL_1B = 9;
+const LEVEL_1_1 = 11;
 const QUARTER_TURN = 1 << 14;
 
 /**
@@ -86,7 +89,8 @@ export function parseCoding(payload) {
     const type = unit[0] & NAL_TYPE_MASK;
     if (type === NAL_TYPE_SPS) {
       // The three bytes after the NAL header are the profile, its constraints and the level.
-      coding.codec = `avc1.${Array.from(unit.subarray(1, 4), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+      const level = unit[3] === LEVEL_1B ? LEVEL_1_1 : unit[3];
+      coding.codec = `avc1.${Array.from(Uint8Array.of(unit[1], unit[2], level), (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
     } else if (type === NAL_TYPE_SEI) {
       for (const message of splitMessages(unit)) Object.assign(coding, parseMessage(message));
     } else if (isSlice(unit)) {

@@ -7,7 +7,11 @@ const RELEASE_INTERVAL_MS = 10;
 /** The delay exceeds the age of arriving frames by this much, for jitter and the audio device's latency. */
 const MARGIN_MS = 200;
 /** The delay leaves room below the age at which a picture is no longer live. */
-const MAX_DELAY_MS = 1100;
+const MAX_DELAY_MS = 1000;
+/** Pictures that are late for less than this, as at a change of rate, catch up without a pause in the sound. */
+const LATENESS_WINDOW_MS = 500;
+/** A stream starts with its last cached packet, which is not played if it is older than this. */
+const MAX_AUDIO_AGE_MS = 3000;
 /** How fast the delay shrinks, as a share of real time. The audio follows by resampling, so none is skipped. */
 const DECAY_RATE = 0.02;
 /** The typical time to decode and draw a picture. */
@@ -23,10 +27,11 @@ export class LivePlayout {
   /** @type {Frame[]} */
   #heldFrames = [];
   #delayMs = 0;
-  /** What the audio alone needs. It has no limit: sound that is too late for a live picture still plays. */
+  /** What the audio alone needs. It may exceed MAX_DELAY_MS: sound that is too late for a live picture still plays. */
   #audioDelayMs = 0;
   #decayedAt = readClock();
-  #newestPictureAt = readClock() - MAX_DELAY_MS;
+  /** The least delay that the pictures since start have needed. */
+  #window = { start: Infinity, minDelayMs: Infinity };
   #timer = setInterval(() => this.#releaseFrames(), RELEASE_INTERVAL_MS);
 
   /** @param {(frame: Frame) => void} onVideoFrame */
@@ -36,17 +41,20 @@ export class LivePlayout {
 
   /** @param {Frame} frame */
   addFrame(frame) {
+    const now = readClock();
     const capturedAt = frame.picture.earliestCapture ?? 0;
-    const requiredDelayMs = readClock() - capturedAt + MARGIN_MS;
-    // A track starts with cached frames, which are old without being late.
-    const isCached = capturedAt <= this.#newestPictureAt - (frame.track === "audio" ? 2 * MARGIN_MS : 0);
-    if (!isCached) this.#delayMs = Math.min(Math.max(this.#delayMs, requiredDelayMs), MAX_DELAY_MS);
-    if (frame.track === "audio") {
-      if (!isCached) this.#audioDelayMs = Math.min(Math.max(this.#audioDelayMs, requiredDelayMs - MARGIN_MS / 2), requiredDelayMs + MARGIN_MS);
-      this.audio.addPacket(capturedAt, frame.payload);
-    } else {
-      this.#newestPictureAt = Math.max(this.#newestPictureAt, capturedAt);
+    const requiredDelayMs = now - capturedAt + MARGIN_MS;
+    if (frame.isVideo) {
       this.#heldFrames.push(frame);
+      this.#window = { start: Math.min(this.#window.start, now), minDelayMs: Math.min(this.#window.minDelayMs, requiredDelayMs) };
+    } else if (now - capturedAt < MAX_AUDIO_AGE_MS) {
+      this.#raiseDelay(requiredDelayMs);
+      this.#audioDelayMs = Math.min(Math.max(this.#audioDelayMs, requiredDelayMs - MARGIN_MS / 2), requiredDelayMs + MARGIN_MS);
+      this.audio.addPacket(capturedAt, frame.payload);
+    }
+    if (now - this.#window.start >= LATENESS_WINDOW_MS) {
+      this.#raiseDelay(this.#window.minDelayMs);
+      this.#window = { start: Infinity, minDelayMs: Infinity };
     }
     this.#releaseFrames();
   }
@@ -56,6 +64,11 @@ export class LivePlayout {
     clearInterval(this.#timer);
     this.audio.close();
     for (const frame of this.#heldFrames.splice(0)) this.#onVideoFrame(frame);
+  }
+
+  /** @param {number} requiredDelayMs */
+  #raiseDelay(requiredDelayMs) {
+    this.#delayMs = Math.min(Math.max(this.#delayMs, requiredDelayMs), MAX_DELAY_MS);
   }
 
   #releaseFrames() {

@@ -116,6 +116,18 @@ type testFeed struct {
 	statistics feedStatistics
 }
 
+// checkOrder checks that frame may follow the sequence last in its series, and reports whether a gap is between them.
+func (v *testViewer) checkOrder(last media.Sequence, frame *client.LiveFrame) bool {
+	assert.Greater(v.t, frame.Sequence, last)
+	assert.True(v.t, frame.IsKeyframe() || frame.Sequence == last+1, "frame %d is not decodable", frame.Sequence)
+	var expectedGap client.SequenceRange
+	if last != 0 && frame.Sequence != last+1 {
+		expectedGap = client.SequenceRange{Start: last + 1, End: frame.Sequence}
+	}
+	assert.Equal(v.t, expectedGap, frame.Gap)
+	return expectedGap.Len() > 0
+}
+
 func (v *testViewer) openFeed(camera media.CameraID) *testFeed {
 	feed := &testFeed{last: client.LiveFrame{EarliestCapture: time.Now()}}
 	feed.Subscription = v.Subscribe(camera, func(frame *client.LiveFrame) {
@@ -123,14 +135,9 @@ func (v *testViewer) openFeed(camera media.CameraID) *testFeed {
 		defer feed.mutex.Unlock()
 		expected := fanouttest.NewDelivery(camera, int(frame.Sequence-fanouttest.FirstSequence))
 		assert.True(v.t, bytes.Equal(expected.Payload, frame.Payload), "payload of frame %d", frame.Sequence)
-		assert.Greater(v.t, frame.Sequence, feed.last.Sequence)
-		assert.True(v.t, frame.IsKeyframe() || frame.Sequence == feed.last.Sequence+1, "frame %d is not decodable", frame.Sequence)
-		var expectedGap client.SequenceRange
-		if feed.last.Sequence != 0 && frame.Sequence != feed.last.Sequence+1 {
-			expectedGap = client.SequenceRange{Start: feed.last.Sequence + 1, End: frame.Sequence}
+		if v.checkOrder(feed.last.Sequence, frame) {
 			feed.statistics.gapCount++
 		}
-		assert.Equal(v.t, expectedGap, frame.Gap)
 		feed.statistics.frameCount++
 		feed.statistics.peakPictureAge = max(feed.statistics.peakPictureAge, time.Since(feed.last.EarliestCapture))
 		feed.last = *frame

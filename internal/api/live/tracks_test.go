@@ -88,14 +88,10 @@ func (v *testViewer) openScreen(camera media.CameraID) *screen {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		series := frame.Sequence.Series()
-		var expectedGap client.SequenceRange
-		if last[series] != 0 && frame.Sequence != last[series]+1 {
-			expectedGap = client.SequenceRange{Start: last[series] + 1, End: frame.Sequence}
+		if v.checkOrder(last[series], frame) {
 			s.statistics.gapCounts[series]++
 		}
-		assert.Equal(v.t, expectedGap, frame.Gap)
-		assert.True(v.t, frame.IsKeyframe() || frame.Sequence == last[series]+1, "frame %d is not decodable", frame.Sequence)
-		assert.True(v.t, last.Advance(frame.Sequence), "frame %d is out of order", frame.Sequence)
+		last.Advance(frame.Sequence)
 		if frame.Track == client.TrackAudio {
 			s.statistics.peakAudioDelay = max(s.statistics.peakAudioDelay, time.Since(frame.EarliestCapture))
 		}
