@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/gpsd"
+	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
@@ -46,6 +47,7 @@ func Run(ctx context.Context, settings Config) error {
 	}
 	loop := &eventLoop{
 		config:   settings,
+		budget:   spool.NewBudget(int64(settings.SpoolLimit)),
 		events:   make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
 		diskJobs: make(chan func(media.Instant), len(settings.Cameras)),
 	}

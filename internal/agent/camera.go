@@ -92,7 +92,7 @@ func (c *camera) buildCoreConfig() core.Config {
 		Version:    c.loop.config.Version,
 		FS:         vfs.Default,
 		Directory:  c.spoolDirectory,
-		SpoolLimit: int64(c.loop.config.SpoolLimit) / int64(len(c.loop.config.Cameras)),
+		Budget:     c.loop.budget,
 		PathCount:  len(names),
 		PathNames:  names,
 		Modems:     c.loop.modems,

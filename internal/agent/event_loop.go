@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 )
@@ -23,6 +24,7 @@ type eventLoop struct {
 	goroutines      sync.WaitGroup
 	// modems are the views of the modems that the cameras share.
 	modems  []*bond.Modem
+	budget  *spool.Budget
 	cameras []*camera
 	// err ends the loop.
 	err error

@@ -33,7 +33,7 @@ type AgentStatus struct {
 	// Pending covers the capture times of the backlog in at most MaxRanges ranges.
 	Pending   []media.TimeRange `json:"pending" cbor:"6,keyasint,omitempty"`
 	SpoolFull bool              `json:"spool_full" cbor:"7,keyasint,omitempty"`
-	// LostFrames counts captured frames, of all runs, that the spool could not keep and the cluster never acknowledged.
+	// LostFrames counts captured frames that the spool could not keep: this run's, and those that earlier runs left unreported.
 	LostFrames uint64 `json:"lost_frames" cbor:"8,keyasint,omitempty"`
 	// RefusedFrames counts frames that the cluster refused and the spool keeps.
 	RefusedFrames uint64 `json:"refused_frames" cbor:"9,keyasint,omitempty"`

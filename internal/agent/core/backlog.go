@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -40,7 +41,7 @@ func (c *Core) openSpool(newID media.SpoolID) error {
 	c.spool, err = spool.Open(spool.Config{
 		FS:          c.config.FS,
 		Directory:   c.config.Directory,
-		Limit:       c.config.SpoolLimit,
+		Budget:      cmp.Or(c.config.Budget, spool.NewBudget(c.config.SpoolLimit)),
 		Camera:      c.key.DescribeCamera(),
 		StreamKeyID: binary.BigEndian.Uint64(keyDigest[:]),
 		NewID:       newID,

@@ -20,8 +20,8 @@ type Config struct {
 	// FS and Directory locate the spool, which is created if it does not exist.
 	FS        vfs.FS
 	Directory string
-	// SpoolLimit is the most bytes that the spool keeps on disk. Zero means nine tenths of the space
-	// that is available to it.
+	// Budget is the disk space that the cameras of a vehicle share. Nil means spool.NewBudget(SpoolLimit).
+	Budget     *spool.Budget
 	SpoolLimit int64
 	// PathCount is the number of modems. Paths are indexed from 0.
 	PathCount int
@@ -51,7 +51,9 @@ type Sample struct {
 	Damaged bool
 	// Captured is the decoding timestamp on the driver's clock. It is not later than the call that
 	// passes the sample.
-	Captured           media.Instant
+	Captured media.Instant
+	// Uncertainty bounds the error of Captured.
+	Uncertainty        time.Duration
 	PresentationOffset time.Duration
 	// Payload must not be modified after it has been passed to Capture.
 	Payload []byte
@@ -76,6 +78,7 @@ type Datagram struct {
 }
 
 // Observer receives a Core's events. Each field may be nil. Callbacks must not call the Core.
+// The frames that they report include the loss and idle events that the Core makes itself.
 type Observer struct {
 	// OnFirstSent reports the first time that this run sends any byte of a frame.
 	OnFirstSent func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)

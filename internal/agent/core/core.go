@@ -35,6 +35,7 @@ type Core struct {
 	handshake handshake
 	session   *wire.Session // nil while there is none
 	info      SessionInfo   // of the latest session
+	format    bond.Format   // of the latest session
 	// endedSessionID names the session that ended last.
 	endedSessionID wire.SessionID
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
@@ -104,7 +105,7 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if sample.Track >= media.TrackCount {
 		return FrameID{}, fmt.Errorf("capture frame: %s does not exist", sample.Track)
 	}
-	frame := media.Frame{Camera: c.key.Camera, Track: sample.Track, PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
+	frame := media.Frame{Track: sample.Track, PresentationOffset: sample.PresentationOffset, Payload: sample.Payload}
 	if sample.Keyframe {
 		frame.Flags = media.FlagKeyframe
 	}
@@ -112,17 +113,23 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 		frame.Flags |= media.FlagDamaged
 	}
 	c.clock.stampFrame(sample.Captured, &frame)
-	index, err := c.spool.Append(frame)
-	if err != nil {
-		return FrameID{}, err
+	frame.TimeUncertainty += sample.Uncertainty
+	c.report.observeSample(sample)
+	index, err := c.submitFrame(frame, sample.Captured)
+	return FrameID{c.run, index, sample.Track.Series()}, err
+}
+
+func (c *Core) submitFrame(frame media.Frame, captured media.Instant) (index uint32, err error) {
+	frame.Camera = c.key.Camera
+	if index, err = c.spool.Append(frame); err != nil {
+		return 0, err
 	}
-	c.spool.Poll(now)
+	c.spool.Poll(c.now)
 	if c.spool.Incarnation() != 0 {
 		frame = c.spool.Resolve(spool.Record{Frame: frame, Index: index})
 	}
-	c.report.observeSample(sample)
-	c.sender.Submit(now, bond.LiveFrame{Frame: frame, Index: uint64(index), CapturedAt: sample.Captured})
-	return FrameID{c.run, index, sample.Track.Series()}, nil
+	c.sender.Submit(c.now, bond.LiveFrame{Frame: frame, Index: uint64(index), CapturedAt: captured})
+	return index, nil
 }
 
 // HandleDatagram processes a datagram that arrived on a source port of path.

@@ -60,6 +60,7 @@ type fixture struct {
 	replyPorts   [wire.MaxPaths]bond.PortIndex
 	frames       []capturedFrame
 	bySequence   map[media.Sequence]int
+	otherFrames  map[media.Sequence]media.Frame
 	sessions     []SessionInfo
 	refusals     []error
 	durableCount int
@@ -70,7 +71,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{
 		t: t, now: media.Instant(time.Hour), owner: agenttest.NewOwner(t, "a:1", "b:1", "c:1"), disk: vfs.NewCrashableMem(),
 		delays: []time.Duration{30 * time.Millisecond, 50 * time.Millisecond}, isCapturing: true, payloadSize: 1500,
-		bySequence: make(map[media.Sequence]int),
+		bySequence:  make(map[media.Sequence]int),
+		otherFrames: make(map[media.Sequence]media.Frame),
 	}
 	f.owner.Origin, f.owner.OnFrame = media.NewTimestamp(time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)), f.recordFrame
 	f.config = Config{Key: f.owner.Key.Encode(), Directory: "state/spool", MinBitrate: 100_000, MaxBitrate: 1_500_000, Observer: Observer{
@@ -90,6 +92,10 @@ func (f *fixture) startRun() {
 }
 
 func (f *fixture) recordFrame(now media.Instant, delivery media.Delivery) {
+	if delivery.Track != media.TrackVideo {
+		f.otherFrames[delivery.Sequence] = delivery.Frame
+		return
+	}
 	index := int(binary.BigEndian.Uint32(delivery.Payload))
 	frame := &f.frames[index]
 	require.True(f.t, bytes.Equal(frame.payload, delivery.Payload), "frame %d is corrupt", index)

@@ -215,10 +215,11 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	welcome := &granted.welcome
 	c.session, c.nextStatusAt = granted.session, now
 	c.report.statusCount = 0
+	c.format = bond.Format(welcome.Format)
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.setOwnerAddress(welcome.OwnerAddress)
 	c.sender.StartSession(now, bond.Session{
-		Format:         bond.Format(welcome.Format),
+		Format:         c.format,
 		ResumeAfter:    welcome.ResumeAfter(),
 		Held:           media.NewSequenceSet(welcome.Held...),
 		Unacknowledged: c.spool.Sendable(),

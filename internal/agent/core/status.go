@@ -47,7 +47,7 @@ func (c *Core) Status(now media.Instant) Status {
 			BacklogFrames:     uint64(backlog.PendingFrames),
 			Pending:           c.spool.PendingTimes(wire.MaxRanges),
 			SpoolFull:         backlog.Full,
-			LostFrames:        uint64(backlog.DroppedFrames + backlog.CorruptFrames),
+			LostFrames:        uint64(backlog.LostFrames),
 			RefusedFrames:     uint64(backlog.RefusedFrames),
 			CaptureAgeSeconds: uint32(max(now.Sub(c.report.videoCapturedAt), 0) / time.Second),
 			CaptureKbps:       uint32(uplink.CaptureRate / 1000),
@@ -85,6 +85,10 @@ func (c *Core) listModems() []wire.ModemStatus {
 
 func (c *Core) sendStatus(now media.Instant) {
 	c.nextStatusAt = now.Add(statusInterval)
+	// A loss that goes on is reported once in a detailsPeriod.
+	if c.report.statusCount%detailsPeriod == 0 && c.format.Series().Contains(media.SeriesEvent) {
+		c.spool.ReportGaps(func(event media.Frame) (uint32, error) { return c.submitFrame(event, now) })
+	}
 	status := c.Status(now)
 	if !c.report.advanceStatusCount() {
 		status.Details = nil

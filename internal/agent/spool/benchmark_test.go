@@ -15,7 +15,7 @@ func BenchmarkOpen(b *testing.B) {
 	const framesPerSegment = 160
 	for _, segmentCount := range []uint32{1, 675, 32_000} {
 		b.Run(strconv.Itoa(int(segmentCount)), func(b *testing.B) {
-			config := Config{FS: vfs.Default, Directory: b.TempDir(), Camera: "camera 1", Run: 1, Cipher: plainCipher{}}
+			config := Config{FS: vfs.Default, Directory: b.TempDir(), Camera: "camera 1", Run: 1, Budget: NewBudget(0), Cipher: plainCipher{}}
 			first, err := Open(config)
 			require.NoError(b, err)
 			for i := range segmentCount {
@@ -25,6 +25,7 @@ func BenchmarkOpen(b *testing.B) {
 			}
 			config.Run++
 			for b.Loop() {
+				config.Budget = NewBudget(0)
 				reopened, err := Open(config)
 				require.NoError(b, err)
 				require.EqualValues(b, segmentCount*framesPerSegment, reopened.Status().PendingFrames)

@@ -107,19 +107,27 @@ func (s *Spool) LatestCaptureTime() media.Timestamp {
 	return previous.correctTime(previous.Logs[media.SeriesMain].EndTime)
 }
 
-// PendingTimes returns at most limit ranges that cover the capture times of all pending frames of the main series.
+// PendingTimes returns at most limit ranges that cover the capture times of the main series' pending frames, and
+// of its losses whose reports are not acknowledged.
 func (s *Spool) PendingTimes(limit int) []media.TimeRange {
 	var ranges []media.TimeRange
+	addRange := func(next media.TimeRange) {
+		if last := len(ranges) - 1; last >= 0 && (len(ranges) == limit || ranges[last].Overlaps(next)) {
+			ranges[last] = media.TimeRange{Start: min(ranges[last].Start, next.Start), End: max(ranges[last].End, next.End)}
+		} else {
+			ranges = append(ranges, next)
+		}
+	}
 	for _, r := range s.state.Runs {
 		l := &r.Logs[media.SeriesMain]
 		for _, indexes := range l.pending {
 			start, _ := s.findTimeBounds(l, uint32(indexes.Start))
 			_, end := s.findTimeBounds(l, uint32(indexes.End-1))
-			next := media.TimeRange{Start: r.correctTime(start), End: r.correctTime(end) + 1}
-			if last := len(ranges) - 1; last >= 0 && (len(ranges) == limit || ranges[last].Overlaps(next)) {
-				ranges[last] = media.TimeRange{Start: min(ranges[last].Start, next.Start), End: max(ranges[last].End, next.End)}
-			} else {
-				ranges = append(ranges, next)
+			addRange(media.TimeRange{Start: r.correctTime(start), End: r.correctTime(end) + 1})
+		}
+		for i := range l.Gaps {
+			if !l.Gaps[i].IsIdle {
+				addRange(r.correctGap(&l.Gaps[i]))
 			}
 		}
 	}

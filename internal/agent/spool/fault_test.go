@@ -46,7 +46,7 @@ func TestFlippedBitCostsAtMostOneFrame(t *testing.T) {
 		f.flipBit(f.listSegments()[0], offset)
 		uploaded := len(f.uploadAll())
 		require.GreaterOrEqual(t, uploaded, 4, "offset %d", offset)
-		require.Equal(t, 5-uploaded, f.Status().CorruptFrames)
+		require.Equal(t, 5-uploaded, f.Status().LostFrames)
 	}
 }
 
@@ -175,7 +175,7 @@ func TestNoFrameIsLostUnderRandomDiskFaults(t *testing.T) {
 				completeJob()
 			}
 			require.NoError(t, f.Close())
-			assert.Zero(t, f.Status().CorruptFrames)
+			assert.Zero(t, f.Status().LostFrames)
 
 			f.disk, f.settings.StartJob = f.disk.CrashClone(vfs.CrashCloneCfg{}), nil
 			f.startRun()

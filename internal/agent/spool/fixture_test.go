@@ -36,6 +36,7 @@ type fixture struct {
 	injectError func(errorfs.Op) error
 	clock       media.Instant
 	payloadSize int
+	limit       int64
 	frameCount  int
 }
 
@@ -51,6 +52,7 @@ func newOpenFixture(t *testing.T) *fixture {
 
 func (f *fixture) tryStartRun() (err error) {
 	f.settings.Run++
+	f.settings.Budget = NewBudget(f.limit)
 	f.settings.NewID++
 	f.settings.FS = errorfs.Wrap(f.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if f.injectError == nil {

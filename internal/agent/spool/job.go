@@ -28,6 +28,10 @@ type Job struct {
 	load      segmentLoad
 	loaded    segmentContents
 	loadError error
+
+	measuresSpace bool
+	space         vfs.DiskUsage
+	spaceError    error
 }
 
 // segmentWrite describes what a job does to the active segment of one series.
@@ -66,6 +70,9 @@ func (j *Job) Execute() {
 				_ = file.close() // the segment is abandoned because of write.err
 			}
 		}
+	}
+	if j.measuresSpace {
+		j.space, j.spaceError = j.disk.fs.GetDiskUsage(j.disk.path)
 	}
 	if j.load.segment != nil {
 		j.loaded, j.loadError = j.disk.readSegment(j.load.buffer, j.load.name, j.load.run)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,12 +77,8 @@ func (s *Spool) recoverSpool() error {
 	isNew := s.state.Camera == ""
 	s.state.ID, s.state.Camera = cmp.Or(s.state.ID, s.config.NewID), s.config.Camera
 	s.startRun()
-	if s.config.Limit == 0 {
-		s.config.Limit = math.MaxInt64
-		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
-			s.config.Limit = (int64(usage.AvailBytes) + s.diskBytes) / 10 * 9
-		}
-	}
+	s.pruneRuns()
+	s.config.Budget.addSpool(s)
 	if !isNew {
 		return nil
 	}
@@ -116,7 +111,6 @@ func (s *Spool) recoverSegments() error {
 		return err
 	}
 	slices.Sort(names) // by run number, then by first index
-	var runs []*run
 	for _, name := range names {
 		found, ok := parseSegmentName(name)
 		if !ok {
@@ -126,21 +120,20 @@ func (s *Spool) recoverSegments() error {
 		if err != nil {
 			return err
 		}
-		if r := found.log.run; len(runs) == 0 || runs[len(runs)-1].ID != r.ID {
-			if i := slices.IndexFunc(s.state.Runs, func(saved *run) bool { return saved.ID == r.ID }); i >= 0 {
-				r = s.state.Runs[i]
-			}
-			runs = append(runs, r.linkLogs())
+		index := slices.IndexFunc(s.state.Runs, func(r *run) bool { return r.ID == found.log.run.ID })
+		if index < 0 {
+			index = len(s.state.Runs)
+			s.state.Runs = append(s.state.Runs, found.log.run.linkLogs())
 		}
-		found.log, found.size = &runs[len(runs)-1].Logs[found.log.series], info.Size()
+		found.log, found.size = &s.state.Runs[index].Logs[found.log.series], info.Size()
 		found.log.segments = append(found.log.segments, found)
 		s.diskBytes += found.size
 	}
-	s.state.Runs = runs
+	runs := s.state.Runs
+	slices.SortStableFunc(runs, func(a, b *run) int { return cmp.Compare(a.Number, b.Number) })
 	for l := range s.state.allLogs {
 		s.recoverLog(l, l.run == runs[len(runs)-1])
 	}
-	s.pruneRuns()
 	return nil
 }
 
@@ -161,8 +154,7 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 	}
 	l.pending.Remove(newIndexRange(0, l.ReleasedBelow))
 	if l.run.SealedKey == nil {
-		s.corruptFrames += int(l.pending.Count())
-		l.pending = nil
+		s.loseFrames(l, newIndexRange(0, l.FrameCount), l.StartTime, l.EndTime)
 	}
 	for _, found := range slices.Clone(l.segments) {
 		found.startTime, found.endTime = l.StartTime, l.EndTime
@@ -188,7 +180,9 @@ func (s *Spool) scanSegment(target *segment) {
 	}
 	last := contents.records[len(contents.records)-1]
 	l.StartTime = cmp.Or(l.StartTime, newSpooledTime(&contents.records[0].Frame))
-	l.EndTime = newSpooledTime(&last.Frame)
+	if last.Index+1 >= l.FrameCount {
+		l.EndTime, l.Unwritten = newSpooledTime(&last.Frame), gap{}
+	}
 	if !target.sealed {
 		target.end = max(last.Index+1, target.first)
 	}
@@ -200,6 +194,7 @@ func (s *Spool) startRun() {
 		SealedKey:   s.config.Cipher.SealedKey(),
 		StreamKeyID: s.config.StreamKeyID,
 		LastContact: s.state.Metadata.LastContact,
+		RecordsGaps: true,
 	}
 	s.current.linkLogs()
 	for series := range s.writers {
@@ -207,6 +202,13 @@ func (s *Spool) startRun() {
 	}
 	if count := len(s.state.Runs); count > 0 {
 		s.current.Number = s.state.Runs[count-1].Number + 1
+		s.current.IdleSince = s.state.Runs[count-1].recoverTail()
+	}
+	s.lostFrames = 0
+	for l := range s.state.allLogs {
+		for _, g := range l.Gaps {
+			s.lostFrames += int(g.LostFrames)
+		}
 	}
 	s.state.Runs = append(s.state.Runs, s.current)
 	s.job.disk.segmentHeader = encodeSegmentHeader(s.state.ID, s.current)

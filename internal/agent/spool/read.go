@@ -62,7 +62,8 @@ func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
 	}
 	var err error
 	if record.Payload, err = s.config.Cipher.Open(record.Payload); err != nil {
-		s.releaseCorruptFrames(l, newIndexRange(index, index+1))
+		captured := newSpooledTime(&record.Frame)
+		s.loseFrames(l, newIndexRange(index, index+1), captured, captured)
 	}
 	return record, err == nil
 }
@@ -127,11 +128,13 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 		s.checkWithheld(target.log, record)
 	}
 	for _, indexes := range missing {
-		s.releaseCorruptFrames(target.log, indexes)
+		start, end := target.startTime, target.endTime
+		if before, ok := findRecord(job.loaded.records, uint32(indexes.Start)-1); ok {
+			start = newSpooledTime(&before.Frame)
+		}
+		if after, ok := findRecord(job.loaded.records, uint32(indexes.End)); ok {
+			end = newSpooledTime(&after.Frame)
+		}
+		s.loseFrames(target.log, indexes, start, end)
 	}
-}
-
-func (s *Spool) releaseCorruptFrames(l *frameLog, indexes media.SequenceRange) {
-	s.corruptFrames += int(l.pending.Intersect(indexes).Count())
-	s.releaseFrames(l, indexes)
 }

@@ -23,6 +23,12 @@ type run struct {
 	EndedBefore media.Timestamp `cbor:"12,keyasint"`
 	// Logs is indexed by series. Format version 1 has only the main series, with its keys among those of the run.
 	Logs [media.SeriesCount]frameLog `cbor:"13,keyasint"`
+	// RecordsGaps is false for a run of format version 1, whose losses are unknown.
+	RecordsGaps bool `cbor:"15,keyasint,omitempty"`
+	// IsClosed says that the run captured nothing after the state was saved.
+	IsClosed bool `cbor:"16,keyasint,omitempty"`
+	// IdleSince is the time from which no earlier run captured a frame of the main series, or zero if that is unknown.
+	IdleSince media.Timestamp `cbor:"17,keyasint,omitempty"`
 }
 
 // frameLog is the frames of one series of a run. An index is the number of earlier frames in the log.
@@ -35,6 +41,9 @@ type frameLog struct {
 	StartTime  spooledTime `cbor:"6,keyasint,omitzero"`
 	EndTime    spooledTime `cbor:"7,keyasint,omitzero"`
 	FrameCount uint32      `cbor:"14,keyasint,omitempty"`
+	Gaps       []gap       `cbor:"15,keyasint,omitempty"`
+	// Unwritten describes the pending frames that a full or failed disk kept in memory when the state was saved.
+	Unwritten gap `cbor:"16,keyasint,omitzero"`
 
 	run    *run
 	series media.Series
@@ -53,8 +62,8 @@ func (r *run) linkLogs() *run {
 	return r
 }
 
-func (r *run) hasSegments() bool {
-	return slices.ContainsFunc(r.Logs[:], func(l frameLog) bool { return len(l.segments) > 0 })
+func (r *run) isEmpty() bool {
+	return !slices.ContainsFunc(r.Logs[:], func(l frameLog) bool { return len(l.segments) > 0 || len(l.Gaps) > 0 })
 }
 
 // allLogs yields every series of every run, oldest run first.

@@ -80,14 +80,21 @@ func (s *Spool) IsStateSaved() bool { return !s.stateDirty && s.job.state == nil
 // planJob fills s.job and reports whether it has any work.
 func (s *Spool) planJob() bool {
 	job := &s.job
+	for i := range s.writers {
+		s.stateDirty = s.stateDirty || s.isUnwrittenNoteDue(&s.writers[i])
+	}
 	if s.stateDirty && (s.stateError == nil || s.now >= s.retryStateAt) {
+		for i := range s.writers {
+			s.noteUnwrittenFrames(&s.writers[i])
+		}
 		job.state, s.stateDirty = s.state.encode(), false
 	}
 	job.obsoleteFiles, s.obsoleteFiles = s.obsoleteFiles, nil
-	hasWrite := false
+	var hasWrite, hasSync bool
 	for i := range s.writers {
 		if w := &s.writers[i]; w.err == nil || s.now >= w.retryAt {
 			s.planWrite(w, &job.writes[i])
+			hasSync = hasSync || job.writes[i].sync
 			hasWrite = hasWrite || job.writes[i].name != ""
 		}
 	}
@@ -97,6 +104,7 @@ func (s *Spool) planJob() bool {
 			job.load.name = write.sealedName
 		}
 	}
+	job.measuresSpace = s.config.Budget.followsDisk && (job.state != nil || hasSync)
 	return job.state != nil || job.obsoleteFiles != nil || hasWrite || job.load.segment != nil
 }
 
@@ -122,6 +130,9 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 			s.completeWrite(now, &s.writers[i], &job.writes[i])
 		}
 	}
+	if job.measuresSpace && job.spaceError == nil {
+		s.config.Budget.setAvailableBytes(job.space.AvailBytes)
+	}
 	if isLoadValid {
 		s.completeLoad(now, job)
 	}
@@ -138,13 +149,15 @@ func (s *Spool) Close() error {
 	}
 	s.Poll(s.now)
 	s.Poll(s.now.Add(SyncInterval))
+	// Only a state that is saved after the last fsync may call the run closed.
+	s.current.IsClosed, s.stateDirty = true, true
+	s.Poll(s.now)
 	err := s.stateError
 	for i := range s.writers {
 		w := &s.writers[i]
 		err = errors.Join(err, s.job.disk.segments[i].close())
 		if len(w.queued) > 0 {
 			err = errors.Join(err, fmt.Errorf("%d frames could not be written", len(w.queued)), w.err)
-			w.queued = nil
 		}
 		if last := w.active; last != nil {
 			w.active = nil

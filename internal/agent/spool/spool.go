@@ -34,9 +34,7 @@ type Cipher interface {
 type Config struct {
 	FS        vfs.FS
 	Directory string
-	// Limit is the most bytes of segment files. Zero means nine tenths of the space that is
-	// available to the spool when it opens.
-	Limit int64
+	Budget    *Budget
 	// Camera identifies the camera and its cluster. A spool with a backlog opens for no other.
 	Camera string
 	// StreamKeyID tells the camera's successive stream keys apart.
@@ -65,12 +63,11 @@ type Status struct {
 	RefusedFrames  int
 	// PendingBytes estimates the size of PendingFrames.
 	PendingBytes int64
-	// DroppedFrames could be neither written nor sent by this run.
-	DroppedFrames int
-	// CorruptFrames were written, but failed their checksum or are missing.
-	CorruptFrames int
-	DiskBytes     int64
-	LimitBytes    int64
+	// LostFrames could be neither written nor sent, or were damaged on disk. They include those of earlier runs
+	// that the cluster had not been told of when this run started.
+	LostFrames int
+	DiskBytes  int64
+	LimitBytes int64
 	// Full is true while new frames are kept only in memory for lack of space.
 	Full bool
 	// DiskError is the error of the latest write, if it failed, or of an unreadable segment.
@@ -92,7 +89,7 @@ type Spool struct {
 	cache         [media.SeriesCount][]loadedSegment // most recently loaded last
 
 	schedule
-	droppedFrames, corruptFrames int
+	lostFrames int
 }
 
 // ID returns the spool's identity, which the cluster enrolls.
@@ -122,6 +119,10 @@ func (s *Spool) Append(frame media.Frame) (uint32, error) {
 	if index == 0 {
 		w.log.StartTime = newSpooledTime(&frame)
 		s.stateDirty = true
+		if w.log.series == media.SeriesMain && s.current.IdleSince != 0 {
+			end := spooledTime{frame.CaptureTime - 1, w.log.StartTime.Estimated}
+			w.log.Gaps = []gap{{Start: spooledTime{Time: s.current.IdleSince}, End: end, IsIdle: true}}
+		}
 	}
 	w.log.EndTime = newSpooledTime(&frame)
 	w.log.pending.Add(newIndexRange(index, index+1))
@@ -139,6 +140,9 @@ func (s *Spool) Acknowledge(sequences media.SequenceRange, visit func(media.RunI
 			visit(l.run.ID, index, b.toSequence(index))
 		}
 		s.releaseFrames(l, indexes)
+		if l == &s.current.Logs[media.SeriesEvent] {
+			s.releaseGaps(indexes)
+		}
 	})
 	s.trimQueue(&s.writers[sequences.Start.Series()])
 	s.pruneRuns()
@@ -186,12 +190,14 @@ func (s *Spool) removeIfReleased(target *segment) bool {
 		s.cache[l.series] = slices.DeleteFunc(s.cache[l.series], func(loaded loadedSegment) bool { return loaded.segment == target })
 		s.obsoleteFiles = append(s.obsoleteFiles, target.fileName())
 		s.diskBytes -= target.size
+		// Without a segment, only the state shows when the log ended.
+		s.stateDirty = s.stateDirty || i == len(l.segments)
 	}
 	return true
 }
 
 func (s *Spool) pruneRuns() {
-	s.state.Runs = slices.DeleteFunc(s.state.Runs, func(r *run) bool { return r != s.current && !r.hasSegments() })
+	s.state.Runs = slices.DeleteFunc(s.state.Runs, func(r *run) bool { return r != s.current && r.isEmpty() })
 }
 
 // PendingFrames returns the number of frames that have no durable acknowledgement.
@@ -207,10 +213,9 @@ func (s *Spool) PendingFrames() int {
 func (s *Spool) Status() Status {
 	status := Status{
 		PendingFrames: s.PendingFrames(),
-		DroppedFrames: s.droppedFrames,
-		CorruptFrames: s.corruptFrames,
+		LostFrames:    s.lostFrames,
 		DiskBytes:     s.diskBytes,
-		LimitBytes:    s.config.Limit,
+		LimitBytes:    s.config.Budget.computeLimit(s),
 	}
 	for i := range s.writers {
 		w := &s.writers[i]

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -36,19 +37,19 @@ func TestAcknowledgementFreesSpace(t *testing.T) {
 
 func TestFullSpoolKeepsTheOldestAndTheNewestFramesAndCountsTheRest(t *testing.T) {
 	f := newFixture(t)
-	f.settings.Limit, f.payloadSize = 1_010_000, 100_000
+	f.limit, f.payloadSize = 1_010_000, 100_000
 	f.startRun()
 	f.appendFrames(120)
 
 	const onDisk, inMemory = 10, maxQueuedBytes / 100_000
 	assert.True(t, f.Status().Full)
-	assert.Equal(t, 120-onDisk-inMemory, f.Status().DroppedFrames)
+	assert.Equal(t, 120-onDisk-inMemory, f.Status().LostFrames)
 	assert.Equal(t, append(listNumbers(0, onDisk), listNumbers(120-inMemory, 120)...), f.uploadAll())
 }
 
 func TestCloseReportsFramesThatDoNotFit(t *testing.T) {
 	f := newFixture(t)
-	f.settings.Limit = 20_000
+	f.limit = 20_000
 	f.startRun()
 	f.appendFrames(5)
 	assert.EqualError(t, f.Close(), `close spool "spool": 3 frames could not be written`)
@@ -81,6 +82,22 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 	})
 	assert.EqualError(t, f.tryStartRun(), `open spool "spool": format version 3 is newer than supported version 2`)
 	assert.Len(t, f.listSegments(), 1)
+}
+
+func TestSpoolOfFormatVersion1KeepsItsSequencesAndAcknowledgements(t *testing.T) {
+	f := newOpenFixture(t)
+	f.appendFrames(50)
+	type cborMap = map[int]any
+	savedRun := cborMap{1: 0, 2: f.settings.Run, 3: plainCipher{}.SealedKey(), 4: []cborMap{{1: 0, 2: 1000, 3: 7 << 32}}, 5: 10}
+	body, err := cbor.Marshal(cborMap{1: f.ID(), 2: f.settings.Camera, 4: []cborMap{savedRun}})
+	require.NoError(t, err)
+	f.editFile(stateFileNames[0], func([]byte) []byte {
+		header := binary.BigEndian.AppendUint32([]byte("FCS\x01"), uint32(len(body)))
+		return append(binary.BigEndian.AppendUint32(header, checksumState(header, body)), body...)
+	})
+	f.startRun()
+	assert.EqualValues(t, uint64(7<<32+10), f.Sendable()[0].Start)
+	assert.Equal(t, listNumbers(10, 50), f.uploadAll())
 }
 
 func TestLockExcludesASecondAgent(t *testing.T) {

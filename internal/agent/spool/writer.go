@@ -30,6 +30,8 @@ type writer struct {
 	activeName  string
 	err         error         // of the latest write
 	retryAt     media.Instant // valid while err is set
+	notedAt     media.Instant // when log.Unwritten was set
+	notedCount  uint32        // log.FrameCount at notedAt
 }
 
 // trimQueue removes leading frames that were acknowledged before their write began, and then the
@@ -41,8 +43,8 @@ func (s *Spool) trimQueue(w *writer) {
 			if w.queuedBytes <= maxQueuedBytes {
 				break
 			}
-			s.droppedFrames++
-			s.releaseFrames(w.log, newIndexRange(record.Index, record.Index+1))
+			captured := newSpooledTime(&record.Frame)
+			s.loseFrames(w.log, newIndexRange(record.Index, record.Index+1), captured, captured)
 		}
 		w.queuedBytes -= record.EncodedSize()
 		count++
@@ -94,11 +96,25 @@ func (s *Spool) takeRecords(w *writer) (records []Record, segmentFull bool) {
 }
 
 func (s *Spool) hasRoom(record *Record) bool {
-	return s.diskBytes+s.job.plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Limit
+	return s.diskBytes+s.job.plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Budget.computeLimit(s)
 }
 
 func (s *Spool) isFull(w *writer) bool {
 	return len(w.queued) > 0 && !s.hasRoom(&w.queued[0]) || errors.Is(w.err, syscall.ENOSPC)
+}
+
+// isBlocked reports whether frames wait in memory for a full or failed disk.
+func (s *Spool) isBlocked(w *writer) bool { return len(w.queued) > 0 && (w.err != nil || s.isFull(w)) }
+
+// isUnwrittenNoteDue reports whether the state must be saved to bring w.log.Unwritten up to date.
+func (s *Spool) isUnwrittenNoteDue(w *writer) bool {
+	if s.now.Sub(w.notedAt) < unwrittenSaveInterval {
+		return false
+	}
+	if s.isBlocked(w) {
+		return w.notedCount != w.log.FrameCount
+	}
+	return w.log.Unwritten.LostFrames > 0
 }
 
 func (s *Spool) completeWrite(now media.Instant, w *writer, write *segmentWrite) {

@@ -1,0 +1,125 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+)
+
+func (f *fixture) listReportedGaps() (lost, idle []media.TimeRange) {
+	for _, frame := range f.otherFrames {
+		if loss, err := media.ParseLoss(frame.Payload); err == nil {
+			lost = append(lost, loss.Times)
+		} else if record, err := media.ParseIdle(frame.Payload); err == nil {
+			idle = append(idle, record.Times)
+		}
+	}
+	return lost, idle
+}
+
+func containsTime(ranges []media.TimeRange, target media.Timestamp) bool {
+	return slices.ContainsFunc(ranges, func(times media.TimeRange) bool { return times.Contains(target) })
+}
+
+func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
+	for name, isClosed := range map[string]bool{"shutdown": true, "power loss": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.config.SpoolLimit = 1_000_000
+			f.captureRun(false, 0)
+			f.isOffline, f.payloadSize = true, 50_000
+			f.advanceTime(10500 * time.Millisecond)
+			if isClosed {
+				require.ErrorContains(t, f.core.Close(), "could not be written")
+			}
+			switchedOff := f.owner.ToClusterTime(f.now.Add(2 * time.Second))
+			f.disk, f.payloadSize = f.disk.CrashClone(vfs.CrashCloneCfg{}), 100
+			f.isCapturing = false
+			f.captureRun(true, 0)
+			require.NoError(t, f.core.Close())
+			f.isCapturing = true
+			f.captureRun(false, 0)
+			f.drainSpool()
+
+			lost, idle := f.listReportedGaps()
+			require.Greater(t, len(f.listMissing()), 200)
+			require.InDelta(t, len(f.listMissing()), f.owner.Status.LostFrames, gopLength)
+			for index, frame := range f.frames {
+				captured := f.owner.ToClusterTime(frame.capturedAt)
+				require.True(t, frame.received != nil || containsTime(lost, captured), "frame %d is neither saved nor lost", index)
+				require.False(t, containsTime(idle, captured), "frame %d is in an idle period", index)
+			}
+			require.True(t, containsTime(idle, switchedOff))
+			require.False(t, containsTime(lost, switchedOff))
+
+			require.NoError(t, f.core.Close())
+			f.captureRun(false, 0)
+			require.Zero(t, f.owner.Status.LostFrames, "an acknowledged loss is not counted again")
+		})
+	}
+}
+
+func TestRunOfUnknownTimeProvesNoIdlePeriod(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	f.captureRun(true, -1000*time.Hour)
+	f.captureRun(false, 0)
+	f.drainSpool()
+	_, idle := f.listReportedGaps()
+	require.Empty(t, idle)
+}
+
+func TestRefusedFramesAreKeptAndBlockNoOthers(t *testing.T) {
+	f := newFixture(t)
+	_, refusedCount := f.captureRun(true, 0)
+	f.owner.CheckFrame = func(frame media.Frame) media.FrameRefusal {
+		if frame.Flags&media.FlagEncrypted != 0 {
+			return media.RefusedUndecryptable
+		}
+		return 0
+	}
+	f.captureRun(true, 0)
+	f.isOffline, f.isCapturing = false, false
+	f.advanceTime(10 * time.Second)
+	require.Len(t, f.listMissing(), refusedCount)
+	require.EqualValues(t, refusedCount, f.owner.Status.RefusedFrames)
+
+	f.owner.CheckFrame = nil
+	f.captureRun(false, 0)
+	f.drainSpool()
+	require.Empty(t, f.listMissing())
+}
+
+func TestOnlyBackfilledSeriesSurviveAPowerLoss(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(true, 0)
+	var expected, received []string
+	for index := range 50 {
+		for _, track := range []media.Track{media.TrackLowVideo, media.TrackAudio, media.TrackEvent} {
+			payload := fmt.Sprint(track, index)
+			_, err := f.core.Capture(f.now, Sample{Track: track, Keyframe: true, Captured: f.now, Payload: []byte(payload)})
+			require.NoError(t, err)
+			if track != media.TrackLowVideo {
+				expected = append(expected, payload)
+			}
+		}
+		f.advanceTime(frameInterval)
+	}
+	f.advanceTime(time.Second)
+	run := f.core.run
+	f.disk = f.disk.CrashClone(vfs.CrashCloneCfg{})
+	f.captureRun(false, 0)
+	f.drainSpool()
+	for _, frame := range f.otherFrames {
+		if frame.Run == run {
+			received = append(received, string(frame.Payload))
+		}
+	}
+	require.ElementsMatch(t, expected, received)
+}
