@@ -57,6 +57,17 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 			})
 		}
 	}
+	subtests["rtmp"] = func(t *testing.T) {
+		c, clip, location := addCamera(t, api), generateClip(t, "fragmented"), "rtmp://"+findFreeAddress(t)+"/live/password"
+		c.startAgent("--source", location)
+		waitUntil(t, "the encoder has published the clip", func() bool {
+			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-i", clip, "-c", "copy", "-f", "flv", location).Run() == nil
+		})
+		waitUntil(t, "the clip is recorded", func() bool { return len(c.replayFrames()) >= clipFrameCount })
+		exported, _ := c.exportPictures()
+		assert.Equal(t, decodePictures(t, clip).Hashes, exported.Hashes)
+		assert.NotContains(t, c.readLog(), "ssword")
+	}
 	runConcurrently(t, subtests)
 }
 

@@ -40,7 +40,8 @@ func parseAACFormat(encoded []byte) (media.AudioPacket, error) {
 		return media.AudioPacket{}, fmt.Errorf("parse the AAC configuration; set the encoder to AAC-LC: %w", err)
 	}
 	if config.SampleRate < 1 || config.SampleRate > maxSampleRate || len(encoded) > math.MaxUint8 {
-		return media.AudioPacket{}, fmt.Errorf("an AAC configuration of %d bytes at %d Hz is not supported", len(encoded), config.SampleRate)
+		return media.AudioPacket{}, fmt.Errorf("an AAC configuration of %d bytes at %d Hz is not supported",
+			len(encoded), config.SampleRate)
 	}
 	// Configuration 7 is 7.1 sound. With 0, a decoder takes the layout from the stream.
 	channelCount := cmp.Or(config.ChannelConfig+config.ChannelConfig/7, 2)

@@ -38,7 +38,8 @@ const boxHeaderSize = 8
 
 // isMP4Header reports whether header starts a box with which an MP4 or QuickTime file can begin.
 func isMP4Header(header []byte) bool {
-	return len(header) >= boxHeaderSize && slices.Contains([]string{"ftyp", "moov", "mdat", "free", "wide"}, string(header[4:boxHeaderSize]))
+	return len(header) >= boxHeaderSize &&
+		slices.Contains([]string{"ftyp", "moov", "mdat", "free", "wide"}, string(header[4:boxHeaderSize]))
 }
 
 // readPipe reads MPEG-TS from input. A blocked read of standard input cannot be interrupted, so a

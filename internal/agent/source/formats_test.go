@@ -140,8 +140,9 @@ func TestRTMPPublisherIsRecordedOnlyWithTheRightPath(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, listener.Close())
 		location := "rtmp://" + listener.Addr().String() + "/live/secret"
+		// The clip arrives faster than real time, so its frames are held until the connection ends.
 		publishClip := func(location string) error {
-			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-i", path, "-c", "copy", "-f", "flv", location).Run()
+			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-i", path, "-c", "copy", "-f", "flv", location).Run()
 		}
 		isDone := func(frames []Frame, err error) bool {
 			if errors.Is(err, errNoCaller) {

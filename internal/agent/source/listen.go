@@ -125,12 +125,12 @@ func (p listenPolicy) restrictSocket(socket syscall.RawConn) error {
 	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K})
 	controlError := socket.Control(func(descriptor uintptr) {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-		err = os.NewSyscallError("attach socket filter", unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
 		if err == nil && p.address.Addr().IsMulticast() {
 			joinGroup(int(descriptor), p.address.Addr(), interfaces)
 		}
 	})
-	return errors.Join(controlError, err)
+	return errors.Join(controlError, os.NewSyscallError("attach socket filter", err))
 }
 
 // socketGuard keeps a listening socket restricted while interfaces come and go.

@@ -30,7 +30,8 @@ func checkDamageMarks(t *testing.T, original []Frame, received []*timedFrame, lo
 		}
 		remaining := original[previousIndex+1:]
 		skippedCount := slices.IndexFunc(remaining, func(candidate Frame) bool { return hasSameSlices(candidate.Payload, frame.Payload) })
-		require.True(t, skippedCount == 0 || skippedCount > 0 && frame.Keyframe, "%s: the picture after %d is not marked", loss, previousIndex)
+		require.True(t, skippedCount == 0 || skippedCount > 0 && frame.Keyframe,
+			"%s: the picture after %d is not marked", loss, previousIndex)
 		previousIndex += 1 + skippedCount
 		intactCount++
 	}

@@ -38,7 +38,7 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	if err != nil {
 		return err
 	}
-	lengthSize := s.addDecoderConfig(video.codecConfig)
+	configIndex, lengthSize := 0, s.addDecoderConfig(video.codecConfigs[0])
 	s.normalizer.Orientation = h264.ConvertMatrix(video.matrix)
 	nextAudio, stop := iter.Pull2(readMP4Audio(file, tracks, s))
 	defer stop()
@@ -49,6 +49,9 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 		}
 	}
 	err = video.visitAllSamples(file, func(sample mp4Sample) error {
+		if index := int(sample.descriptionNumber) - 1; index != configIndex && index >= 0 && index < len(video.codecConfigs) {
+			configIndex, lengthSize = index, s.addDecoderConfig(video.codecConfigs[index])
+		}
 		decodeTime := video.convertTime(sample.decodeTicks)
 		writeAudioBefore(decodeTime)
 		data, err := sample.readData(file)
@@ -73,7 +76,7 @@ func selectMP4Video(tracks []*mp4Track) (*mp4Track, error) {
 	err := errNoVideo
 	for _, track := range tracks {
 		switch {
-		case track.codecConfig != nil && track.timescale != 0:
+		case len(track.codecConfigs) > 0 && track.timescale != 0:
 			return track, nil
 		case track.handler == "vide" && track.sampleEntry != "avc1" && track.sampleEntry != "":
 			err = newSampleEntryError(track.sampleEntry)
@@ -118,7 +121,8 @@ func (t *mp4Track) visitAudio(file *io.SectionReader, packet media.AudioPacket, 
 		if isG711 {
 			// QuickTime gives a size of 1 whatever the number of channels.
 			sample.size = max(sample.size, uint32(packet.ChannelCount))
-			isAdjacent := sample.position == pending.position+uint64(pending.size) && sample.decodeTicks-pending.decodeTicks <= int64(pending.size)
+			isAdjacent := sample.position == pending.position+uint64(pending.size) &&
+				sample.decodeTicks-pending.decodeTicks <= int64(pending.size)
 			if isAdjacent && uint64(pending.size)+uint64(sample.size) <= g711PacketSize {
 				pending.size += sample.size
 				return nil
@@ -136,8 +140,10 @@ func (t *mp4Track) visitAudio(file *io.SectionReader, packet media.AudioPacket, 
 
 // mp4Sample locates one access unit or audio packet. Times are in the track's timescale.
 type mp4Sample struct {
-	position           uint64
-	size               uint32
+	position uint64
+	size     uint32
+	// descriptionNumber counts the track's sample descriptions from 1.
+	descriptionNumber  uint32
 	decodeTicks        int64
 	presentationOffset int64
 }

@@ -37,6 +37,7 @@ func (t *mp4Track) visitSamples(visit func(mp4Sample) error) (endTicks int64, er
 				t.chunks = t.chunks[1:]
 			}
 			samplesLeftInChunk = t.chunks[0].SamplesPerChunk
+			sample.descriptionNumber = t.chunks[0].SampleDescriptionIndex
 		}
 		if sample.size = t.sizes.SampleSize; sample.size == 0 {
 			sample.size = t.sizes.EntrySize[index]
@@ -135,7 +136,8 @@ func checkRunSampleCount(file io.ReadSeeker, box *mp4.BoxInfo) error {
 		return err
 	}
 	if header.SampleCount > maxRunSampleCount {
-		return fmt.Errorf("the MP4 fragment at byte %d has %d samples, over the limit of %d", box.Offset, header.SampleCount, maxRunSampleCount)
+		return fmt.Errorf("the MP4 fragment at byte %d has %d samples, over the limit of %d",
+			box.Offset, header.SampleCount, maxRunSampleCount)
 	}
 	return nil
 }
@@ -159,6 +161,9 @@ func (f *fragmentReader) addBox(box mp4.IBox) error {
 func (f *fragmentReader) startTrackFragment(header *mp4.Tfhd) {
 	f.defaults = f.trackDefaults[header.TrackID]
 	f.defaults.TrackID = header.TrackID
+	if header.CheckFlag(mp4.TfhdSampleDescriptionIndexPresent) {
+		f.defaults.DefaultSampleDescriptionIndex = header.SampleDescriptionIndex
+	}
 	if header.CheckFlag(mp4.TfhdDefaultSampleDurationPresent) {
 		f.defaults.DefaultSampleDuration = header.DefaultSampleDuration
 	}
@@ -185,7 +190,14 @@ func (f *fragmentReader) visitRun(run *mp4.Trun) error {
 			entry.SampleSize = f.defaults.DefaultSampleSize
 		}
 		if f.defaults.TrackID == f.trackID {
-			if err := f.visit(mp4Sample{f.position, entry.SampleSize, f.decodeTicks, run.GetSampleCompositionTimeOffset(i)}); err != nil {
+			sample := mp4Sample{
+				position:           f.position,
+				size:               entry.SampleSize,
+				descriptionNumber:  f.defaults.DefaultSampleDescriptionIndex,
+				decodeTicks:        f.decodeTicks,
+				presentationOffset: run.GetSampleCompositionTimeOffset(i),
+			}
+			if err := f.visit(sample); err != nil {
 				return err
 			}
 			f.decodeTicks += int64(entry.SampleDuration)

@@ -29,7 +29,7 @@ type mp4Track struct {
 	// err is the error of the first malformed box.
 	err error
 
-	codecConfig              *mp4.AVCDecoderConfiguration
+	codecConfigs             []*mp4.AVCDecoderConfiguration
 	aacConfig                []byte
 	channelCount, sampleRate int
 
@@ -65,10 +65,10 @@ func readMP4Tracks(file io.ReadSeeker) ([]*mp4Track, error) {
 			track = &mp4Track{movieTimescale: track.movieTimescale}
 			tracks = append(tracks, track)
 			_, track.err = handle.Expand()
-		case "moov", "edts", "mdia", "minf", "stbl", "stsd":
+		case "moov", "mdia", "minf", "stbl", "stsd":
 			return handle.Expand()
-		case "avc1", "avc3", "mp4a", "wave":
-			// A fault among the extensions of a sample entry matters only if it leaves the codec's configuration unread.
+		case "edts", "avc1", "avc3", "mp4a", "wave":
+			// A fault in one of these matters only if it leaves the codec's configuration unread.
 			_, _ = handle.Expand()
 		case "esds":
 			track.aacConfig = readAACConfig(handle)
@@ -109,7 +109,7 @@ func (t *mp4Track) addBox(box mp4.IBox) {
 	case *mp4.Hdlr:
 		t.handler = cmp.Or(t.handler, string(box.HandlerType[:]))
 	case *mp4.AVCDecoderConfiguration:
-		t.codecConfig = cmp.Or(t.codecConfig, box)
+		t.codecConfigs = append(t.codecConfigs, box)
 	case *mp4.Stts:
 		t.durations = box.Entries
 	case *mp4.Ctts:

@@ -37,7 +37,7 @@ type tsDemuxer struct {
 
 func newTSDemuxer(s *stream) *tsDemuxer {
 	d := &tsDemuxer{stream: s, video: tsVideo{stream: s}, audio: tsAudio{stream: s}}
-	d.video.packets = pesAssembler{clock: &d.clock, onPacket: d.video.addPES, onLoss: d.video.markLoss}
+	d.video.packets = pesAssembler{clock: &d.clock, onStart: d.video.startPES, onPacket: d.video.addPES, onLoss: d.video.markLoss}
 	d.audio.packets = pesAssembler{clock: &d.clock, onPacket: d.audio.addPES, onLoss: d.audio.markLoss}
 	return d
 }
@@ -158,6 +158,6 @@ func (d *tsDemuxer) selectProgram(program tsProgram) {
 // flushTracks outputs what remains at the end of the input. isRegularEnd is false if the input was cut off.
 func (d *tsDemuxer) flushTracks(isRegularEnd bool) {
 	d.video.packets.flushPES(isRegularEnd)
-	d.video.flushAccessUnit()
+	d.video.flushPictures(isRegularEnd)
 	d.audio.packets.flushPES(isRegularEnd)
 }

@@ -22,7 +22,7 @@ const (
 // pesPacket is the content of a PES packet. Its data is valid until the next transport packet.
 type pesPacket struct {
 	data                         []byte
-	hasLength, hasTime           bool
+	hasTime                      bool
 	decodeTime, presentationTime time.Duration
 	// isComplete is false if the end of data may be missing.
 	isComplete bool
@@ -31,7 +31,9 @@ type pesPacket struct {
 // pesAssembler joins the transport packets of one track into PES packets.
 // go-astits copies a whole PES packet for each transport packet, which takes quadratic time.
 type pesAssembler struct {
-	clock    *mpegts.TimeDecoder
+	clock *mpegts.TimeDecoder
+	// onStart, if set, receives what the first transport packet has of each PES packet.
+	onStart  func(pesPacket)
 	onPacket func(pesPacket)
 	onLoss   func()
 
@@ -54,7 +56,13 @@ func (a *pesAssembler) addPacket(packet *tsPacket) {
 	if a.previous = *packet; !packet.startsPayloadUnit() && len(a.pes) == 0 {
 		return
 	}
-	if a.pes = append(a.pes, packet.payload()...); len(a.pes) >= pesLengthEnd {
+	a.pes = append(a.pes, packet.payload()...)
+	if packet.startsPayloadUnit() && a.onStart != nil {
+		if start, ok := a.parsePES(a.pes); ok {
+			a.onStart(start)
+		}
+	}
+	if len(a.pes) >= pesLengthEnd {
 		if length := readPESLength(a.pes); length != 0 && len(a.pes) == pesLengthEnd+length {
 			a.flushPES(true)
 		}
@@ -79,28 +87,32 @@ func (a *pesAssembler) decodeTimestamp(field []byte) time.Duration {
 	return convertTicks(a.clock.Decode(ticks), videoClockRate)
 }
 
-// flushPES outputs the assembled packet. hasEnded is set if no transport packet is missing after it.
-func (a *pesAssembler) flushPES(hasEnded bool) {
-	pes := a.pes
-	if a.pes = pes[:0]; len(pes) == 0 {
-		return
-	}
+// parsePES parses the start of a PES packet, and reports whether it has a whole and valid header.
+func (a *pesAssembler) parsePES(pes []byte) (packet pesPacket, ok bool) {
 	if len(pes) < pesHeaderSize || string(pes[:3]) != "\x00\x00\x01" || pesHeaderSize+int(pes[8]) > len(pes) {
-		a.onLoss()
-		return
+		return pesPacket{}, false
 	}
-	length, dataStart := readPESLength(pes), pesHeaderSize+int(pes[8])
-	// Some encoders let the length of a large picture overflow. Only the last transport packet has stuffing.
-	packet := pesPacket{
-		data:       pes[dataStart:],
-		hasLength:  len(pes) <= pesLengthEnd+length,
-		isComplete: len(pes) >= pesLengthEnd+length && (hasEnded || a.previous.hasStuffing()),
-	}
+	dataStart := pesHeaderSize + int(pes[8])
 	if flags, fields := pes[7], pes[pesHeaderSize:dataStart]; flags&pesHasPTS != 0 && len(fields) >= pesTimestampSize {
 		packet.hasTime, packet.presentationTime = true, a.decodeTimestamp(fields)
 		if packet.decodeTime = packet.presentationTime; flags&pesHasDTS != 0 && len(fields) >= 2*pesTimestampSize {
 			packet.decodeTime = a.decodeTimestamp(fields[pesTimestampSize:])
 		}
 	}
-	a.onPacket(packet)
+	packet.data = pes[dataStart:]
+	return packet, true
+}
+
+// flushPES outputs the assembled packet. hasEnded is set if no transport packet is missing after it.
+func (a *pesAssembler) flushPES(hasEnded bool) {
+	pes := a.pes
+	a.pes = pes[:0]
+	if packet, ok := a.parsePES(pes); ok {
+		// Some encoders let the length of a large picture overflow. Only the last transport packet has stuffing.
+		size := pesLengthEnd + readPESLength(pes)
+		packet.isComplete = len(pes) >= size && (hasEnded || a.previous.hasStuffing())
+		a.onPacket(packet)
+	} else if len(pes) > 0 {
+		a.onLoss()
+	}
 }

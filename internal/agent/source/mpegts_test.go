@@ -5,25 +5,69 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/asticode/go-astits"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media/h264"
 )
 
-// muxKeyframes returns a transport stream of three keyframes, each filled with its number from 1.
-func muxKeyframes(t testing.TB, pictureSize int) []byte {
+// muxVideo returns a transport stream with the given PES packets.
+func muxVideo(t testing.TB, packets []pesPacket) []byte {
 	const pid = 256
 	var output bytes.Buffer
 	muxer := astits.NewMuxer(t.Context(), &output)
 	require.NoError(t, muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: pid, StreamType: astits.StreamTypeH264Video}))
 	muxer.SetPCRPID(pid)
-	for number := byte(1); number <= 3; number++ {
-		header := &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: &astits.ClockReference{Base: 3000 * int64(number)}}
-		data := append([]byte("\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x65\x88"), bytes.Repeat([]byte{number}, pictureSize)...)
-		_, err := muxer.WriteData(&astits.MuxerData{PID: pid, PES: &astits.PESData{Header: &astits.PESHeader{OptionalHeader: header}, Data: data}})
+	for _, packet := range packets {
+		header := &astits.PESHeader{OptionalHeader: &astits.PESOptionalHeader{
+			MarkerBits:      2,
+			PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS,
+			PTS:             &astits.ClockReference{Base: int64(packet.presentationTime * videoClockRate / time.Second)},
+		}}
+		_, err := muxer.WriteData(&astits.MuxerData{PID: pid, PES: &astits.PESData{Header: header, Data: packet.data}})
 		require.NoError(t, err)
 	}
 	return output.Bytes()
+}
+
+// muxKeyframes returns a transport stream of three keyframes, each filled with its number from 1.
+func muxKeyframes(t testing.TB, pictureSize int) []byte {
+	const headers = "\x00\x00\x01\x67\x42\x00\x1e\x80\x00\x00\x01\x68\x80\x00\x00\x01\x65\x88"
+	var packets []pesPacket
+	for number := byte(1); number <= 3; number++ {
+		data := append([]byte(headers), bytes.Repeat([]byte{number}, pictureSize)...)
+		packets = append(packets, pesPacket{data: data, presentationTime: time.Duration(number) * testInterval})
+	}
+	return muxVideo(t, packets)
+}
+
+func TestPicturesNeedNotCoincideWithPESPackets(t *testing.T) {
+	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
+	original := readClipFrames(t, path)
+	var divided, joined []pesPacket
+	for index, frame := range original {
+		data, err := h264.AppendAnnexB(nil, frame.Payload)
+		require.NoError(t, err)
+		timestamp := time.Duration(index) * testInterval
+		for part := range slices.Chunk(data, 200) {
+			divided = append(divided, pesPacket{data: part, presentationTime: timestamp})
+		}
+		if index%3 == 0 {
+			joined = append(joined, pesPacket{presentationTime: timestamp})
+		}
+		joined[index/3].data = append(joined[index/3].data, data...)
+	}
+	for _, packets := range [][]pesPacket{divided, joined} {
+		frames := demuxFrames(t, muxVideo(t, packets))
+		require.Len(t, frames, len(original))
+		for index, frame := range frames {
+			require.Equal(t, original[index].Payload, frame.Payload)
+			require.Equal(t, time.Duration(index)*testInterval, frame.decodeTime)
+			require.False(t, frame.Damaged)
+		}
+	}
 }
 
 // demuxPictureNumbers is the inverse of muxKeyframes. It omits damaged pictures, and requires the others to be complete.

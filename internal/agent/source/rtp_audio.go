@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/format/rtpfragmented"
@@ -47,7 +49,7 @@ func newRTPAudioDecoder(trackFormat format.Format) (rtpAudioDecoder, error) {
 			return latm.decodeElement(element)
 		}, err
 	default:
-		return nil, newAudioCodecError(trackFormat.Codec())
+		return nil, newAudioCodecError(cmp.Or(trackFormat.RTPMap(), fmt.Sprint("RTP payload type ", trackFormat.PayloadType())))
 	}
 }
 

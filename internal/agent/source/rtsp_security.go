@@ -64,8 +64,12 @@ func explainSecurityError(err error) error {
 // first challenge of a connection.
 func sendAuthorized(send func() (*base.Response, error)) error {
 	_, err := send()
-	if isUnauthorized(err) {
-		_, err = send()
+	if !isUnauthorized(err) {
+		return err
+	}
+	// A camera may close the connection after a wrong password, which must remain the reported cause.
+	if response, repeatedError := send(); response != nil {
+		return repeatedError
 	}
 	return err
 }

@@ -61,13 +61,14 @@ func TestUnusualRTSPCameraGivesEveryPicture(t *testing.T) {
 		transportPackets = append(transportPackets, &rtp.Packet{Header: header, Payload: payload})
 	}
 	const aacWithoutConfig = "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 MPEG4-GENERIC/16000\r\na=control:97\r\n"
+	const malformed = "b=AS:fast\r\n" + videoSDP + "a=fmtp:96 sprop-parameter-sets=!,!\r\nm=text\r\n"
 	const klv = "m=application 0 RTP/AVP 98\r\na=rtpmap:98 smpte336m/90000\r\na=control:98\r\n"
 	var subtests sync.WaitGroup
 	for name, camera := range map[string]mockCamera{
 		"marker on every slice":     {sdp: videoSDP, packets: slices.Concat(packetizeVideo(t, frames, true)...)},
 		"digest with qop":           {sdp: videoSDP, packets: packets, refuse: refuseWithoutDigest},
 		"AAC without config":        {sdp: videoSDP + aacWithoutConfig, packets: packets},
-		"malformed unneeded fields": {sdp: "b=AS:fast\r\n" + videoSDP + "a=fmtp:96 sprop-parameter-sets=!,!\r\nm=text\r\n", packets: packets},
+		"malformed unneeded fields": {sdp: malformed, packets: packets},
 		"refused audio track":       {sdp: videoSDP + "m=audio 0 RTP/AVP 0\r\na=control:0\r\n", packets: packets, refuse: refuseAudioSetup},
 		"UDP only":                  {sdp: videoSDP, packets: packets, isUDPOnly: true},
 		"slow responses":            {sdp: videoSDP, packets: packets, responseDelay: 1400 * time.Millisecond},
@@ -98,6 +99,7 @@ func TestRTSPAudioIsUnchangedAndFollowsSenderReports(t *testing.T) {
 	t.Parallel()
 	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
 	frames := readClipFrames(t, path)
+	aacConfig := []byte{0x14, 0x08}
 	const data = "\x08audio"
 	var subtests sync.WaitGroup
 	for rtpMap, test := range map[string]struct {
@@ -107,15 +109,15 @@ func TestRTSPAudioIsUnchangedAndFollowsSenderReports(t *testing.T) {
 		"PCMU/8000":           {"", media.AudioPacket{Codec: media.CodecMuLaw, SampleRate: 8000}},
 		"PCMA/8000":           {"", media.AudioPacket{Codec: media.CodecALaw, SampleRate: 8000}},
 		"opus/48000/2":        {"", media.AudioPacket{Codec: media.CodecOpus, SampleRate: 48000}},
-		"MPEG4-GENERIC/16000": {"\x00\x10\x00\x30", media.AudioPacket{Codec: media.CodecAAC, SampleRate: 16000, Config: []byte{0x14, 0x08}}},
+		"MPEG4-GENERIC/16000": {"\x00\x10\x00\x30", media.AudioPacket{Codec: media.CodecAAC, SampleRate: 16000, Config: aacConfig}},
 	} {
 		test.expected.ChannelCount, test.expected.Data = 1, []byte(data)
 		camera := mockCamera{sdp: videoSDP + "m=audio 0 RTP/AVP 97\r\na=rtpmap:97 " + rtpMap + "\r\na=control:97\r\n"}
 		const epoch, quarterSecond = 4_000_000_000 << 32, 1 << 30
 		camera.senderReports = map[uint8]rtcp.SenderReport{96: {NTPTime: epoch}, 97: {NTPTime: epoch + quarterSecond}}
 		for index, packets := range packetizeVideo(t, frames, false) {
-			header := rtp.Header{Version: 2, PayloadType: 97, SequenceNumber: uint16(index), Timestamp: uint32(index * test.expected.SampleRate / 25)}
-			header.Marker = true
+			header := rtp.Header{Version: 2, PayloadType: 97, SequenceNumber: uint16(index), Marker: true}
+			header.Timestamp = uint32(index * test.expected.SampleRate / 25)
 			camera.packets = append(append(camera.packets, packets...), &rtp.Packet{Header: header, Payload: []byte(test.header + data)})
 		}
 		subtests.Go(func() {

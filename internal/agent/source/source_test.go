@@ -46,7 +46,8 @@ func collectFrames(t *testing.T, config Config, limit int) (frames []Frame, log 
 // encodeClip returns the path and the bytes of ten small frames.
 func encodeClip(t testing.TB, name, options string) (string, []byte) {
 	path := filepath.Join(t.TempDir(), name)
-	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields("-f lavfi -i testsrc2=size=64x64:rate=25:duration=0.4 "+options), path)...)
+	arguments := strings.Fields("-f lavfi -i testsrc2=size=64x64:rate=25:duration=0.4 " + options)
+	_, err := h264forms.RunFFmpeg(t.Context(), append(arguments, path)...)
 	require.NoError(t, err)
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -72,7 +73,8 @@ func TestTransportStreamSurvivesGarbageDuplicatesAndJoins(t *testing.T) {
 		duplicated = slices.Concat(duplicated, packet, packet)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		frames, _, err := collectFrames(t, Config{Location: "-", Stdin: bytes.NewReader(slices.Concat([]byte("Garbage"), clip, duplicated, clip))}, 0)
+		input := bytes.NewReader(slices.Concat([]byte("Garbage"), clip, duplicated, clip))
+		frames, _, err := collectFrames(t, Config{Location: "-", Stdin: input}, 0)
 		require.NoError(t, err)
 		require.Len(t, frames, 30)
 		for index, frame := range frames {
@@ -175,7 +177,8 @@ func FuzzAssembleRTP(f *testing.F) {
 		fuzzReader(t, func(_ context.Context, s *stream) error {
 			assembler := newRTPVideo(s)
 			for i, payload := range [][]byte{first, second, third} {
-				assembler.addPacket(&rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}, Payload: payload})
+				header := rtp.Header{SequenceNumber: uint16(i), Timestamp: timestamp, Marker: i == 2}
+				assembler.addPacket(&rtp.Packet{Header: header, Payload: payload})
 			}
 			return nil
 		})

@@ -18,7 +18,8 @@ var (
 	srtTextOptions   = []string{"mode", "passphrase", "streamid", interfaceOption, "congestion", "transtype"}
 	srtNumberOptions = []string{
 		"latency", "rcvlatency", "peerlatency", "pbkeylen", "conntimeo", "peeridletimeo", "fc", "inputbw", "mininputbw", "maxbw",
-		"oheadbw", "iptos", "ipttl", "kmpreannounce", "kmrefreshrate", "lossmaxttl", "mss", "payloadsize", "rcvbuf", "sndbuf", "snddropdelay",
+		"oheadbw", "iptos", "ipttl", "kmpreannounce", "kmrefreshrate", "lossmaxttl", "mss", "payloadsize",
+		"rcvbuf", "sndbuf", "snddropdelay",
 	}
 	srtBooleanOptions = []string{"drifttracer", "enforcedencryption", "messageapi", "nakreport", "tlpktdrop", "tsbpdmode"}
 	srtBooleanValues  = []string{"yes", "on", "true", "1", "no", "off", "false", "0"}

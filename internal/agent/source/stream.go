@@ -46,6 +46,7 @@ type timedFrame struct {
 // stream receives what a source's reader extracts. One goroutine at a time may use it.
 type stream struct {
 	config Config
+	// output receives each frame, and nil at the end of a network source's input.
 	output func(*timedFrame)
 	input
 
@@ -80,6 +81,7 @@ func (s *stream) endInput(ctx context.Context, err error) {
 	if s.frameCount > 0 {
 		s.failureLog = rate.Sometimes{Interval: s.failureLog.Interval}
 	}
+	s.output(nil)
 	if s.input = (input{}); ctx.Err() == nil {
 		s.reportFailure(err)
 	}
@@ -135,7 +137,8 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	}
 	picture := s.normalizer.Normalize(units, isComplete)
 	if size := len(picture.Payload); size > media.MaxPayloadSize {
-		s.reportVideoLoss(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate", size, media.MaxPayloadSize))
+		s.reportVideoLoss(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate",
+			size, media.MaxPayloadSize))
 		return h264.Picture{}
 	}
 	if picture.IsDamaged {

@@ -55,24 +55,25 @@ func (s *synchronizer) addFrame(frame *timedFrame) {
 			s.undatedAudio[index].picture = cmp.Or(s.undatedAudio[index].picture, frame)
 		}
 	}
-	s.dateAudio()
+	s.dateAudio(maxQueuedFrames)
 }
 
-// endInput dates the frames that are still held. A pipe that ends within its first burst carried a recording.
-func (s *synchronizer) endInput() {
-	s.video.endBurst(true)
-	s.audio.endBurst(true)
-	s.dateAudio()
+// endInput dates the frames that are still held.
+func (s *synchronizer) endInput(isRecorded bool) {
+	s.video.endBurst(isRecorded)
+	s.audio.endBurst(isRecorded)
+	s.dateAudio(0)
 }
 
-func (s *synchronizer) dateAudio() {
+// dateAudio dates the audio frames whose picture is dated. Fewer than maxWaiting are left to wait for a first picture.
+func (s *synchronizer) dateAudio(maxWaiting int) {
 	for ; len(s.undatedAudio) > 0; s.undatedAudio = removeFirst(s.undatedAudio) {
 		frame := s.undatedAudio[0]
 		hasPicture := frame.picture != nil && frame.picture.isDated
 		if !frame.isDated && hasPicture && frame.videoTime != nil {
 			s.audio.endBurst(s.video.isRecorded) // The video has found the live edge for both tracks.
 		}
-		if !frame.isDated || !hasPicture && (frame.picture != nil || len(s.undatedAudio) < maxQueuedFrames) {
+		if !frame.isDated || !hasPicture && (frame.picture != nil || len(s.undatedAudio) < maxWaiting) {
 			return
 		}
 		if hasPicture && frame.videoTime != nil {
@@ -161,10 +162,13 @@ func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) er
 		}
 		select {
 		case frame, isOpen := <-input:
-			if isOpen {
+			switch {
+			case frame != nil:
 				s.addFrame(frame)
-			} else {
-				s.endInput()
+			case isOpen:
+				s.endInput(false)
+			default: // A pipe that ends within its first burst carried a recording.
+				s.endInput(true)
 				queue = nil
 			}
 		case <-due:

@@ -17,7 +17,9 @@ const testInterval = 40 * time.Millisecond
 
 // stampFrames returns the capture times of count frames. describe gets each frame's nominal time and
 // returns its timestamp and its arrival time.
-func stampFrames(t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration)) []time.Duration {
+func stampFrames(
+	t *testing.T, template timedFrame, count int, describe func(nominal time.Duration) (timestamp, arrival time.Duration),
+) []time.Duration {
 	var line timeline
 	var frames []*timedFrame
 	for index := range count {
@@ -57,7 +59,9 @@ func TestInitialBurstIsDatedBackAndAddsNoDelay(t *testing.T) {
 
 func TestRecordingOnAPipeIsPlayedInRealTime(t *testing.T) {
 	for _, count := range []int{50, 2000} {
-		times := stampFrames(t, timedFrame{isPiped: true}, count, func(nominal time.Duration) (time.Duration, time.Duration) { return nominal, 0 })
+		times := stampFrames(t, timedFrame{isPiped: true}, count, func(nominal time.Duration) (time.Duration, time.Duration) {
+			return nominal, 0
+		})
 		for index, captured := range times {
 			require.Equal(t, time.Duration(index)*testInterval, captured)
 		}
@@ -114,7 +118,8 @@ func TestShortStreamKeepsItsRealDuration(t *testing.T) {
 			times := stampFrames(t, timedFrame{}, count, func(nominal time.Duration) (time.Duration, time.Duration) {
 				return getTimestamp(nominal), nominal
 			})
-			assert.InDelta(t, time.Duration(count-1)*testInterval, times[count-1]-times[0], float64(testInterval), "%s, %d frames", name, count)
+			assert.InDelta(t, time.Duration(count-1)*testInterval, times[count-1]-times[0], float64(testInterval),
+				"%s, %d frames", name, count)
 			assert.InEpsilon(t, testInterval, times[count-1]-times[count-2], 0.1, "%s, %d frames", name, count)
 		}
 	}

@@ -99,7 +99,8 @@ func bindToGroup(group netip.AddrPort) (net.PacketConn, error) {
 	}
 	file := os.NewFile(uintptr(descriptor), group.String())
 	defer file.Close()
-	if err := errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(descriptor, address)); err != nil {
+	reuseError := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	if err := errors.Join(reuseError, unix.Bind(descriptor, address)); err != nil {
 		return nil, os.NewSyscallError("bind", err)
 	}
 	return net.FilePacketConn(file)

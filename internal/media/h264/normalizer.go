@@ -104,6 +104,25 @@ func (n *Normalizer) AddParameterSets(units ...[]byte) {
 	}
 }
 
+// SplitAccessUnits divides consecutive NAL units into those of each frame. The two fields of a frame stay together.
+func (n *Normalizer) SplitAccessUnits(units [][]byte) (accessUnits [][][]byte) {
+	start, slicesEnd := 0, 0
+	isFirstField := false
+	for index, unit := range units {
+		if n.references.parameters.addUnit(unit); isFirstSlice(unit) {
+			header, _ := n.references.parameters.parseSliceHeader(unit) // An unknown picture is taken as a frame.
+			if slicesEnd > start && (!isFirstField || !header.isField) {
+				accessUnits, start = append(accessUnits, units[start:slicesEnd]), slicesEnd
+			}
+			isFirstField = header.isField && !isFirstField
+		}
+		if IsSlice(unit) {
+			slicesEnd = index + 1
+		}
+	}
+	return append(accessUnits, units[start:])
+}
+
 // collectUnits returns the leading units and those of units that a payload keeps.
 func (n *Normalizer) collectUnits(units [][]byte) [][]byte {
 	units, n.leading = append(n.leading, units...), nil
