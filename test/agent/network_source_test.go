@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/test/agent/h264forms"
 )
 
 // clipFrameCount is the length of each form that these tests loop.
@@ -56,6 +58,24 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 				startEncoder()
 			})
 		}
+	}
+	subtests["rtsp-packet-loss"] = func(t *testing.T) {
+		c, clip, address := addCamera(t, api), generateClip(t, "four-slices"), findFreeAddress(t)
+		startRTSPCamera(t, address, clip, 20)
+		c.startAgent("--source", "rtsp://"+rtspCredentials+"@"+address+"/stream")
+		waitUntil(t, "a loop of the clip is recorded", func() bool { return len(c.replayFrames()) > clipFrameCount })
+		exported, _ := c.exportPictures()
+		expected := slices.Delete(decodePictures(t, clip).Hashes, 20, 30)
+		assert.Subset(t, expected, exported.Hashes)
+		assert.Subset(t, exported.Hashes, expected)
+	}
+	subtests["rotated-file"] = func(t *testing.T) {
+		c := addCamera(t, api)
+		clip := c.joinPath("rotated.mp4")
+		_, err := h264forms.RunFFmpeg(t.Context(), "-i", generateClip(t, "baseline"), "-c", "copy", "-metadata:s:v", "rotate=90", clip)
+		require.NoError(t, err)
+		require.NoError(t, c.startAgent("--source", clip).waitForExit())
+		c.checkRecording(clip)
 	}
 	subtests["rtmp"] = func(t *testing.T) {
 		c, clip, location := addCamera(t, api), generateClip(t, "fragmented"), "rtmp://"+findFreeAddress(t)+"/live/password"

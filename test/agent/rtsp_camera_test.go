@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +35,8 @@ type rtspCamera struct {
 
 const rtspCredentials = "admin:p%40ssword"
 
-func startRTSPCamera(t *testing.T, address, clip string) *rtspCamera {
+// startRTSPCamera omits the last packet of the clip's frames with the given indexes.
+func startRTSPCamera(t *testing.T, address, clip string, damagedIndexes ...int) *rtspCamera {
 	c := &rtspCamera{isReady: make(chan struct{}), players: make(chan *gortsplib.ServerSession, 100)}
 	c.server = &gortsplib.Server{Handler: c, RTSPAddress: address}
 	require.NoError(t, c.server.Start())
@@ -46,6 +48,7 @@ func startRTSPCamera(t *testing.T, address, clip string) *rtspCamera {
 	encoder, err := video.CreateEncoder()
 	require.NoError(t, err)
 	start := media.Now()
+	frameCount := 0
 	sendFrame := func(frame source.Frame) error {
 		units, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
 		if err == nil && video.SPS == nil {
@@ -60,6 +63,10 @@ func startRTSPCamera(t *testing.T, address, clip string) *rtspCamera {
 			units = units[2:]
 		}
 		packets, err := encoder.Encode(units)
+		if slices.Contains(damagedIndexes, frameCount%clipFrameCount) {
+			packets = packets[:len(packets)-1]
+		}
+		frameCount++
 		for _, packet := range packets {
 			packet.Timestamp = uint32(int64(math.Round((frame.Captured.Sub(start) + frame.PresentationOffset - 2*time.Second).Seconds() * 90_000)))
 			err = errors.Join(err, c.stream.WritePacketRTP(c.stream.Desc.Medias[1], packet))

@@ -12,11 +12,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/asticode/go-astits"
+	srt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -162,6 +164,13 @@ func TestRTMPPublisherIsRecordedOnlyWithTheRightPath(t *testing.T) {
 		})
 	}
 	subtests.Wait()
+}
+
+func TestTwoSRTListenersCannotShareAPort(t *testing.T) {
+	other, err := srt.Listen("srt", "127.0.0.1:0", srt.DefaultConfig())
+	require.NoError(t, err)
+	defer other.Close()
+	assert.ErrorIs(t, receiveError(t, "srt://"+other.Addr().String()+"?mode=listener"), syscall.EADDRINUSE)
 }
 
 func FuzzSanitizeSDP(f *testing.F) {

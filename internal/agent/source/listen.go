@@ -123,14 +123,19 @@ func (p listenPolicy) restrictSocket(socket syscall.RawConn) error {
 			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32})
 	}
 	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K})
-	controlError := socket.Control(func(descriptor uintptr) {
+	return controlSocket(socket, func(descriptor int) error {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+		err := unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
 		if err == nil && p.address.Addr().IsMulticast() {
-			joinGroup(int(descriptor), p.address.Addr(), interfaces)
+			joinGroup(descriptor, p.address.Addr(), interfaces)
 		}
+		return os.NewSyscallError("attach socket filter", err)
 	})
-	return errors.Join(controlError, os.NewSyscallError("attach socket filter", err))
+}
+
+func controlSocket(socket syscall.RawConn, apply func(descriptor int) error) (err error) {
+	controlError := socket.Control(func(descriptor uintptr) { err = apply(int(descriptor)) })
+	return errors.Join(controlError, err)
 }
 
 // socketGuard keeps a listening socket restricted while interfaces come and go.

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	srt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/circular"
+	"golang.org/x/sys/unix"
 )
 
 // The options that gosrt reads, by type. It ignores a value that it cannot parse.
@@ -110,7 +112,12 @@ func explainSRTRejection(err error) error {
 func acceptSRT(ctx context.Context, policy listenPolicy, config srt.Config, s *stream) error {
 	guard := socketGuard{policy: policy}
 	defer guard.close()
-	config.ListenerControl = guard.guardSocket
+	config.ListenerControl = func(network, address string, socket syscall.RawConn) error {
+		// gosrt sets SO_REUSEADDR, with which a second camera could bind the port and record this one's encoder.
+		return errors.Join(guard.guardSocket(network, address, socket), controlSocket(socket, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0)
+		}))
+	}
 	listener, err := srt.Listen("srt", policy.formatAddress(), config)
 	if err != nil {
 		return err

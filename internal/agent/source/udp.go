@@ -72,7 +72,7 @@ func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
 		err = guard.guardSocket("", "", socket)
 	}
 	if err == nil {
-		err = errors.Join(connection.SetReadBuffer(udpBufferSize), controlSocket(connection, func(descriptor int) error {
+		err = errors.Join(connection.SetReadBuffer(udpBufferSize), controlSocket(socket, func(descriptor int) error {
 			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
 		}))
 	}
@@ -133,8 +133,8 @@ type udpReceiver struct {
 // detectOverrun reports whether the socket's buffer overflowed before the datagram with the given control message. The
 // kernel also counts datagrams that the listenPolicy refuses, so the count is ignored while the buffer has never filled.
 func (r *udpReceiver) detectOverrun(message []byte) bool {
-	if !r.hasFilled {
-		_ = controlSocket(r.connection, func(descriptor int) error { // The next read reports a closed socket.
+	if socket, err := r.connection.SyscallConn(); err == nil && !r.hasFilled {
+		_ = controlSocket(socket, func(descriptor int) error { // The next read reports a closed socket.
 			usedBytes, usedError := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MEMINFO)
 			size, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
 			r.hasFilled = usedError != nil || usedBytes > size/2
@@ -144,15 +144,6 @@ func (r *udpReceiver) detectOverrun(message []byte) bool {
 	hasDropped := !bytes.Equal(message, r.dropMessage)
 	r.dropMessage = append(r.dropMessage[:0], message...)
 	return hasDropped && r.hasFilled
-}
-
-func controlSocket(connection *net.UDPConn, apply func(descriptor int) error) error {
-	socket, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlError := socket.Control(func(descriptor uintptr) { err = apply(int(descriptor)) })
-	return errors.Join(controlError, err)
 }
 
 func (r *udpReceiver) receiveDatagram() (data []byte, followsLoss bool, err error) {

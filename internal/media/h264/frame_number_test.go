@@ -7,7 +7,9 @@ import (
 )
 
 // baselineSPS is from x264, and has a frame_num of 4 bits.
-var baselineSPS = []byte{0x67, 0x42, 0xc0, 0x28, 0xd9, 0x00, 0x78, 0x02, 0x27, 0xe5, 0x84, 0, 0, 3, 0, 4, 0, 0, 3, 0, 0xf0, 0x3c, 0x60, 0xc9, 0x20}
+var baselineSPS = []byte{
+	0x67, 0x42, 0xc0, 0x28, 0xd9, 0x00, 0x78, 0x02, 0x27, 0xe5, 0x84, 0, 0, 3, 0, 4, 0, 0, 3, 0, 0xf0, 0x3c, 0x60, 0xc9, 0x20,
+}
 
 var baselinePPS = []byte{0x68, 0xcb, 0x8c, 0xb2}
 
@@ -34,11 +36,23 @@ func TestReferenceTrackerFindsMissingReferencePictures(t *testing.T) {
 	}
 }
 
+func TestOnlyAResetOperationRestartsFrameNumbers(t *testing.T) {
+	// P slices with frame_num 3. The second has memory_management_control_operation 5.
+	for expected, slice := range map[pictureOrder][]byte{orderGap: {0x41, 0xe6, 0x20}, orderConsecutive: {0x41, 0xe6, 0x4d, 0x80}} {
+		var tracker ReferenceTracker
+		tracker.addUnits([][]byte{baselineSPS, baselinePPS, slice})
+		require.Equal(t, expected, tracker.addUnits([][]byte{newSlice(0x41, 1)}))
+	}
+}
+
 func FuzzReferenceTracker(f *testing.F) {
 	f.Add(joinLengthPrefixed([][]byte{baselineSPS, baselinePPS, newSlice(0x65, 0)}), joinLengthPrefixed([][]byte{newSlice(0x41, 1)}))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var tracker ReferenceTracker
 		require.False(t, tracker.AddPicture(first))
+		var refresh RefreshTracker
+		require.True(t, !refresh.AddPicture(first) || refresh.AddPicture(second))
+		require.Equal(t, ReadOrientation(first), ConvertMatrix(ReadOrientation(first).Matrix()))
 		if tracker.AddPicture(second) {
 			require.Less(t, tracker.FrameNumber(), 1<<16)
 		}
