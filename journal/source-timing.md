@@ -26,4 +26,5 @@ libraries beneath them, go-astits and go-mp4:
 - `mpegts.Reader` waits for a packet of each declared AAC or AC-3 track before it returns any video.
 - `pmp4` reads no 64-bit chunk offsets, constant sample sizes or fragments.
 - go-astits discards the previous picture at any jump of the continuity counter, so a joined file would lose a frame at
-  each joint. It also takes quadratic time per picture (assumptions-check.md), so it now reads only the program map.
+  each joint. It also takes quadratic time per picture (assumptions-check.md), and refuses a program map for a
+  fault in any descriptor, so only its names of stream types are used.
