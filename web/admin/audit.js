@@ -1,6 +1,6 @@
 import { createElement, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
-import { formatDateTime, formatError, localizeTimes } from "../lib/format.js";
+import { formatError, localizeTimes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { createTimeInput, parseTimeInput } from "../lib/typed-time.js";
 import { createActions, createButton, createHeading, createIncompleteWarnings, createRegion, createTable, createTime } from "./elements.js";
