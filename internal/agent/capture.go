@@ -97,6 +97,7 @@ func (c *camera) captureSample(now media.Instant, sample core.Sample) {
 	if sample.Track.Series() == media.SeriesMain {
 		c.lastCaptured = sample.Captured
 	}
+	sample.Uncertainty = c.loop.schedulingDelay.estimate(now)
 	if _, err := c.core.Capture(now, sample); errors.Is(err, core.ErrSampleSize) {
 		c.logger.Error("discarded a frame; lower the encoder's bitrate", "error", err)
 	} else if err != nil {

@@ -23,9 +23,10 @@ type eventLoop struct {
 	runningJobCount int
 	goroutines      sync.WaitGroup
 	// modems are the views of the modems that the cameras share.
-	modems  []*bond.Modem
-	budget  *spool.Budget
-	cameras []*camera
+	modems          []*bond.Modem
+	budget          *spool.Budget
+	cameras         []*camera
+	schedulingDelay schedulingDelay
 	// err ends the loop.
 	err error
 }
@@ -41,20 +42,22 @@ func (l *eventLoop) processEvents(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	buffer := make([]byte, core.MaxDatagramSize)
+	deadline := readClock()
 	for nextStatusAt := media.Instant(0); l.err == nil; {
+		event := func(media.Instant) {}
 		select {
 		case <-ctx.Done():
 			for _, c := range l.cameras {
 				c.logger.Info("stopping; unacknowledged frames stay in the spool", "frames", c.core.PendingFrames())
 			}
 			return nil
-		case event := <-l.events:
-			event(readClock())
-		case completeJob := <-l.diskJobs:
-			completeJob(readClock())
+		case event = <-l.events:
+		case event = <-l.diskJobs:
 		case <-timer.C:
 		}
 		now := readClock()
+		l.schedulingDelay.addWakeUp(now, deadline)
+		event(now)
 		for _, c := range l.cameras {
 			c.flushCore(now, buffer)
 		}
@@ -64,9 +67,9 @@ func (l *eventLoop) processEvents(ctx context.Context) error {
 				return err
 			}
 		}
-		deadline := nextStatusAt
+		deadline = nextStatusAt
 		for _, c := range l.cameras {
-			deadline = min(deadline, c.core.Deadline())
+			deadline = min(deadline, max(c.core.Deadline(), now))
 		}
 		timer.Reset(deadline.Sub(readClock()))
 	}
