@@ -112,15 +112,16 @@ func TestIPv6OnlyModemUsesNAT64AndNamesItsAbsence(t *testing.T) {
 	network.runIP("-n %s address add %s/128 dev wwan0 nodad", network.county, translatedAddress)
 	network.runIP("-n %s address add 2001:db8:1::2/64 dev wwan0 nodad", network.vehicle)
 	network.runIP("-n %s route add default via %s dev wwan0", network.vehicle, gateway)
-	dnsAddress := net.JoinHostPort(gateway, "53")
-	stopDNS := network.serveDNS(dnsAddress, map[string][]string{"ipv4only.arpa.": {"192.0.0.170"}})
-	d := network.newVehicleDevice(ingestAddress.String(), net.JoinHostPort(translatedAddress, "7000"), gateway)
+	stopDNS := network.serveDNS(net.JoinHostPort(gateway, "53"), map[string][]string{"ipv4only.arpa.": {"192.0.0.170"}})
+	d := network.newVehicleDevice(ingestAddress.String(), net.JoinHostPort(translatedAddress, "7000"), gateway, translatedAddress)
 
 	agent := network.startStreaming(d, "wwan0")
 	waitUntil(t, "the log names the cause", func() bool { return strings.Contains(d.readLog(), "no NAT64 prefix") })
 	agent.stopAgent()
 	stopDNS()
-	network.serveDNS(dnsAddress, map[string][]string{"ipv4only.arpa.": {"192.0.0.170", "2001:db8:64::c000:aa"}})
+	// The first server's address stays in use while a parallel test is between fork and exec.
+	records := map[string][]string{"ipv4only.arpa.": {"192.0.0.170", "2001:db8:64::c000:aa"}}
+	network.serveDNS(net.JoinHostPort(translatedAddress, "53"), records)
 	for _, interfaces := range [][]string{{"wwan0"}, nil} {
 		agent = network.startStreaming(d, interfaces...)
 		d.waitForActiveModem(0)
