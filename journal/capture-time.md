@@ -21,3 +21,4 @@ sender takes the path to be down until its first ack.
 
 Idle periods were first reported between runs dated by GPS too. The evidence model failed in 1 of 20 seeds: a GPS time that
 was 5 h early made an idle period cover another run. Now both ends must be measured against cluster time, and 30 seeds pass.
+The earlier run must also have been closed: a card that turns read-only leaves the same spool as a power loss.

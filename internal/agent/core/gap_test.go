@@ -55,7 +55,7 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 				require.True(t, frame.received != nil || containsTime(lost, captured), "frame %d is neither saved nor lost", index)
 				require.False(t, containsTime(idle, captured), "frame %d is in an idle period", index)
 			}
-			require.True(t, containsTime(idle, switchedOff))
+			require.Equal(t, isClosed, containsTime(idle, switchedOff), "only a shutdown proves when a run ended")
 			require.False(t, containsTime(lost, switchedOff))
 
 			require.NoError(t, f.core.Close())

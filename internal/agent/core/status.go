@@ -109,7 +109,8 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	}
 	if limit := notice.RateLimit; limit != nil {
 		backlog := c.spool.Status()
-		c.sender.SetRateLimit(now, bond.RateLimit{Rate: int(min(limit.Kbps, math.MaxInt32/1000)) * 1000, Duration: limit.Duration}, bond.SpoolUsage{
+		rate := int(min(limit.Kbps, math.MaxInt32/1000)) * 1000
+		c.sender.SetRateLimit(now, bond.RateLimit{Rate: rate, Duration: limit.Duration}, bond.SpoolUsage{
 			BacklogBytes: uint64(backlog.PendingBytes),
 			FreeBytes:    uint64(max(backlog.LimitBytes-backlog.DiskBytes, 0)),
 		})

@@ -10,7 +10,8 @@ import (
 const (
 	// unwrittenSaveInterval is how often the state records the frames that a full or failed disk keeps in memory.
 	unwrittenSaveInterval = time.Second
-	// maxUnrecordedTail is how long a run that was not closed may have captured after its last recorded frame.
+	// maxUnrecordedTail is how long a run that was not closed may have captured after its last recorded frame,
+	// if its disk was working.
 	maxUnrecordedTail = unwrittenSaveInterval + SyncInterval
 	// maxGapsPerLog bounds the state's size. Further losses extend the latest gap.
 	maxGapsPerLog = 16
@@ -95,14 +96,13 @@ func (r *run) recoverTail() (idleSince media.Timestamp) {
 		l.Gaps, l.Unwritten = append(l.Gaps, tail), gap{}
 	}
 	switch main := &r.Logs[media.SeriesMain]; {
-	case main.unscanned || !r.isMeasured(main.EndTime):
+	case !r.IsClosed || main.unscanned || !r.isMeasured(main.EndTime):
+		// A run that was not closed may have gone on capturing long after its disk failed.
 		return 0
 	case main.FrameCount == 0:
 		return r.IdleSince
-	case r.IsClosed:
-		return r.correctTime(main.EndTime) + 1
 	default:
-		return r.correctTime(main.EndTime).Add(maxUnrecordedTail) + 1
+		return r.correctTime(main.EndTime) + 1
 	}
 }
 
