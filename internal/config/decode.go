@@ -20,6 +20,9 @@ import (
 // maxTokenCount bounds the nesting depth, in which the parser's memory use is quadratic.
 const maxTokenCount = 8192
 
+// minSimilarity separates a misspelled name from another word.
+const minSimilarity = 0.12
+
 // decodeFile walks the syntax tree, because yaml.Unmarshal stops at the first problem and keeps no
 // line numbers for validation.
 func (d *decoder) decodeFile(text string, root reflect.Value) {
@@ -72,13 +75,13 @@ func (d *decoder) decodeSection(sectionPath string, mapping *ast.MappingNode, se
 		case known:
 			d.decodeValue(path, pair.Value, field)
 		default:
-			d.reportProblem(path, "unknown setting; %s", d.suggestSetting(name, fields))
+			d.reportProblem(path, "unknown setting; %s", d.suggestSetting(sectionPath, name, fields))
 		}
 	}
 }
 
 // suggestSetting says how to correct a name that is not among the fields of its section.
-func (d *decoder) suggestSetting(name string, fields map[string]reflect.Value) string {
+func (d *decoder) suggestSetting(sectionPath, name string, fields map[string]reflect.Value) string {
 	settings := map[string]reflect.Value{}
 	collectSettings("", d.root, settings)
 	if _, ok := settings[name]; ok && !strings.Contains(name, ".") {
@@ -93,11 +96,24 @@ func (d *decoder) suggestSetting(name string, fields map[string]reflect.Value) s
 		if leaf == name {
 			sections = append(sections, "`"+section+":`")
 		}
+		if sectionPath == "" && hasItemSetting(settings[path].Type(), name) {
+			sections = append(sections, "an item of `"+path+":`")
+		}
 	}
 	if len(sections) > 0 {
 		return "indent it under " + strings.Join(sections, " or ")
 	}
-	return fmt.Sprintf("the nearest is %q", findNearest(strings.ToLower(name), slices.Sorted(maps.Keys(fields))))
+	name = strings.ToLower(name)
+	candidates := slices.Sorted(maps.Keys(fields))
+	if nearest := findNearest(name, candidates); computeSimilarity(name, nearest) >= minSimilarity {
+		return fmt.Sprintf("the nearest is %q", nearest)
+	}
+	return "expected one of " + strings.Join(candidates, ", ")
+}
+
+// hasItemSetting reports whether list is a list of sections that have the setting name.
+func hasItemSetting(list reflect.Type, name string) bool {
+	return list.Kind() == reflect.Slice && list.Elem().Kind() == reflect.Struct && listFields(reflect.Zero(list.Elem()))[name].IsValid()
 }
 
 func (d *decoder) decodeValue(path string, node ast.Node, target reflect.Value) {
@@ -156,8 +172,9 @@ func (d *decoder) assignText(path, text string, target reflect.Value) {
 				*pointer = append(*pointer, item)
 			}
 		}
-	default:
-		valid = false
+	default: // The text may be a misplaced stream key, or a URL with a password.
+		d.reportProblem(path, "expected %s, not one value", describeType(target.Type()))
+		return
 	}
 	if err != nil || !valid {
 		d.reportProblem(path, "expected %s, not %q", describeType(target.Type()), text)

@@ -140,15 +140,20 @@ func joinPath(section, name string) string { return strings.TrimPrefix(section+"
 func findNearest(name string, candidates []string) string {
 	nearest, bestScore := "", -1.0
 	for _, candidate := range candidates {
-		shared := 0
-		for index := 0; index+2 <= len(name); index++ {
-			if strings.Contains(candidate, name[index:index+2]) {
-				shared++
-			}
-		}
-		if score := float64(shared) / float64(len(name)+len(candidate)); score > bestScore {
+		if score := computeSimilarity(name, candidate); score > bestScore {
 			nearest, bestScore = candidate, score
 		}
 	}
 	return nearest
+}
+
+// computeSimilarity returns 0 for names that share no letter pair, and nearly 0.5 for equal ones.
+func computeSimilarity(name, candidate string) float64 {
+	sharedCount := 0
+	for index := 0; index+2 <= len(name); index++ {
+		if strings.Contains(candidate, name[index:index+2]) {
+			sharedCount++
+		}
+	}
+	return float64(sharedCount) / float64(len(name)+len(candidate))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -31,7 +32,10 @@ const (
 )
 
 // A camera's name is part of the name of its socket.
-var cameraNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN _-]{0,31}$`)
+var cameraNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN _-]{0,31}$`)
+
+// The agent waits for an absent interface, so a name that no interface can have must fail at the start.
+var interfaceNamePattern = regexp.MustCompile(`^[^\s,/]{1,15}$`)
 
 // Vehicle configures one agent process.
 type Vehicle struct {
@@ -108,9 +112,13 @@ func (d *decoder) completeVehicle(vehicle *Vehicle) {
 		return
 	}
 	for index, modem := range vehicle.Modems {
-		if modem.Interface == "" {
-			d.reportProblem(fmt.Sprintf("modems[%d].interface", index), "required, such as wwan0")
+		if !interfaceNamePattern.MatchString(modem.Interface) {
+			d.reportProblem(fmt.Sprintf("modems[%d].interface", index),
+				"expected the name of one network interface, such as wwan0, not %q", modem.Interface)
 		}
+	}
+	if _, port, _ := net.SplitHostPort(vehicle.GPSDAddress); port == "" && vehicle.GPSDAddress != "" {
+		d.reportProblem("gpsd", "expected a host and port, such as localhost:2947, not %q", vehicle.GPSDAddress)
 	}
 	for index := range vehicle.Cameras {
 		camera, path := &vehicle.Cameras[index], fmt.Sprintf("cameras[%d]", index)
@@ -125,7 +133,7 @@ func (d *decoder) completeVehicle(vehicle *Vehicle) {
 
 func (d *decoder) completeCamera(path string, camera *Camera) {
 	camera.MaxBitrateKbps = cmp.Or(camera.MaxBitrateKbps, DefaultMaxBitrateKbps)
-	camera.MinBitrateKbps = cmp.Or(camera.MinBitrateKbps, DefaultMinBitrateKbps)
+	camera.MinBitrateKbps = cmp.Or(camera.MinBitrateKbps, min(DefaultMinBitrateKbps, camera.MaxBitrateKbps))
 	if camera.Source == "" {
 		d.reportProblem(path+".source", "required, such as rtsp://192.168.1.64/stream")
 	}
@@ -135,6 +143,8 @@ func (d *decoder) completeCamera(path string, camera *Camera) {
 		if err := camera.ReadKeyFile(filepath.Dir(d.fileName)); err != nil {
 			d.reportProblem(path+".key_file", "%v", err)
 		}
+	} else if _, err := wire.ParseStreamKey(camera.Key); err != nil {
+		d.reportProblem(path+".key", "%v; for a path, use key_file", err)
 	}
 }
 

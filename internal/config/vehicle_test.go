@@ -27,18 +27,39 @@ func TestVehicleFileAcceptsBothFormsOfAModem(t *testing.T) {
 	assert.Equal(t, "rtsp://user:p#ss@camera/main", vehicle.Cameras[0].Source)
 }
 
+func TestDefaultMinimumBitrateDoesNotExceedTheMaximum(t *testing.T) {
+	vehicle, err := loadVehicleText(t, frontCamera+"  max_bitrate_kbps: 200")
+	require.NoError(t, err)
+	assert.Equal(t, 200, vehicle.Cameras[0].MinBitrateKbps)
+}
+
+func TestVehicleFileProblemsOmitTheSourcePassword(t *testing.T) {
+	for _, prefix := range []string{"cameras: ", "cameras:\n- "} {
+		_, err := loadVehicleText(t, prefix+"rtsp://user:secret@camera/main")
+		require.ErrorContains(t, err, "not one value")
+		assert.NotContains(t, err.Error(), "secret")
+	}
+}
+
 func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                                  "cameras: 0 cameras are listed",
-		frontCamera + "  lowsource: x":      `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
-		frontCamera + "  gpsd: x":           "it belongs at the top level",
-		frontCamera + "  key: x":            ":5: cameras[0].key: give exactly one",
-		frontCamera + "- name: Front":       `:5: cameras[1].name: another camera is named "Front"`,
-		frontCamera + "- name: ../rear":     `:5: cameras[1].name: expected 1 to 32 letters`,
-		frontCamera + "- key_file: missing": ":5: cameras[1].key_file: read the stream key",
-		frontCamera + "spool_limit: 32":     ":5: spool_limit: expected a size",
-		frontCamera + "spool_limit: 1,5GB":  ":5: spool_limit: expected a size",
-		frontCamera + "modems: [{}]":        ":5: modems[0].interface: required",
+		"":                                     "cameras: 0 cameras are listed",
+		frontCamera + "  lowsource: x":         `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
+		frontCamera + "  gpsd: x":              "it belongs at the top level",
+		frontCamera + "  key: x":               ":5: cameras[0].key: give exactly one",
+		frontCamera + "- name: Front":          `:5: cameras[1].name: another camera is named "Front"`,
+		frontCamera + "- name: ../rear":        `:5: cameras[1].name: expected 1 to 32 letters`,
+		frontCamera + "- key_file: missing":    ":5: cameras[1].key_file: read the stream key",
+		frontCamera + "spool_limit: 32":        ":5: spool_limit: expected a size",
+		frontCamera + "spool_limit: 1,5GB":     ":5: spool_limit: expected a size",
+		frontCamera + "modems: [{}]":           ":5: modems[0].interface: expected the name",
+		frontCamera + "modems:\n- a0, a1":      `:6: modems[0].interface: expected the name of one network interface`,
+		frontCamera + "modems: [/dev/ttyUSB0]": `not "/dev/ttyUSB0"`,
+		frontCamera + "modems: [name: wwan0]":  "expected one of interface, unmetered",
+		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, gpsd, modems, spool_limit",
+		frontCamera + "no_audio: true":         "indent it under an item of `cameras:`",
+		frontCamera + "gpsd: localhost":        ":5: gpsd: expected a host and port",
+		frontCamera + "- key: rear.key":        "for a path, use key_file",
 	} {
 		_, err := loadVehicleText(t, text)
 		assert.ErrorContains(t, err, expected)
