@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,9 +30,9 @@ func newAgentLocalCommand(use, short string, run func(in invocation, socketPath 
 	var spoolDirectory, socketPath, cameraName string
 	command := &cobra.Command{Use: use, Short: short}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		paths := listSockets(spoolDirectory)
-		if socketPath != "" || cameraName != "" || len(paths) == 0 {
-			paths = []string{cmp.Or(socketPath, control.SocketPath(spoolDirectory, cameraName))}
+		paths := []string{socketPath}
+		if socketPath == "" {
+			paths, err = findSockets(spoolDirectory, cameraName)
 		}
 		for _, path := range paths {
 			err = errors.Join(err, run(invocation{Command: command, ctx: command.Context(), arguments: arguments}, path))
@@ -47,12 +46,21 @@ func newAgentLocalCommand(use, short string, run func(in invocation, socketPath 
 	return command
 }
 
-func listSockets(spoolDirectory string) (paths []string) {
+// findSockets returns the socket of the camera called cameraName in any letter case, or of all cameras if it is empty.
+func findSockets(spoolDirectory, cameraName string) (paths []string, err error) {
 	names, _ := fs.Glob(os.DirFS(spoolDirectory), control.SocketPath("", "*")) // It fails only for a malformed pattern.
-	for _, name := range names {
-		paths = append(paths, filepath.Join(spoolDirectory, name))
+	if len(names) == 0 {                                                       // The connection's error then gives the cause.
+		return []string{control.SocketPath(spoolDirectory, cameraName)}, nil
 	}
-	return paths
+	for _, name := range names {
+		if cameraName == "" || strings.EqualFold(name, control.SocketPath("", cameraName)) {
+			paths = append(paths, filepath.Join(spoolDirectory, name))
+		}
+	}
+	if len(paths) == 0 {
+		return nil, fmt.Errorf("--camera %q matches none of the sockets in %q: %s", cameraName, spoolDirectory, strings.Join(names, ", "))
+	}
+	return paths, nil
 }
 
 func newAgentMarkerCommand(kind media.MarkerKind, short string) *cobra.Command {
