@@ -61,7 +61,8 @@ func newRestoreCommand() *cobra.Command {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
-Start %s with %s; the other nodes will follow it.
+Start %s with %s.
+Nodes that still have their state_directory follow it. On the others, run "fieldcam cluster join".
 Later holds, revocations and other changes return from each node's data directories when it starts.
 No footage is deleted until an administrator runs "fieldcam retention confirm".
 `, savedAt.Format(time.RFC1123), node.Name, startHint)
@@ -138,6 +139,9 @@ func (b *backupIdentity) Unwrap(stanzas []*age.Stanza) (fileKey []byte, err erro
 		if fileKey, err = identity.Unwrap(stanzas); err == nil {
 			break
 		}
+	}
+	if errors.Is(err, age.ErrIncorrectIdentity) {
+		return nil, errors.New("the passphrase or --identity is not the one that this backup was encrypted with")
 	}
 	return fileKey, err
 }
