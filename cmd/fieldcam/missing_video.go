@@ -11,13 +11,18 @@ import (
 	"example.com/fieldcam/client"
 )
 
-const stateSaved = "saved"
+const (
+	stateSaved   = "saved"
+	stateLowRate = "low_rate"
+)
 
 var missingStateLabels = map[string]string{
-	"not_uploaded":   "not uploaded yet",
-	"never_captured": "not recorded",
-	"unavailable":    "on nodes that do not answer",
-	"unknown":        "without a recording",
+	"not_uploaded":    "not uploaded yet",
+	"never_captured":  "not recorded",
+	"never_connected": "before its first connection",
+	stateLowRate:      "at the low rate only",
+	"unavailable":     "on nodes that do not answer",
+	"unknown":         "without a recording",
 }
 
 // warnOfMissingVideo says, for each camera, how much of period is not saved and why.
@@ -26,7 +31,7 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 		return
 	}
 	for _, id := range ids {
-		timeline, err := in.client.GetTimeline(in.ctx, id, period)
+		timeline, err := in.client.GetTimeline(in.ctx, id, period, client.TrackLowVideo)
 		warning := describeMissingVideo(timeline.Ranges)
 		if err != nil {
 			warning = fmt.Sprintf("may lack video: %v", err)
@@ -52,7 +57,7 @@ func describeMissingVideo(ranges []client.TimelineRange) string {
 	switch {
 	case len(parts) == 0:
 		return ""
-	case durations[stateSaved] == 0:
+	case durations[stateSaved]+durations[stateLowRate] == 0:
 		return "has no video in this period: " + strings.Join(parts, ", ")
 	default:
 		return "is missing video: " + strings.Join(parts, ", ")

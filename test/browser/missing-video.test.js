@@ -1,0 +1,35 @@
+import { after, test } from "node:test";
+import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { Cluster } from "./harness/cluster.js";
+
+const cluster = await Cluster.start();
+const browser = await launchBrowser();
+after(() => Promise.all([browser.close(), cluster.stop()]));
+
+const formatHoursAgo = (hours) => new Date(Date.now() - hours * 3_600_000).toISOString();
+
+async function submitExport(page, startHoursAgo, endHoursAgo) {
+  const dialog = page.getByRole("dialog");
+  await dialog.getByLabel("Start").fill(formatHoursAgo(startHoursAgo));
+  await dialog.getByLabel("End").fill(formatHoursAgo(endHoursAgo));
+  await dialog.getByRole("button", { name: "Download", exact: true }).click();
+  await dialog.getByRole("button", { name: "Download anyway" }).waitFor();
+}
+
+test("the export form warns of a period without video, and of video on nodes that are down", async (t) => {
+  await waitUntil("video is saved", async () => {
+    const { ranges } = await cluster.requestJSON("GET", `/cameras/4/timeline?start=${formatHoursAgo(1)}&end=${formatHoursAgo(0)}`);
+    return ranges.some(({ state }) => state === "saved");
+  });
+  const camera = await cluster.requestJSON("GET", "/cameras/4");
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, "/?cameras=4");
+  await page.locator(".tile").getByText("Unit 214").waitFor();
+  await page.getByRole("button", { name: "Export" }).click();
+  await submitExport(page, 2, 1);
+  await page.getByText("Unit 214 has no video in this period").waitFor();
+
+  for (const nodeId of [camera.owner_node, camera.replica_node]) await cluster.callMethod("killNode", nodeId - 1);
+  await submitExport(page, 1, 0);
+  await page.getByText(/Unit 214 .* on nodes that do not answer/).waitFor();
+});
