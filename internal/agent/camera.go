@@ -15,7 +15,6 @@ import (
 	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/agent/modem"
-	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
@@ -35,7 +34,6 @@ type camera struct {
 	modems         []*modem.Modem
 	reporter       *statusReporter
 
-	aligner      source.Aligner
 	lastCaptured media.Instant
 	videoUntil   media.Instant
 	sourceEnded  bool

@@ -71,7 +71,7 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 		Track:              frame.Track,
 		Keyframe:           frame.Keyframe,
 		Damaged:            frame.Damaged,
-		Captured:           c.aligner.AlignFrame(frame),
+		Captured:           frame.Captured,
 		PresentationOffset: frame.PresentationOffset,
 		Payload:            frame.Payload,
 	})

@@ -53,6 +53,8 @@ type rtspSession struct {
 	// mutex guards the fields below. Over UDP, each track has a goroutine.
 	mutex  sync.Mutex
 	stream *stream
+	// videoEpoch is the camera's wall clock at the video's time zero, or zero before its first sender report.
+	videoEpoch time.Time
 }
 
 func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, s *stream) *rtspSession {
@@ -127,7 +129,7 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 		defer assembler.endInput()
 		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, sentAt time.Time) {
 			if assembler.addPacket(packet); !sentAt.IsZero() {
-				r.stream.videoEpoch = sentAt.Add(-convertTicks(assembler.presentationTicks, videoClockRate))
+				r.videoEpoch = sentAt.Add(-convertTicks(assembler.presentationTicks, videoClockRate))
 			}
 		})
 		r.stream.reportAudioError(r.setUpAudio(session))
@@ -195,8 +197,8 @@ func (r *rtspSession) receiveAudio(track *description.Media, audioFormat format.
 		ticks = unwrapTimestamp(ticks, packet)
 		start := convertTicks(ticks, int64(audioFormat.ClockRate()))
 		var videoOffset *time.Duration
-		if !sentAt.IsZero() && !r.stream.videoEpoch.IsZero() {
-			videoOffset = new(sentAt.Sub(r.stream.videoEpoch) - start)
+		if !sentAt.IsZero() && !r.videoEpoch.IsZero() {
+			videoOffset = new(sentAt.Sub(r.videoEpoch) - start)
 		}
 		packets, err := decode(packet)
 		r.stream.reportAudioError(err)

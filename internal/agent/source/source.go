@@ -39,8 +39,6 @@ type Frame struct {
 	// Damaged stands for media.FlagDamaged.
 	Damaged bool
 	Payload []byte
-	// cameraTime is a picture's decoding time on the camera's wall clock, or zero if that is unknown.
-	cameraTime time.Time
 }
 
 // Config configures Run.

@@ -61,8 +61,6 @@ type input struct {
 	frameCount          int
 	hasAudio            bool
 	watchdog            *time.Timer
-	// videoEpoch is the camera's wall clock at video timestamp 0, or zero if the source has not given it.
-	videoEpoch time.Time
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -158,7 +156,6 @@ func (s *stream) writePicture(picture h264.Picture, decodeTime, presentationTime
 	}
 	frame := Frame{
 		Track:              media.TrackVideo,
-		cameraTime:         s.readCameraTime(decodeTime),
 		PresentationOffset: presentationTime - decodeTime,
 		Keyframe:           picture.IsKeyframe,
 		Damaged:            picture.IsDamaged,
@@ -190,11 +187,4 @@ func (s *stream) readWithWatchdog(ctx context.Context, closeInput func(), read f
 // convertTicks converts a timestamp without overflow.
 func convertTicks(ticks, ticksPerSecond int64) time.Duration {
 	return time.Duration(ticks/ticksPerSecond)*time.Second + time.Duration(ticks%ticksPerSecond)*time.Second/time.Duration(ticksPerSecond)
-}
-
-func (s *stream) readCameraTime(decodeTime time.Duration) time.Time {
-	if s.videoEpoch.IsZero() {
-		return time.Time{}
-	}
-	return s.videoEpoch.Add(decodeTime)
 }
