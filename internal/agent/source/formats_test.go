@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -18,6 +19,8 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/message"
 	srt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -199,5 +202,18 @@ func FuzzParseProgramMap(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		program, err := parseProgramMap(data)
 		require.Equal(t, err == nil, program.videoPID != 0)
+	})
+}
+
+func FuzzReadRTMPMessages(f *testing.F) {
+	f.Add([]byte("\x06\x00\x00\x00\x00\x00\x0b\x09\x01\x00\x00\x00\x17\x01\x00\x00\x00\x00\x00\x00\x02\x65\x88"))
+	f.Add([]byte("\x04\x00\x00\x00\x00\x00\x04\x08\x01\x00\x00\x00\xaf\x00\x12\x08\xc4\xaf\x01\x01\x02"))
+	f.Add([]byte("\xc6")) // a chunk that continues no message
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fuzzReader(t, func(_ context.Context, s *stream) error {
+			input := bytecounter.NewReader(bytes.NewReader(data))
+			publisher := rtmpPublisher{stream: s, lengthSize: h264.LengthSize}
+			return publisher.readMessages(message.NewReader(input, input, func(uint32) error { return nil }).Read)
+		})
 	})
 }

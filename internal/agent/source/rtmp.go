@@ -17,7 +17,12 @@ import (
 	"example.com/fieldcam/internal/media/h264"
 )
 
-const defaultRTMPPort = "1935"
+const (
+	defaultRTMPPort = "1935"
+	// maxSkippedMessages is above the number of audio messages between two pictures. gortmplib's errors do not tell an
+	// unknown message from a malformed chunk, which it never consumes.
+	maxSkippedMessages = 1000
+)
 
 // newRTMPReader returns a reader that waits for an encoder to publish to the path of location, or to any path if
 // location has none.
@@ -84,17 +89,27 @@ func (p *rtmpPublisher) readStream(expectedPath string) error {
 		_ = session.RejectAction() // The connection is closed in any case.
 		return fmt.Errorf("refused the RTMP client %v: it does not publish to the path and stream key of the source's URL", p.RemoteAddr())
 	}
-	for err = session.AcceptAction(); err == nil; {
-		var received message.Message
-		if received, err = session.Read(); err == nil {
-			err = p.addMessage(received)
-		} else if p.readError == nil {
-			// If the message was a picture, the next frame_num shows that. If none follows, the watchdog ends the connection.
+	if err := session.AcceptAction(); err != nil {
+		return err
+	}
+	return p.readMessages(session.Read)
+}
+
+// readMessages skips a message that cannot be parsed. If it was a picture, the next frame_num shows that.
+func (p *rtmpPublisher) readMessages(readMessage func() (message.Message, error)) error {
+	for skippedCount := 0; ; {
+		received, err := readMessage()
+		if err == nil {
+			skippedCount, err = 0, p.addMessage(received)
+		} else if skippedCount++; p.readError == nil && skippedCount <= maxSkippedMessages {
 			p.stream.reportDamage(err)
-			p.messageError, err = err, nil
+			p.messageError = err
+			continue
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
 }
 
 func (p *rtmpPublisher) explainError(err error) error {
