@@ -39,6 +39,10 @@ func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	if node == nil || node.Reachable {
 		return c.checkOrSchedule(camera.pairAppliedAt.Add(restartDelay))
 	}
+	// Nodes that were absent together return a few heartbeats apart.
+	if !c.checkOrSchedule(c.view.MajorityReachedAt().Add(partialPartitionDelay)) {
+		return false
+	}
 	var dampingDelay time.Duration
 	if !camera.isWatched() {
 		dampingDelay = node.SuspicionDelay()

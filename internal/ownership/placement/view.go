@@ -34,6 +34,9 @@ type View struct {
 	nodesByID map[mesh.NodeID]*Node
 	loads     map[mesh.NodeID]Load
 	pairLoads map[nodePair]int
+	// majorityReachedAt is when this process last began to reach a majority of the nodes.
+	majorityReachedAt media.Instant
+	reachesMajority   bool
 }
 
 // NewView returns a View with no nodes.
@@ -61,6 +64,10 @@ func (v *View) ApplyObservation(now media.Instant, observation Observation) {
 		}
 	}
 	states[v.self.Node] = own
+	reachedMajority := v.reachesMajority
+	if v.reachesMajority = 2*(len(own.Reaches)+1) > len(observation.Nodes); v.reachesMajority && !reachedMajority {
+		v.majorityReachedAt = now
+	}
 
 	previous := v.nodesByID
 	v.nodes, v.nodesByID = nil, map[mesh.NodeID]*Node{}
@@ -87,6 +94,9 @@ func (n *Node) applyState(now media.Instant, state mesh.PeerState) {
 
 // Node returns nil if id is not in the node table.
 func (v *View) Node(id mesh.NodeID) *Node { return v.nodesByID[id] }
+
+// MajorityReachedAt returns when this process last began to reach a majority of the nodes.
+func (v *View) MajorityReachedAt() media.Instant { return v.majorityReachedAt }
 
 // IsAlive reports whether the process member is reachable.
 func (v *View) IsAlive(member mesh.Member) bool {

@@ -278,3 +278,12 @@ func TestAudioHasNoGapAndBothVideoRatesStayLiveThroughAFailover(t *testing.T) {
 	assert.Less(t, s.takePeakPictureAge(), 1500*time.Millisecond)
 	requireRecovery(t, s)
 }
+
+func TestNodesThatStallTogetherAndReturnApartCauseNoTakeover(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 6})
+	s.scheduleAfter(700*time.Millisecond, s.nodes[0].pauseProcess())
+	s.scheduleAfter(820*time.Millisecond, s.nodes[1].pauseProcess())
+	s.runFor(3 * time.Second)
+	assert.Zero(t, s.summary.EpochChanges)
+	requireRecovery(t, s)
+}
