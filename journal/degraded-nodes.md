@@ -32,8 +32,17 @@ nodes. Peak picture age in ms.
 New sessions started a median of 444 ms after the delay began, and 615 ms after the port slowed.
 In the deterministic simulation, the damping change alone took the peak after two stalls from 2.1 s to under 1.2 s.
 
+With the polled mesh and viewers that leave, `degraded-node` gave 425 / 881 / 1,030 and `node-faults` 536 / 767 / 959.
+
+## A race that damping had hidden
+
+Four further runs of `repeated-stalls` gave a p99 of 1,463, 1,365, 1,358 and 1,070 ms. We first blamed the polled mesh, but
+the third of these ran without it. The histories showed new sessions 900 ms into a 700 ms stall: two nodes return a few
+heartbeats apart, and the third took over from the later one in between. A node now waits 200 ms after it regains a majority.
+Four runs then gave 1,077, **1,106**, 1,047 and 1,080 against a target of 1,100.
+
 ## Limits
 
 - A node with prompt heartbeats and slow shards is not degraded. It sheds load.
-- On a host that withheld 40% of the CPU time, runs of `degraded-node` changed the degraded set 12 and 16 times
-  instead of 6. They were invalid by simulator lag, and had no violation.
+- In `degraded-node` one node logged 6 and 14 changes of the degraded set, where 4 would do. We did not trace this. A
+  node that is briefly unreachable leaves the set, which may explain it.
