@@ -28,3 +28,10 @@ libraries beneath them, go-astits and go-mp4:
 - go-astits discards the previous picture at any jump of the continuity counter, so a joined file would lose a frame at
   each joint. It also takes quadratic time per picture (assumptions-check.md), and refuses a program map for a
   fault in any descriptor, so only its names of stream types are used.
+
+## Relating the low source to the main one
+
+Commit 9a0542e dated the slower of two RTSP sources back by what their sender reports implied. With two streams from one ffmpeg,
+and 16 kHz AAC only in the main one, arrival put them 62 ms apart and the reports 118 ms: each of ffmpeg's outputs counts from
+the moment when it was opened. Sound was then 145-154 ms from the low-rate picture, against 120 ms without it. A camera with one
+clock should gain, but we had none to measure, so the next commit removed it.
