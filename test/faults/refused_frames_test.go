@@ -100,7 +100,8 @@ func TestUnacceptableFramesAreReportedAndDoNotBlockTheBacklog(t *testing.T) {
 		func(frame *media.Frame) { frame.Track = media.TrackAudio },
 	}
 	readFrame := func(sequence media.Sequence) (media.Frame, error) {
-		frame := media.Frame{Sequence: sequence, CaptureTime: media.NewTimestamp(c.startedAt), Payload: make([]byte, 6000)}
+		// The bad frames must exceed what the link carries in a round trip.
+		frame := media.Frame{Sequence: sequence, CaptureTime: media.NewTimestamp(c.startedAt), Payload: make([]byte, 60_000)}
 		if !good.Contains(sequence) {
 			defects[int(sequence.Counter())%len(defects)](&frame)
 		}
