@@ -49,3 +49,20 @@ lab still gave only 88-89%. Commit 7a32365 has several of these attempts as swit
 
 The first detector averaged late first packets and late later packets separately. Arrival times in 5 ms steps set it off, and a collapse
 of capacity was then noticed too late. It now votes once per train, and ignores waits under 15 ms.
+
+## How much is possible beside CUBIC
+
+A model sender puts each packet at once into the shortest modem queue, resends losses, drops the rest of a GOP above 1.4 s of queue, and has no backfill.
+On `cubic-all` (first seed, `-scale 0.6`):
+
+| sender | on time, % |
+| --- | --- |
+| Model that sees every queue and capacity as they are | 93.3 |
+| with the capacity of 200 ms ago | 92.1 |
+| with the foreign bytes that an ack could have reported by now | 87.8 |
+| with both | 87.3 |
+| Ours | 86.5 |
+| Ours with the model's policy from the first second, and no limit on its own queue | 87.0 to 88.4 |
+
+Most of the gap is thus the age of the feedback: news of a queue has to pass through that queue. This is one policy and not a bound.
+The last row had 79-86% beside BBR, at up to 1.35 times the bytes, and was removed. Its commit is "Try sending without a queue limit beside a bulk transfer".

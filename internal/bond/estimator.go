@@ -119,18 +119,12 @@ func (e *estimator) observeArrival(packet *sentPacket, arrivedAt time.Duration, 
 	case size == probeSize && e.wasLinkIdle(arrivedAt-e.lastArrival, between):
 		e.observeIdleProbe(origin)
 	}
-	if e.tuning.B&16 != 0 {
-		e.hasCrossTraffic = true
-	}
 	e.lastArrival, e.lastSentAt = arrivedAt, packet.sentAt
 	e.rate, e.meanRate, e.crossDelay = e.serviceRate.current, e.serviceRate.mean, 0
 	if e.hasCrossTraffic {
 		e.crossDelay = max(e.lastDeparture().Sub(ownDeparture), 0)
 		e.observeQueue(packet, e.crossDelay)
 		share := e.computeLiveShare(e.crossDelay, e.tuning)
-		if e.bulk(2) {
-			share = 1
-		}
 		e.rate, e.meanRate = max(e.trainRate.current*share, minRate), e.trainRate.mean
 	}
 }
@@ -205,9 +199,6 @@ func (e *estimator) observeProbeInCrossTraffic(origin media.Instant) {
 	}
 	e.steadyProbeCount++
 	e.idleProbeCount++
-	if e.bulk(32) {
-		return
-	}
 	if e.steadyProbeCount >= steadyBaseProbeCount {
 		e.departureOrigin, e.idleProbeCount = origin, 0
 	} else if e.idleProbeCount >= crossBaseProbeCount {

@@ -32,7 +32,6 @@ type sentPacket struct {
 	// overtakenAt is the session time at which a later packet arrived before this one.
 	overtakenAt time.Duration
 	logIndex    logIndex
-	flight      float64
 	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
 	size, queuedBytes int32
 	fragments         [maxFragmentsPerPacket]sentFragment
@@ -119,7 +118,6 @@ type path struct {
 	hasMissedHandshake bool
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
-	foreign                               float64
 	// trainLength is the number of packets that were sent at lastPacketAt.
 	trainLength int
 	// pendingPaddingCount is the rest of a capacity probe.
@@ -185,17 +183,11 @@ func (p *path) updateCosts() {
 
 // forecastBytes returns the frame bytes beyond those in flight that can arrive by deadline.
 func (p *path) forecastBytes(now, deadline media.Instant) float64 {
-	if p.bulk(8) {
-		return p.trainRate.current * 0.6 * toSeconds(max(deadline.Sub(now)-p.baseDelay()-p.q(), 0))
-	}
 	return p.goodput * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
 }
 
 // predictArrival returns when a full packet sent now would arrive, with its penalties.
 func (p *path) predictArrival(now media.Instant) media.Instant {
-	if p.bulk(1) {
-		return now.Add(p.baseDelay() + p.q() + p.costPenalty)
-	}
 	return max(now, p.busyUntil).Add(p.packetTime + p.delay + p.lossPenalty + p.costPenalty + p.computeLoadPenalty())
 }
 
@@ -217,12 +209,6 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 	if p.isStalled || len(p.packetsInFlight()) >= maxPacketsInFlight {
 		return media.Never
 	}
-	if p.bulk(2) && queueTarget > 20e6 {
-		if p.q() < toDuration(p.tuning.D) || len(p.packetsInFlight()) < 2 {
-			return now
-		}
-		return now.Add(50e6)
-	}
 	usableShare := p.tuning.BucketShare * float64(queueTarget) / float64(p.tuning.QueueTarget)
 	sendTime := max(now, p.modem.policer.findSendTime(p.mtu.packetSize()+linkOverhead, 1-usableShare))
 	queueTarget = min(queueTarget, p.predictServiceTime(p.queueLimit.limit))
@@ -242,7 +228,6 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	packet.sentAt, packet.port = now, p.getSendingPort()
 	packet.isPortProbe = packet.isProbe && (p.isStalled || packet.port != p.port)
 	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
-	packet.flight = p.flight()
 	packet.logIndex = p.modem.addPacket(now, packet.size)
 	packet.departure = p.busyUntil
 	p.sent.push(*packet)
@@ -283,20 +268,4 @@ func (p *path) replayPackets(start, end logIndex) {
 	for _, packet := range p.modem.log.listRange(start, end) {
 		p.busyUntil = max(p.busyUntil, packet.sentAt).Add(p.predictServiceTime(int(packet.size)))
 	}
-}
-
-func (e *estimator) bulk(b int) bool {
-	return e.tuning.B&b != 0 && e.hasCrossTraffic && e.standingTime >= toDuration(e.tuning.T)
-}
-func (p *path) flight() (t float64) {
-	if p.hasCrossTraffic {
-		k := p.packetsInFlight()
-		for i := range k {
-			t += float64(k[i].size)
-		}
-	}
-	return t * p.tuning.G
-}
-func (p *path) q() time.Duration {
-	return toDuration(max(p.foreign+p.flight(), 1260) / p.trainRate.current)
 }

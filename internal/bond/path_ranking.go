@@ -21,9 +21,6 @@ const (
 
 // isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
 func (s *Sender) isUnfitForLive(p *path) bool {
-	if p.bulk(4) {
-		return false
-	}
 	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= narrowRate {
 		return false
 	}
@@ -64,7 +61,7 @@ func (s *Sender) isTooLossy(p *path) bool {
 // worse than the fastest gets only frames that the fastest could still repair.
 func (s *Sender) computeSafetyMargin(p *path) time.Duration {
 	fastest := s.findFastestPath()
-	if fastest == nil || p.bulk(4) || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
+	if fastest == nil || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
 		return 0
 	}
 	return p.worstDelay - p.delay + fastest.delay + s.tuning.QueueTarget

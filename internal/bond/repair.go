@@ -127,10 +127,10 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
 	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
-	if !p.bulk(2) && p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
+	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
 		return distantPast
 	}
-	if p.oldestDeparture == media.Never || p.bulk(256) {
+	if p.oldestDeparture == media.Never {
 		return media.Never
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.

@@ -59,7 +59,7 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
 	var fullPaths pathMask
 	for _, p := range s.paths {
-		if p.isStalled || s.isUnfitForLive(p) || s.hopeless(now, p, query) {
+		if p.isStalled || s.isUnfitForLive(p) {
 			continue
 		}
 		if sendTime := p.claimSendTime(now, s.liveClass(), queueTarget); sendTime == media.Never {
@@ -101,7 +101,7 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		return nil, nil
 	}
 	for _, p := range s.paths {
-		if p.isStalled || p.bulk(64) && now < 65e9 || s.isUnfitForBackfill(now, p) {
+		if p.isStalled || s.isUnfitForBackfill(now, p) {
 			continue
 		}
 		sendTime := p.backfillPacer.nextSendAt
@@ -115,12 +115,4 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		}
 	}
 	return nil, nil
-}
-
-func (s *Sender) hopeless(now media.Instant, p *path, q pendingQuery) bool {
-	if !p.bulk(128) {
-		return false
-	}
-	f := s.findLiveFrame(now, q)
-	return !f.wasSent && now.Sub(f.CapturedAt)+p.q()+p.baseDelay() > 1600e6
 }

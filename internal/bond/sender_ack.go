@@ -106,7 +106,6 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		if packet.isPortProbe && p.isDown {
 			p.holdsProbes = number == p.sampledEnd
 		}
-		p.foreign = toSeconds(p.departureOrigin.Add(arrivedAt).Sub(packet.sentAt))*(p.trainRate.mean*p.tuning.M+p.trainRate.current*(1-p.tuning.M)) - packet.flight
 		p.sampledEnd = number + 1
 	}
 	p.ackedEnd, p.hasProgress = number+1, true

@@ -39,8 +39,6 @@ type Tuning struct {
 	FreshFeedbackDelay time.Duration
 	// LoadPenalty is the share of the service time in flight that the scheduler adds per second of that uncertainty.
 	LoadPenalty float64
-	T, D, M, G  float64
-	B           int
 	// OverdueThreshold is how long after its predicted arrival a missing packet stalls its path.
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
@@ -93,10 +91,6 @@ func DefaultTuning() Tuning {
 		MeteredPenalty:        400 * time.Millisecond,
 		FreshFeedbackDelay:    400 * time.Millisecond,
 		LoadPenalty:           0.05,
-		T:                     0,
-		D:                     1.3,
-		M:                     1,
-		G:                     1,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,
