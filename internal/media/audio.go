@@ -1,7 +1,6 @@
 package media
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -63,12 +62,6 @@ func (p AudioPacket) SampleCount() int {
 // Duration returns the playing time of p.
 func (p AudioPacket) Duration() time.Duration {
 	return time.Duration(p.SampleCount()) * time.Second / time.Duration(p.SampleRate)
-}
-
-// HasSameFormat reports whether p and other differ only in Data.
-func (p AudioPacket) HasSameFormat(other AudioPacket) bool {
-	return p.Codec == other.Codec && p.ChannelCount == other.ChannelCount && p.SampleRate == other.SampleRate &&
-		bytes.Equal(p.Config, other.Config)
 }
 
 // Append appends the encoding of p. Integers are big-endian.
