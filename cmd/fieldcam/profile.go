@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -20,7 +21,11 @@ import (
 	"example.com/fieldcam/client"
 )
 
-const profileVersion = 1
+const (
+	profileVersion = 1
+	// savedAddressTimeout is how long a command tries only the saved addresses.
+	savedAddressTimeout = time.Second
+)
 
 // profile is the saved connection that administration commands use by default.
 type profile struct {
@@ -54,16 +59,37 @@ func addClientFlags(command *cobra.Command) {
 }
 
 // connectClient returns a client for the connection given by flags, environment and saved profile.
+// It tries the saved addresses first, because addLocalAddresses decodes the whole control state.
 func connectClient(ctx context.Context) (*client.Client, error) {
+	saved, err := loadProfile()
+	if err != nil {
+		return nil, err
+	}
+	if connection, err := applyOverrides(saved); err == nil && connection.Token != "" {
+		ctx, cancel := context.WithTimeout(ctx, savedAddressTimeout)
+		defer cancel()
+		if apiClient, err := connection.openClient(ctx); err == nil {
+			return apiClient, nil
+		}
+	}
 	connection, err := resolveSignedInProfile()
 	if err != nil {
 		return nil, err
 	}
-	apiClient, err := connection.newClient()
+	return connection.openClient(ctx)
+}
+
+// openClient returns a client whose token a node has accepted.
+func (p profile) openClient(ctx context.Context) (*client.Client, error) {
+	apiClient, err := p.newClient()
 	if err != nil {
 		return nil, err
 	}
-	return apiClient, refreshProfile(ctx, connection, apiClient)
+	if err := refreshProfile(ctx, p, apiClient); err != nil {
+		apiClient.Close()
+		return nil, err
+	}
+	return apiClient, nil
 }
 
 func resolveSignedInProfile() (profile, error) {
@@ -97,13 +123,18 @@ func (p profile) buildClientConfig() (client.Config, error) {
 	return config, nil
 }
 
-// resolveProfile applies the flags and the environment to the saved profile.
+// resolveProfile returns the saved profile with the local node's addresses and the overrides.
 func resolveProfile() (profile, error) {
 	connection, err := loadProfile()
 	if err != nil {
 		return profile{}, err
 	}
 	connection.addLocalAddresses()
+	return applyOverrides(connection)
+}
+
+// applyOverrides applies the flags and the environment to connection.
+func applyOverrides(connection profile) (profile, error) {
 	if server := cmp.Or(clientFlags.server, os.Getenv("FIELDCAM_SERVER")); server != "" {
 		addresses := strings.FieldsFunc(server, func(r rune) bool { return r == ',' || r == ' ' })
 		// The saved token must not be sent to a server that it was not issued by.
