@@ -414,7 +414,7 @@ paths:
           description: Success.
         default:
           $ref: "#/components/responses/Error"
-      summary: Stream a ZIP archive with one MP4 file per camera and a signed manifest.
+      summary: Stream a ZIP archive with each camera's MP4 and GPX files and a signed manifest.
       x-role: supervisor
   /api/v1/export-key:
     get:
@@ -949,7 +949,7 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       security: []
-      summary: Answer 200 unless the node is isolated, draining or stopping.
+      summary: Answer 200 unless the node is isolated, degraded, draining or stopping.
 components:
   parameters:
     path.account:
@@ -1107,6 +1107,7 @@ components:
       description: The typed text.
       in: query
       name: input
+      required: true
       schema:
         type: string
     query.is_start:
@@ -1122,7 +1123,7 @@ components:
       schema:
         type: number
     query.limit:
-      description: The largest number of results. The default is all cameras, or 100 audit events (at most 10,000).
+      description: The largest number of results. The default is all cameras or modems, or 100 audit events (at most 10,000).
       in: query
       name: limit
       schema:
@@ -1158,7 +1159,7 @@ components:
       schema:
         type: boolean
     query.offset:
-      description: The number of cameras to skip.
+      description: The number of results to skip.
       in: query
       name: offset
       schema:
@@ -1170,7 +1171,7 @@ components:
       schema:
         type: string
     query.radius_m:
-      description: The distance in meters from the center to each side of a square area.
+      description: The radius of a circular area in meters, from 1 to 1,000,000.
       in: query
       name: radius_m
       schema:
@@ -1183,7 +1184,7 @@ components:
         format: date-time
         type: string
     query.search:
-      description: A part of the name or group, in any letter case.
+      description: A part of a camera's name or group, in any letter case. For holds, a part of the case number, the note or a camera's name.
       in: query
       name: search
       schema:
@@ -1283,6 +1284,7 @@ components:
       description: The IANA time zone of a time that names none.
       in: query
       name: zone
+      required: true
       schema:
         type: string
   responses:
