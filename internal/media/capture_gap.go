@@ -23,7 +23,7 @@ func (l Loss) Encode() []byte {
 // ParseLoss decodes the result of Loss.Encode.
 func ParseLoss(payload []byte) (l Loss, err error) {
 	_, err = fmt.Sscanf(string(payload), lossFormat, &l.Series, &l.Times.Start, &l.Times.End, &l.FrameCount)
-	if err != nil || l.Series >= SeriesCount || l.Times.Start >= l.Times.End {
+	if err != nil || l.Series >= SeriesCount || !isValidGap(l.Times) {
 		return Loss{}, fmt.Errorf("payload %.60q is not a loss record", payload)
 	}
 	return l, nil
@@ -38,8 +38,25 @@ func (i Idle) Encode() []byte { return fmt.Appendf(nil, idleFormat, i.Times.Star
 
 // ParseIdle decodes the result of Idle.Encode.
 func ParseIdle(payload []byte) (i Idle, err error) {
-	if _, err = fmt.Sscanf(string(payload), idleFormat, &i.Times.Start, &i.Times.End); err != nil || i.Times.Start >= i.Times.End {
+	if _, err = fmt.Sscanf(string(payload), idleFormat, &i.Times.Start, &i.Times.End); err != nil || !isValidGap(i.Times) {
 		return Idle{}, fmt.Errorf("payload %.60q is not an idle record", payload)
 	}
 	return i, nil
+}
+
+// DescribedTimes returns the range that a Loss or Idle event reports, and the capture time of any other frame.
+func (f *Frame) DescribedTimes() TimeRange {
+	stated := TimeRange{End: 1}
+	if f.Track == TrackEvent {
+		if loss, err := ParseLoss(f.Payload); err == nil {
+			stated = loss.Times
+		} else if idle, err := ParseIdle(f.Payload); err == nil {
+			stated = idle.Times
+		}
+	}
+	return TimeRange{Start: f.CaptureTime + 1 - (stated.End - stated.Start), End: f.CaptureTime + 1}
+}
+
+func isValidGap(times TimeRange) bool {
+	return times.Start < times.End && times.Start.HasTextForm() && times.End.HasTextForm()
 }

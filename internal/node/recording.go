@@ -68,10 +68,10 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	}
 	record, hasRecord := n.ownership.Lookup(id)
 	return recording.Camera{
-		Group:             camera.Group,
-		FormerGroups:      camera.FormerGroups,
-		CreatedAt:         camera.CreatedAt,
-		HasNeverConnected: hasRecord && record.EnrolledSpool == 0 && record.KeyGeneration == 1,
+		Group:        camera.Group,
+		FormerGroups: camera.FormerGroups,
+		CreatedAt:    camera.CreatedAt,
+		HasUnusedKey: hasRecord && record.EnrolledSpool == 0,
 	}, true
 }
 

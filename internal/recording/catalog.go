@@ -64,7 +64,11 @@ func (s *Service) removeDeleted(
 	if len(missing) == 0 || deleted.Before == 0 {
 		return missing
 	}
-	deleted.Holds = s.holds.listTimesCreatedBefore(camera, observedAt)
+	for _, hold := range s.holds.listByCamera(camera) {
+		if hold.CreatedAt < observedAt {
+			deleted.Holds = append(deleted.Holds, hold.TimeRange)
+		}
+	}
 	return removeExpired(missing, deleted)
 }
 

@@ -38,9 +38,11 @@ type coverage struct {
 	isPartitioned bool
 	// deletedBefore is the end of the newest footage that any node has deleted.
 	deletedBefore media.Timestamp
-	registration  Camera
-	backlog       Backlog
-	records       captureRecords
+	// held are the times from which holds have prevented any deletion.
+	held         []media.TimeRange
+	registration Camera
+	backlog      Backlog
+	records      captureRecords
 }
 
 // isAnswerComplete reports whether the nodes that answered a query hold a copy of every acknowledged
@@ -54,6 +56,9 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
 	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}}
 	c.registration, _ = s.config.FindCamera(camera)
+	for _, hold := range s.holds.listByCamera(camera) {
+		c.held = append(c.held, hold.intactTimes())
+	}
 	// The view must be older than the responses, so that it has no frame that is too new for them.
 	view := s.latest.Load()
 	c.deletedBefore = view.catalog.ExpiredBefore[camera]

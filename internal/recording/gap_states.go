@@ -72,6 +72,13 @@ func listTimesBefore(end media.Timestamp) []media.TimeRange {
 	return []media.TimeRange{{Start: math.MinInt64, End: end}}
 }
 
+// subtractRanges returns the parts of times that are in ranges and not in excluded.
+func subtractRanges(times media.TimeRange, ranges, excluded []media.TimeRange) []media.TimeRange {
+	const inside, outside State = "inside", "outside"
+	rules := []timelineRule{{outside, true, excluded}, {inside, true, ranges}, {outside, true, []media.TimeRange{times}}}
+	return listTimes(applyRules(times, rules), inside)
+}
+
 // removeEstimated removes the ranges that border frames with estimated times. Those frames may have been
 // captured within them.
 func (c *coverage) removeEstimated(ranges []media.TimeRange) []media.TimeRange {
@@ -93,6 +100,11 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 	abandoned := slices.DeleteFunc(slices.Clone(stored.holes), func(hole media.TimeRange) bool {
 		return hole.End > unreportedFrom || slices.ContainsFunc(c.backlog.Pending, hole.Overlaps)
 	})
+	var expired []media.TimeRange
+	if c.deletedBefore != 0 {
+		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(borderTolerance)), c.held)
+	}
+	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
@@ -101,14 +113,14 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateNeverCaptured, isBackfilled, c.removeEstimated(stored.paused)},
 		{StateUnavailable, !c.isExhaustive, missing},
 		{StateUnavailable, !c.isComplete, always},
-		// A report that is older than deleted footage lists frames that have since been uploaded and have expired.
-		{StateNotUploaded, isBackfilled && unreportedFrom > c.deletedBefore, c.backlog.Pending},
+		// A report can be old or coarse, and list frames that have been uploaded and have expired.
+		{StateNotUploaded, isBackfilled, subtractRanges(times, c.backlog.Pending, expired)},
 		{StateLost, isBackfilled, missing},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
-		{StateNeverConnected, c.registration.HasNeverConnected && len(c.readable)+len(c.missing) == 0, always},
+		{StateNeverConnected, !hasConnected, always},
 		{StateNeverCaptured, isMain, widenRanges(c.removeEstimated(c.records.idle), borderTolerance)},
 		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}},
-		{StateExpired, c.deletedBefore != 0, listTimesBefore(c.deletedBefore.Add(borderTolerance))},
+		{StateExpired, true, expired},
 		{StateLost, isBackfilled && c.isExhaustive, abandoned},
 		// The frame interval on either side of lost frames belongs to their gap.
 		{StateLost, true, widenRanges(c.records.lost[series], borderTolerance)},

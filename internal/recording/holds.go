@@ -77,18 +77,23 @@ func (t *holdTable) getTimesByCamera() map[media.CameraID][]media.TimeRange {
 	return t.byCamera
 }
 
-func (t *holdTable) listTimesCreatedBefore(camera media.CameraID, end media.Timestamp) (times []media.TimeRange) {
+func (t *holdTable) listByCamera(camera media.CameraID) (holds []Hold) {
 	if len(t.getTimesByCamera()[camera]) == 0 {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, hold := range t.byKey {
-		if _, hasCamera := slices.BinarySearch(hold.Cameras, camera); hasCamera && hold.CreatedAt < end {
-			times = append(times, hold.TimeRange)
+		if _, hasCamera := slices.BinarySearch(hold.Cameras, camera); hasCamera {
+			holds = append(holds, hold)
 		}
 	}
-	return times
+	return holds
+}
+
+// intactTimes returns the part of h from which retention has deleted nothing.
+func (h Hold) intactTimes() media.TimeRange {
+	return media.TimeRange{Start: max(h.Start, cmp.Or(h.IntactFrom, h.CreatedAt)), End: h.End}
 }
 
 // AddHold stores hold under a new ID. Its range may lie in the future, and covers footage that is
@@ -99,6 +104,11 @@ func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
 	hold.ID, hold.CreatedAt = strings.ToLower(rand.Text()[:16]), s.getClusterTime()
 	if err := s.validateHold(hold); err != nil {
 		return Hold{}, fmt.Errorf("add hold: %w", err)
+	}
+	policy, expiredBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
+	hold.IntactFrom = hold.Start
+	for _, camera := range hold.Cameras {
+		hold.IntactFrom = max(hold.IntactFrom, policy(camera).Before, expiredBefore[camera])
 	}
 	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold)); err != nil {
 		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)

@@ -64,6 +64,27 @@ func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
 	c.storeFrames(events, 0)
 	require.Equal(t, []State{StateSaved, StateLost, StateNeverCaptured, StateSaved}, c.listStates(0, first.Times(0, 320)))
 	require.Equal(t, []State{StateLost}, c.listStates(0, first.Times(40, 50)))
+
+	for _, held := range []media.TimeRange{first.Times(40, 50), first.Times(200, 210)} {
+		_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.requireCopiesAfterDeletion(0, second, 300, 330)
+	require.Equal(t, []State{StateLost, StateNeverCaptured}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
+}
+
+func TestHeldGapIsNotExpiredAndReportedBacklogCanBe(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	backlog := Backlog{ReportedAt: stream.Time(9000), Pending: []media.TimeRange{stream.Times(300, 400)}}
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return backlog }})
+	c.storeFrames(stream.Frames(300, 330), 0)
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 300, 330)
+	require.Equal(t, []State{StateUnknown, StateExpired, StateNotUploaded}, c.listStates(0, stream.Times(100, 400)))
 }
 
 func TestNodeThatFailsToAnswerCausesARetryableError(t *testing.T) {

@@ -34,6 +34,8 @@ var modelGroups = []string{"patrol", "traffic", "archive"}
 type modelFrame struct {
 	// groups has every group that the camera has been in since the capture.
 	groups []string
+	// hasClusterTime is set if its run had reached the cluster when it ended.
+	hasClusterTime bool
 	// stored is nil until the frame arrives.
 	stored  *media.Frame
 	arrival media.Timestamp
@@ -69,6 +71,7 @@ func TestEvidenceIsNeitherDeletedEarlyNorMisstated(t *testing.T) {
 				selectRandom(m, actions)()
 				m.checkOracle()
 			}
+			m.checkLossesAfterUpload()
 		})
 	}
 }
@@ -131,6 +134,7 @@ func (m *model) stopAgent() {
 
 // recordOnline runs the agent through pauses of its source and outages that may overflow its spool.
 func (m *model) recordOnline() {
+	firstIndex := len(m.frames)
 	m.startAgent(true)
 	m.device.runAgent(10*time.Second, true)
 	for range m.random.IntN(4) {
@@ -138,6 +142,9 @@ func (m *model) recordOnline() {
 		m.device.runAgent(m.drawSeconds(45), m.random.IntN(4) != 0)
 	}
 	m.stopAgent()
+	for i := firstIndex; i < len(m.frames); i++ {
+		m.frames[i].hasClusterTime = true
+	}
 }
 
 func (m *model) recordOffline() {
@@ -261,9 +268,7 @@ func (m *model) checkOracle() {
 	for _, node := range m.cluster.nodes {
 		present = present.Add(node.config.Store.SummarizeCamera(camera).Spans...)
 	}
-	times := media.TimeRange{Start: m.device.owner.Origin, End: m.device.trueTime()}
-	timeline, err := m.cluster.nodes[1].Timeline(m.t.Context(), camera, times)
-	require.NoError(m.t, err)
+	timeline := m.fetchTimeline()
 	for i, captured := range m.device.captureTimes {
 		frame, isPresent := &m.frames[i], false
 		if frame.stored != nil {
@@ -278,4 +283,28 @@ func (m *model) checkOracle() {
 			}
 		}
 	}
+}
+
+// checkLossesAfterUpload empties the spool. Every frame with a known time that did not arrive must then be reported.
+func (m *model) checkLossesAfterUpload() {
+	m.startAgent(true)
+	m.device.runAgent(time.Minute, false)
+	m.stopAgent()
+	m.checkOracle()
+	timeline := m.fetchTimeline()
+	for i, frame := range m.frames {
+		for _, interval := range timeline {
+			if frame.stored == nil && frame.hasClusterTime && isWellWithin(interval.TimeRange, m.device.captureTimes[i]) {
+				// Another run's estimated times can overlap the loss.
+				require.Contains(m.t, []State{StateLost, StateExpired, StateSaved}, interval.State, "frame %d in %v", i, interval)
+			}
+		}
+	}
+}
+
+func (m *model) fetchTimeline() []Interval {
+	times := media.TimeRange{Start: m.device.owner.Origin, End: m.device.trueTime()}
+	timeline, err := m.cluster.nodes[1].Timeline(m.t.Context(), m.device.owner.Key.Camera, times)
+	require.NoError(m.t, err)
+	return timeline
 }

@@ -74,8 +74,9 @@ type Camera struct {
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp
 	// CreatedAt is zero if it is not known.
-	CreatedAt         media.Timestamp
-	HasNeverConnected bool
+	CreatedAt media.Timestamp
+	// HasUnusedKey is set while no device has connected with the current stream key.
+	HasUnusedKey bool
 }
 
 // Backlog is what a camera last said about the frames that it has not uploaded.

@@ -43,8 +43,7 @@ func (s *Service) fetchTimeline(
 		if c, err = s.waitForCoverage(ctx, camera); err != nil {
 			return nil, nil, err
 		}
-		_, primary := selectSeries(series)
-		if c.records, err = s.readCaptureRecords(ctx, c, times, primary); err != nil {
+		if c.records, err = s.readCaptureRecords(ctx, c, times); err != nil {
 			return nil, nil, err
 		}
 		c.backlog = backlog

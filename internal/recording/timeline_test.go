@@ -56,7 +56,7 @@ func TestGapStates(t *testing.T) {
 func TestTimesBeforeRegistrationAndConnectionHaveTheirOwnStates(t *testing.T) {
 	stream := storetest.NewStream(1)
 	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) {
-		return Camera{Group: "odd", CreatedAt: stream.Time(50), HasNeverConnected: true}, true
+		return Camera{Group: "odd", CreatedAt: stream.Time(50), HasUnusedKey: true}, true
 	}})
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
 	require.Equal(t, []State{StateNeverCaptured, StateNeverConnected}, c.listStates(0, stream.Times(0, 100)))

@@ -67,7 +67,7 @@ type Sighting = store.Sighting
 
 // Hold is a legal hold: its footage outlasts retention. One case may have several holds.
 type Hold struct {
-	// ID and CreatedAt are assigned by AddHold.
+	// ID, CreatedAt and IntactFrom are assigned by AddHold.
 	ID         string           `json:"id"`
 	CaseNumber string           `json:"case_number"`
 	Cameras    []media.CameraID `json:"cameras"`
@@ -75,6 +75,8 @@ type Hold struct {
 	Note      string          `json:"note"`
 	CreatedBy string          `json:"created_by"`
 	CreatedAt media.Timestamp `json:"created_at"`
+	// IntactFrom is the capture time from which nothing had expired at CreatedAt. Zero means CreatedAt.
+	IntactFrom media.Timestamp `json:"intact_from,omitzero"`
 }
 
 // RetentionRule deletes the footage of a camera group once it is older than Period.

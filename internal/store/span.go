@@ -30,11 +30,12 @@ type Span struct {
 	Bytes int64
 }
 
-// NewSpan returns the span of one frame.
+// NewSpan returns the span of one frame. That of an event covers the gap that it explains, so that a hold on
+// the gap keeps it.
 func NewSpan(frame *media.Frame) Span {
 	span := Span{
 		Sequences: frame.Sequence.ToRange(),
-		Time:      media.TimeRange{Start: frame.CaptureTime, End: frame.CaptureTime + 1},
+		Time:      frame.DescribedTimes(),
 		Bytes:     int64(frame.EncodedSize()),
 	}
 	if frame.Track.IsVideo() {
