@@ -36,6 +36,7 @@ type camera struct {
 
 	lastCaptured media.Instant
 	videoUntil   media.Instant
+	finishedAt   media.Instant
 	sourceEnded  bool
 	sourceError  error
 	refusalCount int

@@ -86,7 +86,7 @@ func (l *eventLoop) updateStatuses(now media.Instant) (isFinished bool, err erro
 		c.control.PublishStatus(status)
 		c.reporter.logChanges(now, status)
 		isCameraFinished, uploadError := c.checkFinished(status)
-		isFinished = isFinished && isCameraFinished
+		isFinished = isCameraFinished && c.flushFinalStatus(now, status) && isFinished
 		err = errors.Join(err, nameError(c.config, errors.Join(c.sourceError, uploadError)))
 	}
 	if isFinished && err == nil {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -73,6 +74,13 @@ func (c *camera) checkFinished(status control.Status) (bool, error) {
 	default:
 		return true, nil
 	}
+}
+
+// flushFinalStatus reports whether the cluster has the status of a camera that has finished, or cannot get it.
+// With an earlier one, the timeline would expect an upload for ever.
+func (c *camera) flushFinalStatus(now media.Instant, status control.Status) bool {
+	c.finishedAt = cmp.Or(c.finishedAt, now)
+	return !status.Connected || c.core.FlushStatus(c.finishedAt)
 }
 
 // statusReporter logs each condition when it begins, and lasting ones once a minute.

@@ -41,7 +41,9 @@ type Core struct {
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
 	onlineUntil  media.Instant
 	nextStatusAt media.Instant
-	report       report
+	// answeredStatusAt is when the latest status that the owner answered was sent.
+	answeredStatusAt media.Instant
+	report           report
 
 	// sent holds the sequences that this run has sent. firstUnsent is the index after the newest
 	// frame of this run among them, in each series.

@@ -99,12 +99,21 @@ func (c *Core) sendStatus(now media.Instant) {
 	}
 }
 
+// FlushStatus sends a status early, unless one has been sent after since. It reports whether the owner has such a status.
+func (c *Core) FlushStatus(since media.Instant) bool {
+	if c.nextStatusAt.Add(-statusInterval) <= since {
+		c.nextStatusAt = since
+	}
+	return c.answeredStatusAt > since
+}
+
 func (c *Core) handleNotice(now media.Instant, message []byte) {
 	notice, err := wire.ParseNotice(message)
 	if err != nil {
 		return
 	}
 	if notice.ClusterTime != 0 {
+		c.answeredStatusAt = max(c.answeredStatusAt, notice.StatusSentAt)
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
 	}
 	if limit := notice.RateLimit; limit != nil {
