@@ -11,8 +11,8 @@ const (
 	maxLiveDelay = LiveDeadline * 4 / 5
 	// A path is negligible below 1/negligibleRateDivisor of the fastest path's goodput.
 	negligibleRateDivisor = 5
-	// narrowRate is the rate, in bytes per second, below which one lost packet takes long to detect.
-	narrowRate = 20_000
+	// lowBandwidthThreshold is the rate, in bytes per second, below which one lost packet takes long to detect.
+	lowBandwidthThreshold = 20_000
 	// maxBackfillLoss is the loss ratio above which backfill wastes too many bytes.
 	maxBackfillLoss = 0.3
 	// meteredBackfillDelay is how long the unmetered paths must fall short before backfill uses metered ones.
@@ -21,7 +21,7 @@ const (
 
 // isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
 func (s *Sender) isUnfitForLive(p *path) bool {
-	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= narrowRate {
+	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= lowBandwidthThreshold {
 		return false
 	}
 	fastest := s.findFastestPath()
@@ -43,7 +43,7 @@ func (s *Sender) updateCostPenalties(now media.Instant) {
 			liveRate = p.modem.sumLiveDemand(now)
 		}
 	}
-	if unmeteredGoodput-liveRate >= max(liveRate/2, narrowRate) {
+	if unmeteredGoodput-liveRate >= max(liveRate/2, lowBandwidthThreshold) {
 		s.meteredBackfillAt = now.Add(meteredBackfillDelay)
 	}
 	for _, p := range s.paths {

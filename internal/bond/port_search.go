@@ -77,7 +77,7 @@ func (s *portSearch) observeAckedPort(packet *sentPacket) {
 	}
 }
 
-// suspectsDeadEdge reports whether the absence of packet is put down to the edge of a port that the path
+// suspectsDeadEdge reports whether the absence of packet is attributed to the edge of a port that the path
 // does not use, and not to the link.
 func (p *path) suspectsDeadEdge(packet *sentPacket) bool {
 	return packet.port != p.port && p.lossRatio < unreliableLoss
@@ -125,14 +125,14 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 
 // mayBurstProbes reports whether p may probe all of its ports at once, which costs extra packets.
 func (s *Sender) mayBurstProbes(p *path) bool {
-	return s.feedback.isWatched && p.wasAcked && p.meanRate >= narrowRate
+	return s.feedback.isWatched && p.wasAcked && p.meanRate >= lowBandwidthThreshold
 }
 
 func (p *path) hasRecentHandshake(now media.Instant) bool {
 	return now.Sub(p.handshakeAt) <= minRebindInterval
 }
 
-// rebindInterval exceeds the path's round-trip time, so that each new port can prove itself.
+// rebindInterval exceeds the path's round-trip time, so that each new port can receive an ack.
 func (p *path) rebindInterval() time.Duration {
 	interval := minRebindInterval << min(max(p.rebindCount-fastRebindCount, 0), 8)
 	if !p.wasAcked {

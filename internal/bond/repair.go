@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// ackLossAllowance is how long the absence of all acks is put down to lost acks.
+	// ackLossAllowance is how long the absence of all acks is attributed to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
 	// lossBurstSize is the length of an ordinary loss burst, in link bytes.
 	lossBurstSize             = 4 * (wire.MaxPlaintextSize + linkOverhead)

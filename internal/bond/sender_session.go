@@ -13,7 +13,7 @@ const (
 	// clockDriftDivisor bounds the drift between the two monotonic clocks to 500 ppm, which is the
 	// largest frequency correction that Linux applies.
 	clockDriftDivisor = 2000
-	// maxCatchUpDuration is how long after the start of a session a live backlog is put down to a failover.
+	// maxCatchUpDuration is how long after the start of a session a live backlog is attributed to a failover.
 	maxCatchUpDuration = time.Second
 )
 

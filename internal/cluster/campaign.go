@@ -16,7 +16,7 @@ func (c *Cluster) ReplaceUnfitLeader(ctx context.Context, isUnfit func(control.N
 	}
 	var fit, unfit []control.NodeID
 	var isLeaderUnfit bool
-	for _, voter := range running.GetView().Members {
+	for _, voter := range running.View().Members {
 		switch {
 		case voter.Learner:
 		case isUnfit(voter.Node()):

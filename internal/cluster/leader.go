@@ -50,11 +50,11 @@ func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member
 	if errors.Is(err, member.ErrLearnerBehind) {
 		err = nil
 	}
-	return changed, errors.Join(err, d.publishVoters(ctx, leader.GetView()), d.compactIfDue(ctx, leader))
+	return changed, errors.Join(err, d.publishVoters(ctx, leader.View()), d.compactIfDue(ctx, leader))
 }
 
 func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.NodeID]voters.Status) voters.Step {
-	nodes, view := d.store.nodes.List(), leader.GetView()
+	nodes, view := d.store.nodes.List(), leader.View()
 	if !view.IsLeader {
 		return voters.Step{}
 	}
@@ -100,7 +100,7 @@ func (d *leaderDuties) compactIfDue(ctx context.Context, leader *member.Member) 
 
 // handOverLeadership avoids an election when this node stops.
 func handOverLeadership(running *member.Member, self control.NodeID, silences map[control.NodeID]time.Duration) error {
-	view := running.GetView()
+	view := running.View()
 	successors := slices.DeleteFunc(view.Members, func(m voters.Member) bool { return m.Learner || m.Node() == self })
 	if !view.IsLeader || len(successors) == 0 {
 		return nil

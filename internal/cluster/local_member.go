@@ -66,7 +66,7 @@ func (l *localMember) getStatus() (status voters.Status, storedName string) {
 	l.mutex.Unlock()
 	switch {
 	case running != nil:
-		status.State, status.MemberName, status.View = voters.MemberRunning, storedName, running.GetView()
+		status.State, status.MemberName, status.View = voters.MemberRunning, storedName, running.View()
 	case storedName != "":
 		status.State = voters.MemberStored
 	}

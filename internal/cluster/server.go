@@ -107,7 +107,7 @@ func (c *Cluster) isRemovedNode(id control.NodeID) bool {
 	if _, listed := c.store.nodes.Get(id); listed {
 		return false
 	}
-	if running := c.store.endpoints.local.Load(); running != nil && isVoter(running.GetView(), id) {
+	if running := c.store.endpoints.local.Load(); running != nil && isVoter(running.View(), id) {
 		return false
 	}
 	// The row is read after LastNodeID, because one commit writes both.

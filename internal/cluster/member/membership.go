@@ -15,8 +15,8 @@ import (
 // ErrLearnerBehind reports that a learner cannot be promoted until it has caught up.
 var ErrLearnerBehind = etcderrors.ErrLearnerNotReady
 
-// GetView returns what the member knows of etcd's leader and members.
-func (m *Member) GetView() voters.View {
+// View returns what the member knows of etcd's leader and members.
+func (m *Member) View() voters.View {
 	leader := m.server.Leader()
 	view := voters.View{IsLeader: leader == m.server.MemberID()}
 	view.MinIndex = m.lineage.FirstIndex() + m.server.AppliedIndex()
