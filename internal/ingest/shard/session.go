@@ -86,7 +86,8 @@ func (s *session) handleAgentStatus(message []byte) {
 	}
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
 	s.camera.status.observeAgent(clusterTime, status)
-	if sh.now < s.nextNoticeAt {
+	// An agent with nothing left to upload may be waiting for this answer before it exits.
+	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 {
 		return
 	}
 	s.nextNoticeAt = sh.now.Add(noticeInterval)
