@@ -37,6 +37,8 @@ var checks = []struct {
 	{"replay_failed", checkReplaysSucceed},
 	{"replay_incomplete", checkReplaysHaveAcknowledgedFrames},
 	{"false_absence", checkMissingFramesAreUnavailable},
+	{"false_never_captured", checkNeverCapturedRangesAreEmpty},
+	{"false_loss", checkLostFramesNeverAppear},
 	{"replay_order", checkReplayOrder},
 	{"capture_time_error", checkCaptureTimes},
 
@@ -53,6 +55,7 @@ var checks = []struct {
 	{"picture_order", checkPicturesMoveForward},
 	{"unmarked_delay", checkLiveMarks},
 	{"stalled_view", checkViewsProgress},
+	{"stalled_audio", checkAudioProgresses},
 	{"keyframe_request", checkNoKeyframeRequests},
 
 	{"memory_budget", checkMemoryBudget},
@@ -111,3 +114,5 @@ func (f *frame) String() string {
 func (s *subscription) String() string { return fmt.Sprintf("subscription %d to %v", s.id, s.camera) }
 
 func (p *replay) String() string { return fmt.Sprintf("replay %d of %v at %v", p.id, p.camera, p.time) }
+
+func (r timeRange) String() string { return fmt.Sprintf("[%v, %v)", r.start, r.end) }

@@ -124,28 +124,49 @@ func checkLiveMarks(h *History, report reportFunc) {
 // stays degraded for ever would satisfy every check.
 func checkViewsProgress(h *History, report reportFunc) {
 	for _, s := range h.subscriptions {
-		if s.isLimited {
-			continue
+		var arrivals []time.Duration
+		for _, p := range s.listPictures() {
+			arrivals = append(arrivals, p.decodableAt)
 		}
-		start := s.start
-		for _, p := range append(s.listPictures(), picture{decodableAt: s.end}) {
-			end := min(p.decodableAt, s.end)
-			if end-start > maxStallDuration && s.camera.devices[0].measureTimelyUpload(start, end) > maxStallDuration {
-				report("%v received no picture from %v to %v, while new frames were acknowledged", s, start, end)
-			}
-			start = end
-		}
+		s.reportStalls(trackVideo, arrivals, report)
 	}
 }
 
-// measureTimelyUpload returns the longest span of consecutive keyframes, captured and acknowledged in
+// checkAudioProgresses is checkViewsProgress for audio.
+func checkAudioProgresses(h *History, report reportFunc) {
+	for _, s := range h.subscriptions {
+		var arrivals []time.Duration
+		for _, d := range s.deliveries {
+			if f := s.camera.findMatch(d.identity); f != nil && f.track == trackAudio {
+				arrivals = append(arrivals, d.time)
+			}
+		}
+		s.reportStalls(trackAudio, arrivals, report)
+	}
+}
+
+func (s *subscription) reportStalls(track string, arrivals []time.Duration, report reportFunc) {
+	if s.isLimited {
+		return
+	}
+	start := s.start
+	for _, arrival := range append(arrivals, s.end) {
+		end := min(arrival, s.end)
+		if end-start > maxStallDuration && s.camera.devices[0].measureTimelyUpload(track, start, end) > maxStallDuration {
+			report("%v received no %s from %v to %v, while new frames were acknowledged", s, track, start, end)
+		}
+		start = end
+	}
+}
+
+// measureTimelyUpload returns the longest span of consecutive keyframes of track, captured and acknowledged in
 // [start, end], each of which was acknowledged within maxLivePictureAge.
-func (d *device) measureTimelyUpload(start, end time.Duration) time.Duration {
+func (d *device) measureTimelyUpload(track string, start, end time.Duration) time.Duration {
 	var longest time.Duration
 	spanStart := never
 	for _, f := range d.frames {
 		switch {
-		case f.track != trackVideo || !f.isKeyframe || f.capturedAt < start:
+		case f.track != track || !f.isKeyframe || f.capturedAt < start:
 		case f.ackedAt > min(end, f.capturedAt+maxLivePictureAge):
 			spanStart = never
 		default:

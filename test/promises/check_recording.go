@@ -101,13 +101,12 @@ func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 // acknowledged frame as unknown, but never as absent.
 func checkMissingFramesAreUnavailable(h *History, report reportFunc) {
 	for _, p := range h.replays {
+		unavailable := p.gaps["unavailable"]
 		for _, f := range listMissingFrames(p) {
-			containsFrame := func(gap timeRange) bool {
-				return gap.start-maxCaptureTimeError <= f.capturedAt && f.capturedAt < gap.end+maxCaptureTimeError
-			}
+			containsFrame := func(gap timeRange) bool { return gap.containsTime(f.capturedAt, maxCaptureTimeError) }
 			// A timeline has one state for each time, so a clone's video can cover the camera's gap.
-			if len(p.camera.devices) == 1 && f.capturedAt >= p.start && !slices.ContainsFunc(p.unavailable, containsFrame) {
-				report("%v lacks %v, acknowledged at %v, and reports only %v as unavailable", p, f, f.ackedAt, p.unavailable)
+			if len(p.camera.devices) == 1 && f.capturedAt >= p.start && !slices.ContainsFunc(unavailable, containsFrame) {
+				report("%v lacks %v, acknowledged at %v, and reports only %v as unavailable", p, f, f.ackedAt, unavailable)
 			}
 		}
 	}

@@ -43,6 +43,10 @@ var checkCases = []struct {
 		h.removeLines(7, 8, "recent")
 		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "not_uploaded"})
 	}},
+	{"backlog is called not uploaded", nil, func(h *testHistory) { h.addBacklogGap("not_uploaded") }},
+	{"backlog is called never captured", []string{"false_never_captured"}, func(h *testHistory) { h.addBacklogGap("never_captured") }},
+	{"backlog is called lost", []string{"false_loss"}, func(h *testHistory) { h.addBacklogGap("lost") }},
+	{"backlog is called expired", []string{"false_loss"}, func(h *testHistory) { h.addBacklogGap("expired") }},
 	{"replay lacks its first keyframe", []string{"replay_incomplete", "false_absence"}, func(h *testHistory) { h.removeLines(4, 5, "recent") }},
 	{"replay repeats a frame", []string{"replay_order"}, func(h *testHistory) { h.labels = append(h.labels, "recent 9") }},
 	{"capture time is 1 s wrong", nil, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 2_000_000 }},
@@ -100,6 +104,7 @@ var checkCases = []struct {
 	}},
 	{"view stops for ever", []string{"stalled_view"}, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample") }},
 	{"view stops with its camera", nil, func(h *testHistory) { h.removeLines(10, testFrameCount, "deliver", "sample", "ack") }},
+	{"audio is recorded and never delivered", []string{"stalled_audio"}, (*testHistory).addRecordedAudio},
 	{"keyframe request", []string{"keyframe_request"}, func(h *testHistory) { h.appendLine("keyframe_request", 5, object{}) }},
 
 	{"RSS over the budget", []string{"memory_budget"}, func(h *testHistory) { h.lines["node"]["peak_rss_bytes"] = 101 }},

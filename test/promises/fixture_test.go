@@ -108,3 +108,24 @@ func (h *testHistory) addLowFrame(captureSeconds float64) object {
 	h.appendLine("deliver", 19.7, fields)
 	return fields
 }
+
+// addBacklogGap adds a replay, made before frame 0 is acknowledged, that reports the frame's time with reason.
+func (h *testHistory) addBacklogGap(reason string) {
+	h.appendLine("replay", 0.3, object{"replay": 2, "start_utc_us": -2_000_000, "end_utc_us": 300_000})
+	h.appendLine("replay_gap", 0, object{"replay": 2, "start_utc_us": -2_000_000, "end_utc_us": 300_000, "reason": reason})
+}
+
+// addRecordedAudio adds one audio frame a second, which is acknowledged and replayed but not delivered.
+func (h *testHistory) addRecordedAudio() {
+	for i := range testFrameCount {
+		fields := object{
+			"frame": testFrameCount + i, "track": "audio", "sequence": fmt.Sprint(2<<62 + uint64(i)), "keyframe": true,
+			"epoch": 2, "copies": 2, "capture_utc_us": i * 1e6,
+		}
+		for _, lineType := range []string{"capture", "send", "ack", "replay_frame"} {
+			h.appendLine(lineType, float64(i), maps.Clone(fields))
+		}
+		fields["replay"] = 1
+		h.appendLine("replay_frame", 0, fields)
+	}
+}

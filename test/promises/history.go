@@ -14,6 +14,7 @@ const (
 	trackVideo    = "video"
 	trackLowVideo = "low_video"
 	trackPosition = "position"
+	trackAudio    = "audio"
 )
 
 const seriesCount = 4
@@ -75,6 +76,8 @@ type frame struct {
 	ackEpoch                    uint32
 	copyCount                   int
 	isInFinalReplay             bool
+	// recordedAt is the capture time in the final replay.
+	recordedAt time.Duration
 }
 
 type subscription struct {
@@ -114,17 +117,20 @@ type replay struct {
 	start, end time.Duration
 	errorText  string
 	frames     []replayedFrame
-	// unavailable has the ranges that the node reported as unknown.
-	unavailable []timeRange
+	// gaps has the ranges for which the node reported no main video, by timeline state.
+	gaps map[string][]timeRange
 }
 
 type timeRange struct{ start, end time.Duration }
 
+// containsTime reports whether t is in r, extended by margin at both ends.
+func (r timeRange) containsTime(t, margin time.Duration) bool {
+	return r.start-margin <= t && t < r.end+margin
+}
+
 type replayedFrame struct {
 	identity
 	captureTime time.Duration
-	// statedError is the uncertainty of a time that is flagged as estimated, and otherwise 0.
-	statedError time.Duration
 }
 
 // findMatch returns the captured frame with the given identity, or nil.

@@ -50,8 +50,6 @@ type line struct {
 	Error           string        `json:"error"`
 	Track           string        `json:"track"`
 	Hidden          bool          `json:"hidden"`
-	Estimated       bool          `json:"estimated"`
-	UncertaintyMs   uint32        `json:"uncertainty_ms"`
 }
 
 func (l *line) getIdentity() identity { return identity{l.Sequence, l.Hash, l.Keyframe} }
@@ -214,26 +212,20 @@ func (r *reader) addReplayLine(l *line) error {
 		return updateEntry(r.camerasByID, "camera", l.Camera, func(c *camera) {
 			p := &replay{
 				id: l.Replay, camera: c, isFinal: l.Final, time: l.Time,
-				start: r.convertUTC(l.StartUTC), end: r.convertUTC(l.EndUTC), errorText: l.Error,
+				start: r.convertUTC(l.StartUTC), end: r.convertUTC(l.EndUTC), errorText: l.Error, gaps: map[string][]timeRange{},
 			}
 			r.replaysByID[p.id] = p
 			r.replays = append(r.replays, p)
 		})
 	case "replay_gap":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
-			if l.Reason == "unavailable" {
-				p.unavailable = append(p.unavailable, timeRange{r.convertUTC(l.StartUTC), r.convertUTC(l.EndUTC)})
-			}
+			p.gaps[l.Reason] = append(p.gaps[l.Reason], timeRange{r.convertUTC(l.StartUTC), r.convertUTC(l.EndUTC)})
 		})
 	case "replay_frame":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
-			replayed := replayedFrame{identity: l.getIdentity(), captureTime: r.convertUTC(l.CaptureUTC)}
-			if l.Estimated {
-				replayed.statedError = time.Duration(l.UncertaintyMs) * time.Millisecond
-			}
-			p.frames = append(p.frames, replayed)
+			p.frames = append(p.frames, replayedFrame{l.getIdentity(), r.convertUTC(l.CaptureUTC)})
 			if f := p.camera.findMatch(l.getIdentity()); f != nil && p.isFinal {
-				f.isInFinalReplay = true
+				f.isInFinalReplay, f.recordedAt = true, r.convertUTC(l.CaptureUTC)
 			}
 		})
 	}
