@@ -165,7 +165,7 @@ func checkCaptureTimes(h *History, report reportFunc) {
 	for _, p := range h.replays {
 		for _, replayed := range p.frames {
 			f := p.camera.findMatch(replayed.identity)
-			if f != nil && (replayed.captureTime-f.capturedAt).Abs() > maxCaptureTimeError {
+			if f != nil && (replayed.captureTime-f.capturedAt).Abs() > max(maxCaptureTimeError, replayed.statedError) {
 				report("%v: %v has the capture time %v", p, f, replayed.captureTime)
 			}
 		}

@@ -51,6 +51,8 @@ var checkCases = []struct {
 	{"replay repeats a frame", []string{"replay_order"}, func(h *testHistory) { h.labels = append(h.labels, "recent 9") }},
 	{"capture time is 1 s wrong", nil, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 2_000_000 }},
 	{"capture time is over 1 s wrong", []string{"capture_time_error"}, func(h *testHistory) { h.lines["final 3"]["capture_utc_us"] = 1_999_999 }},
+	{"estimated time is within its uncertainty", nil, func(h *testHistory) { h.setEstimatedTime(2000) }},
+	{"estimated time exceeds its uncertainty", []string{"capture_time_error"}, func(h *testHistory) { h.setEstimatedTime(1999) }},
 
 	{"two owners of an epoch", []string{"epoch_conflict"}, func(h *testHistory) { h.appendLine("session", 5, object{"epoch": 2, "owner": "8"}) }},
 	{"camera's epoch falls", []string{"epoch_conflict"}, func(h *testHistory) { h.appendLine("session", 5, object{"epoch": 1, "owner": "8"}) }},

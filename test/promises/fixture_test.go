@@ -129,3 +129,8 @@ func (h *testHistory) addRecordedAudio() {
 		h.appendLine("replay_frame", 0, fields)
 	}
 }
+
+// setEstimatedTime makes one frame's replayed time 2 s early, and flags it as estimated.
+func (h *testHistory) setEstimatedTime(uncertaintyMs int) {
+	maps.Copy(h.lines["final 3"], object{"capture_utc_us": 1_000_000, "estimated": true, "uncertainty_ms": uncertaintyMs})
+}

@@ -131,6 +131,8 @@ func (r timeRange) containsTime(t, margin time.Duration) bool {
 type replayedFrame struct {
 	identity
 	captureTime time.Duration
+	// statedError is the uncertainty of a time that is flagged as estimated, and otherwise 0.
+	statedError time.Duration
 }
 
 // findMatch returns the captured frame with the given identity, or nil.

@@ -50,6 +50,8 @@ type line struct {
 	Error           string        `json:"error"`
 	Track           string        `json:"track"`
 	Hidden          bool          `json:"hidden"`
+	Estimated       bool          `json:"estimated"`
+	UncertaintyMs   uint32        `json:"uncertainty_ms"`
 }
 
 func (l *line) getIdentity() identity { return identity{l.Sequence, l.Hash, l.Keyframe} }
@@ -223,7 +225,11 @@ func (r *reader) addReplayLine(l *line) error {
 		})
 	case "replay_frame":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
-			p.frames = append(p.frames, replayedFrame{l.getIdentity(), r.convertUTC(l.CaptureUTC)})
+			replayed := replayedFrame{identity: l.getIdentity(), captureTime: r.convertUTC(l.CaptureUTC)}
+			if l.Estimated {
+				replayed.statedError = time.Duration(l.UncertaintyMs) * time.Millisecond
+			}
+			p.frames = append(p.frames, replayed)
 			if f := p.camera.findMatch(l.getIdentity()); f != nil && p.isFinal {
 				f.isInFinalReplay, f.recordedAt = true, r.convertUTC(l.CaptureUTC)
 			}
