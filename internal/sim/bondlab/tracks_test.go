@@ -77,6 +77,6 @@ func TestNeighborsThatShareNoCellLoseLittleUploadTime(t *testing.T) {
 			limitedCount++
 		}
 	}})
-	assert.Less(t, float64(limitedCount)/float64(sampleCount), 0.15, "8 seeds give 0.04 to 0.10")
+	assert.Less(t, float64(limitedCount)/float64(sampleCount), 0.08)
 	assert.Greater(t, result.OnTimeRatio(), 0.995)
 }
