@@ -18,7 +18,11 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-const copyPollInterval = 2 * time.Millisecond
+const (
+	copyPollInterval = 2 * time.Millisecond
+	// peerCopyTimeout bounds what a hung node adds to a request. A slower node still writes its copy at once.
+	peerCopyTimeout = 100 * time.Millisecond
+)
 
 // stateCopies keeps a copy of the control state, without the cluster's keys, in each data directory.
 type stateCopies struct {
@@ -149,11 +153,29 @@ func isCopied(key string) bool {
 	return !strings.HasPrefix(key, clusterSchema.Prefix) && key != control.RestoreSchema.Key("")
 }
 
-// WaitUntilCopied waits until a data directory of this node has every commit that preceded the call.
+// WaitUntilCopied waits until a data directory of this node, and of each other one that answers in time, has
+// every commit that preceded the call.
 func (c *Cluster) WaitUntilCopied(ctx context.Context) error {
 	if !c.HasQuorum() {
 		return control.ErrUnavailable
 	}
+	peerContext, cancel := context.WithTimeout(ctx, peerCopyTimeout)
+	defer cancel()
+	var peers sync.WaitGroup
+	defer peers.Wait()
+	for _, node := range c.store.nodes.List() {
+		peers.Go(func() { _, _ = saveMethod.Call(peerContext, c.store.endpoints.client, node.ControlAddress, struct{}{}) })
+	}
+	return c.waitForLocalCopy(ctx)
+}
+
+func (c *Cluster) serveSave(ctx context.Context, _ struct{}) (struct{}, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	return struct{}{}, c.waitForLocalCopy(ctx)
+}
+
+func (c *Cluster) waitForLocalCopy(ctx context.Context) error {
 	err := c.store.Sync(ctx)
 	revision := int64(c.store.mirror.Revision())
 	for _, directory := range c.copies.directories {
