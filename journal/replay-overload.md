@@ -25,6 +25,7 @@ alternate, and each row is one run. The first release carries no audio.
 | First release | 99.875% | 935, 2,069 | 1,392 |
 | Frames paced | 96.997% | 2,107, 3,161 | 3,170 |
 | Also starts and new streams; first frames over HTTP/2 | 100.000% | 280, 557 | 601 |
+| The same, second run | 100.000% | 265, 492 | 541 |
 
 Pacing only frames failed, probably for two reasons that were changed together. A burst spends its CPU on TLS handshakes
 and seeks. And the rate fell only while it was used up, which a saturated CPU never achieves.
