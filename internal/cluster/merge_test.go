@@ -3,6 +3,7 @@ package cluster
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -26,6 +27,22 @@ func (n *testNode) deleteKey(key string) {
 func (n *testNode) loseStateDirectory() {
 	n.crash()
 	require.NoError(n.t, os.RemoveAll(n.config.ControlDirectory()))
+}
+
+func TestNodeAnswersASaveRequestOnceItsDataDirectoryHasTheChange(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
+		c.nodes[0].putValue(key, "confirmed")
+		for _, n := range c.nodes {
+			_, err := saveMethod.Call(t.Context(), c.nodes[0].store.endpoints.client, n.config.Cluster.Advertise, struct{}{})
+			require.NoError(t, err)
+			saved, err := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
+			require.NoError(t, err)
+			hasKey := slices.ContainsFunc(saved.Entries, func(entry control.Entry) bool { return entry.Key == key })
+			require.True(t, hasKey, "key %q on node %s", key, n.config.Name)
+		}
+	}
 }
 
 func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
