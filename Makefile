@@ -6,6 +6,8 @@ CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluste
 # Each of these simulations has one goroutine, so the race detector would only slow it down.
 SIMULATION_PACKAGES := ./internal/sim/bondlab ./internal/sim/deterministic
 UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
+# Each package or file of tests that starts clusters gets at least three cores, or the whole machine.
+CLUSTER_JOBS := $(shell [ "$$(nproc)" -ge 6 ] && echo 2 || echo 1)
 
 .PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
@@ -28,14 +30,14 @@ test-unit:
 test-simulation:
 	go test $(SIMULATION_PACKAGES)
 
-# One package runs at a time. Results are not cached, because the cache does not track the sources
-# of the fieldcam binary that the tests start.
+# Results are not cached, because the cache does not track the sources of the binary that the tests start.
 test-cluster:
 	.ci/install-packages
-	go test -race -p 1 -count 1 $(CLUSTER_PACKAGES)
+	go test -race -p $(CLUSTER_JOBS) -count 1 $(CLUSTER_PACKAGES)
 
 test-browser: node_modules/.package-lock.json
-	npm test
+	go build -buildvcs=false -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster
+	TEST_JOBS=$(CLUSTER_JOBS) npm test
 
 dist:
 	packaging/build.sh

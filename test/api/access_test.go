@@ -28,6 +28,7 @@ func waitForAuditEvent(t *testing.T, apiClient *client.Client, filter client.Aud
 }
 
 func TestOpenFeedsEndWhenAccessIsWithdrawn(t *testing.T) {
+	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
 	camera := f.addPatrolCamera(t, "Unit 1")
 	startAgent(t, camera.StreamKey, t.TempDir())
@@ -50,6 +51,7 @@ func TestOpenFeedsEndWhenAccessIsWithdrawn(t *testing.T) {
 }
 
 func TestDownloadsEndWhenTheirCameraLeavesTheUsersGroups(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	camera, token := f.addPatrolCamera(t, "Unit 1"), f.addUser(t, "desk1", supervisor, "patrol")
 	uploadLargeClip(t, camera.StreamKey)
@@ -91,6 +93,7 @@ func TestDownloadsEndWhenTheirCameraLeavesTheUsersGroups(t *testing.T) {
 }
 
 func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
+	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
 	camera := f.addPatrolCamera(t, "Unit 1")
 	require.NoError(t, f.newClient(t, 2, f.addUser(t, "desk1", supervisor, "*")).RevokeCameras(ctx, camera.ID))
@@ -117,6 +120,7 @@ func TestLastNodeKeepsTheAuditLogAndSignsUsersIn(t *testing.T) {
 }
 
 func TestViewingWithoutQuorumIsAudited(t *testing.T) {
+	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{NodeCount: 4, Configure: func(index int, node *config.Node) {
 		node.VoterOnly = index == 1 || index == 2
 	}}), t.Context()
@@ -137,6 +141,7 @@ func TestViewingWithoutQuorumIsAudited(t *testing.T) {
 }
 
 func TestRequestGuards(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{Configure: func(_ int, node *config.Node) { node.Log.Level = "debug" }})
 	token, camera := f.addUser(t, "operator", administrator, "*"), f.addPatrolCamera(t, "Unit 1")
 	secrets := []string{token, camera.StreamKey, testPassword, f.Administrator.APIToken}

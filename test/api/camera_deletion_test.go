@@ -11,6 +11,7 @@ import (
 )
 
 func TestOnlyCamerasWithoutFootageAreDeleted(t *testing.T) {
+	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
 	used, unused := f.addPatrolCamera(t, "Unit 1"), f.addPatrolCamera(t, "Unit 2")
 	startAgent(t, used.StreamKey, t.TempDir())

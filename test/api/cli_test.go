@@ -37,7 +37,7 @@ func (w workstation) writeFile(name, content string) {
 }
 
 func (w workstation) newCommand(line string) *exec.Cmd {
-	command := exec.CommandContext(w.t.Context(), clustertest.BuildBinary(w.t), strings.Fields(line)...)
+	command := exec.CommandContext(w.t.Context(), clustertest.BuildClientBinary(w.t), strings.Fields(line)...)
 	command.Dir, command.Env = w.directory, []string{"XDG_CONFIG_HOME=" + w.directory}
 	return command
 }
@@ -98,6 +98,7 @@ func newSheet(cameraCount int) string {
 }
 
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 
 	t.Run("footage", func(t *testing.T) {

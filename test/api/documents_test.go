@@ -19,6 +19,7 @@ func readDocument(t *testing.T, name string) string {
 }
 
 func TestDocumentedMetricsExist(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	metrics := f.sendRequest(t, f.Administrator.APIToken, "GET /metrics").body
 	selectors := regexp.MustCompile(`fieldcam_\w+(\{\w+="\w+"\})?`).FindAllString(readDocument(t, "alerts.yaml")+readDocument(t,
@@ -30,6 +31,7 @@ func TestDocumentedMetricsExist(t *testing.T) {
 }
 
 func TestClientExampleCompilesInAnotherModule(t *testing.T) {
+	t.Parallel()
 	example := regexp.MustCompile("(?s)```go\n(.*?)```").FindStringSubmatch(readDocument(t, "api.md"))
 	require.NotNil(t, example)
 	root, err := filepath.Abs("../..")

@@ -84,6 +84,7 @@ func (f fixture) runSingleSignOn(t *testing.T, overrides claims) url.Values {
 }
 
 func TestSingleSignOn(t *testing.T) {
+	t.Parallel()
 	provider := startProvider(t)
 	f, ctx := newFixture(t, localcluster.Options{Configure: func(_ int, node *config.Node) {
 		node.OIDC.Issuer, node.OIDC.ClientID, node.OIDC.ClientSecret = provider.URL, "fieldcam", "secret"

@@ -12,6 +12,7 @@ import (
 )
 
 func TestReplayStaysDecodableAfterACameraLosesBothNodes(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	camera := f.addPatrolCamera(t, "Unit 1")
 	startAgent(t, camera.StreamKey, t.TempDir())

@@ -100,6 +100,7 @@ var routeCases = []struct {
 }
 
 func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {
+	t.Parallel()
 	var document struct{ Paths map[string]map[string]any }
 	require.NoError(t, yaml.Unmarshal([]byte(readDocument(t, "openapi.yaml")), &document))
 	var documented, tested []string
@@ -115,6 +116,7 @@ func TestRouteCasesCoverTheOpenAPIDocument(t *testing.T) {
 }
 
 func TestEveryRouteWithEveryRole(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	startAgent(t, f.addPatrolCamera(t, "Unit 1").StreamKey, t.TempDir())
 	f.addPatrolCamera(t, "Unit 2")

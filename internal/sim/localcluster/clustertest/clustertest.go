@@ -21,9 +21,14 @@ import (
 // of a new build.
 const BinaryVariable = "FIELDCAM_TEST_BINARY"
 
-// buildOnce builds into the module's bin directory, where the test processes of other packages
+var (
+	buildPlain    = sync.OnceValues(func() (string, error) { return buildFieldcam("fieldcam", "-race=false") })
+	buildWithRace = sync.OnceValues(func() (string, error) { return buildFieldcam("fieldcam-race", "-race") })
+)
+
+// buildFieldcam builds into the module's bin directory, where the test processes of other packages
 // find the binary up to date and skip the link.
-var buildOnce = sync.OnceValues(func() (string, error) {
+func buildFieldcam(name, raceFlag string) (string, error) {
 	if path := os.Getenv(BinaryVariable); path != "" {
 		return path, nil
 	}
@@ -43,25 +48,36 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", fmt.Errorf("lock %q: %w", directory, err)
 	}
-	path, hasRaceDetector := filepath.Join(directory, "fieldcam"), false
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		path, hasRaceDetector = path+"-race", true
-	}
+	path := filepath.Join(directory, name)
 	// A race then ends the process, which fails the test.
 	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector), "-o", path, "example.com/fieldcam/cmd/fieldcam")
+	build := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "example.com/fieldcam/cmd/fieldcam")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build fieldcam: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
-// BuildBinary returns the path of the fieldcam binary, which it builds once.
+// BuildBinary returns the path of the fieldcam binary, which it builds once. It has the race detector if the test does.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
-	path, err := buildOnce()
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return requireBuild(t, buildWithRace)
+	}
+	return BuildClientBinary(t)
+}
+
+// BuildClientBinary is BuildBinary without the race detector, for short commands, whose start it slows.
+func BuildClientBinary(t testing.TB) string {
+	t.Helper()
+	return requireBuild(t, buildPlain)
+}
+
+func requireBuild(t testing.TB, build func() (string, error)) string {
+	t.Helper()
+	path, err := build()
 	if err != nil {
 		t.Fatal(err)
 	}
