@@ -23,14 +23,16 @@ type seriesTimes struct {
 
 func classifySpans(spans store.SpanSet) (times seriesTimes) {
 	for i, span := range spans {
-		times.saved, times.paused = append(times.saved, findSavedTimes(span)), append(times.paused, span.Time)
+		// A picture outside the span can have the capture time of its first or last position.
+		interior := media.TimeRange{Start: span.Time.Start + 1, End: span.Time.End - 1}
+		times.saved, times.paused = append(times.saved, findSavedTimes(span)), append(times.paused, interior)
 		if i == 0 {
 			continue
 		}
 		previous := spans[i-1]
 		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
 		if previous.Sequences.End == span.Sequences.Start {
-			times.paused = append(times.paused, between)
+			times.paused = append(times.paused, media.TimeRange{Start: between.Start - 1, End: between.End + 1})
 		} else if previous.Sequences.Start.Incarnation() == span.Sequences.Start.Incarnation() {
 			times.holes = append(times.holes, between)
 		}
@@ -66,6 +68,21 @@ func widenRanges(ranges []media.TimeRange, margin time.Duration) (widened []medi
 		widened = append(widened, media.TimeRange{Start: r.Start.Add(-margin), End: r.End.Add(margin)})
 	}
 	return widened
+}
+
+// extendToNeighbors extends each end of ranges by borderTolerance if one of neighbors is that near. Without
+// a neighbor, that time may have frames that are not uploaded yet.
+func extendToNeighbors(ranges, neighbors []media.TimeRange) []media.TimeRange {
+	extended := widenRanges(ranges, borderTolerance)
+	for i, r := range ranges {
+		if !slices.ContainsFunc(neighbors, media.TimeRange{Start: extended[i].Start, End: r.Start}.Overlaps) {
+			extended[i].Start = r.Start
+		}
+		if !slices.ContainsFunc(neighbors, media.TimeRange{Start: r.End, End: extended[i].End + 1}.Overlaps) {
+			extended[i].End = r.End
+		}
+	}
+	return extended
 }
 
 func listTimesBefore(end media.Timestamp) []media.TimeRange {
@@ -105,6 +122,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(borderTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
+	described := slices.Concat(stored.saved, missing, c.records.lost[series], c.records.idle)
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
@@ -118,13 +136,13 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateLost, isBackfilled, missing},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
 		{StateNeverConnected, !hasConnected, always},
-		{StateNeverCaptured, isMain, widenRanges(c.removeEstimated(c.records.idle), borderTolerance)},
+		{StateNeverCaptured, isMain, extendToNeighbors(c.removeEstimated(c.records.idle), described)},
 		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}},
 		{StateExpired, true, expired},
 		{StateLost, isBackfilled && c.isExhaustive, abandoned},
 		// The frame interval on either side of lost frames belongs to their gap.
-		{StateLost, true, widenRanges(c.records.lost[series], borderTolerance)},
-		{StateLost, isBackfilled && c.isExhaustive, widenRanges(missing, borderTolerance)},
+		{StateLost, true, extendToNeighbors(c.records.lost[series], described)},
+		{StateLost, isBackfilled && c.isExhaustive, extendToNeighbors(missing, described)},
 		{StateNotUploaded, isBackfilled, slices.Concat(stored.holes, c.backlog.Pending)},
 		{StateNotUploaded, isBackfilled, []media.TimeRange{{Start: unreportedFrom, End: times.End}}},
 		{StateUnknown, true, always},

@@ -86,6 +86,7 @@ func (r *run) recoverTail() (idleSince media.Timestamp) {
 		tail := l.Unwritten
 		if tail.LostFrames == 0 {
 			tail.Start = l.EndTime
+			tail.Start.Time++ // The frame at EndTime is in the spool.
 		}
 		if l.EndTime.Time == 0 || r.IsClosed && tail.LostFrames == 0 {
 			continue
