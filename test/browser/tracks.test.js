@@ -106,7 +106,7 @@ test("picture and sound stay live on a narrow link, and every main frame is expo
   assertInStep(t, "export", await readSignals(movies[0]));
 });
 
-describe("with other cameras", { concurrency: true }, () => {
+describe("with other cameras", () => {
   for (const [codec, sampleRate] of [["libopus", 48_000], ["pcm_mulaw", 8000]]) {
     test(`${codec} plays in step with the picture`, async (t) => {
       const [url] = publishClips(t, codec, [lowClip], ["-c:a", codec, "-ar", sampleRate]);
