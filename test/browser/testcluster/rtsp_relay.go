@@ -64,9 +64,10 @@ func (r *rtspRelay) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, e
 func (r *rtspRelay) OnRecord(request *gortsplib.ServerHandlerOnRecordCtx) (*base.Response, error) {
 	response, stream, err := r.findStream(request.Path)
 	request.Session.OnPacketRTPAny(func(track *description.Media, _ format.Format, packet *rtp.Packet) {
-		// ffmpeg's sender reports, which relate its tracks, precede their first packets.
-		capturedAt, _ := request.Session.PacketNTP(track, packet)
-		_ = stream.WritePacketRTPWithNTP(track, packet, capturedAt) // The test finds a lost packet in the recording.
+		// A packet with no time yet would make the relay's own first sender report wrong.
+		if capturedAt, isKnown := request.Session.PacketNTP(track, packet); isKnown {
+			_ = stream.WritePacketRTPWithNTP(track, packet, capturedAt) // The test finds a lost packet in the recording.
+		}
 	})
 	return response, err
 }
