@@ -198,7 +198,7 @@ test("the keyboard alone chooses a span, selects a range and bookmarks a moment"
   await new Tile(page, 1).waitForMark("replay");
 });
 
-test("a double click opens a camera, and a future time is refused", async (t) => {
+test("a double click opens a camera, and a future time is refused", { skip: IS_FIREFOX && "its driver sends two single clicks" }, async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster);
   await page.getByLabel("Search cameras").fill("unit 212");

@@ -37,8 +37,8 @@ export async function openPage(browser, options = {}) {
   context.setDefaultTimeout(TIMEOUT_MS);
   const page = await context.newPage();
   page.errors = [];
-  // Firefox also reports each WebSocket that fails or is abandoned.
-  page.on("pageerror", (error) => /connection to .*wss?:/.test(`${error.name}: ${error.message}`) || page.errors.push(error));
+  // Firefox also reports each connection that fails or is abandoned.
+  page.on("pageerror", (error) => /connection to .*wss?:|request did not succeed/.test(`${error.name}: ${error.message}`) || page.errors.push(error));
   return page;
 }
 
