@@ -147,11 +147,7 @@ func (c *camera) replayFrames(extraTracks ...media.Track) []client.Frame {
 
 // exportPictures exports the whole recording and decodes its files, in order, with ffmpeg.
 func (c *camera) exportPictures() (pictures h264forms.Pictures, fileCount int) {
-	download, err := c.api.Export(c.t.Context(), client.ExportRequest{Cameras: []client.CameraID{c.id}, Period: c.period})
-	require.NoError(c.t, err)
-	defer download.Close()
-	data, err := io.ReadAll(download)
-	require.NoError(c.t, err)
+	data := c.downloadExport()
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	require.NoError(c.t, err)
 	directory := c.t.TempDir()
@@ -187,4 +183,18 @@ func runConcurrently(t *testing.T, subtests map[string]func(*testing.T)) {
 		goroutines.Go(func() { t.Run(name, subtest) })
 	}
 	goroutines.Wait()
+}
+
+// exportMutex keeps concurrent subtests within a node's limit of simultaneous exports.
+var exportMutex sync.Mutex
+
+func (c *camera) downloadExport() []byte {
+	exportMutex.Lock()
+	defer exportMutex.Unlock()
+	download, err := c.api.Export(c.t.Context(), client.ExportRequest{Cameras: []client.CameraID{c.id}, Period: c.period})
+	require.NoError(c.t, err)
+	defer download.Close()
+	data, err := io.ReadAll(download)
+	require.NoError(c.t, err)
+	return data
 }
