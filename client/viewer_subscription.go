@@ -121,6 +121,7 @@ func (s *Subscription) recordFrame(frame *LiveFrame) bool {
 		Track:           frame.Track,
 		CaptureTime:     frame.CaptureTime,
 		EarliestCapture: media.Instant(frame.EarliestCapture.Sub(clockOrigin)),
+		ReceivedAt:      media.Instant(time.Since(clockOrigin)),
 	}
 	if !frame.Track.IsVideo() || !s.isDecodable[series] || !picture.Replaces(s.displayed) {
 		return false

@@ -16,9 +16,6 @@ const (
 // maxMainAge is the age of the main picture from which any clearly newer low-rate picture replaces it.
 const maxMainAge = 800 * time.Millisecond
 
-// maxAgeBoundError exceeds the amount by which the EarliestCapture of two simultaneous frames differs.
-const maxAgeBoundError = 2 * time.Second
-
 // ChooseVideoSeries returns the series to send to a viewer who now gets current. Both current and preferred
 // are SeriesMain or SeriesLow. mainLag is the capture time of the newest low-rate picture minus that of the
 // newest main picture, and mainAge is the age of the latter.
@@ -39,15 +36,15 @@ func ChooseVideoSeries(current, preferred Series, mainLag, mainAge time.Duration
 
 // Picture identifies a decodable video frame for the display rule. The zero value is an empty screen.
 type Picture struct {
-	Track           Track
-	CaptureTime     Timestamp
-	EarliestCapture Instant
+	Track       Track
+	CaptureTime Timestamp
+	// The picture was captured between EarliestCapture and ReceivedAt.
+	EarliestCapture, ReceivedAt Instant
 }
 
 // Replaces reports whether a viewer displays p, which it received after displayed. A track is entered at a
 // keyframe, so its first pictures may be older than the screen; they are only decoded. The monotonic
-// EarliestCapture decides if the camera's clock was corrected backward in between.
+// bounds decide if the camera's clock was corrected backward in between.
 func (p Picture) Replaces(displayed Picture) bool {
-	return p.Track == displayed.Track || p.CaptureTime >= displayed.CaptureTime ||
-		p.EarliestCapture.Sub(displayed.EarliestCapture) > maxAgeBoundError
+	return p.Track == displayed.Track || p.CaptureTime >= displayed.CaptureTime || p.EarliestCapture > displayed.ReceivedAt
 }

@@ -1,3 +1,4 @@
+import { readClock } from "../lib/clock.js";
 import { Decoder } from "./decoder.js";
 
 /** @import { Frame, Picture } from "../stream/records.js" */
@@ -10,17 +11,16 @@ const BACKLOG_DRAW_INTERVAL_MS = 250;
 const SKIP_FRAME_COUNT = 15;
 /** A queue that is longer than this is discarded even without a keyframe. */
 const MAX_QUEUE_SIZE = 2000;
-/** Exceeds the amount by which the earliestCapture of two simultaneous pictures differs. */
-const MAX_AGE_BOUND_ERROR_MS = 2000;
 
 /**
  * The display rule of docs/viewer-protocol.md: a picture of the other track that is older than the screen is not shown.
  * @param {Picture} picture
  * @param {Picture | undefined} displayed
+ * @param {number} displayedAt
  */
-function replacesPicture(picture, displayed) {
+function replacesPicture(picture, displayed, displayedAt) {
   return !displayed || picture.isLowRate === displayed.isLowRate || picture.time >= displayed.time
-    || (picture.earliestCapture ?? 0) - (displayed.earliestCapture ?? 0) > MAX_AGE_BOUND_ERROR_MS;
+    || (picture.earliestCapture ?? 0) > displayedAt;
 }
 
 /** Shows each live frame as soon as it is decoded. Each video track has a decoder, since it may resume in mid-GOP. */
@@ -65,9 +65,10 @@ export class LivePipeline {
 
   /** @param {import("./decoder.js").DecodedPicture} decoded */
   #handlePicture(decoded) {
-    const now = performance.now();
+    const now = readClock();
     const hasBacklog = this.#selectDecoder(decoded.picture).queueSize > BACKLOG_FRAME_COUNT;
-    if ((hasBacklog && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS) || !replacesPicture(decoded.picture, this.#displayed)) {
+    const isSkipped = hasBacklog && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS;
+    if (isSkipped || !replacesPicture(decoded.picture, this.#displayed, this.#lastShownAt)) {
       decoded.image.close();
     } else {
       this.#lastShownAt = now;

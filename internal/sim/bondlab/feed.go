@@ -66,6 +66,7 @@ func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 			Track:           frame.Track,
 			CaptureTime:     media.Timestamp(0).Add(time.Duration(frame.CaptureTime)),
 			EarliestCapture: frame.CaptureTime,
+			ReceivedAt:      now,
 		}
 		if !picture.Replaces(f.displayed) {
 			continue
