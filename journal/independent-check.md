@@ -193,3 +193,18 @@ do not promise. That limit was left as it is.
 
    The errors are the same with an exact GPS time, because the slow measurement replaces it. Neither checker exempts
    flagged frames, so a run whose handshakes stay that slow would still fail `capture_time_error`.
+
+## With tracks, shared links and shards
+
+`go test ./test/promises -run Random -seeds A..B -scale 0.25`. Seeds 70101-70112, 70201-70215 and 70301-70306 found false `lost` and
+`never_captured` states at the borders of gaps, and a restore that lacked the newest holds was found beside them. Those are fixed.
+Of seeds 80101-80132, on commit 33c8466, 28 passed. Three seeds were then run five more times each. No acknowledged frame was lost.
+
+| seed | check | cause | state |
+| --- | --- | --- | --- |
+| 80104, 80121 | `picture_order` | The display rule took a 2 s difference of two loose age bounds for a clock step. Our first guess, estimated times, was wrong. | Fixed: the rule now needs proof. Six runs pass. |
+| 70207 | `picture_order` | The agent corrected its clock by 471 ms between the two tracks' frames. | Open |
+| 80104, two of six runs | `epoch_conflict`; `node_crash` in raft, "need non-empty snapshot" | All five nodes are killed at once, and a voter returns with an old disk. It seems to be elected with an old log. Not traced; the forced election in internal/cluster/campaign.go is new, and 25b47ab was not run on this seed. | **Open** |
+| 80121, one of six runs | `false_absence` | With two nodes down, a replay with audio reports only the main video's gaps. | Open |
+| 80131 | `false_loss` | A lost range is extended to a saved one 80 ms away, over two frames that are still to be uploaded. | Open |
+| 80132 | `replay_incomplete` | Footage is `unavailable` 0.3 s after the last node of a killed cluster restarts. Not traced. | Open |
