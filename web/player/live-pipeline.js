@@ -1,4 +1,3 @@
-import { readClock } from "../lib/clock.js";
 import { Decoder } from "./decoder.js";
 
 /** @import { Frame, Picture } from "../stream/records.js" */
@@ -16,11 +15,10 @@ const MAX_QUEUE_SIZE = 2000;
  * The display rule of docs/viewer-protocol.md: a picture of the other track that is older than the screen is not shown.
  * @param {Picture} picture
  * @param {Picture | undefined} displayed
- * @param {number} displayedAt
  */
-function replacesPicture(picture, displayed, displayedAt) {
+function replacesPicture(picture, displayed) {
   return !displayed || picture.isLowRate === displayed.isLowRate || picture.time >= displayed.time
-    || (picture.earliestCapture ?? 0) > displayedAt;
+    || (picture.earliestCapture ?? 0) > (displayed.receivedAt ?? Infinity);
 }
 
 /** Shows each live frame as soon as it is decoded. Each video track has a decoder, since it may resume in mid-GOP. */
@@ -65,10 +63,9 @@ export class LivePipeline {
 
   /** @param {import("./decoder.js").DecodedPicture} decoded */
   #handlePicture(decoded) {
-    const now = readClock();
+    const now = performance.now();
     const hasBacklog = this.#selectDecoder(decoded.picture).queueSize > BACKLOG_FRAME_COUNT;
-    const isSkipped = hasBacklog && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS;
-    if (isSkipped || !replacesPicture(decoded.picture, this.#displayed, this.#lastShownAt)) {
+    if ((hasBacklog && now - this.#lastShownAt < BACKLOG_DRAW_INTERVAL_MS) || !replacesPicture(decoded.picture, this.#displayed)) {
       decoded.image.close();
     } else {
       this.#lastShownAt = now;

@@ -1,3 +1,4 @@
+import { readClock } from "../lib/clock.js";
 import { learnAddresses } from "../lib/request.js";
 import { LiveSocket } from "./live-socket.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
@@ -117,6 +118,7 @@ export class LiveViewer {
     if (!subscription) return;
     const frame = parseFrame(body, ENVELOPE_SIZE);
     frame.picture.earliestCapture = Number(envelope.getBigInt64(16)) / 1000;
+    frame.picture.receivedAt = readClock();
     this.#epochs.set(subscription.cameraId, Math.max(this.#epochs.get(subscription.cameraId) ?? 0, envelope.getUint32(4)));
     const series = subscription.series[Number(frame.sequence >> SERIES_SHIFT)];
     if (frame.sequence <= series.lastSequence) return;

@@ -22,6 +22,7 @@ const FLAG_DAMAGED = 32;
  * @property {boolean} [isHidden] It is decoded only as a reference for other pictures.
  * @property {number} [submittedAt] Of a live frame: when it went to its decoder, on readClock().
  * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
+ * @property {number} [receivedAt] Of a live frame: its arrival, on the same clock. A worker's clock has another origin.
  */
 
 /**
