@@ -20,8 +20,6 @@ export const COMMIT_MARGIN_MS = 10_000;
 const CHECK_INTERVAL_MS = 50;
 /** The time before a failed request, or one for footage that may still arrive, is repeated. */
 const RETRY_DELAY_MS = 1500;
-/** Footage never appears in a gap with one of these reasons. */
-const FINAL_REASONS = ["never_captured", "expired", "lost"];
 
 /** Reads one camera's recording just ahead of a position that only moves forward, and again where it was incomplete. */
 export class ReplayReader {
@@ -76,7 +74,8 @@ export class ReplayReader {
     const committedUntil = getClusterTime() - COMMIT_MARGIN_MS;
     const mayRetry = readClock() >= this.#retryAt;
     this.#gaps = this.#gaps.filter((gap) => gap.end > needed.start);
-    const openGaps = this.#gaps.filter((gap) => gap.start < Math.min(start, needed.end) && !FINAL_REASONS.includes(gap.reason));
+    // A device can upload footage for a time that read as lost or never captured.
+    const openGaps = this.#gaps.filter((gap) => gap.start < Math.min(start, needed.end) && gap.reason !== "expired");
     if (start <= needed.end && (mayRetry || start < committedUntil - RETRY_DELAY_MS)) {
       const end = start + this.#rangeDurationMs;
       await this.#readRange({ start, end });
