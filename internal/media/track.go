@@ -76,6 +76,19 @@ var SeriesByPriority = [SeriesCount]Series{SeriesEvent, SeriesAudio, SeriesLow, 
 // IsBackfilled reports whether the frames of s are spooled, and resent until they have a durable ack.
 func (s Series) IsBackfilled() bool { return s != SeriesLow }
 
+// IsContinuous reports whether a camera that has s records it at all times, so that a time without frames is a gap.
+func (s Series) IsContinuous() bool {
+	switch s {
+	case SeriesLow, SeriesEvent:
+		return false
+	case SeriesMain, SeriesAudio:
+	}
+	return true
+}
+
+// FirstTrack returns the lowest track of s, by which the API names the series.
+func (s Series) FirstTrack() Track { return Track(slices.Index(trackSeries[:], s)) }
+
 // Sequences returns the range that contains every sequence of s.
 func (s Series) Sequences() SequenceRange {
 	const size = 1 << (32 + seriesShift)

@@ -37,7 +37,9 @@ func (s *Service) fetchTimeline(
 	dependsOnCamera := func(gap Interval) bool {
 		return gap.State != StateSaved && gap.State != StateLowRate && gap.State != StateUnavailable && gap.Start < reportedBefore
 	}
-	if c.isComplete && slices.ContainsFunc(timeline, dependsOnCamera) {
+	// A loss record can be the only evidence that the camera has an optional series.
+	mayHaveTrackLoss := len(series) > 1 && slices.ContainsFunc(listSpanTimes(c.readable, media.SeriesEvent), times.Overlaps)
+	if c.isComplete && (mayHaveTrackLoss || c.hasInterval(times, timeline, series, dependsOnCamera)) {
 		// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
 		backlog := s.config.GetBacklog(ctx, camera)
 		if c, err = s.waitForCoverage(ctx, camera); err != nil {
@@ -49,7 +51,8 @@ func (s *Service) fetchTimeline(
 		c.backlog = backlog
 		timeline = c.buildTimeline(times, series...)
 	}
-	if c.isTransient && !c.isComplete && len(listTimes(timeline, StateUnavailable)) > 0 {
+	isUnavailable := func(gap Interval) bool { return gap.State == StateUnavailable }
+	if c.isTransient && !c.isComplete && c.hasInterval(times, timeline, series, isUnavailable) {
 		return nil, nil, errNoAnswer
 	}
 	return c, timeline, nil
