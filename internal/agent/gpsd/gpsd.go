@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -27,6 +28,10 @@ const (
 	// minFixMode is the TPV mode of a two-dimensional fix.
 	minFixMode = 2
 )
+
+// unmeasuredStatuses are the TPV statuses of a position that no satellite measurement supports: dead reckoning alone,
+// a surveyed or manually entered position, and simulation. gpsd reports them with the mode of a fix.
+var unmeasuredStatuses = []int{5, 7, 8}
 
 // Fix is one position with the UTC time at which it was measured.
 type Fix struct {
@@ -73,11 +78,12 @@ func readFixes(ctx context.Context, address string, emit func(Fix)) error {
 	}
 }
 
-// parseFix decodes a TPV report that has a position and a time. gpsd omits the fields that it lacks.
+// parseFix decodes a TPV report that has a measured position and a time. gpsd omits the fields that it lacks.
 func parseFix(line []byte) (Fix, bool) {
 	report := struct {
 		Class     string    `json:"class"`
 		Mode      int       `json:"mode"`
+		Status    int       `json:"status"`
 		Time      time.Time `json:"time"`
 		Latitude  float64   `json:"lat"`
 		Longitude float64   `json:"lon"`
@@ -85,7 +91,7 @@ func parseFix(line []byte) (Fix, bool) {
 		Track     float64   `json:"track"`
 	}{Latitude: math.Inf(1), Longitude: math.Inf(1)}
 	if json.Unmarshal(line, &report) != nil || report.Class != "TPV" || report.Mode < minFixMode || report.Time.IsZero() ||
-		math.Abs(report.Latitude) > 90 || math.Abs(report.Longitude) > 180 {
+		slices.Contains(unmeasuredStatuses, report.Status) || math.Abs(report.Latitude) > 90 || math.Abs(report.Longitude) > 180 {
 		return Fix{}, false
 	}
 	heading := math.Mod(math.Mod(report.Track, 360)+360, 360)

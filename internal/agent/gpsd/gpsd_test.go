@@ -46,6 +46,13 @@ func TestWatchThinsFixesAndReconnects(t *testing.T) {
 	assert.Equal(t, []Fix{{position, first}, {position, first.Add(time.Second)}}, fixes)
 }
 
+func TestOnlyPositionsMeasuredFromSatellitesAreFixes(t *testing.T) {
+	for status, expected := range []bool{true, true, true, true, true, 5: false, 6: true, 7: false, 8: false, 9: true} {
+		_, isFix := parseFix(fmt.Appendf(nil, `{"class":"TPV","mode":3,"status":%d,"time":"2027-01-08T03:00:00Z","lat":47,"lon":-122}`, status))
+		assert.Equal(t, expected, isFix, "status %d", status)
+	}
+}
+
 func FuzzParseFix(f *testing.F) {
 	f.Add(fmt.Appendf(nil, reportFormat, 1.0))
 	f.Add([]byte(`{"class":"TPV","mode":3,"time":"2027-01-08T02:00:00Z"}`))

@@ -53,7 +53,7 @@ func (m *movieWriter) writeAudio(frame *media.Frame) (isWritten bool, err error)
 // selectAudioTrack returns the last track if frame continues it, and else a new one, or nil for an invalid frame.
 func (m *movieWriter) selectAudioTrack(frame *media.Frame) *audioTrack {
 	packet, err := media.ParseAudioPacket(frame.Payload)
-	if err != nil || len(packet.Data) < int(packet.ChannelCount) {
+	if err != nil || len(packet.Data) == 0 || packet.SampleCount() == 0 {
 		return nil
 	}
 	header := frame.Payload[:len(frame.Payload)-len(packet.Data)]
