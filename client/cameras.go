@@ -49,6 +49,8 @@ type Camera struct {
 	PositionTime Timestamp   `json:"position_time,omitzero"`
 	BacklogBytes int64       `json:"backlog_bytes,omitempty"`
 	SpoolFull    bool        `json:"spool_full,omitempty"`
+	// BacklogOrphanedOn is a camera whose device has a backlog of this camera, and no longer its key.
+	BacklogOrphanedOn CameraID `json:"backlog_orphaned_on,omitempty"`
 }
 
 // Modem describes one uplink path as the camera measures it.

@@ -1403,6 +1403,8 @@ components:
           type: boolean
         backlog_bytes:
           type: integer
+        backlog_orphaned_on:
+          type: integer
         group:
           type: string
         id:
@@ -1465,6 +1467,8 @@ components:
         backlog_bytes:
           type: integer
         backlog_frames:
+          type: integer
+        backlog_orphaned_on:
           type: integer
         bitrate_target_kbps:
           type: integer

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -34,8 +36,11 @@ func newAgentCommand() *cobra.Command {
   fieldcam agent --key-file camera.key --source clip.mp4
   fieldcam agent --config vehicle.yaml`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if err := values.loadVehicle(); err != nil {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			reloadSignals := make(chan os.Signal, 1)
+			signal.Notify(reloadSignals, syscall.SIGHUP)
+			values.ReloadSignals, values.LoadVehicle = reloadSignals, values.loadVehicle
+			if values.Vehicle, err = values.loadVehicle(); err != nil {
 				return err
 			}
 			values.Stdin, values.Version = command.InOrStdin(), version
@@ -85,29 +90,29 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 }
 
 // loadVehicle reads the vehicle file, or builds a vehicle with one camera from the flags.
-func (f *agentFlags) loadVehicle() (err error) {
+func (f *agentFlags) loadVehicle() (config.Vehicle, error) {
 	if f.vehicleFile != "" {
-		f.Vehicle, err = config.LoadVehicle(f.vehicleFile)
-		return err
+		return config.LoadVehicle(f.vehicleFile)
 	}
-	f.camera.Source = cmp.Or(f.camera.Source, os.Getenv("FIELDCAM_SOURCE"))
-	f.camera.LowSource = cmp.Or(f.camera.LowSource, os.Getenv("FIELDCAM_LOW_SOURCE"))
-	if f.camera.Source == "" && !f.UploadOnly {
-		return errors.New("give the video's location with --source or FIELDCAM_SOURCE, or use --upload-only")
+	vehicle := config.Vehicle{Cameras: []config.Camera{f.camera}, GPSDAddress: f.GPSDAddress, SpoolLimit: f.SpoolLimit}
+	camera := &vehicle.Cameras[0]
+	camera.Source = cmp.Or(camera.Source, os.Getenv("FIELDCAM_SOURCE"))
+	camera.LowSource = cmp.Or(camera.LowSource, os.Getenv("FIELDCAM_LOW_SOURCE"))
+	if camera.Source == "" && !f.UploadOnly {
+		return vehicle, errors.New("give the video's location with --source or FIELDCAM_SOURCE, or use --upload-only")
 	}
 	for _, name := range f.unmeteredInterfaces {
 		if !slices.Contains(f.interfaces, name) {
-			return fmt.Errorf("--unmetered %q is not among the --interface values %q", name, f.interfaces)
+			return vehicle, fmt.Errorf("--unmetered %q is not among the --interface values %q", name, f.interfaces)
 		}
 	}
 	for _, name := range f.interfaces {
-		f.Modems = append(f.Modems, config.Modem{Interface: name, IsUnmetered: slices.Contains(f.unmeteredInterfaces, name)})
+		vehicle.Modems = append(vehicle.Modems, config.Modem{Interface: name, IsUnmetered: slices.Contains(f.unmeteredInterfaces, name)})
 	}
-	if err := f.camera.ReadKeyFile("."); err != nil {
-		return fmt.Errorf("--key-file: %w", err)
+	if err := camera.ReadKeyFile("."); err != nil {
+		return vehicle, fmt.Errorf("--key-file: %w", err)
 	}
-	f.Cameras = []config.Camera{f.camera}
-	return nil
+	return vehicle, nil
 }
 
 func addSpoolDirectoryFlag(command *cobra.Command, directory *string) {

@@ -99,6 +99,10 @@ func addAgentStatusRows(table textTable, status control.Status) {
 	table.addRow("Backlog", fmt.Sprintf("%s in %d frames; %d withheld, %d refused, %d lost",
 		formatByteCount(int64(status.BacklogBytes)), status.BacklogFrames, status.WithheldFrames, status.RefusedFrames, status.LostFrames))
 	table.addRow("Spool", formatByteCount(status.SpoolBytes)+" of "+formatByteCount(status.SpoolLimitBytes))
+	for _, orphan := range status.OrphanedSpools {
+		table.addRow("Not uploading", fmt.Sprintf("%s of %s, which is not configured; run fieldcam agent --upload-only --spool-dir %q with its key",
+			formatByteCount(orphan.BacklogBytes), orphan.Camera, orphan.Directory))
+	}
 }
 
 func addAgentModemRows(table textTable, status control.Status) {

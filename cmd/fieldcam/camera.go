@@ -74,6 +74,7 @@ func formatCameraNotes(camera client.Camera) string {
 		}
 	}
 	addNote(camera.SpoolFull, "spool full")
+	addNote(camera.BacklogOrphanedOn != 0, fmt.Sprintf("backlog left on the device of camera %d", camera.BacklogOrphanedOn))
 	addNote(len(camera.ProvisionalDevices) > 0, "provisional device")
 	addNote(len(camera.Withheld) > 0, "withheld footage")
 	addNote(camera.AwaitingKey, "waiting for its new key")

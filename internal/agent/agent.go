@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -35,82 +36,80 @@ type Config struct {
 	Stdin          io.Reader
 	Version        string
 	Logger         *slog.Logger
+	// Each of ReloadSignals replaces Vehicle with the result of LoadVehicle.
+	ReloadSignals <-chan os.Signal
+	LoadVehicle   func() (config.Vehicle, error)
 }
 
 // Run streams until ctx ends, or until every source has ended and its frames are acknowledged.
 func Run(ctx context.Context, settings Config) error {
-	if len(settings.Modems) == 0 {
-		settings.Modems = []config.Modem{{}}
-	}
-	if err := settings.validate(); err != nil {
+	if err := validateVehicle(settings.Vehicle); err != nil {
 		return err
 	}
 	loop := &eventLoop{
-		config:   settings,
-		budget:   spool.NewBudget(int64(settings.SpoolLimit)),
-		events:   make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
-		diskJobs: make(chan func(media.Instant), len(settings.Cameras)),
-	}
-	for _, modem := range settings.Modems {
-		loop.modems = append(loop.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
+		config:         settings,
+		events:         make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
+		diskJobs:       make(chan func(media.Instant)),
+		cancelWatchers: func() {},
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	err := loop.startCameras(ctx)
+	err := loop.startVehicle(ctx, settings.Vehicle)
 	if err == nil {
+		loop.goroutines.Go(func() { loop.serveReloads(ctx) })
 		err = loop.processEvents(ctx)
 	}
 	cancel()
 	loop.goroutines.Wait()
-	loop.drainEvents()
 	for _, c := range loop.cameras {
-		err = errors.Join(err, c.core.Close(), c.spoolLock.Close())
+		c.goroutines.Wait()
 	}
-	return err
+	loop.drainEvents()
+	return errors.Join(err, loop.closeCameras(slices.Clone(loop.cameras)))
 }
 
-func (c Config) validate() error {
-	for index, modem := range c.Modems {
-		if slices.ContainsFunc(c.Modems[:index], func(other config.Modem) bool { return other.Interface == modem.Interface }) {
-			return fmt.Errorf("interface %q is given twice", modem.Interface)
-		}
+func listModems(vehicle config.Vehicle) []config.Modem {
+	if len(vehicle.Modems) == 0 {
+		return []config.Modem{{}}
 	}
-	isStdinUsed := false
-	for _, camera := range c.Cameras {
-		for _, location := range []string{camera.Source, camera.LowSource} {
-			if location == "-" && isStdinUsed {
-				return errors.New(`only one source can be "-", the standard input`)
-			}
-			isStdinUsed = isStdinUsed || location == "-"
-		}
-	}
-	return nil
+	return vehicle.Modems
 }
 
-func (l *eventLoop) startCameras(ctx context.Context) error {
-	for _, settings := range l.config.Cameras {
-		c, err := l.openCamera(settings)
-		if err != nil {
+// startVehicle starts the cameras of vehicle that are not running. If any is, the modems and the spool limit must be unchanged.
+func (l *eventLoop) startVehicle(ctx context.Context, vehicle config.Vehicle) error {
+	l.config.Cameras, l.config.GPSDAddress = vehicle.Cameras, vehicle.GPSDAddress
+	if len(l.cameras) == 0 {
+		l.config.Modems, l.config.SpoolLimit = listModems(vehicle), vehicle.SpoolLimit
+		l.budget, l.modems = spool.NewBudget(int64(vehicle.SpoolLimit)), nil
+		for _, modem := range l.config.Modems {
+			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
+		}
+	}
+	for _, settings := range vehicle.Cameras {
+		if slices.ContainsFunc(l.cameras, func(c *camera) bool { return c.config == settings }) {
+			continue
+		}
+		if err := l.startCamera(ctx, settings); err != nil {
 			return nameError(settings, err)
 		}
-		l.cameras = append(l.cameras, c)
 	}
-	for _, c := range l.cameras {
-		if err := c.startControl(ctx); err != nil {
-			return nameError(c.config, err)
-		}
-		c.startModems(ctx)
-		if !l.config.UploadOnly {
-			c.startSources(ctx)
-		}
-	}
-	if l.config.GPSDAddress != "" && !l.config.UploadOnly {
-		l.goroutines.Go(func() { l.watchPosition(ctx) })
+	if !l.config.UploadOnly {
+		l.restartWatchers(ctx)
 	}
 	return nil
 }
 
-func (l *eventLoop) watchPosition(ctx context.Context) {
-	gpsd.Watch(ctx, l.config.GPSDAddress, l.config.Logger, func(fix gpsd.Fix) {
+func (l *eventLoop) restartWatchers(ctx context.Context) {
+	l.cancelWatchers()
+	ctx, l.cancelWatchers = context.WithCancel(ctx)
+	cameras := slices.Clone(l.cameras)
+	l.goroutines.Go(func() { l.watchOrphanedSpools(ctx, cameras) })
+	if address := l.config.GPSDAddress; address != "" {
+		l.goroutines.Go(func() { l.watchPosition(ctx, address) })
+	}
+}
+
+func (l *eventLoop) watchPosition(ctx context.Context, address string) {
+	gpsd.Watch(ctx, address, l.config.Logger, func(fix gpsd.Fix) {
 		l.postEvent(ctx, func(now media.Instant) {
 			for _, c := range l.cameras {
 				c.capturePosition(now, fix)

@@ -8,6 +8,8 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,10 +24,13 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+const cameraDirectoryPrefix = "camera-"
+
 // camera is one Core with its own spool, sockets and local interface.
 type camera struct {
 	loop           *eventLoop
 	config         config.Camera
+	key            wire.StreamKey
 	logger         *slog.Logger
 	spoolDirectory string
 	spoolLock      io.Closer
@@ -33,6 +38,11 @@ type camera struct {
 	control        *control.Server
 	modems         []*modem.Modem
 	reporter       *statusReporter
+	// cancel ends goroutines.
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	runningJobCount int
+	orphanedSpools  []control.OrphanedSpool
 
 	lastCaptured media.Instant
 	videoUntil   media.Instant
@@ -42,19 +52,45 @@ type camera struct {
 	refusalCount int
 }
 
-func (l *eventLoop) openCamera(settings config.Camera) (_ *camera, err error) {
-	if settings.MinBitrateKbps < 1 || settings.MinBitrateKbps > settings.MaxBitrateKbps {
-		return nil, fmt.Errorf("minimum bitrate %d kbit/s is outside the range of 1 to the maximum, %d kbit/s",
-			settings.MinBitrateKbps, settings.MaxBitrateKbps)
+func (l *eventLoop) startCamera(ctx context.Context, settings config.Camera) error {
+	c, err := l.openCamera(settings)
+	if err != nil {
+		return err
 	}
+	l.cameras = append(l.cameras, c)
+	ctx, c.cancel = context.WithCancel(ctx)
+	c.startModems(ctx)
+	if err := c.startControl(ctx); err != nil {
+		return err
+	}
+	if !l.config.UploadOnly {
+		c.startSources(ctx)
+	}
+	return nil
+}
+
+// closeCameras removes cameras, whose goroutines must have ended, from the loop.
+func (l *eventLoop) closeCameras(cameras []*camera) (err error) {
+	for _, c := range cameras {
+		for c.runningJobCount > 0 {
+			(<-l.diskJobs)(readClock())
+		}
+		err = errors.Join(err, c.core.Close(), c.spoolLock.Close())
+		l.cameras = slices.DeleteFunc(l.cameras, func(other *camera) bool { return other == c })
+	}
+	return err
+}
+
+func (l *eventLoop) openCamera(settings config.Camera) (_ *camera, err error) {
 	c := &camera{loop: l, config: settings, logger: l.config.Logger, sourceEnded: l.config.UploadOnly}
 	if settings.Name != "" {
 		c.logger = c.logger.With("name", settings.Name)
 	}
 	c.reporter, c.control = newStatusReporter(c.logger, readClock()), control.NewServer(settings.MaxBitrateKbps, c.recordMarker)
-	if c.spoolDirectory, err = l.selectSpoolDirectory(settings); err != nil {
+	if c.key, err = wire.ParseStreamKey(settings.Key); err != nil {
 		return nil, err
 	}
+	c.spoolDirectory = c.selectSpoolDirectory()
 	if c.spoolLock, err = spool.Lock(vfs.Default, c.spoolDirectory); err != nil {
 		return nil, err
 	}
@@ -66,21 +102,12 @@ func (l *eventLoop) openCamera(settings config.Camera) (_ *camera, err error) {
 
 // selectSpoolDirectory finds a spool by the camera's key, so that the backlog and the device's
 // identity survive a new name, and the change from the command line to a vehicle file.
-func (l *eventLoop) selectSpoolDirectory(settings config.Camera) (string, error) {
-	key, err := wire.ParseStreamKey(settings.Key)
-	if err != nil {
-		return "", err
+func (c *camera) selectSpoolDirectory() string {
+	directory := c.loop.config.SpoolDirectory
+	if c.config.Name != "" && spool.ReadCamera(vfs.Default, directory) != c.key.DescribeCamera() {
+		return filepath.Join(directory, fmt.Sprint(cameraDirectoryPrefix, c.key.Camera))
 	}
-	directory := l.config.SpoolDirectory
-	if settings.Name != "" && spool.ReadCamera(vfs.Default, directory) != key.DescribeCamera() {
-		directory = filepath.Join(directory, fmt.Sprintf("camera-%d", key.Camera))
-	}
-	for _, other := range l.cameras {
-		if other.spoolDirectory == directory {
-			return "", fmt.Errorf("its key and that of %q are both for camera ID %d; give each camera its own", other.config.Name, key.Camera)
-		}
-	}
-	return directory, nil
+	return directory
 }
 
 func (c *camera) buildCoreConfig() core.Config {
@@ -111,11 +138,11 @@ func (c *camera) buildCoreConfig() core.Config {
 func nameModem(settings config.Modem) string { return cmp.Or(settings.Interface, "default") }
 
 func (c *camera) startDiskJob(job *spool.Job) {
-	c.loop.runningJobCount++
-	go func() { // drainEvents waits for it
+	c.runningJobCount++
+	go func() { // closeCameras waits for it
 		job.Execute()
 		c.loop.diskJobs <- func(now media.Instant) {
-			c.loop.runningJobCount--
+			c.runningJobCount--
 			c.core.CompleteDiskJob(now, job)
 		}
 	}()
@@ -126,7 +153,7 @@ func (c *camera) startControl(ctx context.Context) error {
 	if err != nil && c.config.ControlSocket != "" {
 		return err
 	}
-	c.loop.goroutines.Go(func() {
+	c.goroutines.Go(func() {
 		if err == nil {
 			err = c.control.Serve(ctx, listener)
 		}
@@ -152,7 +179,7 @@ func (c *camera) startModems(ctx context.Context) {
 			},
 		})
 		c.modems = append(c.modems, added)
-		c.loop.goroutines.Go(func() { added.Run(ctx) })
+		c.goroutines.Go(func() { added.Run(ctx) })
 	}
 }
 

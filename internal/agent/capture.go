@@ -19,7 +19,7 @@ const (
 // startSources reads the main source, and the low source for as long as the main one lasts.
 func (c *camera) startSources(ctx context.Context) {
 	lowContext, stopLowSource := context.WithCancel(ctx)
-	c.loop.goroutines.Go(func() {
+	c.goroutines.Go(func() {
 		defer stopLowSource()
 		if err := c.runSource(ctx, c.config.Source, media.TrackVideo); ctx.Err() == nil {
 			c.loop.postEvent(ctx, func(media.Instant) { c.endSource(err) })
@@ -28,7 +28,7 @@ func (c *camera) startSources(ctx context.Context) {
 	if c.config.LowSource == "" {
 		return
 	}
-	c.loop.goroutines.Go(func() {
+	c.goroutines.Go(func() {
 		if err := c.runSource(lowContext, c.config.LowSource, media.TrackLowVideo); err != nil && lowContext.Err() == nil {
 			c.logger.Error("the low source has failed; the main video goes on", "error", err)
 			c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(media.TrackLowVideo, err) })
@@ -107,17 +107,10 @@ func (c *camera) captureSample(now media.Instant, sample core.Sample) {
 
 // recordMarker returns once the spool has marker. Any goroutine may call it.
 func (c *camera) recordMarker(ctx context.Context, marker media.Marker) error {
-	result := make(chan error, 1)
-	c.loop.postEvent(ctx, func(now media.Instant) {
+	return c.loop.callInLoop(ctx, func(now media.Instant) error {
 		_, err := c.core.Capture(now, core.Sample{Track: media.TrackEvent, Keyframe: true, Captured: now, Payload: marker.Encode()})
-		result <- err
-	})
-	select {
-	case err := <-result:
 		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	})
 }
 
 func (c *camera) endSource(err error) {

@@ -18,10 +18,11 @@ const statusInterval = 100 * time.Millisecond
 type eventLoop struct {
 	config Config
 	events chan func(now media.Instant)
-	// diskJobs has room for the completion of one job of each camera.
-	diskJobs        chan func(now media.Instant)
-	runningJobCount int
-	goroutines      sync.WaitGroup
+	// diskJobs carries the completions of the spools' jobs.
+	diskJobs   chan func(now media.Instant)
+	goroutines sync.WaitGroup
+	// cancelWatchers ends the goroutines that restartWatchers started.
+	cancelWatchers context.CancelFunc
 	// modems are the views of the modems that the cameras share.
 	modems          []*bond.Modem
 	budget          *spool.Budget
@@ -35,6 +36,22 @@ func (l *eventLoop) postEvent(ctx context.Context, event func(media.Instant)) {
 	select {
 	case l.events <- event:
 	case <-ctx.Done():
+	}
+}
+
+// callInLoop runs function on the loop's goroutine, unless ctx has ended by then.
+func (l *eventLoop) callInLoop(ctx context.Context, function func(media.Instant) error) error {
+	result := make(chan error, 1)
+	l.postEvent(ctx, func(now media.Instant) {
+		if ctx.Err() == nil {
+			result <- function(now)
+		}
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -99,8 +116,5 @@ func (l *eventLoop) updateStatuses(now media.Instant) (isFinished bool, err erro
 func (l *eventLoop) drainEvents() {
 	for len(l.events) > 0 {
 		(<-l.events)(readClock())
-	}
-	for l.runningJobCount > 0 {
-		(<-l.diskJobs)(readClock())
 	}
 }

@@ -34,6 +34,7 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 		WithheldFrames:  current.Spool.WithheldFrames,
 		SpoolBytes:      current.Spool.DiskBytes,
 		SpoolLimitBytes: current.Spool.LimitBytes,
+		OrphanedSpools:  c.orphanedSpools,
 	}
 	if current.Refusal != nil && c.refusalCount >= finalRefusalCount {
 		status.Refusal = current.Refusal.Error()

@@ -106,7 +106,8 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	description := client.Camera{
 		ID: camera.ID, Name: camera.Name, Group: camera.Group, State: client.CameraNeverConnected,
 		Provisional: status.Provisional, LastContact: status.LastContact, LastVideo: status.LastVideo,
-		BacklogBytes: int64(status.Agent.BacklogBytes), SpoolFull: status.Agent.SpoolFull,
+		BacklogBytes: max(int64(status.Agent.BacklogBytes), status.OrphanedBytes), BacklogOrphanedOn: status.OrphanedOn,
+		SpoolFull: status.Agent.SpoolFull,
 	}
 	if status.PositionTime != 0 {
 		description.Position, description.PositionTime = new(status.Position), status.PositionTime

@@ -130,10 +130,26 @@ func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, r
 	for camera, status := range merged {
 		status.ClampTimes(now)
 		status.Connected = status.Connected && now.Sub(status.LastContact) <= shard.ConnectedTimeout
+		status.OrphanedBytes, status.OrphanedOn = 0, 0
 		merged[camera] = status
 	}
 	for _, newer := range reported {
 		merged[newer.Camera] = shard.MergeStatuses(merged[newer.Camera], newer)
 	}
+	attributeOrphanedBacklogs(merged)
 	return merged
+}
+
+func attributeOrphanedBacklogs(statuses map[media.CameraID]CameraStatus) {
+	for reporter, status := range statuses {
+		if status.Agent.Details == nil {
+			continue
+		}
+		for _, backlog := range status.Agent.Details.OrphanedBacklogs {
+			if orphan := statuses[backlog.Camera]; orphan.OrphanedOn == 0 || reporter < orphan.OrphanedOn {
+				orphan.Camera, orphan.OrphanedBytes, orphan.OrphanedOn = backlog.Camera, backlog.Bytes, reporter
+				statuses[backlog.Camera] = orphan
+			}
+		}
+	}
 }

@@ -75,6 +75,15 @@ type AgentDetails struct {
 	Run media.RunID `cbor:"4,keyasint,omitempty"`
 	// Usage is indexed like AgentStatus.Modems.
 	Usage []ModemUsage `cbor:"5,keyasint,omitempty"`
+	// OrphanedBacklogs belong to cameras that have a spool on this device and are no longer configured there.
+	OrphanedBacklogs []OrphanedBacklog `cbor:"6,keyasint,omitempty"`
+}
+
+// OrphanedBacklog is a backlog that no agent uploads.
+type OrphanedBacklog struct {
+	_      struct{} `cbor:",toarray"`
+	Camera media.CameraID
+	Bytes  int64
 }
 
 // ModemUsage counts one camera's bytes on one modem since the start of its run, with IP and UDP headers.
@@ -106,7 +115,7 @@ type Notice struct {
 	RateLimit *RateLimit `cbor:"5,keyasint,omitempty"`
 }
 
-// Encode returns the CBOR form of s. It shortens the error texts until that fits MaxStatusSize.
+// Encode returns the CBOR form of s. It shortens the error texts, and then the list of orphaned backlogs, until that fits MaxStatusSize.
 func (s AgentStatus) Encode() []byte {
 	data := encodeCBOR(s)
 	if len(data) <= MaxStatusSize || s.Details == nil {
@@ -117,6 +126,10 @@ func (s AgentStatus) Encode() []byte {
 	for _, text := range []*string{&details.LowSourceError, &details.SourceError} {
 		excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
 		*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
+		data = encodeCBOR(s)
+	}
+	for len(data) > MaxStatusSize && len(details.OrphanedBacklogs) > 0 {
+		details.OrphanedBacklogs = details.OrphanedBacklogs[1:]
 		data = encodeCBOR(s)
 	}
 	return data
@@ -131,6 +144,11 @@ func ParseAgentStatus(data []byte) (AgentStatus, error) {
 	const maxBacklogBytes = 1 << 46
 	status, err := decodeCBOR[AgentStatus](data)
 	status.BacklogBytes = min(status.BacklogBytes, maxBacklogBytes)
+	if status.Details != nil {
+		for index, backlog := range status.Details.OrphanedBacklogs {
+			status.Details.OrphanedBacklogs[index].Bytes = min(max(backlog.Bytes, 0), maxBacklogBytes)
+		}
+	}
 	return status, err
 }
 

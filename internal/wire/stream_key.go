@@ -70,3 +70,9 @@ func ParseStreamKey(text string) (StreamKey, error) {
 func (k StreamKey) DescribeCamera() string {
 	return fmt.Sprintf("camera %d of cluster %x", k.Camera, k.Cluster[:8])
 }
+
+// ParseCameraOfCluster returns the camera in a result of DescribeCamera, if it belongs to the cluster of k.
+func (k StreamKey) ParseCameraOfCluster(description string) (media.CameraID, bool) {
+	_, err := fmt.Sscanf(description, "camera %d", &k.Camera)
+	return k.Camera, err == nil && k.DescribeCamera() == description
+}

@@ -18,7 +18,7 @@ import (
 )
 
 // TestMain makes the test binary act as systemctl on the hosts, which do not run systemd. It starts
-// the installed unit with its user, environment, credential and readiness protocol, and does not
+// the installed unit with its user, environment, ExecStartPre and readiness protocol, and does not
 // apply its sandbox settings.
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) != "systemctl" {
@@ -69,16 +69,14 @@ func readAssignments(path string) map[string]string {
 
 func startUnit(unit string) error {
 	settings := readAssignments("/usr/lib/systemd/system/" + unit + ".service")
-	script := `install -d -o "$USER" -m 700 "$STATE_DIRECTORY" "$CREDENTIALS_DIRECTORY"` + "\n"
-	if name, source, ok := strings.Cut(settings["LoadCredential"], ":"); ok {
-		script += fmt.Sprintf(`install -o "$USER" -m 400 %s "$CREDENTIALS_DIRECTORY/%s"`+"\n", source, name)
-	}
+	script := `install -d -o "$USER" -m 700 "$STATE_DIRECTORY"` + "\n"
+	script += strings.TrimPrefix(settings["ExecStartPre"], "+") + "\n"
 	script += fmt.Sprintf(`exec setpriv --reuid "$USER" --regid "$USER" --init-groups %s >>/var/log/%s.log 2>&1`, settings["ExecStart"], unit)
 	socketName := fmt.Sprintf("@notify-%d", os.Getpid())
 	command := exec.Command("sh", "-e", "-c", script)
 	command.Dir, command.Env = "/", []string{
 		"PATH=/usr/bin:/bin", "USER=" + settings["User"], "NOTIFY_SOCKET=" + socketName,
-		"STATE_DIRECTORY=/var/lib/" + settings["StateDirectory"], "CREDENTIALS_DIRECTORY=/run/" + unit,
+		"STATE_DIRECTORY=/var/lib/" + settings["StateDirectory"],
 	}
 	for name, value := range readAssignments(strings.TrimPrefix(settings["EnvironmentFile"], "-")) {
 		command.Env = append(command.Env, name+"="+value)

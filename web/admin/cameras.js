@@ -24,6 +24,7 @@ import { createField, createSelect } from "./forms.js";
  * @property {string} [agent_version]
  * @property {string} [last_contact]
  * @property {number} [backlog_bytes]
+ * @property {number} [backlog_orphaned_on]
  * @property {boolean} [spool_full]
  * @property {string[]} [provisional_devices]
  * @property {{start: string, end: string}[]} [withheld]
@@ -60,6 +61,8 @@ export const CAMERA_COLUMNS = {
     Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
       `Limited to ${camera.rate_limit_kbps} kbit/s: a watched camera nearby needs the cell. Footage is kept on the camera.`),
     camera.low_rate && createElement("small", { className: "muted" }, "Live at low quality; full quality uploads later."),
+    Boolean(camera.backlog_orphaned_on) && createElement("small", { className: "error" },
+      `Backlog left on the device of camera ${camera.backlog_orphaned_on}, which no longer has this camera's key.`),
     camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,

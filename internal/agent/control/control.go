@@ -48,7 +48,15 @@ type Status struct {
 	// FrameRefusal is why the cluster refused the latest of RefusedFrames.
 	FrameRefusal string `json:"frame_refusal,omitempty"`
 	// SendErrors says, by modem, why its latest datagram was not sent.
-	SendErrors map[string]string `json:"send_errors,omitempty"`
+	SendErrors     map[string]string `json:"send_errors,omitempty"`
+	OrphanedSpools []OrphanedSpool   `json:"orphaned_spools,omitempty"`
+}
+
+// OrphanedSpool has the backlog of a camera that is no longer configured on this device.
+type OrphanedSpool struct {
+	Directory    string `json:"directory"`
+	Camera       string `json:"camera"`
+	BacklogBytes int64  `json:"backlog_bytes"`
 }
 
 // EncoderCommand is one line of the JSON Lines stream at EncoderPath.

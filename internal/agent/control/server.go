@@ -89,7 +89,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+StatusPath, s.serveStatus)
 	mux.HandleFunc("GET "+EncoderPath, s.serveCommands)
 	mux.HandleFunc("POST "+EventsPath, s.serveEvent)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err

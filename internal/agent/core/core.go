@@ -243,9 +243,15 @@ func (c *Core) TakeKeyframeRequest() bool {
 // PendingFrames returns the number of frames, of all runs, that have no durable acknowledgement.
 func (c *Core) PendingFrames() int { return c.spool.PendingFrames() }
 
-// Close writes and syncs what the spool holds in memory and releases its files. No disk job may be
-// running. To simulate a crash, abandon the Core instead.
+// Close writes and syncs what the spool holds in memory and releases its files, budget and modems.
+// No disk job may be running. To simulate a crash, abandon the Core instead.
 func (c *Core) Close() error {
 	c.clock.saveOffset(c.now)
+	for path := range c.paths {
+		c.SetPathUp(c.now, path, false)
+	}
+	if c.config.Budget != nil {
+		defer c.config.Budget.RemoveSpool(c.spool)
+	}
 	return c.spool.Close()
 }

@@ -23,6 +23,7 @@ type report struct {
 	videoCapturedAt             media.Instant
 	position                    Sample
 	sourceError, lowSourceError string
+	orphanedBacklogs            []wire.OrphanedBacklog
 	usage                       [wire.MaxPaths]wire.ModemUsage
 	// headerSizes has the size of the IP and UDP headers of each path's latest datagram.
 	headerSizes [wire.MaxPaths]int
@@ -71,6 +72,13 @@ func (c *Core) SetSourceError(track media.Track, err error) {
 	}
 }
 
+// SetOrphanedBacklogs sets wire.AgentDetails.OrphanedBacklogs.
+func (c *Core) SetOrphanedBacklogs(backlogs []wire.OrphanedBacklog) {
+	if !slices.Equal(c.report.orphanedBacklogs, backlogs) {
+		c.report.orphanedBacklogs, c.report.statusCount = backlogs, 0
+	}
+}
+
 func (c *Core) buildFix() *wire.Fix {
 	position := &c.report.position
 	if position.Payload == nil || !c.clock.isMeasured {
@@ -85,10 +93,11 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 		usage[i].Unmetered = modem.IsUnmetered()
 	}
 	return &wire.AgentDetails{
-		Version:        c.config.Version,
-		SourceError:    c.report.sourceError,
-		LowSourceError: c.report.lowSourceError,
-		Run:            c.run,
-		Usage:          usage,
+		Version:          c.config.Version,
+		SourceError:      c.report.sourceError,
+		LowSourceError:   c.report.lowSourceError,
+		Run:              c.run,
+		Usage:            usage,
+		OrphanedBacklogs: c.report.orphanedBacklogs,
 	}
 }

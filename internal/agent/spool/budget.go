@@ -1,6 +1,9 @@
 package spool
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// reserveDivisor is the inverse of the share of the available space that a Budget without a limit leaves free.
@@ -36,6 +39,11 @@ func (b *Budget) addSpool(s *Spool) {
 		b.reservedBytes = (b.usedBytes() + int64(usage.AvailBytes)) / reserveDivisor
 		b.setAvailableBytes(usage.AvailBytes)
 	}
+}
+
+// RemoveSpool gives the share of a closed spool to the others.
+func (b *Budget) RemoveSpool(s *Spool) {
+	b.spools = slices.DeleteFunc(b.spools, func(other *Spool) bool { return other == s })
 }
 
 func (b *Budget) setAvailableBytes(available uint64) {

@@ -10,3 +10,15 @@ func ReadCamera(fileSystem vfs.FS, directory string) string {
 	}
 	return s.state.Camera
 }
+
+// ReadBacklog returns the Config.Camera and the pending bytes of the spool in directory, which it does not modify.
+func ReadBacklog(fileSystem vfs.FS, directory string) (camera string, byteCount int64) {
+	s := Spool{config: Config{FS: fileSystem, Directory: directory}}
+	if s.job.disk = (&disk{fs: fileSystem, path: directory}); s.recoverState() != nil || s.recoverSegments() != nil {
+		return "", 0
+	}
+	for l := range s.state.allLogs {
+		byteCount += l.estimatePendingBytes()
+	}
+	return s.state.Camera, byteCount
+}

@@ -26,6 +26,9 @@ type CameraStatus struct {
 	// HasSession and Demand are known only on the owner.
 	HasSession bool         `cbor:"-"`
 	Demand     media.Demand `cbor:"-"`
+	// OrphanedBytes is this camera's backlog according to the agent of camera OrphanedOn. Only the directory sets them.
+	OrphanedBytes int64          `cbor:"-"`
+	OrphanedOn    media.CameraID `cbor:"-"`
 }
 
 // observeFrame ignores a frame with a capture time in the future, which would hide all later ones.

@@ -1,0 +1,11 @@
+package source
+
+import "fmt"
+
+// CheckLocation returns the error with which Run would refuse config.Location, and opens nothing.
+func CheckLocation(config Config) error {
+	if name, _, _, err := resolveLocation(config); err != nil {
+		return fmt.Errorf("source %q: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/fieldcam/internal/agent/source"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+func validateVehicle(vehicle config.Vehicle) error {
+	if len(vehicle.Modems) > wire.MaxPaths {
+		return fmt.Errorf("%d modems are given; expected at most %d", len(vehicle.Modems), wire.MaxPaths)
+	}
+	for index, modem := range vehicle.Modems {
+		if slices.ContainsFunc(vehicle.Modems[:index], func(other config.Modem) bool { return other.Interface == modem.Interface }) {
+			return fmt.Errorf("interface %q is given twice", modem.Interface)
+		}
+	}
+	isStdinUsed, names := false, map[media.CameraID]string{}
+	for _, camera := range vehicle.Cameras {
+		for _, location := range []string{camera.Source, camera.LowSource} {
+			if location == "-" && isStdinUsed {
+				return errors.New(`only one source can be "-", the standard input`)
+			}
+			isStdinUsed = isStdinUsed || location == "-"
+		}
+		if err := validateCamera(camera, names); err != nil {
+			return nameError(camera, err)
+		}
+	}
+	return nil
+}
+
+// validateCamera adds camera to names, which has the cameras before it.
+func validateCamera(camera config.Camera, names map[media.CameraID]string) error {
+	if camera.MinBitrateKbps < 1 || camera.MinBitrateKbps > camera.MaxBitrateKbps {
+		return fmt.Errorf("minimum bitrate %d kbit/s is outside the range of 1 to the maximum, %d kbit/s",
+			camera.MinBitrateKbps, camera.MaxBitrateKbps)
+	}
+	key, err := wire.ParseStreamKey(camera.Key)
+	if err != nil {
+		return err
+	}
+	if name, exists := names[key.Camera]; exists {
+		return fmt.Errorf("its key and that of %q are both for camera ID %d; give each camera its own", name, key.Camera)
+	}
+	names[key.Camera] = camera.Name
+	return nil
+}
+
+// validateSources applies only to a reload. At the start, a bad source must not keep the other cameras from streaming.
+func validateSources(vehicle config.Vehicle) (err error) {
+	for _, camera := range vehicle.Cameras {
+		for _, location := range []string{camera.Source, camera.LowSource} {
+			if location != "" {
+				err = errors.Join(err, nameError(camera, source.CheckLocation(source.Config{Location: location, Loop: camera.Loop})))
+			}
+		}
+	}
+	return err
+}
