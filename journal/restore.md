@@ -10,7 +10,7 @@ A restore undid every later change: held footage was deleted within 26 s, and a 
 | --- | --- |
 | Replay the audit log | Not built: it holds descriptions, not password hashes or keys, and each new kind of change would need a rule. |
 | Restore from the newest copy in the restoring host's data directories | Not built: that host may be new, and another node's disk may return days later. |
-| A copy of the whole state in every data directory, merged three ways whenever it returns | Chosen. Only ownership records, the ID allocator and disabled users need rules of their own. |
+| A copy of the whole state in every data directory, merged three ways whenever it returns | Chosen. Each kind of record has a rule in `bootstrap/rules.go`, and a test fails for a kind without one. |
 
 Revisions of different lineages do not order changes. Each commit that carries entries across therefore also writes the revision that
 they came from, which gives every state a version vector. A copy's value replaces an entry only if the copy knew that entry; otherwise it is a
@@ -19,5 +19,20 @@ conflict. There are no tombstones, so 8-byte hashes of the carried keys tell a k
 A returning revocation may find its camera streaming. It moves the running epoch to the unsealed list, as a takeover does when both members are
 unreachable, and the coordinators seal it.
 
-The response to a change waits until one data directory of the answering node has it, for at most 2 s. The others follow within 50 times
-the duration of a write, at most 10 s.
+## What the first version still revived
+
+| case | cause | fix |
+| --- | --- | --- |
+| A rotated join token | The copy has no cluster record. | Every restore draws a new secret. Copying the secret would have left the old token valid until a disk returned, and for ever if none did. |
+| A removed node | The copy had no node rows. | They are copied. Elections rewrite them, so their revision cannot tell a node that joined again; `join_revision` does. |
+| A password, role, group move, key or approved device | In a conflict the whole current row won, and a mere change of owner is a conflict. | These fields record the revision that they replaced. Lineages rise, so that orders them without a clock. Group moves already had times. |
+| A deleted user whose row changed after the restore | A deletion lost every conflict. | The kind's rule sees it. The user is disabled, not deleted, because the row may be a new account of that name. |
+| Every change, after two restores in a row | All entries of a seed had the origin of the restored state, which the returning disk had never seen. | An origin for each key, passed on by later seeds. |
+
+## When a change is confirmed
+
+| option | outcome |
+| --- | --- |
+| Ask every node to save, and wait 100 ms | Built in 64c31ff and removed. It ignored errors and timeouts, so a reply proved no more than without it. |
+| Wait for a majority or all of the copies | Not built: a second commit protocol beside etcd's. It cannot fail a request either, since the change has taken effect and the reply may hold a key that is shown once. |
+| Wait for the answering node's copy; the others write when their watch delivers the commit | Chosen. Writes take at most 1/50 of the time, averaged over a minute, so only a sustained series of commits delays one. |

@@ -2,21 +2,43 @@ package auth
 
 import (
 	"cmp"
-	"strings"
+	"crypto/rand"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// ResolveConflict returns the value of an entry that changed both before a restore, in a state that
-// was not restored, and after it. That is the current value, except that a disabled user stays disabled.
-func ResolveConflict(current, surviving control.Entry) ([]byte, error) {
-	if !strings.HasPrefix(current.Key, userSchema.Prefix) {
-		return current.Value, nil
+// MergeUsers is the control.MergeFunc of users. In a conflict, the later password, role and groups win, and
+// sessions that either side has ended stay ended. A user that either side has disabled or deleted is disabled.
+func MergeUsers(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	if !isConflict {
+		return surviving.Value, nil
 	}
-	present, presentErr := userSchema.DecodeEntry(current)
-	earlier, err := userSchema.DecodeEntry(surviving)
-	if earlier.Value.Disabled {
-		present.Value.applyUpdate(UserUpdate{Disabled: new(true)}, nil)
+	presentRow, presentErr := userSchema.DecodeEntry(current)
+	earlierRow, err := userSchema.DecodeEntry(surviving)
+	present, earlier := presentRow.Value, earlierRow.Value
+	merged := present
+	switch {
+	case earlier.CreatedAt.After(present.CreatedAt): // The name was given to a new account.
+		merged = earlier
+	case earlier.CreatedAt.Equal(present.CreatedAt):
+		merged.adoptLaterFields(earlier)
 	}
-	return userSchema.PutOp(present.Name, present.Value).Value, cmp.Or(presentErr, err)
+	merged.Disabled = present.Disabled || earlier.Disabled || !surviving.Exists()
+	if present.Generation != earlier.Generation {
+		merged.Generation = rand.Text()
+	}
+	return userSchema.PutOp(presentRow.Name, merged).Value, cmp.Or(presentErr, err)
+}
+
+// adoptLaterFields prefers other at equal revisions, because earlier releases changed a field and not its revision.
+func (u *User) adoptLaterFields(other User) {
+	if other.PasswordRevision >= u.PasswordRevision {
+		u.Password, u.PasswordRevision = other.Password, other.PasswordRevision
+	}
+	if other.RoleRevision >= u.RoleRevision {
+		u.Role, u.RoleRevision = other.Role, other.RoleRevision
+	}
+	if other.GroupsRevision >= u.GroupsRevision {
+		u.Groups, u.GroupsRevision = other.Groups, other.GroupsRevision
+	}
 }

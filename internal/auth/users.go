@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -23,6 +22,10 @@ type User struct {
 	OIDCGroups []string `json:"oidc_groups,omitempty"`
 	// Generation is random. Replacing it ends all of the user's sessions.
 	Generation string `json:"generation"`
+	// Each of these is the revision of the row before the last change of that field. It orders changes across a restore.
+	PasswordRevision control.Revision `json:"password_revision,omitempty"`
+	RoleRevision     control.Revision `json:"role_revision,omitempty"`
+	GroupsRevision   control.Revision `json:"groups_revision,omitempty"`
 }
 
 var userSchema = control.Schema[User]{Prefix: "auth/users/", Version: 1}
@@ -66,8 +69,9 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 			return User{}, err
 		}
 	}
-	row, err := userSchema.Modify(ctx, s.store, name, func(user *User, exists bool) error {
-		if !exists || !actor.Includes(user.Grant) {
+	row, err := userSchema.ModifyRow(ctx, s.store, name, func(row *control.Row[User]) error {
+		user := &row.Value
+		if !row.Exists() || !actor.Includes(user.Grant) {
 			return newNotFoundError(name)
 		}
 		if user.OIDCSubject != "" && (hash != nil || update.Role != "" || update.Groups != nil) {
@@ -77,7 +81,7 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 			return apierror.Errorf(apierror.Conflict, "someone has changed the camera groups of %s to %q; edit them again",
 				name, user.Groups)
 		}
-		user.applyUpdate(update, hash)
+		user.applyUpdate(update, hash, row.Revision)
 		// No one can reduce their own permissions, so the last administrator cannot be lost.
 		if actor.Name == name && (user.Disabled || !user.Includes(actor.Grant)) {
 			return errOwnAccount
@@ -87,11 +91,15 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 	return row.Value, err
 }
 
-func (u *User) applyUpdate(update UserUpdate, password *passwordHash) {
-	u.Role = cmp.Or(update.Role, u.Role)
-	u.Password = cmp.Or(password, u.Password)
-	if update.Groups != nil {
-		u.Groups = update.Groups
+func (u *User) applyUpdate(update UserUpdate, password *passwordHash, revision control.Revision) {
+	if update.Role != "" && update.Role != u.Role {
+		u.Role, u.RoleRevision = update.Role, revision
+	}
+	if update.Groups != nil && !slices.Equal(update.Groups, u.Groups) {
+		u.Groups, u.GroupsRevision = update.Groups, revision
+	}
+	if password != nil {
+		u.Password, u.PasswordRevision = password, revision
 	}
 	if update.Disabled != nil {
 		u.Disabled = *update.Disabled

@@ -50,6 +50,7 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 	}
 	joined := request.Node
 	joined.ID, joined.Voter, joined.Draining = row.Value.ID, row.Value.Voter, row.Value.Draining
+	joined.JoinRevision = c.store.mirror.Revision()
 	if !row.Exists() {
 		if len(c.store.nodes.List()) >= maxNodeCount || record.Value.LastNodeID == math.MaxUint16 {
 			return 0, rpc.Refuse(http.StatusConflict, "the cluster has reached its limit of %d nodes or %d node IDs", maxNodeCount, math.MaxUint16)

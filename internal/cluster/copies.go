@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +19,9 @@ import (
 
 const (
 	copyPollInterval = 2 * time.Millisecond
-	// peerCopyTimeout bounds what a hung node adds to a request. A slower node still writes its copy at once.
-	peerCopyTimeout = 100 * time.Millisecond
+	// copyBurstWindow is the idle time that counts toward later pauses. Only a sustained series of commits,
+	// such as the takeovers of a large fleet, therefore delays a copy.
+	copyBurstWindow = time.Minute
 )
 
 // stateCopies keeps a copy of the control state, without the cluster's keys, in each data directory.
@@ -43,7 +43,11 @@ type copyDirectory struct {
 	urgent        chan struct{}
 	savedRevision atomic.Int64
 	// mergedLineage is the lineage that includes the file's changes, whose state may therefore replace it.
-	mergedLineage member.Lineage
+	mergedLineage atomic.Int64
+}
+
+func (d *copyDirectory) isMergedInto(revision control.Revision) bool {
+	return int64(member.GetLineage(revision)) == d.mergedLineage.Load()
 }
 
 func newStateCopies(config Config, store *store) (*stateCopies, error) {
@@ -76,10 +80,12 @@ func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
 
 func (c *stateCopies) keepCurrent(ctx context.Context, directory *copyDirectory) {
 	warnings := rate.Sometimes{Interval: warningInterval}
+	var nextCopy time.Time
 	for ctx.Err() == nil && c.store.mirror.WaitForRevision(ctx, control.Revision(directory.savedRevision.Load()+1)) == nil {
 		start := time.Now()
 		err := c.saveCopy(ctx, directory)
-		pause := min(time.Since(start)*saveIntervalFactor, maxSaveInterval)
+		pause := min(max(nextCopy.Sub(start), -copyBurstWindow)+time.Since(start)*saveIntervalFactor, maxSaveInterval)
+		nextCopy = start.Add(pause)
 		if err != nil && ctx.Err() == nil {
 			pause = saveInterval
 			warnings.Do(func() {
@@ -99,7 +105,7 @@ func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) er
 		return err
 	}
 	content, revision, err := c.encodeState()
-	if err != nil || member.GetLineage(revision) != directory.mergedLineage || int64(revision) <= directory.savedRevision.Load() {
+	if err != nil || !directory.isMergedInto(revision) || int64(revision) <= directory.savedRevision.Load() {
 		return err
 	}
 	if err = c.codec.Write(directory.path, content); err == nil {
@@ -109,10 +115,11 @@ func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) er
 }
 
 func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirectory) error {
-	lineage := member.GetLineage(c.store.mirror.Revision())
-	if lineage == directory.mergedLineage {
+	revision := c.store.mirror.Revision()
+	if directory.isMergedInto(revision) {
 		return nil
 	}
+	lineage := member.GetLineage(revision)
 	surviving, err := c.codec.Read(directory.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged):
@@ -129,7 +136,7 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 		}
 		c.config.Logger.Info("merged the control state from before the restore", "data_directory", directory.path)
 	}
-	directory.mergedLineage = lineage
+	directory.mergedLineage.Store(int64(lineage))
 	return nil
 }
 
@@ -148,34 +155,17 @@ func (c *stateCopies) encodeState() ([]byte, control.Revision, error) {
 	return c.content, c.contentRevision, nil
 }
 
-// isCopied excludes what a restore writes itself.
+// isCopied excludes the cluster's keys and the mark of an unconfirmed restore, which a restore writes itself.
 func isCopied(key string) bool {
-	return !strings.HasPrefix(key, clusterSchema.Prefix) && key != control.RestoreSchema.Key("")
+	return key != clusterSchema.Key(clusterRecordName) && key != control.RestoreSchema.Key("")
 }
 
-// WaitUntilCopied waits until a data directory of this node, and of each other one that answers in time, has
-// every commit that preceded the call.
+// WaitUntilCopied waits until a data directory of this node has every commit that preceded the call. It
+// proves nothing about the other nodes, which write their copies when they receive a commit.
 func (c *Cluster) WaitUntilCopied(ctx context.Context) error {
 	if !c.HasQuorum() {
 		return control.ErrUnavailable
 	}
-	peerContext, cancel := context.WithTimeout(ctx, peerCopyTimeout)
-	defer cancel()
-	var peers sync.WaitGroup
-	defer peers.Wait()
-	for _, node := range c.store.nodes.List() {
-		peers.Go(func() { _, _ = saveMethod.Call(peerContext, c.store.endpoints.client, node.ControlAddress, struct{}{}) })
-	}
-	return c.waitForLocalCopy(ctx)
-}
-
-func (c *Cluster) serveSave(ctx context.Context, _ struct{}) (struct{}, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
-	return struct{}{}, c.waitForLocalCopy(ctx)
-}
-
-func (c *Cluster) waitForLocalCopy(ctx context.Context) error {
 	err := c.store.Sync(ctx)
 	revision := int64(c.store.mirror.Revision())
 	for _, directory := range c.copies.directories {

@@ -12,11 +12,18 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
+// preferLaterChange marks the value of a key that was deleted before a restore and changed after it.
 func preferLaterChange(current, surviving control.Entry, isConflict bool) ([]byte, error) {
-	if isConflict {
-		return current.Value, nil
+	if !surviving.Exists() {
+		return []byte("deletion reported"), nil
 	}
-	return surviving.Value, nil
+	return control.KeepLaterChange(current, surviving, isConflict)
+}
+
+func (n *testNode) getJoinToken() string {
+	token, err := GetJoinToken(n.t.Context(), n.config, false)
+	require.NoError(n.t, err)
+	return token
 }
 
 func (n *testNode) deleteKey(key string) {
@@ -29,19 +36,19 @@ func (n *testNode) loseStateDirectory() {
 	require.NoError(n.t, os.RemoveAll(n.config.ControlDirectory()))
 }
 
-func TestNodeAnswersASaveRequestOnceItsDataDirectoryHasTheChange(t *testing.T) {
+func TestCommitIsCopiedOnTheWaitingNodeAndThenOnEveryOther(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
-		c.nodes[0].putValue(key, "confirmed")
-		for _, n := range c.nodes {
-			_, err := saveMethod.Call(t.Context(), c.nodes[0].store.endpoints.client, n.config.Cluster.Advertise, struct{}{})
-			require.NoError(t, err)
-			saved, err := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
-			require.NoError(t, err)
-			hasKey := slices.ContainsFunc(saved.Entries, func(entry control.Entry) bool { return entry.Key == key })
-			require.True(t, hasKey, "key %q on node %s", key, n.config.Name)
+	for index, key := range []string{"a", "b", "c", "d", "e", "f"} {
+		lacksKey := func(n *testNode) bool {
+			saved, _ := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
+			return !slices.ContainsFunc(saved.Entries, func(entry control.Entry) bool { return entry.Key == key })
 		}
+		waiting := c.nodes[index%len(c.nodes)]
+		c.nodes[0].putValue(key, "confirmed")
+		require.NoError(t, waiting.WaitUntilCopied(t.Context()))
+		require.False(t, lacksKey(waiting), key)
+		require.Eventually(t, func() bool { return !slices.ContainsFunc(c.nodes, lacksKey) }, testTimeout, testPollInterval)
 	}
 }
 
@@ -50,7 +57,7 @@ func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
 	c := startTestCluster(t, 3)
 	restoring, older, newer := c.nodes[0], c.nodes[1], c.nodes[2]
 	backupFile := filepath.Join(t.TempDir(), "backup")
-	for _, key := range []string{"unchanged", "changed twice", "deleted before", "deleted after", "conflict"} {
+	for _, key := range []string{"unchanged", "changed twice", "deleted before", "deleted after", "conflict", "deleted and changed"} {
 		restoring.putValue(key, "saved")
 	}
 	require.NoError(t, Backup(t.Context(), restoring.config, backupFile))
@@ -62,6 +69,7 @@ func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
 	restoring.putValue("changed twice", "newer")
 	restoring.deleteKey("deleted before")
 	restoring.deleteKey("added and deleted")
+	restoring.deleteKey("deleted and changed")
 	require.NoError(t, newer.WaitUntilCopied(t.Context()))
 	newer.loseStateDirectory()
 
@@ -72,20 +80,25 @@ func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
 	restoring.putValue("conflict", "after")
 	restoring.putValue("added after", "after")
 	restoring.deleteKey("deleted after")
+	restoring.putValue("deleted and changed", "after")
+	restoring.stop()
+	require.NoError(t, restoring.restoreState("", false)) // The disks return only after a second restore.
+	restoring.start()
 	for _, n := range []*testNode{older, newer} {
-		require.NoError(t, n.join(c.token))
+		require.NoError(t, n.join(restoring.getJoinToken()))
 		n.start()
 	}
-	checkValues := func() {
+	checkValues := func(unchangedValue string) {
 		for key, expected := range map[string]string{
-			"unchanged": "saved, advanced", "changed twice": "newer", "added": "older", "conflict": "after", "added after": "after",
-			"deleted before": "", "deleted after": "", "added and deleted": "",
+			"unchanged": unchangedValue, "changed twice": "newer", "added": "older",
+			"conflict": "after, advanced", "added after": "after, advanced",
+			"deleted before": "", "deleted after": "", "added and deleted": "", "deleted and changed": "deletion reported",
 		} {
 			assert.Equal(t, expected, restoring.getValue(key), key)
 		}
 		assert.NotEmpty(t, restoring.getValue(control.RestoreSchema.Key("")))
 	}
-	checkValues()
+	checkValues("saved, advanced, advanced")
 
 	require.NoError(t, restoring.WaitUntilCopied(t.Context()))
 	for _, n := range c.nodes {
@@ -93,5 +106,36 @@ func TestDataDirectoriesThatReturnAfterARestoreBringTheirChanges(t *testing.T) {
 	}
 	require.NoError(t, restoring.restoreState(backupFile, false))
 	restoring.start()
-	checkValues()
+	checkValues("saved, advanced")
+}
+
+func TestDataDirectoryThatReturnsAfterARestoreBringsTheNodeTable(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	restoring, returning := c.nodes[0], c.nodes[1]
+	removed, rejoined := c.joinNode("voter_only: true"), c.joinNode("voter_only: true")
+	backupFile := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, Backup(t.Context(), restoring.config, backupFile))
+	for _, n := range []*testNode{removed, rejoined} {
+		require.NoError(t, returning.Nodes().Remove(t.Context(), n.config.Name))
+	}
+	added := c.joinNode("")
+	require.NoError(t, returning.WaitUntilCopied(t.Context()))
+	returning.loseStateDirectory()
+	restoring.loseStateDirectory()
+	require.NoError(t, os.RemoveAll(restoring.config.Storage.DataDirectories[0]))
+
+	require.NoError(t, restoring.restoreState(backupFile, false))
+	restoring.start()
+	assert.ErrorContains(t, c.configureNode("").join(c.token), "no longer valid")
+	rejoined.eraseDisk()
+	for _, n := range []*testNode{rejoined, returning} {
+		require.NoError(t, n.join(restoring.getJoinToken()))
+	}
+	returning.start()
+	var names []string
+	for _, node := range returning.Nodes().List() {
+		names = append(names, node.Name)
+	}
+	assert.Equal(t, []string{restoring.config.Name, returning.config.Name, rejoined.config.Name, added.config.Name}, names)
 }

@@ -18,8 +18,6 @@ const (
 var (
 	joinMethod   = rpc.Method[joinRequest, statedir.State]{Path: "/v1/join", MaxRequestBytes: maxSmallRequestBytes}
 	statusMethod = rpc.Method[statusRequest, voters.Status]{Path: "/v1/status", MaxRequestBytes: maxSmallRequestBytes}
-	// saveMethod returns once a data directory of the node has the current control state.
-	saveMethod = rpc.Method[struct{}, struct{}]{Path: "/v1/save", MaxRequestBytes: maxSmallRequestBytes}
 	// copyMethod returns the node's copy of the control state. It needs no etcd member.
 	copyMethod    = rpc.Method[struct{}, control.Update]{Path: "/v1/copy", MaxRequestBytes: maxSmallRequestBytes}
 	readMethod    = rpc.Method[[]string, member.Outcome]{Path: "/v1/read", MaxRequestBytes: maxLargeRequestBytes}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ type RestoreOptions struct {
 
 // Restore makes the stopped node the only voter of a cluster that has lost its quorum for good.
 // The other nodes follow it when they reach it, and each node merges the later changes that its data
-// directories hold. Restore returns the time of the restored state.
+// directories hold. All join tokens become invalid. Restore returns the time of the restored state.
 func Restore(ctx context.Context, node config.Node, options RestoreOptions) (savedAt time.Time, err error) {
 	directory, err := statedir.Open(node.ControlDirectory())
 	if err != nil {
@@ -82,16 +83,28 @@ func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOpti
 		return nil, err
 	}
 	elapsed := max(0, time.Since(state.SavedAt))
+	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true}
+	unlisted := maps.Clone(history.firstOrigins)
 	for key, entry := range history.entries {
 		advanced, err := options.Advance(entry, elapsed)
 		if err != nil {
 			return nil, fmt.Errorf("restore key %q: %w", key, err)
 		}
 		ops = append(ops, control.Put(key, advanced.Value))
+		hash, origin := hashKey(key), history.findOrigin(entry)
+		if source.addKey(hash, origin); unlisted[hash] == origin {
+			delete(unlisted, hash)
+		}
+	}
+	for key, entry := range history.nodes {
+		source.addKey(hashKey(key), entry.Revision)
+	}
+	// A disk from before an earlier restore may still return.
+	for hash, origin := range unlisted {
+		source.addKey(hash, origin)
 	}
 	pending := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt})
-	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true}.newPutOp(ops)
-	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source}), nil
+	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source.newPutOp()}), nil
 }
 
 func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) (statedir.State, error) {
@@ -147,12 +160,14 @@ func (f *founder) adoptNodes(restored *store) ([]control.Op, error) {
 		return nil, err
 	}
 	f.record = record.Value
+	f.record.JoinSecret = newSecret() // The saved one may have been rotated since.
 	if f.record.LastNodeID > math.MaxUint16-maxNodeCount {
 		return nil, fmt.Errorf("the cluster has issued %d of its %d node IDs", f.record.LastNodeID, math.MaxUint16)
 	}
 	// Nodes that joined after the state was saved hold IDs above LastNodeID.
 	f.record.LastNodeID += maxNodeCount
 	f.self = applyConfig(control.NodeInfo{ID: f.record.LastNodeID, Voter: true}, f.node)
+	f.self.JoinRevision = control.Revision(f.lineage.FirstIndex())
 	var ops []control.Op
 	for _, row := range restored.nodes.List() {
 		if strings.EqualFold(row.Name, f.node.Name) {

@@ -64,7 +64,7 @@ func TestLastNodeRecoversFromItsOwnState(t *testing.T) {
 	survivor.start()
 	replacement := c.nodes[1]
 	replacement.eraseDisk()
-	require.NoError(t, replacement.join(c.token))
+	require.NoError(t, replacement.join(survivor.getJoinToken()))
 	replacement.start()
 	assert.Equal(t, "value, advanced", replacement.getValue("key"))
 	assert.Equal(t, control.NodeID(2), replacement.Self().ID)

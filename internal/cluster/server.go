@@ -52,7 +52,6 @@ func (c *Cluster) newServer() *http.Server {
 	joinMethod.Handle(public, c.serveJoin)
 	statusMethod.Handle(nodesOnly, c.supervisor.prober.serveStatus)
 	copyMethod.Handle(nodesOnly, func(context.Context, struct{}) (control.Update, error) { return c.store.mirror.Snapshot(""), nil })
-	saveMethod.Handle(nodesOnly, c.serveSave)
 	readMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Read))
 	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
 	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))

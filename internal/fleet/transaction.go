@@ -3,17 +3,11 @@ package fleet
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
-	"time"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 )
-
-// skippedIDsPerSecond is how fast the step of AdvanceForRestore grows.
-const skippedIDsPerSecond = 10
 
 // allocator is the row that every change of the registry rewrites conditionally. That serializes
 // the changes, so names checked against the cache are unique without an index in the store.
@@ -104,36 +98,4 @@ func (r *Registry) DeleteCameras(ctx context.Context, ids []media.CameraID, scop
 // NewNotFoundError does not tell a missing camera from one outside the caller's groups.
 func NewNotFoundError(id media.CameraID) error {
 	return apierror.Errorf(apierror.NotFound, "camera %d does not exist or is outside your camera groups", id)
-}
-
-// NewSeedOp returns the write that starts the registry of a new cluster, so that every backup has
-// the row that AdvanceForRestore rewrites.
-func NewSeedOp() control.Op { return allocatorSchema.PutOp("", allocator{}) }
-
-// AdvanceForRestore rewrites an entry of a backup that is elapsed old, so that the IDs of cameras
-// added since, whose footage may still be stored, are not issued again. The step grows with elapsed
-// because one backup may be restored more than once.
-func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
-	if entry.Key != allocatorSchema.Key("") {
-		return entry, nil
-	}
-	codec := control.Codec[allocator]{Version: allocatorSchema.Version}
-	value, err := codec.Decode(entry.Value)
-	if err != nil {
-		return entry, err
-	}
-	lastID := int64(value.LastID) + MaxCameraCount + int64(max(elapsed, 0)/time.Second)*skippedIDsPerSecond
-	if lastID > math.MaxUint32-MaxCameraCount {
-		return entry, fmt.Errorf("advance camera IDs: a backup that is %v old would exhaust them", elapsed)
-	}
-	entry.Value = codec.Encode(allocator{LastID: media.CameraID(lastID)})
-	return entry, nil
-}
-
-// MergeAllocators returns the value of the allocator's row that is past the IDs of both entries.
-func MergeAllocators(first, second control.Entry) ([]byte, error) {
-	firstRow, firstErr := allocatorSchema.DecodeEntry(first)
-	secondRow, err := allocatorSchema.DecodeEntry(second)
-	merged := allocator{LastID: max(firstRow.Value.LastID, secondRow.Value.LastID)}
-	return allocatorSchema.PutOp("", merged).Value, errors.Join(firstErr, err)
 }

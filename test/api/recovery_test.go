@@ -113,28 +113,3 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 		require.NotContains(t, w.runCommand("status --json"), "deletion_paused")
 	})
 }
-
-func TestRevocationOnTheLastDiskToReturnStopsARunningCamera(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, localcluster.Options{})
-	camera, w := f.addPatrolCamera(t, "214"), f.newWorkstation(t)
-	w.runCommand("cluster backup control.backup --config " + f.Nodes()[0].ConfigFile)
-	require.NoError(t, f.newClient(t, 2, f.Administrator.APIToken).RevokeCameras(t.Context(), camera.ID))
-	for index, node := range f.Nodes() {
-		require.NoError(t, errors.Join(f.Kill(index), os.RemoveAll(filepath.Join(node.DiskDirectory, "control"))))
-	}
-	startNode := func(index int, command string) {
-		w.runCommand("cluster " + command + " --config " + f.Nodes()[index].ConfigFile)
-		require.NoError(t, f.Restart(index, localcluster.DiskKeep))
-	}
-	require.NoError(t, errors.Join(os.RemoveAll(f.Nodes()[0].DiskDirectory), os.RemoveAll(f.Nodes()[1].DiskDirectory)))
-	startNode(0, "restore control.backup")
-	join := "join " + w.runCommand("cluster token --config "+f.Nodes()[0].ConfigFile)
-	startNode(1, join)
-	startAgent(t, camera.StreamKey, t.TempDir())
-	w.waitForOutput("camera list", "214 patrol live")
-
-	startNode(2, join)
-	w.waitForOutput("camera list", "214 patrol revoked")
-	w.runCommand("camera revoke 214") // This returns once the running epoch is sealed.
-}

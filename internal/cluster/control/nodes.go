@@ -35,6 +35,8 @@ type NodeInfo struct {
 	VoterOnly bool `json:"voter_only,omitempty"`
 	// Draining marks a node whose cameras and recordings must move to other nodes.
 	Draining bool `json:"draining,omitempty"`
+	// JoinRevision is the revision of the state that last admitted the node, or 0 if an earlier release did.
+	JoinRevision Revision `json:"join_revision,omitempty"`
 }
 
 // IsServing reports whether the node takes cameras and recordings.

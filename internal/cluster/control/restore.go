@@ -11,3 +11,16 @@ type Restore struct {
 
 // RestoreSchema has at most one row, whose name is empty.
 var RestoreSchema = Schema[Restore]{Prefix: "restore/pending", Version: 1}
+
+// MergeFunc returns the value for a key that changed after a restored state was saved. current may not
+// exist. isConflict means that current has also changed, without knowledge of surviving; only then may
+// surviving not exist.
+type MergeFunc func(current, surviving Entry, isConflict bool) ([]byte, error)
+
+// KeepLaterChange is the MergeFunc for rows that are only written as a whole.
+func KeepLaterChange(current, surviving Entry, isConflict bool) ([]byte, error) {
+	if isConflict {
+		return current.Value, nil
+	}
+	return surviving.Value, nil
+}

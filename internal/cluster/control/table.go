@@ -68,12 +68,17 @@ func (s Schema[T]) Read(ctx context.Context, store Store, name string) (Row[T], 
 // Modify reads a row, calls modify on a private copy and writes it back, starting again on a
 // conflict. An error from modify ends the call and writes nothing.
 func (s Schema[T]) Modify(ctx context.Context, store Store, name string, modify func(value *T, exists bool) error) (Row[T], error) {
+	return s.ModifyRow(ctx, store, name, func(row *Row[T]) error { return modify(&row.Value, row.Exists()) })
+}
+
+// ModifyRow is Modify for a change that depends on the row's revision.
+func (s Schema[T]) ModifyRow(ctx context.Context, store Store, name string, modify func(*Row[T]) error) (Row[T], error) {
 	for {
 		row, err := s.Read(ctx, store, name)
 		if err != nil {
 			return Row[T]{}, err
 		}
-		if err := modify(&row.Value, row.Exists()); err != nil {
+		if err := modify(&row); err != nil {
 			return Row[T]{}, err
 		}
 		row.Revision, err = store.Commit(ctx, s.PutOp(name, row.Value).IfRevision(row.Revision))

@@ -30,7 +30,7 @@ func Revoke(now media.Timestamp) Edit {
 		if r.Revoked {
 			return false, nil
 		}
-		r.Revoked, r.RevokedAt = true, now
+		r.Revoked, r.RevokedAt, r.KeyRevision = true, now, r.Revision
 		r.clearMembers()
 		return true, nil
 	}
@@ -50,6 +50,7 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 		}
 		r.PublicKey, r.Revoked, r.RevokedAt = publicKey, false, 0
 		r.KeyGeneration++
+		r.KeyRevision = r.Revision
 		r.EnrolledSpool, r.ProvisionalSpools = 0, nil
 		r.clearMembers()
 		return true, nil
@@ -67,6 +68,7 @@ func ApproveSpool(spool media.SpoolID) Edit {
 			return false, fmt.Errorf("approve spool %d of camera %d: %w", spool, r.Camera, ErrUnknownSpool)
 		}
 		r.EnrolledSpool, r.ProvisionalSpools = spool, slices.Delete(r.ProvisionalSpools, index, index+1)
+		r.ApprovalRevision = r.Revision
 		r.Epoch++
 		return true, nil
 	}

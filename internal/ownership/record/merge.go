@@ -3,28 +3,31 @@ package record
 import (
 	"cmp"
 	"reflect"
+	"slices"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
 
 // MergeSurviving returns the value of a record that changed after a restored state was saved. The later
-// key and any revocation win, and the epoch only rises. isConflict means that current has changed since
-// the restore, if only by getting an owner.
+// key, the later approved spool and any revocation win, and the epoch only rises. isConflict means that
+// current has changed since the restore, if only by getting an owner.
 func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	if !surviving.Exists() {
+		return current.Value, nil
+	}
 	advanced, err := AdvanceForRestore(surviving, 0)
 	if err != nil || !current.Exists() {
 		return advanced.Value, err
 	}
 	present, presentErr := Decode(current)
-	merged, err := Decode(advanced)
+	earlier, err := Decode(advanced)
 	if err := cmp.Or(presentErr, err); err != nil {
 		return nil, err
 	}
-	revokesPresentKey := merged.Revoked && merged.PublicKey == present.PublicKey
-	if isConflict && (present.Revoked || merged.KeyGeneration <= present.KeyGeneration && !revokesPresentKey) {
-		return current.Value, nil
+	merged := earlier.Clone()
+	if isConflict {
+		merged = resolveConflict(present, earlier)
 	}
-	survivingEpoch := merged.Epoch
 	merged.Pair, merged.Unsealed, merged.Revision = present.Pair, present.Unsealed, present.Revision
 	if reflect.DeepEqual(merged, present) {
 		return current.Value, nil
@@ -34,6 +37,32 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 		merged.Unsealed = append(merged.Unsealed, present.Pair)
 	}
 	merged.clearMembers()
-	merged.Epoch = max(merged.Epoch, survivingEpoch)
+	merged.Epoch = max(merged.Epoch, earlier.Epoch)
 	return NewSwapOp(merged).Value, nil
+}
+
+// resolveConflict returns a record with the operators' edits of both.
+func resolveConflict(present, earlier *Record) *Record {
+	// A revocation by an earlier release has no KeyRevision.
+	isKeyChangedSince := present.KeyRevision > earlier.Revision || present.Revoked && present.KeyRevision == 0
+	if earlier.KeyGeneration > present.KeyGeneration && !isKeyChangedSince {
+		return earlier.Clone()
+	}
+	merged := present.Clone()
+	if earlier.PublicKey != present.PublicKey {
+		for _, withheld := range earlier.Withheld {
+			if !slices.Contains(merged.Withheld, withheld) {
+				merged.addWithheld(withheld)
+			}
+		}
+		return merged
+	}
+	if earlier.Revoked {
+		merged.Revoked, merged.RevokedAt, merged.KeyRevision = true, earlier.RevokedAt, max(present.KeyRevision, earlier.KeyRevision)
+	}
+	if earlier.EnrolledSpool != 0 && earlier.EnrolledSpool != present.EnrolledSpool && present.ApprovalRevision <= earlier.ApprovalRevision {
+		merged.EnrolledSpool, merged.ProvisionalSpools = earlier.EnrolledSpool, earlier.ProvisionalSpools
+		merged.ApprovalRevision = earlier.ApprovalRevision
+	}
+	return merged
 }

@@ -3,10 +3,12 @@ package record
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -34,5 +36,43 @@ func TestMergeAfterARestoreKeepsTheLaterKeyAndAnyRevocation(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, test.expected, keyState{merged.PublicKey[0], merged.KeyGeneration, merged.Revoked}, name)
 		require.Equal(t, test.expected != test.current, merged.Epoch > running.Epoch && merged.IsUnsealed(running.Epoch), name)
+	}
+}
+
+func TestMergeAfterARestoreAppliesEditsInTheirOrder(t *testing.T) {
+	rotateTo := func(key byte) Edit { return RotateKey(20, wire.PublicKey{key}) }
+	newEntry := func(revision control.Revision, edits []Edit) control.Entry {
+		r := New(1, wire.PublicKey{1})
+		r.Revision, r.EnrolledSpool, r.ProvisionalSpools = revision, 1, []media.SpoolID{2, 3}
+		for _, edit := range edits {
+			_, err := edit(r)
+			require.NoError(t, err)
+			r.Revision++
+		}
+		return control.Entry{Key: FormatKey(1), Value: NewSwapOp(r).Value, Revision: r.Revision}
+	}
+	for name, test := range map[string]struct {
+		before, after []Edit
+		key           byte
+		spool         media.SpoolID
+		withheldCount int
+	}{
+		"rotated twice before, once after":     {[]Edit{rotateTo(2), rotateTo(3)}, []Edit{rotateTo(4)}, 4, 0, 0},
+		"revoked and rotated before":           {[]Edit{Revoke(10), rotateTo(2)}, nil, 2, 0, 1},
+		"withheld before, rotated after":       {[]Edit{Revoke(10), rotateTo(2)}, []Edit{rotateTo(4)}, 4, 0, 1},
+		"spool approved before":                {[]Edit{ApproveSpool(2)}, nil, 1, 2, 0},
+		"spools approved before and after":     {[]Edit{ApproveSpool(2)}, []Edit{ApproveSpool(3)}, 1, 3, 0},
+		"rotated before, spool approved after": {[]Edit{rotateTo(2)}, []Edit{ApproveSpool(3)}, 2, 0, 0},
+	} {
+		current := newEntry(1000, test.after)
+		for editCount := range len(test.before) + 1 { // Disks return from the oldest to the newest.
+			var err error
+			current.Value, err = MergeSurviving(current, newEntry(1, test.before[:editCount]), true)
+			require.NoError(t, err, name)
+		}
+		merged, err := Decode(current)
+		require.NoError(t, err, name)
+		assert.Equal(t, []any{test.key, test.spool, test.withheldCount, false},
+			[]any{merged.PublicKey[0], merged.EnrolledSpool, len(merged.Withheld), merged.Revoked}, name)
 	}
 }

@@ -62,6 +62,11 @@ type Record struct {
 	EnrolledSpool media.SpoolID `json:"enrolled_spool,omitempty"`
 	// ProvisionalSpools lists the most recent other spools that used the key.
 	ProvisionalSpools []media.SpoolID `json:"provisional_spools,omitempty"`
+
+	// KeyRevision and ApprovalRevision are the revisions of the record before the last Revoke or
+	// RotateKey, and the last ApproveSpool. They order those edits across a restore.
+	KeyRevision      control.Revision `json:"key_revision,omitempty"`
+	ApprovalRevision control.Revision `json:"approval_revision,omitempty"`
 }
 
 // New returns the record of a camera that has never connected.

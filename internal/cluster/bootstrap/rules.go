@@ -1,0 +1,56 @@
+package bootstrap
+
+import (
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/ownership/record"
+)
+
+// restoreRule says how one kind of record passes through a restore.
+type restoreRule struct {
+	// advance is nil for a record without counters.
+	advance func(entry control.Entry, elapsed time.Duration) (control.Entry, error)
+	merge   control.MergeFunc
+}
+
+// restoreRules has the prefix of each control.Schema, except those that package cluster restores itself. No
+// rule may revive a credential, reissue an ID or shorten the life of footage.
+var restoreRules = map[string]restoreRule{
+	"auth/sign-outs/":      {merge: control.KeepLaterChange},
+	"auth/tokens/":         {merge: control.KeepLaterChange},
+	"auth/users/":          {merge: auth.MergeUsers},
+	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
+	"fleet/cameras/":       {merge: fleet.MergeCameras},
+	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving},
+	"recording/clock":      {merge: control.KeepLaterChange},
+	"recording/holds/":     {merge: control.KeepLaterChange},
+	"recording/retention/": {merge: control.KeepLaterChange},
+}
+
+// findRule carries a record of a later release unchanged.
+func findRule(key string) restoreRule {
+	for prefix, rule := range restoreRules {
+		if strings.HasPrefix(key, prefix) {
+			return rule
+		}
+	}
+	return restoreRule{merge: control.KeepLaterChange}
+}
+
+// AdvanceCounters is the value for cluster.RestoreOptions.Advance. It raises epochs and the next
+// camera ID past any that were issued after the restored state was saved.
+func AdvanceCounters(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
+	if advance := findRule(entry.Key).advance; advance != nil {
+		return advance(entry, elapsed)
+	}
+	return entry, nil
+}
+
+// MergeEntry is the value for cluster.Config.MergeEntry.
+func MergeEntry(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	return findRule(surviving.Key).merge(current, surviving, isConflict)
+}

@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// skippedIDsPerSecond is how fast the step of AdvanceForRestore grows.
+const skippedIDsPerSecond = 10
+
+// NewSeedOp returns the write that starts the registry of a new cluster, so that every backup has
+// the row that AdvanceForRestore rewrites.
+func NewSeedOp() control.Op { return allocatorSchema.PutOp("", allocator{}) }
+
+// AdvanceForRestore rewrites an entry of a backup that is elapsed old, so that the IDs of cameras
+// added since, whose footage may still be stored, are not issued again. The step grows with elapsed
+// because one backup may be restored more than once.
+func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
+	if entry.Key != allocatorSchema.Key("") {
+		return entry, nil
+	}
+	codec := control.Codec[allocator]{Version: allocatorSchema.Version}
+	value, err := codec.Decode(entry.Value)
+	if err != nil {
+		return entry, err
+	}
+	lastID := int64(value.LastID) + MaxCameraCount + int64(max(elapsed, 0)/time.Second)*skippedIDsPerSecond
+	if lastID > math.MaxUint32-MaxCameraCount {
+		return entry, fmt.Errorf("advance camera IDs: a backup that is %v old would exhaust them", elapsed)
+	}
+	entry.Value = codec.Encode(allocator{LastID: media.CameraID(lastID)})
+	return entry, nil
+}
+
+// MergeAllocators returns the value of the allocator's row that is past the IDs of both entries.
+func MergeAllocators(first, second control.Entry, _ bool) ([]byte, error) {
+	firstRow, firstErr := allocatorSchema.DecodeEntry(first)
+	secondRow, err := allocatorSchema.DecodeEntry(second)
+	merged := allocator{LastID: max(firstRow.Value.LastID, secondRow.Value.LastID)}
+	return allocatorSchema.PutOp("", merged).Value, errors.Join(firstErr, err)
+}
+
+// MergeCameras returns the value of a camera's row that changed after a restored state was saved. In a
+// conflict the current name and the later move win, and the retention of every group of either row applies.
+func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	if !isConflict || !surviving.Exists() {
+		return control.KeepLaterChange(current, surviving, isConflict)
+	}
+	present, presentErr := cameraSchema.DecodeEntry(current)
+	earlier, err := cameraSchema.DecodeEntry(surviving)
+	first, last := earlier.Value, present.Value
+	if first.findLastMoveTime() > last.findLastMoveTime() {
+		first, last = last, first
+	}
+	merged := present.Value
+	merged.Group, merged.FormerGroups = first.Group, map[string]media.Timestamp{}
+	maps.Copy(merged.FormerGroups, first.FormerGroups)
+	for group, leftAt := range last.FormerGroups {
+		merged.FormerGroups[group] = max(leftAt, merged.FormerGroups[group])
+	}
+	merged.moveToGroup(last.Group, last.findLastMoveTime())
+	return merged.newPutOp().Value, errors.Join(presentErr, err)
+}
+
+func (c Camera) findLastMoveTime() (last media.Timestamp) {
+	for _, leftAt := range c.FormerGroups {
+		last = max(last, leftAt)
+	}
+	return last
+}
