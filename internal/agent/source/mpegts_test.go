@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/asticode/go-astits"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
 )
 
@@ -91,6 +93,18 @@ func TestDamagedTransportPacketCostsOnlyItsPicture(t *testing.T) {
 	require.Equal(t, []byte{1, 2, 3}, demuxPictureNumbers(t, intact, pictureSize))
 	require.Equal(t, []byte{1, 3}, demuxPictureNumbers(t, flagged, pictureSize))
 	require.Equal(t, []byte{1, 3}, demuxPictureNumbers(t, slices.Delete(intact, offset, offset+tsPacketSize), pictureSize))
+}
+
+func TestPictureIsDatedByItsStartAndNotByTheNextPicture(t *testing.T) {
+	const pictureSize = 200_000
+	var frames []*timedFrame
+	input, s := bytes.NewReader(muxKeyframes(t, pictureSize)), newTestStream(&frames)
+	s.config.Now = func() media.Instant { return media.Instant(input.Size() - int64(input.Len())) }
+	require.NoError(t, readMPEGTS(t.Context(), iotest.OneByteReader(input), s))
+	require.Len(t, frames, 3)
+	for index, frame := range frames {
+		require.InDelta(t, index*pictureSize, int(frame.arrived), pictureSize/4)
+	}
 }
 
 func BenchmarkReadMPEGTS(b *testing.B) {

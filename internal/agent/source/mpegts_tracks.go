@@ -38,6 +38,9 @@ func (v *tsVideo) startPES(packet pesPacket) {
 		v.timestampStep = step
 	}
 	v.flushPictures(true)
+	if v.stream.pictureArrival == nil || packet.presentationTime != v.presentationTime {
+		v.stream.pictureArrival = new(v.stream.config.Now())
+	}
 	v.decodeTime, v.presentationTime = packet.decodeTime, packet.presentationTime
 }
 

@@ -61,6 +61,9 @@ type input struct {
 	frameCount          int
 	hasAudio            bool
 	watchdog            *time.Timer
+	// pictureArrival is when the current picture began to arrive. It is set by a reader that finds the end of a picture
+	// only at the start of the next, so that the wait does not count as part of the source's delay.
+	pictureArrival *media.Instant
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -165,7 +168,9 @@ func (s *stream) writePicture(picture h264.Picture, decodeTime, presentationTime
 }
 
 func (s *stream) writeFrame(frame *timedFrame) {
-	frame.arrived = s.config.Now()
+	if frame.arrived = s.config.Now(); frame.Track == media.TrackVideo && s.pictureArrival != nil {
+		frame.arrived = *s.pictureArrival
+	}
 	frame.followsPicture = s.frameCount > 0
 	frame.isRecorded, frame.isPiped = s.isRecorded, s.isPiped
 	s.output(frame)
