@@ -1,26 +1,20 @@
 package source
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
-	"github.com/bluenviron/gortmplib/pkg/message"
 	srt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -136,39 +130,6 @@ func TestRotationOfAnMP4FileIsKept(t *testing.T) {
 	}
 }
 
-func TestRTMPPublisherIsRecordedOnlyWithTheRightPath(t *testing.T) {
-	t.Parallel()
-	var subtests sync.WaitGroup
-	for _, audioCodec := range []string{"aac", "nellymoser"} {
-		path, _ := encodeClip(t, "clip.flv", audioClipOptions+"-s 160x96 -x264-params slice-max-mbs=1 -c:a "+audioCodec)
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		require.NoError(t, listener.Close())
-		location := "rtmp://" + listener.Addr().String() + "/live/secret"
-		// The clip arrives faster than real time, so its frames are held until the connection ends.
-		publishClip := func(location string) error {
-			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-i", path, "-c", "copy", "-f", "flv", location).Run()
-		}
-		isDone := func(frames []Frame, err error) bool {
-			if errors.Is(err, errNoCaller) {
-				subtests.Go(func() {
-					assert.Error(t, publishClip(location+"-mistyped"))
-					_ = publishClip(location) // The source may stop before ffmpeg has closed the stream.
-				})
-			}
-			assert.NotContains(t, fmt.Sprint(err), "secret")
-			return len(listPayloads(frames, media.TrackVideo)) == 50
-		}
-		subtests.Go(func() {
-			t.Run(audioCodec, func(t *testing.T) {
-				frames, _ := receiveUntil(t, location, isDone)
-				assert.Equal(t, audioCodec == "aac", len(selectTrack(frames, media.TrackAudio)) > 0)
-			})
-		})
-	}
-	subtests.Wait()
-}
-
 func TestTwoSRTListenersCannotShareAPort(t *testing.T) {
 	other, err := srt.Listen("srt", "127.0.0.1:0", srt.DefaultConfig())
 	require.NoError(t, err)
@@ -205,15 +166,14 @@ func FuzzParseProgramMap(f *testing.F) {
 	})
 }
 
-func FuzzReadRTMPMessages(f *testing.F) {
-	f.Add([]byte("\x06\x00\x00\x00\x00\x00\x0b\x09\x01\x00\x00\x00\x17\x01\x00\x00\x00\x00\x00\x00\x02\x65\x88"))
-	f.Add([]byte("\x04\x00\x00\x00\x00\x00\x04\x08\x01\x00\x00\x00\xaf\x00\x12\x08\xc4\xaf\x01\x01\x02"))
-	f.Add([]byte("\xc6")) // a chunk that continues no message
-	f.Fuzz(func(t *testing.T, data []byte) {
+func FuzzDemuxFLV(f *testing.F) {
+	f.Add([]byte("\x17\x01\x00\x00\x00\x00\x00\x00\x02\x65\x88"), []byte("\x91avc1\x00\x00\x00\x00\x00\x00\x02\x65\x88"))
+	f.Add([]byte("\xaf\x00\x12\x08"), []byte("\x91mp4a\x01\x02"))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
 		fuzzReader(t, func(_ context.Context, s *stream) error {
-			input := bytecounter.NewReader(bytes.NewReader(data))
-			publisher := rtmpPublisher{stream: s, lengthSize: h264.LengthSize}
-			return publisher.readMessages(message.NewReader(input, input, func(uint32) error { return nil }).Read)
+			demuxer := flvDemuxer{stream: s, lengthSize: h264.LengthSize}
+			return errors.Join(demuxer.addVideoTag(first, 0), demuxer.addVideoTag(second, 0),
+				demuxer.addAudioTag(first, 0), demuxer.addAudioTag(second, 0))
 		})
 	})
 }

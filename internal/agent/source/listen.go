@@ -54,6 +54,9 @@ func newListenPolicy(location *url.URL, options url.Values, modems []string) (li
 	if address.Port == 0 {
 		return listenPolicy{}, errors.New("the URL has no port")
 	}
+	if address.IP.IsUnspecified() && location.Scheme == "rtmp" {
+		address.IP = nil // Package net opens the same socket for every form of the wildcard, so their sources can share it.
+	}
 	return listenPolicy{
 		address:       netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), uint16(address.Port)),
 		interfaceName: options.Get(interfaceOption),

@@ -8,37 +8,70 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
-// resolveLocation returns the reader for config.Location, and a name for it that holds no secret.
-func resolveLocation(config Config) (name string, read readFunc, isNetwork bool, err error) {
-	scheme, _, isURL := strings.Cut(config.Location, "://")
-	switch {
-	case config.Location == "-" && config.Loop:
-		return "standard input", nil, false, errors.New("only a file can be looped")
-	case config.Location == "-":
-		return "standard input", func(ctx context.Context, s *stream) error { return readPipe(ctx, config.Stdin, s) }, false, nil
-	case !isURL:
-		return config.Location, func(ctx context.Context, s *stream) error { return readFile(ctx, config.Location, s) }, false, nil
+// reader is a resolved location.
+type reader struct {
+	// name holds no secret.
+	name      string
+	read      readFunc
+	isNetwork bool
+	endpoint  endpoint
+}
+
+var (
+	schemePattern = regexp.MustCompile(`^[A-Za-z]+://`)
+	hostPattern   = regexp.MustCompile(`^(\[[\w:.%-]+\]|[\pL\w.-]*)(:\d*)?$`)
+	// fileNamePattern matches a path that cannot be a mistyped URL, and so holds no password or stream key.
+	fileNamePattern = regexp.MustCompile(`(?i)^(\.{0,2}/[^:@?=&]*|[^:@?=&]*\.(mp4|m4v|mov|ts|m2ts|mts))$`)
+)
+
+// resolveLocation returns the reader for config.Location. With an error, only its name is valid.
+func resolveLocation(config Config) (resolved reader, err error) {
+	if config.Location == "-" {
+		if config.Loop {
+			err = errors.New("only a file can be looped")
+		}
+		read := func(ctx context.Context, s *stream) error { return readPipe(ctx, config.Stdin, s) }
+		return reader{name: "standard input", read: read, endpoint: endpoint{identity: "-"}}, err
+	}
+	scheme := schemePattern.FindString(config.Location)
+	if scheme == "" {
+		return newFileReader(config.Location)
 	}
 	location, err := parseURL(config.Location)
 	if err != nil {
-		return scheme + "://", nil, true, err
+		return reader{name: scheme}, err
 	}
 	switch location.Scheme {
 	case "rtsp", "rtsps":
-		read, err = newRTSPReader(location)
+		resolved, err = newRTSPReader(location)
 	case "rtmp":
-		read, err = newRTMPReader(location, config.ModemInterfaces)
+		resolved, err = newRTMPReader(location, config.ModemInterfaces)
 	case "srt":
-		read, err = newSRTReader(location, config.ModemInterfaces)
+		resolved, err = newSRTReader(location, config.ModemInterfaces)
 	case "udp":
-		read, err = newUDPReader(location, config.ModemInterfaces)
+		resolved, err = newUDPReader(location, config.ModemInterfaces)
 	default:
-		err = fmt.Errorf("scheme %q is not supported; use rtsp, rtsps, rtmp, srt, udp, a file path or -", location.Scheme)
+		return reader{name: scheme}, fmt.Errorf("scheme %q is not supported; use rtsp, rtsps, rtmp, srt, udp, a file path or -", location.Scheme)
 	}
 	// Some cameras take their password in the path.
-	return location.Scheme + "://" + location.Host, read, true, err
+	resolved.name, resolved.isNetwork = location.Scheme+"://"+location.Host, true
+	return resolved, err
+}
+
+func newFileReader(path string) (reader, error) {
+	resolved := reader{name: path, read: func(ctx context.Context, s *stream) error { return readFile(ctx, path, s) }}
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil && !fileNamePattern.MatchString(path) {
+		return reader{name: "(not shown)"}, fmt.Errorf("it is neither a URL that starts like rtsp:// nor a file: %w", err)
+	}
+	if status.Mode&unix.S_IFMT == unix.S_IFIFO {
+		resolved.endpoint.identity = fmt.Sprint("pipe ", status.Dev, status.Ino)
+	}
+	return resolved, nil
 }
 
 // parseURL parses a source's URL. Its errors do not quote text, which may hold a password.
@@ -52,6 +85,9 @@ func parseURL(text string) (*url.URL, error) {
 	// A password that starts with digits and contains "/" or "?" parses as a port and a path.
 	if err != nil || isRTSP && (strings.Contains(location.Fragment, "@") || location.User == nil && strings.Contains(text, "@")) {
 		return nil, errors.New("the URL is malformed; percent-encode special characters in the password")
+	}
+	if !hostPattern.MatchString(location.Host) {
+		return nil, errors.New("the URL's host is malformed; end a password with @, and start options with ?")
 	}
 	if !isRTSP && location.User.String() != "" {
 		return nil, errors.New("only rtsp and rtsps URLs take a user name and password")

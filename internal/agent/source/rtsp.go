@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,17 +24,17 @@ const responseTimeout = 2 * readTimeout
 
 var errSetup = errors.New("set up the video track")
 
-func newRTSPReader(location *url.URL) (readFunc, error) {
+func newRTSPReader(location *url.URL) (reader, error) {
 	tlsConfig, err := buildTLSConfig(location)
 	if err != nil {
-		return nil, err
+		return reader{}, err
 	}
 	location.Fragment = ""
 	address, err := base.ParseURL(location.String())
 	if err != nil {
-		return nil, err
+		return reader{}, err
 	}
-	return func(ctx context.Context, s *stream) error {
+	read := func(ctx context.Context, s *stream) error {
 		var firstError error
 		// TCP comes first, since it loses no packets.
 		for _, protocol := range []gortsplib.Protocol{gortsplib.ProtocolTCP, gortsplib.ProtocolUDP, gortsplib.ProtocolUDPMulticast} {
@@ -44,7 +45,9 @@ func newRTSPReader(location *url.URL) (readFunc, error) {
 			firstError = cmp.Or(firstError, err)
 		}
 		return firstError
-	}, nil
+	}
+	identity := "rtsp://" + strings.TrimSuffix(strings.ToLower(location.Host), ":554") + strings.TrimSuffix(location.RequestURI(), "/")
+	return reader{read: read, endpoint: endpoint{identity: identity, isShareable: true}}, nil
 }
 
 // rtspSession is one connection to a camera.

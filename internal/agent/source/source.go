@@ -1,7 +1,7 @@
 // Package source reads H.264 and audio from a camera or a file and dates each frame on the agent's clock.
 //
-// Run owns one goroutine that reads the source and one that calls Config.Emit.
-// The package imports media, media/h264 and wait.
+// Run owns one goroutine that reads the source and one that calls Config.Emit. The RTMP sources of one port share a
+// listener, whose goroutines end with the last of them. The package imports media, media/h264, source/rtmp and wait.
 package source
 
 import (
@@ -80,11 +80,11 @@ type readFunc func(context.Context, *stream) error
 // Run emits the source's frames in real time. It reopens a network source that fails, and returns nil
 // at the end of a file or of standard input.
 func Run(ctx context.Context, config Config) error {
-	name, read, isNetwork, err := resolveLocation(config)
+	resolved, err := resolveLocation(config)
 	if err != nil {
-		return fmt.Errorf("source %q: %w", name, err)
+		return fmt.Errorf("source %q: %w", resolved.name, err)
 	}
-	config.Logger = config.Logger.With("source", name)
+	config.Logger = config.Logger.With("source", resolved.name)
 	queue := make(chan *timedFrame, queueLength)
 	group, ctx := errgroup.WithContext(ctx)
 	s := newStream(config, func(frame *timedFrame) {
@@ -97,10 +97,10 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		// The error must not cancel ctx, so that the frames before it are still emitted.
 		defer close(queue)
-		if isNetwork {
-			readError = readAndReopen(ctx, read, s)
+		if resolved.isNetwork {
+			readError = readAndReopen(ctx, resolved.read, s)
 		} else {
-			readError = readToEnd(ctx, read, s)
+			readError = readToEnd(ctx, resolved.read, s)
 		}
 		return nil
 	})
@@ -109,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	if readError != nil {
-		return fmt.Errorf("source %q: %w", name, readError)
+		return fmt.Errorf("source %q: %w", resolved.name, readError)
 	}
 	return nil
 }

@@ -41,34 +41,36 @@ var srtRejections = map[srt.RejectionReason]string{
 
 // newSRTReader returns the reader of MPEG-TS over SRT. With mode=listener, or with no host, it waits
 // for the encoder to call.
-func newSRTReader(location *url.URL, modems []string) (readFunc, error) {
+func newSRTReader(location *url.URL, modems []string) (reader, error) {
 	if strings.Trim(location.Path, "/") != "" {
-		return nil, errors.New("an SRT URL has no path; start its options with ?")
+		return reader{}, errors.New("an SRT URL has no path; start its options with ?")
 	}
 	options, err := parseOptions(location.RawQuery, slices.Concat(srtTextOptions, srtNumberOptions, srtBooleanOptions)...)
 	if err != nil {
-		return nil, err
+		return reader{}, err
 	}
 	config, err := buildSRTConfig(options)
 	if err != nil {
-		return nil, err
+		return reader{}, err
 	}
 	switch mode := options.Get("mode"); {
 	case mode == "listener", mode == "" && location.Hostname() == "":
 		policy, err := newListenPolicy(location, options, modems)
-		return func(ctx context.Context, s *stream) error { return acceptSRT(ctx, policy, config, s) }, err
+		read := func(ctx context.Context, s *stream) error { return acceptSRT(ctx, policy, config, s) }
+		return reader{read: read, endpoint: endpoint{network: "udp", policy: policy}}, err
 	case mode != "caller" && mode != "":
-		return nil, fmt.Errorf("mode %q is not supported; use caller or listener", mode)
+		return reader{}, fmt.Errorf("mode %q is not supported; use caller or listener", mode)
 	case options.Has(interfaceOption):
-		return nil, fmt.Errorf("option %q needs mode=listener", interfaceOption)
+		return reader{}, fmt.Errorf("option %q needs mode=listener", interfaceOption)
 	}
-	return func(ctx context.Context, s *stream) error {
+	read := func(ctx context.Context, s *stream) error {
 		connection, err := srt.DialWithContext(ctx, "srt", location.Host, config)
 		if err != nil {
 			return explainSRTRejection(err)
 		}
 		return readSRT(ctx, connection, s)
-	}, nil
+	}
+	return reader{read: read, endpoint: endpoint{identity: "srt://" + location.Host + "/" + config.StreamId, isShareable: true}}, nil
 }
 
 func buildSRTConfig(options url.Values) (srt.Config, error) {

@@ -22,14 +22,14 @@ const (
 )
 
 // newUDPReader returns the reader of MPEG-TS datagrams on a local or multicast address.
-func newUDPReader(location *url.URL, modems []string) (readFunc, error) {
+func newUDPReader(location *url.URL, modems []string) (reader, error) {
 	// The other options tune ffmpeg's buffers. They have no effect here.
 	options, err := parseOptions(location.RawQuery, interfaceOption, "pkt_size", "buffer_size", "fifo_size", "overrun_nonfatal")
 	if err != nil {
-		return nil, err
+		return reader{}, err
 	}
 	policy, err := newListenPolicy(location, options, modems)
-	return func(ctx context.Context, s *stream) error {
+	read := func(ctx context.Context, s *stream) error {
 		guard := socketGuard{policy: policy}
 		defer guard.close()
 		connection, err := listenUDP(ctx, &guard)
@@ -51,7 +51,8 @@ func newUDPReader(location *url.URL, modems []string) (readFunc, error) {
 			s.endInput(ctx, err)
 		}
 		return ctx.Err()
-	}, err
+	}
+	return reader{read: read, endpoint: endpoint{network: "udp", policy: policy, isShareable: policy.address.Addr().IsMulticast()}}, err
 }
 
 func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
