@@ -20,19 +20,16 @@ func validateVehicle(vehicle config.Vehicle) error {
 			return fmt.Errorf("interface %q is given twice", modem.Interface)
 		}
 	}
-	isStdinUsed, names := false, map[media.CameraID]string{}
+	var uses []source.Use
+	names := map[media.CameraID]string{}
 	for _, camera := range vehicle.Cameras {
-		for _, location := range []string{camera.Source, camera.LowSource} {
-			if location == "-" && isStdinUsed {
-				return errors.New(`only one source can be "-", the standard input`)
-			}
-			isStdinUsed = isStdinUsed || location == "-"
-		}
+		uses = append(uses, source.Use{Camera: camera.Name, Setting: "source", Location: camera.Source},
+			source.Use{Camera: camera.Name, Setting: "low source", Location: camera.LowSource})
 		if err := validateCamera(camera, names); err != nil {
 			return nameError(camera, err)
 		}
 	}
-	return nil
+	return source.CheckConflicts(uses)
 }
 
 // validateCamera adds camera to names, which has the cameras before it.

@@ -4,8 +4,8 @@ import "fmt"
 
 // CheckLocation returns the error with which Run would refuse config.Location, and opens nothing.
 func CheckLocation(config Config) error {
-	if name, _, _, err := resolveLocation(config); err != nil {
-		return fmt.Errorf("source %q: %w", name, err)
+	if resolved, err := resolveLocation(config); err != nil {
+		return fmt.Errorf("source %q: %w", resolved.name, err)
 	}
 	return nil
 }
