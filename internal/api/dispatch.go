@@ -11,6 +11,7 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/preauth"
 )
 
 const (
@@ -77,6 +78,7 @@ func (s *Server) runHandler(route route, c *call) (err error) {
 		if c.principal, err = s.authenticateCall(c); err != nil {
 			return err
 		}
+		preauth.FindRequestConn(c.request).LiftLimits()
 		if err := c.requireRole(route.role); err != nil {
 			return err
 		}

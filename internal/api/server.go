@@ -17,6 +17,7 @@ import (
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/basemap"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/preauth"
 )
 
 const (
@@ -31,6 +32,8 @@ const (
 	streamReceiveWindow = 64 << 10
 	// connectionsPerMiB limits open connections by the memory budget. Others wait in the kernel.
 	connectionsPerMiB = 8
+	// preauthBytesPerMiB leaves half of those connections to authenticated clients.
+	preauthBytesPerMiB = 128 << 10
 )
 
 // Server is the HTTP server of one node.
@@ -81,9 +84,10 @@ func New(config Config) (*Server, error) {
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: streamReceiveWindow},
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: streamReceiveWindow, MaxReadFrameSize: preauth.MaxFrameSize},
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
+	preauth.ConfigureServer(s.httpServer)
 	return s, nil
 }
 
@@ -127,6 +131,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.streams.handlers.Wait()
 	})
 	listener := netutil.LimitListener(s.Listener, connectionsPerMiB*s.Settings.MemoryMiB)
+	listener = preauth.NewListener(listener, preauthBytesPerMiB*s.Settings.MemoryMiB)
 	var err error
 	if s.Settings.API.PlainHTTP {
 		err = s.httpServer.Serve(listener)

@@ -15,6 +15,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/pki"
+	"example.com/fieldcam/internal/preauth"
 )
 
 const (
@@ -44,7 +45,7 @@ func listenOnControlPort(ctx context.Context, address string, credentials *pki.C
 	tlsConfig := credentials.NewServerTLS()
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // A joining node has no certificate.
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-	return tls.NewListener(listener, tlsConfig), nil
+	return tls.NewListener(preauth.NewListener(listener, preauth.MinBudgetBytes), tlsConfig), nil
 }
 
 func (c *Cluster) newServer() *http.Server {
@@ -56,14 +57,16 @@ func (c *Cluster) newServer() *http.Server {
 	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
 	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
-	return &http.Server{
+	server := &http.Server{
 		ReadHeaderTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxRequestsPerPeer},
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxRequestsPerPeer, MaxReadFrameSize: preauth.MaxFrameSize},
 		ErrorLog: slog.NewLogLogger(c.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			peer := pki.PeerNodeID(*r.TLS)
 			if peer == 0 { // Both HTTP versions support deadlines.
 				_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestReadTimeout))
+			} else {
+				preauth.FindRequestConn(r).LiftLimits()
 			}
 			switch {
 			case r.URL.Path == joinMethod.Path:
@@ -79,6 +82,8 @@ func (c *Cluster) newServer() *http.Server {
 			}
 		}),
 	}
+	preauth.ConfigureServer(server)
+	return server
 }
 
 var errNoMember = errors.New("this node runs no etcd member")

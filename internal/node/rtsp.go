@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 
-	"golang.org/x/net/netutil"
-
 	"example.com/fieldcam/internal/api/rtsp"
 )
 
@@ -26,7 +24,8 @@ func (n *node) buildRTSP() error {
 		}
 		n.addComponent(port.setting, func(ctx context.Context) error {
 			return rtsp.Serve(ctx, rtsp.Config{
-				Listener:     netutil.LimitListener(listener, int(n.budget.viewers/2/rtsp.ConnectionBytes)),
+				Listener:     listener,
+				MaxFeedCount: n.budget.viewers / 2 / rtsp.ConnectionBytes,
 				TLS:          port.tls,
 				Hub:          n.hub,
 				Authenticate: n.api.AuthenticateViewer,

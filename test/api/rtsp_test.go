@@ -62,6 +62,14 @@ func TestRTSPServesFeedsUnderTheAccessOfTheAPI(t *testing.T) {
 		require.Contains(t, string(output), "#dimensions 0: "+dimensions)
 		require.Contains(t, string(output), "\n1,", "no audio frame was decoded")
 	}
+	t.Run("session", func(t *testing.T) { checkRTSPSession(t, host+":8554", token) })
+	t.Run("endless header", func(t *testing.T) { checkEndlessHeaderIsRefused(t, host+":8554") })
+	t.Run("silent connections lock nobody out", func(t *testing.T) {
+		for range 500 {
+			dialTCP(t, host+":8554")
+		}
+		checkRTSPSession(t, host+":8554", token)
+	})
 	for refusedToken, status := range map[string]string{"wrong": "401", outsiderToken: "404"} {
 		output, _ := newRTSPReader(ctx, fmt.Sprintf("rtsp://any:%s@%s:8554/cameras/1", refusedToken, host), "-t", "1").CombinedOutput()
 		require.Contains(t, string(output), "DESCRIBE failed: "+status)

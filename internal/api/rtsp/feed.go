@@ -117,24 +117,32 @@ func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
 	for _, setUp := range session.Medias() {
 		isSetUp[setUp] = true
 	}
+	// origin is the presentation time at which every track has the RTP timestamp 0.
 	var origin media.Timestamp
+	name := fmt.Sprint("camera-", f.camera)
 	return f.followFrames(f.ctx, func(frame *media.Frame) error {
 		p := f.packetizers[frame.Track]
 		if p == nil || !isSetUp[p.media] {
 			return nil
 		}
-		if origin == 0 {
-			origin = frame.CaptureTime
-		}
 		presentationTime := frame.CaptureTime.Add(frame.PresentationOffset)
+		if origin == 0 {
+			origin = presentationTime
+		}
+		if frame.Track == media.TrackAudio && presentationTime < origin && p.reporter.packetCount == 0 {
+			return nil
+		}
 		packets, err := p.packetizeFrame(frame, presentationTime.Sub(origin))
 		for err == nil && len(packets) > 0 {
 			err = session.WritePacketRTPWithNTP(p.media, packets[0], presentationTime.Time())
 			if errors.Is(err, liberrors.ErrServerWriteQueueFull{}) {
 				err = wait.Sleep(f.ctx, queueRetryInterval)
-			} else {
-				packets = packets[1:]
+				continue
 			}
+			if report := p.reporter.countPacket(packets[0], presentationTime.Time(), name); report != nil {
+				_ = session.WritePacketRTCP(p.media, report) // The next report replaces one that found the queue full.
+			}
+			packets = packets[1:]
 		}
 		return err
 	})

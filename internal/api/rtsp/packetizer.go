@@ -28,8 +28,9 @@ var errFormatChanged = errors.New("the audio format has changed, so the reader n
 
 // packetizer turns the frames of one track into RTP packets.
 type packetizer struct {
-	media  *description.Media
-	encode func(payload []byte) ([]*rtp.Packet, error)
+	media    *description.Media
+	encode   func(payload []byte) ([]*rtp.Packet, error)
+	reporter senderReporter
 }
 
 func describeMedia(mediaType description.MediaType, payloadFormat format.Format) *description.Media {
@@ -52,7 +53,7 @@ func newPacketizer(keyframe *media.Frame) (*packetizer, error) {
 		}
 	}
 	encoder, encoderErr := video.CreateEncoder()
-	return &packetizer{describeMedia(description.MediaTypeVideo, video), func(payload []byte) ([]*rtp.Packet, error) {
+	return &packetizer{media: describeMedia(description.MediaTypeVideo, video), encode: func(payload []byte) ([]*rtp.Packet, error) {
 		units, err := h264.SplitLengthPrefixed(payload, lengthSize)
 		if err != nil {
 			return nil, err
@@ -68,7 +69,7 @@ func newAudioPacketizer(firstPayload []byte) (*packetizer, error) {
 	}
 	header := firstPayload[:len(firstPayload)-len(first.Data)]
 	audio, encode, err := createAudioEncoder(first)
-	return &packetizer{describeMedia(description.MediaTypeAudio, audio), func(payload []byte) ([]*rtp.Packet, error) {
+	return &packetizer{media: describeMedia(description.MediaTypeAudio, audio), encode: func(payload []byte) ([]*rtp.Packet, error) {
 		data, hasSameFormat := bytes.CutPrefix(payload, header)
 		if !hasSameFormat {
 			return nil, errFormatChanged

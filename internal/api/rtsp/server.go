@@ -14,25 +14,32 @@ import (
 	"net/url"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/headers"
+	"golang.org/x/sync/semaphore"
 
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/preauth"
 )
 
 // ConnectionBytes is the most memory of one connection, nearly all of it gortsplib's write queue.
 const ConnectionBytes = 512 << 10
 
+const authenticationTimeout = 30 * time.Second
+
 var pathPattern = regexp.MustCompile(`^/cameras/(\d{1,9})(/low)?/?$`)
 
 // Config configures Serve.
 type Config struct {
-	Listener net.Listener
+	Listener     net.Listener
+	MaxFeedCount int64
 	// TLS is nil for plain RTSP.
 	TLS *tls.Config
 	Hub *fanout.Hub
@@ -44,19 +51,22 @@ type Config struct {
 // server implements gortsplib's handlers. The requests of one connection come one at a time.
 type server struct {
 	Config
-	ctx     context.Context
-	library *gortsplib.Server
-	feeds   sync.WaitGroup
+	ctx       context.Context
+	library   *gortsplib.Server
+	feeds     sync.WaitGroup
+	feedSlots *semaphore.Weighted
 }
 
 // Serve serves until ctx ends, and then closes every connection.
 func Serve(ctx context.Context, config Config) error {
-	s := &server{Config: config, ctx: ctx}
+	s := &server{Config: config, ctx: ctx, feedSlots: semaphore.NewWeighted(config.MaxFeedCount)}
+	listener := preauth.NewListener(config.Listener, preauth.MinBudgetBytes)
 	s.library = &gortsplib.Server{
-		Handler:     s,
-		RTSPAddress: config.Listener.Addr().String(),
-		TLSConfig:   config.TLS,
-		Listen:      func(string, string) (net.Listener, error) { return config.Listener, nil },
+		Handler:                  s,
+		RTSPAddress:              config.Listener.Addr().String(),
+		TLSConfig:                config.TLS,
+		DisableRTCPSenderReports: true,
+		Listen:                   func(string, string) (net.Listener, error) { return listener, nil },
 	}
 	if err := s.library.Start(); err != nil {
 		return err
@@ -67,6 +77,39 @@ func Serve(ctx context.Context, config Config) error {
 		return fmt.Errorf("serve RTSP on %s: %w", config.Listener.Addr(), err)
 	}
 	return nil
+}
+
+func (s *server) OnConnOpen(c *gortsplib.ServerHandlerOnConnOpenCtx) {
+	socket := preauth.FindConn(c.Conn.NetConn())
+	time.AfterFunc(authenticationTimeout, func() {
+		if socket.IsPending() {
+			socket.Close()
+		}
+	})
+}
+
+// OnResponse corrects two headers that gortsplib sets.
+func (s *server) OnResponse(_ *gortsplib.ServerConn, response *base.Response) {
+	// Readers disagree on how to append a track to a URL with a query. The connection is authenticated by now.
+	if location := response.Header["Content-Base"]; location != nil {
+		path, _, _ := strings.Cut(location[0], "?")
+		location[0] = strings.TrimRight(path, "/") + "/"
+	}
+	var tracks headers.RTPInfo
+	if tracks.Unmarshal(response.Header["RTP-Info"]) == nil {
+		for _, track := range tracks {
+			track.Timestamp = new(uint32)
+		}
+		response.Header["RTP-Info"] = tracks.Marshal()
+	}
+}
+
+// OnSetParameter accepts a keepalive, which has no body.
+func (s *server) OnSetParameter(c *gortsplib.ServerHandlerOnSetParameterCtx) (*base.Response, error) {
+	if len(c.Request.Body) > 0 {
+		return &base.Response{StatusCode: base.StatusParameterNotUnderstood}, nil
+	}
+	return &base.Response{StatusCode: base.StatusOK}, nil
 }
 
 func (s *server) OnDescribe(c *gortsplib.ServerHandlerOnDescribeCtx) (*base.Response, *gortsplib.ServerStream, error) {
@@ -95,6 +138,7 @@ func (s *server) OnConnClose(c *gortsplib.ServerHandlerOnConnCloseCtx) {
 	if f, _ := c.Conn.UserData().(*feed); f != nil {
 		f.cancel()
 		f.stream.Close()
+		s.feedSlots.Release(1)
 	}
 }
 
@@ -129,10 +173,15 @@ func (s *server) openStream(
 	if f.access, err = s.Authenticate(s.ctx, findToken(request, query), conn.NetConn().RemoteAddr()); err != nil {
 		return refuseRequest(base.StatusUnauthorized, err.Error())
 	}
+	preauth.FindConn(conn.NetConn()).LiftLimits()
 	if err := f.access.Authorize(f.camera); err != nil {
 		return refuseRequest(base.StatusNotFound, err.Error())
 	}
+	if !s.feedSlots.TryAcquire(1) {
+		return refuseRequest(base.StatusServiceUnavailable, fmt.Sprintf("this port serves its limit of %d feeds; use another node", s.MaxFeedCount))
+	}
 	if err := f.createStream(s.ctx, s.library); err != nil {
+		s.feedSlots.Release(1)
 		return refuseRequest(base.StatusServiceUnavailable, err.Error())
 	}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)

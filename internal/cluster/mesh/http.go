@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bufconn"
+	"example.com/fieldcam/internal/preauth"
 )
 
 const (
@@ -91,6 +92,7 @@ func (m *Mesh) serve(ctx context.Context) error {
 	protocols.SetHTTP2(true)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			preauth.FindRequestConn(r).LiftLimits()
 			if !handlers.TryRLock() {
 				panic(http.ErrAbortHandler)
 			}
@@ -114,13 +116,14 @@ func (m *Mesh) serve(ctx context.Context) error {
 	}
 	for _, protocol := range supportedProtocols {
 		server.TLSNextProto[protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+			preauth.FindConn(conn).LiftLimits()
 			err := m.readConnection(conn)
 			m.config.Logger.Debug("inbound peer connection ended", "address", conn.RemoteAddr(), "error", err)
 		}
 	}
 	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
 	defer stop()
-	err := server.Serve(tls.NewListener(bufconn.Listener{Listener: m.config.Listener}, config))
+	err := server.Serve(tls.NewListener(bufconn.Listener{Listener: preauth.NewListener(m.config.Listener, preauth.MinBudgetBytes)}, config))
 	server.Close()
 	connections.Wait()
 	if ctx.Err() != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bufconn"
+	"example.com/fieldcam/internal/preauth"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -49,7 +50,7 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 		return readMessages(conn, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
 	}
 	if poller := m.readPoller.Load(); poller != nil && opening.Lane != laneControl {
-		return poller.runReader(ctx, opening.Lane, socket.Conn, readLoop)
+		return poller.runReader(ctx, opening.Lane, preauth.FindConn(socket).Conn, readLoop)
 	}
 	return readLoop(socket.Conn)
 }

@@ -1,0 +1,124 @@
+// Package preauth bounds the memory that a port's connections take before they authenticate. Beyond the budget it
+// closes the oldest of them, so that idle or slow ones cannot lock a new client out.
+//
+// It imports no other package of this module, starts no goroutine and is safe for concurrent use.
+package preauth
+
+import (
+	"container/list"
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// connectionBytes covers a connection's goroutines and buffers.
+	connectionBytes = 32 << 10
+	// maxInputBytes is the most that an unauthenticated connection may send without completing a request.
+	maxInputBytes = 1 << 20
+	// MinBudgetBytes suits a port whose clients do not arrive in hundreds at once.
+	MinBudgetBytes = 8 << 20
+)
+
+type listener struct {
+	net.Listener
+
+	mutex     sync.Mutex
+	freeBytes int
+	pending   list.List // of *Conn, oldest first
+}
+
+// NewListener returns a listener whose unauthenticated connections share budgetBytes.
+func NewListener(inner net.Listener, budgetBytes int) net.Listener {
+	return &listener{Listener: inner, freeBytes: budgetBytes}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	inner, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: inner, listener: l}
+	l.mutex.Lock()
+	c.element.Store(l.pending.PushBack(c))
+	l.mutex.Unlock()
+	c.chargeBytes(connectionBytes)
+	return c, nil
+}
+
+// Conn is a connection from NewListener.
+type Conn struct {
+	net.Conn
+	listener *listener
+	// element is nil once the connection is authenticated or closed. It and chargedBytes change under listener.mutex.
+	element      atomic.Pointer[list.Element]
+	chargedBytes int
+	inputBytes   atomic.Int32
+}
+
+// localAddress leads back to a Conn through any wrapper, since each passes LocalAddr on.
+type localAddress struct {
+	net.Addr
+	conn *Conn
+}
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
+
+// FindConn returns the Conn that wrapper is or wraps.
+func FindConn(wrapper net.Conn) *Conn { return wrapper.LocalAddr().(localAddress).conn }
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if c.IsPending() {
+		if c.chargeBytes(size); c.inputBytes.Add(int32(size)) > maxInputBytes {
+			c.Close()
+		}
+	}
+	return size, err
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.LiftLimits()
+	return c.Conn.Close()
+}
+
+// IsPending reports whether c is open and not yet authenticated.
+func (c *Conn) IsPending() bool { return c.element.Load() != nil }
+
+// LiftLimits marks c as authenticated.
+func (c *Conn) LiftLimits() {
+	if c.IsPending() {
+		c.listener.mutex.Lock()
+		defer c.listener.mutex.Unlock()
+		c.listener.removePending(c)
+	}
+}
+
+func (l *listener) removePending(c *Conn) {
+	if element := c.element.Swap(nil); element != nil {
+		l.pending.Remove(element)
+		l.freeBytes += c.chargedBytes
+	}
+}
+
+// chargeBytes takes byteCount, which may be negative, from the budget.
+func (c *Conn) chargeBytes(byteCount int) {
+	l := c.listener
+	var evicted []*Conn
+	l.mutex.Lock()
+	if c.IsPending() {
+		c.chargedBytes += byteCount
+		l.freeBytes -= byteCount
+	}
+	for l.freeBytes < 0 {
+		oldest := l.pending.Front().Value.(*Conn)
+		l.removePending(oldest)
+		evicted = append(evicted, oldest)
+	}
+	l.mutex.Unlock()
+	for _, oldest := range evicted {
+		oldest.Conn.Close()
+	}
+}
