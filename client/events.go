@@ -31,7 +31,8 @@ type NewEvent struct {
 	Kind EventKind `json:"kind"`
 	Text string    `json:"text,omitempty"`
 	Time Timestamp `json:"time,omitzero"`
-	// IdempotencyKey is any text. Requests with the same key, caller and camera add one event.
+	// IdempotencyKey is any text. Requests with the same key, kind, caller and camera add one event. One with
+	// another Text or Time fails with apierror.Conflict.
 	IdempotencyKey string `json:"idempotency_key,omitempty"`
 }
 
@@ -50,6 +51,10 @@ type Event struct {
 	CreatedBy      string    `json:"created_by,omitempty"`
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
 	AcknowledgedAt Timestamp `json:"acknowledged_at,omitzero"`
+	// PressID is shared by the events that one press of a vehicle's button added to its cameras.
+	PressID string `json:"press_id,omitempty"`
+	// OtherCameras is set in an alert stream, which has one event for each press: the caller's other cameras with that press.
+	OtherCameras []CameraID `json:"other_cameras,omitempty"`
 }
 
 // EventList holds events, oldest first.
@@ -63,6 +68,8 @@ type EventList struct {
 // without changes is a heartbeat.
 type AlertUpdate struct {
 	Opened []Event `json:"opened,omitempty"`
+	// Updated alerts are still open, and their OtherCameras have changed.
+	Updated []Event `json:"updated,omitempty"`
 	// Closed alerts were acknowledged, or their camera has left the caller's groups.
 	Closed []Event `json:"closed,omitempty"`
 }
@@ -80,7 +87,7 @@ func (c *Client) ListEvents(ctx context.Context, camera CameraID, period TimeRan
 	return fetchJSON[EventList](ctx, c, newQuery(formatCameraPath(camera, "/events"), encodePeriod(period)))
 }
 
-// AcknowledgeAlert removes an alert from every console.
+// AcknowledgeAlert removes an alert from every console, with the other alerts of its press.
 func (c *Client) AcknowledgeAlert(ctx context.Context, camera CameraID, eventID string) error {
 	r := newRequest(http.MethodPost, formatCameraPath(camera, "/events/"+url.PathEscape(eventID)+"/acknowledge"), nil)
 	r.idempotent = true

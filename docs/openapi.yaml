@@ -1670,6 +1670,12 @@ components:
           type: string
         kind:
           type: string
+        other_cameras:
+          items:
+            type: integer
+          type: array
+        press_id:
+          type: string
         text:
           type: string
         time:

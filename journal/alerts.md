@@ -16,6 +16,35 @@ An alert must reach 600 consoles within a second, survive a node, work without a
 Owner and replica both record an agent's alert, under its frame's sequence, so either may crash. A node whose log is being refilled could
 have an old alert without its acknowledgement, so a stream starts only once the node has caught up.
 
+## One alert per press
+
+A sequence identifies a frame, not a press. One press on a vehicle with two cameras opened two alerts, and a restored spool uploaded both
+again under a new incarnation.
+
+| option | outcome |
+| --- | --- |
+| Send the alert on one camera | Not built: that camera's key may be revoked or its owner down, and the other exports would lack the alert. |
+| Merge by run, text and time | Not built: the estimated time differs between uploads, and a tolerance would merge two presses. |
+| A random ID in place of the sequence | Not built: an old owner and a new replica would record two alerts during an upgrade. |
+| A random press ID beside the sequence | Chosen. A node that drops the field shows an alert twice, and never loses one. |
+
+An alert of an agent without press IDs still appears again after a restore: its frame has nothing that tells it from a second press.
+
+A limit of 16 open alerts for each camera was a mistake. It selected them by number, which is a hash, so a new alert displaced one that the
+stream then reported as closed.
+
+## Idempotency keys
+
+Without a quorum, no node can know that a key is unused. A marker's number therefore has 48 bits from the key and 16 from the content. A
+node that has the key refuses other content, and one that lacks it stores a second marker. With the key alone, the earlier text replaced a
+confirmed later one.
+
+## The banner
+
+Rows in arrival order kept a new alert from moving the others, but put it below the visible part of the list, and a closed row still moved
+its successor under the pointer. Rows are now newest first. Those down to the pointer are fixed, and a row that moves is disabled for a
+second, which also covers touch screens.
+
 ## Measurement
 
 `go test ./test/api -run none -bench AlertDelivery -benchtime 300x`: three nodes and 600 streams over HTTPS, on a shared 8-core machine with

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,8 @@ import (
 )
 
 func newAgentLocalCommands() []*cobra.Command {
-	status := newAgentLocalCommand("status", "Show the connection, the modems and the backlog of the agent on this device", printAgentStatus)
+	status := newAgentLocalCommand("status", "Show the connection, the modems and the backlog of the agent on this device",
+		printAgentStatuses)
 	status.Args = cobra.NoArgs
 	status.Flags().BoolVar(&clientFlags.json, "json", false, "print one JSON object for each camera instead of a table")
 	return []*cobra.Command{
@@ -25,8 +27,8 @@ func newAgentLocalCommands() []*cobra.Command {
 	}
 }
 
-// newAgentLocalCommand returns a command that calls run for the socket of each camera of this device.
-func newAgentLocalCommand(use, short string, run func(in invocation, socketPath string) error) *cobra.Command {
+// newAgentLocalCommand returns a command that calls run with the sockets of the selected cameras of this device.
+func newAgentLocalCommand(use, short string, run func(in invocation, socketPaths []string) error) *cobra.Command {
 	var spoolDirectory, socketPath, cameraName string
 	command := &cobra.Command{Use: use, Short: short}
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -34,10 +36,10 @@ func newAgentLocalCommand(use, short string, run func(in invocation, socketPath 
 		if socketPath == "" {
 			paths, err = findSockets(spoolDirectory, cameraName)
 		}
-		for _, path := range paths {
-			err = errors.Join(err, run(invocation{Command: command, ctx: command.Context(), arguments: arguments}, path))
+		if err != nil {
+			return err
 		}
-		return err
+		return run(invocation{Command: command, ctx: command.Context(), arguments: arguments}, paths)
 	}
 	addSpoolDirectoryFlag(command, &spoolDirectory)
 	command.Flags().StringVar(&socketPath, "control-socket", "", "`path` of the camera's socket, if it is not in the spool directory")
@@ -63,10 +65,25 @@ func findSockets(spoolDirectory, cameraName string) (paths []string, err error) 
 	return paths, nil
 }
 
+// newAgentMarkerCommand posts to all sockets at once, since each waits for its disk or the cluster.
 func newAgentMarkerCommand(kind media.MarkerKind, short string) *cobra.Command {
-	return newAgentLocalCommand(string(kind)+" [TEXT]", short, func(in invocation, socketPath string) error {
-		return control.SendMarker(in.ctx, socketPath, media.Marker{Kind: kind, Text: strings.Join(in.arguments, " ")})
+	return newAgentLocalCommand(string(kind)+" [TEXT]", short, func(in invocation, socketPaths []string) error {
+		marker := media.Marker{Kind: kind, Text: strings.Join(in.arguments, " "), PressID: media.NewPressID()}
+		errs := make([]error, len(socketPaths))
+		var requests sync.WaitGroup
+		for index, path := range socketPaths {
+			requests.Go(func() { errs[index] = control.SendMarker(in.ctx, path, marker) })
+		}
+		requests.Wait()
+		return errors.Join(errs...)
 	})
+}
+
+func printAgentStatuses(in invocation, socketPaths []string) (err error) {
+	for _, path := range socketPaths {
+		err = errors.Join(err, printAgentStatus(in, path))
+	}
+	return err
 }
 
 func printAgentStatus(in invocation, socketPath string) error {

@@ -3,11 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"strconv"
-	"time"
+	"strings"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -29,29 +26,19 @@ func (s *Server) RecordEventFrame(frame *media.Frame) {
 	}
 	camera := cmp.Or(s.Fleet.GetCamera(frame.Camera), &fleet.Camera{ID: frame.Camera})
 	event := s.newEvent(actionByKind[marker.Kind], camera, marker.Text)
-	event.Marker = audit.MarkerReference{Number: uint64(frame.Sequence), Time: frame.CaptureTime}
+	event.Marker = audit.MarkerReference{Number: uint64(frame.Sequence), Time: frame.CaptureTime, Press: marker.PressID}
 	s.Audit.Record(event)
 }
 
-func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error) {
-	if err := (media.Marker{Kind: request.Kind, Text: request.Text}).Validate(); err != nil {
-		return client.Event{}, apierror.Errorf(apierror.Invalid, "%v", err)
+// commitEvents fails unless events, and all that this node recorded before them, reach a disk.
+func (c *call) commitEvents(events ...audit.Event) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
+	defer cancel()
+	if err := c.server.Audit.CommitEvents(ctx, events...); err != nil {
+		return apierror.Errorf(apierror.Unavailable, "store the event: %v", err)
 	}
-	if request.Time < 0 || request.Time.Sub(s.getClusterTime()) > time.Minute {
-		return client.Event{}, apierror.Errorf(apierror.Invalid, "time %s is in the future or before 1970", request.Time)
-	}
-	if err := c.requireRole(supervisor); err != nil && request.Kind == media.MarkerAlert {
-		return client.Event{}, err
-	}
-	camera, err := c.findPathCamera()
-	if err != nil {
-		return client.Event{}, err
-	}
-	event := c.newEvent(actionByKind[request.Kind], camera, request.Text)
-	digest := sha256.Sum256([]byte(event.Actor + " " + event.Action + " " + cmp.Or(request.IdempotencyKey, rand.Text())))
-	event.Marker = audit.MarkerReference{Number: binary.BigEndian.Uint64(digest[:]), Time: cmp.Or(request.Time, event.Time)}
-	c.recordChange(event)
-	return describeMarker(audit.Marker{Added: event}), nil
+	c.server.Audit.WaitUntilDurable(ctx)
+	return nil
 }
 
 func (s *Server) listEvents(c *call) (client.EventList, error) {
@@ -75,27 +62,42 @@ func (s *Server) catchUpMarkers(ctx context.Context) error {
 }
 
 func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
-	camera, err := c.findPathCamera()
-	if err == nil {
-		_, err = s.Audit.WaitUntilCaughtUp(c.ctx)
+	if strings.HasPrefix(c.principal.Name, "token:") && c.principal.Role == viewer {
+		return noContent{}, apierror.Errorf(apierror.Forbidden,
+			"%s is an API token with the viewer role; acknowledging an alert needs a user or a supervisor token", c.principal.Name)
 	}
+	camera, err := c.findPathCamera()
 	if err != nil {
 		return noContent{}, err
 	}
-	id := c.request.PathValue("event")
-	number, _ := strconv.ParseUint(id, 16, 64) // An invalid ID is not found.
-	marker, err := s.Audit.FindMarker(camera.ID, number)
-	switch {
-	case err != nil:
+	alert, err := s.findAlert(c.ctx, camera, c.request.PathValue("event"))
+	if err != nil {
 		return noContent{}, err
-	case marker == nil || marker.Added.Action != audit.ActionAlert:
-		return noContent{}, apierror.Errorf(apierror.NotFound, "camera %q has no alert %q", camera.Name, id)
-	case marker.Acknowledged == nil:
-		event := c.newEvent(audit.ActionAcknowledge, camera, marker.Added.Detail)
-		event.Marker = marker.Added.Marker
-		c.recordChange(event)
 	}
-	return noContent{}, nil
+	if alert.Acknowledged != nil {
+		return noContent{}, c.commitEvents()
+	}
+	event := c.newEvent(audit.ActionAcknowledge, camera, alert.Added.Detail)
+	event.Marker = alert.Added.Marker
+	return noContent{}, c.commitEvents(event)
+}
+
+// findAlert waits for the peers only if this node lacks the alert, so that a hung peer delays no acknowledgement.
+func (s *Server) findAlert(ctx context.Context, camera *fleet.Camera, id string) (audit.Marker, error) {
+	number, _ := strconv.ParseUint(id, 16, 64) // An invalid ID is not found.
+	markers, err := s.Audit.FindMarkers(camera.ID, number, number)
+	if err == nil && len(markers) == 0 {
+		if _, err = s.Audit.WaitUntilCaughtUp(ctx); err == nil {
+			markers, err = s.Audit.FindMarkers(camera.ID, number, number)
+		}
+	}
+	if err != nil {
+		return audit.Marker{}, err
+	}
+	if len(markers) == 0 || markers[0].Added.Action != audit.ActionAlert {
+		return audit.Marker{}, apierror.Errorf(apierror.NotFound, "camera %q has no alert %q", camera.Name, id)
+	}
+	return markers[0], nil
 }
 
 func describeMarker(marker audit.Marker) client.Event {
@@ -112,6 +114,9 @@ func describeMarker(marker audit.Marker) client.Event {
 	}
 	if added.Action == audit.ActionAlert {
 		event.Kind = media.MarkerAlert
+	}
+	if added.Marker.Press != 0 {
+		event.PressID = added.Marker.Press.String()
 	}
 	if marker.Acknowledged != nil {
 		event.AcknowledgedBy, event.AcknowledgedAt = marker.Acknowledged.Actor, marker.Acknowledged.Time

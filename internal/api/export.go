@@ -68,7 +68,10 @@ func (s *Server) addExportEvents(c *call, plan *exportPlan) error {
 			return apierror.Errorf(apierror.Invalid, "the export has more than %d alerts and bookmarks; export a shorter period", maxExportEvents)
 		}
 		plan.Cameras[i].Events = convertSlice(convertSlice(markers, describeMarker), func(event client.Event) export.Event {
-			return export.Event{Time: event.Time, Kind: string(event.Kind), Text: event.Text, CreatedBy: event.CreatedBy}
+			return export.Event{
+				Time: event.Time, Kind: string(event.Kind), Text: event.Text, CreatedAt: event.CreatedAt, CreatedBy: event.CreatedBy,
+				AcknowledgedAt: event.AcknowledgedAt, AcknowledgedBy: event.AcknowledgedBy,
+			}
 		})
 	}
 	return nil

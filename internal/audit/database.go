@@ -37,6 +37,9 @@ import (
 //	'q' camera, marker number        -> ID of the event that acknowledged it
 //	'p' camera, marker number        -> empty; an unacknowledged alert
 //	't' camera, time, marker number  -> empty
+//	'f' camera, press ID             -> ID of the first event that added a marker of the press
+//	'g' press ID, camera, number     -> empty; each marker of the press
+//	'r' press ID                     -> ID of the event that acknowledged the press
 const (
 	keyVersion    = 'v'
 	keyCount      = 'n'
@@ -53,6 +56,10 @@ const (
 	keyAcknowledgement = 'q'
 	keyOpenAlert       = 'p'
 	keyMarkerTime      = 't'
+
+	keyPressFirstEvent      = 'f'
+	keyPressMarker          = 'g'
+	keyPressAcknowledgement = 'r'
 )
 
 var errClosed = errors.New("the audit log is closed")

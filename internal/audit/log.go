@@ -33,6 +33,8 @@ import (
 const (
 	// maxQueuedEvents bounds the queue to about 20 MiB; a typical event takes a tenth of its share.
 	maxQueuedEvents = 16384
+	// reservedMarkerEvents is further capacity of the queue, so that views never displace an alert.
+	reservedMarkerEvents = 4096
 	// durabilityTimeout bounds how long a stalled disk or peer delays a request.
 	durabilityTimeout = 250 * time.Millisecond
 	reopenInterval    = time.Second
@@ -143,20 +145,41 @@ func (l *Log) dropEvent(event Event) {
 }
 
 // Record queues an event without blocking. If the queue is full, the event goes to the process log.
-func (l *Log) Record(event Event) {
+func (l *Log) Record(event Event) { l.queueEvent(event) }
+
+func (l *Log) queueEvent(event Event) (isQueued bool) {
+	limit := uint64(maxQueuedEvents)
+	if event.Marker != (MarkerReference{}) {
+		limit += reservedMarkerEvents
+	}
 	event.Actor, event.Detail = truncateText(event.Actor), truncateText(event.Detail)
-	isQueued := false
 	l.updateProgress(func(p *progress) {
-		if isQueued = p.queued-p.synced < maxQueuedEvents; isQueued {
+		if isQueued = p.queued-p.synced < limit; isQueued {
 			l.queue = append(l.queue, event)
 			p.queued++
 		}
 	})
 	if !isQueued {
 		l.dropEvent(event)
-		return
+		return false
 	}
 	l.recordedEvents.Inc()
+	return true
+}
+
+// CommitEvents is Record for events that are stored nowhere else. It returns nil once they, and all events
+// recorded before them, are on the disk of this node or of a peer.
+func (l *Log) CommitEvents(ctx context.Context, events ...Event) error {
+	for _, event := range events {
+		if !l.queueEvent(event) {
+			return errors.New("the queue of the audit log is full")
+		}
+	}
+	start, _ := l.getProgress()
+	if !l.waitForProgress(ctx, func(p progress) bool { return max(p.synced, p.replicated) >= start.queued }) {
+		return fmt.Errorf("no disk has synced the audit log: %w", ctx.Err())
+	}
+	return nil
 }
 
 // RecordWithBackpressure is Record for bulk changes. It first waits, for at most durabilityTimeout,

@@ -24,12 +24,16 @@ type MarkerReference struct {
 	Number uint64 `json:"number"`
 	// Time is the marked moment, which is earlier than the event if the camera was offline.
 	Time media.Timestamp `json:"time"`
+	// Press is set by an agent. The markers that share it are acknowledged together, and a camera shows only the first of its own.
+	Press media.PressID `json:"press,omitempty"`
 }
 
 // Marker is the event that added an alert or a bookmark, and the first that acknowledged it, if any.
 type Marker struct {
 	Added        Event
 	Acknowledged *Event
+	// isRepeated means that the camera has an earlier marker of the same press.
+	isRepeated bool
 }
 
 func encodeCameraKey(kind byte, camera media.CameraID, values ...uint64) []byte {
@@ -40,14 +44,19 @@ func encodeCameraKey(kind byte, camera media.CameraID, values ...uint64) []byte 
 func indexMarker(writes *pebble.Batch, event *Event, id []byte) error {
 	encodeKey := func(kind byte) []byte { return encodeCameraKey(kind, event.Camera, event.Marker.Number) }
 	if event.Action == ActionAcknowledge {
-		return errors.Join(keepEarliest(writes, encodeKey(keyAcknowledgement), id), writes.Delete(encodeKey(keyOpenAlert), nil))
+		return errors.Join(closeAlert(writes, event.Camera, event.Marker.Number, id), indexPressAcknowledgement(writes, event, id))
 	}
 	acknowledgement, err := readValue(writes, encodeKey(keyAcknowledgement))
 	if err == nil && acknowledgement == nil && event.Action == ActionAlert {
 		err = writes.Set(encodeKey(keyOpenAlert), nil, nil)
 	}
 	timeKey := encodeCameraKey(keyMarkerTime, event.Camera, uint64(event.Marker.Time), event.Marker.Number)
-	return errors.Join(err, keepEarliest(writes, encodeKey(keyMarker), id), writes.Set(timeKey, nil, nil))
+	return errors.Join(err, keepEarliest(writes, encodeKey(keyMarker), id), writes.Set(timeKey, nil, nil), indexPress(writes, event, id))
+}
+
+func closeAlert(writes *pebble.Batch, camera media.CameraID, number uint64, acknowledgementID []byte) error {
+	return errors.Join(keepEarliest(writes, encodeCameraKey(keyAcknowledgement, camera, number), acknowledgementID),
+		writes.Delete(encodeCameraKey(keyOpenAlert, camera, number), nil))
 }
 
 func keepEarliest(writes *pebble.Batch, key, id []byte) error {
@@ -76,34 +85,57 @@ func isRepeatedMarker(db *pebble.DB, event *Event, id []byte) (bool, error) {
 		return false, nil
 	}
 	firstID, err := readValue(db, encodeCameraKey(keyMarker, event.Camera, event.Marker.Number))
-	return !bytes.Equal(id, firstID), err
+	if err != nil || !bytes.Equal(id, firstID) {
+		return true, err
+	}
+	return isRepeatedPress(db, event, id)
 }
 
 // readMarker returns nil if there is no such marker.
 func readMarker(db *pebble.DB, camera media.CameraID, number uint64) (*Marker, error) {
-	readReferenced := func(kind byte) (*Event, error) {
+	readReferenced := func(kind byte) (*Event, []byte, error) {
 		id, err := readValue(db, encodeCameraKey(kind, camera, number))
 		if id == nil {
-			return nil, err
+			return nil, nil, err
 		}
 		event, err := readEvent(db, id)
-		return &event, err
+		return &event, id, err
 	}
-	added, err := readReferenced(keyMarker)
+	added, id, err := readReferenced(keyMarker)
 	if err != nil || added == nil {
 		return nil, err
 	}
-	acknowledged, err := readReferenced(keyAcknowledgement)
-	return &Marker{Added: *added, Acknowledged: acknowledged}, err
+	isRepeated, err := isRepeatedPress(db, added, id)
+	if err != nil {
+		return nil, err
+	}
+	acknowledged, _, err := readReferenced(keyAcknowledgement)
+	return &Marker{Added: *added, Acknowledged: acknowledged, isRepeated: isRepeated}, err
 }
 
-// FindMarker returns a marker in this node's copy, or nil.
-func (l *Log) FindMarker(camera media.CameraID, number uint64) (marker *Marker, err error) {
-	err = l.database.runOperation(func(db *pebble.DB) error {
-		marker, err = readMarker(db, camera, number)
-		return err
+// FindMarkers returns the markers in this node's copy whose numbers are in [firstNumber, lastNumber].
+func (l *Log) FindMarkers(camera media.CameraID, firstNumber, lastNumber uint64) ([]Marker, error) {
+	return l.database.readMarkers(encodeCameraKey(keyMarker, camera, firstNumber), encodeCameraKey(keyMarker, camera, lastNumber, 0))
+}
+
+// readMarkers reads the marker of each key in [lower, upper). The keys consist of a kind, a camera and a number.
+func (d *database) readMarkers(lower, upper []byte) (markers []Marker, err error) {
+	err = d.scanRange(lower, upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); iterator.Next() {
+			camera, number := decodeMarkerSuffix(iterator.Key()[1:])
+			marker, err := readMarker(db, camera, number)
+			if err != nil {
+				return err
+			}
+			markers = append(markers, *marker)
+		}
+		return nil
 	})
-	return marker, err
+	return markers, err
+}
+
+func decodeMarkerSuffix(suffix []byte) (camera media.CameraID, number uint64) {
+	return media.CameraID(binary.BigEndian.Uint32(suffix)), binary.BigEndian.Uint64(suffix[4:])
 }
 
 // ListMarkers returns the first limit markers of camera in period, oldest first.
@@ -117,7 +149,7 @@ func (l *Log) ListMarkers(camera media.CameraID, period media.TimeRange, limit i
 				return err
 			}
 			// A repeated event may have indexed the marker under a second time.
-			if bytes.HasPrefix(iterator.Key(), encodeBound(marker.Added.Marker.Time)) {
+			if !marker.isRepeated && bytes.HasPrefix(iterator.Key(), encodeBound(marker.Added.Marker.Time)) {
 				markers = append(markers, *marker)
 			}
 		}

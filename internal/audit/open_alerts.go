@@ -2,24 +2,17 @@ package audit
 
 import (
 	"context"
-	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.com/fieldcam/internal/media"
 )
-
-// maxOpenAlertsPerCamera bounds the memory for a stuck button. Further alerts follow as these are acknowledged.
-const maxOpenAlertsPerCamera = 16
 
 // openAlertCache lets all consoles share one read of the open alerts.
 type openAlertCache struct {
 	// Lock order: loadMutex, the database's mutexes, mutex.
 	loadMutex sync.Mutex
-	alerts    []Event
+	alerts    []*Event
 	// loadedAt is the value of changed for which alerts was read.
 	loadedAt chan struct{}
 
@@ -34,9 +27,9 @@ func (c *openAlertCache) invalidate() {
 	c.changed = make(chan struct{})
 }
 
-// OpenAlerts returns the events that raised the unacknowledged alerts in this node's copy, and a
+// OpenAlerts returns the events that raised the unacknowledged alerts in this node's copy, ordered by camera, and a
 // channel that is closed when they may have changed. The caller must not modify them.
-func (l *Log) OpenAlerts() ([]Event, <-chan struct{}, error) {
+func (l *Log) OpenAlerts() ([]*Event, <-chan struct{}, error) {
 	cache := &l.database.openAlerts
 	cache.loadMutex.Lock()
 	defer cache.loadMutex.Unlock()
@@ -72,23 +65,10 @@ func (l *Log) FollowAlertedCameras(ctx context.Context, receive func([]media.Cam
 	}
 }
 
-func (d *database) readOpenAlerts() (alerts []Event, err error) {
-	err = d.scanRange([]byte{keyOpenAlert}, []byte{keyOpenAlert + 1}, func(db *pebble.DB, iterator *pebble.Iterator) error {
-		countByCamera := map[media.CameraID]int{}
-		for iterator.First(); iterator.Valid(); {
-			camera := media.CameraID(binary.BigEndian.Uint32(iterator.Key()[1:]))
-			marker, err := readMarker(db, camera, binary.BigEndian.Uint64(iterator.Key()[5:]))
-			if err != nil {
-				return err
-			}
-			alerts = append(alerts, marker.Added)
-			if countByCamera[camera]++; countByCamera[camera] < maxOpenAlertsPerCamera {
-				iterator.Next()
-			} else {
-				iterator.SeekGE(encodeCameraKey(keyOpenAlert, camera, math.MaxUint64, 0))
-			}
-		}
-		return nil
-	})
+func (d *database) readOpenAlerts() (alerts []*Event, err error) {
+	markers, err := d.readMarkers([]byte{keyOpenAlert}, []byte{keyOpenAlert + 1})
+	for _, marker := range markers {
+		alerts = append(alerts, &marker.Added)
+	}
 	return alerts, err
 }

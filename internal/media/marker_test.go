@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzParseMarker(f *testing.F) {
-	for _, payload := range []string{"alert:Button: front", "bookmark:", "alert:\x00", "other:"} {
+	for _, payload := range []string{"alert:Button: front", "bookmark:", "alert:\x00", "other:", "alert:help \u20630123456789abcdef"} {
 		f.Add([]byte(payload))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

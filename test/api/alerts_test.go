@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -81,9 +80,7 @@ func TestAgentsAlertArrivesOnceAndKeepsItsTimeAcrossAnOutage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, localcluster.Options{})
 	camera, w := f.addPatrolCamera(t, "214"), f.newWorkstation(t)
-	spoolDirectory, err := os.MkdirTemp("", "spool") // The path of its socket must be short.
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(spoolDirectory) })
+	spoolDirectory := createSpoolDirectory(t)
 	stopAgent := startAgent(t, camera.StreamKey, spoolDirectory)
 	f.waitForFootage(t, camera.ID)
 	_, updates := followAlerts(t, f.admin)

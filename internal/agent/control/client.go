@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 
@@ -16,7 +17,7 @@ import (
 func FetchStatus(ctx context.Context, socketPath string) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	response, err := sendRequest(ctx, socketPath, http.MethodGet, StatusPath, nil)
+	response, err := sendRequest(ctx, socketPath, http.MethodGet, StatusPath, http.Header{}, nil)
 	if err != nil {
 		return Status{}, err
 	}
@@ -36,22 +37,28 @@ func SendMarker(ctx context.Context, socketPath string, marker media.Marker) err
 	if err := errors.Join(err, marker.Validate()); err != nil {
 		return err
 	}
-	response, err := sendRequest(ctx, socketPath, http.MethodPost, EventsPath, body)
+	header := http.Header{}
+	if marker.PressID != 0 {
+		header.Set(pressIDHeader, marker.PressID.String())
+	}
+	response, err := sendRequest(ctx, socketPath, http.MethodPost, EventsPath, header, body)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted {
-		return fmt.Errorf("the agent at %q answered %s", socketPath, response.Status)
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxEventBytes)) // The status alone is also an answer.
+		return fmt.Errorf("the agent at %q answered %s: %s", socketPath, response.Status, bytes.TrimSpace(reason))
 	}
 	return nil
 }
 
-func sendRequest(ctx context.Context, socketPath, method, path string, body []byte) (*http.Response, error) {
+func sendRequest(ctx context.Context, socketPath, method, path string, header http.Header, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
+	request.Header = header
 	transport := http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
 	}}

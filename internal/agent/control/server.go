@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -25,6 +26,8 @@ const (
 	commandInterval     = time.Second
 	requestTimeout      = 5 * time.Second
 	maxEventBytes       = 4096
+	// pressIDHeader carries the media.PressID of an event that is posted to the sockets of several cameras.
+	pressIDHeader = "Fieldcam-Press-Id"
 )
 
 // Server holds what the agent last published.
@@ -113,6 +116,9 @@ func (s *Server) serveEvent(w http.ResponseWriter, r *http.Request) {
 	err := decoder.Decode(&marker)
 	if err == nil || errors.Is(err, io.EOF) {
 		err = marker.Validate()
+	}
+	if err == nil {
+		marker.PressID, err = media.ParsePressID(cmp.Or(r.Header.Get(pressIDHeader), media.NewPressID().String()))
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)

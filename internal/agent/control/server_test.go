@@ -33,7 +33,7 @@ func TestEncoderGetsEachKeyframeRequestOnceWithTheLatestBitrate(t *testing.T) {
 	t.Chdir(t.TempDir())
 	server := startServer(t)
 	server.PublishCommand(EncoderCommand{1500, true})
-	response, err := sendRequest(t.Context(), testSocket, "GET", EncoderPath, nil)
+	response, err := sendRequest(t.Context(), testSocket, "GET", EncoderPath, http.Header{}, nil)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	lines := json.NewDecoder(response.Body)
@@ -86,5 +86,7 @@ func TestOnlyValidEventsAreRecorded(t *testing.T) {
 	for _, body := range []string{"help", `{"kind": "lost"}`, `{"txt": "a"}`, `{"text": "` + strings.Repeat("a", 5000) + `"}`} {
 		require.Equal(t, http.StatusBadRequest, postEvent(body))
 	}
+	require.NotEqual(t, recorded[0].PressID, recorded[1].PressID)
+	recorded[0].PressID, recorded[1].PressID = 0, 0
 	require.Equal(t, []media.Marker{{Kind: media.MarkerAlert}, {Kind: media.MarkerBookmark, Text: "stop"}}, recorded)
 }

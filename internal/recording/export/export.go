@@ -31,8 +31,12 @@ type Event struct {
 	Time media.Timestamp `json:"time"`
 	Kind string          `json:"kind"`
 	Text string          `json:"text,omitempty"`
+	// CreatedAt is the time at which the cluster learned of the event.
+	CreatedAt media.Timestamp `json:"created_at,omitzero"`
 	// CreatedBy is empty for an event of the camera itself.
-	CreatedBy string `json:"created_by,omitempty"`
+	CreatedBy      string          `json:"created_by,omitempty"`
+	AcknowledgedAt media.Timestamp `json:"acknowledged_at,omitzero"`
+	AcknowledgedBy string          `json:"acknowledged_by,omitempty"`
 }
 
 // Request selects the footage of an export.
