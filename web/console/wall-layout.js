@@ -1,4 +1,6 @@
+import { hasOpenAlert } from "../lib/alerts.js";
 import { showToast } from "../lib/dom.js";
+import { formatCount } from "../lib/format.js";
 import { Observable } from "./observable.js";
 
 const MAX_FEED_COUNT = 16;
@@ -25,6 +27,18 @@ export class WallLayout extends Observable {
   /** @param {number[]} cameraIds The first becomes the selected camera. */
   addCameras(cameraIds) {
     this.update({ cameraIds: [...this.cameraIds, ...cameraIds], selectedId: cameraIds[0] });
+  }
+
+  /**
+   * Like addCameras, but a full wall removes its oldest feeds. Those that are selected, enlarged or have an open alert go last.
+   * @param {number[]} cameraIds
+   */
+  showCameras(cameraIds) {
+    const getPriority = (/** @type {number} */ id) => Number(hasOpenAlert(id)) + Number(id === this.selectedId || id === this.enlargedId);
+    const otherIds = this.cameraIds.filter((id) => !cameraIds.includes(id)).sort((first, second) => getPriority(first) - getPriority(second));
+    const removedIds = otherIds.slice(0, Math.max(0, otherIds.length + cameraIds.length - MAX_FEED_COUNT));
+    if (removedIds.length > 0) showToast(`The wall holds ${MAX_FEED_COUNT} feeds. Removed ${formatCount(removedIds.length, "older feed")}.`);
+    this.update({ cameraIds: [...this.cameraIds.filter((id) => !removedIds.includes(id)), ...cameraIds], selectedId: cameraIds[0] });
   }
 
   /** @param {number} cameraId */

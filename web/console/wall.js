@@ -41,11 +41,10 @@ export class Wall {
     const renderStatuses = () => this.#tiles.forEach((tile) => tile.renderStatus());
     setInterval(renderStatuses, STATUS_INTERVAL_MS);
     document.addEventListener("visibilitychange", renderStatuses);
-    addEventListener("watchcamera", (event) => {
+    addEventListener("watchcameras", (event) => {
       event.preventDefault();
       model.playback.returnToLive();
-      const { detail: cameraId } = /** @type {CustomEvent<number>} */ (event);
-      model.layout.addCameras([cameraId]);
+      model.layout.showCameras(/** @type {CustomEvent<number[]>} */ (event).detail);
     });
   }
 

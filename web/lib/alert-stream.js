@@ -9,11 +9,23 @@ import { sendRequest } from "./request.js";
  * @property {"alert" | "bookmark"} kind
  * @property {string} time
  * @property {string} [text]
+ * @property {string} [press_id]
+ * @property {number[]} [other_cameras] The other cameras of the vehicle whose button raised the alert.
  */
 
 /** Three of the server's heartbeat intervals. */
 const SILENCE_TIMEOUT_MS = 1500;
 const RECONNECT_DELAY_MS = 200;
+
+/** @param {CameraEvent} alert */
+export function getAlertKey(alert) {
+  return alert.press_id ?? `${alert.camera} ${alert.id}`;
+}
+
+/** @param {CameraEvent} alert */
+export function listCameraIds(alert) {
+  return [alert.camera, ...alert.other_cameras ?? []];
+}
 
 /**
  * Calls onChange with the unacknowledged alerts whenever they change. It moves to another node if one fails.
@@ -37,10 +49,10 @@ async function readStream(onChange) {
     if (done) return;
     const lines = (partialLine + value).split("\n");
     partialLine = lines.pop() ?? "";
-    for (const { opened = [], closed = [] } of lines.map((line) => JSON.parse(line))) {
-      for (const alert of closed) alerts.delete(`${alert.camera} ${alert.id}`);
-      for (const alert of opened) alerts.set(`${alert.camera} ${alert.id}`, alert);
-      if (isFirst || opened.length + closed.length > 0) onChange([...alerts.values()]);
+    for (const { opened = [], updated = [], closed = [] } of lines.map((line) => JSON.parse(line))) {
+      for (const alert of closed) alerts.delete(getAlertKey(alert));
+      for (const alert of [...opened, ...updated]) alerts.set(getAlertKey(alert), alert);
+      if (isFirst || opened.length + updated.length + closed.length > 0) onChange([...alerts.values()]);
       isFirst = false;
     }
   }

@@ -12,8 +12,15 @@ const MAX_TEXT_LENGTH = 200;
  */
 export function openBookmarkForm(camera, time, onAdded) {
   const text = createElement("input", { maxLength: MAX_TEXT_LENGTH });
-  const bookmark = { kind: "bookmark", time: new Date(time).toISOString(), idempotency_key: crypto.randomUUID() };
-  const submit = () => requestJSON("POST", `/cameras/${camera.id}/events`, { ...bookmark, text: text.value.trim() }).then(onAdded);
+  /** @type {Map<string, string>} A request whose response was lost may have stored its note, so each note has its own idempotency key. */
+  const keyByNote = new Map();
+  const submit = async () => {
+    const note = text.value.trim();
+    if (!keyByNote.has(note)) keyByNote.set(note, crypto.randomUUID());
+    await requestJSON("POST", `/cameras/${camera.id}/events`,
+      { kind: "bookmark", time: new Date(time).toISOString(), text: note, idempotency_key: keyByNote.get(note) });
+    onAdded();
+  };
   openForm({ title: `Bookmark ${camera.name}`, submitText: "Add bookmark", submit },
     formatDateTime(time), createField("Note (optional)", text));
 }

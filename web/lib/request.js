@@ -92,26 +92,25 @@ export function preferAddress(address) {
 }
 
 /**
- * Calls the API and returns a successful response, or throws a RequestError. A GET moves on to other
- * nodes when one fails or is slow. Other methods are sent once, since they may not be idempotent.
+ * Calls the API and returns a successful response, or throws a RequestError. An idempotent request moves on
+ * to other nodes when one fails or is slow. Others are sent once.
  * @param {string} method
  * @param {string} path The part after /api/v1, with any query.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {AbortSignal} [signal]
  */
-export async function sendRequest(method, path, body, signal) {
+export async function sendRequest(method, path, body, signal, isIdempotent = method === "GET") {
   const sentToken = token;
   const request = {
     method,
     headers: new Headers(token ? { Authorization: `Bearer ${token}` } : {}),
     body: body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" }),
   };
-  const isRead = method === "GET";
   const { address, result: response } = await raceAddresses(
-    isRead ? addresses : addresses.slice(0, 1),
+    isIdempotent ? addresses : addresses.slice(0, 1),
     (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path,
       { ...request, signal: AbortSignal.any([attemptSignal, signal ?? attemptSignal]) }),
-    isRead ? READ_OPTIONS : WRITE_OPTIONS,
+    isIdempotent ? READ_OPTIONS : WRITE_OPTIONS,
   );
   preferAddress(address);
   if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());

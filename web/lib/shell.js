@@ -22,7 +22,7 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
-  document.body.prepend(createHeader(session.user), createAlarmBanner(), startFailoverChecks(), createAlertBanner());
+  document.body.prepend(createAlertBanner(session.user), createHeader(session.user), createAlarmBanner(), startFailoverChecks());
   document.querySelector("main")?.removeAttribute("hidden");
   return session;
 }

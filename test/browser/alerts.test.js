@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { Cluster } from "./harness/cluster.js";
+
+const cluster = await Cluster.start();
+const browser = await launchBrowser();
+after(() => Promise.all([browser.close(), cluster.stop()]));
+
+const { added: idleCameras } = await cluster.requestJSON("POST", "/cameras", {
+  cameras: Array.from({ length: 31 }, (_, index) => ({ name: `Northeast County Sheriff Patrol Supervisor Unit ${700 + index} dashboard` })),
+});
+const PERIOD = `start=${new Date(Date.now() - 3_600_000).toISOString()}&end=${new Date(Date.now() + 3_600_000).toISOString()}`;
+
+const listEvents = async (cameraId) => (await cluster.requestJSON("GET", `/cameras/${cameraId}/events?${PERIOD}`)).events;
+const acknowledgeAlert = ({ camera, id }) => cluster.requestJSON("POST", `/cameras/${camera}/events/${id}/acknowledge`);
+const isAcknowledged = async ({ camera, id }) => "acknowledged_by" in (await listEvents(camera)).find((event) => event.id === id);
+const findRow = (page, text) => page.locator(".alerts p[data-camera]", { hasText: text });
+
+/** Raises an alert that is acknowledged when the test ends. */
+async function raiseAlert(testContext, cameraId, text) {
+  const alert = await cluster.requestJSON("POST", `/cameras/${cameraId}/events`, { kind: "alert", text });
+  testContext.after(() => acknowledgeAlert(alert));
+  return alert;
+}
+
+/** Raises three alerts, and returns them in the order of their rows, each with the center of its enabled Acknowledge button. */
+async function raiseThreeAlerts(testContext, page) {
+  const alerts = await Promise.all([1, 2, 3].map((cameraId) => raiseAlert(testContext, cameraId, `Emergency ${cameraId}`)));
+  for (const { text } of alerts) await findRow(page, text).waitFor();
+  for (const alert of alerts) {
+    const button = findRow(page, alert.text).getByRole("button", { name: "Acknowledge" });
+    await waitUntil("the button is enabled", () => button.isEnabled());
+    const { x, y, width, height } = await button.boundingBox();
+    alert.point = [x + width / 2, y + height / 2];
+  }
+  return alerts.sort((first, second) => first.point[1] - second.point[1]);
+}
+
+/** Returns the list to which the ID of each alert that page acknowledges is added. */
+function recordAcknowledgements(page) {
+  return page.evaluateHandle(() => {
+    const ids = [];
+    const originalFetch = fetch;
+    globalThis.fetch = (url, options) => {
+      ids.push(...url.match(/\w+(?=\/acknowledge)/) ?? []);
+      return originalFetch(url, options);
+    };
+    return ids;
+  });
+}
+
+const isTopmost = (locator) => locator.evaluate((element) => {
+  const [{ x, y, width, height }] = element.getClientRects();
+  return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+});
+
+test("a second click or tap on Acknowledge clears no other alert", async (t) => {
+  for (const hasTouch of [false, true]) {
+    const page = await openTestPage(t, browser, { hasTouch });
+    await signInWithLink(page, cluster);
+    const alerts = await raiseThreeAlerts(t, page);
+    const ids = await recordAcknowledgements(page);
+    const pressButton = () => (hasTouch ? page.touchscreen.tap(...alerts[0].point) : page.mouse.click(...alerts[0].point));
+    await pressButton();
+    const row = findRow(page, alerts[0].text);
+    await (hasTouch ? row : row.getByRole("button", { name: /^(Acknowledge|Sending…)$/ })).waitFor({ state: "hidden" });
+    await pressButton();
+    assert.deepEqual(new Set(await ids.jsonValue()), new Set([alerts[0].id]));
+    await Promise.all(alerts.map(acknowledgeAlert));
+    await page.locator(".alerts").waitFor({ state: "hidden" });
+  }
+});
+
+test("the alert under the pointer stays there when another is cleared or raised", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster);
+  const [above, intended] = await raiseThreeAlerts(t, page);
+  const ids = await recordAcknowledgements(page);
+  await page.mouse.move(...intended.point);
+  await acknowledgeAlert(above);
+  await raiseAlert(t, 4, "Pursuit");
+  await findRow(page, "Pursuit").waitFor();
+  await page.mouse.click(...intended.point);
+  assert.deepEqual(new Set(await ids.jsonValue()), new Set([intended.id]));
+  await waitUntil("the alert is acknowledged", () => isAcknowledged(intended));
+});
+
+test("the newest of 31 alerts and their count show over a drawer and a dialog", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, "/?cameras=1");
+  await Promise.all(idleCameras.slice(1).map(({ id }) => raiseAlert(t, id, "Officer needs assistance at the north entrance")));
+  await findRow(page, "north entrance").nth(29).scrollIntoViewIfNeeded();
+  await raiseAlert(t, idleCameras[0].id, "Shots fired");
+  const newest = findRow(page, "Shots fired");
+  const assertVisible = async (description) => {
+    for (const locator of [newest.locator("strong"), newest.getByRole("button", { name: "Acknowledge" }), page.getByText("31 open alerts")]) {
+      assert.ok(await isTopmost(locator), `${locator} is covered ${description}`);
+    }
+  };
+  for (const [width, height] of [[1366, 768], [390, 664], [844, 390]]) {
+    await page.setViewportSize({ width, height });
+    await page.keyboard.press("/");
+    await waitUntil("the search field is uncovered", () => isTopmost(page.getByLabel("Search cameras")));
+    await assertVisible(`with the camera list at ${width}`);
+    await page.keyboard.press("Escape");
+    await page.keyboard.press("e");
+    assert.ok(await isTopmost(page.getByRole("dialog").getByRole("heading")));
+    await assertVisible(`with a dialog at ${width}`);
+    await page.keyboard.press("Escape");
+    await page.locator("dialog").waitFor({ state: "detached" });
+  }
+});
+
+test("the bookmark form saves a note that is corrected after a lost response", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  await signInWithLink(page, cluster, "/?cameras=5");
+  await page.locator(".tile").getByText("Unit 215").waitFor();
+  await page.route("**/events", (route) => route.fetch().then(() => route.abort()));
+  await page.keyboard.press("b");
+  await page.keyboard.type("Red car");
+  for (let attempt = 0; attempt < 2; attempt++) await page.getByRole("button", { name: "Add bookmark" }).click();
+  await page.getByRole("button", { name: "Add bookmark", disabled: false }).waitFor();
+  await page.unroute("**/events");
+  await page.getByLabel("Note").fill("Blue car");
+  await page.keyboard.press("Enter");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual((await listEvents(5)).map(({ text }) => text).sort(), ["Blue car", "Red car"]);
+});
