@@ -34,7 +34,7 @@ func newBackupCommand() *cobra.Command {
 		}
 		note := "It is encrypted; keep its key or passphrase off the nodes."
 		if len(recipients) == 0 {
-			note = "It holds the cluster's private keys unencrypted; keep it as safe as a node, or use --recipient or --passphrase."
+			note = "It holds the cluster's private keys unencrypted; keep it as safe as a node."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %s. %s\n", arguments[0], note)
 		return err
@@ -75,10 +75,10 @@ No footage is deleted until an administrator runs "fieldcam retention confirm".
 func addRecipientFlags(command *cobra.Command) func() ([]age.Recipient, error) {
 	keys := command.Flags().StringSlice("recipient", nil, "encrypt to this age public `key` (age1...); repeat it for each key")
 	path := command.Flags().String("recipients-file", "", "encrypt to the age public keys in this `file`")
-	hasPassphrase := command.Flags().Bool("passphrase", false, "encrypt with a passphrase, read from standard input")
-	command.MarkFlagsMutuallyExclusive("recipient", "recipients-file", "passphrase")
+	command.Flags().Bool("passphrase", false, "encrypt with a passphrase, read from standard input; this is the default")
+	isUnencrypted := command.Flags().Bool("unencrypted", false, "write the cluster's private keys without encryption")
+	command.MarkFlagsMutuallyExclusive("recipient", "recipients-file", "passphrase", "unencrypted")
 	return func() ([]age.Recipient, error) {
-		// An empty value, as from an unset shell variable, must not give an unencrypted file.
 		switch {
 		case command.Flags().Changed("recipient"):
 			return parseRecipients("--recipient", strings.Join(*keys, "\n"))
@@ -88,15 +88,15 @@ func addRecipientFlags(command *cobra.Command) func() ([]age.Recipient, error) {
 				return nil, fmt.Errorf("read --recipients-file: %w", err)
 			}
 			return parseRecipients("--recipients-file", string(text))
-		case *hasPassphrase:
+		case *isUnencrypted:
+			return nil, nil
+		default:
 			passphrase, err := readNewPassphrase(command)
 			if err != nil {
-				return nil, err
+				return nil, fmt.Errorf("a backup needs a passphrase, --recipient or --unencrypted: %w", err)
 			}
 			recipient, err := age.NewScryptRecipient(passphrase)
 			return []age.Recipient{recipient}, err
-		default:
-			return nil, nil
 		}
 	}
 }

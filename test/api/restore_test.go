@@ -32,7 +32,11 @@ func TestLastDiskToReturnAfterARestoreWithdrawsEveryCredentialAgain(t *testing.T
 		bearers[name] = f.addUser(t, name, supervisor, "*")
 	}
 	oldJoinToken := runOnNode(0, "token")
+	w.requireFailure("cluster backup control.backup --config "+f.Nodes()[0].ConfigFile, "needs a passphrase")
 	runOnNode(0, "backup control.backup")
+	backup, err := os.ReadFile(filepath.Join(w.directory, "control.backup"))
+	require.NoError(t, err)
+	assert.NotContains(t, string(backup), "authority_pem")
 
 	lastNode := f.newClient(t, 2, f.Administrator.APIToken)
 	runOnNode(0, "token --rotate")
