@@ -2,35 +2,58 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 
 	"filippo.io/age"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
 )
 
 // Backup writes the current control state, with all its secrets, to a file, encrypted to any recipients.
 func Backup(ctx context.Context, node config.Node, path string, recipients ...age.Recipient) error {
-	return useCurrentState(ctx, node, func(s *store) error { return statedir.SaveBackup(path, s.exportState(), recipients...) })
+	detail := path + ", encrypted"
+	if len(recipients) == 0 {
+		detail = path + ", unencrypted"
+	}
+	return useCurrentState(ctx, node, func(s *store) error {
+		if err := statedir.SaveBackup(path, s.exportState(), recipients...); err != nil {
+			return err
+		}
+		if _, err := s.Commit(ctx, newCommandEventOp(node, ActionBackup, detail)); err != nil {
+			return fmt.Errorf("%q is written, but the audit log may lack that: %w", path, err)
+		}
+		return nil
+	})
 }
 
 // GetJoinToken returns a join token with the current nodes' addresses. With rotate, it first makes
 // all earlier tokens invalid.
 func GetJoinToken(ctx context.Context, node config.Node, rotate bool) (token string, err error) {
 	err = useCurrentState(ctx, node, func(s *store) error {
-		record, err := readClusterRecord(s.mirror)
-		if rotate {
-			record, err = clusterSchema.Modify(ctx, s, clusterRecordName, func(record *clusterRecord, _ bool) error {
-				record.JoinSecret = newSecret()
-				return nil
-			})
+		for {
+			record, err := readClusterRecord(s.mirror)
+			if err != nil {
+				return err
+			}
+			ops := []control.Op{newCommandEventOp(node, ActionShowToken, "")}
+			if rotate {
+				record.Value.JoinSecret = newSecret()
+				ops = []control.Op{
+					newCommandEventOp(node, ActionRotateToken, ""), clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision),
+				}
+			}
+			if _, err = s.Commit(ctx, ops...); err == nil {
+				token, err = formatJoinToken(record.Value, s.nodes.List())
+			}
+			if !errors.Is(err, control.ErrConflict) {
+				return err
+			}
 		}
-		if err == nil {
-			token, err = formatJoinToken(record.Value, s.nodes.List())
-		}
-		return err
 	})
 	return token, err
 }

@@ -58,7 +58,8 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 		record.Value.LastNodeID++
 		joined.ID = record.Value.LastNodeID
 	}
-	revision, err := c.store.Commit(ctx,
+	event := Event{Node: c.config.Node.Name, Actor: "join token", Action: ActionJoin, Detail: joined.Name + " at " + joined.ControlAddress}
+	revision, err := c.store.Commit(ctx, event.newPutOp(),
 		clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision),
 		control.NodeSchema.PutOp(joined.ID.String(), joined).IfRevision(row.Revision))
 	if err != nil {

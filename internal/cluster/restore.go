@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,8 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
+	detail := cmp.Or(options.BackupFile, "the node's own state") + ", saved at " + state.SavedAt.UTC().Format(time.RFC3339)
+	ops = append(ops, newCommandEventOp(node, ActionRestore, detail))
 	_, err = f.bootstrapEtcd(ctx, append(ops, seed...))
 	return state.SavedAt, err
 }

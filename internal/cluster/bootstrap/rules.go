@@ -20,9 +20,11 @@ type restoreRule struct {
 // restoreRules has the prefix of each control.Schema, except those that package cluster restores itself. No
 // rule may revive a credential, reissue an ID or shorten the life of footage.
 var restoreRules = map[string]restoreRule{
+	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},
 	"auth/tokens/":         {merge: control.KeepLaterChange},
 	"auth/users/":          {merge: auth.MergeUsers},
+	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
 	"fleet/cameras/":       {merge: fleet.MergeCameras},
 	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving},
