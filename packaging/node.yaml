@@ -54,6 +54,7 @@ host:
 #  client_id:
 #  client_secret:
 #  groups_claim: groups
+#  check_interval: 5m
 #  roles:
 
 #map:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,10 +21,11 @@ var errNoSingleSignOn = apierror.Errorf(apierror.NotFound, "single sign-on is no
 
 func newOIDC(accounts *auth.Service, settings config.OIDC) (*auth.OIDC, error) {
 	oidcConfig := auth.OIDCConfig{
-		Issuer:       settings.Issuer,
-		ClientID:     settings.ClientID,
-		ClientSecret: settings.ClientSecret,
-		GroupsClaim:  settings.GroupsClaim,
+		Issuer:        settings.Issuer,
+		ClientID:      settings.ClientID,
+		ClientSecret:  settings.ClientSecret,
+		GroupsClaim:   settings.GroupsClaim,
+		CheckInterval: settings.CheckInterval,
 	}
 	for index, role := range settings.Roles {
 		grant, err := parseGrant(auth.Role(role.Role), role.CameraGroups)
@@ -33,6 +35,19 @@ func newOIDC(accounts *auth.Service, settings config.OIDC) (*auth.OIDC, error) {
 		oidcConfig.Roles = append(oidcConfig.Roles, auth.RoleMapping{ClaimValue: role.ClaimValue, Grant: grant})
 	}
 	return auth.NewOIDC(accounts, oidcConfig)
+}
+
+// CheckSingleSignOn ends the sessions of users whom the provider no longer accepts, until ctx ends. It works
+// only while isLeader returns true.
+func (s *Server) CheckSingleSignOn(ctx context.Context, isLeader func() bool) {
+	if s.oidc == nil {
+		return
+	}
+	s.oidc.RunChecks(ctx, isLeader, func(userName string, reason error) {
+		event := s.newEvent("session.end", nil, "single sign-on: "+reason.Error())
+		event.Actor = userName
+		s.Audit.Record(event)
+	})
 }
 
 func (s *Server) startSingleSignOn(c *call) (location string) {

@@ -30,6 +30,8 @@ type OIDCConfig struct {
 	// GroupsClaim is the ID token claim that Roles are matched against. It defaults to "groups".
 	GroupsClaim string
 	Roles       []RoleMapping
+	// CheckInterval is the time between two checks of a signed-in user at the provider.
+	CheckInterval time.Duration
 }
 
 // RoleMapping gives a grant to the users whose groups claim contains ClaimValue.
@@ -103,10 +105,9 @@ func (o *OIDC) VerifyCallback(ctx context.Context, signedAttempt, state, authori
 	if err != nil {
 		return User{}, apierror.Errorf(apierror.Unauthenticated, "exchange the authorization code: %v", err)
 	}
-	rawIDToken, _ := tokens.Extra("id_token").(string)
-	idToken, err := provider.Verifier(&oidc.Config{ClientID: o.config.ClientID}).Verify(ctx, rawIDToken)
+	idToken, err := o.verifyIDToken(ctx, provider, tokens)
 	if err != nil {
-		return User{}, apierror.Errorf(apierror.Unauthenticated, "verify the ID token: %v", err)
+		return User{}, err
 	}
 	if idToken.Nonce != attempt.Nonce {
 		return User{}, apierror.Errorf(apierror.Unauthenticated, "the ID token's nonce belongs to another single sign-on attempt")
@@ -119,7 +120,20 @@ func (o *OIDC) VerifyCallback(ctx context.Context, signedAttempt, state, authori
 	if err != nil {
 		return User{}, err
 	}
-	return o.provisionUser(ctx, idToken, claims)
+	user, err := o.provisionUser(ctx, idToken, claims)
+	if err == nil {
+		o.saveRefreshToken(ctx, user, idToken.Subject, tokens.RefreshToken)
+	}
+	return user, err
+}
+
+func (o *OIDC) verifyIDToken(ctx context.Context, provider *oidc.Provider, tokens *oauth2.Token) (*oidc.IDToken, error) {
+	rawIDToken, _ := tokens.Extra("id_token").(string)
+	idToken, err := provider.Verifier(&oidc.Config{ClientID: o.config.ClientID}).Verify(ctx, rawIDToken)
+	if err != nil {
+		return nil, apierror.Errorf(apierror.Unauthenticated, "verify the ID token: %v", err)
+	}
+	return idToken, nil
 }
 
 func (o *OIDC) discoverProvider(ctx context.Context) (*oidc.Provider, error) {
@@ -141,8 +155,11 @@ func (o *OIDC) newOAuthConfig(provider *oidc.Provider, redirectURL string) *oaut
 	var metadata struct {
 		Scopes []string `json:"scopes_supported"`
 	}
-	if provider.Claims(&metadata) == nil && slices.Contains(metadata.Scopes, o.config.GroupsClaim) {
-		scopes = append(scopes, o.config.GroupsClaim)
+	_ = provider.Claims(&metadata) // A provider need not list its scopes.
+	for _, scope := range []string{o.config.GroupsClaim, oidc.ScopeOfflineAccess} {
+		if slices.Contains(metadata.Scopes, scope) {
+			scopes = append(scopes, scope)
+		}
 	}
 	return &oauth2.Config{
 		ClientID:     o.config.ClientID,

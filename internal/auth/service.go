@@ -46,10 +46,12 @@ type Service struct {
 	store           control.Store
 	signingKey      []byte
 	sessionLifetime time.Duration
+	logger          *slog.Logger
 
-	users    *control.Table[User]
-	tokens   *control.Table[Token]
-	signOuts *control.Table[signOut]
+	users         *control.Table[User]
+	tokens        *control.Table[Token]
+	signOuts      *control.Table[signOut]
+	refreshGrants *control.Table[refreshGrant]
 	// pendingSignOuts maps a session ID, or a User.Generation for all its sessions, to its signOut until that is committed.
 	pendingSignOuts sync.Map
 	// roleMappings is set by NewOIDC.
@@ -73,6 +75,8 @@ func New(config Config) (*Service, error) {
 		users:           control.NewTable(control.TableConfig[User]{Store: config.Store, Schema: userSchema, Logger: config.Logger}),
 		tokens:          control.NewTable(control.TableConfig[Token]{Store: config.Store, Schema: tokenSchema, Logger: config.Logger}),
 		signOuts:        control.NewTable(control.TableConfig[signOut]{Store: config.Store, Schema: signOutSchema, Logger: config.Logger}),
+		refreshGrants:   control.NewTable(control.TableConfig[refreshGrant]{Store: config.Store, Schema: refreshSchema, Logger: config.Logger}),
+		logger:          cmp.Or(config.Logger, slog.Default()),
 		failures:        newFailureLimiter(),
 		hashSlots:       semaphore.NewWeighted(maxConcurrentHashes),
 	}, nil
@@ -83,6 +87,7 @@ func (s *Service) Close() {
 	s.users.Close()
 	s.tokens.Close()
 	s.signOuts.Close()
+	s.refreshGrants.Close()
 }
 
 // Authenticate returns the holder of an API token or a session token.

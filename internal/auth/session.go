@@ -70,13 +70,17 @@ func (s *Service) SignInWithCode(ctx context.Context, code string) (Session, err
 }
 
 func (s *Service) startSession(ctx context.Context, subject credential) (Session, error) {
-	subject.SessionID = rand.Text()
-	subject.ExpiresAt = time.Now().Add(s.sessionLifetime).UTC().Truncate(time.Second)
+	subject.SessionID, subject.ExpiresAt = rand.Text(), time.Now().Add(s.sessionLifetime)
 	principal, err := s.resolveLatest(ctx, subject)
 	if err != nil {
 		return Session{}, err
 	}
-	return Session{Principal: principal, Token: signClaim(s, purposeSession, subject, s.sessionLifetime)}, nil
+	lifetime := s.sessionLifetime
+	if !subject.IsToken && !principal.HasPassword {
+		lifetime = s.limitSingleSignOn(ctx, subject)
+	}
+	principal.credential.ExpiresAt = time.Now().Add(lifetime).UTC().Truncate(time.Second)
+	return Session{Principal: principal, Token: signClaim(s, purposeSession, principal.credential, lifetime)}, nil
 }
 
 // ChangePassword replaces the principal's own password, which ends all of its sessions, and starts

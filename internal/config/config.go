@@ -97,6 +97,8 @@ type OIDC struct {
 	ClientSecret string     `yaml:"client_secret"`
 	GroupsClaim  string     `yaml:"groups_claim"`
 	Roles        []OIDCRole `yaml:"roles"`
+	// CheckInterval is the time between two checks of a signed-in user at the provider.
+	CheckInterval time.Duration `yaml:"check_interval"`
 }
 
 // OIDCRole grants a role to users whose groups claim contains ClaimValue.
@@ -132,7 +134,7 @@ func NewDefault() Node {
 		Mesh:           Mesh{Listen: ":7402"},
 		Storage:        Storage{RepairDelay: 30 * time.Second, RepairMiBPerSecond: 64, CommitInterval: 500 * time.Millisecond},
 		API:            API{Listen: ":8443", SessionLifetime: 16 * time.Hour},
-		OIDC:           OIDC{GroupsClaim: "groups"},
+		OIDC:           OIDC{GroupsClaim: "groups", CheckInterval: 5 * time.Minute},
 	}
 }
 

@@ -200,6 +200,9 @@ func (d *decoder) validateOIDC(oidc *OIDC) {
 	if oidc.ClientID == "" {
 		d.reportProblem("oidc.client_id", "not set; add the client ID that the provider gave this application")
 	}
+	if oidc.CheckInterval < time.Second || oidc.CheckInterval > 10*time.Minute {
+		d.reportProblem("oidc.check_interval", "%v is not between 1s and 10m", oidc.CheckInterval)
+	}
 	if len(oidc.Roles) == 0 {
 		d.reportProblem("oidc.roles", "not set, so nobody could sign in; add an item with claim_value and role")
 	}

@@ -1,0 +1,181 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	// uncheckedSessionLifetime limits a single sign-on session about which the provider cannot be asked.
+	uncheckedSessionLifetime = 15 * time.Minute
+	checkPollInterval        = time.Second
+	maxConcurrentChecks      = 16
+	// refreshCommitTimeout bounds what the lack of a quorum adds to a sign-in.
+	refreshCommitTimeout = 3 * time.Second
+)
+
+// refusalCodes are the OAuth errors that concern the user. Others, such as invalid_client after the client
+// secret has expired, would end every session at once.
+var refusalCodes = []string{"invalid_grant", "access_denied", "interaction_required", "login_required", "consent_required"}
+
+// refreshGrant is the provider's refresh token from a user's latest sign-in. Its row has the user's name.
+type refreshGrant struct {
+	Token   string `json:"token"`
+	Issuer  string `json:"issuer"`
+	Subject string `json:"subject"`
+	// Generation is the User.Generation of the sessions that depend on Token, and ExpiresAt the end of the last.
+	Generation string    `json:"generation"`
+	ExpiresAt  time.Time `json:"expires_at"`
+}
+
+var refreshSchema = control.Schema[refreshGrant]{Prefix: "auth/refresh-tokens/", Version: 1}
+
+// saveRefreshToken does not fail a sign-in: without the row, limitSingleSignOn shortens the session.
+func (o *OIDC) saveRefreshToken(ctx context.Context, user User, subject, token string) {
+	ctx, cancel := context.WithTimeout(ctx, refreshCommitTimeout)
+	defer cancel()
+	err := errors.New("the provider issued no refresh token; allow the refresh_token grant and the scope offline_access for oidc.client_id")
+	if token != "" {
+		_, err = o.service.store.Commit(ctx, refreshSchema.PutOp(user.Name, refreshGrant{
+			Token: token, Issuer: o.config.Issuer, Subject: subject, Generation: user.Generation,
+			ExpiresAt: time.Now().Add(oidcCodeLifetime + o.service.sessionLifetime),
+		}))
+	}
+	if err != nil {
+		o.service.logger.Warn("shortening a single sign-on session that cannot be checked", "user", user.Name, "error", err)
+	}
+}
+
+// limitSingleSignOn returns the lifetime of a new session of subject, which ends no later than its checks.
+func (s *Service) limitSingleSignOn(ctx context.Context, subject credential) time.Duration {
+	s.syncAccounts(ctx)
+	lifetime := uncheckedSessionLifetime
+	if row, _ := s.refreshGrants.Get(subject.Account); row.Value.Generation == subject.Generation {
+		lifetime = max(lifetime, time.Until(row.Value.ExpiresAt))
+	}
+	return min(lifetime, s.sessionLifetime)
+}
+
+// RunChecks asks the provider about every signed-in user once in each CheckInterval, until ctx ends. isLeader
+// selects one node, because a provider may accept each refresh token only once.
+func (o *OIDC) RunChecks(ctx context.Context, isLeader func() bool, onRefusal func(userName string, reason error)) {
+	var checkedAt time.Time
+	for wait.Sleep(ctx, checkPollInterval) == nil {
+		if time.Since(checkedAt) < o.config.CheckInterval || !isLeader() || o.service.store.Sync(ctx) != nil {
+			continue
+		}
+		checkedAt = time.Now()
+		var checks errgroup.Group
+		checks.SetLimit(maxConcurrentChecks)
+		for _, row := range o.service.refreshGrants.Rows() {
+			checks.Go(func() error {
+				err := o.checkUser(oidc.ClientContext(ctx, o.httpClient), row)
+				if apierror.HasCode(err, apierror.Forbidden) {
+					onRefusal(row.Name, err)
+					return nil
+				}
+				return err
+			})
+		}
+		if err := checks.Wait(); err != nil && ctx.Err() == nil {
+			o.service.logger.Warn("cannot check users at the single sign-on provider; their sessions continue", "error", err)
+		}
+	}
+}
+
+// checkUser applies the provider's present claims. An error with the code Forbidden means that the sessions have ended.
+func (o *OIDC) checkUser(ctx context.Context, row control.Row[refreshGrant]) error {
+	user, _ := o.service.users.Get(row.Name)
+	if user.Value.Generation != row.Value.Generation || time.Now().After(row.Value.ExpiresAt) {
+		_, err := o.service.store.CommitEach(ctx, []control.Op{refreshSchema.DeleteOp(row.Name).IfRevision(row.Revision)})
+		return err
+	}
+	endSessions := func(reason string) error {
+		// The row may be from before a sign-in, or before another node used the token.
+		if current, err := refreshSchema.Read(ctx, o.service.store, row.Name); err != nil || current.Revision != row.Revision {
+			return err
+		}
+		return errors.Join(apierror.Errorf(apierror.Forbidden, "%s", reason), o.withdrawAccess(ctx, user))
+	}
+	if row.Value.Issuer != o.config.Issuer { // One provider's token must not reach another.
+		return endSessions("oidc.issuer has changed")
+	}
+	provider, err := o.discoverProvider(ctx)
+	if err != nil {
+		return err
+	}
+	tokens, err := o.refreshTokens(ctx, provider, row.Value.Token)
+	if code := findRefusalCode(err); code != "" {
+		return endSessions(fmt.Sprintf("the provider answered %q", code))
+	}
+	if err == nil && tokens.RefreshToken != row.Value.Token {
+		row.Value.Token = tokens.RefreshToken
+		// The former token is used up, so the commit waits for a quorum.
+		for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
+			_, err = o.service.store.CommitEach(ctx, []control.Op{refreshSchema.PutOp(row.Name, row.Value).IfRevision(row.Revision)})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return o.applyRefreshedClaims(ctx, provider, tokens, row.Value)
+}
+
+// refreshTokens tries both kinds of client authentication. Package oauth2 does too, but it returns only the
+// second error, which would hide a refusal.
+func (o *OIDC) refreshTokens(ctx context.Context, provider *oidc.Provider, refreshToken string) (tokens *oauth2.Token, err error) {
+	for _, style := range []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams} {
+		config := o.newOAuthConfig(provider, "")
+		config.Endpoint.AuthStyle = style
+		tokens, err = config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
+		if _, hasAnswer := errors.AsType[*oauth2.RetrieveError](err); !hasAnswer || findRefusalCode(err) != "" {
+			break
+		}
+	}
+	return tokens, err
+}
+
+// findRefusalCode returns the one of refusalCodes in err, or "".
+func findRefusalCode(err error) string {
+	answer, hasAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	if hasAnswer && answer.Response.StatusCode < http.StatusInternalServerError && slices.Contains(refusalCodes, answer.ErrorCode) {
+		return answer.ErrorCode
+	}
+	return ""
+}
+
+// applyRefreshedClaims allows for a response without an ID token (OpenID Connect Core section 12.2).
+func (o *OIDC) applyRefreshedClaims(ctx context.Context, provider *oidc.Provider, tokens *oauth2.Token, grant refreshGrant) (err error) {
+	var claims map[string]any
+	idToken := &oidc.IDToken{Issuer: grant.Issuer, Subject: grant.Subject}
+	if rawIDToken, _ := tokens.Extra("id_token").(string); rawIDToken != "" {
+		if idToken, err = o.verifyIDToken(ctx, provider, tokens); err != nil {
+			return err
+		}
+		if idToken.Subject != grant.Subject {
+			return fmt.Errorf("the refreshed ID token has subject %q instead of %q", idToken.Subject, grant.Subject)
+		}
+		claims, err = o.readClaims(ctx, provider, tokens, idToken)
+	} else if provider.UserInfoEndpoint() != "" {
+		// Some providers put the groups only in ID tokens.
+		if claims, err = fetchUserInfo(ctx, provider, tokens, grant.Subject); claims[o.config.GroupsClaim] == nil {
+			return err
+		}
+	}
+	if err == nil && claims != nil {
+		_, err = o.provisionUser(ctx, idToken, claims)
+	}
+	return err
+}
