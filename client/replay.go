@@ -16,11 +16,13 @@ import (
 // maxReplayResumes is how many interrupted responses one replay continues.
 const maxReplayResumes = 3
 
-// ReplayGap is a range of a recording that has no footage.
+// ReplayGap is a range of a recording that one track lacks.
 type ReplayGap struct {
 	TimeRange
 	// Reason is a TimelineRange.State other than "saved".
 	Reason string `json:"reason"`
+	// Track is TrackVideo, which also stands for the positions, or one of the requested extra tracks.
+	Track Track `json:"track"`
 }
 
 // ReplayItem is a gap if Gap is not nil, and a frame otherwise.
@@ -51,8 +53,8 @@ func (c *Client) GetTimeline(ctx context.Context, camera CameraID, period TimeRa
 // during its response, another continues it. An error, including a truncated response, is the last
 // value. The caller may keep the frames' payloads.
 //
-// It yields video and positions, and extraTracks merged with them by capture time. Low-rate video comes
-// only for the gaps with the reason "low_rate".
+// It yields video and positions, and extraTracks merged with them by capture time, each with its gaps.
+// Low-rate video comes only for the gaps with the reason "low_rate".
 func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange, extraTracks ...media.Track) iter.Seq2[ReplayItem, error] {
 	request := newQuery(formatCameraPath(camera, "/replay"), encodeFootageQuery(period, extraTracks))
 	return func(yield func(ReplayItem, error) bool) {
@@ -86,17 +88,16 @@ func (c *Client) Replay(ctx context.Context, camera CameraID, period TimeRange, 
 // skips that part, because a higher sequence can have an earlier capture time.
 type replayProgress struct {
 	nextSequences [media.SeriesCount]media.Sequence
-	end           media.Timestamp
+	ends          [media.SeriesCount]media.Timestamp
 }
 
 func (p *replayProgress) addItem(item ReplayItem) {
 	if item.Gap != nil {
-		p.end = max(p.end, item.Gap.End)
+		series := item.Gap.Track.Series()
+		p.ends[series] = max(p.ends[series], item.Gap.End)
 	} else {
 		series := item.Frame.Sequence.Series()
-		if p.nextSequences[series] = item.Frame.Sequence + 1; series == media.SeriesMain {
-			p.end = max(p.end, item.Frame.CaptureTime+1)
-		}
+		p.nextSequences[series], p.ends[series] = item.Frame.Sequence+1, max(p.ends[series], item.Frame.CaptureTime+1)
 	}
 }
 
@@ -105,7 +106,7 @@ func (p *replayProgress) trimItem(item ReplayItem) bool {
 	if item.Gap == nil {
 		return item.Frame.Sequence >= p.nextSequences[item.Frame.Sequence.Series()]
 	}
-	item.Gap.Start = max(item.Gap.Start, p.end)
+	item.Gap.Start = max(item.Gap.Start, p.ends[item.Gap.Track.Series()])
 	return item.Gap.Start < item.Gap.End
 }
 

@@ -45,6 +45,10 @@ func (s *Server) getTimeline(c *call) (client.Timeline, error) {
 	})}, err
 }
 
+func describeGap(gap recording.Gap) client.ReplayGap {
+	return client.ReplayGap{TimeRange: gap.TimeRange, Reason: string(gap.State), Track: gap.Track}
+}
+
 func (s *Server) replayFootage(c *call) error {
 	period, series := c.query.readPeriod(), c.query.readSeries()
 	camera, err := c.findPathCamera()
@@ -85,7 +89,7 @@ type replayWriter struct{ *bufio.Writer }
 
 func (w replayWriter) writeItem(item recording.Item) error {
 	if item.Gap != nil {
-		return w.writeJSON(replaystream.TypeGap, client.ReplayGap{TimeRange: item.Gap.TimeRange, Reason: string(item.Gap.State)})
+		return w.writeJSON(replaystream.TypeGap, describeGap(recording.Gap{Interval: *item.Gap, Track: item.GapTrack}))
 	}
 	_, _ = w.Write(item.Frame.AppendHeader(replaystream.AppendHeader(w.AvailableBuffer(), replaystream.TypeFrame, item.Frame.EncodedSize())))
 	_, err := w.Write(item.Frame.Payload)

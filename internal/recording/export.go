@@ -67,7 +67,7 @@ func (s *Service) Export(ctx context.Context, w io.Writer, request export.Reques
 	}
 	defer s.exportSlots.Release(1)
 	readCamera := func(camera media.CameraID, sink export.Sink) error {
-		for item, err := range s.replayWithPriority(ctx, camera, request.Range, store.PriorityExport) {
+		for item, err := range (&replay{service: s, camera: camera, priority: store.PriorityExport}).readSeries(ctx, request.Range) {
 			if item.Gap != nil {
 				sink.AddGap(export.Gap{TimeRange: item.Gap.TimeRange, State: string(item.Gap.State)})
 			} else if err == nil {
@@ -81,7 +81,7 @@ func (s *Service) Export(ctx context.Context, w io.Writer, request export.Reques
 	}
 	readTrack := func(camera media.CameraID, track media.Track, times media.TimeRange) iter.Seq2[media.Frame, error] {
 		return func(yield func(media.Frame, error) bool) {
-			for item, err := range s.replayWithPriority(ctx, camera, times, store.PriorityExport, track.Series()) {
+			for item, err := range (&replay{service: s, camera: camera, priority: store.PriorityExport}).readSeries(ctx, times, track.Series()) {
 				if item.Gap == nil && !yield(item.Frame, err) {
 					return
 				}

@@ -32,8 +32,8 @@ const (
 // before times.Start, and a gap for every part of times that has no saved video. Frames that follow
 // a gap are yielded even if the keyframe that they depend on is missing. An error ends the iteration.
 //
-// Without series it reads the main series. Several series are merged by capture time, and the gaps are
-// those of the lowest. Beside the main series, low-rate video is read only for the StateLowRate gaps.
+// Without series it reads the main series. Several series are merged by capture time, each with its
+// own gaps. Beside the main series, low-rate video is read only for the StateLowRate gaps.
 func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		waitCtx, cancel := context.WithTimeout(ctx, replaySlotTimeout)
@@ -47,7 +47,8 @@ func (s *Service) Replay(ctx context.Context, camera media.CameraID, times media
 			return
 		}
 		defer s.replaySlots.Release(1)
-		s.replayWithPriority(ctx, camera, times, store.PriorityReplay, series...)(yield)
+		r := replay{service: s, camera: camera, priority: store.PriorityReplay}
+		r.readSeries(ctx, times, series...)(yield)
 	}
 }
 
@@ -57,6 +58,8 @@ type replay struct {
 	camera   media.CameraID
 	series   media.Series
 	priority store.Priority
+	// isOptional limits the gaps to those of coverage.isTrackGap. It is always set beside another series.
+	isOptional bool
 	// reportStart tells other replays that this one no longer waits for its first frames.
 	reportStart func()
 	yield       func(Item, error) bool
@@ -104,11 +107,15 @@ func (r *replay) waitForStartingReplays() {
 
 func (r *replay) yieldItem(item Item) { r.isStopped = r.isStopped || !r.yield(item, nil) }
 
+func (r *replay) yieldGap(gap Interval) {
+	r.yieldItem(Item{Gap: &gap, GapTrack: r.series.FirstTrack()})
+}
+
 func (r *replay) yieldGapsBefore(end media.Timestamp) {
 	for len(r.gaps) > 0 && r.gaps[0].Start < end {
 		gap := r.gaps[0]
 		r.gaps = r.gaps[1:]
-		r.yieldItem(Item{Gap: &gap})
+		r.yieldGap(gap)
 	}
 }
 
@@ -242,6 +249,6 @@ func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
 	}
 	if gap.End = min(gap.End, r.times.End); r.reportsGaps && gap.Start < gap.End {
 		r.yieldGapsBefore(gap.Start)
-		r.yieldItem(Item{Gap: &gap})
+		r.yieldGap(gap)
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"sync"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/store"
 )
 
-// selectSeries returns the series that a request names, or the main series if it names none. The gaps of
-// the answer are those of primary, the lowest of them.
+// selectSeries returns the series that a request names, or the main series if it names none. The timeline
+// of the answer is that of primary, the lowest of them.
 func selectSeries(requested []media.Series) (selected media.SeriesSet, primary media.Series) {
 	if len(requested) == 0 {
 		return media.NewSeriesSet(media.SeriesMain), media.SeriesMain
@@ -20,18 +19,17 @@ func selectSeries(requested []media.Series) (selected media.SeriesSet, primary m
 	return media.NewSeriesSet(requested...), slices.Min(requested)
 }
 
-// replayWithPriority is Replay without admission control.
-func (s *Service) replayWithPriority(
-	ctx context.Context, camera media.CameraID, times media.TimeRange, priority store.Priority, requested ...media.Series,
-) iter.Seq2[Item, error] {
+// readSeries is Replay without admission control.
+func (r *replay) readSeries(ctx context.Context, times media.TimeRange, requested ...media.Series) iter.Seq2[Item, error] {
+	s, camera := r.service, r.camera
 	return func(yield func(Item, error) bool) {
 		s.startingReplays.Add(1)
 		reportStart := sync.OnceFunc(func() { s.startingReplays.Add(-1) })
 		defer reportStart()
 		c, timeline, err := s.fetchTimeline(ctx, camera, times, requested...)
 		if err == nil {
-			template := replay{service: s, camera: camera, priority: priority, coverage: c, reportStart: reportStart}
-			err = mergeByTime(template.listSources(ctx, times, timeline, requested), func(item Item) bool {
+			r.coverage, r.reportStart = c, reportStart
+			err = mergeByTime(r.listSources(ctx, times, timeline, requested), func(item Item) bool {
 				reportStart() // before yield, which a slow client blocks
 				return yield(item, nil)
 			})
@@ -53,13 +51,16 @@ func (r *replay) listSources(
 		}
 		source, ranges := *r, []media.TimeRange{times}
 		source.series, source.duplicates = series, newDuplicateFilter(r.coverage.estimates, series, times)
-		switch series {
-		case primary:
-			source.reportsGaps = true
-			source.gaps = slices.DeleteFunc(slices.Clone(timeline), func(interval Interval) bool { return interval.State == StateSaved })
-		case media.SeriesLow:
-			ranges = listTimes(timeline, StateLowRate)
+		source.reportsGaps, source.gaps = true, slices.Clone(timeline)
+		if series != primary {
+			source.isOptional, source.gaps = true, r.coverage.buildTimeline(times, series)
+			if series == media.SeriesLow {
+				ranges = listTimes(timeline, StateLowRate)
+			}
 		}
+		source.gaps = slices.DeleteFunc(source.gaps, func(interval Interval) bool {
+			return interval.State == StateSaved || source.isOptional && !r.coverage.isTrackGap(series, interval)
+		})
 		sources = append(sources, source.readRanges(ctx, ranges))
 	}
 	return sources

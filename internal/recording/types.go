@@ -54,6 +54,8 @@ type Interval struct {
 type Item struct {
 	Frame media.Frame
 	Gap   *Interval
+	// GapTrack is the track that Gap describes.
+	GapTrack media.Track
 }
 
 // Area is a latitude and longitude box.

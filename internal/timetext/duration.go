@@ -73,9 +73,13 @@ func ParseDuration(text string) (time.Duration, error) {
 
 var bareMinutesPattern = regexp.MustCompile(`(?i)[\d.]\s*m([^a-z]|$)`)
 
-// ParseRetention is ParseDuration for a period after which data is deleted. It refuses zero, and the
-// unit "m": six minutes instead of six months would delete nearly everything.
+// ParseRetention is ParseDuration for a period after which data is deleted. "forever" and "never" give
+// zero. It refuses a length of zero, and the unit "m": six minutes instead of six months would delete
+// nearly everything.
 func ParseRetention(text string) (time.Duration, error) {
+	if word := normalizeText(text); word == "forever" || word == "never" {
+		return 0, nil
+	}
 	if bareMinutesPattern.MatchString(text) {
 		return 0, fmt.Errorf(`%q is ambiguous; write "months" or "minutes" instead of "m"`, text)
 	}

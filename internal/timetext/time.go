@@ -28,51 +28,94 @@ var (
 		`^(?:(.*?),? (?:at )?)??(\d\d?)(?:((?::\d\d){1,2}(?:\.\d+)?)(?: ?([ap]m))?| ?([ap]m))` +
 			`(?: ?(z|utc|gmt|(?:[a-z]|ak)[sd]t|[+-]\d\d:?\d\d))?(?:,? (?:on )?(.+))?$`)
 	isoSeparatorPattern = regexp.MustCompile(`(\d)t(\d)`)
+	compactClockPattern = regexp.MustCompile(`\b(\d{3,4})(?:[ap]m|z)?\b`)
 	numericDatePattern  = regexp.MustCompile(`^\d+([-./]\d+){2}$`)
 	ordinalPattern      = regexp.MustCompile(`(\d)(?:st|nd|rd|th)\b(?: of\b)?`)
-	clockWords          = strings.NewReplacer("a.m.", "am", "p.m.", "pm", "noon", "12pm")
+	clockWords          = strings.NewReplacer("a.m.", "am", "p.m.", "pm", "noon", "12pm", "midnight", "12am")
 	relativeDays        = map[string]int{"": 0, "today": 0, "yesterday": -1, "tomorrow": 1}
 )
 
+// typedTime is what a text states. Unless it has an instant, it is a wall clock time in zone.
+type typedTime struct {
+	// instant is not zero for a time relative to now.
+	instant time.Time
+	// date is today if the text has none, and clock is 00:00 if it has none.
+	date, clock time.Time
+	zone        string
+	hasDate     bool
+	// isDayBoundary is set for "midnight" and for a date alone. Either stands for one end of its day.
+	isDayBoundary bool
+}
+
 // ParseTime reads a time that is absolute, or relative to now. Without a zone it is in the zone of
-// now, and without a date it is today's.
+// now, and without a date it is today's. A date alone is the start of its day.
 func ParseTime(text string, now time.Time) (time.Time, error) {
-	parsed, _, err := parseText(text, now)
-	return parsed, err
-}
-
-// ParseStart is ParseTime, but refuses a future time with no date. After midnight, "14:05" most likely
-// means the previous day, and a hold or an export of the wrong day would miss the footage.
-func ParseStart(text string, now time.Time) (time.Time, error) {
-	parsed, hasDate, err := parseText(text, now)
-	if err == nil && !hasDate && parsed.After(now) {
-		err = fmt.Errorf("that time is in the future today; add the date, such as %q", now.AddDate(0, 0, -1).Format(time.DateOnly)+" "+text)
+	typed, err := parseText(text, now)
+	if err != nil {
+		return time.Time{}, err
 	}
-	return parsed, err
+	return typed.resolveTime(now.Location())
 }
 
-func parseText(text string, now time.Time) (parsed time.Time, hasDate bool, err error) {
+func (t typedTime) resolveTime(location *time.Location) (time.Time, error) {
+	switch {
+	case !t.instant.IsZero():
+		return t.instant, nil
+	case t.isDayBoundary && t.zone == "":
+		return findStartOfDay(t.date, location), nil
+	default:
+		return applyZone(combineDateAndClock(t.date, t.clock, time.UTC), t.zone, location)
+	}
+}
+
+// findStartOfDay allows for a daylight saving change that skips 00:00.
+func findStartOfDay(date time.Time, location *time.Location) time.Time {
+	start := combineDateAndClock(date, time.Time{}, location)
+	if start.Day() != date.Day() {
+		_, start = start.ZoneBounds()
+	}
+	return start
+}
+
+// parseText reads three or four digits as a time of day if the text has no other reading.
+func parseText(text string, now time.Time) (typedTime, error) {
 	if text = normalizeText(text); text == "" || len(text) > maxTextLength {
-		return time.Time{}, false, errUnknownForm
+		return typedTime{}, errUnknownForm
 	}
 	if relative, isRelative := parseRelative(text, now); isRelative {
-		return relative, true, nil
+		return typedTime{instant: relative, hasDate: true}, nil
 	}
+	isMidnight := strings.Contains(text, "midnight")
 	text = isoSeparatorPattern.ReplaceAllString(clockWords.Replace(text), "$1 $2")
-	var clock time.Time
-	dateText, zone := text, ""
-	if parts := clockPattern.FindStringSubmatch(text); parts != nil {
-		dateText, zone = strings.TrimSpace(parts[1]+" "+parts[7]), parts[6]
-		if clock, err = parseClock(parts[2] + cmp.Or(parts[3], ":00") + parts[4] + parts[5]); err != nil {
-			return time.Time{}, false, err
+	typed, err := parseDateAndClock(text, now)
+	if typed.isDayBoundary = typed.isDayBoundary || isMidnight; err == nil {
+		return typed, nil
+	}
+	for _, match := range slices.Backward(compactClockPattern.FindAllStringSubmatchIndex(text, -1)) {
+		start, minutes, end := match[2], match[3]-2, match[3]
+		compact, compactErr := parseDateAndClock(text[:minutes]+":"+text[minutes:], now)
+		if compactErr != nil {
+			continue
+		}
+		if number, _ := strconv.Atoi(text[start:end]); now.Year()-1 <= number && number <= now.Year()+1 {
+			return typedTime{}, fmt.Errorf("%d is ambiguous; write a whole date, or %s:%s", number, text[start:minutes], text[minutes:end])
+		}
+		return compact, nil
+	}
+	return typedTime{}, err
+}
+
+func parseDateAndClock(text string, now time.Time) (typed typedTime, err error) {
+	parts := clockPattern.FindStringSubmatch(text)
+	if typed.isDayBoundary = parts == nil; parts != nil {
+		text, typed.zone = strings.TrimSpace(parts[1]+" "+parts[7]), parts[6]
+		if typed.clock, err = parseClock(parts[2] + cmp.Or(parts[3], ":00") + parts[4] + parts[5]); err != nil {
+			return typedTime{}, err
 		}
 	}
-	date, err := parseDate(dateText, now)
-	if err != nil {
-		return time.Time{}, false, err
-	}
-	parsed, err = applyZone(combineDateAndClock(date, clock, time.UTC), zone, now.Location())
-	return parsed, dateText != "", err
+	typed.hasDate = text != ""
+	typed.date, err = parseDate(text, now)
+	return typed, err
 }
 
 func parseRelative(text string, now time.Time) (time.Time, bool) {

@@ -29,6 +29,9 @@ func TestParseTime(t *testing.T) {
 		"8 Jan": "2027-01-08T06:00:00Z", "Jan 8th 9am": "2027-01-08T15:00:00Z", "1st of January": "2027-01-01T06:00:00Z",
 		"January 8": "2027-01-08T06:00:00Z", "August 1st, 2026 9am": "2026-08-01T14:00:00Z",
 		"9am last friday": "2027-01-29T15:00:00Z", "Thu Jan 28 09:15:00 CST 2027": "2027-01-28T15:15:00Z",
+		"0744": "2027-01-31T13:44:00Z", "744am": "2027-01-31T13:44:00Z", "744 PM": "2027-02-01T01:44:00Z", "2030": "2027-02-01T02:30:00Z",
+		"yesterday 1405": "2027-01-30T20:05:00Z", "jan 28 0744": "2027-01-28T13:44:00Z", "jan 28 2027 2015": "2027-01-29T02:15:00Z",
+		"2027-01-28 0744 -0500": "2027-01-28T12:44:00Z", "midnight": "2027-01-31T06:00:00Z",
 	} {
 		parsed, err := ParseTime(text, now)
 		assert.NoError(t, err, text)
@@ -38,8 +41,8 @@ func TestParseTime(t *testing.T) {
 		"2027-03-14 02:30": "daylight saving", "2027-11-07 01:30": "daylight saving",
 		"01/02/2027": "January 2 or February 1", "dec 30": "add the year", "monday": "ambiguous", "9:00 EST": "UTC offset",
 		"30th December": "add the year", "29 Feb": "add the year",
-		"13pm": "time of day", "2/30/2027": "expected a time", "1405": "expected a time", "jan 28 2027 evening": "expected a time",
-		"9": "expected a time", "2027": "expected a time", "9.15": "expected a time", "1/28/2027 9": "expected a time",
+		"13pm": "time of day", "2/30/2027": "expected a time", "1465": "expected a time", "jan 28 2027 evening": "expected a time",
+		"9": "expected a time", "2027": "20:27", "9.15": "expected a time", "1/28/2027 9": "expected a time",
 		"": "expected a time", "+10m": "expected a time", "999999d": "expected a time",
 	} {
 		_, err := ParseTime(text, now)
@@ -55,6 +58,56 @@ func TestFutureStartTimeNeedsADate(t *testing.T) {
 		_, err := ParseStart(text, now)
 		require.NoError(t, err, text)
 	}
+}
+
+func TestEndIncludesItsDayAndFollowsTheStart(t *testing.T) {
+	for _, test := range []struct{ zone, start, end, expected string }{
+		{"America/Chicago", "Jan 7", "Jan 8", "2027-01-09 00:00 CST"},
+		{"America/Chicago", "yesterday", "yesterday", "2027-01-31 00:00 CST"},
+		{"America/Chicago", "", "2027-01-08", "2027-01-09 00:00 CST"},
+		{"America/Chicago", "", "7:45", "2027-01-31 07:45 CST"},
+		{"America/Chicago", "Jan 7", "Jan 8 00:00", "2027-01-08 00:00 CST"},
+		{"America/Chicago", "Jan 7", "Jan 8 midnight", "2027-01-09 00:00 CST"},
+		{"America/Chicago", "Jan 7", "2 days ago", "2027-01-29 09:00 CST"},
+		{"America/Chicago", "yesterday 7:00", "7:45", "2027-01-30 07:45 CST"},
+		{"America/Chicago", "yesterday 7:00", "today 7:45", "2027-01-31 07:45 CST"},
+		{"America/Chicago", "Jan 7 23:30", "0015", "2027-01-08 00:15 CST"},
+		{"America/Chicago", "Jan 7 20:00", "3:00 UTC", "2027-01-07 21:00 CST"},
+		{"America/Chicago", "7:00", "midnight", "2027-02-01 00:00 CST"},
+		{"America/Chicago", "2026-03-08 22:00", "2:30", "2026-03-09 02:30 CDT"},
+		{"America/Chicago", "2026-11-01 1:45 CDT", "1:15 CST", "2026-11-01 01:15 CST"},
+		{"America/Chicago", "2026-11-01", "2026-11-01", "2026-11-02 00:00 CST"},
+		{"America/Chicago", "2026-10-31 23:00", "1:30", "daylight saving"},
+		{"America/Chicago", "8:40", "8:05", "is not after start"},
+		{"America/Havana", "2026-03-07", "2026-03-07", "2026-03-08 01:00 CDT"},
+		{"Asia/Tokyo", "Jan 7 1:00", "17:00 UTC", "2027-01-07 02:00 JST"},
+	} {
+		zone, err := time.LoadLocation(test.zone)
+		require.NoError(t, err)
+		now := time.Date(2027, 1, 31, 9, 0, 0, 0, zone)
+		start, err := ParseStart(test.start, now)
+		require.Equal(t, test.start == "", err != nil)
+		end, err := ParseEnd(test.end, start, now)
+		actual := end.In(zone).Format("2006-01-02 15:04 MST")
+		if err != nil {
+			actual = err.Error()
+		}
+		assert.Contains(t, actual, test.expected, "%q to %q", test.start, test.end)
+	}
+}
+
+func FuzzParseEnd(f *testing.F) {
+	for _, seed := range []string{"0744", "7:45 -1200", "midnight", "jan 8"} {
+		f.Add(seed)
+	}
+	now := time.Date(2027, 1, 31, 9, 0, 0, 0, time.UTC)
+	start := now.Add(-3 * Day)
+	f.Fuzz(func(t *testing.T, text string) {
+		typed, _ := parseText(text, now)
+		if end, err := ParseEnd(text, start, now); err == nil && !typed.hasDate {
+			require.WithinRange(t, end, start.Add(1), start.Add(Day))
+		}
+	})
 }
 
 func FuzzParseTime(f *testing.F) {
@@ -81,6 +134,14 @@ func TestParseDuration(t *testing.T) {
 		actual, err := ParseDuration(text)
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual, text)
+	}
+}
+
+func TestNeverAndForeverKeepAllFootage(t *testing.T) {
+	for _, text := range []string{"forever", " Never "} {
+		period, err := ParseRetention(text)
+		require.NoError(t, err)
+		require.Zero(t, period)
 	}
 }
 

@@ -101,8 +101,12 @@ func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 // acknowledged frame as unknown, but never as absent.
 func checkMissingFramesAreUnavailable(h *History, report reportFunc) {
 	for _, p := range h.replays {
-		unavailable := p.gaps["unavailable"]
 		for _, f := range listMissingFrames(p) {
+			kind := gapKind{f.track, "unavailable"}
+			if f.track == trackPosition {
+				kind.track = trackVideo
+			}
+			unavailable := p.gaps[kind]
 			containsFrame := func(gap timeRange) bool { return gap.containsTime(f.capturedAt, maxCaptureTimeError) }
 			// A timeline has one state for each time, so a clone's video can cover the camera's gap.
 			if len(p.camera.devices) == 1 && f.capturedAt >= p.start && !slices.ContainsFunc(unavailable, containsFrame) {

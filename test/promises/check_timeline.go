@@ -20,12 +20,12 @@ func checkLostFramesNeverAppear(h *History, report reportFunc) {
 	}
 }
 
-// visitFramesInGaps visits each main video frame of a device 0 that lies in a gap with the given state.
+// visitFramesInGaps visits each frame of a device 0 that lies in a gap of its track with the given state.
 func (h *History) visitFramesInGaps(state string, visit func(*replay, timeRange, *frame)) {
 	for _, p := range h.replays {
-		for _, gap := range p.gaps[state] {
-			for _, f := range p.camera.devices[0].frames {
-				if f.track == trackVideo && gap.containsTime(f.findRecordedTime()) {
+		for _, f := range p.camera.devices[0].frames {
+			for _, gap := range p.gaps[gapKind{f.track, state}] {
+				if gap.containsTime(f.findRecordedTime()) {
 					visit(p, gap, f)
 				}
 			}

@@ -117,8 +117,8 @@ type replay struct {
 	start, end time.Duration
 	errorText  string
 	frames     []replayedFrame
-	// gaps has the ranges for which the node reported no main video, by timeline state.
-	gaps map[string][]timeRange
+	// gaps has the ranges for which the node reported no frames.
+	gaps map[gapKind][]timeRange
 }
 
 type timeRange struct{ start, end time.Duration }
@@ -200,3 +200,6 @@ func (h *History) countFaultyNodes(start, end time.Duration) int {
 	}
 	return len(faultyNodes)
 }
+
+// gapKind is the track of a replay's gap and its timeline state.
+type gapKind struct{ track, state string }

@@ -214,14 +214,15 @@ func (r *reader) addReplayLine(l *line) error {
 		return updateEntry(r.camerasByID, "camera", l.Camera, func(c *camera) {
 			p := &replay{
 				id: l.Replay, camera: c, isFinal: l.Final, time: l.Time,
-				start: r.convertUTC(l.StartUTC), end: r.convertUTC(l.EndUTC), errorText: l.Error, gaps: map[string][]timeRange{},
+				start: r.convertUTC(l.StartUTC), end: r.convertUTC(l.EndUTC), errorText: l.Error, gaps: map[gapKind][]timeRange{},
 			}
 			r.replaysByID[p.id] = p
 			r.replays = append(r.replays, p)
 		})
 	case "replay_gap":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {
-			p.gaps[l.Reason] = append(p.gaps[l.Reason], timeRange{r.convertUTC(l.StartUTC), r.convertUTC(l.EndUTC)})
+			kind := gapKind{l.Track, l.Reason}
+			p.gaps[kind] = append(p.gaps[kind], timeRange{r.convertUTC(l.StartUTC), r.convertUTC(l.EndUTC)})
 		})
 	case "replay_frame":
 		return updateEntry(r.replaysByID, "replay", l.Replay, func(p *replay) {

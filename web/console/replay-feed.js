@@ -68,13 +68,15 @@ export class ReplayFeed {
   /** @returns {import("./feeds.js").FeedStatus} */
   getStatus() {
     const { playback } = this.#model;
-    const { gapReason = "", errorMessage } = this.#reader;
+    const { errorMessage } = this.#reader;
+    const [gapReason = "", audioGapReason] = ["video", "audio"].map((track) => this.#reader.getGapReason(track));
     const lag = playback.getTime() - (this.#player.picture?.time ?? -Infinity);
     const gapLabel = gapReason === "low_rate" ? "" : RECORDING_STATE_LABELS[gapReason];
     const cause = gapLabel || errorMessage || describeDecodingError(this.#player);
     const isSeeking = readClock() - this.#startedAt <= SEEK_WARNING_DELAY_MS;
     const isLate = !isSeeking && lag > MAX_REPLAY_LAG_MS * (cause ? 1 : Math.max(playback.speed, 1));
-    const detail = playback.isPaused ? "Paused" : `${describeSound(this.#audio)}${playback.speed}× speed`;
+    const sound = audioGapReason ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);
+    const detail = playback.isPaused ? "Paused" : `${sound}${playback.speed}× speed`;
     return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail };
   }
 

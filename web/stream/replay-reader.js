@@ -34,7 +34,7 @@ export class ReplayReader {
   #rangeDurationMs = FIRST_RANGE_DURATION_MS;
   #newestFrameTime = -Infinity;
   #retryAt = 0;
-  /** @type {Gap[]} In time order. */
+  /** @type {Gap[]} */
   #gaps = [];
   #controller = new AbortController();
 
@@ -59,9 +59,12 @@ export class ReplayReader {
     });
   }
 
-  /** Why the position has no main video, if it is known to have none. */
-  get gapReason() {
-    return this.#gaps.findLast((gap) => gap.start <= this.position && this.position < gap.end)?.reason;
+  /**
+   * Returns why the position has no frames of track, if it is known to have none.
+   * @param {string} track
+   */
+  getGapReason(track) {
+    return this.#gaps.findLast((gap) => gap.track === track && gap.start <= this.position && this.position < gap.end)?.reason;
   }
 
   close() {
@@ -83,8 +86,8 @@ export class ReplayReader {
       this.#rangeDurationMs = RANGE_DURATION_MS;
     }
     if (mayRetry && openGaps.length > 0) {
-      const end = Math.min(openGaps[openGaps.length - 1].end, needed.end) + REORDER_MARGIN_MS;
-      await this.#readRange({ start: Math.max(openGaps[0].start, needed.start), end });
+      const end = Math.min(Math.max(...openGaps.map((gap) => gap.end)), needed.end) + REORDER_MARGIN_MS;
+      await this.#readRange({ start: Math.max(Math.min(...openGaps.map((gap) => gap.start)), needed.start), end });
     }
   }
 

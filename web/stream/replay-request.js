@@ -4,7 +4,7 @@ import { parseFrame, parseJSON, RecordParser } from "./records.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
 /**
- * @typedef {TimeRange & {reason: string}} Gap
+ * @typedef {TimeRange & {reason: string, track: string}} Gap
  * @typedef {object} ReplayTarget
  * @property {number} cameraId
  * @property {boolean} [hasAudio]
@@ -23,7 +23,7 @@ const MAX_PRESENTATION_OFFSET_MS = 250;
  * Reads range from the keyframe at or before its start, with the low rate where the main video is missing.
  * @param {ReplayTarget} target
  * @param {TimeRange} range
- * @returns {Promise<Gap[]>} The gaps of the main video.
+ * @returns {Promise<Gap[]>} The gaps of every requested track.
  */
 export async function readReplay(target, range) {
   const { gaps, keyframe } = await readResponse(target, range);
@@ -55,7 +55,7 @@ async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames
     keyframe ??= frames.find(({ isVideo }) => isVideo);
     onFrames(frames);
     for (const { type, body } of records) {
-      if (type === RECORD_GAP) gaps.push(parseRange(/** @type {{start: string, end: string, reason: string}} */ (parseJSON(body))));
+      if (type === RECORD_GAP) gaps.push({ track: "video", ...parseRange(/** @type {Record<"start" | "end" | "reason", string>} */ (parseJSON(body))) });
       if (type === RECORD_ERROR) throw new Error(parseJSON(body).message);
       if (type === RECORD_END) return { gaps, keyframe };
     }

@@ -127,7 +127,7 @@ func (h *History) writeReplayEvents(w *lineWriter) {
 			}
 			for _, gap := range replay.Gaps {
 				w.beginEvent("replay_gap").addInteger("replay", id).addInteger("start_utc_us", int64(gap.Start)).
-					addInteger("end_utc_us", int64(gap.End)).addValue("reason", gap.Reason).endEvent()
+					addInteger("end_utc_us", int64(gap.End)).addValue("reason", gap.Reason).addValue("track", gap.Track.String()).endEvent()
 			}
 			id++
 		}

@@ -152,10 +152,11 @@ type ReplayedFrame struct {
 	UncertaintyMs uint32
 }
 
-// ReplayedGap is a range for which a replay reported no footage.
+// ReplayedGap is a range for which a replay reported no frames of Track.
 type ReplayedGap struct {
 	media.TimeRange
 	Reason string
+	Track  media.Track
 }
 
 // Revocation is one key_revoke event.
