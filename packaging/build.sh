@@ -1,17 +1,16 @@
 #!/usr/bin/env bash
 # Builds static binaries and Debian packages in dist/.
-# VERSION overrides the version; ARCHITECTURES lists Debian architectures.
+# ARCHITECTURES lists Debian architectures.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
 
-version=${VERSION:-$(sed -n 's/^var version = "\(.*\)"$/\1/p' cmd/fieldcam/main.go)}
 staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 export CGO_ENABLED=0
 
 build_binary() {
-	GOOS=linux GOARCH=$1 GOARM=7 go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$2" ./cmd/fieldcam
+	GOOS=linux GOARCH=$1 GOARM=7 go build -trimpath -ldflags "-s -w" -o "$2" ./cmd/fieldcam
 }
 
 build_package() {
@@ -20,13 +19,13 @@ build_package() {
 	install -D -m 0644 -t "$root/etc/fieldcam" packaging/node.yaml packaging/debian/agent.env
 	install -D -m 0644 -t "$root/usr/lib/systemd/system" packaging/debian/*.service
 	install -D -m 0644 packaging/debian/sysctl.conf "$root/usr/lib/sysctl.d/60-fieldcam.conf"
-	install -D -m 0644 -t "$root/usr/share/doc/fieldcam" docs/*.md
+	install -D -m 0644 -t "$root/usr/share/doc/fieldcam" CHANGELOG.md docs/*.*
+	install -D -m 0644 -t "$root/usr/share/doc/fieldcam/images" docs/images/*
 	install -D -m 0644 LICENSE "$root/usr/share/doc/fieldcam/copyright"
 	install -D -m 0644 "$staging/completion" "$root/usr/share/bash-completion/completions/fieldcam"
 	install -D -t "$root/DEBIAN" packaging/debian/{postinst,prerm}
 	find "$root/etc" -type f -printf '/etc/%P\n' >"$root/DEBIAN/conffiles"
-	# In a Debian version, "~" sorts a pre-release before its release.
-	sed -e "s/@VERSION@/${version//-/\~}/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@SIZE@/$(du -sk "$root" | cut -f1)/" \
+	sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@SIZE@/$(du -sk "$root" | cut -f1)/" \
 		packaging/debian/control >"$root/DEBIAN/control"
 	dpkg-deb --root-owner-group -Zgzip --build "$root" "dist/fieldcam_${version}_$architecture.deb"
 }
@@ -35,6 +34,7 @@ rm -rf dist
 mkdir dist
 build_binary "$(go env GOHOSTARCH)" "$staging/fieldcam"
 "$staging/fieldcam" completion bash >"$staging/completion"
+version=$("$staging/fieldcam" --version | cut -d " " -f 3)
 for architecture in ${ARCHITECTURES:-amd64 arm64 armhf}; do
 	go_architecture=${architecture%hf}
 	build_binary "$go_architecture" "dist/fieldcam-linux-$go_architecture"

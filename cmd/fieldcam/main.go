@@ -13,9 +13,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// version is set by the linker in release builds.
-var version = "0.1.0-dev"
-
 var rootCommand = &cobra.Command{
 	Use:           "fieldcam",
 	Short:         "Live video from moving cameras over bonded cellular links, saved on two nodes",
