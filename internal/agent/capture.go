@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"example.com/fieldcam/internal/agent/core"
@@ -14,6 +15,8 @@ import (
 const (
 	videoTimeout          = 3 * time.Second
 	maxPositionBackdating = 500 * time.Millisecond
+	// markerTimeout is below the request timeout of control.SendMarker.
+	markerTimeout = 4 * time.Second
 )
 
 // startSources reads the main source, and the low source for as long as the main one lasts.
@@ -105,12 +108,28 @@ func (c *camera) captureSample(now media.Instant, sample core.Sample) {
 	}
 }
 
-// recordMarker returns once the spool has marker. Any goroutine may call it.
+// recordMarker returns nil once marker is synced to the spool or acknowledged by the cluster. Any goroutine may call it.
 func (c *camera) recordMarker(ctx context.Context, marker media.Marker) error {
-	return c.loop.callInLoop(ctx, func(now media.Instant) error {
-		_, err := c.core.Capture(now, core.Sample{Track: media.TrackEvent, Keyframe: true, Captured: now, Payload: marker.Encode()})
+	durable := make(chan struct{})
+	err := c.loop.callInLoop(ctx, func(now media.Instant) error {
+		id, err := c.core.Capture(now, core.Sample{Track: media.TrackEvent, Keyframe: true, Captured: now, Payload: marker.Encode()})
+		if err == nil {
+			c.core.NotifyWhenDurable(id, func() { close(durable) })
+		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-durable:
+		return nil
+	case <-time.After(markerTimeout):
+		return fmt.Errorf("the %s was neither acknowledged by the cluster nor synced to the spool %q within %v; "+
+			"the agent keeps trying both, and loses it if it stops first", marker.Kind, c.spoolDirectory, markerTimeout)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (c *camera) endSource(err error) {

@@ -1,17 +1,24 @@
 package media
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
+
+// MaxFrameInterval is the longest step in capture time between two frames of a source that has not paused.
+const MaxFrameInterval = 2 * time.Second
 
 const (
-	lossFormat = "loss:%d %d %d %d"
-	idleFormat = "idle:%d %d"
+	lossFormat  = "loss:%d %d %d %d"
+	pauseFormat = "pause:%d %d %d"
 )
 
 // Loss is the payload of a TrackEvent frame that reports frames that were captured and will never be
 // uploaded. The frame's capture time is Times.End-1, and a correction of it moves Times.
 type Loss struct {
-	Series     Series
-	Times      TimeRange
+	Series Series
+	Times  TimeRange
+	// FrameCount is zero where an agent of spool format version 2 only presumed a loss.
 	FrameCount uint32
 }
 
@@ -29,29 +36,38 @@ func ParseLoss(payload []byte) (l Loss, err error) {
 	return l, nil
 }
 
-// Idle is the payload of a TrackEvent frame that proves that a spool's agent captured no main video within
-// Times. It is dated like a Loss.
-type Idle struct{ Times TimeRange }
-
-// Encode returns the payload of i.
-func (i Idle) Encode() []byte { return fmt.Appendf(nil, idleFormat, i.Times.Start, i.Times.End) }
-
-// ParseIdle decodes the result of Idle.Encode.
-func ParseIdle(payload []byte) (i Idle, err error) {
-	if _, err = fmt.Sscanf(string(payload), idleFormat, &i.Times.Start, &i.Times.End); err != nil || !isValidGap(i.Times) {
-		return Idle{}, fmt.Errorf("payload %.60q is not an idle record", payload)
-	}
-	return i, nil
+// Pause is the payload of a TrackEvent frame that reports the time between two consecutive pictures or audio frames of
+// its own run. It is dated like a Loss.
+//
+// Stored events may also have the payload "idle:START END" for the time between two runs. It is ignored: a run on
+// an unwritable disk may have captured within it and left no trace.
+type Pause struct {
+	Series Series
+	Times  TimeRange
 }
 
-// DescribedTimes returns the range that a Loss or Idle event reports, and the capture time of any other frame.
+// Encode returns the payload of p.
+func (p Pause) Encode() []byte {
+	return fmt.Appendf(nil, pauseFormat, p.Series, p.Times.Start, p.Times.End)
+}
+
+// ParsePause decodes the result of Pause.Encode.
+func ParsePause(payload []byte) (p Pause, err error) {
+	_, err = fmt.Sscanf(string(payload), pauseFormat, &p.Series, &p.Times.Start, &p.Times.End)
+	if err != nil || p.Series >= SeriesCount || !isValidGap(p.Times) {
+		return Pause{}, fmt.Errorf("payload %.60q is not a pause record", payload)
+	}
+	return p, nil
+}
+
+// DescribedTimes returns the range that a Loss or Pause event reports, and the capture time of any other frame.
 func (f *Frame) DescribedTimes() TimeRange {
 	stated := TimeRange{End: 1}
 	if f.Track == TrackEvent {
 		if loss, err := ParseLoss(f.Payload); err == nil {
 			stated = loss.Times
-		} else if idle, err := ParseIdle(f.Payload); err == nil {
-			stated = idle.Times
+		} else if pause, err := ParsePause(f.Payload); err == nil {
+			stated = pause.Times
 		}
 	}
 	return TimeRange{Start: f.CaptureTime + 1 - (stated.End - stated.Start), End: f.CaptureTime + 1}

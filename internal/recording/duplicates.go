@@ -11,9 +11,9 @@ import (
 // maxComparedFrames bounds the memory of a duplicateFilter. It is about ten hours of video.
 const maxComparedFrames = 1 << 20
 
-// duplicateFilter finds the frames that a restored copy of a spool has uploaded again. The copy numbers a
-// run that never connected in a new incarnation, and may shift its estimated times, so only the run and
-// the payload identify a frame. A nil filter finds none.
+// duplicateFilter finds the frames that a spool has uploaded again because it had no record of their sequences: it
+// is a restored copy, or its disk was stalled or read-only. It numbers them in a new incarnation, with estimated times
+// that may differ, so only the run and the payload identify a frame. A nil filter finds none.
 type duplicateFilter struct {
 	seed       maphash.Seed
 	runs       map[media.RunID]*firstUpload
@@ -32,15 +32,12 @@ type firstUpload struct {
 	matchCounts      map[uint64]int32
 }
 
-// newDuplicateFilter returns nil unless two incarnations of series have estimated frames within times.
+// newDuplicateFilter returns nil unless series has estimated frames within times.
 func newDuplicateFilter(estimates store.Estimates, series media.Series, times media.TimeRange) *duplicateFilter {
-	var incarnations []media.Incarnation
-	for _, estimate := range estimates {
-		if first := estimate.Sequences.Start; first.Series() == series && estimate.Stated.Overlaps(times) {
-			incarnations = append(incarnations, first.Incarnation())
-		}
+	mayRepeatFrames := func(estimate store.Estimate) bool {
+		return estimate.Sequences.Start.Series() == series && estimate.Stated.Overlaps(times)
 	}
-	if len(slices.Compact(incarnations)) < 2 {
+	if !slices.ContainsFunc(estimates, mayRepeatFrames) {
 		return nil
 	}
 	return &duplicateFilter{seed: maphash.MakeSeed(), runs: map[media.RunID]*firstUpload{}}
@@ -48,7 +45,7 @@ func newDuplicateFilter(estimates store.Estimates, series media.Series, times me
 
 // addFrame takes the next frame in sequence order and reports whether it is new.
 func (f *duplicateFilter) addFrame(frame *media.Frame) bool {
-	if f == nil || frame.Flags&media.FlagEstimatedTime == 0 {
+	if f == nil {
 		return true
 	}
 	hash, incarnation := maphash.Bytes(f.seed, frame.Payload), frame.Sequence.Incarnation()
@@ -62,6 +59,9 @@ func (f *duplicateFilter) addFrame(frame *media.Frame) bool {
 			first.hashCounts[hash]++
 			f.frameCount++
 		}
+		return true
+	}
+	if frame.Flags&media.FlagEstimatedTime == 0 {
 		return true
 	}
 	if incarnation != first.laterIncarnation {

@@ -3,9 +3,11 @@ package recording
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -26,4 +28,29 @@ func TestLonePositionProvesNothingAboutVideo(t *testing.T) {
 	position[0].Track = media.TrackPosition
 	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(stream.Frames(0, 20), position)}
 	require.Equal(t, []Interval{{stream.Times(50, 70), StateNotUploaded}}, c.buildTimeline(stream.Times(50, 70)))
+}
+
+func TestLossIsNotExtendedOverFramesThatAwaitUpload(t *testing.T) {
+	frames := storetest.NewStream(1).Frames(0, 60)
+	for i := range frames {
+		frames[i].Track, frames[i].CaptureTime = media.TrackVideo, media.Timestamp(i+1)*30_000
+	}
+	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(frames[:20], frames[42:]), missing: collectSpans(frames[20:40])}
+	waiting := media.TimeRange{Start: frames[40].CaptureTime, End: frames[41].CaptureTime + 1}
+	require.Equal(t, []Interval{{waiting, StateNotUploaded}}, c.buildTimeline(waiting))
+}
+
+func TestMissingSequencesAloneProveNoLoss(t *testing.T) {
+	video := storetest.NewStream(1)
+	audio, resumed := video.WithSeries(media.SeriesAudio), video
+	resumed.Start = video.Time(70)
+	for series, readable := range map[media.Series]store.SpanSet{
+		// Ten frames do not fill 8 s.
+		media.SeriesMain: collectSpans(video.Frames(0, 20), resumed.Frames(30, 50)),
+		// The camera's report does not list its audio backlog.
+		media.SeriesAudio: collectSpans(audio.Frames(0, 20), audio.Frames(100, 120)),
+	} {
+		c := coverage{isComplete: true, isExhaustive: true, readable: readable, backlog: Backlog{ReportedAt: video.Time(9000)}}
+		assert.Equal(t, []Interval{{video.Times(20, 100), StateUnknown}}, c.buildTimeline(video.Times(20, 100), series))
+	}
 }

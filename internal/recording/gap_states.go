@@ -9,52 +9,10 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// borderTolerance allows for a frame interval between a described range and the frames that it borders.
-const borderTolerance = 100 * time.Millisecond
+// expiryTolerance allows for a frame interval between the newest deleted frame and the one after it.
+const expiryTolerance = 100 * time.Millisecond
 
-// seriesTimes is what the stored frames of one series say about time.
-type seriesTimes struct {
-	saved []media.TimeRange
-	// paused are the times across which the sequences are consecutive.
-	paused []media.TimeRange
-	// holes are the times of the sequences that are missing within an incarnation.
-	holes []media.TimeRange
-}
-
-func classifySpans(spans store.SpanSet) (times seriesTimes) {
-	for i, span := range spans {
-		// A picture outside the span can have the capture time of its first or last position.
-		interior := media.TimeRange{Start: span.Time.Start + 1, End: span.Time.End - 1}
-		times.saved, times.paused = append(times.saved, findSavedTimes(span)), append(times.paused, interior)
-		if i == 0 {
-			continue
-		}
-		previous := spans[i-1]
-		between := media.TimeRange{Start: previous.Time.End, End: span.Time.Start}
-		if previous.Sequences.End == span.Sequences.Start {
-			times.paused = append(times.paused, media.TimeRange{Start: between.Start - 1, End: between.End + 1})
-		} else if previous.Sequences.Start.Incarnation() == span.Sequences.Start.Incarnation() {
-			times.holes = append(times.holes, between)
-		}
-	}
-	return times
-}
-
-// findSavedTimes returns the part of span that is not only positions. A margin of up to one frame interval
-// comes from a position at the end of the span, and is no gap.
-func findSavedTimes(span store.Span) media.TimeRange {
-	if span.Sequences.Start.Series() != media.SeriesMain {
-		return span.Time
-	}
-	saved := span.Video
-	if span.HasVideo() && saved.Start.Sub(span.Time.Start) <= store.MaxFrameInterval {
-		saved.Start = span.Time.Start
-	}
-	if span.HasVideo() && span.Time.End.Sub(saved.End) <= store.MaxFrameInterval {
-		saved.End = span.Time.End
-	}
-	return saved
-}
+var allTimes = media.TimeRange{Start: math.MinInt64, End: math.MaxInt64}
 
 func listSpanTimes(spans store.SpanSet, series media.Series) (ranges []media.TimeRange) {
 	for _, span := range spans.Overlapping(series.Sequences()) {
@@ -70,19 +28,19 @@ func widenRanges(ranges []media.TimeRange, margin time.Duration) (widened []medi
 	return widened
 }
 
-// extendToNeighbors extends each end of ranges by borderTolerance if one of neighbors is that near. Without
-// a neighbor, that time may have frames that are not uploaded yet.
-func extendToNeighbors(ranges, neighbors []media.TimeRange) []media.TimeRange {
-	extended := widenRanges(ranges, borderTolerance)
-	for i, r := range ranges {
-		if !slices.ContainsFunc(neighbors, media.TimeRange{Start: extended[i].Start, End: r.Start}.Overlaps) {
-			extended[i].Start = r.Start
-		}
-		if !slices.ContainsFunc(neighbors, media.TimeRange{Start: r.End, End: extended[i].End + 1}.Overlaps) {
-			extended[i].End = r.End
-		}
+// listBorders returns the times between one of ranges and its neighbor in described, which includes ranges, that are too
+// short for a frame.
+func listBorders(ranges, described []media.TimeRange, maxStep time.Duration) []media.TimeRange {
+	if len(ranges) == 0 {
+		return nil
 	}
-	return extended
+	isBoundary := map[media.Timestamp]bool{}
+	for _, r := range ranges {
+		isBoundary[r.Start], isBoundary[r.End] = true, true
+	}
+	return slices.DeleteFunc(subtractRanges(allTimes, []media.TimeRange{allTimes}, described), func(r media.TimeRange) bool {
+		return r.End > r.Start.Add(maxStep) || !isBoundary[r.Start] && !isBoundary[r.End]
+	})
 }
 
 func listTimesBefore(end media.Timestamp) []media.TimeRange {
@@ -110,40 +68,43 @@ func (c *coverage) removeEstimated(ranges []media.TimeRange) []media.TimeRange {
 // buildTimeline gives each time the state of the strongest evidence about it, or StateUnknown.
 func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Series) []Interval {
 	selected, series := selectSeries(requested)
-	stored, missing := classifySpans(c.readable.Overlapping(series.Sequences())), listSpanTimes(c.missing, series)
+	readable, unreadable := c.readable.Overlapping(series.Sequences()), c.missing.Overlapping(series.Sequences())
+	stored := classifySpans(readable, c.records.pauses)
 	always, unreportedFrom := []media.TimeRange{times}, c.backlog.ReportedAt.Add(-backlogReportDelay)
 	isMain, isBackfilled := series == media.SeriesMain, series.IsBackfilled()
-	// The camera no longer has the frames of these holes.
-	abandoned := slices.DeleteFunc(slices.Clone(stored.holes), func(hole media.TimeRange) bool {
+	mayBePending := func(hole media.TimeRange) bool {
 		return hole.End > unreportedFrom || slices.ContainsFunc(c.backlog.Pending, hole.Overlaps)
-	})
+	}
+	pendingHoles := slices.DeleteFunc(stored.holes, func(hole media.TimeRange) bool { return !mayBePending(hole) })
+	// The camera no longer has the frames of these holes. Its backlog lists only the main series.
+	abandoned := c.removeEstimated(slices.DeleteFunc(stored.capturedHoles, mayBePending))
 	var expired []media.TimeRange
 	if c.deletedBefore != 0 {
-		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(borderTolerance)), c.held)
+		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
-	described := slices.Concat(stored.saved, missing, c.records.lost[series], c.records.idle)
+	lost := c.records.lost[series]
+	if c.isExhaustive {
+		lost = slices.Concat(lost, classifySpans(unreadable, nil).saved)
+	}
+	maxStep := computeMaxStep(estimateFrameInterval(slices.Concat(readable, unreadable)...))
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
-		// Runs that were numbered together have consecutive sequences even if one lost its last frames.
-		{StateLost, c.isComplete, c.records.lost[series]},
-		{StateNeverCaptured, isBackfilled, c.removeEstimated(stored.paused)},
-		{StateUnavailable, !c.isExhaustive, missing},
+		{StateNeverCaptured, isBackfilled, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series)))},
+		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
 		{StateUnavailable, !c.isComplete, always},
 		// A report can be old or coarse, and list frames that have been uploaded and have expired.
 		{StateNotUploaded, isBackfilled, subtractRanges(times, c.backlog.Pending, expired)},
-		{StateLost, isBackfilled, missing},
+		{StateLost, isBackfilled, lost},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
 		{StateNeverConnected, !hasConnected, always},
-		{StateNeverCaptured, isMain, extendToNeighbors(c.removeEstimated(c.records.idle), described)},
 		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}},
 		{StateExpired, true, expired},
-		{StateLost, isBackfilled && c.isExhaustive, abandoned},
+		{StateLost, isMain && c.isExhaustive, abandoned},
+		{StateNotUploaded, isBackfilled, pendingHoles},
 		// The frame interval on either side of lost frames belongs to their gap.
-		{StateLost, true, extendToNeighbors(c.records.lost[series], described)},
-		{StateLost, isBackfilled && c.isExhaustive, extendToNeighbors(missing, described)},
-		{StateNotUploaded, isBackfilled, slices.Concat(stored.holes, c.backlog.Pending)},
+		{StateLost, isBackfilled, listBorders(lost, slices.Concat(lost, stored.saved, stored.paused), maxStep)},
 		{StateNotUploaded, isBackfilled, []media.TimeRange{{Start: unreportedFrom, End: times.End}}},
 		{StateUnknown, true, always},
 	})

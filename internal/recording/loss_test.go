@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func TestHoldAfterDeletionDoesNotMakeExpiredFootageLost(t *testing.T) {
 	require.Zero(t, c.nodes[2].Status().UnavailableBytes)
 }
 
-func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
+func TestOnlyCountedLossesExplainTheGapBetweenRuns(t *testing.T) {
 	t.Parallel()
 	first := storetest.NewStream(1)
 	second := first
@@ -58,11 +59,14 @@ func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
 	c.storeFrames(slices.Concat(first.Frames(0, 30), second.Frames(300, 330)), 0)
 	require.Equal(t, []State{StateSaved, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
 
-	events := second.WithSeries(media.SeriesEvent).Frames(0, 2)
-	events[0].CaptureTime, events[0].Payload = first.Time(100)-1, media.Loss{Times: first.Times(30, 100)}.Encode()
-	events[1].CaptureTime, events[1].Payload = first.Time(300)-1, media.Idle{Times: first.Times(5100, 5300)}.Encode()
+	events := second.WithSeries(media.SeriesEvent).Frames(0, 3)
+	events[0].CaptureTime, events[0].Payload = first.Time(100)-1, media.Loss{Times: first.Times(30, 100), FrameCount: 70}.Encode()
+	// An agent of spool format version 2 also presumes a loss after a crash, and that nothing is captured between its runs.
+	events[1].CaptureTime, events[1].Payload = first.Time(112)-1, media.Loss{Times: first.Times(100, 112)}.Encode()
+	events[2].CaptureTime, events[2].Payload = first.Time(300)-1, fmt.Appendf(nil, "idle:%d %d", first.Time(112), first.Time(300))
 	c.storeFrames(events, 0)
-	require.Equal(t, []State{StateSaved, StateLost, StateNeverCaptured, StateSaved}, c.listStates(0, first.Times(0, 320)))
+	require.Equal(t, []State{StateSaved, StateLost, StateUnknown, StateSaved}, c.listStates(0, first.Times(0, 320)))
+	require.Equal(t, []State{StateUnknown}, c.listStates(0, first.Times(100, 300)))
 	require.Equal(t, []State{StateLost}, c.listStates(0, first.Times(40, 50)))
 
 	for _, held := range []media.TimeRange{first.Times(40, 50), first.Times(200, 210)} {
@@ -71,7 +75,7 @@ func TestAgentRecordsExplainTheGapBetweenRuns(t *testing.T) {
 	}
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
 	c.requireCopiesAfterDeletion(0, second, 300, 330)
-	require.Equal(t, []State{StateLost, StateNeverCaptured}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
+	require.Equal(t, []State{StateLost, StateExpired, StateUnknown}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
 }
 
 func TestHeldGapIsNotExpiredAndReportedBacklogCanBe(t *testing.T) {

@@ -22,7 +22,7 @@ func (s *Service) Timeline(ctx context.Context, camera media.CameraID, times med
 	return timeline, err
 }
 
-// fetchTimeline asks for the camera's backlog and records only if they can change the state of a gap.
+// fetchTimeline asks for the camera's backlog and records only if they can change the timeline.
 func (s *Service) fetchTimeline(
 	ctx context.Context, camera media.CameraID, times media.TimeRange, series ...media.Series,
 ) (*coverage, []Interval, error) {
@@ -37,9 +37,9 @@ func (s *Service) fetchTimeline(
 	dependsOnCamera := func(gap Interval) bool {
 		return gap.State != StateSaved && gap.State != StateLowRate && gap.State != StateUnavailable && gap.Start < reportedBefore
 	}
-	// A loss record can be the only evidence that the camera has an optional series.
-	mayHaveTrackLoss := len(series) > 1 && slices.ContainsFunc(listSpanTimes(c.readable, media.SeriesEvent), times.Overlaps)
-	if c.isComplete && (mayHaveTrackLoss || c.hasInterval(times, timeline, series, dependsOnCamera)) {
+	// An event can be the only evidence of a short pause, or that the camera has an optional series.
+	hasEvents := slices.ContainsFunc(listSpanTimes(c.readable, media.SeriesEvent), times.Overlaps)
+	if c.isComplete && (hasEvents || c.hasInterval(times, timeline, series, dependsOnCamera)) {
 		// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
 		backlog := s.config.GetBacklog(ctx, camera)
 		if c, err = s.waitForCoverage(ctx, camera); err != nil {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxFrameInterval is the longest step in capture time between two frames of one Span.
-	MaxFrameInterval = 2 * time.Second
+	MaxFrameInterval = media.MaxFrameInterval
 	// maxSpansSplitByTime bounds the SpanSet of a camera whose frames are all far apart in time. A
 	// larger set merges consecutive sequences across pauses of up to maxMergedPause.
 	maxSpansSplitByTime = 4096

@@ -18,6 +18,7 @@ func TestDeviceLifecycle(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"theft":    func(t *testing.T) { checkStolenCamera(t, addCamera(t, api)) },
 		"crash":    func(t *testing.T) { checkKilledAgent(t, addCamera(t, api)) },
+		"alert":    func(t *testing.T) { checkAlertBeforeKill(t, addCamera(t, api)) },
 		"position": func(t *testing.T) { checkPositionAndModems(t, addCamera(t, api)) },
 	})
 }
@@ -79,6 +80,17 @@ func checkKilledAgent(t *testing.T, c *camera) {
 
 	require.NoError(t, c.startAgent("--upload-only").waitForExit())
 	c.checkRecording(clip)
+}
+
+func checkAlertBeforeKill(t *testing.T, c *camera) {
+	offline := c.startAgent("--source", generateClip(t, "main"), "--loop", "--interface", "absent0")
+	c.waitForStatus("video is captured", func(status control.Status) bool { return status.ReceivingVideo })
+	c.runLocalCommand("alert", "Officer needs help")
+	require.NoError(t, offline.command.Process.Kill())
+	require.Error(t, offline.waitForExit())
+
+	c.startAgent("--upload-only")
+	assert.Equal(t, "Officer needs help", c.waitForEvents(1).Events[0].Text)
 }
 
 func checkPositionAndModems(t *testing.T, c *camera) {

@@ -51,6 +51,8 @@ type Core struct {
 	firstUnsent       [media.SeriesCount]uint32
 	frameRefusal      media.FrameRefusal
 	keyframeRequested bool
+	pauseDetectors    [media.SeriesCount]pauseDetector
+	durabilityWaiters []durabilityWaiter
 
 	// now is the time of the call in progress, for the sender's callbacks.
 	now       media.Instant
@@ -118,6 +120,9 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	frame.TimeUncertainty += sample.Uncertainty
 	c.report.observeSample(sample)
 	index, err := c.submitFrame(frame, sample.Captured)
+	if err == nil {
+		err = c.reportPause(frame)
+	}
 	return FrameID{c.run, index, sample.Track.Series()}, err
 }
 
@@ -179,6 +184,7 @@ func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 	c.now = now
 	c.spool.Poll(now)
+	c.notifyDurabilityWaiters()
 	c.advanceHandshake(now)
 	c.checkRebindTimers(now)
 	if index, ok := c.takeHelloPath(); ok {

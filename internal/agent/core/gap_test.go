@@ -12,15 +12,13 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func (f *fixture) listReportedGaps() (lost, idle []media.TimeRange) {
+func (f *fixture) listReportedLosses() (lost []media.TimeRange) {
 	for _, frame := range f.otherFrames {
 		if loss, err := media.ParseLoss(frame.Payload); err == nil {
 			lost = append(lost, loss.Times)
-		} else if record, err := media.ParseIdle(frame.Payload); err == nil {
-			idle = append(idle, record.Times)
 		}
 	}
-	return lost, idle
+	return lost
 }
 
 func containsTime(ranges []media.TimeRange, target media.Timestamp) bool {
@@ -38,7 +36,7 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 			if isClosed {
 				require.ErrorContains(t, f.core.Close(), "could not be written")
 			}
-			switchedOff := f.owner.ToClusterTime(f.now.Add(2 * time.Second))
+			switchedOff := f.owner.ToClusterTime(f.now)
 			f.disk, f.payloadSize = f.disk.CrashClone(vfs.CrashCloneCfg{}), 100
 			f.isCapturing = false
 			f.captureRun(true, 0)
@@ -47,15 +45,15 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 			f.captureRun(false, 0)
 			f.drainSpool()
 
-			lost, idle := f.listReportedGaps()
+			lost := f.listReportedLosses()
 			require.Greater(t, len(f.listMissing()), 200)
 			require.InDelta(t, len(f.listMissing()), f.owner.Status.LostFrames, gopLength)
 			for index, frame := range f.frames {
 				captured := f.owner.ToClusterTime(frame.capturedAt)
-				require.True(t, frame.received != nil || containsTime(lost, captured), "frame %d is neither saved nor lost", index)
-				require.False(t, containsTime(idle, captured), "frame %d is in an idle period", index)
+				// After a power loss nothing shows what was captured since the state was last saved.
+				isUnrecorded := !isClosed && switchedOff.Sub(captured) <= time.Second && captured < switchedOff
+				require.True(t, frame.received != nil || isUnrecorded || containsTime(lost, captured), "frame %d is neither saved nor lost", index)
 			}
-			require.Equal(t, isClosed, containsTime(idle, switchedOff), "only a shutdown proves when a run ended")
 			require.False(t, containsTime(lost, switchedOff))
 
 			require.NoError(t, f.core.Close())
@@ -63,16 +61,6 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 			require.Zero(t, f.owner.Status.LostFrames, "an acknowledged loss is not counted again")
 		})
 	}
-}
-
-func TestRunOfUnknownTimeProvesNoIdlePeriod(t *testing.T) {
-	f := newFixture(t)
-	f.captureRun(false, 0)
-	f.captureRun(true, -1000*time.Hour)
-	f.captureRun(false, 0)
-	f.drainSpool()
-	_, idle := f.listReportedGaps()
-	require.Empty(t, idle)
 }
 
 func TestRefusedFramesAreKeptAndBlockNoOthers(t *testing.T) {

@@ -85,8 +85,8 @@ func (c *Core) listModems() []wire.ModemStatus {
 
 func (c *Core) sendStatus(now media.Instant) {
 	c.nextStatusAt = now.Add(statusInterval)
-	// A loss that goes on is reported once in a detailsPeriod.
-	if c.report.statusCount%detailsPeriod == 0 && c.format.Series().Contains(media.SeriesEvent) {
+	// A loss that goes on is reported once in a detailsPeriod. Offline, the spool's state keeps it.
+	if c.report.statusCount%detailsPeriod == 0 && now < c.onlineUntil && c.format.Series().Contains(media.SeriesEvent) {
 		c.spool.ReportGaps(func(event media.Frame) (uint32, error) { return c.submitFrame(event, now) })
 	}
 	status := c.Status(now)

@@ -47,7 +47,8 @@ func (s *Spool) Incarnation() media.Incarnation {
 }
 
 // Bind numbers the frames of each series in a newly issued incarnation: first those of earlier runs that have no
-// sequence, then the current run's from firstUnsent on, including its future frames.
+// sequence, then the current run's from firstUnsent on, including its future frames. One sequence stays unused between
+// two runs, so that consecutive sequences always name consecutive frames of one run.
 func (s *Spool) Bind(incarnation media.Incarnation, firstUnsent [media.SeriesCount]uint32) {
 	var counters [media.SeriesCount]uint32
 	for l := range s.state.allLogs {
@@ -63,7 +64,7 @@ func (s *Spool) Bind(incarnation media.Incarnation, firstUnsent [media.SeriesCou
 		}
 		if next.First < next.End {
 			l.Bindings = append(slices.DeleteFunc(l.Bindings, func(b binding) bool { return b.First == b.End }), next)
-			counters[l.series] += next.End - next.First
+			counters[l.series] += next.End - next.First + 1
 		}
 	}
 	s.sendableStale, s.stateDirty = true, true

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -14,29 +15,26 @@ const (
 
 // Budget is the disk space of the spools of one process, which must be on one file system and used by one goroutine.
 type Budget struct {
-	limit int64
-	// followsDisk makes limit follow the free space, so that reservedBytes stay free whatever else writes to the disk.
-	followsDisk   bool
-	reservedBytes int64
-	spools        []*Spool
+	// limit is at most maxLimit, and follows the free space so that reservedBytes stay free whatever else writes to the disk.
+	limit, maxLimit int64
+	reservedBytes   int64
+	spools          []*Spool
 }
 
 // NewBudget returns a budget of limit bytes of segment files. Zero means all free space, except for a tenth of
 // what is available when the spools open.
 func NewBudget(limit int64) *Budget {
-	if limit == 0 {
-		return &Budget{limit: math.MaxInt64, followsDisk: true}
-	}
-	return &Budget{limit: limit}
+	limit = cmp.Or(limit, math.MaxInt64)
+	return &Budget{limit: limit, maxLimit: limit}
 }
 
 func (b *Budget) addSpool(s *Spool) {
 	b.spools = append(b.spools, s)
-	if !b.followsDisk {
-		return
-	}
 	if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil {
 		b.reservedBytes = (b.usedBytes() + int64(usage.AvailBytes)) / reserveDivisor
+		if b.maxLimit != math.MaxInt64 {
+			b.reservedBytes = min(b.reservedBytes, compactionHeadroom)
+		}
 		b.setAvailableBytes(usage.AvailBytes)
 	}
 }
@@ -47,7 +45,7 @@ func (b *Budget) RemoveSpool(s *Spool) {
 }
 
 func (b *Budget) setAvailableBytes(available uint64) {
-	b.limit = max(b.usedBytes()+int64(available)-b.reservedBytes, 0)
+	b.limit = min(max(b.usedBytes()+int64(available)-b.reservedBytes, 0), b.maxLimit)
 }
 
 func (b *Budget) usedBytes() (total int64) {

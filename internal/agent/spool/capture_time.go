@@ -126,9 +126,10 @@ func (s *Spool) PendingTimes(limit int) []media.TimeRange {
 			addRange(media.TimeRange{Start: r.correctTime(start), End: r.correctTime(end) + 1})
 		}
 		for i := range l.Gaps {
-			if !l.Gaps[i].IsIdle {
-				addRange(r.correctGap(&l.Gaps[i]))
-			}
+			addRange(r.correctGap(&l.Gaps[i]))
+		}
+		if l.unscanned {
+			addRange(media.TimeRange{Start: r.correctTime(l.StartTime), End: max(r.correctTime(l.EndTime), r.EndedBefore) + 1})
 		}
 	}
 	return ranges

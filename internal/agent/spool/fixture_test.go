@@ -118,7 +118,7 @@ func (f *fixture) listSegments() []string {
 	names, err := f.disk.List(testDirectory)
 	require.NoError(f.t, err)
 	slices.Sort(names)
-	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(name, "state") })
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(name, "-") })
 }
 
 func (f *fixture) editFile(name string, edit func([]byte) []byte) {

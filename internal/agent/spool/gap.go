@@ -10,104 +10,88 @@ import (
 const (
 	// unwrittenSaveInterval is how often the state records the frames that a full or failed disk keeps in memory.
 	unwrittenSaveInterval = time.Second
-	// maxUnrecordedTail is how long a run that was not closed may have captured after its last recorded frame,
-	// if its disk was working.
-	maxUnrecordedTail = unwrittenSaveInterval + SyncInterval
-	// maxGapsPerLog bounds the state's size. Further losses extend the latest gap.
-	maxGapsPerLog = 16
+	// maxGapsPerLog bounds the state's size. Further losses are only counted.
+	maxGapsPerLog = 32
 )
 
-// gap is a period of which a log has no frame to upload. The state keeps it until its report is acknowledged.
+// gap is a period of consecutive lost frames. The state keeps it until its report is acknowledged.
 type gap struct {
-	// Start and End are inclusive.
-	Start spooledTime `cbor:"1,keyasint"`
-	End   spooledTime `cbor:"2,keyasint"`
-	// LostFrames is zero if the number is unknown.
-	LostFrames uint32 `cbor:"3,keyasint,omitempty"`
-	// IsIdle says that nothing was captured, so nothing is lost.
-	IsIdle bool `cbor:"4,keyasint,omitempty"`
+	// Start and End enclose their capture times.
+	Start      spooledTime `cbor:"1,keyasint"`
+	End        spooledTime `cbor:"2,keyasint"`
+	LostFrames uint32      `cbor:"3,keyasint,omitempty"`
 
-	// endIndex follows the last lost frame.
+	// endIndex follows the last lost frame. It is zero in a gap that cannot be extended.
 	endIndex uint32
 	// reportIndex is the index of the current run's event that reports the gap, if isReported.
 	reportIndex uint32
 	isReported  bool
 }
 
-// loseFrames releases the pending frames among indexes, which were captured from start to end, and records their loss.
-func (s *Spool) loseFrames(l *frameLog, indexes media.SequenceRange, start, end spooledTime) {
-	count := uint32(l.pending.Intersect(indexes).Count())
-	if count == 0 {
-		return
+// appendLoss adds a frame of r to gaps. No gap extends over a frame that is kept or over a pause of the source, and a
+// position, which says nothing about video, gives it no time.
+func (r *run) appendLoss(gaps []gap, record *Record) []gap {
+	captured, isPosition := newSpooledTime(&record.Frame), record.Track == media.TrackPosition
+	if last := len(gaps) - 1; last >= 0 && !gaps[last].isReported && gaps[last].endIndex != 0 {
+		latest := &gaps[last]
+		step := r.correctTime(captured).Sub(r.correctTime(latest.End))
+		isContinued := latest.endIndex == record.Index && step.Abs() <= media.MaxFrameInterval
+		if isContinued {
+			if latest.endIndex++; !isPosition {
+				latest.End = captured
+			}
+		}
+		if isContinued || len(gaps) >= maxGapsPerLog {
+			latest.LostFrames++
+			return gaps
+		}
 	}
-	if !l.canExtendLatestGap(uint32(indexes.Start)) {
-		l.Gaps, s.stateDirty = append(l.Gaps, gap{Start: start, End: end}), true
+	if isPosition {
+		return gaps
 	}
-	latest := &l.Gaps[len(l.Gaps)-1]
-	if l.run.correctTime(start) < l.run.correctTime(latest.Start) {
-		latest.Start = start
-	}
-	if l.run.correctTime(end) > l.run.correctTime(latest.End) {
-		latest.End = end
-	}
-	latest.endIndex = uint32(indexes.End)
-	latest.LostFrames += count
-	s.lostFrames += int(count)
-	s.releaseFrames(l, indexes)
+	return append(gaps, gap{Start: captured, End: captured, LostFrames: 1, endIndex: record.Index + 1})
 }
 
-func (l *frameLog) canExtendLatestGap(index uint32) bool {
-	if len(l.Gaps) == 0 {
-		return false
+// loseFrame releases a pending frame and records its loss.
+func (s *Spool) loseFrame(l *frameLog, record *Record) {
+	gapCount := len(l.Gaps)
+	l.Gaps = l.run.appendLoss(l.Gaps, record)
+	s.stateDirty = s.stateDirty || len(l.Gaps) > gapCount
+	s.loseUndatedFrames(l, newIndexRange(record.Index, record.Index+1))
+}
+
+// loseDamagedFrames releases the frames that are missing from intact. Their neighbors date the loss, unless the
+// source may have paused between those.
+func (s *Spool) loseDamagedFrames(l *frameLog, indexes media.SequenceRange, intact []Record) {
+	before, hasBefore := findRecord(intact, uint32(indexes.Start)-1)
+	after, hasAfter := findRecord(intact, uint32(indexes.End))
+	lost := gap{Start: newSpooledTime(&before.Frame), End: newSpooledTime(&after.Frame), LostFrames: uint32(l.pending.Intersect(indexes).Count())}
+	times := l.run.correctGap(&lost)
+	if hasBefore && hasAfter && lost.LostFrames > 0 && times.End.Sub(times.Start) <= media.MaxFrameInterval && len(l.Gaps) < maxGapsPerLog {
+		l.Gaps, s.stateDirty = append(l.Gaps, lost), true
 	}
-	latest := &l.Gaps[len(l.Gaps)-1]
-	return !latest.IsIdle && !latest.isReported && (latest.endIndex == index || len(l.Gaps) >= maxGapsPerLog)
+	s.loseUndatedFrames(l, indexes)
+}
+
+// loseUndatedFrames releases and counts the pending frames among indexes. It records no gap, since their capture times
+// are unknown. The cluster finds that their sequences are missing.
+func (s *Spool) loseUndatedFrames(l *frameLog, indexes media.SequenceRange) {
+	s.lostFrames += int(l.pending.Intersect(indexes).Count())
+	s.releaseFrames(l, indexes)
 }
 
 // noteUnwrittenFrames records, for the next save of the state, the frames that would be lost with the process.
 func (s *Spool) noteUnwrittenFrames(w *writer) {
-	w.log.Unwritten = gap{}
+	w.log.Unwritten = nil
 	w.notedAt, w.notedCount = s.now, w.log.FrameCount
-	if s.isBlocked(w) {
-		first := &w.queued[0]
-		count := w.log.pending.Intersect(newIndexRange(first.Index, w.log.FrameCount)).Count()
-		w.log.Unwritten = gap{Start: newSpooledTime(&first.Frame), End: w.log.EndTime, LostFrames: uint32(count)}
+	if s.IsBlocked(w.log.series) {
+		for i := range w.queued {
+			w.log.Unwritten = s.current.appendLoss(w.log.Unwritten, &w.queued[i])
+		}
 	}
 }
 
-// recoverTail records what the previous run lost when it ended. It returns the time from which that run is known
-// to have captured no frame of the main series, or zero.
-func (r *run) recoverTail() (idleSince media.Timestamp) {
-	if !r.RecordsGaps {
-		return 0
-	}
-	for series := range r.Logs {
-		l := &r.Logs[series]
-		tail := l.Unwritten
-		if tail.LostFrames == 0 {
-			tail.Start = l.EndTime
-			tail.Start.Time++ // The frame at EndTime is in the spool.
-		}
-		if l.EndTime.Time == 0 || r.IsClosed && tail.LostFrames == 0 {
-			continue
-		}
-		if tail.End = l.EndTime; !r.IsClosed {
-			tail.End.Time = tail.End.Time.Add(maxUnrecordedTail)
-		}
-		l.Gaps, l.Unwritten = append(l.Gaps, tail), gap{}
-	}
-	switch main := &r.Logs[media.SeriesMain]; {
-	case !r.IsClosed || main.unscanned || !r.isMeasured(main.EndTime):
-		// A run that was not closed may have gone on capturing long after its disk failed.
-		return 0
-	case main.FrameCount == 0:
-		return r.IdleSince
-	default:
-		return r.correctTime(main.EndTime) + 1
-	}
-}
-
-// isMeasured reports whether spooled was measured against cluster time. An estimate, even from GPS, proves no idle period.
+// isMeasured reports whether spooled was measured against cluster time.
 func (r *run) isMeasured(spooled spooledTime) bool {
 	return !spooled.Estimated || r.Correction != nil && r.Correction.Measured
 }
@@ -120,10 +104,6 @@ func (r *run) correctGap(g *gap) media.TimeRange {
 // CorrectEarlierRuns.
 func (s *Spool) ReportGaps(appendEvent func(media.Frame) (index uint32, err error)) {
 	for l := range s.state.allLogs {
-		l.Gaps = slices.DeleteFunc(l.Gaps, func(g gap) bool {
-			times := l.run.correctGap(&g)
-			return g.IsIdle && (!l.run.isMeasured(g.End) || times.Start >= times.End)
-		})
 		for i := range l.Gaps {
 			if g := &l.Gaps[i]; !g.isReported {
 				index, err := appendEvent(l.buildGapEvent(g))
@@ -140,11 +120,7 @@ func (l *frameLog) buildGapEvent(g *gap) media.Frame {
 	if !l.run.isMeasured(g.End) {
 		event.TimeUncertainty = UnboundedUncertainty
 	}
-	if g.IsIdle {
-		event.Payload = media.Idle{Times: times}.Encode()
-	} else {
-		event.Payload = media.Loss{Series: l.series, Times: times, FrameCount: g.LostFrames}.Encode()
-	}
+	event.Payload = media.Loss{Series: l.series, Times: times, FrameCount: g.LostFrames}.Encode()
 	return event
 }
 

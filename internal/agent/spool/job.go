@@ -25,6 +25,8 @@ type Job struct {
 	// plannedBytes is at least the size of writes.
 	plannedBytes int64
 
+	compaction segmentCompaction
+
 	load      segmentLoad
 	loaded    segmentContents
 	loadError error
@@ -61,6 +63,9 @@ func (j *Job) Execute() {
 		// A file that stays is removed, or at worst sent again, after the next Open.
 		_ = j.disk.fs.Remove(j.disk.joinPath(name))
 	}
+	if len(j.obsoleteFiles) > 0 {
+		j.disk.fillReserve()
+	}
 	if j.state != nil {
 		j.stateError = j.disk.saveState(j.state)
 	}
@@ -70,6 +75,9 @@ func (j *Job) Execute() {
 				_ = file.close() // the segment is abandoned because of write.err
 			}
 		}
+	}
+	if j.compaction.segment != nil {
+		j.compaction.size, j.compaction.err = j.disk.compactSegment(&j.compaction)
 	}
 	if j.measuresSpace {
 		j.space, j.spaceError = j.disk.fs.GetDiskUsage(j.disk.path)
@@ -87,6 +95,8 @@ type disk struct {
 	segments      [media.SeriesCount]segmentFile
 	segmentHeader []byte
 	cipher        Cipher
+	// reserveCount is the number of reserve files, from index 0, that are known to exist.
+	reserveCount int
 }
 
 type segmentFile struct {
@@ -118,12 +128,27 @@ func (d *disk) saveState(data []byte) error {
 	return nil
 }
 
+// createFile writes a whole file, or leaves none.
+func (d *disk) createFile(name string, data []byte, isSynced bool) error {
+	file, err := d.fs.Create(d.joinPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil && isSynced {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, d.fs.Remove(d.joinPath(name)))
+	}
+	return nil
+}
+
 func (d *disk) writeSegment(target *segmentFile, write *segmentWrite) (writtenBytes int64, err error) {
 	pooled := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(pooled)
 	buffer := (*pooled)[:0]
 	if write.create {
-		file, err := d.fs.Create(d.joinPath(write.name), vfs.WriteCategoryUnspecified)
+		file, err := d.createSegment(write.name, write.records[0].Track.Series())
 		if err != nil {
 			return 0, err
 		}

@@ -79,6 +79,7 @@ func (s *Spool) recoverSpool() error {
 	s.startRun()
 	s.pruneRuns()
 	s.config.Budget.addSpool(s)
+	defer s.job.disk.fillReserve()
 	if !isNew {
 		return nil
 	}
@@ -112,6 +113,9 @@ func (s *Spool) recoverSegments() error {
 	}
 	slices.Sort(names) // by run number, then by first index
 	for _, name := range names {
+		if name == compactionFileName {
+			s.obsoleteFiles = append(s.obsoleteFiles, name)
+		}
 		found, ok := parseSegmentName(name)
 		if !ok {
 			continue
@@ -153,8 +157,12 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 		l.pending.Add(found.indexes())
 	}
 	l.pending.Remove(newIndexRange(0, l.ReleasedBelow))
+	for _, indexes := range parseIndexRanges(l.Released) {
+		l.pending.Remove(indexes)
+	}
+	l.Gaps, l.Unwritten = append(l.Gaps, l.Unwritten...), nil
 	if l.run.SealedKey == nil {
-		s.loseFrames(l, newIndexRange(0, l.FrameCount), l.StartTime, l.EndTime)
+		s.loseUndatedFrames(l, newIndexRange(0, l.FrameCount))
 	}
 	for _, found := range slices.Clone(l.segments) {
 		found.startTime, found.endTime = l.StartTime, l.EndTime
@@ -181,7 +189,7 @@ func (s *Spool) scanSegment(target *segment) {
 	last := contents.records[len(contents.records)-1]
 	l.StartTime = cmp.Or(l.StartTime, newSpooledTime(&contents.records[0].Frame))
 	if last.Index+1 >= l.FrameCount {
-		l.EndTime, l.Unwritten = newSpooledTime(&last.Frame), gap{}
+		l.EndTime, l.Unwritten = newSpooledTime(&last.Frame), nil
 	}
 	if !target.sealed {
 		target.end = max(last.Index+1, target.first)
@@ -194,7 +202,6 @@ func (s *Spool) startRun() {
 		SealedKey:   s.config.Cipher.SealedKey(),
 		StreamKeyID: s.config.StreamKeyID,
 		LastContact: s.state.Metadata.LastContact,
-		RecordsGaps: true,
 	}
 	s.current.linkLogs()
 	for series := range s.writers {
@@ -202,9 +209,7 @@ func (s *Spool) startRun() {
 	}
 	if count := len(s.state.Runs); count > 0 {
 		s.current.Number = s.state.Runs[count-1].Number + 1
-		s.current.IdleSince = s.state.Runs[count-1].recoverTail()
 	}
-	s.lostFrames = 0
 	for l := range s.state.allLogs {
 		for _, g := range l.Gaps {
 			s.lostFrames += int(g.LostFrames)

@@ -50,10 +50,7 @@ func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
 	if l.run != s.current {
 		return s.loadRecord(l, index)
 	}
-	if record, ok := findRecord(s.writers[l.series].unsynced, index); ok {
-		return record, true
-	}
-	if record, ok := findRecord(s.writers[l.series].queued, index); ok {
+	if record, ok := s.writers[l.series].findRecord(index); ok {
 		return record, true
 	}
 	record, ok := s.loadRecord(l, index)
@@ -62,8 +59,7 @@ func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
 	}
 	var err error
 	if record.Payload, err = s.config.Cipher.Open(record.Payload); err != nil {
-		captured := newSpooledTime(&record.Frame)
-		s.loseFrames(l, newIndexRange(index, index+1), captured, captured)
+		s.loseFrame(l, &record)
 	}
 	return record, err == nil
 }
@@ -88,8 +84,12 @@ func (s *Spool) findCachedRecord(target *segment, index uint32) (Record, bool) {
 	return Record{}, false
 }
 
+func searchRecords(records []Record, index uint32) (position int, found bool) {
+	return slices.BinarySearchFunc(records, index, func(r Record, index uint32) int { return cmp.Compare(r.Index, index) })
+}
+
 func findRecord(records []Record, index uint32) (Record, bool) {
-	i, found := slices.BinarySearchFunc(records, index, func(r Record, index uint32) int { return cmp.Compare(r.Index, index) })
+	i, found := searchRecords(records, index)
 	if !found {
 		return Record{}, false
 	}
@@ -127,14 +127,18 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 		missing.Remove(newIndexRange(record.Index, record.Index+1))
 		s.checkWithheld(target.log, record)
 	}
+	if records := job.loaded.records; len(records) > 0 && target.log.run != s.current {
+		// Open knows only the times of the whole log.
+		target.startTime, target.endTime = newSpooledTime(&records[0].Frame), newSpooledTime(&records[len(records)-1].Frame)
+	}
+	if omitted := job.loaded.released.Intersect(target.indexes()); len(omitted) > 0 {
+		for _, indexes := range omitted {
+			target.log.removePending(indexes)
+		}
+		target.omittedCount, s.sendableStale = uint32(omitted.Count()), true
+		s.removeIfReleased(target)
+	}
 	for _, indexes := range missing {
-		start, end := target.startTime, target.endTime
-		if before, ok := findRecord(job.loaded.records, uint32(indexes.Start)-1); ok {
-			start = newSpooledTime(&before.Frame)
-		}
-		if after, ok := findRecord(job.loaded.records, uint32(indexes.End)); ok {
-			end = newSpooledTime(&after.Frame)
-		}
-		s.loseFrames(target.log, indexes, start, end)
+		s.loseDamagedFrames(target.log, indexes, job.loaded.records)
 	}
 }

@@ -19,16 +19,10 @@ type run struct {
 	StreamKeyID uint64          `cbor:"9,keyasint"`
 	LastContact media.Timestamp `cbor:"10,keyasint"`
 	// EndedBefore is the start of the first later run that reached the cluster, in cluster time, or zero.
-	// Stored states may have a key 11 with another meaning.
+	// Stored states may have the keys 11 and 15 to 17 with other meanings.
 	EndedBefore media.Timestamp `cbor:"12,keyasint"`
 	// Logs is indexed by series. Format version 1 has only the main series, with its keys among those of the run.
 	Logs [media.SeriesCount]frameLog `cbor:"13,keyasint"`
-	// RecordsGaps is false for a run of format version 1, whose losses are unknown.
-	RecordsGaps bool `cbor:"15,keyasint,omitempty"`
-	// IsClosed says that the run captured nothing after the state was saved.
-	IsClosed bool `cbor:"16,keyasint,omitempty"`
-	// IdleSince is the time from which no earlier run captured a frame of the main series, or zero if that is unknown.
-	IdleSince media.Timestamp `cbor:"17,keyasint,omitempty"`
 }
 
 // frameLog is the frames of one series of a run. An index is the number of earlier frames in the log.
@@ -37,13 +31,16 @@ type frameLog struct {
 	Bindings []binding `cbor:"4,keyasint,omitempty"`
 	// ReleasedBelow is an index below which no frame was pending when the state was saved.
 	ReleasedBelow uint32 `cbor:"5,keyasint,omitempty"`
+	// Released lists later frames that were not pending then, in the encoding of appendIndexRanges.
+	Released []byte `cbor:"18,keyasint,omitempty"`
 	// StartTime and EndTime are the capture times of the first and the last frame.
 	StartTime  spooledTime `cbor:"6,keyasint,omitzero"`
 	EndTime    spooledTime `cbor:"7,keyasint,omitzero"`
 	FrameCount uint32      `cbor:"14,keyasint,omitempty"`
 	Gaps       []gap       `cbor:"15,keyasint,omitempty"`
 	// Unwritten describes the pending frames that a full or failed disk kept in memory when the state was saved.
-	Unwritten gap `cbor:"16,keyasint,omitzero"`
+	Unwritten         []gap `cbor:"19,keyasint,omitempty"`
+	Version2Unwritten gap   `cbor:"16,keyasint,omitzero"`
 
 	run    *run
 	series media.Series
@@ -81,6 +78,21 @@ func newIndexRange(first, end uint32) media.SequenceRange {
 	return media.SequenceRange{Start: media.Sequence(first), End: media.Sequence(end)}
 }
 
+func (l *frameLog) removePending(indexes media.SequenceRange) {
+	l.pending.Remove(indexes)
+	l.withheld.Remove(indexes)
+	l.refused.Remove(indexes)
+}
+
+// listReleased returns the indexes that are not pending.
+func (l *frameLog) listReleased(indexes media.SequenceRange) media.SequenceSet {
+	released := media.NewSequenceSet(indexes)
+	for _, pending := range l.pending.Intersect(indexes) {
+		released.Remove(pending)
+	}
+	return released
+}
+
 // searchSegments returns the position of the first segment that ends after index.
 func (l *frameLog) searchSegments(index uint32) int {
 	return sort.Search(len(l.segments), func(i int) bool { return l.segments[i].end > index })
@@ -103,7 +115,7 @@ func (l *frameLog) estimatePendingBytes() int64 {
 			if s.first >= end {
 				break
 			}
-			total += s.size * int64(min(end, s.end)-max(first, s.first)) / int64(max(s.end-s.first, 1))
+			total += s.size * int64(min(end, s.end)-max(first, s.first)) / int64(max(s.countStoredFrames(), 1))
 		}
 	}
 	return total

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// SyncInterval is the longest that a written frame waits for its fsync to start.
+	// SyncInterval is the longest that a written frame waits for its fsync to start. An event does not wait.
 	SyncInterval       = 250 * time.Millisecond
 	writeRetryInterval = time.Second
 	readRetryInterval  = 30 * time.Second
@@ -25,9 +25,11 @@ type schedule struct {
 	obsoleteFiles []string
 	loadRequest   *segment
 	unreadable    []*segment
+	compactable   []*segment
 
-	retryStateAt media.Instant // valid while stateError is set
-	retryReadAt  media.Instant // valid while readError is set
+	retryStateAt      media.Instant // valid while stateError is set
+	retryReadAt       media.Instant // valid while readError is set
+	retryCompactionAt media.Instant
 
 	stateError, readError, openError error
 }
@@ -104,8 +106,9 @@ func (s *Spool) planJob() bool {
 			job.load.name = write.sealedName
 		}
 	}
-	job.measuresSpace = s.config.Budget.followsDisk && (job.state != nil || hasSync)
-	return job.state != nil || job.obsoleteFiles != nil || hasWrite || job.load.segment != nil
+	job.compaction = s.planCompaction()
+	job.measuresSpace = job.state != nil || hasSync
+	return job.state != nil || job.obsoleteFiles != nil || hasWrite || job.load.segment != nil || job.compaction.segment != nil
 }
 
 // findWrite returns what the job does to target, which is nothing unless target is active.
@@ -130,6 +133,9 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 			s.completeWrite(now, &s.writers[i], &job.writes[i])
 		}
 	}
+	if job.compaction.segment != nil {
+		s.completeCompaction(now, &job.compaction)
+	}
 	if job.measuresSpace && job.spaceError == nil {
 		s.config.Budget.setAvailableBytes(job.space.AvailBytes)
 	}
@@ -149,8 +155,8 @@ func (s *Spool) Close() error {
 	}
 	s.Poll(s.now)
 	s.Poll(s.now.Add(SyncInterval))
-	// Only a state that is saved after the last fsync may call the run closed.
-	s.current.IsClosed, s.stateDirty = true, true
+	// Only a state that is saved after the last write lists the right unwritten frames.
+	s.stateDirty = true
 	s.Poll(s.now)
 	err := s.stateError
 	for i := range s.writers {

@@ -18,11 +18,14 @@ import (
 //
 // The frame's sequence field holds its index, and its payload is encrypted. The first record has
 // track trackHeader, and its payload is the spool ID and the run's sealed key, so that segments
-// outlive the loss of the state files.
+// outlive the loss of the state files. In a compacted segment a record with track trackReleased follows.
+// Its payload lists the omitted frames, as pairs of a 32-bit first and end index.
 const (
 	recordVersion                = 1
 	recordPrefixSize             = 8
 	trackHeader      media.Track = 255
+	trackReleased    media.Track = 254
+	indexRangeSize               = 8
 	spoolIDSize                  = 8
 
 	// A name has the run's number and ID and the first index. A sealed segment's also has its end index, so that
@@ -46,7 +49,13 @@ type segment struct {
 	startTime, endTime spooledTime
 	// unscanned marks a file that Open could not read. It may hold more frames, so it is never removed.
 	unscanned bool
+	// omittedCount is the number of released frames that the file is known not to hold.
+	omittedCount uint32
+	// isCompactable is true while the segment is in schedule.compactable.
+	isCompactable bool
 }
+
+func (s *segment) countStoredFrames() uint32 { return s.end - s.first - s.omittedCount }
 
 func (s *segment) indexes() media.SequenceRange { return newIndexRange(s.first, s.end) }
 
@@ -103,12 +112,33 @@ func encodeSegmentHeader(id media.SpoolID, r *run) []byte {
 	})
 }
 
+func appendReleasedRecord(buffer []byte, id media.RunID, released media.SequenceSet) []byte {
+	return appendRecord(buffer, Record{Frame: media.Frame{Track: trackReleased, Run: id}}, func(buffer []byte) []byte {
+		return appendIndexRanges(buffer, released)
+	})
+}
+
+func appendIndexRanges(buffer []byte, ranges media.SequenceSet) []byte {
+	for _, indexes := range ranges {
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, uint32(indexes.Start)), uint32(indexes.End))
+	}
+	return buffer
+}
+
+func parseIndexRanges(data []byte) (ranges media.SequenceSet) {
+	for ; len(data) >= indexRangeSize; data = data[indexRangeSize:] {
+		ranges.Add(newIndexRange(binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[indexRangeSize/2:])))
+	}
+	return ranges
+}
+
 // segmentContents is the intact part of a segment file.
 type segmentContents struct {
 	data      []byte
 	spoolID   media.SpoolID
 	sealedKey []byte   // nil if the header is damaged
 	records   []Record // in rising index order; payloads are encrypted and alias data
+	released  media.SequenceSet
 }
 
 // parseSegment returns the intact records of the run id in data. After a damaged record it resumes
@@ -134,6 +164,8 @@ func parseSegment(data []byte, id media.RunID) segmentContents {
 		case frame.Track == trackHeader && len(frame.Payload) >= spoolIDSize:
 			contents.spoolID = media.SpoolID(binary.BigEndian.Uint64(frame.Payload))
 			contents.sealedKey = bytes.Clone(frame.Payload[spoolIDSize:])
+		case frame.Track == trackReleased:
+			contents.released = parseIndexRanges(frame.Payload)
 		case count == 0 || contents.records[count-1].Index < index:
 			contents.records = append(contents.records, Record{frame, index})
 		}

@@ -119,10 +119,6 @@ func (s *Spool) Append(frame media.Frame) (uint32, error) {
 	if index == 0 {
 		w.log.StartTime = newSpooledTime(&frame)
 		s.stateDirty = true
-		if w.log.series == media.SeriesMain && s.current.IdleSince != 0 {
-			end := spooledTime{frame.CaptureTime - 1, w.log.StartTime.Estimated}
-			w.log.Gaps = []gap{{Start: spooledTime{Time: s.current.IdleSince}, End: end, IsIdle: true}}
-		}
 	}
 	w.log.EndTime = newSpooledTime(&frame)
 	w.log.pending.Add(newIndexRange(index, index+1))
@@ -140,12 +136,22 @@ func (s *Spool) Acknowledge(sequences media.SequenceRange, visit func(media.RunI
 			visit(l.run.ID, index, b.toSequence(index))
 		}
 		s.releaseFrames(l, indexes)
+		if l.run == s.current {
+			s.writers[l.series].removeQueued(indexes)
+		}
 		if l == &s.current.Logs[media.SeriesEvent] {
 			s.releaseGaps(indexes)
 		}
 	})
-	s.trimQueue(&s.writers[sequences.Start.Series()])
 	s.pruneRuns()
+}
+
+// IsDurable reports whether a frame of the current run no longer depends on the process's memory, because it is
+// synced or acknowledged.
+func (s *Spool) IsDurable(series media.Series, index uint32) bool {
+	w := &s.writers[series]
+	_, isInMemory := w.findRecord(index)
+	return (!isInMemory || !w.log.pending.Contains(media.Sequence(index))) && index >= w.droppedBelow
 }
 
 // MarkRefused takes frames that the owner will not store out of Sendable. They stay pending, and the next run offers them again.
@@ -168,9 +174,7 @@ func (s *Spool) visitPending(sequences media.SequenceRange, visit func(l *frameL
 
 // releaseFrames removes indexes from l's pending frames and deletes segments that hold no others.
 func (s *Spool) releaseFrames(l *frameLog, indexes media.SequenceRange) {
-	l.pending.Remove(indexes)
-	l.withheld.Remove(indexes)
-	l.refused.Remove(indexes)
+	l.removePending(indexes)
 	s.sendableStale = true
 	for i := l.searchSegments(uint32(indexes.Start)); i < len(l.segments) && l.segments[i].first < uint32(indexes.End); {
 		if !s.removeIfReleased(l.segments[i]) {
@@ -179,15 +183,20 @@ func (s *Spool) releaseFrames(l *frameLog, indexes media.SequenceRange) {
 	}
 }
 
-// removeIfReleased deletes a segment that is complete and has no pending frame.
+// removeIfReleased deletes a segment that is complete and has no pending frame. One that has some may be compacted.
 func (s *Spool) removeIfReleased(target *segment) bool {
 	l := target.log
-	if target == s.writers[l.series].active || target.unscanned || len(l.pending.Intersect(target.indexes())) > 0 {
+	if target == s.writers[l.series].active || target.unscanned {
+		return false
+	}
+	if pendingCount := l.pending.Intersect(target.indexes()).Count(); pendingCount > 0 {
+		s.queueCompaction(target, uint32(pendingCount))
 		return false
 	}
 	if i := slices.Index(l.segments, target); i >= 0 {
 		l.segments = slices.Delete(l.segments, i, i+1)
 		s.cache[l.series] = slices.DeleteFunc(s.cache[l.series], func(loaded loadedSegment) bool { return loaded.segment == target })
+		s.compactable = slices.DeleteFunc(s.compactable, func(candidate *segment) bool { return candidate == target })
 		s.obsoleteFiles = append(s.obsoleteFiles, target.fileName())
 		s.diskBytes -= target.size
 		// Without a segment, only the state shows when the log ended.

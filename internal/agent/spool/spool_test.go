@@ -80,7 +80,7 @@ func TestNewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 		binary.BigEndian.PutUint32(data[8:], checksumState(data[:8], body))
 		return data
 	})
-	assert.EqualError(t, f.tryStartRun(), `open spool "spool": format version 3 is newer than supported version 2`)
+	assert.EqualError(t, f.tryStartRun(), `open spool "spool": format version 4 is newer than supported version 3`)
 	assert.Len(t, f.listSegments(), 1)
 }
 

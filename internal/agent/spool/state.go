@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,10 +23,12 @@ import (
 // after the other, so a torn write or a flipped bit leaves one intact, and a full disk does not
 // prevent a save.
 const (
-	formatVersion   = 2
+	formatVersion   = 3
 	stateMagic      = "FCS"
 	stateHeaderSize = 12
 	stateBlockSize  = 4096
+	// maxSavedRanges bounds frameLog.Released. The next run sends the frames of further ranges again.
+	maxSavedRanges = 4096
 )
 
 var (
@@ -63,6 +66,8 @@ func (s *state) encode() []byte {
 		if len(l.pending) > 0 {
 			l.ReleasedBelow = uint32(l.pending[0].Start)
 		}
+		released := l.listReleased(newIndexRange(l.ReleasedBelow, l.FrameCount))
+		l.Released = appendIndexRanges(nil, released[:min(len(released), maxSavedRanges)])
 	}
 	body, err := cbor.Marshal(s)
 	if err != nil {
@@ -114,6 +119,13 @@ func decodeState(version uint8, body []byte) (state, error) {
 			r.Logs[media.SeriesMain] = version1.MainLogs[i]
 		}
 		r.linkLogs()
+	}
+	for l := range decoded.allLogs {
+		// Format version 2 has idle periods and presumed losses, which count no frame and prove nothing.
+		l.Gaps = slices.DeleteFunc(l.Gaps, func(g gap) bool { return g.LostFrames == 0 })
+		if l.Version2Unwritten.LostFrames > 0 {
+			l.Unwritten, l.Version2Unwritten = []gap{l.Version2Unwritten}, gap{}
+		}
 	}
 	return decoded, nil
 }

@@ -22,34 +22,44 @@ const (
 type writer struct {
 	log *frameLog
 	// A frame moves from queued to unsynced when its write starts, and leaves memory after fsync.
-	queued      []Record
-	queuedBytes int
-	unsynced    []Record
-	syncAt      media.Instant // valid while there are unsynced frames
-	active      *segment      // the segment being appended to, or nil
-	activeName  string
-	err         error         // of the latest write
-	retryAt     media.Instant // valid while err is set
-	notedAt     media.Instant // when log.Unwritten was set
-	notedCount  uint32        // log.FrameCount at notedAt
+	queued       []Record
+	queuedBytes  int
+	unsynced     []Record
+	syncAt       media.Instant // valid while there are unsynced frames
+	active       *segment      // the segment being appended to, or nil
+	activeName   string
+	err          error         // of the latest write
+	retryAt      media.Instant // valid while err is set
+	notedAt      media.Instant // when log.Unwritten was set
+	notedCount   uint32        // log.FrameCount at notedAt
+	droppedBelow uint32        // follows the latest frame that overflowed queued
 }
 
-// trimQueue removes leading frames that were acknowledged before their write began, and then the
-// oldest frames while the queue is over its limit.
-func (s *Spool) trimQueue(w *writer) {
-	count := 0
-	for _, record := range w.queued {
-		if w.log.pending.Contains(media.Sequence(record.Index)) {
-			if w.queuedBytes <= maxQueuedBytes {
-				break
-			}
-			captured := newSpooledTime(&record.Frame)
-			s.loseFrames(w.log, newIndexRange(record.Index, record.Index+1), captured, captured)
-		}
-		w.queuedBytes -= record.EncodedSize()
-		count++
+// findRecord returns a frame that is not synced yet.
+func (w *writer) findRecord(index uint32) (Record, bool) {
+	if record, ok := findRecord(w.unsynced, index); ok {
+		return record, true
 	}
-	w.queued = slices.Delete(w.queued, 0, count)
+	return findRecord(w.queued, index)
+}
+
+// removeQueued keeps released frames from taking memory, and later disk space.
+func (w *writer) removeQueued(indexes media.SequenceRange) {
+	first, _ := searchRecords(w.queued, uint32(indexes.Start))
+	end, _ := searchRecords(w.queued, uint32(indexes.End))
+	for i := first; i < end; i++ {
+		w.queuedBytes -= w.queued[i].EncodedSize()
+	}
+	w.queued = slices.Delete(w.queued, first, end)
+}
+
+// trimQueue loses the oldest frames while the queue is over its limit.
+func (s *Spool) trimQueue(w *writer) {
+	for w.queuedBytes > maxQueuedBytes {
+		s.loseFrame(w.log, &w.queued[0])
+		w.droppedBelow = w.queued[0].Index + 1
+		w.removeQueued(newIndexRange(0, w.droppedBelow))
+	}
 }
 
 func (s *Spool) planWrite(w *writer, write *segmentWrite) {
@@ -64,7 +74,7 @@ func (s *Spool) planWrite(w *writer, write *segmentWrite) {
 		}
 		write.records, seal = s.takeRecords(w)
 	}
-	write.sync = len(w.unsynced) > 0 && (seal || s.now >= w.syncAt)
+	write.sync = len(w.unsynced) > 0 && (seal || s.now >= w.syncAt || w.log.series == media.SeriesEvent)
 	if seal {
 		write.sealedName = w.active.sealedFileName()
 	}
@@ -96,25 +106,29 @@ func (s *Spool) takeRecords(w *writer) (records []Record, segmentFull bool) {
 }
 
 func (s *Spool) hasRoom(record *Record) bool {
-	return s.diskBytes+s.job.plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Budget.computeLimit(s)
+	return s.diskBytes+s.job.plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Budget.computeLimit(s) ||
+		record.Track == media.TrackEvent && s.sumEventBytes() < eventAllowance
 }
 
 func (s *Spool) isFull(w *writer) bool {
 	return len(w.queued) > 0 && !s.hasRoom(&w.queued[0]) || errors.Is(w.err, syscall.ENOSPC)
 }
 
-// isBlocked reports whether frames wait in memory for a full or failed disk.
-func (s *Spool) isBlocked(w *writer) bool { return len(w.queued) > 0 && (w.err != nil || s.isFull(w)) }
+// IsBlocked reports whether frames of series wait in memory for a full or failed disk.
+func (s *Spool) IsBlocked(series media.Series) bool {
+	w := &s.writers[series]
+	return len(w.queued) > 0 && (w.err != nil || s.isFull(w))
+}
 
 // isUnwrittenNoteDue reports whether the state must be saved to bring w.log.Unwritten up to date.
 func (s *Spool) isUnwrittenNoteDue(w *writer) bool {
 	if s.now.Sub(w.notedAt) < unwrittenSaveInterval {
 		return false
 	}
-	if s.isBlocked(w) {
+	if s.IsBlocked(w.log.series) {
 		return w.notedCount != w.log.FrameCount
 	}
-	return w.log.Unwritten.LostFrames > 0
+	return len(w.log.Unwritten) > 0
 }
 
 func (s *Spool) completeWrite(now media.Instant, w *writer, write *segmentWrite) {
@@ -131,6 +145,9 @@ func (s *Spool) completeWrite(now media.Instant, w *writer, write *segmentWrite)
 			w.queuedBytes += w.unsynced[i].EncodedSize()
 		}
 		w.queued = slices.Insert(w.queued, 0, w.unsynced...)
+		for _, indexes := range w.log.listReleased(newIndexRange(written.end, w.log.FrameCount)) {
+			w.removeQueued(indexes)
+		}
 	}
 	if w.err != nil || write.sync {
 		w.unsynced = slices.Delete(w.unsynced, 0, len(w.unsynced))

@@ -1,0 +1,53 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"example.com/fieldcam/internal/agent/spool"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// A step between two frames is a pause if it exceeds both minPause and pauseFrameCount mean steps.
+	minPause        = 500 * time.Millisecond
+	pauseFrameCount = 3
+	// meanStepDivisor is the inverse of the weight of a step in the moving mean.
+	meanStepDivisor = 8
+)
+
+// pauseDetector follows the frame rate of one track.
+type pauseDetector struct {
+	// previous has the time fields of the latest frame, or is zero.
+	previous media.Frame
+	meanStep time.Duration
+}
+
+// reportPause submits a media.Pause if frame ends one. The cluster's index shows none below media.MaxFrameInterval.
+func (c *Core) reportPause(frame media.Frame) error {
+	if frame.Track != media.TrackVideo && frame.Track != media.TrackAudio {
+		return nil
+	}
+	series := frame.Track.Series()
+	detector := &c.pauseDetectors[series]
+	previous := detector.previous
+	if detector.previous = (media.Frame{Flags: frame.Flags, CaptureTime: frame.CaptureTime}); previous.CaptureTime == 0 {
+		return nil
+	}
+	step := c.spool.Resolve(spool.Record{Frame: frame}).CaptureTime.Sub(c.spool.Resolve(spool.Record{Frame: previous}).CaptureTime)
+	meanStep := cmp.Or(detector.meanStep, step)
+	limit := max(minPause, pauseFrameCount*meanStep)
+	detector.meanStep = meanStep + (min(max(step, 0), limit)-meanStep)/meanStepDivisor
+	// The space that a full spool has for events is kept for alerts.
+	if step <= limit || c.spool.IsBlocked(series) && c.now >= c.onlineUntil {
+		return nil
+	}
+	_, err := c.submitFrame(media.Frame{
+		Track:           media.TrackEvent,
+		Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime,
+		CaptureTime:     frame.CaptureTime - 1,
+		TimeUncertainty: frame.TimeUncertainty,
+		Payload:         media.Pause{Series: series, Times: media.TimeRange{Start: frame.CaptureTime.Add(-step) + 1, End: frame.CaptureTime}}.Encode(),
+	}, c.now)
+	return err
+}
