@@ -9,7 +9,7 @@ import (
 // modem was up, and zero if it never was.
 type ModemMinute struct {
 	Start Timestamp `json:"start"`
-	// UpShare is the share of the camera's reports in which the modem was up, and Loss that of packets lost.
+	// UpShare is the share of the minute in which the modem was reported up, and Loss that of packets lost.
 	UpShare         float32 `json:"up_share"`
 	Loss            float32 `json:"loss"`
 	RateKbps        uint32  `json:"rate_kbps"`
@@ -27,7 +27,7 @@ type ModemMonth struct {
 }
 
 // ModemHistory holds up to 13 months and the last 24 hours of one modem, oldest first. A minute in
-// which the camera did not report is absent.
+// which the camera had no contact has an UpShare of 0, or is absent while a node is unreachable.
 type ModemHistory struct {
 	Name    string        `json:"name"`
 	Months  []ModemMonth  `json:"months"`

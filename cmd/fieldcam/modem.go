@@ -57,10 +57,27 @@ func newModemHistoryCommand() *cobra.Command {
 	return command
 }
 
+// countOutageMinutes returns the number of consecutive minutes without uptime at the start of minutes.
+func countOutageMinutes(minutes []client.ModemMinute) int {
+	for index, minute := range minutes {
+		if minute.UpShare > 0 || minute.Start != minutes[0].Start.Add(time.Duration(index)*time.Minute) {
+			return index
+		}
+	}
+	return len(minutes)
+}
+
 func addModemHistoryRows(table textTable, modems []client.ModemHistory) {
 	table.addRow("MODEM", "MINUTE", "UP", "RATE KBIT/S", "CAPACITY KBIT/S", "LOWEST", "RTT MS", "HIGHEST", "LOSS")
 	for _, modem := range modems {
-		for _, minute := range modem.Minutes {
+		for index := 0; index < len(modem.Minutes); index++ {
+			minute := modem.Minutes[index]
+			if minute.UpShare == 0 {
+				count := countOutageMinutes(modem.Minutes[index:])
+				table.addRow(modem.Name, formatTimestamp(minute.Start), fmt.Sprintf("0%% for %d min", count), "", "", "", "", "", "")
+				index += count - 1
+				continue
+			}
 			table.addRow(modem.Name, formatTimestamp(minute.Start), fmt.Sprintf("%.0f%%", 100*minute.UpShare), minute.RateKbps,
 				minute.CapacityKbps, minute.MinCapacityKbps, minute.RTTMs, minute.MaxRTTMs, fmt.Sprintf("%.1f%%", 100*minute.Loss))
 		}

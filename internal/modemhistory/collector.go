@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -12,7 +13,9 @@ import (
 // collector turns reports into rows. It holds one minute of each camera that is reporting.
 type collector struct {
 	// process keeps this process's part of a minute apart from that of the camera's next owner.
-	process   uint64
+	process uint64
+
+	mutex     sync.Mutex
 	cameras   map[media.CameraID]*cameraState
 	rows      []row
 	pollCount uint64
@@ -31,6 +34,8 @@ func newCollector() collector {
 }
 
 func (c *collector) addReports(reports iter.Seq[Report]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.pollCount++
 	for report := range reports {
 		state := c.cameras[report.Camera]
@@ -42,18 +47,32 @@ func (c *collector) addReports(reports iter.Seq[Report]) {
 		if report.Time == state.latest.Time {
 			continue
 		}
-		isNewMinute := countPeriods(report.Time, time.Minute) != countPeriods(state.latest.Time, time.Minute)
-		if isNewMinute || report.Run != state.latest.Run {
-			c.emitRows(state)
+		// The previous report also stands for the seconds whose reports were lost or fell between two polls.
+		if report.Time.Sub(state.latest.Time) <= contactTimeout {
+			for repeated := state.latest; countPeriods(repeated.Time, time.Second)+1 < countPeriods(report.Time, time.Second); {
+				repeated.Time = repeated.Time.Add(time.Second)
+				c.addReport(state, repeated)
+			}
 		}
-		if isNewMinute {
-			state.totals, state.reportCount = nil, 0
-		}
+		c.addReport(state, report)
+	}
+}
+
+// addReport adds at most one report per second to the totals, so that their counts are seconds.
+func (c *collector) addReport(state *cameraState, report Report) {
+	isNewMinute := countPeriods(report.Time, time.Minute) != countPeriods(state.latest.Time, time.Minute)
+	if isNewMinute || report.Run != state.latest.Run {
+		c.emitRows(state)
+	}
+	if isNewMinute {
+		state.totals, state.reportCount = nil, 0
+	}
+	if countPeriods(report.Time, time.Second) != countPeriods(state.latest.Time, time.Second) {
 		state.totals.addReport(report)
 		state.reportCount++
-		state.latest = report
-		state.hasChanged = true
 	}
+	state.latest = report
+	state.hasChanged = true
 }
 
 func (c *collector) emitRows(state *cameraState) {
@@ -69,8 +88,25 @@ func (c *collector) emitRows(state *cameraState) {
 	}
 }
 
+// listUnflushedMinutes returns the minute rows of camera that takeRows has yet to return.
+func (c *collector) listUnflushedMinutes(camera media.CameraID) (rows []row) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state := c.cameras[camera]; state != nil {
+		c.emitRows(state)
+	}
+	for _, r := range c.rows {
+		if r.Key[0] == keyMinute && media.CameraID(binary.BigEndian.Uint32(r.Key[cameraKeyOffset:])) == camera {
+			rows = append(rows, r)
+		}
+	}
+	return rows
+}
+
 // takeRows returns what has changed since the last call, and forgets the cameras that have left this node.
 func (c *collector) takeRows() []row {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for camera, state := range c.cameras {
 		c.emitRows(state)
 		if state.lastPoll != c.pollCount {

@@ -35,6 +35,9 @@ const (
 
 	// pollInterval equals the interval of the agents' reports.
 	pollInterval = time.Second
+	// contactTimeout is the longest time between two reports that is not a loss of contact. It exceeds
+	// pollInterval by the interval of the reports and the requestTimeout of a flush.
+	contactTimeout = 4 * time.Second
 	// pollsPerFlush bounds the reports that the crash of a node loses.
 	pollsPerFlush       = 10
 	maintenanceInterval = 10 * time.Minute

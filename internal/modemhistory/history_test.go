@@ -83,6 +83,38 @@ func TestMinuteCombinesItsOwnersAndSurvivesTheLossOfOne(t *testing.T) {
 	require.Empty(t, f.readCamera(2).Minutes)
 }
 
+func TestUpShareCountsTheTimeWithoutContact(t *testing.T) {
+	for name, test := range map[string]struct {
+		isReported func(second int) bool
+		expected   []float32
+	}{
+		"outage of 100 s":       {func(second int) bool { return second < 45 || second >= 145 }, []float32{0.75, 0, 35.0 / 60, 1}},
+		"outage within minute":  {func(second int) bool { return second < 70 || second >= 100 }, []float32{1, 0.5, 1, 1}},
+		"outage that continues": {func(second int) bool { return second < 90 }, []float32{1, 0.5, 0, 0}},
+		"single lost reports":   {func(second int) bool { return second%3 == 0 }, []float32{1, 1, 1, 1}},
+		"latest report is late": {func(second int) bool { return second < 208 }, []float32{1, 1, 1, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2)
+			for second := range 210 {
+				if test.isReported(second) {
+					report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
+					f.nodes[1].collector.addReports(slices.Values([]Report{report}))
+				}
+				if second%pollsPerFlush == 0 {
+					f.nodes[1].flushRows(t.Context())
+				}
+				f.advanceClock(time.Second)
+			}
+			var shares []float32
+			for _, minute := range f.readCamera(0).Minutes["wwan0"] {
+				shares = append(shares, minute.UpShare)
+			}
+			require.Equal(t, test.expected, shares)
+		})
+	}
+}
+
 func TestMonthlyBytesAreExactAcrossFailoversRestartsAndReplacedDisks(t *testing.T) {
 	f, random := newFixture(t, 3), rand.New(rand.NewPCG(1, 2))
 	expected := Usage{}

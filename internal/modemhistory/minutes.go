@@ -26,13 +26,13 @@ const (
 // modem was up, and zero if there was none.
 type Minute struct {
 	Start media.Timestamp
-	// UpShare is the share of reports in which the modem was up, and Loss that of packets lost.
+	// UpShare is the share of the minute in which the modem was reported up, and Loss that of packets lost.
 	UpShare, Loss                           float32
 	RateKbps, CapacityKbps, MinCapacityKbps uint32
 	RTTMs, MaxRTTMs                         uint32
 }
 
-// modemTotals adds up the reports of one modem.
+// modemTotals adds up the reports of one modem, one for each second of contact.
 type modemTotals struct {
 	_                                     struct{} `cbor:",toarray"`
 	Name                                  string
@@ -78,8 +78,8 @@ func (m *minuteTotals) addTotals(other modemTotals) {
 	totals.LossSum += other.LossSum
 }
 
-// computeMinutes merges the rows of one camera's owners, and returns each modem's minutes from since on.
-func computeMinutes(rows []row, since media.Timestamp) (map[string][]Minute, error) {
+// computeMinutes merges the rows of one camera's owners, and returns each modem's minutes in the Window before now.
+func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error) {
 	totalsByStart := map[media.Timestamp]minuteTotals{}
 	for _, r := range rows {
 		var stored minuteTotals
@@ -87,7 +87,7 @@ func computeMinutes(rows []row, since media.Timestamp) (map[string][]Minute, err
 			return nil, err
 		}
 		start := media.Timestamp(0).Add(time.Duration(binary.BigEndian.Uint32(r.Key[minuteKeyOffset:])) * time.Minute)
-		if merged := totalsByStart[start]; start >= since {
+		if merged := totalsByStart[start]; start >= now.Add(-Window) {
 			for _, totals := range stored {
 				merged.addTotals(totals)
 			}
@@ -97,17 +97,31 @@ func computeMinutes(rows []row, since media.Timestamp) (map[string][]Minute, err
 	minutes := map[string][]Minute{}
 	for _, start := range slices.Sorted(maps.Keys(totalsByStart)) {
 		for _, totals := range totalsByStart[start] {
-			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start))
+			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start, now))
 		}
 	}
 	return minutes, nil
 }
 
-func (t modemTotals) computeMeans(start media.Timestamp) Minute {
+// insertOutages adds a minute with no uptime for each one after the first of reported that has no report.
+func insertOutages(reported []Minute, now media.Timestamp) (minutes []Minute) {
+	for start := reported[0].Start; start < now.Add(-contactTimeout); start = start.Add(time.Minute) {
+		if len(reported) > 0 && reported[0].Start == start {
+			minutes, reported = append(minutes, reported[0]), reported[1:]
+		} else {
+			minutes = append(minutes, Minute{Start: start})
+		}
+	}
+	return append(minutes, reported...)
+}
+
+func (t modemTotals) computeMeans(start, now media.Timestamp) Minute {
+	// A second of the last contactTimeout counts only once it has a report.
+	elapsed := min(max(now.Sub(start)-contactTimeout, 0), time.Minute)
 	count := max(t.UpCount, 1)
 	return Minute{
 		Start:           start,
-		UpShare:         float32(t.UpCount) / float32(t.ReportCount),
+		UpShare:         float32(t.UpCount) / float32(max(t.ReportCount, uint64(elapsed/time.Second))),
 		Loss:            float32(t.LossSum/count) / lossScale,
 		RateKbps:        uint32(t.RateSum / count),
 		CapacityKbps:    uint32(t.CapacitySum / count),

@@ -99,22 +99,32 @@ func (h *History) handlePush(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *History) handleRead(w http.ResponseWriter, r *http.Request) {
-	prefixes := [][]byte{{keyUsage}}
-	if camera, err := strconv.ParseUint(r.FormValue("camera"), 10, 32); err == nil {
-		prefixes = h.listCameraPrefixes(media.CameraID(camera))
-	}
 	encoder := cbor.NewEncoder(w)
-	if h.database.scanRows(prefixes, func(r row) error { return encoder.Encode(r) }) != nil {
+	writeRow := func(r row) error { return encoder.Encode(r) }
+	camera, err := strconv.ParseUint(r.FormValue("camera"), 10, 32)
+	if err == nil {
+		err = h.scanCamera(media.CameraID(camera), writeRow)
+	} else {
+		err = h.database.scanRows([][]byte{{keyUsage}}, writeRow)
+	}
+	if err != nil {
 		panic(http.ErrAbortHandler) // The peer must not take a part for the whole.
 	}
 }
 
-func (h *History) listCameraPrefixes(camera media.CameraID) (prefixes [][]byte) {
+// scanCamera calls visit for each of this node's rows of camera. A key may occur in several versions.
+func (h *History) scanCamera(camera media.CameraID, visit func(row) error) error {
+	for _, r := range h.collector.listUnflushedMinutes(camera) {
+		if err := visit(r); err != nil {
+			return err
+		}
+	}
+	var prefixes [][]byte
 	now := h.config.Now()
 	for hour := now.Add(-Window); hour <= now; hour = hour.Add(time.Hour) {
 		prefixes = append(prefixes, appendIntegers(encodeHourPrefix(hour), uint32(camera)))
 	}
-	return append(prefixes, encodeUsagePrefix(camera))
+	return h.database.scanRows(append(prefixes, encodeUsagePrefix(camera)), visit)
 }
 
 func (h *History) isSynced() bool { return h.syncedOpenCount.Load() == h.database.openCount.Load() }
@@ -145,10 +155,10 @@ func (h *History) syncUsage(ctx context.Context) bool {
 
 // CameraHistory is the history of one camera's modems.
 type CameraHistory struct {
-	// Minutes has, by modem name and oldest first, each minute in which the camera reported.
+	// Minutes has, by modem name and oldest first, each minute since the camera's first report in Window.
 	Minutes map[string][]Minute
 	Usage   Usage
-	// UnreachableNodes did not answer. The minutes that only they hold are missing.
+	// UnreachableNodes did not answer. If there is one, a minute without a report is unknown, and is left out.
 	UnreachableNodes []mesh.NodeID
 }
 
@@ -178,16 +188,22 @@ func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result
 				readBody) == nil
 		})
 	}
-	err = h.database.scanRows(h.listCameraPrefixes(camera), func(r row) error { return keepNewest([]row{r}) })
+	err = h.scanCamera(camera, func(r row) error { return keepNewest([]row{r}) })
 	requests.Wait()
 	if err != nil {
 		return result, err
 	}
 	rows := slices.SortedFunc(maps.Values(rowByKey), func(a, b row) int { return bytes.Compare(a.Key, b.Key) })
-	result, err = decodeHistory(rows, h.config.Now())
+	now := h.config.Now()
+	result, err = decodeHistory(rows, now)
 	for _, peer := range peers {
 		if !peer.Reachable {
 			result.UnreachableNodes = append(result.UnreachableNodes, peer.Member.Node)
+		}
+	}
+	if len(result.UnreachableNodes) == 0 {
+		for name, minutes := range result.Minutes {
+			result.Minutes[name] = insertOutages(minutes, now)
 		}
 	}
 	return result, err
@@ -195,7 +211,7 @@ func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result
 
 func decodeHistory(rows []row, now media.Timestamp) (CameraHistory, error) {
 	minuteCount, _ := slices.BinarySearchFunc(rows, []byte{keyUsage}, func(r row, key []byte) int { return bytes.Compare(r.Key, key) })
-	minutes, minutesErr := computeMinutes(rows[:minuteCount], now.Add(-Window))
+	minutes, minutesErr := computeMinutes(rows[:minuteCount], now)
 	usage, err := decodeUsage(rows[minuteCount:])
 	return CameraHistory{Minutes: minutes, Usage: usage.settleRuns(len(usage.runs), now)}, errors.Join(minutesErr, err)
 }

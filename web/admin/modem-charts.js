@@ -15,6 +15,13 @@ const POINTER_TOLERANCE = 0.01;
 /** @param {number} share */
 const formatShare = (share) => `${(100 * share).toFixed(1)}%`;
 
+/**
+ * A minute without uptime has no other figure.
+ * @param {Minute} minute
+ * @param {Figure} figure
+ */
+const hasFigure = (minute, figure) => figure === "up_share" || minute.up_share > 0;
+
 /** @type {Chart[]} minScale keeps noise on a good link from filling a chart. */
 const CHARTS = [
   {
@@ -36,7 +43,7 @@ const CHARTS = [
 export function createModemCharts(allMinutes, range) {
   const minutes = allMinutes.filter((minute) => Date.parse(minute.start) >= range.start);
   if (minutes.length === 0) return createElement("p", { className: "muted" }, "No report in this period.");
-  const charts = CHARTS.map((chart) => createChart(chart, minutes, range));
+  const charts = CHARTS.map((chart) => createChart(chart, minutes.filter((minute) => hasFigure(minute, chart.lines[0][1])), range));
   const showMinute = (/** @type {Minute | undefined} */ minute) => charts.forEach((chart) => chart.showLegend(minute));
   const length = range.end - range.start;
   for (const { plot } of charts) {
@@ -80,8 +87,9 @@ function createChart({ title, minScale, formatValue, lines }, minutes, range) {
 
   /** @param {Minute | undefined} minute */
   const showLegend = (minute) => {
-    setText(time, minute ? formatTime(Date.parse(minute.start)) : "No contact");
-    lines.forEach(([label, figure], index) => setText(legends[index], minute ? `${label} ${formatValue(minute[figure])}` : ""));
+    setText(time, minute ? formatTime(Date.parse(minute.start)) : "No data");
+    lines.forEach(([label, figure], index) =>
+      setText(legends[index], minute && hasFigure(minute, figure) ? `${label} ${formatValue(minute[figure])}` : ""));
   };
   return { element, plot, showLegend };
 }

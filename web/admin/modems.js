@@ -80,6 +80,6 @@ function createHistoryPage(cameraId) {
     return [...createIncompleteWarnings(history.unreachable_nodes), ...sections.length > 0 ? sections : [placeholder]];
   });
   hours.oninput = refresh;
-  const description = "A gap in a chart is a time without contact. Point at a chart for the figures of one minute.";
+  const description = "Time without contact counts as down. Point at a chart for the figures of one minute.";
   return [createHeading("Modem history", description, hours, createButton("Refresh", refresh)), element];
 }
