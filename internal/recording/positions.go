@@ -6,28 +6,41 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
 )
 
 // MaxFixes is the largest result of ListFixes: 27 hours at one fix per second.
 const MaxFixes = 100_000
 
-// queryAllNodes calls every storage node, and fails unless the responses cover all acknowledged frames.
+// queryAllNodes calls every storage node, and fails unless the responses cover all acknowledged frames. Like
+// waitForCoverage, it repeats the calls to nodes that have not answered and are not down.
 func queryAllNodes[Request, Response any](ctx context.Context, s *Service, e endpoint[Request, Response], request Request) (map[mesh.NodeID]Response, error) {
 	nodes := listNodeIDs(s.listStorageNodes())
-	responses := e.callNodes(ctx, nodes, request)
-	view := s.latest.Load()
-	caughtUpCount := 0
-	if view.isCaughtUp && view.status.UnavailableBytes == 0 {
-		caughtUpCount = len(responses)
+	responses, unanswered := map[mesh.NodeID]Response{}, slices.Clone(nodes)
+	for start := time.Now(); ; {
+		maps.Copy(responses, e.callNodes(ctx, unanswered, request))
+		view := s.latest.Load()
+		caughtUpCount := 0
+		if view.isCaughtUp && view.status.UnavailableBytes == 0 {
+			caughtUpCount = len(responses)
+		}
+		if isAnswerComplete(countRequiredNodes(view, nodes, responses), len(responses), caughtUpCount) {
+			return responses, nil
+		}
+		unanswered = slices.DeleteFunc(unanswered, func(node mesh.NodeID) bool {
+			_, hasAnswered := responses[node]
+			return hasAnswered
+		})
+		isTransient := slices.ContainsFunc(unanswered, func(node mesh.NodeID) bool { return !s.outages.isDown(node) })
+		if !isTransient || time.Since(start) >= 2*maxPartitionWait || wait.Sleep(ctx, partitionPollInterval) != nil {
+			return nil, cmp.Or(ctx.Err(), fmt.Errorf("search positions: %w: %d of %d nodes answered", ErrUnavailable, len(responses), len(nodes)))
+		}
 	}
-	if !isAnswerComplete(countRequiredNodes(view, nodes, responses), len(responses), caughtUpCount) {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("search positions: %w: %d of %d nodes answered", ErrUnavailable, len(responses), len(nodes)))
-	}
-	return responses, nil
 }
 
 // ListFixes returns the recorded positions of camera within times, oldest first.
@@ -53,8 +66,9 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	return fixes, nil
 }
 
-// FindCameras returns the cameras that recorded a position inside area within times, by camera ID.
-func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRange) ([]Sighting, error) {
+// FindCameras returns the cameras that recorded a position inside area within times, by closest approach and
+// then by camera ID. It also searches reported, which are fixes that may not be stored yet.
+func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRange, reported ...Fix) ([]Sighting, error) {
 	if err := validateTimes(times); err != nil {
 		return nil, err
 	}
@@ -66,12 +80,67 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if err != nil {
 		return nil, err
 	}
-	merged := store.Sightings{}
-	for _, sightings := range responses {
-		for _, sighting := range sightings {
-			merged.Add(sighting.First)
-			merged.Add(sighting.Last)
+	fixes := slices.Clone(reported)
+	for node, sightings := range responses {
+		for camera, sighting := range sightings {
+			fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
+			if area.RadiusMeters != 0 && sighting.Closest.Camera == 0 {
+				// A node of the previous release does not compute Closest.
+				track, err := s.endpoints.fixes.callNode(ctx, node, fixesRequest{camera, media.TimeRange{Start: sighting.First.Time, End: sighting.Last.Time}})
+				if err != nil {
+					return nil, fmt.Errorf("search positions: %w: %w", ErrUnavailable, err)
+				}
+				closest := store.Sightings{}
+				for _, fix := range track {
+					closest.Add(area, fix)
+				}
+				fixes = append(fixes, closest[camera].Closest)
+			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(merged), func(a, b Sighting) int { return cmp.Compare(a.First.Camera, b.First.Camera) }), nil
+	merged := store.Sightings{}
+	for _, fix := range fixes {
+		if fix.Camera != 0 && times.Contains(fix.Time) {
+			merged.Add(area, fix)
+		}
+	}
+	return slices.SortedFunc(maps.Values(merged), func(a, b Sighting) int {
+		byDistance := cmp.Compare(area.MeasureDistance(a.Closest.Position), area.MeasureDistance(b.Closest.Position))
+		return cmp.Or(byDistance, cmp.Compare(a.First.Camera, b.First.Camera))
+	}), nil
+}
+
+// PositionGap is the reason for which a search may lack positions that a camera has recorded.
+type PositionGap string
+
+// The values of PositionGap.
+const (
+	PositionsNoContact   PositionGap = "no_contact"
+	PositionsNotUploaded PositionGap = "not_uploaded"
+	PositionsExpired     PositionGap = "expired"
+)
+
+// FindPositionGap returns why a search that starts after this call may lack positions of camera within times,
+// or "". It leaves out the last backlogReportDelay, whose positions every camera is still uploading.
+func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
+	backlog, dueBefore := s.config.GetBacklog(ctx, camera), s.getClusterTime().Add(-backlogReportDelay)
+	registration, _ := s.config.FindCamera(camera)
+	isOverdue := func(pending media.TimeRange) bool { return pending.Start < dueBefore && pending.Overlaps(times) }
+	var held []media.TimeRange
+	for _, hold := range s.holds.listByCamera(camera) {
+		held = append(held, hold.intactTimes())
+	}
+	switch deletedBefore := s.latest.Load().catalog.ExpiredBefore[camera]; {
+	case times.End <= registration.CreatedAt:
+		return ""
+	case times.Start < deletedBefore && len(subtractRanges(times, listTimesBefore(deletedBefore), held)) > 0:
+		return PositionsExpired
+	case registration.HasUnusedKey && backlog.ReportedAt == 0:
+		return ""
+	case backlog.ReportedAt < min(times.End, dueBefore):
+		return PositionsNoContact
+	case slices.ContainsFunc(backlog.Pending, isOverdue):
+		return PositionsNotUploaded
+	}
+	return ""
 }

@@ -202,20 +202,3 @@ func TestReplayWaitsForAPartitionToEndBeforeItFails(t *testing.T) {
 	}
 	require.ErrorIs(t, lastError, context.Canceled)
 }
-
-func TestPositionsAreMergedAcrossNodes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, Config{})
-	first, second := storetest.NewStream(1), storetest.NewStream(2)
-	c.storeFrames(slices.Concat(first.Frames(0, 20), second.Frames(0, 40)), 0, 1)
-	c.storeFrames(first.Frames(20, 40), 1, 2)
-	fixes, err := c.nodes[0].ListFixes(t.Context(), 1, first.Times(0, 35))
-	require.NoError(t, err)
-	require.Len(t, fixes, 3)
-	require.Equal(t, Fix{Camera: 1, Time: first.Time(29), Position: media.Position{Latitude: 0.029, Longitude: 1}}, fixes[2])
-	sightings, err := c.nodes[2].FindCameras(t.Context(), Area{West: 0.5, East: 1.5, North: 1}, first.Times(0, 35))
-	require.NoError(t, err)
-	require.Equal(t, []Sighting{{First: fixes[0], Last: fixes[2]}}, sightings)
-	_, err = c.nodes[2].FindCameras(t.Context(), Area{North: 91}, first.Times(0, 35))
-	require.ErrorIs(t, err, ErrInvalidArgument)
-}

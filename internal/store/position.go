@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -41,7 +42,22 @@ func NewCircle(center media.Position, radiusMeters float64) Area {
 }
 
 func (a Area) contains(position media.Position) bool {
-	return a.intersects(position, position) && (a.RadiusMeters == 0 || computeDistance(a.Center, position) <= a.RadiusMeters)
+	return a.intersects(position, position) && a.MeasureDistance(position) <= a.RadiusMeters
+}
+
+// MeasureDistance returns the meters from the center of a circle to position. It is 0 for a box.
+func (a Area) MeasureDistance(position media.Position) float64 {
+	if a.RadiusMeters == 0 {
+		return 0
+	}
+	return computeDistance(a.Center, position)
+}
+
+// boundDistance returns a lower bound of MeasureDistance over the box between two corners.
+func (a Area) boundDistance(southWest, northEast media.Position) float64 {
+	halfHeight, halfWidth := (northEast.Latitude-southWest.Latitude)/2, (northEast.Longitude-southWest.Longitude)/2
+	middle := media.Position{Latitude: southWest.Latitude + halfHeight, Longitude: southWest.Longitude + halfWidth}
+	return max(a.MeasureDistance(middle)-math.Hypot(halfHeight, halfWidth)*metersPerDegree, 0)
 }
 
 // computeDistance returns the great-circle distance in meters.
@@ -70,14 +86,25 @@ type Fix struct {
 type Sighting struct {
 	First Fix `json:"first"`
 	Last  Fix `json:"last"`
+	// Closest is a fix with the least distance to the center of a circle. It is zero for a box.
+	Closest Fix `json:"closest,omitzero"`
 }
 
 // Sightings is the result of a search by area.
 type Sightings map[media.CameraID]Sighting
 
-// Add extends the sighting of the fix's camera to include fix.
-func (s Sightings) Add(fix Fix) {
+// Add extends the sighting of the fix's camera to include fix, if that is inside area, and reports whether it is.
+func (s Sightings) Add(area Area, fix Fix) bool {
+	if !area.contains(fix.Position) {
+		return false
+	}
 	sighting, found := s[fix.Camera]
+	if area.RadiusMeters != 0 {
+		byDistance := cmp.Compare(area.MeasureDistance(fix.Position), area.MeasureDistance(sighting.Closest.Position))
+		if !found || cmp.Or(byDistance, cmp.Compare(fix.Time, sighting.Closest.Time)) < 0 {
+			sighting.Closest = fix
+		}
+	}
 	if !found || fix.Time < sighting.First.Time {
 		sighting.First = fix
 	}
@@ -85,6 +112,7 @@ func (s Sightings) Add(fix Fix) {
 		sighting.Last = fix
 	}
 	s[fix.Camera] = sighting
+	return true
 }
 
 // intersects reports whether a shares a point with the box between two corners.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -70,27 +71,39 @@ func (s *Store) FindCameras(ctx context.Context, area Area, times media.TimeRang
 	sightings := Sightings{}
 	matchCount := 0
 	collect := func(fix Fix) {
-		if times.Contains(fix.Time) && area.contains(fix.Position) {
-			sightings.Add(fix)
+		if times.Contains(fix.Time) && sightings.Add(area, fix) {
 			matchCount++
 		}
 	}
 	for d := range s.listWorkingDisks() {
 		d.visitUnindexedFixes(func(media.CameraID) bool { return true }, collect)
 		candidates, err := d.index.findMinutesInArea(ctx, area, times)
-		// Only the first and the last matching minute of a camera affect its sighting.
-		collectFirstMatch := func(camera media.CameraID, minutes iter.Seq2[int, uint32]) {
+		collectMinute := func(camera media.CameraID, candidate candidateMinute) {
+			err = errors.Join(d.index.visitFixes(camera, candidate.minute, candidate.minute, collect), ctx.Err())
+		}
+		collectFirstMatch := func(camera media.CameraID, minutes iter.Seq2[int, candidateMinute]) {
 			previousCount := matchCount
-			for _, minute := range minutes {
+			for _, candidate := range minutes {
 				if err != nil || matchCount > previousCount {
 					return
 				}
-				err = errors.Join(d.index.visitFixes(camera, uint64(minute), uint64(minute), collect), ctx.Err())
+				collectMinute(camera, candidate)
 			}
 		}
+		// A sighting depends only on the first and the last matching minute, and on those that may have a closer fix.
 		for camera, minutes := range candidates {
 			collectFirstMatch(camera, slices.All(minutes))
+			if _, found := sightings[camera]; !found {
+				continue
+			}
 			collectFirstMatch(camera, slices.Backward(minutes))
+			slices.SortFunc(minutes, func(a, b candidateMinute) int { return cmp.Compare(a.minDistance, b.minDistance) })
+			for _, candidate := range minutes {
+				if err != nil || candidate.minDistance >= area.MeasureDistance(sightings[camera].Closest.Position) {
+					break
+				}
+				collectMinute(camera, candidate)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -126,9 +139,16 @@ func (x *index) visitFixes(camera media.CameraID, firstMinute, lastMinute uint64
 	})
 }
 
+// candidateMinute is a minute in which a camera may have been inside an area.
+type candidateMinute struct {
+	minute uint64
+	// minDistance is Area.boundDistance of the minute's bounding box.
+	minDistance float64
+}
+
 // findMinutesInArea returns, for each camera, the minutes whose bounding box intersects area, in order.
-func (x *index) findMinutesInArea(ctx context.Context, area Area, times media.TimeRange) (map[media.CameraID][]uint32, error) {
-	minutes := map[media.CameraID][]uint32{}
+func (x *index) findMinutesInArea(ctx context.Context, area Area, times media.TimeRange) (map[media.CameraID][]candidateMinute, error) {
+	minutes := map[media.CameraID][]candidateMinute{}
 	start, end := encodeKey(prefixBounds, getMinute(times.Start)), encodeKey(prefixBounds, getMinute(times.End)+1)
 	err := x.view(start, end, func(key, value []byte) bool {
 		// The corners come from valid positions, so they parse.
@@ -136,7 +156,8 @@ func (x *index) findMinutesInArea(ctx context.Context, area Area, times media.Ti
 		northEast, _ := media.ParsePosition(value[positionSize:])
 		if area.intersects(southWest, northEast) {
 			camera := media.CameraID(getField(key[1:], 1))
-			minutes[camera] = append(minutes[camera], uint32(getField(key[1:], 0)))
+			candidate := candidateMinute{getField(key[1:], 0), area.boundDistance(southWest, northEast)}
+			minutes[camera] = append(minutes[camera], candidate)
 		}
 		return ctx.Err() == nil
 	})

@@ -163,7 +163,9 @@ func TestSeekFindsTheLastKeyframeAtOrBeforeATime(t *testing.T) {
 func TestPositionsAreFoundByCameraAndByArea(t *testing.T) {
 	f := openFixture(t, Config{})
 	first, second := storetest.NewStream(1), storetest.NewStream(179)
+	third := storetest.NewStream(3)
 	f.recordStreams(0, 1500, first, second)
+	f.recordStreams(0, 6000, third)
 	f.indexAll()
 	f.recordStreams(1500, 1600, first, second)
 	getFix := func(stream storetest.Stream, index int) Fix {
@@ -181,11 +183,13 @@ func TestPositionsAreFoundByCameraAndByArea(t *testing.T) {
 		expected Sightings
 	}{
 		"bounded by area": {Area{West: 0, South: 0.5, East: 2, North: 1.55}, first.Times(0, 2000),
-			Sightings{1: {getFix(first, 509), getFix(first, 1549)}}},
+			Sightings{1: {First: getFix(first, 509), Last: getFix(first, 1549)}}},
 		"bounded by time": {Area{West: 0, South: 0, East: 2, North: 90}, first.Times(700, 720),
-			Sightings{1: {getFix(first, 709), getFix(first, 719)}}},
+			Sightings{1: {First: getFix(first, 709), Last: getFix(first, 719)}}},
 		"antimeridian": {Area{West: 178, South: 0, East: -178, North: 0.01}, first.Times(0, 2000),
-			Sightings{179: {getFix(second, 9), getFix(second, 9)}}},
+			Sightings{179: {First: getFix(second, 9), Last: getFix(second, 9)}}},
+		"closest approach in a middle minute": {NewCircle(media.Position{Latitude: 3.0101, Longitude: 3.01}, 1e6), third.Times(0, 6000),
+			Sightings{1: {getFix(first, 9), getFix(first, 1599), getFix(first, 1599)}, 3: {getFix(third, 9), getFix(third, 5999), getFix(third, 3009)}}},
 		"between two fixes": {Area{West: 0, South: 0.011, East: 2, North: 0.018}, first.Times(0, 2000), Sightings{}},
 	} {
 		actual, err := f.FindCameras(t.Context(), test.area, test.times)
