@@ -1,8 +1,8 @@
 import { createElement, setText } from "../lib/dom.js";
-import { formatBytes, formatCount } from "../lib/format.js";
+import { formatBytes, formatCount, formatDistance } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
 import { getDistance, hasBacklog, searchCameras, sortByDistance } from "./camera-search.js";
-import { describeCause, STATE_LABELS } from "./camera-state.js";
+import { appendFixAge, CAMERA_STATES, describeCause } from "./camera-state.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** @import { Camera } from "./camera-search.js" */
@@ -29,7 +29,9 @@ export class CameraPanel {
 
   #group = createElement("select", { "aria-label": "Group", onchange: () => this.#applyFilter(this.#originId) }, new Option("All groups", ""));
   #state = createElement("select", { "aria-label": "State", onchange: () => this.#applyFilter(this.#originId) },
-    ...Object.entries({ "": "All states", ...STATE_LABELS, backlog: "Upload backlog" }).map(([value, label]) => new Option(label, value)));
+    new Option("All states", ""),
+    ...Object.entries(CAMERA_STATES).map(([state, { label }]) => new Option(label, state)),
+    new Option("Upload backlog", "backlog"));
 
   #summary = createElement("span", { className: "truncate", role: "status" }, "Loading cameras…");
   #sortByNameButton = createIconButton("close", "Sort by name", () => this.#applyFilter(0));
@@ -96,7 +98,7 @@ export class CameraPanel {
     if (matches.length < cameras.length) summary = `${matches.length.toLocaleString()} of ${summary}`;
     if (origin?.position) {
       matches = sortByDistance(matches, origin.position);
-      summary = `Nearest to ${origin.name}`;
+      summary = appendFixAge(`Nearest to ${origin.name}`, origin);
     }
     setText(this.#summary, { loading: "Loading cameras…", current: summary, outdated: `${summary} · not up to date` }[status]);
     this.#sortByNameButton.hidden = !origin?.position;
@@ -111,9 +113,10 @@ export class CameraPanel {
   #renderRow(row, camera) {
     const distance = getDistance(this.#directory.getCamera(this.#originId)?.position, camera.position);
     const cause = describeCause(camera);
+    const { label } = CAMERA_STATES[camera.state];
     const details = [
-      cause !== STATE_LABELS[camera.state] && cause,
-      distance < Infinity && camera.id !== this.#originId && formatDistance(distance),
+      cause !== label && cause,
+      distance < Infinity && camera.id !== this.#originId && appendFixAge(formatDistance(distance), camera),
       camera.group,
       hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} to upload`,
       camera.spool_full && "storage full",
@@ -123,12 +126,7 @@ export class CameraPanel {
     row.setAttribute("title", `${camera.name}\n${cause}`.trim());
     row.replaceChildren(
       createElement("strong", { className: "truncate" }, camera.name),
-      createElement("span", { className: "camera-state", "data-state": camera.state }, STATE_LABELS[camera.state]),
+      createElement("span", { className: "camera-state", "data-state": camera.state }, label),
       createElement("small", { className: "truncate muted" }, details.filter(Boolean).join(" · ")));
   }
-}
-
-/** @param {number} meters */
-function formatDistance(meters) {
-  return meters < 1000 ? `${Math.round(meters)} m` : `${(meters / 1000).toFixed(1)} km`;
 }

@@ -4,8 +4,9 @@
  * @property {number} id
  * @property {string} name
  * @property {string} group
- * @property {"live" | "weak_link" | "no_video" | "offline" | "never_connected" | "revoked"} state
+ * @property {keyof typeof import("./camera-state.js").CAMERA_STATES} state
  * @property {Position} [position]
+ * @property {string} [position_time]
  * @property {number} [backlog_bytes]
  * @property {boolean} [spool_full]
  * @property {boolean} [provisional]

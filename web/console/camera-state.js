@@ -1,19 +1,57 @@
 // The words in which the console describes a camera's state.
+import { getClusterTime } from "../lib/clock.js";
+import { formatDuration } from "../lib/format.js";
+import { sortByDistance } from "./camera-search.js";
 
-/** @import { Camera } from "./camera-search.js" */
+/** @import { Camera, Position } from "./camera-search.js" */
 
-export const STATE_LABELS = {
-  live: "Live",
-  weak_link: "Weak link",
-  no_video: "No video",
-  offline: "Offline",
-  never_connected: "Never connected",
-  revoked: "Revoked",
-};
+/** An older fix is only the last known position. The API has the same limit. */
+export const MAX_FIX_AGE_MS = 15_000;
+
+/** Every state of the API. color is the theme color of the camera's marker on the map. */
+export const CAMERA_STATES = /** @type {const} */ ({
+  live: { label: "Live", isConnected: true, color: "success" },
+  weak_link: { label: "Weak link", isConnected: true, color: "warning" },
+  rate_limited: { label: "Upload slowed", isConnected: true, color: "success" },
+  no_video: { label: "No video", isConnected: true, color: "warning" },
+  offline: { label: "Offline", isConnected: false, color: "text-muted" },
+  never_connected: { label: "Never connected", isConnected: false, color: "text-muted" },
+  revoked: { label: "Revoked", isConnected: false, color: "danger" },
+});
 
 /** @param {Camera} camera */
 export function isConnected({ state }) {
-  return state === "live" || state === "weak_link" || state === "no_video";
+  return CAMERA_STATES[state].isConnected;
+}
+
+/**
+ * Returns the age of a position that is not current, as in "last known 11 min ago", or "".
+ * @param {Camera} camera
+ */
+export function describeFixAge(camera) {
+  const ageMs = Math.max(getClusterTime() - Date.parse(camera.position_time ?? ""), 0);
+  return camera.position && (ageMs > MAX_FIX_AGE_MS || !isConnected(camera)) ? `last known ${formatDuration(ageMs)} ago` : "";
+}
+
+/**
+ * Returns text, followed by the age of the camera's position if that is not current.
+ * @param {string} text
+ * @param {Camera} camera
+ */
+export function appendFixAge(text, camera) {
+  const age = describeFixAge(camera);
+  return age ? `${text}, ${age}` : text;
+}
+
+/**
+ * Returns the count connected cameras nearest to origin. Last known positions rank after all current ones.
+ * @param {Camera[]} cameras
+ * @param {Position} origin
+ * @param {number} count
+ */
+export function selectNearest(cameras, origin, count) {
+  const sorted = sortByDistance(cameras.filter(isConnected), origin);
+  return [...sorted.filter((camera) => !describeFixAge(camera)), ...sorted.filter(describeFixAge)].slice(0, count);
 }
 
 /**
@@ -25,5 +63,5 @@ export function describeCause(camera) {
   if (!camera || !isConnected(camera)) return "";
   if (camera.source_error) return `${camera.source_error} (agent ${camera.agent_version})`;
   if (camera.rate_limit_kbps) return "Upload waits: a watched camera nearby needs the cell";
-  return camera.state === "weak_link" ? STATE_LABELS.weak_link : "";
+  return camera.state === "weak_link" ? CAMERA_STATES.weak_link.label : "";
 }

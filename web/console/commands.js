@@ -2,14 +2,13 @@
 import { openBookmarkForm } from "../lib/bookmark.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
-import { sortByDistance } from "./camera-search.js";
-import { isConnected } from "./camera-state.js";
+import { describeFixAge, selectNearest } from "./camera-state.js";
 import { openExportDialog } from "./export-dialog.js";
 import { toggleFullScreen } from "./full-screen.js";
 import { FrameStepper } from "./frame-stepper.js";
 import { openKeyboardHelp } from "./keyboard.js";
 import { SPEEDS } from "./playback.js";
-import { formatViewUrl } from "./view-url.js";
+import { createViewLink } from "./view-url.js";
 
 /** @import { Model } from "./console.js" */
 /**
@@ -66,9 +65,10 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     addNearest: defineCommand("Add the nearest cameras", "n", () => {
       const origin = directory.getCamera(layout.selectedId);
       if (!origin?.position) throw new Error("Select a camera that has reported its position.");
-      const candidates = directory.cameras.filter((camera) => isConnected(camera) && camera !== origin);
-      const nearest = sortByDistance(candidates, origin.position).slice(0, NEAREST_CAMERA_COUNT);
+      const nearest = selectNearest(directory.cameras.filter((camera) => camera !== origin), origin.position, NEAREST_CAMERA_COUNT);
+      const ages = [origin, ...nearest].filter(describeFixAge).map((camera) => `${camera.name}: position ${describeFixAge(camera)}.`);
       if (nearest.length === 0) showToast("No other connected camera has reported its position.");
+      else if (ages.length > 0) showToast(ages.join(" "));
       layout.addCameras([origin, ...nearest].map((camera) => camera.id));
       cameraPanel.showNearest(origin.id);
     }),
@@ -80,7 +80,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     toggleWallFullscreen: defineCommand("Wall in full screen", "w", () => toggleFullScreen("wall")),
     removeFeed: defineCommand("Remove the feed", "x", () => layout.removeCamera(layout.selectedId)),
     copyLink: defineCommand("Copy link to this view", "c", async () => {
-      await navigator.clipboard.writeText(formatViewUrl(model));
+      await navigator.clipboard.writeText(await createViewLink(model));
       showToast("Link copied. It opens this view for anyone who may see these cameras.");
     }),
     addBookmark: defineCommand("Bookmark this moment", "b", () => {

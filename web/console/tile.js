@@ -15,6 +15,19 @@ import { ReplayFeed } from "./replay-feed.js";
 
 const ACCESS_CHECK_INTERVAL_MS = 2000;
 
+/**
+ * A tap makes a tile match :hover, which shows its hidden buttons before the browser chooses the target of
+ * the click. A click therefore reaches buttons only if its press began on them.
+ * @param {HTMLElement} tile
+ * @param {HTMLElement} buttons
+ */
+function ignoreRevealingTap(tile, buttons) {
+  let isPressOutside = false;
+  tile.addEventListener("pointerdown", (event) => (isPressOutside = !event.composedPath().includes(buttons)));
+  // A click by keyboard has a detail of 0.
+  buttons.addEventListener("click", (event) => isPressOutside && event.detail > 0 && event.stopPropagation(), { capture: true });
+}
+
 /** One camera on the wall: its picture, mark, figures and buttons. */
 export class Tile {
   #cameraId;
@@ -60,6 +73,7 @@ export class Tile {
       createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#soundButton));
     // Capturing selects the tile before a button runs its command on the selected camera.
     this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
+    ignoreRevealingTap(this.element, buttons);
     this.followPlayback();
     this.renderStatus();
   }

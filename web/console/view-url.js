@@ -1,14 +1,18 @@
 // The view in the URL: ?cameras=3,1,7&enlarged=3&time=2030-01-02T03:04:05.678Z&paused
+import { raceAddresses } from "../lib/async.js";
+import { getAddresses } from "../lib/request.js";
 
 /** @import { Model } from "./console.js" */
 
 const MAX_CAMERA_ID = 2 ** 32 - 1;
+/** Browsers allow a write to the clipboard for about 5 s after a click. */
+const PROBE_OPTIONS = { delayMs: 300, timeoutMs: 2000 };
 
 /**
- * Returns the URL that opens the current view.
+ * Returns the path and query of the current view.
  * @param {Model} model
  */
-export function formatViewUrl({ layout, playback }) {
+function formatViewUrl({ layout, playback }) {
   const parameters = [
     layout.cameraIds.length > 0 && `cameras=${layout.cameraIds.join(",")}`,
     layout.enlargedId && `enlarged=${layout.enlargedId}`,
@@ -17,7 +21,20 @@ export function formatViewUrl({ layout, playback }) {
   ];
   const url = new URL(location.pathname, location.origin);
   url.search = parameters.filter(Boolean).join("&");
-  return url.href;
+  return url.pathname + url.search;
+}
+
+/**
+ * Returns a link to the current view on a node that is ready now. The page's own address is preferred.
+ * @param {Model} model
+ */
+export async function createViewLink(model) {
+  const view = formatViewUrl(model);
+  const { address } = await raceAddresses([...new Set([location.origin, ...getAddresses()])], async (candidate, signal) => {
+    const { ok, status } = await fetch(`${candidate}/readyz`, { method: "HEAD", signal });
+    if (!ok) throw new Error(`${candidate} answered with HTTP status ${status}`);
+  }, PROBE_OPTIONS).catch(() => ({ address: getAddresses()[0] }));
+  return address + view;
 }
 
 /**

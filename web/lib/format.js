@@ -64,3 +64,8 @@ export function localizeTimes(text) {
 export function formatError(error) {
   return localizeTimes(error instanceof Error ? error.message : String(error));
 }
+
+/** @param {number} meters */
+export function formatDistance(meters) {
+  return meters < 1000 ? `${Math.round(meters)} m` : `${(meters / 1000).toFixed(1)} km`;
+}

@@ -44,7 +44,7 @@ export class MapPanel {
     const requestFrame = () => this.#canvas.requestFrame();
     this.#layout = model.layout;
     this.#positions = new UnitPositions(model, () => !this.element.hidden);
-    this.#card = new PlaceCard(model, this.#positions, requestFrame);
+    this.#card = new PlaceCard(model, requestFrame);
     const search = new PlaceSearch((place) => {
       viewport.moveTo(projectPosition(place), Math.max(viewport.zoom, PLACE_ZOOM));
       this.#card.setPlace(place);
@@ -60,7 +60,7 @@ export class MapPanel {
 
     bindGestures(canvas, viewport, {
       onClick: (point) => this.#handleClick(point),
-      onHover: (point) => (canvas.title = this.#findUnits(point).map((unit) => unit.name).join("\n")),
+      onHover: (point) => (canvas.title = this.#findUnits(point).map(({ name, fixAge }) => [name, fixAge].filter(Boolean).join(", ")).join("\n")),
     });
     viewport.addObserver(() => (this.#hasMoved = true));
     this.#positions.addObserver(requestFrame);
@@ -109,7 +109,7 @@ export class MapPanel {
     this.#drawPlace(context, theme);
     drawUnits(context, viewport, theme, units, this.#layout.cameraIds);
     const timeText = time === undefined ? "" : `Positions at ${formatTime(time)}`;
-    setText(this.#status, [warning || timeText, this.#tiles?.errorMessage].filter(Boolean).join(" · "));
+    setText(this.#status, [timeText, warning, this.#tiles?.errorMessage].filter(Boolean).join(" · "));
   }
 
   /**

@@ -1,14 +1,19 @@
 import { getDistance, sortByDistance } from "../console/camera-search.js";
+import { appendFixAge, describeFixAge, isConnected, selectNearest } from "../console/camera-state.js";
+import { getClusterTime } from "../lib/clock.js";
 import { createElement, setText } from "../lib/dom.js";
-import { formatCount, formatError, formatTime } from "../lib/format.js";
+import { formatCount, formatDistance, formatError, formatTime } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
-import { searchUnits } from "./unit-positions.js";
+import { describeIncomplete, searchPositions } from "./unit-positions.js";
 
 /** @import { Place } from "./place-search.js" */
 
 export const SEARCH_RADIUS_METERS = 300;
 const SEARCH_MARGIN_MS = 120_000;
 const NEAREST_CAMERA_COUNT = 4;
+const INCOMPLETE_NAME_COUNT = 3;
+
+/** @typedef {{summary: string, rows?: {id: number, name: string, detail: string}[]}} Result */
 
 /** The point that the user has picked, and the button that puts the cameras around it on the wall. */
 export class PlaceCard {
@@ -16,22 +21,20 @@ export class PlaceCard {
   place;
   #title = createElement("strong", { className: "truncate" });
   #result = createElement("p", { className: "muted", role: "status" });
+  #rows = createElement("ol", { "aria-label": "Cameras at this point" });
   #button = createElement("button", { className: "primary", onclick: () => this.#openCameras() });
   element = createElement("div", { className: "map-card", hidden: true },
-    this.#title, createIconButton("close", "Remove the point", () => this.setPlace(undefined)), this.#button, this.#result);
+    this.#title, createIconButton("close", "Remove the point", () => this.setPlace(undefined)), this.#button, this.#result, this.#rows);
 
   #model;
-  #positions;
   #onChange;
 
   /**
    * @param {import("../console/console.js").Model} model
-   * @param {import("./unit-positions.js").UnitPositions} positions
    * @param {() => void} onChange
    */
-  constructor(model, positions, onChange) {
+  constructor(model, onChange) {
     this.#model = model;
-    this.#positions = positions;
     this.#onChange = onChange;
     const nameButton = () => setText(this.#button, model.playback.position === undefined ? "Watch the nearest" : "Who was here then?");
     model.playback.addObserver(nameButton);
@@ -43,7 +46,7 @@ export class PlaceCard {
     this.place = place;
     this.element.hidden = !place;
     if (place) this.#title.title = this.#title.textContent = place.name ?? `${place.latitude.toFixed(5)}, ${place.longitude.toFixed(5)}`;
-    this.#result.textContent = "";
+    this.#showResult({ summary: "" });
     this.#onChange();
   }
 
@@ -54,26 +57,62 @@ export class PlaceCard {
   async #openCameras() {
     const place = /** @type {Place} */ (this.place);
     const time = this.#model.playback.position;
-    this.#result.textContent = time === undefined ? this.#watchNearest(place) : await this.#replayVisitors(place, time).catch(formatError);
+    const result = time === undefined
+      ? this.#watchNearest(place)
+      : await this.#replayVisitors(place, time).catch((error) => ({ summary: formatError(error) }));
+    if (place === this.place) this.#showResult(result);
   }
 
-  /** @param {Place} place */
+  /** @param {Result} result */
+  #showResult({ summary, rows = [] }) {
+    this.#result.textContent = summary;
+    this.#rows.replaceChildren(...rows.map(({ id, name, detail }) => createElement("li", {},
+      createElement("button", { onclick: () => this.#model.layout.showCameras([id]) },
+        name, " ", createElement("small", { className: "muted" }, detail)))));
+  }
+
+  /**
+   * Also lists the connected cameras whose last known position is nearer than one that it opens.
+   * @param {Place} place
+   * @returns {Result}
+   */
   #watchNearest(place) {
-    const nearest = sortByDistance(this.#positions.units.filter((unit) => unit.isCurrent), place).slice(0, NEAREST_CAMERA_COUNT);
-    if (nearest.length === 0) return "No connected camera has reported its position.";
-    this.#model.layout.addCameras(nearest.map((unit) => unit.id));
-    return `The nearest is ${nearest[0].name}, ${Math.round(getDistance(place, nearest[0].position)).toLocaleString()} m away.`;
+    const { directory: { cameras, status }, layout } = this.#model;
+    if (cameras.length === 0 && status !== "current") return { summary: "The list of cameras has not loaded yet." };
+    const nearest = selectNearest(cameras, place, NEAREST_CAMERA_COUNT);
+    if (nearest.length === 0) return { summary: "No connected camera has reported its position." };
+    layout.showCameras(nearest.map((camera) => camera.id));
+    const sorted = sortByDistance(cameras.filter(isConnected), place);
+    const rows = sorted.slice(0, sorted.findLastIndex((camera) => nearest.includes(camera)) + 1)
+      .map((camera) => ({ ...camera, detail: appendFixAge(formatDistance(getDistance(place, camera.position)), camera) }));
+    const summary = describeFixAge(nearest[0])
+      ? "No connected camera has a current position."
+      : `The nearest is ${nearest[0].name}, ${formatDistance(getDistance(place, nearest[0].position))} away.`;
+    return { summary, rows };
   }
 
   /**
    * @param {Place} place
    * @param {number} time
+   * @returns {Promise<Result>}
    */
   async #replayVisitors(place, time) {
+    const { directory, layout } = this.#model;
     const area = { latitude: String(place.latitude), longitude: String(place.longitude), radius_m: String(SEARCH_RADIUS_METERS) };
-    const [start, end] = [time - SEARCH_MARGIN_MS, time + SEARCH_MARGIN_MS];
-    const cameraIds = sortByDistance(await searchUnits(area, start, end), place).map((unit) => unit.id);
-    if (cameraIds.length > 0) this.#model.layout.update({ cameraIds });
-    return `${formatCount(cameraIds.length, "camera")} within ${SEARCH_RADIUS_METERS} m from ${formatTime(start)} to ${formatTime(end)}.`;
+    const [start, end] = [time - SEARCH_MARGIN_MS, Math.max(time, Math.min(time + SEARCH_MARGIN_MS, getClusterTime()))];
+    const { sightings, incomplete } = await searchPositions(area, start, end);
+    const rows = sightings.map(({ camera: id, name, closest_distance_m: meters = 0, closest_time: closestTime }) =>
+      ({ id, name, detail: closestTime ? `${formatDistance(meters)} at ${formatTime(Date.parse(closestTime))}` : "" }));
+    if (rows.length > 0 && place === this.place) layout.update({ cameraIds: rows.map((row) => row.id) });
+    // The cameras that are named are those whose latest positions are nearest.
+    const unsearched = incomplete.map((entry) => ({ ...entry, distance: getDistance(place, directory.getCamera(entry.camera)?.position) }))
+      .sort((first, second) => first.distance - second.distance);
+    const count = rows.length === 0 && incomplete.length > 0 ? "No stored position" : formatCount(rows.length, "camera");
+    const sentences = [
+      `${count} within ${SEARCH_RADIUS_METERS} m from ${formatTime(start)} to ${formatTime(end)}.`,
+      rows.length > layout.cameraIds.length && `The wall has the closest ${layout.cameraIds.length}.`,
+      describeIncomplete(unsearched, INCOMPLETE_NAME_COUNT),
+    ];
+    return { summary: sentences.filter(Boolean).join(" "), rows };
   }
 }

@@ -56,9 +56,9 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
  * @param {number} radius
  * @param {Unit} unit
  */
-function drawMarker(context, { x, y }, radius, { position, isCurrent }) {
+function drawMarker(context, { x, y }, radius, { position, fixAge }) {
   context.beginPath();
-  if (isCurrent && position.speed_mps >= MIN_MOVING_SPEED_MPS) {
+  if (!fixAge && position.speed_mps >= MIN_MOVING_SPEED_MPS) {
     for (const [degrees, length] of [[0, 1.7], [140, 1.5], [180, 0.6], [220, 1.5]]) {
       const angle = (position.heading_degrees + degrees) * Math.PI / 180;
       context.lineTo(x + length * radius * Math.sin(angle), y - length * radius * Math.cos(angle));
@@ -85,7 +85,8 @@ function drawLabels(context, viewport, { fontSize, getColor }, units) {
   const boxes = [];
   for (const unit of units) {
     const { x, y } = viewport.toScreen(unit);
-    const text = unit.name.length > MAX_LABEL_LENGTH ? `${unit.name.slice(0, MAX_LABEL_LENGTH)}…` : unit.name;
+    const name = unit.name.length > MAX_LABEL_LENGTH ? `${unit.name.slice(0, MAX_LABEL_LENGTH)}…` : unit.name;
+    const text = unit.fixAge ? `${name}, ${unit.fixAge}` : name;
     const width = context.measureText(text).width + 2 * padding;
     const offset = fontSize + padding;
     const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
@@ -93,7 +94,7 @@ function drawLabels(context, viewport, { fontSize, getColor }, units) {
     boxes.push({ left, right: left + width, y });
     context.fillStyle = getColor("background");
     context.fillRect(left, y - height / 2, width, height);
-    context.fillStyle = getColor(unit.isCurrent ? "text" : "text-muted");
+    context.fillStyle = getColor(unit.fixAge ? "text-muted" : "text");
     context.fillText(text, left + padding, y);
   }
 }

@@ -1,7 +1,7 @@
-import { isConnected } from "../console/camera-state.js";
+import { CAMERA_STATES, describeFixAge, MAX_FIX_AGE_MS } from "../console/camera-state.js";
 import { Observable } from "../console/observable.js";
 import { pollRepeatedly } from "../lib/async.js";
-import { formatError } from "../lib/format.js";
+import { formatCount, formatError } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { projectPosition } from "./viewport.js";
 
@@ -10,42 +10,53 @@ import { projectPosition } from "./viewport.js";
  * @typedef {object} UnitFields
  * @property {number} id
  * @property {string} name
+ * @property {string} fixAge The age of a last known position in words, or "" for a current one.
  * @property {Fix} position
  * @property {import("./unit-layer.js").UnitColor} color
- * @property {boolean} isCurrent False for the last known position of a camera that is out of contact.
  * @typedef {UnitFields & import("./viewport.js").Point} Unit
+ * @typedef {{camera: number, name: string, reason: keyof typeof INCOMPLETE_LABELS}} IncompleteCamera
+ * @typedef {Fix & {camera: number, name: string, closest_distance_m?: number, closest_time?: string}} Sighting
  */
 
 const POLL_INTERVAL_MS = 500;
 /** Each search is an audit event, so a running replay moves the units in steps of this length. */
 const REPLAY_STEP_MS = 5000;
-/** In replay, a unit is shown at its last fix if that is no older than this. */
-const MAX_FIX_AGE_MS = 15_000;
-/** @type {Record<string, import("./unit-layer.js").UnitColor>} */
-const STATE_COLORS = { live: "success", weak_link: "warning", no_video: "warning", revoked: "danger" };
+const INCOMPLETE_LABELS = { not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions" };
 
 /**
- * Returns each camera's last recorded position in an area and a period.
+ * Returns each camera's last recorded position in an area and a period, by closest approach.
  * @param {Record<string, string>} area The query parameters of a position search.
  * @param {number} start Unix milliseconds.
  * @param {number} end
- * @returns {Promise<Unit[]>}
+ * @returns {Promise<{sightings: Sighting[], incomplete: IncompleteCamera[]}>}
  */
-export async function searchUnits(area, start, end) {
+export async function searchPositions(area, start, end) {
   const query = new URLSearchParams({ ...area, start: new Date(start).toISOString(), end: new Date(end).toISOString() });
-  /** @type {{features: {geometry: {coordinates: number[]}, properties: Fix & {camera: number, name: string}}[]}} */
-  const { features } = await requestJSON("GET", `/positions/search?${query}`);
-  return features.map(({ geometry: { coordinates: [longitude, latitude] }, properties }) => {
-    const position = { ...properties, latitude, longitude };
-    return { id: properties.camera, name: properties.name, position, color: "accent", isCurrent: true, ...projectPosition(position) };
+  /** @type {{features: {geometry: {coordinates: number[]}, properties: Sighting}[], incomplete?: IncompleteCamera[]}} */
+  const { features, incomplete = [] } = await requestJSON("GET", `/positions/search?${query}`);
+  const sightings = features.map(({ geometry: { coordinates: [longitude, latitude] }, properties }) => ({ ...properties, latitude, longitude }));
+  return { sightings, incomplete };
+}
+
+/**
+ * Returns a sentence on the cameras whose positions a search may lack, or "".
+ * @param {IncompleteCamera[]} incomplete
+ * @param {number} maxNameCount The number of cameras to name for each reason.
+ */
+export function describeIncomplete(incomplete, maxNameCount) {
+  const parts = Object.entries(INCOMPLETE_LABELS).flatMap(([reason, label]) => {
+    const names = incomplete.filter((camera) => camera.reason === reason).map((camera) => camera.name);
+    const nameList = maxNameCount > 0 ? ` (${names.slice(0, maxNameCount).join(", ")}${names.length > maxNameCount ? ", …" : ""})` : "";
+    return names.length > 0 ? `${formatCount(names.length, "camera")} ${label}${nameList}` : [];
   });
+  return parts.length > 0 ? `Incomplete: ${parts.join("; ")}.` : "";
 }
 
 /** Where the cameras are at the time that the wall shows. */
 export class UnitPositions extends Observable {
   /** @type {Unit[]} */
   units = [];
-  /** Why the units are not those of the wall's time, or empty. */
+  /** Why the units are incomplete or not those of the wall's time, or empty. */
   warning = "";
   /** @type {number | undefined} The replay time of the units. */
   time;
@@ -81,8 +92,11 @@ export class UnitPositions extends Observable {
     const { cameras, status } = this.#model.directory;
     const units = cameras.filter((camera) => camera.position).map((camera) => {
       const position = /** @type {Fix} */ (camera.position);
-      const color = STATE_COLORS[camera.state] ?? "text-muted";
-      return { id: camera.id, name: camera.name, position, color, isCurrent: isConnected(camera), ...projectPosition(position) };
+      const { isConnected, color } = CAMERA_STATES[camera.state];
+      const fixAge = describeFixAge(camera);
+      /** @type {UnitFields} */
+      const fields = { id: camera.id, name: camera.name, position, color: fixAge && isConnected ? "text-muted" : color, fixAge };
+      return Object.assign(fields, projectPosition(position));
     });
     this.#setUnits(units, status === "outdated" ? "Positions are not being updated" : "");
   }
@@ -91,8 +105,11 @@ export class UnitPositions extends Observable {
     const { playback } = this.#model;
     const { position: time, seekCount } = playback;
     if (time === undefined || this.#measureOffset() < (playback.isPaused ? POLL_INTERVAL_MS : REPLAY_STEP_MS)) return;
-    const units = await searchUnits({ bbox: "-180,-90,180,90" }, time - MAX_FIX_AGE_MS, time);
-    if (seekCount === playback.seekCount) this.#setUnits(units, "", time);
+    const { sightings, incomplete } = await searchPositions({ bbox: "-180,-90,180,90" }, time - MAX_FIX_AGE_MS, time);
+    /** @type {Unit[]} */
+    const units = sightings.map((position) =>
+      ({ id: position.camera, name: position.name, position, color: "accent", fixAge: "", ...projectPosition(position) }));
+    if (seekCount === playback.seekCount) this.#setUnits(units, describeIncomplete(incomplete, 0), time);
   }
 
   /**
