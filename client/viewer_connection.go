@@ -13,6 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/media"
 )
 
 const (
@@ -139,6 +140,8 @@ func (c *viewerConnection) handleNotice(notice protocol.Notice) {
 		c.redirected <- struct{}{}
 	case notice.Type == protocol.NoticeState && s != nil:
 		s.offline.Store(notice.Offline)
+	case notice.Type == protocol.NoticeSourceDelay && s != nil:
+		s.sourceDelay = media.NewSourceDelay(time.Duration(notice.DelayMs) * time.Millisecond)
 	case notice.Type == protocol.NoticeEnded && s != nil:
 		s.err = errors.New(notice.Message)
 		s.offline.Store(true)

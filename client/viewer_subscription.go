@@ -36,8 +36,10 @@ type LiveFrame struct {
 	Gap SequenceRange
 	// EarliestCapture is a lower bound on the capture time, on this process's monotonic clock.
 	EarliestCapture time.Time
+	// SourceDelay is the allowance in EarliestCapture for the time from the camera's sensor to its agent.
+	SourceDelay time.Duration
 	// IsDisplayed is set on a video frame that becomes the picture on screen. After a change of video track,
-	// the frames that are older than that picture are only decoded.
+	// the frames that may be older than that picture are only decoded.
 	IsDisplayed bool
 }
 
@@ -55,6 +57,7 @@ type Subscription struct {
 	// The viewer's mutex guards these fields.
 	lastSequences    media.SeriesSequences
 	isDecodable      [media.SeriesCount]bool
+	sourceDelay      media.SourceDelay
 	displayed        media.Picture
 	isDecoderLimited bool
 	err              error
@@ -117,13 +120,17 @@ func (s *Subscription) recordFrame(frame *LiveFrame) bool {
 	series := frame.Sequence.Series()
 	s.isDecodable[series] = frame.IsKeyframe() || s.isDecodable[series] && frame.Sequence == s.lastSequences[series]+1
 	s.lastSequences.Advance(frame.Sequence)
+	frame.SourceDelay = s.sourceDelay.Duration()
 	picture := media.Picture{
 		Track:           frame.Track,
+		Run:             frame.Run,
 		CaptureTime:     frame.CaptureTime,
+		IsTimeSettled:   frame.Flags&media.FlagEstimatedTime == 0 && frame.TimeUncertainty <= media.SettledUncertainty,
+		SourceDelay:     frame.SourceDelay,
 		EarliestCapture: media.Instant(frame.EarliestCapture.Sub(clockOrigin)),
 		ReceivedAt:      media.Instant(time.Since(clockOrigin)),
 	}
-	if !frame.Track.IsVideo() || !s.isDecodable[series] || !picture.Replaces(s.displayed) {
+	if !frame.Track.IsVideo() || !s.isDecodable[series] || s.displayed != (media.Picture{}) && !picture.Replaces(s.displayed) {
 		return false
 	}
 	s.displayed = picture

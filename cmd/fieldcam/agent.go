@@ -73,6 +73,8 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 		"rtsp, rtmp, srt or udp `URL`, an MP4 or MPEG-TS file, or - for MPEG-TS on standard input (default $FIELDCAM_SOURCE)")
 	flags.StringVar(&camera.LowSource, "low-source", "",
 		"`location` of the camera's second stream, for weak links (default $FIELDCAM_LOW_SOURCE)")
+	flags.TextVar(&camera.SourceDelay, "source-delay", camera.SourceDelay,
+		"longest `duration` from the capture of a picture to its arrival from either source")
 	flags.BoolVar(&camera.NoAudio, "no-audio", false, "do not record or send the source's sound")
 	flags.BoolVar(&camera.Loop, "loop", false, "repeat a file for ever")
 	flags.IntVar(&camera.MinBitrateKbps, "min-bitrate-kbps", config.DefaultMinBitrateKbps, "lowest bitrate target for the encoder")

@@ -15,6 +15,8 @@ import (
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // maxTokenCount bounds the nesting depth, in which the parser's memory use is quadratic.
@@ -187,6 +189,9 @@ func describeType(target reflect.Type) string {
 	}
 	if target == reflect.TypeFor[SpoolLimit]() {
 		return spoolLimitForm
+	}
+	if target == reflect.TypeFor[media.SourceDelay]() {
+		return media.SourceDelayForm
 	}
 	switch target.Kind() {
 	case reflect.Bool:

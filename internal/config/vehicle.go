@@ -15,6 +15,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -59,6 +60,8 @@ type Camera struct {
 	LowSource string `yaml:"low_source"`
 	NoAudio   bool   `yaml:"no_audio"`
 	Loop      bool   `yaml:"loop"`
+	// SourceDelay covers both Source and LowSource.
+	SourceDelay media.SourceDelay `yaml:"source_delay"`
 
 	MinBitrateKbps int `yaml:"min_bitrate_kbps"`
 	MaxBitrateKbps int `yaml:"max_bitrate_kbps"`

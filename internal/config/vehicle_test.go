@@ -45,6 +45,7 @@ func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                     "cameras: 0 cameras are listed",
 		frontCamera + "  lowsource: x":         `:5: cameras[0].lowsource: unknown setting; the nearest is "low_source"`,
+		frontCamera + "  source_delay: 300":    ":5: cameras[0].source_delay: expected a duration from 0s to 2.5s",
 		frontCamera + "  gpsd: x":              "it belongs at the top level",
 		frontCamera + "  key: x":               ":5: cameras[0].key: give exactly one",
 		frontCamera + "- name: Front":          `:5: cameras[1].name: another camera is named "Front"`,

@@ -15,6 +15,7 @@ const minRateDuration = 500 * time.Millisecond
 type entry struct {
 	media.Frame
 	epoch           media.Epoch
+	sourceDelay     media.SourceDelay
 	earliestCapture media.Instant
 	arrivedAt       media.Instant
 }

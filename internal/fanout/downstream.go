@@ -65,7 +65,7 @@ func (s *stream) serveDownstream(d *downstream) {
 		unsent := s.caches[series].entriesAfter(d.lastSent[series])
 		for index := range unsent {
 			next := &unsent[index]
-			answer.after, answer.earliestCapture = d.lastSent, next.earliestCapture
+			answer.after, answer.earliestCapture, answer.sourceDelay = d.lastSent, next.earliestCapture, next.sourceDelay
 			header := next.AppendHeader(answer.appendHeader(make([]byte, 0, recordHeaderSize+media.FrameHeaderSize)))
 			if !transport.Send(d.node, mesh.KindFanout, header, next.Payload) {
 				return

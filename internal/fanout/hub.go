@@ -98,7 +98,9 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	if !s.isOwned() {
 		s.lingerUntil = now.Add(lingerDuration)
 	}
-	s.appendEntry(entry{Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, arrivedAt: now})
+	s.appendEntry(entry{
+		Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, sourceDelay: delivery.SourceDelay, arrivedAt: now,
+	})
 }
 
 // SetRoute records that owner, which is zero for none, owns camera in epoch. An epoch that is not

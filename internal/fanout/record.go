@@ -36,6 +36,8 @@ type record struct {
 	epoch          media.Epoch
 	// demand is that of the subscriber's viewers, in recordSubscribe.
 	demand media.Demand
+	// sourceDelay is encoded instead of demand in recordFrame.
+	sourceDelay media.SourceDelay
 	// after is the subscriber's last sequence of each series: as it is in recordSubscribe, and as the owner assumes
 	// it to be in the answers, which exposes a lost message.
 	after media.SeriesSequences
@@ -49,7 +51,11 @@ func (r *record) appendHeader(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.camera))
 	buffer = binary.BigEndian.AppendUint32(buffer, r.subscriptionID)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(r.epoch))
-	buffer = append(buffer, byte(r.demand))
+	if r.recordType == recordFrame {
+		buffer = append(buffer, byte(r.sourceDelay))
+	} else {
+		buffer = append(buffer, byte(r.demand))
+	}
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(r.earliestCapture))
 	for _, sequence := range r.after {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(sequence))
@@ -67,7 +73,6 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 		camera:          media.CameraID(binary.BigEndian.Uint32(data[1:])),
 		subscriptionID:  binary.BigEndian.Uint32(data[5:]),
 		epoch:           media.Epoch(binary.BigEndian.Uint32(data[9:])),
-		demand:          media.Demand(data[13]),
 		earliestCapture: media.Instant(binary.BigEndian.Uint64(data[14:])),
 	}
 	for series := range parsed.after {
@@ -76,8 +81,11 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 	rest = data[recordHeaderSize:]
 	switch parsed.recordType {
 	case recordFrame:
+		parsed.sourceDelay = media.SourceDelay(data[13])
 		parsed.frame, rest, err = media.ParseFrame(rest)
-	case recordSubscribe, recordConnected, recordOffline:
+	case recordSubscribe:
+		parsed.demand = media.Demand(data[13])
+	case recordConnected, recordOffline:
 	default:
 		err = fmt.Errorf("parse fan-out record: type %d is unknown", parsed.recordType)
 	}

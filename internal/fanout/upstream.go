@@ -93,7 +93,9 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 			earliestCapture = now.Add(-unknownAge)
 		}
 		received.frame.Payload = bytes.Clone(received.frame.Payload)
-		s.appendEntry(entry{Frame: received.frame, epoch: received.epoch, earliestCapture: earliestCapture, arrivedAt: now})
+		s.appendEntry(entry{
+			Frame: received.frame, epoch: received.epoch, earliestCapture: earliestCapture, sourceDelay: received.sourceDelay, arrivedAt: now,
+		})
 	default:
 		s.upstream.offline = received.recordType == recordOffline
 		if s.upstream.loading {

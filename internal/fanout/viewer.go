@@ -38,8 +38,9 @@ type Item struct {
 	Epoch        media.Epoch
 	// Gap is the range between the previous item of the series and this one. If it is not empty, Frame is a keyframe.
 	Gap media.SequenceRange
-	// EarliestCapture is a lower bound on the capture time, on this process's clock.
+	// EarliestCapture less SourceDelay is a lower bound on the capture time, on this process's clock.
 	EarliestCapture media.Instant
+	SourceDelay     media.SourceDelay
 }
 
 // Viewer is the set of subscriptions that share one connection. One goroutine uses it.

@@ -34,6 +34,8 @@ const (
 	MaxPayloadSize = 4 << 20
 	// FrameHeaderSize is the number of bytes that an encoded frame has before its payload.
 	FrameHeaderSize = 42
+	// SettledUncertainty is the TimeUncertainty up to which a capture time is final when the agent spools its frame.
+	SettledUncertainty = 750 * time.Millisecond
 )
 
 // Frame is the unit of capture, acknowledgement, storage and delivery.
@@ -59,7 +61,8 @@ type Delivery struct {
 	// The live frames of a series arrive in rising sequence order, and the first video frame after a jump
 	// is a keyframe. All other frames are backfill: they are stored and never sent to live viewers.
 	Live bool
-	// EarliestCapture is a lower bound, on this process's clock, on when a live frame was captured.
+	// EarliestCapture less SourceDelay is a lower bound, on this process's clock, on when a live frame was captured.
+	SourceDelay     SourceDelay
 	EarliestCapture Instant
 }
 

@@ -34,17 +34,27 @@ func ChooseVideoSeries(current, preferred Series, mainLag, mainAge time.Duration
 	}
 }
 
-// Picture identifies a decodable video frame for the display rule. The zero value is an empty screen.
+// Picture identifies a decodable video frame for the display rule.
 type Picture struct {
 	Track       Track
+	Run         RunID
 	CaptureTime Timestamp
-	// The picture was captured between EarliestCapture and ReceivedAt.
+	// IsTimeSettled is false if the agent may have stepped its clock since it set CaptureTime.
+	IsTimeSettled bool
+	// The picture was captured between EarliestCapture, which includes SourceDelay, and ReceivedAt.
 	EarliestCapture, ReceivedAt Instant
+	SourceDelay                 time.Duration
 }
 
-// Replaces reports whether a viewer displays p, which it received after displayed. A track is entered at a
-// keyframe, so its first pictures may be older than the screen; they are only decoded. The monotonic
-// bounds decide if the camera's clock was corrected backward in between.
+// Replaces reports whether a viewer displays p, which it received after displayed: only if p is provably not older.
+//
+// Sequences prove that within a track. The capture times of two tracks are each late by up to SourceDelay, so p must
+// lead by that much. It must do so in both CaptureTime, which steps when the agent's clock is corrected, and
+// EarliestCapture, which steps when a hop's bound tightens.
 func (p Picture) Replaces(displayed Picture) bool {
-	return p.Track == displayed.Track || p.CaptureTime >= displayed.CaptureTime || p.EarliestCapture > displayed.ReceivedAt
+	if p.Track == displayed.Track || p.EarliestCapture > displayed.ReceivedAt {
+		return true
+	}
+	lead := min(p.CaptureTime.Sub(displayed.CaptureTime), p.EarliestCapture.Sub(displayed.EarliestCapture))
+	return p.Run == displayed.Run && p.IsTimeSettled && displayed.IsTimeSettled && lead >= p.SourceDelay
 }

@@ -23,6 +23,8 @@ type Hello struct {
 	// MinFormat to Format are the transport formats that the agent speaks. Format 0 has only the main series.
 	Format    uint8 `cbor:"5,keyasint,omitempty"`
 	MinFormat uint8 `cbor:"6,keyasint,omitempty"`
+	// SourceDelay applies to the live frames of the session.
+	SourceDelay media.SourceDelay `cbor:"7,keyasint,omitempty"`
 }
 
 // SelectFormat returns the newest format that the agent shares with an owner that speaks formats 0 to latest.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestVehicleFileTakesOverTheSpoolOfOneCamera(t *testing.T) {
 	require.NoError(t, os.WriteFile(front.joinPath("vehicle.yaml"), fmt.Appendf(nil, `
 cameras:
   - {name: front, key_file: key, source: %[1]s, low_source: missing-low.mp4}
-  - {name: rear, key: "%[2]s", source: %[1]s, low_source: %[1]s, loop: true, no_audio: true}
+  - {name: rear, key: "%[2]s", source: %[1]s, low_source: %[1]s, loop: true, no_audio: true, source_delay: 450ms}
   - {name: cabin, key: "%[3]s", source: missing.mp4}
 `, clip, keys[0].StreamKey, keys[1].StreamKey), 0o600))
 	vehicle := front.startAgentWithoutKey("--config", front.joinPath("vehicle.yaml"))
@@ -70,6 +71,11 @@ cameras:
 	front.waitForTrack(media.TrackVideo, restart)
 	front.waitForTrack(media.TrackAudio, restart)
 	rear.waitForTrack(media.TrackVideo, restart)
+	var sourceDelay atomic.Int64
+	viewer := api.NewViewer(client.ViewerConfig{})
+	defer viewer.Close()
+	viewer.Subscribe(keys[0].ID, func(frame *client.LiveFrame) { sourceDelay.Store(frame.SourceDelay.Milliseconds()) })
+	waitUntil(t, "a viewer has the configured source delay", func() bool { return sourceDelay.Load() == 450 })
 	waitUntil(t, "the cluster shows the failed source", func() bool {
 		cabin, err := api.GetCamera(t.Context(), keys[1].ID)
 		return err == nil && cabin.SourceError != ""

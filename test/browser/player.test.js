@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { decodeG711, parseAudioPacket } from "../../web/player/audio-packet.js";
 import { DecoderBudget, DecoderLoad } from "../../web/player/decoder-load.js";
+import { replacesPicture } from "../../web/player/live-pipeline.js";
 import { FrameBuffer } from "../../web/stream/frame-buffer.js";
 
 const [KEYFRAME, CONTINUOUS, DAMAGED] = [{ isKeyframe: true }, { isContinuous: true }, { isDamaged: true }];
@@ -54,4 +55,18 @@ test("a slow decoder tries the main video at growing intervals, and the burst of
     if (wasLimited && !load.isLimited) trialTimes.push(Math.round(now / 1000));
   }
   assert.deepEqual(trialTimes, [25, 57, 118]);
+});
+
+test("a live picture of the other track is shown only if it is provably not older", () => {
+  const displayed = { isLowRate: true, run: 1n, time: 0, isTimeSettled: true, earliestCapture: 0, receivedAt: 2000, sourceDelayMs: 300 };
+  const isShown = (time, earliestCapture, changes) => replacesPicture({ ...displayed, isLowRate: false, time, earliestCapture, ...changes }, displayed);
+  assert.ok(isShown(-1, -1, { isLowRate: true }), "same track");
+  assert.ok(isShown(300, 300));
+  assert.ok(isShown(100, 100, { sourceDelayMs: 100 }));
+  assert.ok(!isShown(299, 299), "lead below the source delay");
+  assert.ok(!isShown(5000, 100), "clock stepped forward");
+  assert.ok(!isShown(100, 1900), "age bound tightened");
+  assert.ok(!isShown(300, 300, { isTimeSettled: false }));
+  assert.ok(!isShown(300, 300, { run: 2n }));
+  assert.ok(isShown(-5000, 2001), "captured after the displayed picture arrived");
 });

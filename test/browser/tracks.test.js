@@ -56,7 +56,9 @@ function assertInStep(t, description, signals) {
 
 test("picture and sound stay live on a narrow link, and every main frame is exported", async (t) => {
   const [mainUrl, lowUrl] = publishClips(t, "aac", [mainClip, lowClip], ["-c:a", "aac", "-ar", 16_000, "-b:a", "32k"]);
-  const { cameraId, page, tile, takeSignals } = await listenToCamera(t, "Dashcam", "--source", mainUrl, "--low-source", lowUrl);
+  // The clips are encoded already, so these sources have no delay.
+  const flags = ["--source", mainUrl, "--low-source", lowUrl, "--source-delay", "0s"];
+  const { cameraId, page, tile, takeSignals } = await listenToCamera(t, "Dashcam", ...flags);
   const lowQuality = tile.locator.getByText("low quality");
   await tile.startRecording();
   assertInStep(t, "main video", await takeSignals(5));

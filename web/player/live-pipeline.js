@@ -12,13 +12,15 @@ const SKIP_FRAME_COUNT = 15;
 const MAX_QUEUE_SIZE = 2000;
 
 /**
- * The display rule of docs/viewer-protocol.md: a picture of the other track that is older than the screen is not shown.
+ * The display rule of docs/viewer-protocol.md: a picture of the other track that may be older than the screen is not shown.
  * @param {Picture} picture
  * @param {Picture | undefined} displayed
  */
-function replacesPicture(picture, displayed) {
-  return !displayed || picture.isLowRate === displayed.isLowRate || picture.time >= displayed.time
-    || (picture.earliestCapture ?? 0) > (displayed.receivedAt ?? Infinity);
+export function replacesPicture(picture, displayed) {
+  const { earliestCapture = 0, sourceDelayMs = 0 } = picture;
+  if (!displayed || picture.isLowRate === displayed.isLowRate || earliestCapture > (displayed.receivedAt ?? Infinity)) return true;
+  const leadMs = Math.min(picture.time - displayed.time, earliestCapture - (displayed.earliestCapture ?? 0));
+  return picture.run === displayed.run && picture.isTimeSettled && displayed.isTimeSettled && leadMs >= sourceDelayMs;
 }
 
 /** Shows each live frame as soon as it is decoded. Each video track has a decoder, since it may resume in mid-GOP. */

@@ -6,8 +6,8 @@ import { AudioPlayer } from "./audio-player.js";
 const RELEASE_INTERVAL_MS = 10;
 /** The delay exceeds the age of arriving frames by this much, for jitter and the audio device's latency. */
 const MARGIN_MS = 200;
-/** The delay leaves room below the age at which a picture is no longer live. */
-const MAX_DELAY_MS = 1000;
+/** The delay includes Picture.sourceDelayMs, and leaves room below the age at which a picture is no longer live. */
+const MAX_DELAY_MS = 1300;
 /** Pictures that are late for less than this, as at a change of rate, catch up without a pause in the sound. */
 const LATENESS_WINDOW_MS = 500;
 /** A stream starts with its last cached packet, which is not played if it is older than this. */
@@ -47,7 +47,7 @@ export class LivePlayout {
     if (frame.isVideo) {
       this.#heldFrames.push(frame);
       this.#window = { start: Math.min(this.#window.start, now), minDelayMs: Math.min(this.#window.minDelayMs, requiredDelayMs) };
-    } else if (now - capturedAt < MAX_AUDIO_AGE_MS) {
+    } else if (now - capturedAt < MAX_AUDIO_AGE_MS + (frame.picture.sourceDelayMs ?? 0)) {
       this.#raiseDelay(requiredDelayMs);
       this.#audioDelayMs = Math.min(Math.max(this.#audioDelayMs, requiredDelayMs - MARGIN_MS / 2), requiredDelayMs + MARGIN_MS);
       this.audio.addPacket(capturedAt, frame.payload);

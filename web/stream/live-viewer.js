@@ -9,6 +9,7 @@ const RECORD_ACK_REQUEST = 3;
 const ENVELOPE_SIZE = 24;
 const SERIES_SHIFT = 62n;
 const SERIES_COUNT = 4;
+const DEFAULT_SOURCE_DELAY_MS = 300;
 
 /** @typedef {{hasAudio: boolean, isDecoderLimited: boolean}} Options */
 
@@ -21,6 +22,7 @@ const SERIES_COUNT = 4;
  * @property {{lastSequence: bigint, isDecodable: boolean}[]} series By the top two bits of a sequence.
  * @property {boolean} isOnLowRate
  * @property {number} gapCount Of the main video, and of the low rate while it is shown.
+ * @property {number} sourceDelayMs
  * @property {boolean} isOffline
  * @property {string} endReason Why the node refused or ended the subscription, or empty.
  */
@@ -62,6 +64,7 @@ export class LiveViewer {
       series: Array.from({ length: SERIES_COUNT }, () => ({ lastSequence: 0n, isDecodable: false })),
       isOnLowRate: false,
       gapCount: 0,
+      sourceDelayMs: DEFAULT_SOURCE_DELAY_MS,
       isOffline: false,
       endReason: "",
     };
@@ -90,6 +93,7 @@ export class LiveViewer {
   /** @param {Subscription} subscription */
   #sendSubscribe(subscription) {
     subscription.isOffline = false;
+    subscription.sourceDelayMs = DEFAULT_SOURCE_DELAY_MS;
     this.#sendFeedRequest("subscribe", subscription);
   }
 
@@ -118,6 +122,7 @@ export class LiveViewer {
     if (!subscription) return;
     const frame = parseFrame(body, ENVELOPE_SIZE);
     frame.picture.earliestCapture = Number(envelope.getBigInt64(16)) / 1000;
+    frame.picture.sourceDelayMs = subscription.sourceDelayMs;
     frame.picture.receivedAt = readClock();
     this.#epochs.set(subscription.cameraId, Math.max(this.#epochs.get(subscription.cameraId) ?? 0, envelope.getUint32(4)));
     const series = subscription.series[Number(frame.sequence >> SERIES_SHIFT)];
@@ -133,7 +138,7 @@ export class LiveViewer {
     if (series.isDecodable) subscription.onFrame(frame);
   }
 
-  /** @param {{type: string, subscription: number, offline?: boolean, message: string, addresses?: string[]}} notice */
+  /** @param {{type: string, subscription: number, offline?: boolean, delay_ms?: number, message: string, addresses?: string[]}} notice */
   #handleNotice(notice) {
     const subscription = this.#subscriptions.get(notice.subscription);
     if (notice.type === "addresses") {
@@ -142,6 +147,8 @@ export class LiveViewer {
       this.#socket.changeNode();
     } else if (notice.type === "state" && subscription) {
       subscription.isOffline = notice.offline ?? false;
+    } else if (notice.type === "source_delay" && subscription) {
+      subscription.sourceDelayMs = notice.delay_ms ?? 0;
     } else if (notice.type === "ended" && subscription) {
       subscription.isOffline = true;
       subscription.endReason = notice.message;

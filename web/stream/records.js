@@ -6,6 +6,7 @@ const FRAME_HEADER_SIZE = 42;
 /** The largest frame payload and room for its headers. */
 const MAX_BODY_SIZE = (4 << 20) + 1024;
 const TRACK_NAMES = ["video", "position", "low_video", "audio", "event"];
+const SETTLED_UNCERTAINTY_MS = 750;
 const FLAG_KEYFRAME = 1;
 const FLAG_ESTIMATED_TIME = 2;
 const FLAG_PROVISIONAL = 4;
@@ -16,12 +17,15 @@ const FLAG_DAMAGED = 32;
  * @typedef {object} Picture What the console shows beside a frame.
  * @property {number} time Presentation time in Unix milliseconds.
  * @property {boolean} isTimeEstimated
+ * @property {boolean} isTimeSettled False if the agent may have stepped its clock since it set time.
+ * @property {bigint} run The agent run.
  * @property {boolean} isProvisional
  * @property {boolean} isLowRate
  * @property {import("../player/h264.js").Orientation} [orientation] The decoder sets it.
  * @property {boolean} [isHidden] It is decoded only as a reference for other pictures.
  * @property {number} [submittedAt] Of a live frame: when it went to its decoder, on readClock().
  * @property {number} [earliestCapture] Of a live frame: a lower bound on its capture, on readClock().
+ * @property {number} [sourceDelayMs] Of a live frame: the allowance in earliestCapture for the time from the sensor to the agent.
  * @property {number} [receivedAt] Of a live frame: its arrival, on the same clock. A worker's clock has another origin.
  */
 
@@ -94,6 +98,8 @@ export function parseFrame(body, offset) {
     picture: {
       time: (Number(header.getBigInt64(22)) + header.getInt32(34)) / 1000,
       isTimeEstimated: (flags & FLAG_ESTIMATED_TIME) !== 0,
+      isTimeSettled: (flags & FLAG_ESTIMATED_TIME) === 0 && header.getUint32(30) <= SETTLED_UNCERTAINTY_MS,
+      run: header.getBigUint64(14),
       isProvisional: (flags & FLAG_PROVISIONAL) !== 0,
       isLowRate: track === "low_video",
     },

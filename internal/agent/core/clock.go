@@ -14,8 +14,6 @@ const (
 	// more than maxSlew.
 	slewDivisor = 100
 	maxSlew     = time.Second
-	// settledUncertainty is the uncertainty below which capture times are final when spooled.
-	settledUncertainty = 750 * time.Millisecond
 	// nominalUncertainty goes with a time from the wall clock or GPS, whose error is not known.
 	nominalUncertainty = time.Second
 	// The wall clock's offset is saved again when it has changed by savedOffsetTolerance, and after
@@ -90,7 +88,7 @@ func (c *clock) getUncertainty(instant media.Instant) time.Duration {
 func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Timestamp, clusterUncertainty time.Duration) {
 	isFirstContact := !c.isMeasured
 	// Most of a long round trip is the uplink's queue. If it is not, the next measurement steps forward, not back.
-	downlinkDelay := min(now.Sub(sentAt)/2, settledUncertainty)
+	downlinkDelay := min(now.Sub(sentAt)/2, media.SettledUncertainty)
 	origin := computeOrigin(now.Add(-downlinkDelay), clusterTime)
 	uncertainty := now.Sub(sentAt) - downlinkDelay + clusterUncertainty
 	// A less certain measurement counts only if it contradicts the previous one.
@@ -115,7 +113,7 @@ func (c *clock) applyMeasurement(now media.Instant) {
 	if c.isSettled {
 		return
 	}
-	c.isSettled = c.measuredUncertainty <= settledUncertainty
+	c.isSettled = c.measuredUncertainty <= media.SettledUncertainty
 	offset := c.measuredOrigin.Sub(c.estimatedOrigin)
 	c.spool.CorrectTime(spool.TimeCorrection{
 		Offset: offset, Uncertainty: c.getUncertainty(c.startedAt), Measured: c.measuredUncertainty <= nominalUncertainty,

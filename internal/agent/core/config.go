@@ -32,6 +32,8 @@ type Config struct {
 	// MaxBitrate is the encoder's nominal rate in bit/s. MinBitrate is the lowest rate that it can
 	// follow, or zero for an encoder that ignores BitrateTarget and keyframe requests.
 	MinBitrate, MaxBitrate int
+	// SourceDelay bounds how much Sample.Captured is later than the true capture.
+	SourceDelay media.SourceDelay
 	// WallClock is the camera's own, possibly wrong, UTC time at the instant passed to New. It dates
 	// only the frames of a run that never reaches the cluster.
 	WallClock media.Timestamp

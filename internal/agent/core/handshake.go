@@ -75,7 +75,7 @@ func (h *handshake) getDeadline() media.Instant {
 
 // wasInterrupted reports whether the Hello waited much longer than the link takes, as in an outage.
 func (h *handshake) wasInterrupted(now media.Instant) bool {
-	return now.Sub(h.firstHelloAt) > 2*max(settledUncertainty, h.previousRoundTrip)
+	return now.Sub(h.firstHelloAt) > 2*max(media.SettledUncertainty, h.previousRoundTrip)
 }
 
 // replaceHello schedules a new Hello in response to the answer to the current one.
@@ -119,6 +119,7 @@ func (c *Core) startHandshake(now media.Instant) {
 		Incarnation:  c.spool.Incarnation(),
 		HighestEpoch: c.spool.Metadata().HighestEpoch,
 		Format:       uint8(bond.LatestFormat),
+		SourceDelay:  c.config.SourceDelay,
 	}
 	var err error
 	if h.initiator, err = wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random); err != nil {

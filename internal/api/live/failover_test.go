@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/fanout/fanouttest"
+	"example.com/fieldcam/internal/media"
 )
 
 func TestViewerLeavesFailedNodeWithoutGap(t *testing.T) {
@@ -70,11 +71,11 @@ func TestMarkFollowsPictureAge(t *testing.T) {
 		assert.Equal(t, client.MarkDegraded, feed.Mark(), "before the first frame")
 
 		f.PublishFrames(1, 1, 3, 0, 1)
-		time.Sleep(1300 * time.Millisecond)
+		time.Sleep(time.Second)
 		assert.Equal(t, client.MarkLive, feed.Mark())
 
 		position, late := fanouttest.NewDelivery(1, 1), fanouttest.NewDelivery(1, 2)
-		position.Track, late.EarliestCapture = client.TrackPosition, late.EarliestCapture.Add(-1290*time.Millisecond)
+		position.Track, late.EarliestCapture = client.TrackPosition, late.EarliestCapture.Add(-990*time.Millisecond)
 		f.Hubs[3].Publish(1, position)
 		time.Sleep(200 * time.Millisecond)
 		assert.Equal(t, client.MarkDegraded, feed.Mark(), "a position is not a picture")
@@ -87,5 +88,34 @@ func TestMarkFollowsPictureAge(t *testing.T) {
 		assert.Equal(t, client.MarkOffline, feed.Mark())
 		assert.Equal(t, 3, feed.takeStatistics().frameCount)
 		assert.EqualValues(t, 1, viewer.connectCount.Load(), "heartbeats keep an idle connection open")
+	})
+}
+
+func TestMarkAllowsForTheSourceDelay(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.SetRoute(1, 1, 3)
+		f.Hubs[3].SetConnected(1, true)
+		feed := f.newViewer(lanKbps).openFeed(1)
+		time.Sleep(time.Second)
+		for index, test := range []struct {
+			sourceDelay  media.SourceDelay
+			liveDuration time.Duration
+		}{
+			{0, 1100 * time.Millisecond},
+			{media.NewSourceDelay(800 * time.Millisecond), 600 * time.Millisecond},
+			{media.NewSourceDelay(0), 1400 * time.Millisecond},
+			{0, 1100 * time.Millisecond},
+		} {
+			delivery := fanouttest.NewDelivery(1, index)
+			delivery.SourceDelay = test.sourceDelay
+			f.Hubs[3].Publish(1, delivery)
+			time.Sleep(test.liveDuration - 10*time.Millisecond)
+			assert.Equal(t, client.MarkLive, feed.Mark(), "frame %d", index)
+			time.Sleep(20 * time.Millisecond)
+			assert.Equal(t, client.MarkDegraded, feed.Mark(), "frame %d", index)
+			feed.mutex.Lock()
+			assert.Equal(t, 1400*time.Millisecond-test.liveDuration, feed.last.SourceDelay)
+			feed.mutex.Unlock()
+		}
 	})
 }

@@ -128,6 +128,11 @@ func (v *testViewer) checkOrder(last media.Sequence, frame *client.LiveFrame) bo
 	return expectedGap.Len() > 0
 }
 
+// measureTransitTime returns the bound on the time since the test captured frame.
+func measureTransitTime(frame *client.LiveFrame) time.Duration {
+	return time.Since(frame.EarliestCapture) - frame.SourceDelay
+}
+
 func (v *testViewer) openFeed(camera media.CameraID) *testFeed {
 	feed := &testFeed{last: client.LiveFrame{EarliestCapture: time.Now()}}
 	feed.Subscription = v.Subscribe(camera, func(frame *client.LiveFrame) {
@@ -139,7 +144,7 @@ func (v *testViewer) openFeed(camera media.CameraID) *testFeed {
 			feed.statistics.gapCount++
 		}
 		feed.statistics.frameCount++
-		feed.statistics.peakPictureAge = max(feed.statistics.peakPictureAge, time.Since(feed.last.EarliestCapture))
+		feed.statistics.peakPictureAge = max(feed.statistics.peakPictureAge, measureTransitTime(&feed.last))
 		feed.last = *frame
 	})
 	return feed
@@ -150,7 +155,7 @@ func (f *testFeed) takeStatistics() feedStatistics {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	statistics := f.statistics
-	statistics.peakPictureAge = max(statistics.peakPictureAge, time.Since(f.last.EarliestCapture))
+	statistics.peakPictureAge = max(statistics.peakPictureAge, measureTransitTime(&f.last))
 	f.statistics = feedStatistics{}
 	return statistics
 }

@@ -32,8 +32,9 @@ const (
 
 // feed is one subscription, with the state that the viewer was last told.
 type feed struct {
-	camera  media.CameraID
-	offline bool
+	camera      media.CameraID
+	offline     bool
+	sourceDelay media.SourceDelay
 }
 
 // session is one connection.
@@ -138,9 +139,16 @@ func (s *session) sendFrames(now media.Instant) error {
 			s.probeCapacity(now)
 			break
 		}
+		sourceDelay := item.SourceDelay.Duration()
+		if f := s.feeds[item.Subscription]; f.sourceDelay != item.SourceDelay {
+			f.sourceDelay = item.SourceDelay
+			s.writer.writeNotice(protocol.Notice{
+				Type: protocol.NoticeSourceDelay, Subscription: item.Subscription, DelayMs: sourceDelay.Milliseconds(),
+			})
+		}
 		s.writer.writeFrame(now, &protocol.Frame{
 			Frame: item.Frame, Subscription: item.Subscription, Epoch: item.Epoch, Gap: item.Gap,
-			EarliestCapture: s.clock.earliestReading(item.EarliestCapture),
+			EarliestCapture: s.clock.earliestReading(item.EarliestCapture.Add(-sourceDelay)),
 		})
 	}
 	return s.writer.flush()

@@ -93,14 +93,15 @@ func (v *testViewer) openScreen(camera media.CameraID) *screen {
 		}
 		last.Advance(frame.Sequence)
 		if frame.Track == client.TrackAudio {
-			s.statistics.peakAudioDelay = max(s.statistics.peakAudioDelay, time.Since(frame.EarliestCapture))
+			s.statistics.peakAudioDelay = max(s.statistics.peakAudioDelay, measureTransitTime(frame))
 		}
 		if frame.IsDisplayed {
 			assert.GreaterOrEqual(v.t, frame.CaptureTime, s.displayed.CaptureTime)
 			if frame.Track != s.displayed.Track {
 				s.statistics.switchCount++
+				assert.GreaterOrEqual(v.t, frame.CaptureTime.Sub(s.displayed.CaptureTime), 300*time.Millisecond, "the encoders' delays may differ")
 			}
-			s.statistics.peakPictureAge = max(s.statistics.peakPictureAge, time.Since(s.displayed.EarliestCapture))
+			s.statistics.peakPictureAge = max(s.statistics.peakPictureAge, measureTransitTime(&s.displayed))
 			s.displayed = *frame
 		}
 	})
@@ -113,7 +114,7 @@ func (s *screen) takeStatistics() screenStatistics {
 	defer s.mutex.Unlock()
 	statistics := s.statistics
 	statistics.track = s.displayed.Track
-	statistics.peakPictureAge = max(statistics.peakPictureAge, time.Since(s.displayed.EarliestCapture))
+	statistics.peakPictureAge = max(statistics.peakPictureAge, measureTransitTime(&s.displayed))
 	s.statistics = screenStatistics{}
 	return statistics
 }

@@ -56,11 +56,11 @@ type Fanout interface {
 // ApplyEffects passes e, the result of the last Poll, to outputs, and empties it.
 func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for _, m := range e.Messages {
-		s.messageParts = [2][]byte{m.Header, m.Payload}
+		s.messageParts = [3][]byte{m.Header, m.Payload, m.Trailer}
 		outputs.SendMessage(m.To, m.Kind, s.messageParts[:]...)
 	}
 	for _, box := range e.outboxes {
-		s.messageParts = [2][]byte{box.message}
+		s.messageParts = [3][]byte{box.message}
 		if !outputs.SendMessage(box.to, box.kind, s.messageParts[:]...) {
 			s.group.CountDrops(DropQueueFull, box.entryCount)
 		}

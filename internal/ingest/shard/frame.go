@@ -55,6 +55,7 @@ func (s *session) prepareFrame(delivery *media.Delivery) media.FrameRefusal {
 			return media.RefusedUndecryptable
 		}
 	}
+	delivery.SourceDelay = s.hello.SourceDelay
 	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional | media.FlagContinuous
 	if s.grant.Provisional {
 		delivery.Flags |= media.FlagProvisional

@@ -49,7 +49,7 @@ type Shard struct {
 	outboxes map[outboxKey]*outbox
 	// The remaining fields are scratch space.
 	deliveries   []media.Delivery
-	messageParts [2][]byte
+	messageParts [3][]byte
 	plaintext    [wire.MaxPlaintextSize]byte
 	datagram     [wire.MaxDatagramSize]byte
 }

@@ -28,11 +28,11 @@ func (e *Effects) Reset() {
 	*e = Effects{e.Messages[:0], e.Appends[:0], e.Publications[:0], e.Events[:0], e.headers[:0]}
 }
 
-// Message is a mesh message whose body is Header and then Payload.
+// Message is a mesh message whose body is Header, Payload and Trailer.
 type Message struct {
-	To              mesh.NodeID
-	Kind            mesh.Kind
-	Header, Payload []byte
+	To                       mesh.NodeID
+	Kind                     mesh.Kind
+	Header, Payload, Trailer []byte
 }
 
 // Append is a frame that the replica has accepted under Epoch.
@@ -86,7 +86,9 @@ func (r *Replicator) sendMessage(s *stream, m *message) {
 	e := r.effects
 	start := len(e.headers)
 	e.headers = m.appendHeader(e.headers)
-	e.Messages = append(e.Messages, Message{s.partner.Node, kind, e.headers[start:], m.frame.Payload})
+	end := len(e.headers)
+	e.headers = m.appendTrailer(e.headers)
+	e.Messages = append(e.Messages, Message{s.partner.Node, kind, e.headers[start:end], m.frame.Payload, e.headers[end:]})
 }
 
 func (s *stream) selectLiveKind() mesh.Kind {

@@ -35,6 +35,7 @@ type testProcess struct {
 	appendErr        error
 	appended         []store.Commit
 	published        []uint32
+	sourceDelays     []media.SourceDelay
 	durable, dropped media.SequenceSet
 	endedEpochs      []media.Epoch
 }
@@ -87,7 +88,7 @@ func (p *testProcess) applyEffects() {
 		}
 	}
 	for _, m := range p.effects.Messages {
-		c, data := p.cluster, slices.Concat(m.Header, m.Payload)
+		c, data := p.cluster, slices.Concat(m.Header, m.Payload, m.Trailer)
 		if _, hasFrame := ParseRouting(data); hasFrame {
 			c.sentFrameCount++
 		}
@@ -99,6 +100,7 @@ func (p *testProcess) applyEffects() {
 	}
 	for _, publication := range p.effects.Publications {
 		p.published = append(p.published, publication.Delivery.Sequence.Counter())
+		p.sourceDelays = append(p.sourceDelays, publication.Delivery.SourceDelay)
 	}
 	for _, event := range p.effects.Events {
 		switch event.Kind {

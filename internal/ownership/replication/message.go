@@ -12,7 +12,7 @@ import (
 //	0                       1        5       9
 //	| version (4), type (4) | camera | epoch | body |
 //
-//	live:     | live count (8) | earliest capture (8) | demand (1) | frame |
+//	live:     | live count (8) | earliest capture (8) | demand (1) | frame | source delay (1), unless it is the default |
 //	backfill: | frame |
 //	probe:    | live count (8) | attempt (4) | last accepted of each series (8 each) |
 //	resume:   | live count (8) | attempt (4) |
@@ -60,6 +60,7 @@ type message struct {
 	attempt         uint32
 	lastAccepted    media.SeriesSequences
 	demand          media.Demand
+	sourceDelay     media.SourceDelay
 	earliestCapture media.Instant
 	sequences       media.SequenceRange
 	frame           media.Frame
@@ -106,6 +107,14 @@ func (m *message) appendHeader(buffer []byte) []byte {
 	}
 }
 
+// appendTrailer appends what follows the frame's payload. A node that predates the trailer ignores it.
+func (m *message) appendTrailer(buffer []byte) []byte {
+	if m.sourceDelay == 0 {
+		return buffer
+	}
+	return append(buffer, byte(m.sourceDelay))
+}
+
 // parseMessage decodes data. A frame's payload aliases data.
 func parseMessage(data []byte) (m message, err error) {
 	if len(data) < messageHeaderSize {
@@ -142,7 +151,10 @@ func parseMessage(data []byte) (m message, err error) {
 		m.sequences.End = media.Sequence(binary.BigEndian.Uint64(body[8:]))
 	}
 	if m.kind.hasFrame() {
-		m.frame, _, err = media.ParseFrame(body[bodySizes[m.kind]:])
+		var trailer []byte
+		if m.frame, trailer, err = media.ParseFrame(body[bodySizes[m.kind]:]); len(trailer) > 0 {
+			m.sourceDelay = media.SourceDelay(trailer[0])
+		}
 	}
 	return m, err
 }

@@ -16,7 +16,7 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if parsed, err := parseMessage(data); err == nil {
-			reparsed, err := parseMessage(append(parsed.appendHeader(nil), parsed.frame.Payload...))
+			reparsed, err := parseMessage(parsed.appendTrailer(append(parsed.appendHeader(nil), parsed.frame.Payload...)))
 			require.NoError(t, err)
 			require.Equal(t, parsed, reparsed)
 		}

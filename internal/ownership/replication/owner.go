@@ -96,6 +96,7 @@ func (r *Replicator) sendPending(now media.Instant, s *stream) {
 			kind:            typeLive,
 			liveCount:       s.countSent(),
 			earliestCapture: frame.EarliestCapture,
+			sourceDelay:     frame.SourceDelay,
 			demand:          s.Demand,
 			frame:           frame.Frame,
 		})

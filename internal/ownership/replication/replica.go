@@ -40,7 +40,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 	s.lastFrameAt = now
 	setStatusField(r, s, &s.IsActive, true)
 	setStatusField(r, s, &s.Demand, m.demand)
-	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture}, now})
+	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture, SourceDelay: m.sourceDelay}, now})
 	r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
 	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, m.frame})
 }

@@ -204,3 +204,14 @@ func TestFrameOfAWithheldTimeIsNotAccepted(t *testing.T) {
 		assert.NoError(t, c.first.Submit(c.now, 1, delivery))
 	}
 }
+
+func TestPromotedReplicaKeepsTheSourceDelay(t *testing.T) {
+	c := newTestCluster(t)
+	delivery := newDelivery(watchedCamera, 0, true)
+	delivery.SourceDelay = media.NewSourceDelay(time.Second)
+	require.NoError(t, c.first.Submit(c.now, 1, delivery))
+	c.deliverMessages()
+	c.applyPair(2, c.second, c.third)
+	c.deliverMessages()
+	assert.Equal(t, []media.SourceDelay{delivery.SourceDelay}, c.second.sourceDelays)
+}

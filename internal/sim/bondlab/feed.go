@@ -54,9 +54,9 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 
 // forwardFrames starts at the last keyframe that is not newer than the displayed picture.
 func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
-	entryIndex := 0
+	entryIndex, sourceDelay := 0, media.SourceDelay(0).Duration()
 	for index, frame := range frames {
-		if frame.IsKeyframe && frame.CaptureTime <= f.displayed.EarliestCapture {
+		if frame.IsKeyframe && frame.CaptureTime.Add(-sourceDelay) <= f.displayed.EarliestCapture {
 			entryIndex = index
 		}
 	}
@@ -65,7 +65,9 @@ func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 		picture := media.Picture{
 			Track:           frame.Track,
 			CaptureTime:     media.Timestamp(0).Add(time.Duration(frame.CaptureTime)),
-			EarliestCapture: frame.CaptureTime,
+			IsTimeSettled:   true,
+			SourceDelay:     sourceDelay,
+			EarliestCapture: frame.CaptureTime.Add(-sourceDelay),
 			ReceivedAt:      now,
 		}
 		if !picture.Replaces(f.displayed) {

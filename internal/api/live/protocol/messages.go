@@ -96,6 +96,8 @@ const (
 	NoticeAddresses NoticeType = "addresses"
 	// NoticeState says whether a subscription's camera is offline.
 	NoticeState NoticeType = "state"
+	// NoticeSourceDelay gives the media.SourceDelay of a subscription's following frames. Until one comes, it is the default.
+	NoticeSourceDelay NoticeType = "source_delay"
 	// NoticeEnded says that the node refused or ended a subscription, and why.
 	NoticeEnded NoticeType = "ended"
 	// NoticeRedirect advises the viewer to move to another node. The connection goes on meanwhile.
@@ -109,4 +111,5 @@ type Notice struct {
 	Offline      bool       `json:"offline,omitempty"`
 	Message      string     `json:"message,omitempty"`
 	Addresses    []string   `json:"addresses,omitempty"`
+	DelayMs      int64      `json:"delay_ms,omitempty"`
 }
