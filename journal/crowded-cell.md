@@ -59,3 +59,13 @@ Two cameras are the weak case: the total gain is about 1.3, close to what chance
 Three nodes, one run each. crowded-cell: 100% on time, 96.5% at full rate, cells 95% and 98% used. With 16 cameras on
 12 Mbit/s, four feeds, and the busiest node killed for 8 s: 100% on time, 87.0% at full rate, no violation, and a p99 ack
 delay of 1.2 s on the other carrier.
+
+## Leaving the spool for an outage
+
+A limit applied until half of the spool was used, so a later outage cost the limited cameras frames and the others none. A limit now
+carries a second rate, which the sender uses from a tenth of its spool. The sender decides because only it knows the spool, and
+so the rule holds under any controller. This one takes the members' capacities from before the trial as the cell's.
+
+`bondlab`, 12 cameras on 6 Mbit/s, two watched, 40 MB spools: beyond a tenth, each unwatched camera uploaded 166-173 kbit/s and now
+430-453. The watched ones fall to the low rate, with over 99.5% on time. When all neighbors are urgent, trials show no gain and the
+zone ends; the cell's scheduler then gives the equal shares.

@@ -66,3 +66,16 @@ On `cubic-all` (first seed, `-scale 0.6`):
 
 Most of the gap is thus the age of the feedback: news of a queue has to pass through that queue. This is one policy and not a bound.
 The last row had 79-86% beside BBR, at up to 1.35 times the bytes, and was removed. Its commit is "Try sending without a queue limit beside a bulk transfer".
+
+## Backfill after and beside an upload
+
+After a BBR upload ended, real agents sent no backfill for up to 56 s. We guessed a collapsed rate estimate; a trace showed a good
+one. A backfill packet that completes a live packet's train bypassed the pacer and was still charged, at 3% of the link, so the
+pacer's next send time ran ahead by 2 s each second. Low-rate video, with its single packets, made that common.
+
+| change | result |
+| --- | --- |
+| The pacer keeps at most two packets of debt, in link time, repaid at the current share | `bondlab`, 45 s of backlog: the drain took 21.3 s more than that, now 2.1 s. |
+| The share returns to 1 when cross traffic is no longer detected | Under 2 s. `bbr-one-modem` drains in 4.4 s, not 6.3. |
+| From a tenth of the spool, the share stays at a half or more | One 1,400 kbit/s modem beside BBR: we send 680 kbit/s, not 420. Two of 800 beside CUBIC: the drain falls only from 129 to 126 s, since late live data keeps backfill waiting. |
+| From a tenth of the spool, backfill does not wait for late live data | That drain is 114 s. On time falls from 40.7% to 34.2%, of a possible 75%. Beside BBR it costs up to 1.5 points. Kept: a full spool loses footage. |
