@@ -130,7 +130,7 @@ func newPath(now media.Instant, id wire.PathID, modem *Modem, tuning *Tuning) *p
 		modem:         modem,
 		estimator:     newEstimator(tuning),
 		queueLimit:    newQueueLimiter(),
-		backfillPacer: backfillPacer{share: 1, nextSendAt: now, periodEnd: now},
+		backfillPacer: backfillPacer{share: 1, sentAt: now, periodEnd: now},
 		share:         1,
 		delay:         initialDelay,
 		upSince:       now,

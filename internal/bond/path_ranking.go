@@ -30,7 +30,7 @@ func (s *Sender) isUnfitForLive(p *path) bool {
 
 func (s *Sender) isUnfitForBackfill(now media.Instant, p *path) bool {
 	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
-		p.hasCrossTraffic && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
+		p.hasCrossTraffic && !s.isBacklogUrgent && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
 }
 
 // updateCostPenalties leaves to the metered paths only what the unmetered ones cannot carry: live data that would

@@ -73,7 +73,7 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 	case 29:
 		p.submitTrack(media.TrackEvent, random.IntN(100), media.FlagKeyframe)
 	case 30:
-		p.sender.SetRateLimit(p.now, RateLimit{random.IntN(200_000), time.Hour}, emptySpool)
+		p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: uint32(random.IntN(200)), Duration: time.Hour})
 	default:
 		p.submitFrame(random.IntN(1<<random.IntN(15)), 0)
 		p.advance(30 * time.Millisecond)

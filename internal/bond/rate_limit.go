@@ -1,9 +1,11 @@
 package bond
 
 import (
+	"math"
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -11,21 +13,12 @@ const (
 	MinRateLimit = 32_000
 	// MaxRateLimitDuration is the longest that a limit lasts without renewal.
 	MaxRateLimitDuration = 10 * time.Second
-	// minSpoolHeadroom is the capture time for which a spool must have space, for its camera to accept a limit.
-	minSpoolHeadroom = time.Minute
+	// A backlog is urgent from 1/urgentBacklogDivisor of the spool, or if the free space holds less than minSpoolHeadroom of capture.
+	urgentBacklogDivisor = 10
+	minSpoolHeadroom     = time.Minute
 	// maxRateLimitBurst is the unused time that a limited sender may make up for.
 	maxRateLimitBurst = 100 * time.Millisecond
 )
-
-// RateLimit asks an unwatched camera to spool its main video, and to upload its spool slowly.
-type RateLimit struct {
-	// Rate is in bits per second. Zero lifts the limit.
-	Rate     int
-	Duration time.Duration
-}
-
-// SpoolUsage is the state of the spool that a limit would fill.
-type SpoolUsage struct{ BacklogBytes, FreeBytes uint64 }
 
 // rateLimiter paces whole frames, so that each is still a packet train that measures its path.
 type rateLimiter struct {
@@ -35,13 +28,22 @@ type rateLimiter struct {
 	lastPath               *path
 }
 
-// SetRateLimit replaces the sender's limit. The limit does not apply while the camera is watched, and is
-// ignored unless half of the spool, and a minute of capture, are free.
-func (s *Sender) SetRateLimit(now media.Instant, limit RateLimit, spool SpoolUsage) {
-	minFreeBytes := max(spool.BacklogBytes, uint64(s.estimateCaptureRate(now)*toSeconds(minSpoolHeadroom)))
-	s.limiter.rate = max(limit.Rate, MinRateLimit)
+// SetSpoolUsage makes the backlog urgent from a tenth of the spool, or with less than minSpoolHeadroom free, which
+// leaves the rest for an outage. Call it about once a second, with the totals of all spools that share the space.
+func (s *Sender) SetSpoolUsage(now media.Instant, backlogBytes, freeBytes int64) {
+	s.isBacklogUrgent = backlogBytes >= freeBytes/(urgentBacklogDivisor-1) ||
+		float64(freeBytes) <= s.estimateCaptureRate(now)*toSeconds(minSpoolHeadroom)
+}
+
+// SetRateLimit replaces the sender's limit. While the camera is unwatched, it then spools its main video and uploads slowly.
+func (s *Sender) SetRateLimit(now media.Instant, limit wire.RateLimit) {
+	kbps := limit.Kbps
+	if s.isBacklogUrgent {
+		kbps = limit.UrgentKbps
+	}
+	s.limiter.rate = max(1000*int(min(kbps, math.MaxInt32/1000)), MinRateLimit)
 	s.limiter.expiresAt = now.Add(min(limit.Duration, MaxRateLimitDuration))
-	if limit.Rate <= 0 || spool.FreeBytes <= minFreeBytes {
+	if kbps == 0 {
 		s.limiter.expiresAt = distantPast
 	}
 	s.updateHolds(now)

@@ -7,9 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
-
-var emptySpool = SpoolUsage{FreeBytes: 1 << 30}
 
 func newUnwatchedPair(t *testing.T) *testPair {
 	p, _ := newShapedPair(t)
@@ -20,19 +19,22 @@ func newUnwatchedPair(t *testing.T) *testPair {
 
 func TestRateLimitSlowsMainVideoAndLeavesAudioLive(t *testing.T) {
 	for name, test := range map[string]struct {
-		rate         int
-		spool        SpoolUsage
-		expectedKbps int
+		kbps, urgentKbps        uint32
+		backlogBytes, freeBytes int64
+		expectedKbps            int
 	}{
-		"ordinary limit":             {200_000, emptySpool, 200},
-		"limit below minimum share":  {1, emptySpool, MinRateLimit / 1000},
-		"lifted limit":               {0, emptySpool, 1000},
-		"spool over half full":       {200_000, SpoolUsage{BacklogBytes: 2 << 30, FreeBytes: 1 << 30}, 1000},
-		"spool full within a minute": {200_000, SpoolUsage{FreeBytes: 5 << 20}, 1000},
+		"ordinary limit":             {200, 400, 0, 1 << 30, 200},
+		"limit below minimum share":  {1, 1, 0, 1 << 30, MinRateLimit / 1000},
+		"lifted limit":               {0, 0, 0, 1 << 30, 1000},
+		"spool below a tenth":        {200, 400, 9 << 30, 91 << 30, 200},
+		"spool at a tenth":           {200, 400, 10 << 30, 90 << 30, 400},
+		"spool full within a minute": {200, 400, 0, 5 << 20, 400},
+		"node gives no urgent rate":  {200, 0, 10 << 30, 90 << 30, 1000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newUnwatchedPair(t)
-			p.sender.SetRateLimit(p.now, RateLimit{test.rate, MaxRateLimitDuration}, test.spool)
+			p.sender.SetSpoolUsage(p.now, test.backlogBytes, test.freeBytes)
+			p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: test.kbps, UrgentKbps: test.urgentKbps, Duration: MaxRateLimitDuration})
 			p.streamTracks(3*time.Second, allTracks...)
 			log := p.streamTracks(5*time.Second, allTracks...)
 			const kbpsPerFrame = 5000 * 8 / 1000 / 5
@@ -53,7 +55,7 @@ func TestReportedCapacityLeavesOutAnOutage(t *testing.T) {
 
 func TestRateLimitExpiresWithoutRenewal(t *testing.T) {
 	p := newUnwatchedPair(t)
-	p.sender.SetRateLimit(p.now, RateLimit{MinRateLimit, time.Hour}, emptySpool)
+	p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: MinRateLimit / 1000, Duration: time.Hour})
 	p.streamTracks(MaxRateLimitDuration-time.Second, allTracks...)
 	assert.Equal(t, MinRateLimit, p.sender.UplinkStats(p.now).RateLimit)
 	p.streamTracks(3*time.Second, allTracks...)
@@ -64,7 +66,7 @@ func TestRateLimitExpiresWithoutRenewal(t *testing.T) {
 
 func TestLimitedCameraGoesLiveWithinItsGOPWhenWatched(t *testing.T) {
 	p := newUnwatchedPair(t)
-	p.sender.SetRateLimit(p.now, RateLimit{MinRateLimit, MaxRateLimitDuration}, emptySpool)
+	p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: MinRateLimit / 1000, Duration: MaxRateLimitDuration})
 	p.streamTracks(4400*time.Millisecond, media.TrackVideo)
 	p.receiver.SetDemand(media.DemandWatched | media.DemandMainOnly)
 	p.streamTracks(time.Second, media.TrackVideo)

@@ -104,7 +104,7 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		if p.isStalled || s.isUnfitForBackfill(now, p) {
 			continue
 		}
-		sendTime := p.backfillPacer.nextSendAt
+		sendTime := p.backfillPacer.findSendTime()
 		if sendTime <= now || p.needsFollower(now) {
 			sendTime = p.claimSendTime(now, classBackfill, s.tuning.BackfillQueueTarget)
 		}

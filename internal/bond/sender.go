@@ -44,6 +44,8 @@ type Sender struct {
 	backfill         backfillQueue
 	bitrate          bitrateController
 	parity           parityEncoder
+	// isBacklogUrgent says that the recording outranks picture quality and other programs' traffic.
+	isBacklogUrgent bool
 
 	hasSession   bool
 	format       Format

@@ -123,6 +123,7 @@ func (s *Sender) updatePath(now media.Instant, p *path) {
 	p.detectLosses(s.feedback.sentAt)
 	p.modem.policer.observeFates(&p.modem.log, p.tuning)
 	p.backfillPacer.observeCrossDelay(now, p.crossDelay, p.baseDelay()+s.tuning.UnwatchedAckDelay, s.tuning.BackfillCrossDelay)
+	p.backfillPacer.share = max(p.backfillPacer.share, s.selectMinBackfillShare(p))
 	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)
 	if p.hasProgress {

@@ -78,8 +78,9 @@ func (c *Controller) updateZone(now media.Instant, z *zone, unassigned *[]Report
 		return isInside
 	})
 	if z.update(now, nearby) {
+		urgentKbps := max(z.limit.kbps, z.computeEqualShare())
 		for _, m := range z.listMembers((*member).isLimited) {
-			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limit.kbps), Duration: LimitDuration}
+			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limit.kbps), UrgentKbps: uint32(urgentKbps), Duration: LimitDuration}
 		}
 		return true
 	}

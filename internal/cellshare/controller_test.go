@@ -226,3 +226,9 @@ func FuzzReports(f *testing.F) {
 		}
 	})
 }
+
+func TestUrgentLimitIsAnEqualShareOfWhatWatchedLowRateVideoLeaves(t *testing.T) {
+	m := newCellModel()
+	m.run(10 * time.Second)
+	assert.InEpsilon(t, (m.cellKbps-2*300)/(cameraCount-2), float64(m.limits[2].UrgentKbps), 0.02)
+}

@@ -27,6 +27,8 @@ const (
 	ceilingShare = 0.85
 	// outlierFactor exceeds the ratio between the capacity estimates of two cameras in one full cell.
 	outlierFactor = 1.5
+	// lowRateKbps is the capacity that a watched camera needs for typical low-rate video and audio.
+	lowRateKbps = capacityMargin * (250 + 32)
 	// idleTimeout keeps a zone through a dispatcher's change from one of its cameras to another.
 	idleTimeout = 2 * time.Second
 )
@@ -147,6 +149,20 @@ func (z *zone) adjustLimit(now media.Instant, protected, limited []*member) {
 			m.hasLackedCapacity = false
 		}
 	}
+}
+
+// computeEqualShare returns the kbit/s of each limited camera if the watched ones keep only their low rate.
+func (z *zone) computeEqualShare() float64 {
+	remainingKbps, limitedCount := 0.0, 0.0
+	for _, m := range z.members {
+		if m.isLimited() {
+			remainingKbps += m.baseline
+			limitedCount++
+		} else if m.isProtected() {
+			remainingKbps += m.baseline - lowRateKbps
+		}
+	}
+	return remainingKbps / max(limitedCount, 1)
 }
 
 // listFailedMembers returns the cameras for which a zone that has ended should not soon be tried again.

@@ -99,6 +99,9 @@ type ModemUsage struct {
 type RateLimit struct {
 	Kbps     uint32        `cbor:"1,keyasint,omitempty"`
 	Duration time.Duration `cbor:"2,keyasint,omitempty"`
+	// UrgentKbps replaces Kbps from a backlog of a tenth of the spool. It is an equal share of the capacity that watched
+	// low-rate video leaves. Zero in either means no limit.
+	UrgentKbps uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // Notice goes from the owner to the agent in answer to a session's first AgentStatus, and about

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -85,6 +84,8 @@ func (c *Core) listModems() []wire.ModemStatus {
 
 func (c *Core) sendStatus(now media.Instant) {
 	c.nextStatusAt = now.Add(statusInterval)
+	backlogBytes, freeBytes := c.spool.SumSharedUsage()
+	c.sender.SetSpoolUsage(now, backlogBytes, freeBytes)
 	// A loss that goes on is reported once in a detailsPeriod. Offline, the spool's state keeps it.
 	if c.report.statusCount%detailsPeriod == 0 && now < c.onlineUntil && c.format.Series().Contains(media.SeriesEvent) {
 		c.spool.ReportGaps(func(event media.Frame) (uint32, error) { return c.submitFrame(event, now) })
@@ -117,12 +118,7 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
 	}
 	if limit := notice.RateLimit; limit != nil {
-		backlog := c.spool.Status()
-		rate := int(min(limit.Kbps, math.MaxInt32/1000)) * 1000
-		c.sender.SetRateLimit(now, bond.RateLimit{Rate: rate, Duration: limit.Duration}, bond.SpoolUsage{
-			BacklogBytes: uint64(backlog.PendingBytes),
-			FreeBytes:    uint64(max(backlog.LimitBytes-backlog.DiskBytes, 0)),
-		})
+		c.sender.SetRateLimit(now, *limit)
 	}
 	if metadata := c.spool.Metadata(); len(notice.Addresses) > 0 && !slices.Equal(metadata.Addresses, notice.Addresses) {
 		metadata.Addresses = notice.Addresses

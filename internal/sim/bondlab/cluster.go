@@ -33,6 +33,7 @@ type cluster struct {
 	hostPause, pauseInterval time.Duration
 	cameras                  []*camera
 	controller               *cellshare.Controller
+	spoolBytes               int64
 	nextRateLimits           media.Instant
 }
 

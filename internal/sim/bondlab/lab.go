@@ -7,6 +7,7 @@
 package bondlab
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type Options struct {
 	CrossTraffic             CrossTraffic
 	// UnmeteredPaths are the indexes of each vehicle's unmetered interfaces.
 	UnmeteredPaths []int
+	// SpoolBytes is the spool size that the senders are told, or zero for 16 GiB. No frame is lost beyond it.
+	SpoolBytes int64
 	// OnSample gets the state of each camera every 100 ms of the measured time.
 	OnSample func(Sample)
 }
@@ -42,6 +45,7 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 		return err
 	}
 	cluster.hostPause, cluster.pauseInterval = options.HostPause, options.PauseInterval
+	cluster.spoolBytes = cmp.Or(options.SpoolBytes, 16<<30)
 	cameras := make([]*camera, len(schedule.Cameras))
 	for index := range cameras {
 		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)

@@ -18,6 +18,7 @@ type Sample struct {
 	bond.UplinkStats
 	// DurableBytes is the video that has a durable ack.
 	DurableBytes int
+	BacklogBytes uint64
 	Paths        []PathSample
 }
 
@@ -35,6 +36,7 @@ func (c *camera) takeSample(now media.Instant, index int) Sample {
 		BitrateTarget: c.sender.BitrateTarget(),
 		UplinkStats:   c.sender.UplinkStats(now),
 		DurableBytes:  c.durableBytes,
+		BacklogBytes:  c.countBacklogBytes(),
 	}
 	for path, stats := range c.sender.AppendPathStats(nil) {
 		m := &c.network.modems[path]

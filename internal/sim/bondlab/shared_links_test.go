@@ -179,3 +179,27 @@ func TestOneModemCarriesMoreThanTheVideoRateOnASevenSecondRoundTrip(t *testing.T
 	spec := buildCase(t, SweepCase{Paths: []string{`"kbps":4000,"delay_ms":3500,"loss":0`}}, 1, 60)
 	assert.Less(t, runToDrain(t, spec, Options{}).DrainTime, 10*time.Second)
 }
+
+func TestBackfillResumesWhenATCPUploadEnds(t *testing.T) {
+	for _, algorithm := range []TCPAlgorithm{CUBIC, BBR} {
+		spec := buildCase(t, SweepCase{Encoder: lowRateAndAudio, Paths: []string{`"kbps":1200`}}, 3, 30)
+		var backlogBytes uint64
+		result := runToDrain(t, spec, Options{
+			CrossTraffic: CrossTraffic{Uploads: []TCPAlgorithm{algorithm}},
+			OnSample:     func(sample Sample) { backlogBytes = max(backlogBytes, sample.BacklogBytes) },
+		})
+		const goodputBytesPerSecond = 0.9 * 1200 * 1000 / 8
+		assert.Less(t, result.DrainTime.Seconds(), float64(backlogBytes)/goodputBytesPerSecond+2)
+	}
+}
+
+func TestBackfillTakesAFairShareBesideATCPUploadFromATenthOfTheSpool(t *testing.T) {
+	for _, algorithm := range []TCPAlgorithm{CUBIC, BBR} {
+		spec := buildCase(t, SweepCase{Encoder: lowRateAndAudio, Paths: []string{`"kbps":1400,"loss":0`}}, 3, 90)
+		options := Options{CrossTraffic: CrossTraffic{Uploads: []TCPAlgorithm{algorithm}}, SpoolBytes: 50 << 20}
+		rates, _ := measureSendRates(t, spec, options, 50*time.Second, 89*time.Second)
+		for _, kbps := range slices.Concat(rates...) {
+			assert.InEpsilon(t, 1400/2, kbps, 0.35)
+		}
+	}
+}

@@ -3,19 +3,18 @@ package bondlab
 import (
 	"time"
 
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cellshare"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
-
-const spoolFreeBytes = 16 << 30
 
 func (c *camera) countBacklogBytes() uint64 { return uint64(c.spooledBytes - c.durableBytes) }
 
 // sendStatus sends the fields that the cell controller reads, padded to the size of a whole status.
 func (c *camera) sendStatus() {
 	c.nextStatus = c.now.Add(time.Second)
+	backlogBytes := int64(c.countBacklogBytes())
+	c.sender.SetSpoolUsage(c.now, backlogBytes, c.network.cluster.spoolBytes-backlogBytes)
 	stats := c.sender.UplinkStats(c.now)
 	status := wire.AgentStatus{
 		BacklogBytes:  c.countBacklogBytes(),
@@ -33,8 +32,7 @@ func (c *camera) sendStatus() {
 func (c *camera) handleNotice(message []byte) {
 	notice, err := wire.ParseNotice(message)
 	if c.recordError(err); notice.RateLimit != nil {
-		limit := bond.RateLimit{Rate: 1000 * int(notice.RateLimit.Kbps), Duration: notice.RateLimit.Duration}
-		c.sender.SetRateLimit(c.now, limit, bond.SpoolUsage{BacklogBytes: c.countBacklogBytes(), FreeBytes: spoolFreeBytes})
+		c.sender.SetRateLimit(c.now, *notice.RateLimit)
 	}
 }
 

@@ -4,6 +4,7 @@ package bondlab
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,5 +79,24 @@ func TestNeighborsThatShareNoCellLoseLittleUploadTime(t *testing.T) {
 		}
 	}})
 	assert.Less(t, float64(limitedCount)/float64(sampleCount), 0.08)
+	assert.Greater(t, result.OnTimeRatio(), 0.995)
+}
+
+func TestRateLimitEasesToAnEqualShareFromATenthOfTheSpool(t *testing.T) {
+	const spoolBytes, start, end = 40 << 20, 40 * time.Second, 79 * time.Second
+	spec := buildIncident(t, `"kbps":4000,"cell":"a"`, "")
+	spec.Duration = 80
+	uploadKbps := make([]float64, spec.Cameras[0].Count)
+	result := runToDrain(t, spec, Options{SpoolBytes: spoolBytes, OnSample: func(sample Sample) {
+		switch kbps := float64(sample.DurableBytes) * 8 / 1000 / (end - start).Seconds(); sample.Time {
+		case start:
+			uploadKbps[sample.Camera] -= kbps
+		case end:
+			uploadKbps[sample.Camera] += kbps
+		}
+	}})
+	t.Logf("kbit/s by camera: %.0f", uploadKbps)
+	// The two watched cameras spend part of their share on the low rate.
+	assert.Greater(t, slices.Sorted(slices.Values(uploadKbps))[2], 0.8*6000/12)
 	assert.Greater(t, result.OnTimeRatio(), 0.995)
 }
