@@ -42,6 +42,8 @@ type TimelineRange struct {
 // Timeline lists consecutive ranges of a recording in time order.
 type Timeline struct {
 	Ranges []TimelineRange `json:"ranges"`
+	// TrackGaps are the gaps of the requested extra tracks.
+	TrackGaps []ReplayGap `json:"track_gaps,omitempty"`
 }
 
 // GetTimeline returns which parts of period are saved, and why the others are not.

@@ -2251,6 +2251,30 @@ components:
       required:
         - keys
       type: object
+    ReplayGap:
+      properties:
+        end:
+          format: date-time
+          type: string
+        reason:
+          type: string
+        start:
+          format: date-time
+          type: string
+        track:
+          enum:
+            - video
+            - position
+            - low_video
+            - audio
+            - event
+          type: string
+      required:
+        - start
+        - end
+        - reason
+        - track
+      type: object
     RetentionRequest:
       properties:
         retention_s:
@@ -2416,6 +2440,10 @@ components:
         ranges:
           items:
             $ref: "#/components/schemas/TimelineRange"
+          type: array
+        track_gaps:
+          items:
+            $ref: "#/components/schemas/ReplayGap"
           type: array
       required:
         - ranges

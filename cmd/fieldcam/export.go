@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
 )
 
@@ -69,11 +70,17 @@ func newExportCommand() *cobra.Command {
 func warnOfGaps(in invocation, path string) error {
 	manifest, err := export.ReadManifest(path)
 	for _, camera := range manifest.Cameras {
-		switch {
-		case !slices.ContainsFunc(camera.Files, func(file export.File) bool { return file.Track.IsVideo() }):
+		var gapCounts [media.TrackCount]int
+		for _, gap := range camera.Gaps {
+			gapCounts[gap.Track]++
+		}
+		if !slices.ContainsFunc(camera.Files, func(file export.File) bool { return file.Track.IsVideo() }) {
 			in.PrintErrf("Warning: the export has no video of %s.\n", camera.Name)
-		case len(camera.Gaps) > 0:
-			in.PrintErrf("Gaps in the video of %s: %d. `fieldcam verify` lists them.\n", camera.Name, len(camera.Gaps))
+		}
+		for track, count := range gapCounts {
+			if count > 0 && len(camera.Files) > 0 {
+				in.PrintErrf("Gaps in the %s of %s: %d. `fieldcam verify` lists them.\n", trackLabels[media.Track(track)], camera.Name, count)
+			}
 		}
 	}
 	return err

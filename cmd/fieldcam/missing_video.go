@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/media"
 )
 
 const (
@@ -25,14 +26,22 @@ var missingStateLabels = map[string]string{
 	"unknown":         "without a recording",
 }
 
+var trackLabels = map[media.Track]string{
+	media.TrackVideo:    "video",
+	media.TrackPosition: "positions",
+	media.TrackLowVideo: "low-rate video",
+	media.TrackAudio:    "audio",
+	media.TrackEvent:    "events",
+}
+
 // warnOfMissingVideo says, for each camera, how much of period is not saved and why.
 func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.TimeRange) {
 	if period.End = min(period.End, client.NewTimeRange(time.Now(), time.Now()).End); period.End <= period.Start {
 		return
 	}
 	for _, id := range ids {
-		timeline, err := in.client.GetTimeline(in.ctx, id, period, client.TrackLowVideo)
-		warning := describeMissingVideo(timeline.Ranges)
+		timeline, err := in.client.GetTimeline(in.ctx, id, period, client.TrackLowVideo, client.TrackAudio)
+		warning := describeMissingFootage(timeline)
 		if err != nil {
 			warning = fmt.Sprintf("may lack video: %v", err)
 		}
@@ -43,23 +52,37 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 	}
 }
 
-func describeMissingVideo(ranges []client.TimelineRange) string {
+func describeMissingFootage(timeline client.Timeline) string {
+	gaps, hasVideo := slices.Clone(timeline.TrackGaps), false
+	for _, part := range timeline.Ranges {
+		if hasVideo = hasVideo || part.State == stateSaved || part.State == stateLowRate; part.State != stateSaved {
+			gaps = append(gaps, client.ReplayGap{TimeRange: part.TimeRange, Reason: part.State})
+		}
+	}
+	var clauses []string
+	for track := range media.Track(media.TrackCount) {
+		summary := "is missing " + trackLabels[track]
+		if track == media.TrackVideo && !hasVideo {
+			summary = "has no video in this period"
+		}
+		if reasons := formatGapDurations(gaps, track); reasons != "" {
+			clauses = append(clauses, summary+": "+reasons)
+		}
+	}
+	return strings.Join(clauses, "; it ")
+}
+
+// formatGapDurations returns the total duration of each reason among the gaps of track.
+func formatGapDurations(gaps []client.ReplayGap, track media.Track) string {
 	durations := map[string]time.Duration{}
-	for _, part := range ranges {
-		durations[part.State] += part.End.Sub(part.Start)
+	for _, gap := range gaps {
+		if gap.Track == track {
+			durations[gap.Reason] += gap.End.Sub(gap.Start)
+		}
 	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(durations)) {
-		if state != stateSaved {
-			parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(missingStateLabels[state], state)))
-		}
+		parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(missingStateLabels[state], state)))
 	}
-	switch {
-	case len(parts) == 0:
-		return ""
-	case durations[stateSaved]+durations[stateLowRate] == 0:
-		return "has no video in this period: " + strings.Join(parts, ", ")
-	default:
-		return "is missing video: " + strings.Join(parts, ", ")
-	}
+	return strings.Join(parts, ", ")
 }

@@ -21,6 +21,15 @@ func TestMissingVideoWarningCountsLowRateVideo(t *testing.T) {
 			ranges[index].State = state
 			ranges[index].End = ranges[index].Start.Add(time.Minute)
 		}
-		assert.Equal(t, expected, describeMissingVideo(ranges))
+		assert.Equal(t, expected, describeMissingFootage(client.Timeline{Ranges: ranges}))
 	}
+}
+
+func TestWarningNamesMissingAudio(t *testing.T) {
+	minute := client.TimeRange{End: 60e6}
+	timeline := client.Timeline{
+		Ranges:    []client.TimelineRange{{TimeRange: minute, State: "saved"}},
+		TrackGaps: []client.ReplayGap{{TimeRange: minute, Reason: "lost", Track: client.TrackAudio}},
+	}
+	assert.Equal(t, "is missing audio: 1m0s lost", describeMissingFootage(timeline))
 }

@@ -73,7 +73,7 @@ func formatManifest(manifest export.Manifest) string {
 			fmt.Fprintf(&text, "\n  %q at %v: %q", event.Kind, event.Time, event.Text)
 		}
 		for _, gap := range camera.Gaps {
-			fmt.Fprintf(&text, "\n  gap of %v from %v: %q", gap.End.Sub(gap.Start).Round(time.Millisecond), gap.Start, gap.State)
+			fmt.Fprintf(&text, "\n  %s gap of %v from %v: %q", gap.Track, gap.End.Sub(gap.Start).Round(time.Millisecond), gap.Start, gap.State)
 		}
 	}
 	fmt.Fprintf(&text, "\n\nEvery file matches the manifest, which is signed by key %s\n", export.FormatKey(manifest.PublicKey))

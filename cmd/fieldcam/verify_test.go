@@ -19,14 +19,12 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	var archive bytes.Buffer
-	exporter := export.Exporter{Key: privateKey, ReadCamera: func(_ media.CameraID, sink export.Sink) error {
-		sink.AddGap(export.Gap{TimeRange: media.TimeRange{End: 2e6}, State: export.StateNotUploaded})
-		return nil
-	}}
-	exporter.ReadTrack = func(media.CameraID, media.Track, media.TimeRange) iter.Seq2[media.Frame, error] {
+	exporter := export.Exporter{Key: privateKey}
+	exporter.ReadTrack = func(_ media.CameraID, track media.Track, times media.TimeRange, addGap func(export.Gap)) iter.Seq2[media.Frame, error] {
+		addGap(export.Gap{TimeRange: times, State: export.StateNotUploaded, Track: track})
 		return func(func(media.Frame, error) bool) {}
 	}
-	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}}))
+	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}, Range: media.TimeRange{End: 2e6}}))
 	path := filepath.Join(t.TempDir(), "export.zip")
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))
 	runVerify := func(key string) (string, error) {
@@ -41,7 +39,8 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 
 	output, err := runVerify(export.FormatKey(publicKey) + "\r\n")
 	require.NoError(t, err)
-	require.Contains(t, output, "gap of 2s")
+	require.Contains(t, output, "video gap of 2s")
+	require.Contains(t, output, "audio gap of 2s")
 	require.Contains(t, output, "Verified")
 	output, err = runVerify("")
 	exit, _ := errors.AsType[exitError](err)

@@ -39,10 +39,10 @@ func (s *Server) getTimeline(c *call) (client.Timeline, error) {
 	if err != nil {
 		return client.Timeline{}, err
 	}
-	intervals, err := s.Recording.Timeline(c.ctx, camera.ID, period, series...)
+	intervals, gaps, err := s.Recording.DescribeTracks(c.ctx, camera.ID, period, series...)
 	return client.Timeline{Ranges: convertSlice(intervals, func(interval recording.Interval) client.TimelineRange {
 		return client.TimelineRange{TimeRange: interval.TimeRange, State: string(interval.State)}
-	})}, err
+	}), TrackGaps: convertSlice(gaps, describeGap)}, err
 }
 
 func describeGap(gap recording.Gap) client.ReplayGap {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/media"
 )
 
 const documentPath = "../../docs/openapi.yaml"
@@ -24,6 +25,7 @@ var (
 		reflect.TypeFor[client.Timestamp]():   {"type": "string", "format": "date-time"},
 		reflect.TypeFor[client.CameraState](): {"type": "string", "enum": cameraStates},
 		reflect.TypeFor[client.AlarmKind]():   {"type": "string", "enum": alarmKinds},
+		reflect.TypeFor[client.Track]():       {"type": "string", "enum": listTrackNames()},
 		reflect.TypeFor[client.Role]():        {"type": "string", "enum": []any{viewer, supervisor, administrator}},
 	}
 )
@@ -75,6 +77,13 @@ func TestOpenAPIDocumentMatchesRoutes(t *testing.T) {
 		return
 	}
 	require.Equal(t, string(expected), string(text), "run: go test ./internal/api -run OpenAPI -update")
+}
+
+func listTrackNames() (names []string) {
+	for track := range media.Track(media.TrackCount) {
+		names = append(names, track.String())
+	}
+	return names
 }
 
 func listParameterKeys(route route) (keys []string) {

@@ -66,28 +66,18 @@ func (s *Service) Export(ctx context.Context, w io.Writer, request export.Reques
 		return fmt.Errorf("%w: this node runs its limit of %d exports", ErrBusy, s.config.MaxExports)
 	}
 	defer s.exportSlots.Release(1)
-	readCamera := func(camera media.CameraID, sink export.Sink) error {
-		for item, err := range (&replay{service: s, camera: camera, priority: store.PriorityExport}).readSeries(ctx, request.Range) {
-			if item.Gap != nil {
-				sink.AddGap(export.Gap{TimeRange: item.Gap.TimeRange, State: string(item.Gap.State)})
-			} else if err == nil {
-				err = sink.AddFrame(item.Frame)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	readTrack := func(camera media.CameraID, track media.Track, times media.TimeRange) iter.Seq2[media.Frame, error] {
+	readTrack := func(camera media.CameraID, track media.Track, times media.TimeRange, addGap func(export.Gap)) iter.Seq2[media.Frame, error] {
 		return func(yield func(media.Frame, error) bool) {
-			for item, err := range (&replay{service: s, camera: camera, priority: store.PriorityExport}).readSeries(ctx, times, track.Series()) {
-				if item.Gap == nil && !yield(item.Frame, err) {
+			r := replay{service: s, camera: camera, priority: store.PriorityExport, isOptional: track != media.TrackVideo}
+			for item, err := range r.readSeries(ctx, times, track.Series()) {
+				if gap := item.Gap; gap != nil {
+					addGap(export.Gap{TimeRange: gap.TimeRange, State: string(gap.State), Track: item.GapTrack})
+				} else if !yield(item.Frame, err) {
 					return
 				}
 			}
 		}
 	}
-	exporter := export.Exporter{ReadCamera: readCamera, ReadTrack: readTrack, Key: s.config.ExportKey, Now: s.getClusterTime()}
+	exporter := export.Exporter{ReadTrack: readTrack, Key: s.config.ExportKey, Now: s.getClusterTime()}
 	return exporter.WriteArchive(w, request)
 }

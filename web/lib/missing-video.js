@@ -3,6 +3,10 @@ import { formatDuration, formatError } from "./format.js";
 import { requestJSON } from "./request.js";
 import { encodeRange, parseRange } from "./time-range.js";
 
+/** @typedef {Record<"start" | "end" | "reason" | "track", string>} Gap */
+
+/** @type {Record<string, string>} */
+const TRACK_LABELS = { video: "video", position: "positions", low_video: "low-rate video", audio: "audio", event: "events" };
 /** @type {Record<string, string>} */
 const STATE_LABELS = {
   not_uploaded: "not uploaded yet",
@@ -14,28 +18,38 @@ const STATE_LABELS = {
 };
 
 /**
- * Returns a sentence for each camera whose video of range is not all saved.
+ * Returns a sentence for each camera whose video or audio of range is not all saved.
  * @param {{id: number, name: string}[]} cameras
  * @param {import("./time-range.js").TimeRange} range
  */
 export async function describeMissingVideo(cameras, range) {
   const past = { start: range.start, end: Math.min(range.end, getClusterTime()) };
   if (past.start >= past.end) return [];
-  const query = `${encodeRange(past)}&tracks=low_video`;
+  const query = `${encodeRange(past)}&tracks=low_video,audio`;
   const sentences = await Promise.all(cameras.map(({ id, name }) => requestJSON("GET", `/cameras/${id}/timeline?${query}`)
-    .then(({ ranges }) => describeTimeline(name, ranges), (error) => `${name} may lack video: ${formatError(error)}`)));
+    .then((timeline) => describeTimeline(name, timeline), (error) => `${name} may lack video: ${formatError(error)}`)));
   return sentences.filter(Boolean);
 }
 
 /**
  * @param {string} name
- * @param {{start: string, end: string, state: string}[]} ranges
+ * @param {{ranges: Record<"start" | "end" | "state", string>[], track_gaps?: Gap[]}} timeline
  */
-function describeTimeline(name, ranges) {
+function describeTimeline(name, { ranges, track_gaps: trackGaps = [] }) {
+  const hasVideo = ranges.some(({ state }) => state === "saved" || state === "low_rate");
+  const videoGaps = ranges.filter(({ state }) => state !== "saved").map((range) => ({ ...range, reason: range.state, track: "video" }));
+  const gaps = [...videoGaps, ...trackGaps];
+  const clauses = [...new Set(gaps.map(({ track }) => track))].map((track) => {
+    const summary = track === "video" && !hasVideo ? "has no video in this period" : `is missing ${TRACK_LABELS[track] ?? track}`;
+    return `${summary}: ${formatGapDurations(gaps.filter((gap) => gap.track === track))}`;
+  });
+  return clauses.length === 0 ? "" : `${name} ${clauses.join("; it ")}.`;
+}
+
+/** @param {Gap[]} gaps */
+function formatGapDurations(gaps) {
   /** @type {Map<string, number>} */
   const durations = new Map();
-  for (const { start, end, state } of ranges.map(parseRange)) durations.set(state, (durations.get(state) ?? 0) + end - start);
-  const summary = durations.delete("saved") || durations.has("low_rate") ? "is missing video" : "has no video in this period";
-  const parts = [...durations].map(([state, duration]) => `${formatDuration(duration)} ${STATE_LABELS[state] ?? state}`);
-  return parts.length === 0 ? "" : `${name} ${summary}: ${parts.join(", ")}.`;
+  for (const { start, end, reason } of gaps.map(parseRange)) durations.set(reason, (durations.get(reason) ?? 0) + end - start);
+  return [...durations].map(([state, duration]) => `${formatDuration(duration)} ${STATE_LABELS[state] ?? state}`).join(", ");
 }

@@ -38,7 +38,7 @@ type cameraWriter struct {
 	times      media.TimeRange
 	entry      CameraEntry
 	partCounts [media.TrackCount]int
-	main       *seriesWriter
+	silence    silenceTracker
 	// firstPictureTime is the capture time of the first main frame, which may precede times.
 	firstPictureTime media.Timestamp
 	gps              gpsTrack
@@ -49,39 +49,48 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.
 	// This is first called after the first picture has been read.
 	readAudio := func(yield func(media.Frame, error) bool) {
 		start := min(cmp.Or(c.firstPictureTime, times.Start), times.Start)
-		e.ReadTrack(camera.ID, media.TrackAudio, media.TimeRange{Start: start, End: times.End})(yield)
+		e.ReadTrack(camera.ID, media.TrackAudio, media.TimeRange{Start: start, End: times.End}, c.addGap)(yield)
 	}
 	err := c.writeSeries(media.TrackVideo, readAudio, func(main *seriesWriter) error {
-		c.main = main
-		main.filter.OnOmitted = c.addUndecodableGap
-		return e.ReadCamera(camera.ID, c)
+		for frame, err := range e.ReadTrack(camera.ID, media.TrackVideo, times, c.addGap) {
+			if err == nil {
+				err = c.addMainFrame(main, frame)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
 	})
-	slices.SortStableFunc(c.entry.Gaps, func(a, b Gap) int { return cmp.Compare(a.Start, b.Start) })
-	if err == nil {
+	for _, gap := range c.silence.listGaps(c.entry.Gaps) {
+		c.addGap(gap)
+	}
+	if c.sortGaps(); err == nil {
 		err = c.writeLowRateVideo()
 	}
-	if err == nil {
+	if c.sortGaps(); err == nil {
 		err = c.writeGPSTrack()
 	}
 	return c.entry, err
 }
 
-func (c *cameraWriter) AddGap(gap Gap) {
-	c.entry.Gaps = append(c.entry.Gaps, gap)
-	c.entry.PendingBackfill = c.entry.PendingBackfill || gap.State == StateNotUploaded
+func (c *cameraWriter) sortGaps() {
+	slices.SortStableFunc(c.entry.Gaps, func(a, b Gap) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Track, b.Track)) })
 }
 
-func (c *cameraWriter) addUndecodableGap(omitted media.TimeRange) {
-	if omitted.Overlaps(c.times) {
-		c.AddGap(Gap{media.TimeRange{Start: max(omitted.Start, c.times.Start), End: omitted.End}, StateUndecodable})
+// addGap adds the part of gap that is within c.times.
+func (c *cameraWriter) addGap(gap Gap) {
+	if gap.Start, gap.End = max(gap.Start, c.times.Start), min(gap.End, c.times.End); gap.Start < gap.End {
+		c.entry.Gaps = append(c.entry.Gaps, gap)
+		c.entry.PendingBackfill = c.entry.PendingBackfill || gap.State == StateNotUploaded
 	}
 }
 
-func (c *cameraWriter) AddFrame(frame media.Frame) error {
+func (c *cameraWriter) addMainFrame(main *seriesWriter, frame media.Frame) error {
 	if frame.IsKeyframe() {
 		c.firstPictureTime = cmp.Or(c.firstPictureTime, frame.CaptureTime)
 	}
-	isWritten, err := c.main.addFrame(&frame)
+	isWritten, err := main.addFrame(&frame)
 	if frame.Track == media.TrackPosition {
 		c.gps.addFrame(&frame)
 	} else if !isWritten {
@@ -94,7 +103,8 @@ func (c *cameraWriter) AddFrame(frame media.Frame) error {
 func (c *cameraWriter) writeLowRateVideo() error {
 	var ranges []media.TimeRange
 	for _, gap := range c.entry.Gaps {
-		if inner := (media.TimeRange{Start: gap.Start.Add(lowRateMargin), End: gap.End.Add(-lowRateMargin)}); inner.Start < inner.End {
+		inner := media.TimeRange{Start: gap.Start.Add(lowRateMargin), End: gap.End.Add(-lowRateMargin)}
+		if gap.Track == media.TrackVideo && inner.Start < inner.End {
 			ranges = append(ranges, inner)
 		}
 	}
@@ -104,11 +114,12 @@ func (c *cameraWriter) writeLowRateVideo() error {
 	hull := media.TimeRange{Start: ranges[0].Start.Add(-lowRateMargin), End: ranges[len(ranges)-1].End.Add(lowRateMargin)}
 	var pending []media.Frame
 	readAudio := func(yield func(media.Frame, error) bool) {
-		c.ReadTrack(c.entry.ID, media.TrackAudio, media.TimeRange{Start: pending[0].CaptureTime, End: hull.End})(yield)
+		// The main series has added the gaps of this audio.
+		c.ReadTrack(c.entry.ID, media.TrackAudio, media.TimeRange{Start: pending[0].CaptureTime, End: hull.End}, func(Gap) {})(yield)
 	}
 	return c.writeSeries(media.TrackLowVideo, readAudio, func(low *seriesWriter) error {
 		isNeeded := false
-		for frame, err := range c.ReadTrack(c.entry.ID, media.TrackLowVideo, hull) {
+		for frame, err := range c.ReadTrack(c.entry.ID, media.TrackLowVideo, hull, c.addGap) {
 			if frame.IsKeyframe() {
 				pending, isNeeded = nil, false
 			}

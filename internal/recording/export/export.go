@@ -47,19 +47,13 @@ type Request struct {
 	CaseNumber string
 }
 
-// Sink receives the recording of one camera.
-type Sink interface {
-	// AddFrame takes the frames in sequence order.
-	AddFrame(media.Frame) error
-	AddGap(Gap)
-}
+// TrackReader returns the recorded frames of the series of track in sequence order, from the keyframe at or
+// before times. While they are read, it passes the track's gaps to addGap.
+type TrackReader func(camera media.CameraID, track media.Track, times media.TimeRange, addGap func(Gap)) iter.Seq2[media.Frame, error]
 
 // Exporter holds what an export needs besides its Request.
 type Exporter struct {
-	// ReadCamera passes the main series of a camera within the request's range to sink.
-	ReadCamera func(camera media.CameraID, sink Sink) error
-	// ReadTrack returns the recorded frames of the audio or low-rate track, from the keyframe at or before times.
-	ReadTrack func(camera media.CameraID, track media.Track, times media.TimeRange) iter.Seq2[media.Frame, error]
+	ReadTrack TrackReader
 	Key       ed25519.PrivateKey
 	Now       media.Timestamp
 }

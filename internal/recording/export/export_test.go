@@ -31,12 +31,17 @@ func newKeyframe(sequence media.Sequence, delay time.Duration) media.Frame {
 	return media.Frame{Sequence: sequence, Flags: media.FlagKeyframe, CaptureTime: testStart.Add(delay), Payload: payload}
 }
 
-func newTrackReader(frames []media.Frame) func(media.CameraID, media.Track, media.TimeRange) iter.Seq2[media.Frame, error] {
-	return func(_ media.CameraID, track media.Track, _ media.TimeRange) iter.Seq2[media.Frame, error] {
+func newTrackReader(frames []media.Frame, gaps ...Gap) TrackReader {
+	return func(_ media.CameraID, track media.Track, _ media.TimeRange, addGap func(Gap)) iter.Seq2[media.Frame, error] {
 		return func(yield func(media.Frame, error) bool) {
 			for _, frame := range frames {
-				if frame.Track == track && !yield(frame, nil) {
+				if frame.Track.Series() == track.Series() && !yield(frame, nil) {
 					return
+				}
+			}
+			for _, gap := range gaps {
+				if gap.Track == track {
+					addGap(gap)
 				}
 			}
 		}
@@ -46,18 +51,7 @@ func newTrackReader(frames []media.Frame) func(media.CameraID, media.Track, medi
 func buildArchive(t testing.TB, frames []media.Frame, gaps ...Gap) []byte {
 	t.Helper()
 	var archive bytes.Buffer
-	exporter := Exporter{Key: testKey, Now: testStart, ReadTrack: newTrackReader(frames)}
-	exporter.ReadCamera = func(_ media.CameraID, sink Sink) (err error) {
-		for _, frame := range frames {
-			if frame.Track.Series() == media.SeriesMain {
-				err = errors.Join(err, sink.AddFrame(frame))
-			}
-		}
-		for _, gap := range gaps {
-			sink.AddGap(gap)
-		}
-		return err
-	}
+	exporter := Exporter{Key: testKey, Now: testStart, ReadTrack: newTrackReader(frames, gaps...)}
 	require.NoError(t, exporter.WriteArchive(&archive, testRequest))
 	return archive.Bytes()
 }
@@ -87,7 +81,7 @@ func verifyArchive(t *testing.T, archive []byte) error {
 func TestManifestDescribesFramesAndGaps(t *testing.T) {
 	frames := []media.Frame{newKeyframe(5, 0), {Sequence: 6, Track: media.TrackPosition}, newKeyframe(7, time.Second)}
 	frames[0].TimeUncertainty, frames[2].Flags = 40*time.Millisecond, media.FlagEstimatedTime|media.FlagProvisional
-	gap := Gap{media.TimeRange{Start: testStart.Add(2 * time.Second), End: testRequest.Range.End}, StateNotUploaded}
+	gap := Gap{media.TimeRange{Start: testStart.Add(2 * time.Second), End: testRequest.Range.End}, StateNotUploaded, media.TrackVideo}
 	_, manifest := extractArchive(t, buildArchive(t, frames, gap))
 	require.Equal(t, "25-0042", manifest.CaseNumber)
 	file := manifest.Cameras[0].Files[0]
@@ -152,9 +146,12 @@ func TestVerifyChecksTheArchiveItself(t *testing.T) {
 
 func TestFailedExportIsNotAValidArchive(t *testing.T) {
 	var archive bytes.Buffer
-	err := Exporter{ReadTrack: newTrackReader(nil), Key: testKey, ReadCamera: func(_ media.CameraID, sink Sink) error {
-		return errors.Join(sink.AddFrame(newKeyframe(1, 0)), io.ErrUnexpectedEOF)
-	}}.WriteArchive(&archive, testRequest)
+	readTrack := func(media.CameraID, media.Track, media.TimeRange, func(Gap)) iter.Seq2[media.Frame, error] {
+		return func(yield func(media.Frame, error) bool) {
+			_ = yield(newKeyframe(1, 0), nil) && yield(media.Frame{}, io.ErrUnexpectedEOF)
+		}
+	}
+	err := Exporter{ReadTrack: readTrack, Key: testKey}.WriteArchive(&archive, testRequest)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.Error(t, verifyArchive(t, archive.Bytes()))
 }

@@ -17,8 +17,11 @@ const (
 const (
 	// StateNotUploaded marks pending backfill: a later export may contain this range.
 	StateNotUploaded = "not_uploaded"
-	// StateUndecodable marks recorded frames that are left out because a frame they depend on is missing.
+	// StateUndecodable marks recorded frames that are left out because they are malformed or a frame they depend on is missing.
 	StateUndecodable = "undecodable"
+
+	stateNeverCaptured = "never_captured"
+	stateUnknown       = "unknown"
 )
 
 // Manifest describes an export.
@@ -36,7 +39,7 @@ type Manifest struct {
 type CameraEntry struct {
 	Camera
 	Files []File `json:"files"`
-	// Gaps are the parts of the range without pictures, by start time.
+	// Gaps are the parts of the range that each track lacks, by start time.
 	Gaps []Gap `json:"gaps"`
 	// PendingBackfill is set if any gap has StateNotUploaded.
 	PendingBackfill bool `json:"pending_backfill"`
@@ -44,10 +47,11 @@ type CameraEntry struct {
 	UndecodableFrameCount int `json:"undecodable_frame_count"`
 }
 
-// Gap is a time range without pictures.
+// Gap is a time range that one track lacks. A gap of TrackVideo also stands for the positions.
 type Gap struct {
 	media.TimeRange
-	State string `json:"state"`
+	State string      `json:"state"`
+	Track media.Track `json:"track"`
 }
 
 // File describes one file. Its frames are those of Track.

@@ -131,7 +131,7 @@ func TestGapsKeepTheirLengthAndUndecodableFramesAreListed(t *testing.T) {
 	entry, actual := exportAndDecode(t, frames)
 	require.Equal(t, slices.Concat(firstPictures[:10], firstPictures[20:], secondPictures), actual)
 	require.Equal(t, 7, entry.UndecodableFrameCount)
-	require.Equal(t, []Gap{{media.TimeRange{Start: first[13].CaptureTime, End: first[19].CaptureTime + 1}, StateUndecodable}}, entry.Gaps)
+	require.Equal(t, []Gap{{media.TimeRange{Start: first[13].CaptureTime, End: first[19].CaptureTime + 1}, StateUndecodable, media.TrackVideo}}, entry.Gaps)
 }
 
 func TestExportFromInsideAnOpenGOPOmitsLeadingPictures(t *testing.T) {

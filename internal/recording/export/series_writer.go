@@ -41,7 +41,8 @@ type seriesWriter struct {
 
 // writeSeries writes the frames that read passes to the writer.
 func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Frame, error], read func(*seriesWriter) error) error {
-	w := &seriesWriter{camera: c, track: track, filter: PictureFilter{OnOmitted: func(media.TimeRange) {}}}
+	w := &seriesWriter{camera: c, track: track}
+	w.filter.OnOmitted = func(omitted media.TimeRange) { c.addGap(Gap{omitted, StateUndecodable, track}) }
 	var stop func()
 	w.pullAudio, stop = iter.Pull2(audio)
 	defer stop()
@@ -126,6 +127,9 @@ func (w *seriesWriter) writeAudio(frame *media.Frame) error {
 		}
 	}
 	isWritten, err := w.movie.writeAudio(frame)
+	if w.track == media.TrackVideo {
+		w.camera.silence.addFrame(frame, isWritten)
+	}
 	if !isWritten {
 		w.file.InvalidAudioFrameCount++
 		return err

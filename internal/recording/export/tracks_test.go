@@ -97,6 +97,27 @@ func TestAudioWithoutPicturesGetsItsOwnFile(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.5, 1.5, 2.5}, findBeeps(t, filepath.Join(directory, files[0].Name), "anull")[:3], 0.01)
 }
 
+func TestGeneratedSilenceIsAGap(t *testing.T) {
+	const interval = 20 * time.Millisecond
+	getTimes := func(start, end time.Duration) media.TimeRange {
+		return media.TimeRange{Start: testStart.Add(start * interval), End: testStart.Add(end * interval)}
+	}
+	paused, malformed := getTimes(10, 60), getTimes(70, 73)
+	frames := []media.Frame{newKeyframe(1, 0)}
+	for index := range time.Duration(100) {
+		frame := media.Frame{Track: media.TrackAudio, Flags: media.FlagKeyframe, CaptureTime: testStart.Add(index * interval)}
+		frame.Sequence = media.SeriesAudio.Sequences().Start + media.Sequence(len(frames))
+		if !malformed.Contains(frame.CaptureTime) {
+			frame.Payload = media.AudioPacket{Codec: media.CodecALaw, ChannelCount: 1, SampleRate: 8000, Data: make([]byte, 160)}.Append(nil)
+		}
+		if !paused.Contains(frame.CaptureTime) {
+			frames = append(frames, frame)
+		}
+	}
+	_, manifest := extractArchive(t, buildArchive(t, frames))
+	require.Equal(t, []Gap{{paused, "never_captured", media.TrackAudio}, {malformed, "undecodable", media.TrackAudio}}, manifest.Cameras[0].Gaps)
+}
+
 func TestLowRateVideoOfAGapIsASeparateFile(t *testing.T) {
 	frames := []media.Frame{newKeyframe(1, 0), newKeyframe(9, 8*time.Second)}
 	for second := range 9 {
@@ -104,7 +125,7 @@ func TestLowRateVideoOfAGapIsASeparateFile(t *testing.T) {
 		low.Track = media.TrackLowVideo
 		frames = append(frames, low)
 	}
-	gap := Gap{media.TimeRange{Start: testStart.Add(2 * time.Second), End: testStart.Add(6 * time.Second)}, StateNotUploaded}
+	gap := Gap{media.TimeRange{Start: testStart.Add(2 * time.Second), End: testStart.Add(6 * time.Second)}, StateNotUploaded, media.TrackVideo}
 	_, manifest := extractArchive(t, buildArchive(t, frames, gap))
 	files := manifest.Cameras[0].Files
 	require.Len(t, files, 2)
@@ -124,7 +145,7 @@ func TestDamagedPicturesAreLeftOutAndCounted(t *testing.T) {
 	entry, exported := exportAndDecode(t, frames)
 	require.Equal(t, slices.Delete(pictures, 10, 25), exported)
 	require.Equal(t, 15, entry.UndecodableFrameCount)
-	require.Equal(t, []Gap{{media.TimeRange{Start: frames[10].CaptureTime, End: frames[24].CaptureTime + 1}, StateUndecodable}}, entry.Gaps)
+	require.Equal(t, []Gap{{media.TimeRange{Start: frames[10].CaptureTime, End: frames[24].CaptureTime + 1}, StateUndecodable, media.TrackVideo}}, entry.Gaps)
 }
 
 func TestPositionsAreAGPXTrack(t *testing.T) {
