@@ -25,6 +25,7 @@ type cameraState struct {
 	latest      Report
 	totals      minuteTotals
 	reportCount uint64
+	firstSecond byte
 	hasChanged  bool
 	lastPoll    uint64
 }
@@ -65,7 +66,7 @@ func (c *collector) addReport(state *cameraState, report Report) {
 		c.emitRows(state)
 	}
 	if isNewMinute {
-		state.totals, state.reportCount = nil, 0
+		state.totals, state.reportCount, state.firstSecond = nil, 0, byte(report.Time.Time().Second())
 	}
 	if countPeriods(report.Time, time.Second) != countPeriods(state.latest.Time, time.Second) {
 		state.totals.addReport(report)
@@ -82,7 +83,8 @@ func (c *collector) emitRows(state *cameraState) {
 	state.hasChanged = false
 	report := state.latest
 	key := appendIntegers(encodeHourPrefix(report.Time), uint32(report.Camera), countPeriods(report.Time, time.Minute))
-	c.rows = append(c.rows, newRow(binary.BigEndian.AppendUint64(key, c.process), state.reportCount, state.totals))
+	key = append(binary.BigEndian.AppendUint64(key, c.process), state.firstSecond)
+	c.rows = append(c.rows, newRow(key, state.reportCount, state.totals))
 	if report.Run != 0 {
 		c.rows = append(c.rows, newReadingRow(report))
 	}

@@ -24,6 +24,8 @@ import (
 //	'm' hour 4, camera 4, minute 4, process 8 -> minuteTotals; the version counts its reports
 //	'u' camera 4                              -> settledUsage; the version counts its bytes
 //	'u' camera 4, run 8, month 4              -> reading; the version counts its bytes
+//
+// A minute's key may end with one more byte: the second of its first report. Readers ignore bytes that they do not know.
 const (
 	keyMinute = 'm'
 	keyUsage  = 'u'

@@ -91,6 +91,7 @@ func TestUpShareCountsTheTimeWithoutContact(t *testing.T) {
 		"outage of 100 s":       {func(second int) bool { return second < 45 || second >= 145 }, []float32{0.75, 0, 35.0 / 60, 1}},
 		"outage within minute":  {func(second int) bool { return second < 70 || second >= 100 }, []float32{1, 0.5, 1, 1}},
 		"outage that continues": {func(second int) bool { return second < 90 }, []float32{1, 0.5, 0, 0}},
+		"first connection":      {func(second int) bool { return second >= 40 && second < 55 }, []float32{0.75, 0, 0, 0}},
 		"single lost reports":   {func(second int) bool { return second%3 == 0 }, []float32{1, 1, 1, 1}},
 		"latest report is late": {func(second int) bool { return second < 208 }, []float32{1, 1, 1, 1}},
 	} {

@@ -18,8 +18,9 @@ const (
 	// otherModems is the name under which the modems beyond maxModemCount are added up.
 	otherModems = "(others)"
 	// lossScale stores a share of packets as an integer.
-	lossScale       = 10_000
-	minuteKeyOffset = 9
+	lossScale            = 10_000
+	minuteKeyOffset      = 9
+	firstSecondKeyOffset = 21
 )
 
 // Minute describes one modem during one minute. Its figures are means over the reports in which the
@@ -81,12 +82,19 @@ func (m *minuteTotals) addTotals(other modemTotals) {
 // computeMinutes merges the rows of one camera's owners, and returns each modem's minutes in the Window before now.
 func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error) {
 	totalsByStart := map[media.Timestamp]minuteTotals{}
+	// Nothing is known of the time before the first report, or of the last contactTimeout.
+	known := media.TimeRange{Start: math.MaxInt64, End: now.Add(-contactTimeout)}
 	for _, r := range rows {
 		var stored minuteTotals
 		if err := cbor.Unmarshal(r.Body, &stored); err != nil {
 			return nil, err
 		}
 		start := media.Timestamp(0).Add(time.Duration(binary.BigEndian.Uint32(r.Key[minuteKeyOffset:])) * time.Minute)
+		firstReportAt := start
+		if len(r.Key) > firstSecondKeyOffset {
+			firstReportAt = start.Add(time.Duration(r.Key[firstSecondKeyOffset]) * time.Second)
+		}
+		known.Start = min(known.Start, firstReportAt)
 		if merged := totalsByStart[start]; start >= now.Add(-Window) {
 			for _, totals := range stored {
 				merged.addTotals(totals)
@@ -97,7 +105,7 @@ func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error
 	minutes := map[string][]Minute{}
 	for _, start := range slices.Sorted(maps.Keys(totalsByStart)) {
 		for _, totals := range totalsByStart[start] {
-			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start, now))
+			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start, known))
 		}
 	}
 	return minutes, nil
@@ -115,9 +123,8 @@ func insertOutages(reported []Minute, now media.Timestamp) (minutes []Minute) {
 	return append(minutes, reported...)
 }
 
-func (t modemTotals) computeMeans(start, now media.Timestamp) Minute {
-	// A second of the last contactTimeout counts only once it has a report.
-	elapsed := min(max(now.Sub(start)-contactTimeout, 0), time.Minute)
+func (t modemTotals) computeMeans(start media.Timestamp, known media.TimeRange) Minute {
+	elapsed := max(min(start.Add(time.Minute), known.End).Sub(max(start, known.Start)), 0)
 	count := max(t.UpCount, 1)
 	return Minute{
 		Start:           start,

@@ -44,8 +44,9 @@ func TestAgentReportsReachTheOperators(t *testing.T) {
 			before, _ = survivor.ListModemUsage(t.Context(), "", "214")
 			return before.TotalBytes > 0
 		})
-		stopAgent()
 		w := f.newWorkstation(t)
+		w.waitForOutput("modem history 214 --since 1h", "100%")
+		stopAgent()
 		require.NoError(t, f.Kill(detail.OwnerNode-1))
 
 		history, err := survivor.FetchModemHistory(t.Context(), camera.ID)
@@ -53,6 +54,7 @@ func TestAgentReportsReachTheOperators(t *testing.T) {
 		require.GreaterOrEqual(t, history.Modems[0].Months[0].SentBytes, before.Modems[0].SentBytes)
 		require.NotEmpty(t, history.Modems[0].Minutes)
 		w.waitForOutput("modem usage", "214 patrol "+history.Modems[0].Name)
-		w.waitForOutput("modem history 214 --since 1h", "100%")
+		// The share depends on the time since the agent stopped.
+		require.Regexp(t, history.Modems[0].Name+` .* [1-9]\d*% +\d+ `, w.runCommand("modem history 214 --since 1h"))
 	})
 }
