@@ -21,6 +21,11 @@ const (
 	CameraRevoked        CameraState = "revoked"
 )
 
+// IsConnected reports whether a camera in state s is in contact with the cluster.
+func (s CameraState) IsConnected() bool {
+	return s != CameraOffline && s != CameraNeverConnected && s != CameraRevoked
+}
+
 // Camera is a registered camera and its latest state.
 type Camera struct {
 	ID    CameraID    `json:"id"`
@@ -47,8 +52,11 @@ type Camera struct {
 	LastVideo    Timestamp   `json:"last_video,omitzero"`
 	Position     *Position   `json:"position,omitempty"`
 	PositionTime Timestamp   `json:"position_time,omitzero"`
-	BacklogBytes int64       `json:"backlog_bytes,omitempty"`
-	SpoolFull    bool        `json:"spool_full,omitempty"`
+	// PositionLastKnown means that the position is more than 15 s old, or that the camera is out of contact.
+	PositionLastKnown bool `json:"position_last_known,omitempty"`
+	// BacklogBytes and SpoolFull are as of LastContact.
+	BacklogBytes int64 `json:"backlog_bytes,omitempty"`
+	SpoolFull    bool  `json:"spool_full,omitempty"`
 	// BacklogOrphanedOn is a camera whose device has a backlog of this camera, and no longer its key.
 	BacklogOrphanedOn CameraID `json:"backlog_orphaned_on,omitempty"`
 }

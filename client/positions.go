@@ -9,6 +9,17 @@ import (
 type FeatureCollection struct {
 	Type     string    `json:"type"`
 	Features []Feature `json:"features"`
+	// Incomplete lists the cameras that may have recorded positions in the period which the result lacks.
+	Incomplete []IncompleteCamera `json:"incomplete,omitempty"`
+}
+
+// IncompleteCamera is a camera of which a search could not read all positions.
+type IncompleteCamera struct {
+	Camera CameraID `json:"camera"`
+	Name   string   `json:"name"`
+	// Reason is "not_uploaded" for a backlog in the period, "no_contact" if the camera has not reported since
+	// the end of the period, or "expired".
+	Reason string `json:"reason"`
 }
 
 // Feature is one position of one camera.
@@ -33,10 +44,17 @@ type FeatureProperties struct {
 	// State is set in the list of latest positions.
 	State CameraState `json:"state,omitempty"`
 	Time  Timestamp   `json:"time"`
+	// LastKnown is set in the list of latest positions as Camera.PositionLastKnown is. The position, speed
+	// and heading are then those of AgeSeconds ago.
+	LastKnown  bool  `json:"last_known,omitempty"`
+	AgeSeconds int64 `json:"age_s,omitempty"`
 	// FirstTime is set in a search: it is the camera's first fix in the area, and Time is its last.
 	FirstTime Timestamp `json:"first_time,omitzero"`
-	Speed     float64   `json:"speed_mps"`
-	Heading   float64   `json:"heading_degrees"`
+	// ClosestDistanceMeters and ClosestTime are set in a search of a circle: the closest approach to its center.
+	ClosestDistanceMeters *float64  `json:"closest_distance_m,omitempty"`
+	ClosestTime           Timestamp `json:"closest_time,omitzero"`
+	Speed                 float64   `json:"speed_mps"`
+	Heading               float64   `json:"heading_degrees"`
 }
 
 // ListPositions returns the latest position of each camera that has one.
@@ -49,7 +67,7 @@ func (c *Client) ListCameraPositions(ctx context.Context, camera CameraID, perio
 	return fetchJSON[FeatureCollection](ctx, c, newQuery(formatCameraPath(camera, "/positions"), encodePeriod(period)))
 }
 
-// FindCamerasNear returns the cameras that, during period, were within radiusMeters of a point.
+// FindCamerasNear returns the cameras that, during period, were within radiusMeters of a point, the closest first.
 func (c *Client) FindCamerasNear(ctx context.Context, latitude, longitude, radiusMeters float64, period TimeRange) (FeatureCollection, error) {
 	query := encodePeriod(period)
 	query.Set("latitude", fmt.Sprint(latitude))

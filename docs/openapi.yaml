@@ -1423,6 +1423,8 @@ components:
           type: string
         position:
           $ref: "#/components/schemas/Position"
+        position_last_known:
+          type: boolean
         position_time:
           format: date-time
           type: string
@@ -1500,6 +1502,8 @@ components:
           type: integer
         position:
           $ref: "#/components/schemas/Position"
+        position_last_known:
+          type: boolean
         position_time:
           format: date-time
           type: string
@@ -1726,6 +1730,10 @@ components:
           items:
             $ref: "#/components/schemas/Feature"
           type: array
+        incomplete:
+          items:
+            $ref: "#/components/schemas/IncompleteCamera"
+          type: array
         type:
           type: string
       required:
@@ -1734,8 +1742,15 @@ components:
       type: object
     FeatureProperties:
       properties:
+        age_s:
+          type: integer
         camera:
           type: integer
+        closest_distance_m:
+          type: number
+        closest_time:
+          format: date-time
+          type: string
         first_time:
           format: date-time
           type: string
@@ -1743,6 +1758,8 @@ components:
           type: string
         heading_degrees:
           type: number
+        last_known:
+          type: boolean
         name:
           type: string
         speed_mps:
@@ -1891,6 +1908,19 @@ components:
         - added
         - updated_count
         - unchanged_count
+      type: object
+    IncompleteCamera:
+      properties:
+        camera:
+          type: integer
+        name:
+          type: string
+        reason:
+          type: string
+      required:
+        - camera
+        - name
+        - reason
       type: object
     Link:
       properties:

@@ -62,8 +62,19 @@ func addCameraRows(table textTable, cameras ...client.Camera) {
 	table.addRow("ID", "NAME", "GROUP", "STATE", "LAST CONTACT", "BACKLOG", "NOTES")
 	for _, camera := range cameras {
 		table.addRow(camera.ID, camera.Name, camera.Group, camera.State,
-			formatTimestamp(camera.LastContact), formatByteCount(camera.BacklogBytes), formatCameraNotes(camera))
+			formatTimestamp(camera.LastContact), formatReported(camera, formatByteCount(camera.BacklogBytes)), formatCameraNotes(camera))
 	}
+}
+
+// formatReported formats a value that only the camera knows, and that is current only while it is connected.
+func formatReported(camera client.Camera, value any) string {
+	switch {
+	case camera.State.IsConnected() || camera.BacklogOrphanedOn != 0:
+		return fmt.Sprint(value)
+	case camera.LastContact == 0:
+		return "unknown"
+	}
+	return fmt.Sprint(value, " at last contact")
 }
 
 func formatCameraNotes(camera client.Camera) string {
@@ -95,15 +106,19 @@ func showCamera(in invocation, id client.CameraID) error {
 		table.addRow()
 		table.addRow("Agent version:", camera.AgentVersion)
 		table.addRow("Last video:", formatTimestamp(camera.LastVideo))
-		table.addRow("Bitrate target:", fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps))
-		table.addRow("Lost frames:", camera.LostFrames)
-		table.addRow("Refused frames:", camera.RefusedFrames)
+		table.addRow("Bitrate target:", formatReported(camera.Camera, fmt.Sprintf("%d kbit/s", camera.BitrateTargetKbps)))
+		table.addRow("Lost frames:", formatReported(camera.Camera, camera.LostFrames))
+		table.addRow("Refused frames:", formatReported(camera.Camera, camera.RefusedFrames))
 		if camera.OwnerNode != 0 {
 			table.addRow("Ownership:", fmt.Sprintf("epoch %d, owner node %d, replica node %d",
 				camera.Epoch, camera.OwnerNode, camera.ReplicaNode))
 		}
 		if camera.Position != nil {
-			table.addRow("Position:", fmt.Sprintf("%.6f, %.6f", camera.Position.Latitude, camera.Position.Longitude))
+			position := fmt.Sprintf("%.6f, %.6f", camera.Position.Latitude, camera.Position.Longitude)
+			if camera.PositionLastKnown {
+				position += ", last known at " + formatTimestamp(camera.PositionTime)
+			}
+			table.addRow("Position:", position)
 		}
 		if len(camera.ProvisionalDevices) > 0 {
 			table.addRow("Provisional devices:", strings.Join(camera.ProvisionalDevices, ", "))
@@ -114,6 +129,10 @@ func showCamera(in invocation, id client.CameraID) error {
 		table.addRow()
 		table.addRow("MODEM", "STATE", "RATE KBIT/S", "ESTIMATE KBIT/S", "RTT MS", "LOSS")
 		for _, modem := range camera.Modems {
+			if modem.State == "down" {
+				table.addRow(modem.Name, modem.State, "", "", "", "")
+				continue
+			}
 			table.addRow(modem.Name, modem.State, modem.RateKbps, modem.EstimateKbps, modem.RTTMs, fmt.Sprintf("%.1f%%", 100*modem.Loss))
 		}
 	})

@@ -1,7 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,16 +55,44 @@ func (in invocation) printPositions(positions client.FeatureCollection, err erro
 	if err != nil {
 		return err
 	}
+	defer in.warnOfIncompletePositions(positions.Incomplete)
 	return in.printResult(positions, func(table textTable) {
-		table.addRow("NAME", "GROUP", "TIME", "LATITUDE", "LONGITUDE", "SPEED M/S", "HEADING")
+		table.addRow("NAME", "GROUP", "TIME", "LATITUDE", "LONGITUDE", "SPEED M/S", "HEADING", "NOTES")
 		for _, feature := range positions.Features {
-			properties, coordinates := feature.Properties, feature.Geometry.Coordinates
-			times := formatTimestamp(properties.Time)
-			if properties.FirstTime != 0 {
-				times = formatTimestamp(properties.FirstTime) + " to " + times
-			}
-			table.addRow(properties.Name, properties.Group, times, fmt.Sprintf("%.6f", coordinates[1]), fmt.Sprintf("%.6f",
-				coordinates[0]), properties.Speed, properties.Heading)
+			addPositionRow(table, feature)
 		}
 	})
+}
+
+func addPositionRow(table textTable, feature client.Feature) {
+	properties, coordinates := feature.Properties, feature.Geometry.Coordinates
+	times := formatTimestamp(properties.Time)
+	if properties.FirstTime != 0 {
+		times = formatTimestamp(properties.FirstTime) + " to " + times
+	}
+	speed, heading, note := fmt.Sprint(properties.Speed), fmt.Sprint(properties.Heading), ""
+	if properties.LastKnown {
+		speed, heading, note = "", "", fmt.Sprintf("last known, %v ago", time.Duration(properties.AgeSeconds)*time.Second)
+	} else if distance := properties.ClosestDistanceMeters; distance != nil {
+		note = fmt.Sprintf("closest: %.0f m at %s", *distance, formatTimestamp(properties.ClosestTime))
+	}
+	table.addRow(properties.Name, properties.Group, times, fmt.Sprintf("%.6f", coordinates[1]), fmt.Sprintf("%.6f", coordinates[0]),
+		speed, heading, note)
+}
+
+func (in invocation) warnOfIncompletePositions(cameras []client.IncompleteCamera) {
+	const maxNameCount = 20
+	labels := map[string]string{"not_uploaded": "still uploading", "no_contact": "out of contact", "expired": "with expired positions"}
+	namesByReason := map[string][]string{}
+	for _, camera := range cameras {
+		namesByReason[camera.Reason] = append(namesByReason[camera.Reason], camera.Name)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		names := namesByReason[reason]
+		if len(names) > maxNameCount {
+			names = append(names[:maxNameCount], fmt.Sprintf("and %d more, which --json lists", len(names)-maxNameCount))
+		}
+		in.PrintErrf("The result may be incomplete. Cameras %s: %s.\n", cmp.Or(labels[reason], reason),
+			strings.Map(replaceControlCharacter, strings.Join(names, ", ")))
+	}
 }

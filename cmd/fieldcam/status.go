@@ -30,8 +30,11 @@ func showStatus(in invocation) error {
 				node.Reachable, !node.Reachable, node.Draining, node.Evacuated,
 				node.DiskFull, node.DiskStalled, node.FailedDiskCount > 0, node.Degraded)
 			voter := joinConditions([]string{"yes", "no cameras"}, node.Voter, node.VoterOnly)
-			table.addRow(node.ID, node.Name, state, voter, node.FailureDomain, node.OwnedCameraCount, formatByteCount(node.UsedBytes),
-				formatByteCount(node.FreeBytes), node.Address)
+			used, free := formatByteCount(node.UsedBytes), formatByteCount(node.FreeBytes)
+			if node.UsedBytes+node.FreeBytes == 0 {
+				used, free = "", "" // The node has not reported its disks.
+			}
+			table.addRow(node.ID, node.Name, state, voter, node.FailureDomain, node.OwnedCameraCount, used, free, node.Address)
 		}
 		if len(status.LargestBacklogs) > 0 {
 			table.addRow()
@@ -49,7 +52,8 @@ func addSummaryRows(table textTable, status client.Status) {
 		"%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked",
 		counts[client.CameraLive], counts[client.CameraWeakLink], counts[client.CameraRateLimited], counts[client.CameraNoVideo],
 		counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked]))
-	table.addRow("Backlog:", fmt.Sprintf("%s on cameras, %d full spools", formatByteCount(status.BacklogBytes), status.FullSpoolCount))
+	table.addRow("Backlog:", fmt.Sprintf("%s on cameras, %d full spools, as last reported",
+		formatByteCount(status.BacklogBytes), status.FullSpoolCount))
 
 	timeLeft := "no growth measured"
 	if storage.DaysLeft != nil {
@@ -59,6 +63,10 @@ func addSummaryRows(table textTable, status client.Status) {
 		formatByteCount(storage.UsedBytes), formatByteCount(storage.FreeBytes), timeLeft))
 	if storage.CheckedAt == 0 {
 		table.addRow("Replication:", "not checked yet")
+		return
+	}
+	if !storage.RepairComplete && storage.UnderReplicatedBytes+storage.UnavailableBytes == 0 {
+		table.addRow("Replication:", "being checked after a change of nodes")
 		return
 	}
 	repair := fmt.Sprintf("repair at %.0f%%", 100*storage.RepairProgress)

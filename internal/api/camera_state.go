@@ -20,8 +20,11 @@ import (
 const (
 	// noVideoTimeout is the time without a video frame after which a connected camera is no_video.
 	noVideoTimeout = 5 * time.Second
+	// maxCurrentFixAge is the age beyond which a position is only the last known one. The console has the same limit.
+	maxCurrentFixAge = 15 * time.Second
 	// registrySyncTimeout bounds the wait for a camera that another node has just added.
 	registrySyncTimeout = time.Second
+	modemDown           = "down"
 )
 
 var cameraStates = []client.CameraState{
@@ -111,6 +114,7 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	}
 	if status.PositionTime != 0 {
 		description.Position, description.PositionTime = new(status.Position), status.PositionTime
+		description.PositionLastKnown = !status.Connected || s.getClusterTime().Sub(status.PositionTime) > maxCurrentFixAge
 	}
 	if details := status.Agent.Details; details != nil {
 		description.AgentVersion = details.Version
@@ -190,6 +194,12 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		BacklogFrames:     status.Agent.BacklogFrames,
 		LostFrames:        status.Agent.LostFrames,
 		RefusedFrames:     status.Agent.RefusedFrames,
+	}
+	if !status.Connected {
+		// The last report came over a modem that was up, which none is now.
+		for index, modem := range detail.Modems {
+			detail.Modems[index] = client.Modem{Name: modem.Name, State: modemDown}
+		}
 	}
 	if record, exists := s.Ownership.Lookup(camera.ID); exists {
 		detail.Epoch, detail.OwnerNode, detail.ReplicaNode = record.Epoch, int(record.Owner.Node), int(record.Replica.Node)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/fleet"
@@ -25,10 +26,13 @@ func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
 				State:  camera.State,
 				Time:   camera.PositionTime,
 			}
+			if camera.PositionLastKnown {
+				properties.LastKnown, properties.AgeSeconds = true, int64(s.getClusterTime().Sub(camera.PositionTime)/time.Second)
+			}
 			features = append(features, newFeature(*camera.Position, properties))
 		}
 	}
-	return newFeatureCollection(features), nil
+	return newFeatureCollection(features, nil), nil
 }
 
 func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) {
@@ -38,8 +42,32 @@ func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) 
 		return client.FeatureCollection{}, err
 	}
 	c.auditAccess("positions.search", camera, formatPeriod(period))
+	incomplete := s.listIncompleteCameras(c, []*fleet.Camera{camera}, period)
 	fixes, err := s.Recording.ListFixes(c.ctx, camera.ID, period)
-	return newFeatureCollection(convertSlice(fixes, func(fix recording.Fix) client.Feature { return describeFix(camera, fix) })), err
+	return newFeatureCollection(convertSlice(fixes, func(fix recording.Fix) client.Feature { return describeFix(camera, fix) }), incomplete), err
+}
+
+// listIncompleteCameras must precede the search, which then has every position that has left a backlog.
+func (s *Server) listIncompleteCameras(c *call, cameras []*fleet.Camera, period media.TimeRange) (incomplete []client.IncompleteCamera) {
+	for _, camera := range cameras {
+		if !c.principal.CoversGroup(camera.Group) {
+			continue
+		}
+		if gap := s.Recording.FindPositionGap(c.ctx, camera.ID, period); gap != "" {
+			incomplete = append(incomplete, client.IncompleteCamera{Camera: camera.ID, Name: camera.Name, Reason: string(gap)})
+		}
+	}
+	return incomplete
+}
+
+// listReportedFixes returns the fix in each camera's latest status, which does not wait behind its backlog.
+func (s *Server) listReportedFixes(c *call) (fixes []recording.Fix) {
+	for camera, status := range s.Directory.Statuses(c.ctx) {
+		if status.PositionTime != 0 {
+			fixes = append(fixes, recording.Fix{Camera: camera, Time: status.PositionTime, Position: status.Position})
+		}
+	}
+	return fixes
 }
 
 func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
@@ -48,16 +76,21 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 		return client.FeatureCollection{}, c.query.err
 	}
 	c.auditAccess("positions.search", nil, formatPeriod(period)+", "+area.String())
-	sightings, err := s.Recording.FindCameras(c.ctx, area, period)
+	incomplete := s.listIncompleteCameras(c, s.Fleet.ListCameras(), period)
+	sightings, err := s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
 	features := []client.Feature{}
 	for _, sighting := range sightings {
 		if camera := s.Fleet.GetCamera(sighting.Last.Camera); camera != nil && c.principal.CoversGroup(camera.Group) {
 			feature := describeFix(camera, sighting.Last)
 			feature.Properties.FirstTime = sighting.First.Time
+			if area.RadiusMeters != 0 {
+				feature.Properties.ClosestDistanceMeters = new(math.Round(area.MeasureDistance(sighting.Closest.Position)))
+				feature.Properties.ClosestTime = sighting.Closest.Time
+			}
 			features = append(features, feature)
 		}
 	}
-	return newFeatureCollection(features), err
+	return newFeatureCollection(features, incomplete), err
 }
 
 // readArea reads a bounding box, or a center and radius.
@@ -103,6 +136,6 @@ func newFeature(position media.Position, properties client.FeatureProperties) cl
 	}
 }
 
-func newFeatureCollection(features []client.Feature) client.FeatureCollection {
-	return client.FeatureCollection{Type: "FeatureCollection", Features: features}
+func newFeatureCollection(features []client.Feature, incomplete []client.IncompleteCamera) client.FeatureCollection {
+	return client.FeatureCollection{Type: "FeatureCollection", Features: features, Incomplete: incomplete}
 }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
@@ -76,4 +77,128 @@ test("in replay the map shows recorded positions and finds who was at a point", 
   await page.getByRole("button", { name: "Who was here then?" }).click();
   await page.getByText("1 camera within 300 m").waitFor();
   assert.deepEqual(await listTileNames(page), ["Unit 211"]);
+});
+
+const INCIDENT = { latitude: 39.83, longitude: -98.58, speed_mps: 20, heading_degrees: 90 };
+const listResults = (page) => page.locator(".map-card li").allTextContents();
+
+/** Replaces the camera list. Each camera is `meters` north of INCIDENT, with a fix that is `ageMs` old. */
+function routeCameras(page, cameras) {
+  return page.route("**/api/v1/cameras", (route) => route.fulfill({ json: { cameras: cameras.map(({ meters, ageMs = 0, ...fields }, index) => ({
+    id: index + 1, group: "patrol", state: "live", ...fields,
+    position: { ...INCIDENT, latitude: INCIDENT.latitude + meters / 111_195 }, position_time: new Date(Date.now() - ageMs),
+  })) } }));
+}
+
+function runClient(...parameters) {
+  return runCommand(cluster.binary, [...parameters, "--server", cluster.addresses[0]], { env: { FIELDCAM_TOKEN: cluster.token, HOME: cluster.directory } });
+}
+
+test("every camera state of the OpenAPI document has a label and a filter, and connected ones count as nearest", async (t) => {
+  const document = await readFile(new URL("../../docs/openapi.yaml", import.meta.url), "utf8");
+  const states = document.match(/\n {4}Camera:\n[^]*? state:\s+enum:((?:\s+- \w+)+)/)[1].match(/\w+/g);
+  const page = await openTestPage(t, browser);
+  await routeCameras(page, states.map((state, index) => ({ name: state, state, meters: 1000 * (states.length - index) })));
+  await signInWithLink(page, cluster);
+  await page.getByText(`${states.length} cameras`).waitFor();
+  for (const state of states) {
+    const label = await page.locator(`.camera-state[data-state=${state}]`).textContent();
+    assert.ok(label, `state ${state} has no label`);
+    assert.equal(await page.getByLabel("State").locator(`[value=${state}]`).textContent(), label);
+  }
+  await findPlace(page, "39.83, -98.58");
+  await page.getByRole("button", { name: "Watch the nearest" }).click();
+  assert.deepEqual(await listTileNames(page), ["no_video", "rate_limited", "weak_link", "live"]);
+});
+
+test("a connected unit with an old fix is shown as last known, with its age", async (t) => {
+  const page = await openTestPage(t, browser);
+  await routeCameras(page, [{ name: "Tunnel", meters: 0, ageMs: 660_000 }, { name: "Street", meters: 500, state: "weak_link" }]);
+  await signInWithLink(page, cluster);
+  await page.getByText("2 cameras").waitFor();
+  await findPlace(page, "39.83, -98.58");
+  await page.getByRole("button", { name: "Watch the nearest" }).click();
+  assert.match(await page.locator(".map-card").textContent(), /The nearest is Street, 500 m away\./);
+  assert.deepEqual(await listResults(page), ["Tunnel 0 m, last known 11 min ago", "Street 500 m"]);
+  await page.getByRole("button", { name: "Remove the point" }).click();
+  await page.getByRole("button", { name: "Zoom the map in" }).click();
+  await page.locator(".map canvas").hover();
+  assert.equal(await page.locator(".map canvas").getAttribute("title"), "Tunnel, last known 11 min ago");
+  assert.equal(await findPixel(page, [0x3e, 0xcf, 0x8e]), undefined);
+  await page.keyboard.press("n");
+  await page.getByRole("option", { name: "Tunnel" }).getByText("500 m, last known 11 min ago").waitFor();
+});
+
+test("a search with more matches than the wall holds lists them all", async (t) => {
+  const page = await openTestPage(t, browser);
+  const time = new Date(positionTime).toISOString();
+  const features = Array.from({ length: 17 }, (_, index) => ({
+    geometry: { coordinates: [INCIDENT.longitude, INCIDENT.latitude + (17 - index) / 10_000] },
+    properties: { camera: index + 1, name: `Car ${index + 1}`, time, closest_time: time, closest_distance_m: index },
+  }));
+  await page.route(/radius_m/, (route) => route.fulfill({ json: { features } }));
+  await signInWithLink(page, cluster, `/?time=${time}&paused`);
+  await findPlace(page, "39.83, -98.58");
+  await page.getByRole("button", { name: "Who was here then?" }).click();
+  await page.getByText("17 cameras within 300 m").waitFor();
+  const listWallIds = () => new URL(page.url()).searchParams.get("cameras").split(",").map(Number);
+  assert.deepEqual(listWallIds(), features.slice(0, 16).map(({ properties }) => properties.camera));
+  assert.equal((await listResults(page)).length, 17);
+  await page.getByRole("button", { name: "Car 17" }).click();
+  assert.equal(listWallIds().at(-1), 17);
+});
+
+test("a search names the cameras whose positions await upload, in the console and the CLI", async (t) => {
+  await cluster.callMethod("cutLinks", 1);
+  const period = ["--start", new Date(Date.now() + 1000).toISOString(), "--end", new Date(Date.now() + 4000).toISOString()];
+  const searchCounty = () => runClient("position", "search", "--latitude", "39.83", "--longitude", "-98.58", "--radius", "100km", ...period);
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, `/?time=${period[1]}&paused`);
+  await findPlace(page, "10, 10");
+  await waitUntil("the console says that the result is incomplete", async () => {
+    await page.getByRole("button", { name: "Who was here then?" }).click();
+    return /Incomplete: 1 camera out of contact \(Unit 212\)/.test(await page.locator(".map-card").textContent());
+  });
+  await waitUntil("the CLI marks the position", async () => /Unit 212.*last known/.test((await runClient("position", "list")).stdout));
+  assert.match((await runClient("camera", "show", "Unit 212")).stdout, /B at last contact[^]*Position:.*last known at[^]*LOSS\n(\S+ +down[ -]+\n)+$/);
+  const { stdout, stderr } = await searchCounty();
+  assert.doesNotMatch(stdout, /Unit 212/);
+  assert.match(stderr, /incomplete.*out of contact: Unit 212/);
+
+  await cluster.callMethod("restoreLinks", 1);
+  await waitUntil("the result is complete", async () => (await searchCounty()).stderr === "");
+  const distances = [...(await searchCounty()).stdout.matchAll(/ (\d+) m at /g)].map((match) => Number(match[1]));
+  assert.equal(distances.length, 6);
+  assert.deepEqual(distances, distances.toSorted((first, second) => first - second));
+});
+
+test("a touch on a small tile's hidden buttons only shows them", async (t) => {
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 844 }, hasTouch: true, isMobile: true });
+  await signInWithLink(page, cluster, "/?cameras=1,2,3");
+  const button = page.locator(".tile[data-camera='2']").getByRole("button", { name: "Remove the feed" });
+  const { x, y, width, height } = await button.boundingBox();
+  const touchButton = () => page.touchscreen.tap(x + width / 2, y + height / 2);
+  await touchButton();
+  await page.locator(".tile[data-camera='2']:not(.selected)").waitFor({ state: "detached" });
+  assert.equal(await page.locator(".tile").count(), 3);
+  assert.equal(await button.evaluate((element) => getComputedStyle(element.parentElement).opacity), "1");
+  await touchButton();
+  await page.waitForURL(/cameras=1,3$/);
+});
+
+test("a link that is copied after the page's node has died opens the view", async (t) => {
+  const page = await openTestPage(t, browser, { permissions: ["clipboard-read", "clipboard-write"] });
+  await signInWithLink(page, cluster, "/?cameras=4");
+  const copyLink = async () => {
+    await page.evaluate(() => navigator.clipboard.writeText(""));
+    await page.getByRole("button", { name: "Copy link" }).click();
+    return waitUntil("the link is copied", () => page.evaluate(() => navigator.clipboard.readText()));
+  };
+  assert.equal(await copyLink(), `${cluster.addresses[0]}/?cameras=4`);
+  await cluster.callMethod("killNode", 0);
+  t.after(() => cluster.callMethod("restoreNode", 0));
+  const colleaguePage = await openTestPage(t, browser);
+  await colleaguePage.goto(await copyLink());
+  await colleaguePage.getByLabel("Password").waitFor();
+  assert.equal(new URL(colleaguePage.url()).search, "?cameras=4");
 });
