@@ -115,6 +115,7 @@ func (s *stream) writeOffsetAudio(packets []media.AudioPacket, start time.Durati
 		frame := &timedFrame{
 			Frame:      Frame{Track: media.TrackAudio, Keyframe: true, Payload: packet.Append(nil)},
 			decodeTime: start,
+			arrived:    s.config.Now(),
 			isFirst:    !s.hasAudio,
 		}
 		if videoOffset != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 )
 
 // The packet types of audio and video tags. FLV 10.1 (annex E.4) has the first two, and Enhanced RTMP all.
@@ -26,8 +27,13 @@ const enhancedHeaderSize = 5
 // flvDemuxer reads the data of the FLV tags in RTMP messages.
 type flvDemuxer struct {
 	stream      *stream
+	pictures    pictureAssembler
 	lengthSize  int
 	audioFormat media.AudioPacket
+}
+
+func newFLVDemuxer(s *stream) *flvDemuxer {
+	return &flvDemuxer{stream: s, pictures: pictureAssembler{stream: s}, lengthSize: h264.LengthSize}
 }
 
 // addVideoTag fails only for another codec. It skips a malformed tag; if that was a picture, the next frame_num shows it.
@@ -59,13 +65,13 @@ func (d *flvDemuxer) addVideoTag(tag []byte, decodeTime time.Duration) error {
 		if _, err := mp4.Unmarshal(bytes.NewReader(data), uint64(len(data)), config, mp4.Context{}); err != nil {
 			d.stream.reportDamage(fmt.Errorf("parse the H.264 configuration: %w", err))
 		} else {
-			d.lengthSize = d.stream.addDecoderConfig(config)
+			d.lengthSize = d.pictures.addDecoderConfig(config)
 		}
 	case flvCodedFrames:
 		offsetMillis := int32(binary.BigEndian.Uint32(tag[dataStart-4:])) << 8 >> 8
-		d.stream.writeLengthPrefixed(data, d.lengthSize, decodeTime, decodeTime+time.Duration(offsetMillis)*time.Millisecond)
+		d.pictures.addLengthPrefixed(data, d.lengthSize, decodeTime, decodeTime+time.Duration(offsetMillis)*time.Millisecond)
 	case flvCodedFramesX:
-		d.stream.writeLengthPrefixed(data, d.lengthSize, decodeTime, decodeTime)
+		d.pictures.addLengthPrefixed(data, d.lengthSize, decodeTime, decodeTime)
 	}
 	return nil
 }

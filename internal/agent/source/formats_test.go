@@ -171,7 +171,7 @@ func FuzzDemuxFLV(f *testing.F) {
 	f.Add([]byte("\xaf\x00\x12\x08"), []byte("\x91mp4a\x01\x02"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		fuzzReader(t, func(_ context.Context, s *stream) error {
-			demuxer := flvDemuxer{stream: s, lengthSize: h264.LengthSize}
+			demuxer := newFLVDemuxer(s)
 			return errors.Join(demuxer.addVideoTag(first, 0), demuxer.addVideoTag(second, 0),
 				demuxer.addAudioTag(first, 0), demuxer.addAudioTag(second, 0))
 		})

@@ -2,16 +2,21 @@ package source
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
 )
 
@@ -79,16 +84,16 @@ func TestNoLossLeavesACorruptPictureUnmarked(t *testing.T) {
 		large := muxKeyframes(t, 10_000)
 		var received []*timedFrame
 		demuxer := newTSDemuxer(newTestStream(&received))
-		require.NoError(t, demuxer.addDatagram(large[:70*tsPacketSize], false))
-		require.NoError(t, demuxer.addDatagram(large[(70+16)*tsPacketSize:], true))
+		require.NoError(t, demuxer.addDatagram(datagram{data: large[:70*tsPacketSize]}))
+		require.NoError(t, demuxer.addDatagram(datagram{data: large[(70+16)*tsPacketSize:], followsLoss: true}))
 		assert.True(t, received[1].Damaged)
 	})
 	t.Run("picture that the encoder omits", func(t *testing.T) {
 		for omitted := range original {
 			var received []*timedFrame
-			s := newTestStream(&received)
+			pictures := pictureAssembler{stream: newTestStream(&received)}
 			for _, frame := range slices.Concat(original[:omitted], original[omitted+1:]) {
-				s.writeLengthPrefixed(frame.Payload, h264.LengthSize, 0, 0)
+				pictures.addLengthPrefixed(frame.Payload, h264.LengthSize, 0, 0)
 			}
 			checkDamageMarks(t, original, received, fmt.Sprint("picture ", omitted))
 		}
@@ -97,14 +102,101 @@ func TestNoLossLeavesACorruptPictureUnmarked(t *testing.T) {
 		for end := len(clip); end > len(clip)/2; end -= tsPacketSize {
 			var received []*timedFrame
 			input := bytes.NewBuffer(clip[:end])
-			require.ErrorIs(t, readDatagrams(newTestStream(&received), func() ([]byte, bool, error) {
+			require.ErrorIs(t, readDatagrams(newTestStream(&received), func() (datagram, error) {
 				data := make([]byte, tsPacketSize)
 				_, err := input.Read(data)
-				return data, false, err
+				return datagram{data: data}, err
 			}), io.EOF)
 			checkDamageMarks(t, original, received, fmt.Sprint("end at ", end))
 		}
 	})
+}
+
+// listVideoPackets returns the indexes of the packets of ffmpeg's first track.
+func listVideoPackets(clip []byte) (indexes []int) {
+	for index := range len(clip) / tsPacketSize {
+		if (*tsPacket)(clip[index*tsPacketSize:]).pid() == 256 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func demuxUnnumbered(t *testing.T, data []byte) (frames []*timedFrame) {
+	demuxer := newTSDemuxer(newTestStream(&frames))
+	require.NoError(t, demuxer.addDatagram(datagram{data: data, isUnnumbered: true}))
+	demuxer.flushTracks(true)
+	return frames
+}
+
+// The clips' keyframes have more than 16 packets, and the other pictures fewer.
+func TestLossThatTheContinuityCounterHidesIsMarked(t *testing.T) {
+	t.Parallel()
+	const options = "-vf noise=alls=50,loop=9:10,setpts=N/25/TB -c:v libx264 -g 20 -sc_threshold 0 -qp 36 -i_qfactor 0.2 "
+	for _, variant := range []string{"-bf 0", "-profile:v baseline -slices 4", "-bf 3 -x264-params b-adapt=0"} {
+		_, clip := encodeClip(t, "clip.ts", options+variant)
+		original, packets := demuxFrames(t, clip), listVideoPackets(clip)
+		require.Greater(t, len(original[40].Payload), 18*tsPacketSize)
+		for start := len(packets) * 2 / 5; start < len(packets)*3/5; start++ { // the third GOP
+			for _, count := range []int{16, 48} {
+				received := demuxUnnumbered(t, slices.Concat(clip[:packets[start]*tsPacketSize], clip[packets[start+count]*tsPacketSize:]))
+				intact := slices.DeleteFunc(received, func(frame *timedFrame) bool { return frame.Damaged })
+				require.GreaterOrEqual(t, len(intact), 59)
+				for index, frame := range intact {
+					hasReferences := frame.Keyframe || frame.decodeTime == intact[index-1].decodeTime+testInterval
+					expected := original[(frame.decodeTime-original[0].decodeTime)/testInterval]
+					require.True(t, hasReferences && bytes.Equal(expected.Payload, frame.Payload),
+						"%s, %d packets from %d: the picture at %v is not marked", variant, count, start, frame.decodeTime)
+				}
+			}
+		}
+	}
+}
+
+func TestIntactUnnumberedStreamHasNoDamage(t *testing.T) {
+	t.Parallel()
+	const variableRate = `-vf loop=19:10,setpts=N/25/TB,select=lt(mod(n\,50)\,43)*(n-31) -fps_mode vfr -c:v libx264 -g 15 -bf `
+	for _, options := range []string{
+		variableRate + "0", variableRate + "3 -x264-params b-adapt=0", slicedClipOptions + ":intra-refresh=1",
+		slicedClipOptions + ":open-gop=1:bframes=2", slicedClipOptions + ":nal-hrd=cbr -b:v 1M -maxrate 1M -bufsize 1M",
+	} {
+		_, clip := encodeClip(t, "clip.ts", options)
+		received := demuxUnnumbered(t, clip)
+		require.Len(t, received, len(demuxFrames(t, clip)), options)
+		require.False(t, slices.ContainsFunc(received, func(frame *timedFrame) bool { return frame.Damaged }), options)
+	}
+}
+
+func TestSixteenDatagramsMissingFromAKeyframeAreMarked(t *testing.T) {
+	t.Parallel()
+	const options = "-vf trim=end_frame=1,scale=320:240,noise=alls=40,loop=29:1,setpts=N/25/TB -c:v libx264 -g 10 -sc_threshold 0 -bf 0 -qp 24"
+	path, clip := encodeClip(t, "clip.ts", options)
+	original := listPayloads(readClipFrames(t, path), media.TrackVideo)
+	datagrams := slices.Collect(slices.Chunk(clip, 7*tsPacketSize))
+	start := slices.IndexFunc(datagrams[5:], func(data []byte) bool { return bytes.Contains(data, []byte("\x00\x00\x01\x67")) }) + 5 + 2
+	require.Greater(t, len(original[10]), 20*7*tsPacketSize)
+	datagrams = slices.Delete(datagrams, start, start+16)
+
+	probe, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	sender, err := net.Dial("udp", probe.LocalAddr().String())
+	require.NoError(t, errors.Join(err, probe.Close()))
+	defer sender.Close()
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	goroutines.Go(func() {
+		assert.Eventually(t, func() bool {
+			sockets, _ := os.ReadFile("/proc/net/udp")
+			return bytes.Contains(sockets, fmt.Appendf(nil, ": 0100007F:%04X ", probe.LocalAddr().(*net.UDPAddr).Port))
+		}, sourceTestTimeout, time.Millisecond)
+		pace := time.Tick(15 * time.Millisecond)
+		for _, data := range datagrams {
+			<-pace
+			_, _ = sender.Write(data) // The source may have stopped.
+		}
+	})
+	received := receiveFrames(t, "udp://"+probe.LocalAddr().String(), 22)
+	require.True(t, slices.EqualFunc(slices.Concat(original[:10], original[20:22]), listPayloads(received, media.TrackVideo), bytes.Equal))
 }
 
 func TestUDPBufferOverrunIsReportedAsLoss(t *testing.T) {
@@ -124,10 +216,10 @@ func TestUDPBufferOverrunIsReportedAsLoss(t *testing.T) {
 		_, err := sender.Write(bytes.Repeat([]byte{number}, 7*tsPacketSize))
 		require.NoError(t, err)
 		if number >= 100 {
-			data, followsLoss, err := receiver.receiveDatagram()
+			received, err := receiver.receiveDatagram()
 			require.NoError(t, err)
-			require.Equal(t, data[0] != expected, followsLoss)
-			expected, hasLoss = data[0]+1, hasLoss || followsLoss
+			require.Equal(t, received.data[0] != expected, received.followsLoss)
+			expected, hasLoss = received.data[0]+1, hasLoss || received.followsLoss
 		}
 	}
 	assert.True(t, hasLoss)

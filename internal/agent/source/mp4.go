@@ -38,7 +38,8 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	if err != nil {
 		return err
 	}
-	configIndex, lengthSize := 0, s.addDecoderConfig(video.codecConfigs[0])
+	pictures := pictureAssembler{stream: s}
+	configIndex, lengthSize := 0, pictures.addDecoderConfig(video.codecConfigs[0])
 	s.normalizer.Orientation = h264.ConvertMatrix(video.matrix)
 	nextAudio, stop := iter.Pull2(readMP4Audio(file, tracks, s))
 	defer stop()
@@ -50,13 +51,14 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 	}
 	err = video.visitAllSamples(file, func(sample mp4Sample) error {
 		if index := int(sample.descriptionNumber) - 1; index != configIndex && index >= 0 && index < len(video.codecConfigs) {
-			configIndex, lengthSize = index, s.addDecoderConfig(video.codecConfigs[index])
+			configIndex, lengthSize = index, pictures.addDecoderConfig(video.codecConfigs[index])
 		}
 		decodeTime := video.convertTime(sample.decodeTicks)
 		writeAudioBefore(decodeTime)
 		data, err := sample.readData(file)
 		if err == nil {
-			s.writeLengthPrefixed(data, lengthSize, decodeTime, video.convertTime(sample.decodeTicks+sample.presentationOffset))
+			pictures.addLengthPrefixed(data, lengthSize, decodeTime, video.convertTime(sample.decodeTicks+sample.presentationOffset))
+			pictures.flushPictures() // A sample ends a picture (ISO/IEC 14496-15).
 		}
 		return cmp.Or(err, ctx.Err())
 	})
@@ -65,9 +67,9 @@ func readMP4(ctx context.Context, file *io.SectionReader, s *stream) error {
 }
 
 // addDecoderConfig takes the parameter sets of config, and returns the size of the length before each NAL unit.
-func (s *stream) addDecoderConfig(config *mp4.AVCDecoderConfiguration) (lengthSize int) {
+func (a *pictureAssembler) addDecoderConfig(config *mp4.AVCDecoderConfiguration) (lengthSize int) {
 	for _, set := range append(config.SequenceParameterSets, config.PictureParameterSets...) {
-		s.normalizer.AddParameterSets(set.NALUnit)
+		a.addParameterSets(set.NALUnit)
 	}
 	return int(config.LengthSizeMinusOne) + 1
 }

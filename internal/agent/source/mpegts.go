@@ -36,8 +36,9 @@ type tsDemuxer struct {
 }
 
 func newTSDemuxer(s *stream) *tsDemuxer {
-	d := &tsDemuxer{stream: s, video: tsVideo{stream: s}, audio: tsAudio{stream: s}}
-	d.video.packets = pesAssembler{clock: &d.clock, onStart: d.video.startPES, onPacket: d.video.addPES, onLoss: d.video.markLoss}
+	d := &tsDemuxer{stream: s, audio: tsAudio{stream: s}}
+	d.video.pictures = pictureAssembler{stream: s, detectHiddenLoss: d.video.detectHiddenLoss}
+	d.video.packets = pesAssembler{clock: &d.clock, onPartial: d.video.addPartialPES, onPacket: d.video.addPES, onLoss: d.video.markLoss}
 	d.audio.packets = pesAssembler{clock: &d.clock, onPacket: d.audio.addPES, onLoss: d.audio.markLoss}
 	return d
 }
@@ -68,14 +69,21 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	}
 }
 
-// readDatagrams reads a transport stream until receive fails. followsLoss is set if datagrams are missing before data.
-func readDatagrams(s *stream, receive func() (data []byte, followsLoss bool, err error)) error {
+// datagram is a part of a transport stream.
+type datagram struct {
+	data []byte
+	// followsLoss is set if datagrams are known to be missing before it. If isUnnumbered is set, others may be.
+	followsLoss, isUnnumbered bool
+}
+
+// readDatagrams reads a transport stream until receive fails.
+func readDatagrams(s *stream, receive func() (datagram, error)) error {
 	demuxer := newTSDemuxer(s)
 	defer demuxer.flushTracks(false)
 	for {
-		data, followsLoss, err := receive()
+		received, err := receive()
 		if err == nil {
-			err = demuxer.addDatagram(data, followsLoss)
+			err = demuxer.addDatagram(received)
 		}
 		if err != nil {
 			return err
@@ -84,14 +92,15 @@ func readDatagrams(s *stream, receive func() (data []byte, followsLoss bool, err
 }
 
 // addDatagram takes the transport's report of loss, since a continuity counter misses one loss in 16.
-func (d *tsDemuxer) addDatagram(data []byte, followsLoss bool) error {
-	if followsLoss {
+func (d *tsDemuxer) addDatagram(received datagram) error {
+	d.video.isUnnumbered, d.stream.normalizer.ChecksSliceData = received.isUnnumbered, received.isUnnumbered
+	if received.followsLoss {
 		d.isAligned = d.isAligned && len(d.unparsed) == 0
 		d.unparsed = nil
 		d.video.packets.markLoss()
 		d.audio.packets.markLoss()
 	}
-	return d.addData(data)
+	return d.addData(received.data)
 }
 
 // addData takes the next bytes of the stream, which may start and end anywhere.

@@ -32,10 +32,10 @@ type pesPacket struct {
 // go-astits copies a whole PES packet for each transport packet, which takes quadratic time.
 type pesAssembler struct {
 	clock *mpegts.TimeDecoder
-	// onStart, if set, receives what the first transport packet has of each PES packet.
-	onStart  func(pesPacket)
-	onPacket func(pesPacket)
-	onLoss   func()
+	// onPartial, if set, receives all that has arrived of a PES packet, after each transport packet.
+	onPartial func(pesPacket)
+	onPacket  func(pesPacket)
+	onLoss    func()
 
 	previous tsPacket
 	// pes is the incomplete PES packet, or empty while waiting for the start of one.
@@ -57,9 +57,9 @@ func (a *pesAssembler) addPacket(packet *tsPacket) {
 		return
 	}
 	a.pes = append(a.pes, packet.payload()...)
-	if packet.startsPayloadUnit() && a.onStart != nil {
+	if a.onPartial != nil {
 		if start, ok := a.parsePES(a.pes); ok {
-			a.onStart(start)
+			a.onPartial(start)
 		}
 	}
 	if len(a.pes) >= pesLengthEnd {

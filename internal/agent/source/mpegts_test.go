@@ -48,7 +48,8 @@ func muxKeyframes(t testing.TB, pictureSize int) []byte {
 func TestPicturesNeedNotCoincideWithPESPackets(t *testing.T) {
 	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
 	original := readClipFrames(t, path)
-	var divided, joined []pesPacket
+	var divided, joined, unaligned []pesPacket
+	var remainder []byte
 	for index, frame := range original {
 		data, err := h264.AppendAnnexB(nil, frame.Payload)
 		require.NoError(t, err)
@@ -56,12 +57,15 @@ func TestPicturesNeedNotCoincideWithPESPackets(t *testing.T) {
 		for part := range slices.Chunk(data, 200) {
 			divided = append(divided, pesPacket{data: part, presentationTime: timestamp})
 		}
+		end := len(data) - 5*min(len(original)-1-index, 1)
+		unaligned = append(unaligned, pesPacket{data: slices.Concat(remainder, data[:end]), presentationTime: timestamp})
+		remainder = data[end:]
 		if index%3 == 0 {
 			joined = append(joined, pesPacket{presentationTime: timestamp})
 		}
 		joined[index/3].data = append(joined[index/3].data, data...)
 	}
-	for _, packets := range [][]pesPacket{divided, joined} {
+	for _, packets := range [][]pesPacket{divided, joined, unaligned} {
 		frames := demuxFrames(t, muxVideo(t, packets))
 		require.Len(t, frames, len(original))
 		for index, frame := range frames {

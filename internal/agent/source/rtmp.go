@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.com/fieldcam/internal/agent/source/rtmp"
-	"example.com/fieldcam/internal/media/h264"
 )
 
 const defaultRTMPPort = "1935"
@@ -48,7 +47,8 @@ func acceptRTMP(ctx context.Context, policy listenPolicy, path string, s *stream
 		case connection := <-route.publishers:
 			s.endInput(ctx, s.readWithWatchdog(ctx, func() { connection.Close() }, func() error { return readRTMP(connection.session, s) }))
 			select {
-			case <-route.refusals: // It concerned another client, and would hide why this one ended.
+			case err := <-route.refusals: // As the status, it would hide why the publisher ended.
+				s.config.Logger.Warn("another client connected meanwhile", "error", err)
 			default:
 			}
 		}
@@ -59,7 +59,8 @@ func readRTMP(session *rtmp.Session, s *stream) error {
 	if err := session.Accept(); err != nil {
 		return err
 	}
-	demuxer := flvDemuxer{stream: s, lengthSize: h264.LengthSize}
+	demuxer := newFLVDemuxer(s)
+	defer demuxer.pictures.endInput()
 	for {
 		received, err := session.ReadMedia()
 		if err != nil {

@@ -151,6 +151,24 @@ func TestUnusualRTMPPublisherGivesEveryPicture(t *testing.T) {
 	}
 }
 
+func TestPicturesNeedNotCoincideWithRTMPMessages(t *testing.T) {
+	t.Parallel()
+	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
+	payloads := listPayloads(readClipFrames(t, path), media.TrackVideo)
+	var divided, joined [][]byte
+	for pair := range slices.Chunk(payloads, 2) {
+		joined = append(joined, slices.Concat(pair...))
+	}
+	for data := slices.Concat(payloads...); len(data) > 0; data = data[4+binary.BigEndian.Uint32(data):] {
+		divided = append(divided, data[:4+binary.BigEndian.Uint32(data)])
+	}
+	for _, messages := range [][][]byte{divided, joined} {
+		address, data := findFreeAddress(t), mockPublisher{basicHeader: "\x06"}.encodeSession(t, "key", messages)
+		frames := receivePublished(t, "rtmp://"+address+"/live/key", 25, func() { sendToListener(t, address, data) })
+		require.Equal(t, payloads[:25], listPayloads(frames, media.TrackVideo))
+	}
+}
+
 func TestRTMPClientsWithoutTheKeyDoNotAffectThePublisher(t *testing.T) {
 	t.Parallel()
 	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)

@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -32,65 +33,44 @@ func unwrapTimestamp(previous int64, packet *rtp.Packet) int64 {
 	return previous + int64(int32(packet.Timestamp-uint32(previous)))
 }
 
-// rtpVideo joins RTP packets into access units (RFC 6184) and derives their decoding timestamps. gortsplib's decoder
+// rtpVideo extracts NAL units from RTP packets (RFC 6184) and derives decoding timestamps. gortsplib's decoder
 // refuses more than 50 NAL units, and does not report every fragment that it discards.
-//
-// A new timestamp ends an access unit. The marker ends it one frame interval sooner, but some cameras set it on
-// every slice, so it counts only after a whole keyframe has had no slice after a marker.
 type rtpVideo struct {
 	stream    *stream
+	pictures  pictureAssembler
 	sequence  rtpSequence
 	extractor codec.DTSExtractor
-	// marksSlices is set once a slice has followed a marked slice of the same picture.
-	marksSlices bool
 
-	units     [][]byte
-	fragment  []byte
-	unitBytes int
-	// hasSlice is set if the timestamp has had a slice, and isMarked if the latest packet since had the marker.
-	hasSlice, isMarked bool
-	isTruncated        bool
-	// presentationTicks is the unwrapped RTP timestamp of units.
+	fragment []byte
+	// presentationTicks is the unwrapped RTP timestamp of the latest packet, and times has it as both times.
 	presentationTicks int64
+	times             pictureTimes
 	decodeTicks       int64
 }
 
 func newRTPVideo(s *stream) *rtpVideo {
 	v := &rtpVideo{stream: s}
+	v.pictures = pictureAssembler{stream: s, deriveDecodeTime: v.deriveDecodeTime}
 	v.extractor.Initialize()
 	return v
 }
 
 func (v *rtpVideo) addPacket(packet *rtp.Packet) {
-	isLost := v.sequence.detectLoss(packet)
-	if ticks := unwrapTimestamp(v.presentationTicks, packet); ticks != v.presentationTicks {
-		v.isTruncated = v.isTruncated || isLost && (!v.isMarked || !v.isMarkerReliable())
-		v.flushAccessUnit()
-		v.presentationTicks, v.hasSlice, v.isMarked = ticks, false, false
-	}
-	if isLost {
-		// The normalizer notices if the first slice is missing.
-		v.stream.normalizer.MarkLoss()
-		v.isTruncated = v.isTruncated || v.hasSlice
+	if v.sequence.detectLoss(packet) || len(v.fragment) > maxUnparsedBytes {
 		v.abandonFragment()
+		v.pictures.markLoss(true)
 	}
+	v.presentationTicks = unwrapTimestamp(v.presentationTicks, packet)
+	presentationTime := convertTicks(v.presentationTicks, videoClockRate)
+	v.times = pictureTimes{presentationTime, presentationTime, v.stream.config.Now()}
 	units, err := v.extractUnits(packet.Payload)
 	if err != nil {
-		v.stream.reportDamage(err)
-		v.isTruncated = true
+		v.pictures.reportLoss(err, true)
 	}
-	if slices.ContainsFunc(units, h264.IsSlice) || v.fragment != nil && h264.IsSlice(v.fragment) {
-		v.hasSlice, v.marksSlices = true, v.marksSlices || v.isMarked
-	}
-	v.units = append(v.units, units...)
-	v.unitBytes += len(packet.Payload)
-	v.isMarked = packet.Marker && v.hasSlice && v.fragment == nil
-	if v.isMarked && v.isMarkerReliable() || v.unitBytes > maxUnparsedBytes {
-		v.flushAccessUnit()
+	if v.pictures.addUnits(v.times, units...); packet.Marker && v.fragment == nil {
+		v.pictures.markEnd()
 	}
 }
-
-func (v *rtpVideo) isMarkerReliable() bool { return !v.marksSlices && v.stream.frameCount > 0 }
 
 // extractUnits returns the NAL units that payload completes.
 func (v *rtpVideo) extractUnits(payload []byte) ([][]byte, error) {
@@ -126,40 +106,36 @@ func (v *rtpVideo) extractUnits(payload []byte) ([][]byte, error) {
 }
 
 // splitUnit returns a copy of unit, or of its parts: some cameras send several NAL units with start codes as one.
-func splitUnit(unit []byte) [][]byte { return h264.SplitAnnexB(slices.Concat([]byte{0, 0, 1}, unit)) }
+func splitUnit(unit []byte) [][]byte { return h264.SplitAnnexB(slices.Concat(startCode, unit)) }
 
-// abandonFragment keeps the start of a NAL unit whose end is missing.
+// abandonFragment keeps the start of a slice whose end is missing.
 func (v *rtpVideo) abandonFragment() {
 	if v.fragment != nil {
-		v.units = append(v.units, v.fragment)
-		v.fragment, v.isTruncated = nil, true
+		if h264.IsSlice(v.fragment) {
+			v.pictures.addUnits(v.times, v.fragment)
+		}
+		v.pictures.markLoss(true)
+		v.fragment = nil
 	}
 }
 
-// endInput outputs the last access unit of a connection.
+// endInput outputs the last picture of a connection.
 func (v *rtpVideo) endInput() {
-	v.isTruncated = v.isTruncated || !v.isMarked || v.marksSlices
-	v.flushAccessUnit()
-}
-
-func (v *rtpVideo) flushAccessUnit() {
 	v.abandonFragment()
-	picture := v.stream.buildPicture(v.units, !v.isTruncated)
-	if v.units, v.unitBytes, v.isTruncated = nil, 0, false; picture.Payload != nil {
-		v.stream.writePicture(picture, v.deriveDecodeTime(picture.Payload), convertTicks(v.presentationTicks, videoClockRate))
-	}
+	v.pictures.endInput()
 }
 
 // deriveDecodeTime computes the decoding timestamp, which RTP does not carry, from the picture order
 // count. Where the extractor cannot follow a stream, pictures keep their presentation times and
 // decoding times only rise, until the next IDR picture.
-func (v *rtpVideo) deriveDecodeTime(payload []byte) time.Duration {
+func (v *rtpVideo) deriveDecodeTime(payload []byte, presentationTime time.Duration) time.Duration {
 	units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize) // the normalizer wrote the lengths
-	ticks, err := v.extractor.Extract(units, v.presentationTicks)
+	presentationTicks := int64(math.Round(presentationTime.Seconds() * videoClockRate))
+	ticks, err := v.extractor.Extract(units, presentationTicks)
 	if err != nil {
 		v.extractor = codec.DTSExtractor{}
 		v.extractor.Initialize()
-		ticks = v.presentationTicks
+		ticks = presentationTicks
 	}
 	if behind := v.decodeTicks - ticks; v.stream.frameCount > 0 && behind >= 0 && behind < videoClockRate {
 		ticks = v.decodeTicks + videoClockRate/1000

@@ -127,8 +127,8 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	if h264Format, isH264 := videoFormat.(*format.H264); isH264 {
-		r.stream.normalizer.AddParameterSets(h264Format.SPS, h264Format.PPS)
 		assembler := newRTPVideo(r.stream)
+		assembler.pictures.addParameterSets(h264Format.SPS, h264Format.PPS)
 		defer assembler.endInput()
 		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, sentAt time.Time) {
 			if assembler.addPacket(packet); !sentAt.IsZero() {
@@ -141,7 +141,7 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 		defer demuxer.flushTracks(false)
 		var sequence rtpSequence
 		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, _ time.Time) {
-			if err := demuxer.addDatagram(packet.Payload, sequence.detectLoss(packet)); err != nil {
+			if err := demuxer.addDatagram(datagram{data: packet.Payload, followsLoss: sequence.detectLoss(packet)}); err != nil {
 				cancel(err)
 			}
 		})

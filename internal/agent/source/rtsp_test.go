@@ -53,6 +53,13 @@ func TestUnusualRTSPCameraGivesEveryPicture(t *testing.T) {
 	path, clip := encodeClip(t, "clip.ts", slicedClipOptions)
 	frames := readClipFrames(t, path)
 	packets := slices.Concat(packetizeVideo(t, frames, false)...)
+	repeated, sliced := packetizeVideo(t, frames, false), packetizeVideo(t, frames, false)
+	for index := range frames {
+		for packetIndex := range repeated[index] {
+			repeated[index][packetIndex].Timestamp = repeated[index-index%10/9][0].Timestamp
+			sliced[index][packetIndex].Timestamp += uint32(packetIndex)
+		}
+	}
 	var transportPackets []*rtp.Packet
 	for payload := range slices.Chunk(clip, 7*tsPacketSize) {
 		index := len(transportPackets)
@@ -66,6 +73,8 @@ func TestUnusualRTSPCameraGivesEveryPicture(t *testing.T) {
 	var subtests sync.WaitGroup
 	for name, camera := range map[string]mockCamera{
 		"marker on every slice":     {sdp: videoSDP, packets: slices.Concat(packetizeVideo(t, frames, true)...)},
+		"repeated timestamps":       {sdp: videoSDP, packets: slices.Concat(repeated...)},
+		"timestamp for each packet": {sdp: videoSDP, packets: slices.Concat(sliced...)},
 		"digest with qop":           {sdp: videoSDP, packets: packets, refuse: refuseWithoutDigest},
 		"AAC without config":        {sdp: videoSDP + aacWithoutConfig, packets: packets},
 		"malformed unneeded fields": {sdp: malformed, packets: packets},

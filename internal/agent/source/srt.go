@@ -162,15 +162,15 @@ func authenticateCaller(request srt.ConnRequest, config srt.Config) srt.Rejectio
 // readSRT reads MPEG-TS from connection, and closes it. SRT skips the packets that it cannot recover in time.
 func readSRT(ctx context.Context, connection srt.Conn, s *stream) error {
 	var expected *circular.Number
-	receive := func() (data []byte, followsLoss bool, err error) {
+	receive := func() (datagram, error) {
 		packet, err := connection.ReadPacket()
 		if err != nil {
-			return nil, false, err
+			return datagram{}, err
 		}
 		number := packet.Header().PacketSequenceNumber
-		followsLoss = expected != nil && !number.Equals(*expected)
+		followsLoss := expected != nil && !number.Equals(*expected)
 		expected = new(number.Inc())
-		return packet.Data(), followsLoss, nil
+		return datagram{data: packet.Data(), followsLoss: followsLoss}, nil
 	}
 	return s.readWithWatchdog(ctx, func() { connection.Close() }, func() error { return readDatagrams(s, receive) })
 }

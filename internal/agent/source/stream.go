@@ -61,9 +61,6 @@ type input struct {
 	frameCount          int
 	hasAudio            bool
 	watchdog            *time.Timer
-	// pictureArrival is when the current picture began to arrive. It is set by a reader that finds the end of a picture
-	// only at the start of the next, so that the wait does not count as part of the source's delay.
-	pictureArrival *media.Instant
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -106,28 +103,6 @@ func (s *stream) reportDamage(err error) {
 	s.damageLog.Do(func() { s.config.Logger.Warn("the input is damaged", "error", err) })
 }
 
-// reportVideoLoss marks the pictures up to the next keyframe as damaged.
-func (s *stream) reportVideoLoss(err error) {
-	s.reportDamage(err)
-	s.normalizer.MarkLoss()
-}
-
-// writeAccessUnit outputs the frame that units make, if they make one.
-func (s *stream) writeAccessUnit(units [][]byte, isComplete bool, decodeTime, presentationTime time.Duration) {
-	if picture := s.buildPicture(units, isComplete); picture.Payload != nil {
-		s.writePicture(picture, decodeTime, presentationTime)
-	}
-}
-
-// writeLengthPrefixed outputs an access unit in the format of MP4 and RTMP.
-func (s *stream) writeLengthPrefixed(data []byte, lengthSize int, decodeTime, presentationTime time.Duration) {
-	units, err := h264.SplitLengthPrefixed(data, lengthSize)
-	if err != nil {
-		s.reportVideoLoss(err)
-	}
-	s.writeAccessUnit(units, true, decodeTime, presentationTime)
-}
-
 // buildPicture normalizes an access unit, and notes that the source is alive.
 func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	if len(units) > 0 {
@@ -140,7 +115,8 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	}
 	picture := s.normalizer.Normalize(units, isComplete)
 	if size := len(picture.Payload); size > media.MaxPayloadSize {
-		s.reportVideoLoss(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate",
+		s.normalizer.MarkLoss()
+		s.reportDamage(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate",
 			size, media.MaxPayloadSize))
 		return h264.Picture{}
 	}
@@ -150,7 +126,7 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	return picture
 }
 
-func (s *stream) writePicture(picture h264.Picture, decodeTime, presentationTime time.Duration) {
+func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
 	if s.frameCount++; s.frameCount == 1 {
 		s.setError(nil)
 		if !s.isRecorded {
@@ -159,18 +135,15 @@ func (s *stream) writePicture(picture h264.Picture, decodeTime, presentationTime
 	}
 	frame := Frame{
 		Track:              media.TrackVideo,
-		PresentationOffset: presentationTime - decodeTime,
+		PresentationOffset: times.presentationTime - times.decodeTime,
 		Keyframe:           picture.IsKeyframe,
 		Damaged:            picture.IsDamaged,
 		Payload:            picture.Payload,
 	}
-	s.writeFrame(&timedFrame{Frame: frame, decodeTime: decodeTime, isFirst: s.frameCount == 1})
+	s.writeFrame(&timedFrame{Frame: frame, decodeTime: times.decodeTime, arrived: times.arrived, isFirst: s.frameCount == 1})
 }
 
 func (s *stream) writeFrame(frame *timedFrame) {
-	if frame.arrived = s.config.Now(); frame.Track == media.TrackVideo && s.pictureArrival != nil {
-		frame.arrived = *s.pictureArrival
-	}
 	frame.followsPicture = s.frameCount > 0
 	frame.isRecorded, frame.isPiped = s.isRecorded, s.isPiped
 	s.output(frame)

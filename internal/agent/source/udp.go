@@ -147,17 +147,17 @@ func (r *udpReceiver) detectOverrun(message []byte) bool {
 	return hasDropped && r.hasFilled
 }
 
-func (r *udpReceiver) receiveDatagram() (data []byte, followsLoss bool, err error) {
+func (r *udpReceiver) receiveDatagram() (datagram, error) {
 	var control [32]byte
 	size, controlSize, _, _, err := r.connection.ReadMsgUDPAddrPort(r.buffer, control[:])
 	if err != nil {
-		return nil, false, err
+		return datagram{}, err
 	}
-	data, followsLoss = r.buffer[:size], r.detectOverrun(control[:controlSize])
+	data, followsLoss := r.buffer[:size], r.detectOverrun(control[:controlSize])
 	var packet rtp.Packet
 	isRTP := packet.Unmarshal(data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
 	if isRTP && len(packet.Payload)%tsPacketSize == 0 && bytes.HasPrefix(packet.Payload, []byte{tsSyncByte}) {
-		return packet.Payload, r.sequence.detectLoss(&packet), nil
+		return datagram{data: packet.Payload, followsLoss: r.sequence.detectLoss(&packet)}, nil
 	}
-	return data, followsLoss, nil
+	return datagram{data: data, followsLoss: followsLoss, isUnnumbered: true}, nil
 }

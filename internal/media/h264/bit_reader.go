@@ -1,6 +1,14 @@
 package h264
 
-import "github.com/bluenviron/mediacommon/v2/pkg/bits"
+import (
+	"bytes"
+	"errors"
+	mathbits "math/bits"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+)
+
+var errSyntax = errors.New("a syntax element is out of range")
 
 // bitReader reads the fields of an RBSP. After the first error, every field is zero.
 type bitReader struct {
@@ -30,5 +38,29 @@ func (r *bitReader) readGolomb() (value uint32) {
 func (r *bitReader) skipGolombs(count int) {
 	for range count {
 		r.readGolomb()
+	}
+}
+
+func (r *bitReader) readSignedGolomb() int {
+	code := r.readGolomb()
+	return int(code/2+code%2) * (2*int(code%2) - 1)
+}
+
+// skipToByte skips the rest of the current byte, and byteCount more.
+func (r *bitReader) skipToByte(byteCount int) {
+	end := (r.position+7)/8 + byteCount
+	r.checkSyntax(end <= len(r.data))
+	r.position = 8 * min(end, len(r.data))
+}
+
+// hasMoreData reports whether a field remains before the stop bit.
+func (r *bitReader) hasMoreData() bool {
+	data := bytes.TrimRight(r.data, "\x00")
+	return len(data) > 0 && r.position < 8*len(data)-1-mathbits.TrailingZeros8(data[len(data)-1])
+}
+
+func (r *bitReader) checkSyntax(isValid bool) {
+	if !isValid {
+		r.err = errSyntax
 	}
 }

@@ -15,9 +15,8 @@ const (
 // at each IDR picture (H.264 section 7.4.3). The zero value has seen no picture.
 type ReferenceTracker struct {
 	parameters parsedParameters
-	// last is the header of the latest picture, if isLastKnown is set.
-	last        sliceHeader
-	isLastKnown bool
+	// last is the header of the latest picture.
+	last SliceHeader
 }
 
 // AddPicture takes the next payload in decoding order, and reports whether its frame_num shows that no
@@ -33,12 +32,16 @@ func (t *ReferenceTracker) addUnits(units [][]byte) pictureOrder {
 	for _, unit := range units {
 		t.parameters.addUnit(unit)
 	}
-	previous, isPreviousKnown := t.last, t.isLastKnown
-	t.isLastKnown = false
+	previous := t.last
+	t.last = SliceHeader{}
 	if index := slices.IndexFunc(units, IsSlice); index >= 0 {
-		t.last, t.isLastKnown = t.parameters.parseSliceHeader(units[index])
+		t.last = t.parameters.parseSliceHeader(units[index])
 	}
-	if !isPreviousKnown || !t.isLastKnown {
+	return compareFrameNumbers(previous, t.last)
+}
+
+func compareFrameNumbers(previous, next SliceHeader) pictureOrder {
+	if !previous.IsKnown || !next.IsKnown {
 		return orderUnknown
 	}
 	if previous.resetsFrameNumber {
@@ -49,10 +52,10 @@ func (t *ReferenceTracker) addUnits(units [][]byte) pictureOrder {
 		expected = (expected + 1) % previous.maxFrameNumber
 	}
 	// Both fields of a frame have one frame_num, so it does not show that one of them is missing.
-	switch number := t.last.frameNumber; {
-	case number == expected && !previous.isField && !t.last.isField:
+	switch number := next.frameNumber; {
+	case number == expected && !previous.isField && !next.isField:
 		return orderConsecutive
-	case number == expected, number == previous.frameNumber && previous.isField, t.last.isIDR, t.last.allowsGaps:
+	case number == expected, number == previous.frameNumber && previous.isField, next.isIDR, next.sps.GapsInFrameNumValueAllowedFlag:
 		return orderUnknown
 	default:
 		return orderGap

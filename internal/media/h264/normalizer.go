@@ -21,6 +21,9 @@ const (
 	// maxKeyframeInterval is the number of pictures without an IDR picture or a recovery point after which a stream
 	// is taken to have none. An encoder that marks its keyframes may refer across its other intra pictures.
 	maxKeyframeInterval = 300
+	// maxInitialFailures is the number of intra pictures at the start of a stream after which, if none could be parsed, the
+	// cause is taken to be the encoder and not loss.
+	maxInitialFailures = 3
 )
 
 // Picture is one normalized access unit.
@@ -36,6 +39,8 @@ type Picture struct {
 type Normalizer struct {
 	// Orientation, unless it is zero, is added to each picture as an SEI message.
 	Orientation Orientation
+	// ChecksSliceData makes Normalize parse every I slice, to find a loss that the container does not show.
+	ChecksSliceData bool
 
 	sps, pps   map[uint32][]byte
 	references ReferenceTracker
@@ -45,6 +50,9 @@ type Normalizer struct {
 	started, isIntact bool
 	// intraHoldoff is the number of pictures for which an intra picture is not yet taken as a keyframe.
 	intraHoldoff int
+	// initialFailureCount is the number of pictures that checkSliceData refused before hasValidSliceData was set.
+	initialFailureCount int
+	hasValidSliceData   bool
 }
 
 // MarkLoss reports that pictures may be missing before the next access unit.
@@ -68,7 +76,7 @@ func (n *Normalizer) Normalize(units [][]byte, isComplete bool) Picture {
 		}
 		return Picture{}
 	}
-	isComplete = isComplete && slices.ContainsFunc(units, isFirstSlice)
+	isComplete = isComplete && slices.ContainsFunc(units, isFirstSlice) && n.checkSliceData(units)
 	if n.references.addUnits(units) == orderGap || !isComplete {
 		n.MarkLoss()
 	}
@@ -104,23 +112,16 @@ func (n *Normalizer) AddParameterSets(units ...[]byte) {
 	}
 }
 
-// SplitAccessUnits divides consecutive NAL units into those of each frame. The two fields of a frame stay together.
-func (n *Normalizer) SplitAccessUnits(units [][]byte) (accessUnits [][][]byte) {
-	start, slicesEnd := 0, 0
-	isFirstField := false
-	for index, unit := range units {
-		if n.references.parameters.addUnit(unit); isFirstSlice(unit) {
-			header, _ := n.references.parameters.parseSliceHeader(unit) // An unknown picture is taken as a frame.
-			if slicesEnd > start && (!isFirstField || !header.isField) {
-				accessUnits, start = append(accessUnits, units[start:slicesEnd]), slicesEnd
-			}
-			isFirstField = header.isField && !isFirstField
-		}
-		if IsSlice(unit) {
-			slicesEnd = index + 1
-		}
+// checkSliceData reports whether the I slices among units are whole, as far as that is known.
+func (n *Normalizer) checkSliceData(units [][]byte) bool {
+	if !n.ChecksSliceData || n.initialFailureCount == maxInitialFailures {
+		return true
 	}
-	return append(accessUnits, units[start:])
+	isChecked, isComplete := n.references.parameters.checkIntraSlices(units)
+	if n.hasValidSliceData = n.hasValidSliceData || isChecked && isComplete; !isComplete && !n.hasValidSliceData {
+		n.initialFailureCount++
+	}
+	return isComplete
 }
 
 // collectUnits returns the leading units and those of units that a payload keeps.

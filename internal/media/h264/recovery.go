@@ -57,7 +57,7 @@ func (t *RefreshTracker) AddPicture(payload []byte) (isComplete bool) {
 	if header := t.references.last; !t.started || header.isIDR {
 		point, _ := findRecoveryPoint(units)
 		t.started, t.remainingCount = true, point.frameCount
-	} else if t.references.isLastKnown {
+	} else if header.IsKnown {
 		t.remainingCount -= min(t.remainingCount, (header.frameNumber-previousNumber)%header.maxFrameNumber)
 	} else {
 		t.remainingCount--

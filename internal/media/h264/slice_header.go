@@ -42,7 +42,7 @@ func isIntraReference(units [][]byte) bool {
 	})
 }
 
-// pictureParameters has the fields of a PPS on which a slice header's layout depends (H.264 section 7.3.2.2).
+// pictureParameters has the fields of a PPS on which a slice's layout depends (H.264 section 7.3.2.2).
 type pictureParameters struct {
 	spsID               uint32
 	hasBottomFieldOrder bool
@@ -50,6 +50,9 @@ type pictureParameters struct {
 	// hasWeights is indexed by a slice's number of reference lists.
 	hasWeights        [3]bool
 	hasRedundantCount bool
+
+	initialQuantizer                                    int
+	usesCABAC, hasDeblockingControl, allows8x8Transform bool
 }
 
 // parsedParameters holds a stream's parameter sets by identifier. One that cannot be parsed is nil.
@@ -71,74 +74,96 @@ func (p *parsedParameters) addUnit(unit []byte) {
 		r := newUnitReader(unit, maxHeaderSize)
 		id := min(r.readGolomb(), maxPPSID)
 		pps := &pictureParameters{spsID: min(r.readGolomb(), maxSPSID)}
-		r.readFlag() // entropy_coding_mode_flag
+		pps.usesCABAC = r.readFlag()
 		pps.hasBottomFieldOrder = r.readFlag()
 		hasSliceGroups := r.readGolomb() > 0
 		pps.referenceCounts = [2]uint32{r.readGolomb() + 1, r.readGolomb() + 1}
 		pps.hasWeights = [3]bool{false, r.readFlag(), r.readBits(2) == 1}
-		r.skipGolombs(3) // quantization parameters
-		r.readBits(2)    // deblocking and intra prediction flags
+		pps.initialQuantizer = 26 + r.readSignedGolomb()
+		r.skipGolombs(2) // other quantization parameters
+		pps.hasDeblockingControl = r.readFlag()
+		r.readFlag() // constrained_intra_pred_flag
 		pps.hasRedundantCount = r.readFlag()
+		pps.allows8x8Transform = r.hasMoreData() && r.readFlag()
 		if p.pps[id] = pps; r.err != nil || hasSliceGroups {
 			p.pps[id] = nil
 		}
 	}
 }
 
-// sliceHeader has the fields that order a stream's reference pictures.
-type sliceHeader struct {
-	frameNumber, maxFrameNumber uint32
-	isIDR, isReference          bool
-	isField, allowsGaps         bool
+// pictureIdentity has the fields that are the same in all slices of a frame or field.
+type pictureIdentity struct {
+	// orderCount is pic_order_cnt_lsb, or the code of delta_pic_order_cnt[0].
+	frameNumber, idrID, orderCount uint32
+	isIDR, isReference             bool
+	isField, isBottomField         bool
+}
+
+// SliceHeader has the fields that delimit and order a stream's pictures.
+type SliceHeader struct {
+	// IsKnown is false if pictureIdentity is cut off, or a parameter set is missing. Only isFirstSlice is then set.
+	IsKnown bool
+	pictureIdentity
+	sps *codec.SPS
+	pps *pictureParameters
+
+	firstMacroblock uint32
+	// maxOrderCount is 0 if the slice has no pic_order_cnt_lsb.
+	maxFrameNumber, maxOrderCount uint32
+	isFirstSlice                  bool
+	// isRepetition is set for a redundant slice or a second color plane, whose macroblocks another slice has too.
+	isRepetition bool
 	// resetsFrameNumber is set by memory_management_control_operation 5.
 	resetsFrameNumber bool
+	// hasParsableData is set if parseIntraSlice supports the slice.
+	hasParsableData bool
 }
 
-// parseSliceHeader follows H.264 section 7.3.3.
-func (p *parsedParameters) parseSliceHeader(unit []byte) (header sliceHeader, ok bool) {
-	r := newUnitReader(unit, maxHeaderSize)
-	r.skipGolombs(1) // first_mb_in_slice
-	listCount := referenceListCounts[r.readGolomb()%sliceTypeCount]
+func (p *parsedParameters) parseSliceHeader(unit []byte) SliceHeader {
+	return p.readSliceHeader(newUnitReader(unit, maxHeaderSize), unit)
+}
+
+// readSliceHeader follows H.264 section 7.3.3 to the end of dec_ref_pic_marking.
+func (p *parsedParameters) readSliceHeader(r *bitReader, unit []byte) SliceHeader {
+	header := SliceHeader{firstMacroblock: r.readGolomb(), isFirstSlice: isFirstSlice(unit)}
+	sliceType := r.readGolomb() % sliceTypeCount
 	pps := p.pps[min(r.readGolomb(), maxPPSID)]
 	if pps == nil || p.sps[pps.spsID] == nil {
-		return sliceHeader{}, false
+		return SliceHeader{isFirstSlice: header.isFirstSlice}
 	}
 	sps := p.sps[pps.spsID]
-	if sps.SeparateColourPlaneFlag {
-		r.readBits(2)
+	header.sps, header.pps = sps, pps
+	header.isIDR, header.isReference = getUnitType(unit) == codec.NALUTypeIDR, unit[0]&referenceMask != 0
+	if header.readIdentity(r); r.err != nil {
+		return SliceHeader{isFirstSlice: header.isFirstSlice}
 	}
-	header = sliceHeader{
-		frameNumber:    r.readBits(4 + int(sps.Log2MaxFrameNumMinus4)),
-		maxFrameNumber: 16 << sps.Log2MaxFrameNumMinus4,
-		isIDR:          getUnitType(unit) == codec.NALUTypeIDR,
-		isReference:    unit[0]&referenceMask != 0,
-		isField:        !sps.FrameMbsOnlyFlag && r.readFlag(),
-		allowsGaps:     sps.GapsInFrameNumValueAllowedFlag,
-	}
-	if ok = r.err == nil; header.isReference && !header.isIDR {
-		skipPictureOrder(r, sps, pps, header.isField)
-		skipReferenceLists(r, sps, pps, listCount)
+	if header.IsKnown = true; header.isIDR {
+		r.readBits(2) // no_output_of_prior_pics_flag, long_term_reference_flag
+	} else if header.isReference {
+		skipReferenceLists(r, sps, pps, referenceListCounts[sliceType])
 		header.resetsFrameNumber = readResetOperation(r)
 	}
-	return header, ok
+	header.hasParsableData = sliceType == sliceI && !header.isRepetition && getUnitType(unit) != codec.NALUTypeDataPartitionA &&
+		sps.FrameMbsOnlyFlag && sps.ChromaFormatIdc == 1 && max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxWidthInMacroblocks
+	return header
 }
 
-func skipPictureOrder(r *bitReader, sps *codec.SPS, pps *pictureParameters, isField bool) {
-	bottomFieldCount := 0
-	if isField {
-		r.readFlag() // bottom_field_flag
-	} else if pps.hasBottomFieldOrder {
-		bottomFieldCount = 1
+func (h *SliceHeader) readIdentity(r *bitReader) {
+	h.isRepetition = h.sps.SeparateColourPlaneFlag && r.readBits(2) > 0
+	h.frameNumber, h.maxFrameNumber = r.readBits(4+int(h.sps.Log2MaxFrameNumMinus4)), 16<<h.sps.Log2MaxFrameNumMinus4
+	h.isField = !h.sps.FrameMbsOnlyFlag && r.readFlag()
+	if h.isBottomField = h.isField && r.readFlag(); h.isIDR {
+		h.idrID = r.readGolomb()
 	}
-	if sps.PicOrderCntType == 0 {
-		r.readBits(4 + int(sps.Log2MaxPicOrderCntLsbMinus4))
+	bottomFieldCount := countFlag(h.pps.hasBottomFieldOrder && !h.isField)
+	if h.sps.PicOrderCntType == 0 {
+		h.orderCount, h.maxOrderCount = r.readBits(4+int(h.sps.Log2MaxPicOrderCntLsbMinus4)), 16<<h.sps.Log2MaxPicOrderCntLsbMinus4
 		r.skipGolombs(bottomFieldCount)
-	} else if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
-		r.skipGolombs(1 + bottomFieldCount)
+	} else if h.sps.PicOrderCntType == 1 && !h.sps.DeltaPicOrderAlwaysZeroFlag {
+		h.orderCount = r.readGolomb()
+		r.skipGolombs(bottomFieldCount)
 	}
-	if pps.hasRedundantCount {
-		r.skipGolombs(1)
-	}
+	h.isRepetition = h.pps.hasRedundantCount && r.readGolomb() > 0 || h.isRepetition
 }
 
 // skipReferenceLists skips the sizes, modifications and weights of a slice's reference lists.
@@ -178,15 +203,16 @@ func skipReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, li
 }
 
 // readResetOperation reads the dec_ref_pic_marking of a picture that is not an IDR picture.
-func readResetOperation(r *bitReader) bool {
+func readResetOperation(r *bitReader) (hasReset bool) {
 	const resetOperation = 5
 	argumentCounts := [...]int{1: 1, 2: 1, 3: 2, 4: 1, 6: 1}
 	for isAdaptive := r.readFlag(); isAdaptive; {
 		operation := r.readGolomb()
-		if operation >= uint32(len(argumentCounts)) || argumentCounts[operation] == 0 {
-			return operation == resetOperation
+		if operation >= uint32(len(argumentCounts)) || operation == 0 {
+			break
 		}
+		hasReset = hasReset || operation == resetOperation
 		r.skipGolombs(argumentCounts[operation])
 	}
-	return false
+	return hasReset
 }

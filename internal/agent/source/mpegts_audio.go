@@ -11,64 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
 )
-
-// tsVideo divides the video track's PES packets into access units. A timestamp usually has one packet and one picture,
-// but may have several of either.
-type tsVideo struct {
-	stream  *stream
-	packets pesAssembler
-
-	// data is the byte stream of the current timestamp.
-	data                         []byte
-	isTruncated                  bool
-	decodeTime, presentationTime time.Duration
-	// dividesPictures is set once a timestamp has had several packets, so that a whole packet need not end a picture.
-	dividesPictures bool
-	// timestampStep is the latest increase of decodeTime.
-	timestampStep time.Duration
-}
-
-func (v *tsVideo) startPES(packet pesPacket) {
-	if !packet.hasTime || packet.presentationTime == v.presentationTime && len(v.data) > 0 {
-		return
-	}
-	if step := packet.decodeTime - v.decodeTime; step > 0 && step <= maxLiveTimestampJump {
-		v.timestampStep = step
-	}
-	v.flushPictures(true)
-	if v.stream.pictureArrival == nil || packet.presentationTime != v.presentationTime {
-		v.stream.pictureArrival = new(v.stream.config.Now())
-	}
-	v.decodeTime, v.presentationTime = packet.decodeTime, packet.presentationTime
-}
-
-func (v *tsVideo) addPES(packet pesPacket) {
-	v.startPES(packet) // The header may have been longer than the first transport packet.
-	v.dividesPictures = v.dividesPictures || len(v.data) > 0
-	v.data = append(v.data, packet.data...)
-	v.isTruncated = v.isTruncated || !packet.isComplete
-	if len(v.data) > maxUnparsedBytes {
-		v.markLoss()
-	}
-}
-
-func (v *tsVideo) markLoss() {
-	v.flushPictures(false)
-	v.stream.reportVideoLoss(errPacketLoss)
-}
-
-// flushPictures outputs the pictures of the current timestamp. hasEnded is set if no packet is missing after them.
-func (v *tsVideo) flushPictures(hasEnded bool) {
-	isComplete := !v.isTruncated && (hasEnded || !v.dividesPictures)
-	accessUnits := v.stream.normalizer.SplitAccessUnits(h264.SplitAnnexB(v.data))
-	for index, units := range accessUnits {
-		offset := v.timestampStep * time.Duration(index) / time.Duration(len(accessUnits))
-		v.stream.writeAccessUnit(units, isComplete, v.decodeTime+offset, v.presentationTime+offset)
-	}
-	v.data, v.isTruncated = nil, false
-}
 
 // tsAudio divides the audio track's PES packets into audio packets.
 type tsAudio struct {

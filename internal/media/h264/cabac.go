@@ -1,0 +1,204 @@
+package h264
+
+import "math/bits"
+
+// The first context of each syntax element (H.264 table 9-34), and of each block category (table 9-40).
+const (
+	contextMacroblockType = 3
+	contextQuantizerDelta = 60
+	contextChromaMode     = 64
+	contextPredictionFlag = 68
+	contextPredictionMode = 69
+	contextLumaPattern    = 73
+	contextChromaPattern  = 77
+	contextCodedBlockFlag = 85
+	contextTransformFlag  = 399
+	contextCount          = 436
+)
+
+var blockContexts = [...]struct{ significant, last, level int }{
+	{105, 166, 227}, {120, 181, 237}, {134, 195, 247}, {149, 210, 257}, {152, 213, 266}, {402, 417, 426},
+}
+
+// cabacReader is the entropyReader for arithmetic coding (H.264 section 9.3).
+type cabacReader struct {
+	bits               *bitReader
+	codeRange, offset  uint32
+	contexts           [contextCount]struct{ state, mostProbable uint8 }
+	hadQuantizerChange bool
+}
+
+func newCABACReader(input *bitReader, quantizer int) *cabacReader {
+	r := &cabacReader{bits: input}
+	for first, pairs := range contextInitializers {
+		for index := range len(pairs) / 2 {
+			state := min(max(int(pairs[2*index])*min(max(quantizer, 0), 51)>>4+int(pairs[2*index+1]), 1), 126)
+			context := &r.contexts[first+index]
+			context.state, context.mostProbable = uint8(max(63-state, state-64)), uint8(state/64)
+		}
+	}
+	return r
+}
+
+func countFlag(flag bool) int {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+func (r *cabacReader) restart() {
+	r.bits.skipToByte(0)
+	r.codeRange, r.offset, r.hadQuantizerChange = 510, r.bits.readBits(9), false
+}
+
+func (r *cabacReader) renormalize() {
+	if shift := 9 - bits.Len32(r.codeRange); shift > 0 {
+		r.codeRange, r.offset = r.codeRange<<shift, r.offset<<shift|r.bits.readBits(shift)
+	}
+}
+
+func (r *cabacReader) readDecision(contextIndex int) bool {
+	context := &r.contexts[contextIndex]
+	value, leastRange := context.mostProbable, uint32(leastProbableRanges[context.state][r.codeRange>>6&3])
+	if r.codeRange -= leastRange; r.offset < r.codeRange {
+		context.state = min(context.state+1, 62)
+	} else {
+		if value ^= 1; context.state == 0 {
+			context.mostProbable = value
+		}
+		r.offset, r.codeRange, context.state = r.offset-r.codeRange, leastRange, leastProbableTransitions[context.state]
+	}
+	r.renormalize()
+	return value == 1
+}
+
+func (r *cabacReader) readBypass() bool {
+	if r.offset = r.offset<<1 | r.bits.readBits(1); r.offset < r.codeRange {
+		return false
+	}
+	r.offset -= r.codeRange
+	return true
+}
+
+func (r *cabacReader) readTermination() bool {
+	if r.codeRange -= 2; r.offset >= r.codeRange {
+		return true
+	}
+	r.renormalize()
+	return false
+}
+
+// readUnary returns the number of decisions before a zero, up to limit.
+func (r *cabacReader) readUnary(contextIndex, limit int) (count int) {
+	for count < limit && r.readDecision(contextIndex) {
+		count++
+	}
+	return count
+}
+
+func (r *cabacReader) readMacroblockType(left, top *macroblock) uint32 {
+	const first = contextMacroblockType
+	if !r.readDecision(first + countFlag(left.mbType != typeIntraNxN) + countFlag(top.mbType != typeIntraNxN)) {
+		return typeIntraNxN
+	}
+	if r.readTermination() {
+		return typePCM
+	}
+	mbType := 1 + 12*countFlag(r.readDecision(first+3))
+	if r.readDecision(first + 4) {
+		mbType += 4 + 4*countFlag(r.readDecision(first+5))
+	}
+	return uint32(mbType + 2*countFlag(r.readDecision(first+6)) + countFlag(r.readDecision(first+7)))
+}
+
+func (r *cabacReader) readTransformFlag(left, top *macroblock) bool {
+	return r.readDecision(contextTransformFlag + countFlag(left.uses8x8Transform) + countFlag(top.uses8x8Transform))
+}
+
+func (r *cabacReader) skipPredictionMode() {
+	if !r.readDecision(contextPredictionFlag) {
+		for range 3 {
+			r.readDecision(contextPredictionMode)
+		}
+	}
+}
+
+func (r *cabacReader) readChromaMode(left, top *macroblock) bool {
+	isNonzero := r.readDecision(contextChromaMode + countFlag(left.hasChromaMode) + countFlag(top.hasChromaMode))
+	if isNonzero {
+		r.readUnary(contextChromaMode+3, 2)
+	}
+	return isNonzero
+}
+
+func (r *cabacReader) readCodedBlockPattern(left, top *macroblock) (pattern uint32) {
+	for quadrant := range 4 {
+		leftPattern := [...]uint32{left.codedBlockPattern, pattern}[quadrant%2]
+		topPattern := [...]uint32{top.codedBlockPattern, pattern}[quadrant/2]
+		if r.readDecision(contextLumaPattern + int(^leftPattern>>(quadrant^1)&1+^topPattern>>(quadrant^2)&1*2)) {
+			pattern |= 1 << quadrant
+		}
+	}
+	for level := range uint32(2) {
+		increment := countFlag(left.codedBlockPattern>>4 > level) + 2*countFlag(top.codedBlockPattern>>4 > level)
+		if !r.readDecision(contextChromaPattern + 4*int(level) + increment) {
+			break
+		}
+		pattern += 1 << 4
+	}
+	return pattern
+}
+
+func (r *cabacReader) skipQuantizerDelta(isPresent bool) {
+	const limit = 128
+	r.hadQuantizerChange = isPresent && r.readDecision(contextQuantizerDelta+countFlag(r.hadQuantizerChange))
+	if r.hadQuantizerChange && r.readDecision(contextQuantizerDelta+2) {
+		r.bits.checkSyntax(r.readUnary(contextQuantizerDelta+3, limit) < limit)
+	}
+}
+
+func (r *cabacReader) readBlock(category blockCategory, leftCount, topCount int8) (count int8) {
+	flagContext := contextCodedBlockFlag + 4*int(category) + countFlag(leftCount != 0) + 2*countFlag(topCount != 0)
+	if category != blockLuma8x8 && !r.readDecision(flagContext) {
+		return 0
+	}
+	contexts := blockContexts[category]
+	for index := range maxCoefficientCounts[category] - 1 {
+		significant, last := index, index
+		if category == blockLuma8x8 {
+			significant, last = int(significantIncrements8x8[index]), int(lastIncrements8x8[index])
+		}
+		if r.readDecision(contexts.significant + significant) {
+			if r.readDecision(contexts.last + last) {
+				break
+			}
+			count++
+		}
+	}
+	r.skipLevels(contexts.level, count+1)
+	return count + 1
+}
+
+func (r *cabacReader) skipLevels(firstContext int, count int8) {
+	const maxPrefix, maxSuffixBits = 13, 32
+	oneCount, largerCount := 0, 0
+	for range count {
+		if !r.readDecision(firstContext + countFlag(largerCount == 0)*min(1+oneCount, 4)) {
+			oneCount++
+		} else if largerCount++; r.readUnary(firstContext+4+min(largerCount, 5), maxPrefix) == maxPrefix {
+			suffixBits := 0
+			for suffixBits < maxSuffixBits && r.readBypass() {
+				suffixBits++
+			}
+			for range suffixBits {
+				r.readBypass()
+			}
+		}
+		r.readBypass() // sign
+	}
+}
+
+func (r *cabacReader) checkEndOfSlice(expected bool) {
+	r.bits.checkSyntax(r.readTermination() == expected)
+}

@@ -1,0 +1,112 @@
+package h264
+
+import "strings"
+
+// codeTable is a binary tree of code words. A child is the index of a node, the complement of a value, or 0 for no code word.
+type codeTable [][2]int16
+
+// newCodeTables takes the code words of each table in the order of their values. A "-" skips a value.
+func newCodeTables(texts ...string) (tables []codeTable) {
+	for _, text := range texts {
+		table := make(codeTable, 1)
+		for value, word := range strings.Fields(text) {
+			node := int16(0)
+			for index, digit := range strings.Trim(word, "-") {
+				if index == len(word)-1 {
+					table[node][digit-'0'] = ^int16(value)
+				} else if table[node][digit-'0'] == 0 {
+					table[node][digit-'0'] = int16(len(table))
+					table = append(table, [2]int16{})
+				}
+				node = table[node][digit-'0']
+			}
+		}
+		tables = append(tables, table)
+	}
+	return tables
+}
+
+// cavlcReader is the entropyReader for variable-length codes (H.264 section 9.2).
+type cavlcReader struct{ *bitReader }
+
+func (r cavlcReader) readCode(table codeTable) int {
+	node := table[0][r.readBits(1)]
+	for node > 0 {
+		node = table[node][r.readBits(1)]
+	}
+	r.checkSyntax(node != 0)
+	return max(int(^node), 0)
+}
+
+func (r cavlcReader) readBoundedGolomb(limit uint32) uint32 {
+	value := r.readGolomb()
+	r.checkSyntax(value <= limit)
+	return min(value, limit)
+}
+
+func (cavlcReader) restart()                                     {}
+func (cavlcReader) checkEndOfSlice(bool)                         {} // Only the end of the data ends a slice.
+func (r cavlcReader) readMacroblockType(_, _ *macroblock) uint32 { return r.readBoundedGolomb(typePCM) }
+func (r cavlcReader) readTransformFlag(_, _ *macroblock) bool    { return r.readFlag() }
+func (r cavlcReader) readChromaMode(_, _ *macroblock) bool       { return r.readBoundedGolomb(3) > 0 }
+
+func (r cavlcReader) skipPredictionMode() {
+	if !r.readFlag() {
+		r.readBits(3)
+	}
+}
+
+func (r cavlcReader) readCodedBlockPattern(_, _ *macroblock) uint32 {
+	return uint32(intraBlockPatterns[r.readBoundedGolomb(uint32(len(intraBlockPatterns)-1))])
+}
+
+func (r cavlcReader) skipQuantizerDelta(isPresent bool) { r.skipGolombs(countFlag(isPresent)) }
+
+func (r cavlcReader) readBlock(category blockCategory, leftCount, topCount int8) int8 {
+	predicted := max(leftCount, topCount, 0)
+	if leftCount != unavailable && topCount != unavailable {
+		predicted = (leftCount + topCount + 1) / 2
+	}
+	tokenTable, zeroTables := tokenTables[[...]int{0, 1, 2, 2, 3}[min(predicted/2, 4)]], totalZeroTables
+	if category == blockChromaDC {
+		tokenTable, zeroTables = tokenTables[4], chromaTotalZeroTables
+	}
+	token := r.readCode(tokenTable)
+	count, zeroCount := token/4, 0
+	r.skipLevels(count, token%4)
+	if count > 0 && count < maxCoefficientCounts[category] {
+		zeroCount = r.readCode(zeroTables[count-1])
+	}
+	r.checkSyntax(count+zeroCount <= maxCoefficientCounts[category])
+	for index := 1; index < count && zeroCount > 0; index++ {
+		zeroCount -= r.readCode(runTables[min(zeroCount, len(runTables))-1])
+	}
+	r.checkSyntax(zeroCount >= 0)
+	return int8(count)
+}
+
+func (r cavlcReader) skipLevels(count, trailingOneCount int) {
+	const maxPrefix, maxSuffixLength = 31, 6
+	for range trailingOneCount {
+		r.readFlag() // sign
+	}
+	suffixLength := countFlag(count > 10 && trailingOneCount < 3)
+	for index := trailingOneCount; index < count; index++ {
+		prefix := 0
+		for prefix < maxPrefix && !r.readFlag() {
+			prefix++
+		}
+		code := prefix<<suffixLength + 2*countFlag(index == trailingOneCount && trailingOneCount < 3)
+		switch { // An escape code is above every threshold, whatever its suffix.
+		case prefix >= 15:
+			r.readBits(prefix - 3)
+		case prefix == 14 && suffixLength == 0:
+			r.readBits(4)
+		case suffixLength > 0:
+			code += int(r.readBits(suffixLength))
+		}
+		if suffixLength = max(suffixLength, 1); code/2+1 > 3<<(suffixLength-1) {
+			suffixLength = min(suffixLength+1, maxSuffixLength)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package h264
+
+import "time"
+
+// FrameRateTracker finds missing pictures for which frame_num has no gap: non-reference pictures, a multiple of its modulus,
+// and those before or around an IDR picture. The zero value has seen no picture.
+//
+// A gap in the timestamps may also be a variable frame rate. It is a loss only if the encoder has counted the missing pictures.
+type FrameRateTracker struct {
+	decodeTime, presentationTime, frameInterval time.Duration
+	// position is the number of frame intervals from the latest IDR picture to the latest picture, in presentation order.
+	position int
+	// isConstant is set if every picture since that IDR picture has had the count of its position.
+	isConstant bool
+	// idrInterval is the position of that IDR picture after the one before it, or 0 if the rate was not constant.
+	idrInterval            int
+	hasNonReferencePicture bool
+}
+
+// AddPicture takes the next picture in decoding order, and reports whether pictures are missing before it.
+func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentationTime time.Duration) (followsLoss bool) {
+	interval := decodeTime - t.decodeTime
+	hasGap := t.isConstant && t.frameInterval > 0 && interval > t.frameInterval*3/2
+	if !t.isConstant {
+		t.frameInterval = 0
+	} else if !hasGap {
+		t.frameInterval = interval
+	}
+	if t.isConstant = t.isConstant && header.IsKnown && t.frameInterval > 0; t.isConstant {
+		t.position += int((presentationTime - t.presentationTime).Round(t.frameInterval) / t.frameInterval)
+	}
+	t.decodeTime, t.presentationTime = decodeTime, presentationTime
+	t.hasNonReferencePicture = t.hasNonReferencePicture || header.IsKnown && !header.isReference
+	if hasGap && t.idrInterval > 0 && t.position >= t.idrInterval {
+		t.position %= t.idrInterval
+	}
+	if header.isIDR {
+		followsLoss = hasGap && t.position == 0
+		if t.idrInterval = 0; t.isConstant && !hasGap {
+			t.idrInterval = t.position
+		}
+		t.position, t.isConstant = 0, true
+		return followsLoss
+	}
+	matchesFrameNumber := t.isConstant && uint32(t.position)%header.maxFrameNumber == header.frameNumber
+	matchesOrderCount := t.isConstant && header.maxOrderCount > 0 && uint32(2*t.position)%header.maxOrderCount == header.orderCount
+	t.isConstant = matchesFrameNumber || matchesOrderCount
+	// Some encoders advance the order count for a picture that they skip, so frame_num decides if it counts every picture.
+	if t.hasNonReferencePicture {
+		return hasGap && matchesOrderCount
+	}
+	return hasGap && matchesFrameNumber
+}

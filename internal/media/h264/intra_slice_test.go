@@ -1,0 +1,97 @@
+package h264
+
+import (
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// encodeIntraPictures returns the NAL units of each of six intra pictures.
+func encodeIntraPictures(t testing.TB, size, options string) [][][]byte {
+	arguments := "-f lavfi -i testsrc2=size=" + size + " -frames 6 -c:v libx264 -threads 1 -g 1 " + options + " -f h264 -"
+	byteStream, err := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...).Output()
+	require.NoError(t, err)
+	return splitPictures(byteStream)
+}
+
+func splitPictures(byteStream []byte) (pictures [][][]byte) {
+	var splitter Splitter
+	var leading [][]byte
+	for _, unit := range SplitAnnexB(byteStream) {
+		if leading = append(leading, unit); IsSlice(unit) {
+			if _, boundary := splitter.ClassifySlice(unit); boundary != SamePicture {
+				pictures = append(pictures, nil)
+			}
+			pictures[len(pictures)-1], leading = append(pictures[len(pictures)-1], leading...), nil
+		}
+		splitter.AddUnit(unit)
+	}
+	return pictures
+}
+
+func TestIntraPictureIsDamagedOnlyIfBytesAreMissing(t *testing.T) {
+	for _, options := range []string{
+		"-crf 23", "-crf 50", "-profile:v main -slices 4", "-x264-params slice-max-mbs=7:no-deblock=1", "-pix_fmt yuv420p10le -qp 3",
+		"-vf noise=alls=100 -qp 1 -psy 0", // Most macroblocks are PCM.
+	} {
+		for _, coder := range []string{" -coder cabac", " -coder cavlc"} {
+			t.Run(options+coder, func(t *testing.T) {
+				t.Parallel()
+				normalizer, random := Normalizer{ChecksSliceData: true}, rand.New(rand.NewPCG(1, 2))
+				for _, units := range encodeIntraPictures(t, "176x100", options+coder) {
+					require.True(t, normalizer.Normalize(units, true).IsKeyframe)
+					byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(units[slices.IndexFunc(units, IsSlice):]))
+					require.NoError(t, err)
+					for range 20 {
+						start := 10 + random.IntN(len(byteStream)/2)
+						damaged := slices.Concat(byteStream[:start], byteStream[start+len(byteStream)/3:])
+						require.True(t, normalizer.Normalize(SplitAnnexB(damaged), true).IsDamaged, "bytes from %d", start)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestStreamWhoseSlicesCannotBeParsedIsStillRecorded(t *testing.T) {
+	for _, options := range []string{"-flags +ildct", "-pix_fmt yuv422p", "-pix_fmt gray"} {
+		normalizer := Normalizer{ChecksSliceData: true}
+		require.True(t, normalizer.Normalize(encodeIntraPictures(t, "64x64", options)[0], true).IsKeyframe, options)
+	}
+	normalizer := Normalizer{ChecksSliceData: true}
+	for index, units := range encodeIntraPictures(t, "64x64", "") {
+		units[len(units)-1] = slices.Concat(units[len(units)-1], []byte("the vendor's trailer"))
+		require.Equal(t, index >= maxInitialFailures, normalizer.Normalize(units, true).IsKeyframe)
+	}
+}
+
+func FuzzCheckSliceData(f *testing.F) {
+	for _, options := range []string{"-coder cabac", "-coder cavlc"} {
+		byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(encodeIntraPictures(f, "32x32", options)[1]))
+		require.NoError(f, err)
+		f.Add(byteStream)
+	}
+	f.Fuzz(func(t *testing.T, byteStream []byte) {
+		normalizer := Normalizer{ChecksSliceData: true}
+		for _, units := range splitPictures(byteStream) {
+			picture := normalizer.Normalize(units, true)
+			require.False(t, picture.IsKeyframe && picture.IsDamaged)
+		}
+	})
+}
+
+func BenchmarkCheckSliceData(b *testing.B) {
+	for _, coder := range []string{"cabac", "cavlc"} {
+		b.Run(coder, func(b *testing.B) {
+			units := encodeIntraPictures(b, "1280x720", "-vf noise=alls=12 -qp 27 -coder "+coder)[0]
+			b.SetBytes(int64(len(joinLengthPrefixed(units))))
+			for b.Loop() {
+				require.True(b, (&Normalizer{ChecksSliceData: true}).Normalize(units, true).IsKeyframe)
+			}
+		})
+	}
+}
