@@ -35,6 +35,18 @@ var checkCases = []struct {
 		h.appendLine("fault", 9, object{"node": 0, "end_ns": nil})
 		h.appendLine("fault", 9, object{"node": 1, "end_ns": convertSeconds(11)})
 	}},
+	{"replay fails before the last node of a killed cluster returns", nil, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("node", 0, object{"node": 1})
+		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(2)})
+		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
+	}},
+	{"replay fails after one of two consecutive kills has ended", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("node", 0, object{"node": 1})
+		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(2)})
+		h.appendLine("fault", 3, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
+	}},
 	{"acknowledged frame is unavailable", []string{"replay_incomplete"}, func(h *testHistory) {
 		h.removeLines(7, 8, "recent")
 		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "unavailable"})

@@ -194,11 +194,28 @@ const nodeRecoveryTime = 3 * time.Second
 func (h *History) countFaultyNodes(start, end time.Duration) int {
 	faultyNodes := map[int]bool{}
 	for _, fault := range h.faults {
-		if fault.Time <= end && fault.End >= start-nodeRecoveryTime {
+		if fault.Time <= end && h.findRecoveryStart(fault) >= start-nodeRecoveryTime {
 			faultyNodes[fault.Node] = true
 		}
 	}
 	return len(faultyNodes)
+}
+
+// findRecoveryStart returns the end of fault, unless every node was down at once during it. A node that restarts
+// then answers nothing until there is a quorum, which can need the last of them.
+func (h *History) findRecoveryStart(fault line) time.Duration {
+	for _, other := range h.faults {
+		downNodes, lastRestart := map[int]bool{}, fault.End
+		for _, kill := range h.faults {
+			if kill.Fault == "node_kill" && kill.Time <= other.Time && other.Time < kill.End && kill.End != never {
+				downNodes[kill.Node], lastRestart = true, max(lastRestart, kill.End)
+			}
+		}
+		if fault.Time <= other.Time && other.Time < fault.End && len(downNodes) == len(h.nodes) {
+			return lastRestart
+		}
+	}
+	return fault.End
 }
 
 // gapKind is the track of a replay's gap and its timeline state.

@@ -27,6 +27,7 @@ type line struct {
 	Cameras         []int         `json:"cameras"`
 	Group           string        `json:"group"`
 	Node            int           `json:"node"`
+	Fault           string        `json:"fault"`
 	PeakRSSBytes    int64         `json:"peak_rss_bytes"`
 	Reason          string        `json:"reason"`
 	Device          int           `json:"device"`
