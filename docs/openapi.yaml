@@ -347,6 +347,18 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Stream frames and gaps from the keyframe at or before the start, as api.md describes.
       x-role: viewer
+  /api/v1/cameras/{id}/replay-view:
+    delete:
+      parameters:
+        - $ref: "#/components/parameters/path.id"
+        - $ref: "#/components/parameters/query.player"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Record the end of a player's replay in the audit log. See api.md.
+      x-role: viewer
   /api/v1/cameras/{id}/rotate:
     post:
       parameters:
@@ -1164,6 +1176,12 @@ components:
       name: offset
       schema:
         type: integer
+    query.player:
+      description: The ID that the player sent in the Accept header of its replay requests.
+      in: query
+      name: player
+      schema:
+        type: string
     query.preview_digest:
       description: The preview_digest of a dry run. The import fails with 409 if it would make other changes.
       in: query

@@ -55,7 +55,11 @@ func (s *Server) replayFootage(c *call) error {
 	if err != nil {
 		return err
 	}
-	defer c.auditViewing("footage.replay", camera, formatPeriod(period))()
+	endViewing, err := c.auditReplay(camera, period)
+	if err != nil {
+		return err
+	}
+	defer endViewing()
 
 	output := replayWriter{bufio.NewWriterSize(streamWriter{c}, streamBufferSize)}
 	hasFrame := false

@@ -60,6 +60,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/cameras/{id}/timeline", viewer, serveJSON(s.getTimeline, "start", "end", "track", "tracks")},
 		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage,
 			"start", "end", "track", "tracks")},
+		{"DELETE /api/v1/cameras/{id}/replay-view", viewer, serveJSON(s.endReplayView, "player")},
 		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage, "camera", "start", "end", "case_number")},
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 

@@ -2,17 +2,46 @@ package api
 
 import (
 	"context"
+	"mime"
 	"net"
 	"net/netip"
 
+	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
 
+const maxPlayerIDLength = 64
+
 // auditViewing is auditAccess for an action that lasts until end is called.
 func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) (end func()) {
 	return c.server.Audit.StartViewing(c.newEvent(action, camera, detail))
+}
+
+// auditReplay records a request for the footage in period: as part of a player's view if the Accept header has the parameter
+// player, and otherwise as a viewing of its own. Nodes that do not know of players ignore that header, but refuse a query parameter.
+func (c *call) auditReplay(camera *fleet.Camera, period media.TimeRange) (end func(), err error) {
+	const action = "footage.replay"
+	_, parameters, _ := mime.ParseMediaType(c.request.Header.Get("Accept")) // Any other header names no player.
+	switch playerID := parameters["player"]; {
+	case playerID == "":
+		return c.auditViewing(action, camera, formatPeriod(period)), nil
+	case len(playerID) > maxPlayerIDLength:
+		return nil, apierror.Errorf(apierror.Invalid, "player has %d bytes, more than the limit of %d", len(playerID), maxPlayerIDLength)
+	default:
+		c.server.Audit.ContinueReplay(c.newEvent(action, camera, ""), playerID, period, formatPeriod)
+		return func() {}, nil
+	}
+}
+
+func (s *Server) endReplayView(c *call) (noContent, error) {
+	playerID := c.query.readString("player")
+	camera, err := c.findPathCamera()
+	if err == nil {
+		s.Audit.EndReplay(c.principal.Name, playerID, camera.ID)
+	}
+	return noContent{}, err
 }
 
 func (s *Server) serveViewer(c *call) error {

@@ -32,6 +32,7 @@ import (
 //	'c' camera, event ID             -> empty
 //	'm' length, camera name, camera  -> empty; each folded name that a camera has had
 //	'x' process, number              -> time at which a viewing ended
+//	'd' process, number              -> the latest Detail of a viewing
 //	'h' process                      -> time of the process's last record about a viewing
 //	'k' camera, marker number        -> ID of the event that added the marker
 //	'q' camera, marker number        -> ID of the event that acknowledged it
@@ -41,16 +42,17 @@ import (
 //	'g' press ID, camera, number     -> empty; each marker of the press
 //	'r' press ID                     -> ID of the event that acknowledged the press
 const (
-	keyVersion    = 'v'
-	keyCount      = 'n'
-	keyOrigin     = 'o'
-	keyEvent      = 'e'
-	keyActor      = 'u'
-	keyAction     = 'a'
-	keyCamera     = 'c'
-	keyCameraName = 'm'
-	keyViewingEnd = 'x'
-	keyHeartbeat  = 'h'
+	keyVersion       = 'v'
+	keyCount         = 'n'
+	keyOrigin        = 'o'
+	keyEvent         = 'e'
+	keyActor         = 'u'
+	keyAction        = 'a'
+	keyCamera        = 'c'
+	keyCameraName    = 'm'
+	keyViewingEnd    = 'x'
+	keyHeartbeat     = 'h'
+	keyViewingDetail = 'd'
 
 	keyMarker          = 'k'
 	keyAcknowledgement = 'q'
@@ -151,9 +153,8 @@ func writeEvent(writes *pebble.Batch, event *Event, origin, index uint64) error 
 	if event.CameraName != "" {
 		_ = writes.Set(binary.BigEndian.AppendUint32(encodeNamePrefix(event.CameraName), uint32(event.Camera)), nil, nil)
 	}
-	indexViewing(writes, event)
 	if event.Marker == (MarkerReference{}) {
-		return nil
+		return indexViewing(writes, event)
 	}
 	return indexMarker(writes, event, id)
 }

@@ -94,7 +94,9 @@ func Open(config Config) (*Log, error) {
 		config:   config,
 		origin:   originID(rand.Uint64()),
 		database: database,
-		viewings: viewingSet{lastID: viewingID{Process: rand.Uint64()}, open: map[*Event]struct{}{}},
+		viewings: viewingSet{
+			lastID: viewingID{Process: rand.Uint64()}, open: map[*Event]struct{}{}, replays: map[replayViewKey]*replayView{},
+		},
 		advanced: make(chan struct{}),
 		recordedEvents: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "fieldcam_audit_events_total",

@@ -24,6 +24,7 @@ const (
 )
 
 // These records replicate as events do. A search merges them into the event that started the viewing.
+// A heartbeat with a Detail replaces that of its viewing.
 const (
 	actionViewingEnd = "viewing.end"
 	actionHeartbeat  = "viewing.heartbeat"
@@ -37,9 +38,10 @@ type viewingID struct {
 
 // viewingSet holds the open viewings of this process. Its mutex is taken before the Log's.
 type viewingSet struct {
-	mutex  sync.Mutex
-	lastID viewingID
-	open   map[*Event]struct{}
+	mutex   sync.Mutex
+	lastID  viewingID
+	open    map[*Event]struct{}
+	replays map[replayViewKey]*replayView
 }
 
 // StartViewing is Record for an action that lasts until end is called. A search lists the event for
@@ -47,17 +49,21 @@ type viewingSet struct {
 func (l *Log) StartViewing(event Event) (end func()) {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
-	l.viewings.open[&event] = struct{}{}
 	l.recordViewingStart(&event)
 	return sync.OnceFunc(func() {
 		l.viewings.mutex.Lock()
 		defer l.viewings.mutex.Unlock()
-		delete(l.viewings.open, &event)
-		l.Record(Event{Time: l.config.Now(), Action: actionViewingEnd, Viewing: event.Viewing})
+		l.recordViewingEnd(&event, l.config.Now())
 	})
 }
 
+func (l *Log) recordViewingEnd(event *Event, end media.Timestamp) {
+	delete(l.viewings.open, event)
+	l.Record(Event{Time: end, Action: actionViewingEnd, Viewing: event.Viewing})
+}
+
 func (l *Log) recordViewingStart(event *Event) {
+	l.viewings.open[event] = struct{}{}
 	l.viewings.lastID.Number++
 	event.Viewing = l.viewings.lastID
 	l.Record(*event)
@@ -73,10 +79,10 @@ func (l *Log) sendHeartbeats(ctx context.Context) {
 func (l *Log) confirmViewings() {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
-	if len(l.viewings.open) == 0 {
+	now := l.config.Now()
+	if l.endIdleReplays(now); len(l.viewings.open) == 0 {
 		return
 	}
-	now := l.config.Now()
 	l.Record(Event{Time: now, Action: actionHeartbeat, Viewing: viewingID{Process: l.viewings.lastID.Process}})
 	for event := range l.viewings.open {
 		if now.Sub(event.Time) >= viewingRenewalAge {
@@ -95,24 +101,37 @@ func (id viewingID) endKey() []byte {
 	return encodeIntegers([]byte{keyViewingEnd}, id.Process, id.Number)
 }
 
+func (id viewingID) detailKey() []byte {
+	return encodeIntegers([]byte{keyViewingDetail}, id.Process, id.Number)
+}
+
 func (id viewingID) heartbeatKey() []byte { return encodeIntegers([]byte{keyHeartbeat}, id.Process) }
 
 // indexViewing relies on a process's records arriving in the order of their recording.
-func indexViewing(writes *pebble.Batch, event *Event) {
+func indexViewing(writes *pebble.Batch, event *Event) error {
 	if event.Viewing == (viewingID{}) {
-		return
+		return nil
 	}
-	value := encodeIntegers(nil, uint64(event.Time))
-	_ = writes.Set(event.Viewing.heartbeatKey(), value, nil)
+	// The end of an idle replay is dated before the process's latest record.
+	latest, err := pebblemonitor.ReadInteger(writes, event.Viewing.heartbeatKey())
+	_ = writes.Set(event.Viewing.heartbeatKey(), encodeIntegers(nil, max(latest, uint64(event.Time))), nil)
 	if event.Action == actionViewingEnd {
-		_ = writes.Set(event.Viewing.endKey(), value, nil)
+		_ = writes.Set(event.Viewing.endKey(), encodeIntegers(nil, uint64(event.Time)), nil)
+	} else if event.Action == actionHeartbeat && event.Detail != "" {
+		_ = writes.Set(event.Viewing.detailKey(), []byte(event.Detail), nil)
 	}
+	return err
 }
 
-// readViewingEnd sets Until and IsUnfinished of an event that started a viewing.
+// readViewingEnd sets Until, IsUnfinished and the latest Detail of an event that started a viewing.
 func readViewingEnd(db *pebble.DB, event *Event) error {
 	if event.Viewing == (viewingID{}) {
 		return nil
+	}
+	if detail, err := readValue(db, event.Viewing.detailKey()); err != nil {
+		return err
+	} else if detail != nil {
+		event.Detail = string(detail)
 	}
 	end, err := pebblemonitor.ReadInteger(db, event.Viewing.endKey())
 	if event.IsUnfinished = end == 0; event.IsUnfinished && err == nil {

@@ -8,7 +8,7 @@ import (
 )
 
 // ReadInteger returns the big-endian integer in the first 8 bytes of a value, or 0 for an absent key.
-func ReadInteger(db *pebble.DB, key []byte) (uint64, error) {
+func ReadInteger(db pebble.Reader, key []byte) (uint64, error) {
 	value, closer, err := db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return 0, nil

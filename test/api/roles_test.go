@@ -46,6 +46,7 @@ var routeCases = []struct {
 	{"GET /api/v1/modem-usage", "", viewer, 200, 200},
 	{"POST /api/v1/cameras/{id}/events", ` {"kind":"bookmark"}`, viewer, 200, 404},
 	{"GET /api/v1/cameras/{id}/events", "?PERIOD", viewer, 200, 404},
+	{"DELETE /api/v1/cameras/{id}/replay-view", "?player=1", viewer, 204, 404},
 	{"GET /api/v1/alerts", "", viewer, 200, 200},
 	{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", "", viewer, 204, 404},
 	{"GET /api/v1/status", "", viewer, 200, 200},

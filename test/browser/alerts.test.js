@@ -127,3 +127,81 @@ test("the bookmark form saves a note that is corrected after a lost response", a
   await page.getByRole("dialog").waitFor({ state: "detached" });
   assert.deepEqual((await listEvents(5)).map(({ text }) => text).sort(), ["Blue car", "Red car"]);
 });
+
+test("Watch adds the camera to a full wall, and its tile, list row and map marker show the alert", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, `/?cameras=${idleCameras.slice(0, 16).map(({ id }) => id)}`);
+  await page.getByLabel("Search cameras").fill("Unit 216");
+  const hasAlertColor = () => page.locator(".map canvas").evaluate((canvas) => {
+    const alertColor = 0xff2a16c4; // --alert as little-endian RGBA
+    return new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer).includes(alertColor);
+  });
+  const alert = await raiseAlert(t, 6, "Crash");
+  await findRow(page, "Crash").getByRole("button", { name: "Watch" }).click();
+  assert.equal(await page.locator(".tile.selected").getAttribute("data-camera"), "6");
+  assert.equal(await page.locator(".tile").count(), 16);
+  const badges = [page.locator(".tile.selected"), page.getByRole("listbox")].map((parent) => parent.getByText("Alert", { exact: true }));
+  for (const badge of badges) await badge.waitFor();
+  assert.ok(await isTopmost(badges[0]), "the tile's badge is covered");
+  await waitUntil("the map shows the alert", hasAlertColor);
+  await acknowledgeAlert(alert);
+  for (const badge of badges) await badge.waitFor({ state: "hidden" });
+  await waitUntil("the map shows no alert", async () => !await hasAlertColor());
+});
+
+test("Acknowledge shows its progress and its failure, and passes a hung node", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  await signInWithLink(page, cluster);
+  const alert = await raiseAlert(t, 1, "Fire");
+  await page.route("**/acknowledge", (route) => route.abort());
+  await page.getByRole("button", { name: "Acknowledge" }).click();
+  await page.getByText("The alert is not acknowledged").waitFor();
+  await page.unroute("**/acknowledge");
+  const routes = [];
+  await page.route("**/acknowledge", (route) => routes.push(route));
+  await page.getByRole("button", { name: "Failed: retry" }).click();
+  await page.getByRole("button", { name: "Sending…" }).waitFor();
+  await (await waitUntil("a second node is asked", () => routes[1])).continue();
+  await waitUntil("the alert is acknowledged", () => isAcknowledged(alert));
+});
+
+test("a room display shows alerts without Acknowledge, and says when it receives none", async (t) => {
+  const { secret } = await cluster.requestJSON("POST", "/tokens", { name: "display", role: "viewer", groups: ["*"] });
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  await page.addInitScript((token) => localStorage.setItem("fieldcam.token", token), secret);
+  await page.route("**/api/v1/alerts", (route) => route.abort());
+  await page.goto(cluster.addresses[0]);
+  await raiseAlert(t, 1, "Flood");
+  await page.getByText("not receiving alerts").waitFor();
+  await page.unroute("**/api/v1/alerts");
+  await findRow(page, "Flood").waitFor();
+  await page.getByText("not receiving alerts").waitFor({ state: "hidden" });
+  assert.deepEqual(await findRow(page, "Flood").getByRole("button").allTextContents(), ["Watch"]);
+});
+
+test("a replay that is paused on a gap is one audit event, from its start to its end", async (t) => {
+  const [{ id }] = idleCameras;
+  const searchReplays = async (query = "") => (await cluster.requestJSON("GET", `/audit?action=footage.replay&camera_id=${id}${query}`)).events;
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, `/?cameras=${id}&time=${new Date(Date.now() - 60_000).toISOString()}&paused`);
+  for (let index = 0; index < 2; index++) await page.waitForResponse(/\/replay\?/);
+  const pausedAt = new Date(Date.now() + 300);
+  await page.waitForResponse(/\/replay\?/);
+  const periodQuery = `&since=${pausedAt.toISOString()}&until=${new Date(pausedAt.getTime() + 1).toISOString()}`;
+  assert.deepEqual((await searchReplays(periodQuery)).map(({ unfinished }) => unfinished), [true]);
+  await page.getByRole("button", { name: "Back to live" }).click();
+  await waitUntil("the view has ended", async () => !(await searchReplays(periodQuery))[0].unfinished);
+  assert.equal((await searchReplays()).length, 1);
+});
+
+test("a replay that runs and then pauses is one audit event with all its footage", async (t) => {
+  const page = await openTestPage(t, browser);
+  const requestedEnds = [];
+  page.on("request", (request) => request.url().includes("/replay?") && requestedEnds.push(Date.parse(new URL(request.url()).searchParams.get("end"))));
+  await signInWithLink(page, cluster, `/?cameras=2&time=${new Date(Date.now() - 15_000).toISOString()}`);
+  await waitUntil("the replay has made two requests", () => requestedEnds.length >= 2);
+  await page.keyboard.press(" ");
+  assert.ok((await page.waitForResponse(/track=event/)).ok(), "the paused view is kept open");
+  const { events } = await cluster.requestJSON("GET", "/audit?action=footage.replay&camera_id=2");
+  assert.deepEqual(events.map(({ detail, unfinished }) => [Date.parse(detail.split(" to ")[1]), unfinished]), [[Math.max(...requestedEnds), true]]);
+});

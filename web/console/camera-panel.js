@@ -1,3 +1,4 @@
+import { hasOpenAlert } from "../lib/alerts.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatBytes, formatCount, formatDistance } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
@@ -49,6 +50,7 @@ export class CameraPanel {
       this.#renderList();
     });
     layout.addObserver(() => this.#renderList());
+    addEventListener("alertschange", () => this.#renderList());
   }
 
   focusSearch() {
@@ -127,6 +129,7 @@ export class CameraPanel {
     row.replaceChildren(
       createElement("strong", { className: "truncate" }, camera.name),
       createElement("span", { className: "camera-state", "data-state": camera.state }, label),
-      createElement("small", { className: "truncate muted" }, details.filter(Boolean).join(" · ")));
+      createElement("small", { className: "truncate muted" },
+        hasOpenAlert(camera.id) && createElement("span", { className: "alert-badge" }, "Alert"), details.filter(Boolean).join(" · ")));
   }
 }

@@ -7,6 +7,7 @@ import { createCommands } from "./commands.js";
 import { createControls } from "./controls.js";
 import { bindKeys } from "./keyboard.js";
 import { Playback } from "./playback.js";
+import { reportReplayViews } from "./replay-views.js";
 import { Timeline } from "./timeline.js";
 import { bindUrl } from "./view-url.js";
 import { WallLayout } from "./wall-layout.js";
@@ -36,6 +37,7 @@ export function startConsole(container, session) {
   const footer = createElement("section", { className: "playback", "aria-label": "Playback" }, createControls(model, commands), timeline.element);
   container.append(cameraPanel.element, createElement("div", { className: "stage" }, wall.element, map.element), footer);
   bindKeys(commands, model.layout);
+  reportReplayViews(model);
   bindUrl(model);
   if (model.layout.cameraIds.length === 0) cameraPanel.focusSearch();
 }

@@ -1,3 +1,4 @@
+import { hasOpenAlert } from "../lib/alerts.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
@@ -41,6 +42,7 @@ export class Tile {
   #mark = createElement("span", { className: "mark", role: "status" });
   #markExpiry = new MarkExpiry();
   #quality = createElement("span", { className: "quality", hidden: true }, "low quality");
+  #alertBadge = createElement("span", { className: "alert-badge", hidden: true }, "Alert");
   #soundButton;
   #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
   #name = createElement("h3", { className: "truncate" });
@@ -69,7 +71,7 @@ export class Tile {
       createCommandButton("close", commands.removeFeed));
     this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
       createElement("header", {}, this.#mark, this.#markExpiry.element, this.#quality, this.#name, buttons),
-      createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning),
+      createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning, this.#alertBadge),
       createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#soundButton));
     // Capturing selects the tile before a button runs its command on the selected camera.
     this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
@@ -104,6 +106,7 @@ export class Tile {
     this.element.classList.toggle("has-picture", picture !== undefined);
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
     this.#quality.toggleAttribute("hidden", !picture?.isLowRate);
+    this.#alertBadge.toggleAttribute("hidden", !hasOpenAlert(this.#cameraId));
     setText(this.#mark, mark);
     setText(this.#name, this.#model.directory.getName(this.#cameraId));
     const cause = warning && mark !== "replay" ? describeCause(this.#model.directory.getCamera(this.#cameraId)) : "";

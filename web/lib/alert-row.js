@@ -88,7 +88,7 @@ export class AlertRow {
     this.#renderContent();
     try {
       for (const { camera, id } of this.alerts.filter((alert) => !this.#recentKeys.has(getAlertKey(alert)))) {
-        await sendRequest("POST", `/cameras/${camera}/events/${id}/acknowledge`, undefined, undefined, true);
+        await sendRequest("POST", `/cameras/${camera}/events/${id}/acknowledge`, undefined, undefined, { isIdempotent: true });
       }
     } catch (error) {
       this.#hasFailed = true;

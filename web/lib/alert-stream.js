@@ -1,4 +1,5 @@
 import { pollRepeatedly } from "./async.js";
+import { readClock } from "./clock.js";
 import { sendRequest } from "./request.js";
 
 /**
@@ -16,6 +17,8 @@ import { sendRequest } from "./request.js";
 /** Three of the server's heartbeat intervals. */
 const SILENCE_TIMEOUT_MS = 1500;
 const RECONNECT_DELAY_MS = 200;
+/** Longer than a move to another node takes. */
+const OUTAGE_TIMEOUT_MS = 3000;
 
 /** @param {CameraEvent} alert */
 export function getAlertKey(alert) {
@@ -30,14 +33,23 @@ export function listCameraIds(alert) {
 /**
  * Calls onChange with the unacknowledged alerts whenever they change. It moves to another node if one fails.
  * @param {(alerts: CameraEvent[]) => void} onChange
+ * @param {(isReceiving: boolean) => void} onStatus
  */
-export function followAlerts(onChange) {
-  // The alarm banner reports an outage, and the last known alerts stay on screen.
-  pollRepeatedly(() => readStream(onChange), { getIntervalMs: () => RECONNECT_DELAY_MS, onError: () => {} });
+export function followAlerts(onChange, onStatus) {
+  let receivedAt = readClock();
+  const onLine = () => {
+    receivedAt = readClock();
+    onStatus(true);
+  };
+  const onError = () => onStatus(readClock() - receivedAt < OUTAGE_TIMEOUT_MS);
+  pollRepeatedly(() => readStream(onChange, onLine), { getIntervalMs: () => RECONNECT_DELAY_MS, onError });
 }
 
-/** @param {(alerts: CameraEvent[]) => void} onChange */
-async function readStream(onChange) {
+/**
+ * @param {(alerts: CameraEvent[]) => void} onChange
+ * @param {() => void} onLine
+ */
+async function readStream(onChange, onLine) {
   const controller = new AbortController();
   const response = await sendRequest("GET", "/alerts", undefined, controller.signal);
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
@@ -54,6 +66,7 @@ async function readStream(onChange) {
       for (const alert of [...opened, ...updated]) alerts.set(getAlertKey(alert), alert);
       if (isFirst || opened.length + updated.length + closed.length > 0) onChange([...alerts.values()]);
       isFirst = false;
+      onLine();
     }
   }
 }

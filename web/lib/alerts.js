@@ -19,10 +19,10 @@ export function hasOpenAlert(cameraId) {
 }
 
 /**
- * Returns the banner of unacknowledged alerts, which sounds while it has one.
+ * Returns the banner of unacknowledged alerts, which sounds while it has one, and a warning that shows while no node sends them.
  * @param {import("./sign-in.js").Session["user"]} user
  */
-export function createAlertBanner(user) {
+export function createAlertBanners(user) {
   const count = createElement("b");
   const newest = createElement("span", { className: "truncate" });
   const soundButton = createElement("button", { hidden: true, "aria-label": "Turn on the alert sound" }, "Turn on sound");
@@ -31,6 +31,9 @@ export function createAlertBanner(user) {
   const list = new AlertList({ canAcknowledge: user.role !== "viewer" || !user.name.startsWith("token:"), onEmpty: () => (banner.hidden = true) });
   banner.append(list.element);
   keepUncovered(banner);
+
+  const warning = createElement("div", { className: "alarms", role: "status", hidden: true },
+    createElement("p", {}, createIcon("warning"), "This console is not receiving alerts. It keeps trying."));
 
   const playSound = createSound(soundButton);
   /** @type {Set<string>} */
@@ -45,9 +48,9 @@ export function createAlertBanner(user) {
     knownKeys = new Set(keys);
     alertedCameraIds = new Set(alerts.flatMap(listCameraIds));
     dispatchEvent(new Event("alertschange"));
-  });
+  }, (isReceiving) => warning.toggleAttribute("hidden", isReceiving));
   setInterval(() => knownKeys.size > 0 && playSound(), SOUND_INTERVAL_MS);
-  return banner;
+  return [banner, warning];
 }
 
 /**

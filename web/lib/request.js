@@ -98,12 +98,13 @@ export function preferAddress(address) {
  * @param {string} path The part after /api/v1, with any query.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {AbortSignal} [signal]
+ * @param {{isIdempotent?: boolean, accept?: string}} [options]
  */
-export async function sendRequest(method, path, body, signal, isIdempotent = method === "GET") {
+export async function sendRequest(method, path, body, signal, { isIdempotent = method === "GET", accept = "*/*" } = {}) {
   const sentToken = token;
   const request = {
     method,
-    headers: new Headers(token ? { Authorization: `Bearer ${token}` } : {}),
+    headers: new Headers({ Accept: accept, ...token && { Authorization: `Bearer ${token}` } }),
     body: body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" }),
   };
   const { address, result: response } = await raceAddresses(

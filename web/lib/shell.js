@@ -1,5 +1,5 @@
 import { createAlarmBanner } from "./alarms.js";
-import { createAlertBanner } from "./alerts.js";
+import { createAlertBanners } from "./alerts.js";
 import { getClusterTime } from "./clock.js";
 import { createElement, setText } from "./dom.js";
 import { startFailoverChecks } from "./failover.js";
@@ -22,7 +22,7 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
-  document.body.prepend(createAlertBanner(session.user), createHeader(session.user), createAlarmBanner(), startFailoverChecks());
+  document.body.prepend(...createAlertBanners(session.user), createHeader(session.user), createAlarmBanner(), startFailoverChecks());
   document.querySelector("main")?.removeAttribute("hidden");
   return session;
 }

@@ -65,6 +65,7 @@ export class MapPanel {
     viewport.addObserver(() => (this.#hasMoved = true));
     this.#positions.addObserver(requestFrame);
     model.layout.addObserver(requestFrame);
+    addEventListener("alertschange", requestFrame);
     pollRepeatedly(async () => {
       const settings = await requestJSON("GET", "/map");
       this.#tiles = settings.has_tiles ? this.#tiles ?? new TileLayer(requestFrame) : undefined;

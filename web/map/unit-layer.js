@@ -1,3 +1,4 @@
+import { hasOpenAlert } from "../lib/alerts.js";
 import { measureDistance } from "./gestures.js";
 
 /**
@@ -6,7 +7,7 @@ import { measureDistance } from "./gestures.js";
  * @import { Point, Viewport } from "./viewport.js"
  */
 
-/** With more units in view, only those on the wall are named, and dots replace arrows. */
+/** With more units in view, only those on the wall or with an alert are named, and dots replace arrows. */
 const MAX_DETAILED_UNITS = 300;
 const MAX_LABEL_LENGTH = 24;
 const MIN_MOVING_SPEED_MPS = 1;
@@ -29,7 +30,14 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
   const isDetailed = visible.length <= MAX_DETAILED_UNITS;
   const radius = fontSize * (isDetailed ? 0.45 : 0.2);
   const watched = visible.filter((unit) => watchedIds.includes(unit.id));
-  drawLabels(context, viewport, theme, isDetailed ? new Set([...watched, ...visible]) : watched);
+  const alerted = visible.filter((unit) => hasOpenAlert(unit.id));
+  drawLabels(context, viewport, theme, new Set([...alerted, ...watched, ...isDetailed ? visible : []]));
+  context.fillStyle = getColor("alert");
+  for (const { x, y } of alerted.map((unit) => viewport.toScreen(unit))) {
+    context.beginPath();
+    context.arc(x, y, 1.3 * fontSize, 0, 2 * Math.PI);
+    context.fill();
+  }
   context.strokeStyle = getColor("background");
   context.lineWidth = fontSize / 8;
   for (const color of COLOR_ORDER) {
@@ -92,7 +100,7 @@ function drawLabels(context, viewport, { fontSize, getColor }, units) {
     const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
     if (boxes.some((box) => Math.abs(box.y - y) < height && box.left < left + width && left < box.right)) continue;
     boxes.push({ left, right: left + width, y });
-    context.fillStyle = getColor("background");
+    context.fillStyle = getColor(hasOpenAlert(unit.id) ? "alert" : "background");
     context.fillRect(left, y - height / 2, width, height);
     context.fillStyle = getColor(unit.fixAge ? "text-muted" : "text");
     context.fillText(text, left + padding, y);

@@ -18,6 +18,18 @@ const RECORD_END = 3;
 const RECORD_ERROR = 4;
 const REQUEST_TIMEOUT_MS = 15_000;
 const MAX_PRESENTATION_OFFSET_MS = 250;
+/** The audit log joins this page's requests for contiguous footage into one view. */
+export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
+
+/**
+ * @param {number} cameraId
+ * @param {URLSearchParams} query
+ * @param {AbortSignal} [signal]
+ */
+export function requestReplay(cameraId, query, signal) {
+  const accept = `application/vnd.fieldcam.replay.v1; player=${PLAYER_ID}`;
+  return sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal, { accept });
+}
 
 /**
  * Reads range from the keyframe at or before its start, with the low rate where the main video is missing.
@@ -43,7 +55,7 @@ async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames
   const signal = AbortSignal.any([timeout, targetSignal ?? timeout]);
   const query = encodeRange(range);
   query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
-  const response = await sendRequest("GET", `/cameras/${cameraId}/replay?${query}`, undefined, signal);
+  const response = await requestReplay(cameraId, query, signal);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const parser = new RecordParser();
   const gaps = [];
