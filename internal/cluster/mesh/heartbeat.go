@@ -13,7 +13,11 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-const heartbeatInterval = 50 * time.Millisecond
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// currentRelease numbers this release. The first two send no number.
+	currentRelease = 3
+)
 
 // heartbeat goes to every peer on every tick, in CBOR. Its echo of the latest heartbeat from that
 // peer completes a round trip.
@@ -26,6 +30,7 @@ type heartbeat struct {
 	Health         Health        `cbor:"6,keyasint,omitzero"`
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
+	Release        int           `cbor:"9,keyasint"`
 }
 
 func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
@@ -51,7 +56,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 }
 
 func (m *Mesh) sendHeartbeats() {
-	next := heartbeat{WallOffset: readWallOffset()}
+	next := heartbeat{WallOffset: readWallOffset(), Release: currentRelease}
 	if m.config.GetHealth != nil {
 		next.Health = m.config.GetHealth()
 	}

@@ -140,5 +140,6 @@ func (p *peer) getState() PeerState {
 	return PeerState{
 		Member: Member{p.node, p.process}, Reachable: isConnected && p.silentTicks <= suspectAfterTicks,
 		Health: p.latest.Health, Reaches: p.latest.Reaches, Disconnects: p.disconnects, slowPeers: p.latest.SlowPeers,
+		IsOutdated: p.latest.Release < currentRelease,
 	}
 }

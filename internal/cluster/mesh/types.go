@@ -50,6 +50,8 @@ type PeerState struct {
 	Reaches []NodeID
 	// Disconnects rises whenever messages to or from the peer may have been lost.
 	Disconnects uint64
+	// IsOutdated is set unless the peer's latest heartbeat shows that it knows this release's control records.
+	IsOutdated bool
 
 	// slowPeers lists the nodes that the peer reports as slow.
 	slowPeers []NodeID

@@ -4,6 +4,7 @@
 // Every change takes the same steps in the same order: a linearizable read, a seal of the epoch that
 // was read, a compare-and-swap on the revision that was read, and an announcement. The read also
 // shows that a quorum exists, so no working pair is sealed while the control state is unavailable.
+// Only a move of a working camera omits the seal: see record.Record.Previous.
 //
 // A Coordinator is a state machine: it does no I/O, reads no clock, starts no goroutine and does not
 // depend on map order. It is not safe for concurrent use. TakeEffects returns its effects.

@@ -58,8 +58,8 @@ type change struct {
 	proposal *record.Record
 	reason   Reason
 	retryAt  media.Instant
-	// endingPair is the pair whose seal is awaited in phaseSealing.
-	endingPair                record.Pair
+	// endingPairs are the pairs whose seals are awaited in phaseSealing.
+	endingPairs               []record.Pair
 	sealDeadline, sealRetryAt media.Instant
 }
 

@@ -53,14 +53,18 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	hasEnded := func(unsealed record.Pair) bool { return c.hasEnded(camera.record, unsealed) }
 	pair, reason := c.planPair(camera)
 	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
+	endsPrevious := camera.record.Previous.IsAssigned() && camera.record.Owner == c.self
 	if !pair.IsAssigned() {
-		if !addsSpool && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
+		if !addsSpool && !endsPrevious && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
 			return nil, 0
 		}
 		pair, reason = camera.record.Pair, ReasonMetadata
 	}
 	next := camera.record.Clone()
 	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
+	if endsPrevious {
+		next.Previous = record.Pair{}
+	}
 	if addsSpool {
 		next.AddSpool(camera.newSpool)
 	}

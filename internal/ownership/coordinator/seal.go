@@ -6,6 +6,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 )
 
 const (
@@ -27,33 +28,55 @@ func (c *Coordinator) sealLocally(camera *cameraState, epoch media.Epoch) {
 	c.scheduleScan(c.now.Add(abandonedSealTimeout))
 }
 
-// sealAndCommit seals the epoch that camera.proposal ends, if it ends one, and then queues the commit.
+// sealAndCommit seals the epochs that camera.proposal ends, if it ends any, and then queues the commit.
 func (c *Coordinator) sealAndCommit(camera *cameraState) {
-	ending := camera.record.Pair
+	current, proposal := camera.record, camera.proposal
+	camera.endingPairs, camera.sealDeadline = nil, c.now
 	switch {
-	case !ending.IsAssigned() || ending == camera.proposal.Pair:
-		c.queueCommit(camera)
-	case ending.HasNode(c.self.Node):
-		c.sealLocally(camera, ending.Epoch)
-		c.queueCommit(camera)
+	case current.Pair == proposal.Pair:
+	case c.canMoveWithoutSeal(camera):
+		proposal.Previous = current.Pair
 	default:
-		camera.phase, camera.endingPair = phaseSealing, ending
-		camera.sealDeadline = c.now.Add(sealTimeout)
-		if !c.reachesAnyNode(ending) {
-			// The time for which both members have already been unreachable counts.
-			failedAt := max(c.getFailureTime(camera, ending.Owner), c.getFailureTime(camera, ending.Replica))
-			camera.sealDeadline = min(c.now, failedAt).Add(sealTimeout)
+		proposal.Previous = record.Pair{}
+		for _, pair := range current.ListRunningPairs() {
+			c.startSeal(camera, pair)
 		}
-		c.sealingCameras = append(c.sealingCameras, camera)
-		c.requestSeal(camera)
 	}
+	if len(camera.endingPairs) == 0 {
+		c.queueCommit(camera)
+		return
+	}
+	camera.phase = phaseSealing
+	c.sealingCameras = append(c.sealingCameras, camera)
+	c.requestSeals(camera)
 }
 
-func (c *Coordinator) requestSeal(camera *cameraState) {
+// canMoveWithoutSeal reports whether the current epoch may run until the proposal is committed, so that a
+// loss of the quorum in between does not stop a working camera. Earlier releases ignore Record.Previous.
+func (c *Coordinator) canMoveWithoutSeal(camera *cameraState) bool {
+	return (camera.reason == ReasonHandOver || camera.reason == ReasonRebalance) && !c.view.HasOutdatedNode() &&
+		camera.record.HasMember(camera.proposal.Owner) && !camera.record.Previous.IsAssigned()
+}
+
+func (c *Coordinator) startSeal(camera *cameraState, pair record.Pair) {
+	if pair.HasNode(c.self.Node) {
+		c.sealLocally(camera, pair.Epoch)
+		return
+	}
+	silentSince := c.now
+	if !c.reachesAnyNode(pair) {
+		silentSince = min(c.now, max(c.getFailureTime(camera, pair.Owner), c.getFailureTime(camera, pair.Replica)))
+	}
+	camera.endingPairs, camera.sealDeadline = append(camera.endingPairs, pair), max(camera.sealDeadline, silentSince.Add(sealTimeout))
+}
+
+func (c *Coordinator) requestSeals(camera *cameraState) {
 	camera.sealRetryAt = c.now.Add(sealRetryInterval)
-	for _, member := range [...]mesh.Member{camera.endingPair.Owner, camera.endingPair.Replica} {
-		outgoing := c.getOrCreateOutgoing(member.Node)
-		outgoing.SealRequests = append(outgoing.SealRequests, cameraEpoch{Camera: camera.id, Epoch: camera.endingPair.Epoch})
+	for _, pair := range camera.endingPairs {
+		for _, member := range [...]mesh.Member{pair.Owner, pair.Replica} {
+			outgoing := c.getOrCreateOutgoing(member.Node)
+			outgoing.SealRequests = append(outgoing.SealRequests, cameraEpoch{Camera: camera.id, Epoch: pair.Epoch})
+		}
 	}
 }
 
@@ -61,7 +84,11 @@ func (c *Coordinator) requestSeal(camera *cameraState) {
 // after the epoch was committed, so another process can only be a later one, and a restart is a seal.
 func (c *Coordinator) handleSealConfirmation(from mesh.NodeID, sealed cameraEpoch) {
 	camera := c.cameras[sealed.Camera]
-	if camera != nil && camera.phase == phaseSealing && camera.endingPair.Epoch == sealed.Epoch && camera.endingPair.HasNode(from) {
+	if camera == nil || camera.phase != phaseSealing {
+		return
+	}
+	isConfirmed := func(pair record.Pair) bool { return pair.Epoch == sealed.Epoch && pair.HasNode(from) }
+	if camera.endingPairs = slices.DeleteFunc(camera.endingPairs, isConfirmed); len(camera.endingPairs) == 0 {
 		c.queueCommit(camera)
 	}
 }
@@ -73,10 +100,10 @@ func (c *Coordinator) checkSealTimeouts() {
 		case camera.record == nil || camera.record.Revision != camera.proposal.Revision:
 			c.finishChange(camera)
 		case c.now >= camera.sealDeadline:
-			camera.proposal.Unsealed = append(camera.proposal.Unsealed, camera.endingPair)
+			camera.proposal.Unsealed = append(camera.proposal.Unsealed, camera.endingPairs...)
 			c.queueCommit(camera)
 		case c.now >= camera.sealRetryAt:
-			c.requestSeal(camera)
+			c.requestSeals(camera)
 		}
 	}
 	c.sealingCameras = slices.DeleteFunc(c.sealingCameras, func(camera *cameraState) bool { return camera.phase != phaseSealing })

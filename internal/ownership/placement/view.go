@@ -114,6 +114,11 @@ func (v *View) IsComplete() bool {
 	return !slices.ContainsFunc(v.nodes, func(node *Node) bool { return !node.Reachable || len(node.Reaches) < len(v.nodes)-1 })
 }
 
+// HasOutdatedNode reports whether any node may run an earlier release.
+func (v *View) HasOutdatedNode() bool {
+	return slices.ContainsFunc(v.nodes, func(node *Node) bool { return node.IsOutdated })
+}
+
 // ReachablePeers returns the other reachable nodes, in rising order.
 func (v *View) ReachablePeers() []mesh.NodeID {
 	if own := v.Node(v.self.Node); own != nil {

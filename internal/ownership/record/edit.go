@@ -102,7 +102,7 @@ func (r *Record) AddSpool(spool media.SpoolID) {
 }
 
 // clearMembers starts an epoch that no process serves.
-func (r *Record) clearMembers() { r.Pair = Pair{Epoch: r.Epoch + 1} }
+func (r *Record) clearMembers() { r.Pair, r.Previous = Pair{Epoch: r.Epoch + 1}, Pair{} }
 
 // addWithheld appends a range. Past the limit of a Welcome it merges the two oldest, which withholds
 // more and never less.

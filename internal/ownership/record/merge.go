@@ -28,14 +28,12 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 	if isConflict {
 		merged = resolveConflict(present, earlier)
 	}
-	merged.Pair, merged.Unsealed, merged.Revision = present.Pair, present.Unsealed, present.Revision
+	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
 	if reflect.DeepEqual(merged, present) {
 		return current.Value, nil
 	}
 	// Nobody has sealed the present epoch, so the coordinators must.
-	if present.IsAssigned() {
-		merged.Unsealed = append(merged.Unsealed, present.Pair)
-	}
+	merged.Unsealed = append(merged.Unsealed, present.ListRunningPairs()...)
 	merged.clearMembers()
 	merged.Epoch = max(merged.Epoch, earlier.Epoch)
 	return NewSwapOp(merged).Value, nil

@@ -45,6 +45,9 @@ type Record struct {
 	Camera   media.CameraID   `json:"-" cbor:"camera"`
 	Revision control.Revision `json:"-" cbor:"revision"`
 	Pair
+	// Previous is the pair from which a working camera was moved without a seal. Owner is one of its members,
+	// and stops it by applying this record. Until Owner has then removed it, the end of Pair must seal it too.
+	Previous Pair `json:"previous,omitzero"`
 	// Unsealed lists earlier epochs that were replaced while both members were unreachable. Each may
 	// still be running.
 	Unsealed []Pair `json:"unsealed_epochs,omitempty"`
@@ -81,6 +84,11 @@ func (r *Record) Clone() *Record {
 	clone.Withheld = slices.Clone(r.Withheld)
 	clone.ProvisionalSpools = slices.Clone(r.ProvisionalSpools)
 	return &clone
+}
+
+// ListRunningPairs returns the pairs that a change of r.Pair must seal, or else add to Unsealed.
+func (r *Record) ListRunningPairs() []Pair {
+	return slices.DeleteFunc([]Pair{r.Previous, r.Pair}, func(pair Pair) bool { return !pair.IsAssigned() })
 }
 
 // IsUnsealed reports whether epoch is in r.Unsealed.

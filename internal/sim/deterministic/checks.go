@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
@@ -135,9 +136,20 @@ func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 	}
 	c := s.getCamera(next.Camera)
 	for epoch := range next.Epoch {
-		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) {
+		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && epoch != next.Previous.Epoch {
 			c.endedAt[epoch] = s.now
 		}
+	}
+}
+
+// noteAppliedMove ends the epoch before a move as soon as the new owner could announce the next.
+func (s *Simulation) noteAppliedMove(member mesh.Member, applied *record.Record) {
+	if applied == nil || !applied.Previous.IsAssigned() || applied.Owner != member || int(applied.Camera) > len(s.cameras) {
+		return
+	}
+	c := s.getCamera(applied.Camera)
+	if _, hasEnded := c.endedAt[applied.Previous.Epoch]; !hasEnded {
+		c.endedAt[applied.Previous.Epoch] = s.now
 	}
 }
 

@@ -97,6 +97,7 @@ func (p *process) applyCoordinatorEffects() {
 	effects := p.coordinator.TakeEffects()
 	for _, update := range effects.Updates {
 		p.shards.ApplyUpdate(update)
+		p.sim.noteAppliedMove(p.self, update.Record)
 	}
 	for _, message := range effects.Messages {
 		p.Send(message.To, mesh.KindOwnership, message.Body)
