@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -101,7 +102,7 @@ func (s *Service) waitForCoverage(ctx context.Context, camera media.CameraID) (*
 			break
 		}
 		time.Sleep(partitionPollInterval)
-		c, err = s.fetchCoverage(ctx, camera)
+		c, err = s.fetchCoverage(s.outages.includeSuspects(ctx), camera)
 	}
 	return c, err
 }
@@ -133,6 +134,10 @@ func (c *coverage) listHolders(sequences media.SequenceRange) (holders []mesh.No
 func (s *Service) findSeekPoint(ctx context.Context, c *coverage, request seekRequest) (best store.SeekPoint, isComplete bool) {
 	holders := c.listHolders(request.Sequences)
 	points := s.endpoints.seek.callNodes(ctx, holders, request)
+	isKeyframe := func(point store.SeekPoint) bool { return point.IsKeyframe }
+	if len(points) < len(holders) && !slices.ContainsFunc(slices.Collect(maps.Values(points)), isKeyframe) {
+		maps.Copy(points, s.endpoints.seek.callNodes(s.outages.includeSuspects(ctx), holders, request))
+	}
 	for _, point := range points {
 		isBetter := point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence
 		if isBetter && request.Sequences.Contains(point.Sequence) {

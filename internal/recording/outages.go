@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -43,4 +44,20 @@ func (t *outageTracker) isDown(node mesh.NodeID) bool {
 		lostAt = t.startedAt
 	}
 	return !lostAt.IsZero() && time.Since(lostAt) >= maxPartitionWait
+}
+
+type outageTrackerKey struct{}
+
+// includeSuspects returns a context whose requests also go to suspected nodes, and last until those are down.
+// It is for a retry that no other node can answer: under overload, nearly every request meets a suspicion.
+func (t *outageTracker) includeSuspects(ctx context.Context) context.Context {
+	return context.WithValue(ctx, outageTrackerKey{}, t)
+}
+
+// mayAnswer reports whether a request with ctx should start or continue on node.
+func mayAnswer(ctx context.Context, m *mesh.Mesh, node mesh.NodeID) bool {
+	if t, includesSuspects := ctx.Value(outageTrackerKey{}).(*outageTracker); includesSuspects {
+		return !t.isDown(node)
+	}
+	return m.IsReachable(node)
 }

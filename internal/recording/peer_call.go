@@ -109,11 +109,11 @@ func (e endpoint[Request, Response]) callNodes(ctx context.Context, nodes []mesh
 type sendFunc func(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
 
 // postToNode sends body and passes the response to readBody. The request ends as soon as the failure
-// detector suspects node, so a paused node does not hold a caller for a whole timeout.
+// detector suspects node, so a paused node does not hold a caller for a whole timeout. See also includeSuspects.
 func postToNode(
 	ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error,
 ) error {
-	if !m.IsReachable(node) {
+	if !mayAnswer(ctx, m, node) {
 		return fmt.Errorf("request %s from node %d: %w", name, node, errUnreachable)
 	}
 	var watcher sync.WaitGroup
@@ -121,7 +121,7 @@ func postToNode(
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watcher.Go(func() {
-		for m.IsReachable(node) {
+		for mayAnswer(ctx, m, node) {
 			if wait.Sleep(ctx, reachabilityCheckInterval) != nil {
 				return
 			}

@@ -22,7 +22,7 @@ const MaxFixes = 100_000
 func queryAllNodes[Request, Response any](ctx context.Context, s *Service, e endpoint[Request, Response], request Request) (map[mesh.NodeID]Response, error) {
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses, unanswered := map[mesh.NodeID]Response{}, slices.Clone(nodes)
-	for start := time.Now(); ; {
+	for start := time.Now(); ; ctx = s.outages.includeSuspects(ctx) {
 		maps.Copy(responses, e.callNodes(ctx, unanswered, request))
 		view := s.latest.Load()
 		caughtUpCount := 0

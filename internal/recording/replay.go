@@ -184,7 +184,11 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 			r.skipUnavailable(span, &request)
 			continue
 		}
-		if err = r.readFromAny(ctx, holders, &request, visit); err == nil {
+		readContext := ctx
+		if retryCount > 0 {
+			readContext = r.service.outages.includeSuspects(ctx)
+		}
+		if err = r.readFromAny(readContext, holders, &request, visit); err == nil {
 			retryCount = 0
 			continue
 		}
@@ -204,7 +208,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 // that the client continues on another node and does not take the rest for a gap.
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
 	if r.coverage.isPartitioned {
-		r.coverage, err = r.service.fetchCoverage(ctx, r.camera)
+		r.coverage, err = r.service.fetchCoverage(r.service.outages.includeSuspects(ctx), r.camera)
 		return err
 	}
 	if r.coverage, err = r.service.waitForCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned {

@@ -26,10 +26,11 @@ type Cluster struct {
 	// Addresses are the meshes' listen addresses.
 	Addresses map[mesh.NodeID]string
 
-	t      testing.TB
-	tls    *tls.Config
-	stops  []func()
-	health []atomic.Pointer[mesh.Health]
+	t               testing.TB
+	tls             *tls.Config
+	stops           []func()
+	health          []atomic.Pointer[mesh.Health]
+	heartbeatDelays []atomic.Int64
 }
 
 // New starts nodeCount meshes and waits until all reach each other. They stop when the test ends.
@@ -38,6 +39,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	c := &Cluster{
 		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
+		heartbeatDelays: make([]atomic.Int64, nodeCount),
 	}
 	for index := range nodeCount {
 		c.start(index)
@@ -65,6 +67,16 @@ func (c *Cluster) Restart(index int) {
 // SetHealth sets what the mesh at index reports in its heartbeats.
 func (c *Cluster) SetHealth(index int, health mesh.Health) { c.health[index].Store(&health) }
 
+// DelayHeartbeats makes the mesh at index wait for delay before each heartbeat.
+func (c *Cluster) DelayHeartbeats(index int, delay time.Duration) {
+	c.heartbeatDelays[index].Store(int64(delay))
+}
+
+func (c *Cluster) getHealth(index int) mesh.Health {
+	time.Sleep(time.Duration(c.heartbeatDelays[index].Load()))
+	return *c.health[index].Load()
+}
+
 func (c *Cluster) start(index int) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
@@ -72,7 +84,7 @@ func (c *Cluster) start(index int) {
 	c.SetHealth(index, mesh.Health{})
 	m := mesh.New(mesh.Config{
 		Self: self, Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
-		GetHealth: func() mesh.Health { return *c.health[index].Load() }, Logger: slog.New(slog.DiscardHandler),
+		GetHealth: func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
