@@ -76,8 +76,13 @@ func New(config Config) (*Server, error) {
 	}
 	s.basemap = basemap.New(config.Settings.Map.TileURL, config.Settings.Map.GeocoderURL)
 	config.Registry.MustRegister(stateCollector{s})
+	s.configureHTTP(s.newMux(), tlsConfig)
+	return s, nil
+}
+
+func (s *Server) configureHTTP(mux *http.ServeMux, tlsConfig *tls.Config) {
 	s.httpServer = &http.Server{
-		Handler:           s.applyBrowserPolicy(s.newMux()),
+		Handler:           s.applyBrowserPolicy(mux),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
@@ -85,10 +90,9 @@ func New(config Config) (*Server, error) {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: streamReceiveWindow, MaxReadFrameSize: preauth.MaxFrameSize},
-		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 	preauth.ConfigureServer(s.httpServer)
-	return s, nil
 }
 
 // TLSConfig returns a configuration with the HTTPS certificate, or nil for plain HTTP. Call it before Run.
@@ -123,13 +127,25 @@ func (s *Server) Run(ctx context.Context) error {
 	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
-		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
-		defer cancel()
-		if s.httpServer.Shutdown(shutdownContext) != nil {
-			s.httpServer.Close()
-		}
+		s.shutDownHTTP()
 		s.streams.handlers.Wait()
 	})
+	err := s.serveHTTP(ctx)
+	stop()
+	supervisor.Wait()
+	return err
+}
+
+func (s *Server) shutDownHTTP() {
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if s.httpServer.Shutdown(shutdownContext) != nil {
+		s.httpServer.Close()
+	}
+}
+
+// serveHTTP returns at shutDownHTTP, which is an error unless ctx has ended.
+func (s *Server) serveHTTP(ctx context.Context) error {
 	listener := netutil.LimitListener(s.Listener, connectionsPerMiB*s.Settings.MemoryMiB)
 	listener = preauth.NewListener(listener, preauthBytesPerMiB*s.Settings.MemoryMiB)
 	var err error
@@ -138,8 +154,6 @@ func (s *Server) Run(ctx context.Context) error {
 	} else {
 		err = s.httpServer.ServeTLS(redirectingListener{listener}, "", "")
 	}
-	stop()
-	supervisor.Wait()
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -42,6 +42,9 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 	}
 	if subtle.ConstantTimeCompare(request.Secret, record.Value.JoinSecret) != 1 {
 		c.metrics.refusedRequests.Inc()
+		if !c.HasCaughtUp() { // The token may be newer than the mirror.
+			return 0, control.ErrUnavailable
+		}
 		return 0, rpc.Refuse(http.StatusForbidden, "the join token is no longer valid; print the current one with `fieldcam cluster token`")
 	}
 	row, err := c.findReplacedNode(ctx, request.Node)
@@ -86,5 +89,6 @@ func (c *Cluster) findReplacedNode(ctx context.Context, joining control.NodeInfo
 	if c.supervisor.prober.isRunningElsewhere(ctx, replaced, joining.ControlAddress) {
 		return none, rpc.Refuse(http.StatusConflict, "a node named %q is running at %s; give this node another `name`", replaced.Name, replaced.ControlAddress)
 	}
+	c.supervisor.prober.recordJoinRequest(replaced.ID) // The quorum for the read may need this answer.
 	return control.NodeSchema.Read(ctx, c.store, replaced.ID.String())
 }

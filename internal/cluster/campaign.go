@@ -3,8 +3,10 @@ package cluster
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
 )
 
 // ReplaceUnfitLeader starts an election if etcd's leader is unfit, the fit voters are a majority, and this node is
@@ -14,21 +16,72 @@ func (c *Cluster) ReplaceUnfitLeader(ctx context.Context, isUnfit func(control.N
 	if running == nil {
 		return nil
 	}
-	var fit, unfit []control.NodeID
+	var fit []voters.Member
 	var isLeaderUnfit bool
+	leader, voterCount := running.LeaderID(), 0
 	for _, voter := range running.View().Members {
-		switch {
-		case voter.Learner:
-		case isUnfit(voter.Node()):
-			unfit = append(unfit, voter.Node())
-			isLeaderUnfit = isLeaderUnfit || voter.ID == running.LeaderID()
-		default:
-			fit = append(fit, voter.Node())
+		if voter.Learner {
+			continue
+		}
+		if voterCount++; isUnfit(voter.Node()) {
+			isLeaderUnfit = isLeaderUnfit || voter.ID == leader
+		} else {
+			fit = append(fit, voter)
 		}
 	}
-	if !isLeaderUnfit || len(fit) <= len(unfit) || slices.Min(fit) != c.Self().ID {
+	if !isLeaderUnfit || slices.ContainsFunc(fit, func(voter voters.Member) bool { return voter.Node() < c.Self().ID }) {
 		return nil
 	}
-	c.config.Logger.Info("starting an etcd election, because the leader is degraded or unreachable")
-	return running.StartElection(ctx)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	address, found := c.findCandidate(ctx, fit, voterCount/2+1)
+	if !found {
+		return nil
+	}
+	c.config.Logger.Info("starting an etcd election, because the leader is degraded or unreachable", "candidate", address)
+	_, err := campaignMethod.Call(ctx, c.store.endpoints.client, address, leader)
+	return err
+}
+
+// findCandidate returns the address of the newest log among the first quorumSize of fit that answer. They all vote
+// for it. A candidate with an older log would depose the leader and lose.
+func (c *Cluster) findCandidate(ctx context.Context, fit []voters.Member, quorumSize int) (address string, found bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	var newest voters.LogPosition
+	answerCount := 0
+	for _, voter := range fit {
+		group.Go(func() {
+			log, err := logMethod.Call(ctx, c.store.endpoints.client, voter.Address, struct{}{})
+			if err != nil || log.MemberName != voter.Name {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if log.LastEntry.Compare(newest) > 0 {
+				newest, address = log.LastEntry, voter.Address
+			}
+			if answerCount++; answerCount == quorumSize {
+				cancel()
+			}
+		})
+	}
+	group.Wait()
+	return address, answerCount >= quorumSize
+}
+
+func (c *Cluster) serveLog(ctx context.Context, _ struct{}) (voters.Log, error) {
+	if running := c.store.endpoints.local.Load(); running != nil {
+		return running.ReadLog(ctx)
+	}
+	return voters.Log{}, errNoMember
+}
+
+func (c *Cluster) serveCampaign(ctx context.Context, unfitLeader uint64) (_ struct{}, err error) {
+	if running := c.store.endpoints.local.Load(); running != nil && running.LeaderID() == unfitLeader {
+		err = running.StartElection(ctx)
+	}
+	return struct{}{}, err
 }

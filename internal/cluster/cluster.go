@@ -20,10 +20,9 @@ import (
 	"example.com/fieldcam/internal/cluster/pki"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
-	"example.com/fieldcam/internal/wait"
 )
 
-// startTimeout is how long Open waits for a quorum before it goes on with the last known state.
+// startTimeout is how long Open waits for a quorum and for all voters.
 const startTimeout = 3 * time.Second
 
 // ErrRemoved reports that the node has been removed from its cluster.
@@ -52,6 +51,10 @@ type Cluster struct {
 	tasks      sync.WaitGroup
 	serving    sync.WaitGroup
 
+	// catchUpError is valid once catchUpDone is closed.
+	catchUpDone  chan struct{}
+	catchUpError error
+
 	// These fields belong to persistPeriodically while it runs.
 	savedRevision control.Revision
 	savedKeyPair  []byte
@@ -61,14 +64,14 @@ type Cluster struct {
 // first joins with the configured token, and retries until ctx ends.
 //
 // Open returns once the node has caught up with the control state and etcd has all its voters. If
-// that takes more than a few seconds, it returns with the last known state.
+// that takes more than a few seconds, it returns earlier; see WaitUntilCaughtUp.
 func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 	clusterConfig.Logger = cmp.Or(clusterConfig.Logger, slog.Default())
 	directory, err := statedir.Open(clusterConfig.Node.ControlDirectory())
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: clusterConfig, directory: directory, removed: make(chan struct{})}
+	c := &Cluster{config: clusterConfig, directory: directory, removed: make(chan struct{}), catchUpDone: make(chan struct{})}
 	if err := c.loadState(ctx); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -76,11 +79,10 @@ func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	running := c.startTasks(listener)
+	c.startTasks(listener)
 	if err := c.waitUntilStarted(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	c.copies.start(running, &c.tasks)
 	return c, nil
 }
 
@@ -124,8 +126,7 @@ func newMemberConfig(directory *statedir.Directory, node config.Node, logger *sl
 	}
 }
 
-// startTasks returns the context that Close ends.
-func (c *Cluster) startTasks(listener net.Listener) context.Context {
+func (c *Cluster) startTasks(listener net.Listener) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.cancel, c.metrics, c.server = cancel, newMetrics(c), c.newServer()
 	c.serving.Go(func() {
@@ -135,48 +136,15 @@ func (c *Cluster) startTasks(listener net.Listener) context.Context {
 	})
 	c.tasks.Go(func() { c.store.followChanges(ctx) })
 	c.tasks.Go(func() { c.persistPeriodically(ctx) })
-	c.tasks.Go(func() {
-		for c.publishSelf(ctx) != nil && wait.Sleep(ctx, retryDelay) == nil {
-			c.config.Logger.Debug("cannot update this node's row yet")
-		}
-	})
+	c.tasks.Go(func() { c.catchUp(ctx) })
 	c.tasks.Go(func() {
 		if errors.Is(c.supervisor.run(ctx), ErrRemoved) {
 			close(c.removed)
 		}
 	})
-	return ctx
 }
 
-func (c *Cluster) waitUntilStarted(ctx context.Context) error {
-	waiting, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	for !c.supervisor.converged.Load() && wait.Sleep(waiting, minRoundInterval) == nil {
-		if c.isRemoved() {
-			return ErrRemoved
-		}
-	}
-	err := control.ErrUnavailable
-	if c.HasQuorum() {
-		err = c.publishSelf(ctx)
-	}
-	if errors.Is(err, errDuplicateNode) {
-		return err
-	}
-	if err != nil {
-		c.config.Logger.Warn("etcd has no quorum; starting with the last known control state")
-	}
-	return ctx.Err()
-}
-
-func (c *Cluster) isRemoved() bool {
-	select {
-	case <-c.removed:
-		return true
-	default:
-		return false
-	}
-}
+func (c *Cluster) isRemoved() bool { return isClosed(c.removed) }
 
 // Close hands over etcd's leadership, saves the control state and stops all goroutines.
 func (c *Cluster) Close() error {
@@ -196,7 +164,7 @@ func (c *Cluster) Close() error {
 	if c.isRemoved() {
 		return errors.Join(err, c.eraseSecrets(), c.directory.Close())
 	}
-	return errors.Join(err, c.supervisor.local.saveProgress(), c.saveState(), c.directory.Close())
+	return errors.Join(err, c.saveState(), c.directory.Close())
 }
 
 // Store returns the control state.

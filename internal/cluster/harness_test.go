@@ -129,6 +129,14 @@ func startTogether(nodes ...*testNode) {
 	group.Wait()
 }
 
+func crashTogether(nodes ...*testNode) {
+	var group sync.WaitGroup
+	for _, n := range nodes {
+		group.Go(n.crash)
+	}
+	group.Wait()
+}
+
 func (n *testNode) join(token string) error {
 	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
 	defer cancel()
@@ -136,7 +144,9 @@ func (n *testNode) join(token string) error {
 }
 
 func (n *testNode) open() (err error) {
-	n.Cluster, err = Open(n.t.Context(), Config{Node: n.config, MergeEntry: preferLaterChange, Logger: n.logger})
+	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
+	defer cancel()
+	n.Cluster, err = Open(ctx, Config{Node: n.config, MergeEntry: preferLaterChange, Logger: n.logger})
 	return err
 }
 

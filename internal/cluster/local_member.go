@@ -1,9 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
-	"maps"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -27,11 +27,12 @@ type localMember struct {
 	template  member.Config
 	running   *atomic.Pointer[member.Member]
 
-	// writeMutex serializes writes of the record. Lock order: writeMutex, then mutex.
-	writeMutex sync.Mutex
-	mutex      sync.Mutex
-	// In record, MemberName and Position are always durable.
-	record       statedir.Membership
+	mutex sync.Mutex
+	// record is always durable.
+	record statedir.Membership
+	// log is zero while the member has a leader, and if the stored member is unreadable.
+	log          voters.Log
+	isUnreadable bool
 	offeredName  string
 	joinFailedAt time.Time
 }
@@ -45,66 +46,87 @@ func loadLocalMember(node control.NodeID, directory *statedir.Directory, templat
 	if err != nil {
 		return nil, err
 	}
-	if record.Witnessed == nil {
-		record.Witnessed = map[control.NodeID]voters.DiskPosition{}
-	}
 	if !member.Exists(template.Directory) {
 		record.MemberName = ""
 	}
-	return &localMember{node: node, directory: directory, template: template, running: running, record: record, offeredName: newMemberName(node)}, nil
+	l := &localMember{node: node, directory: directory, template: template, running: running, record: record, offeredName: newMemberName(node)}
+	if record.MemberName != "" {
+		l.loadStoredLog()
+	}
+	return l, nil
 }
 
-// getStatus returns the node's status without its revision, and the name of the member on disk.
-func (l *localMember) getStatus() (status voters.Status, storedName string) {
+func (l *localMember) getRecord() statedir.Membership {
 	l.mutex.Lock()
-	status = voters.Status{Node: l.node, MemberName: l.offeredName, Position: l.record.Position, Witnessed: maps.Clone(l.record.Witnessed)}
+	defer l.mutex.Unlock()
+	return l.record
+}
+
+func (l *localMember) getConfig() member.Config {
+	record, memberConfig := l.getRecord(), l.template
+	memberConfig.Name, memberConfig.Lineage = record.MemberName, member.GetLineage(record.Position.JoinIndex)
+	return memberConfig
+}
+
+// getStatus returns the part of the node's status that describes its member.
+func (l *localMember) getStatus() voters.Status {
+	l.mutex.Lock()
+	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
 	if time.Since(l.joinFailedAt) < joinRetryDelay {
 		status.MemberName = ""
 	}
-	storedName = l.record.MemberName
-	running := l.running.Load()
+	storedName, isUnreadable, running := l.record.MemberName, l.isUnreadable, l.running.Load()
 	l.mutex.Unlock()
 	switch {
 	case running != nil:
 		status.State, status.MemberName, status.View = voters.MemberRunning, storedName, running.View()
-	case storedName != "":
+		status.Committed = voters.MaxPosition(status.Committed, running.AppliedPosition())
+	case storedName != "" && !isUnreadable:
 		status.State = voters.MemberStored
 	}
-	return status, storedName
+	return status
 }
 
-// witnessPosition remembers the newest disk position of a peer.
-func (l *localMember) witnessPosition(peer voters.Status) {
+func (l *localMember) setLog(log voters.Log, isUnreadable bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.record.Witnessed[peer.Node].IsBefore(peer.Position) {
-		l.record.Witnessed[peer.Node] = peer.Position
+	l.log, l.isUnreadable = log, isUnreadable
+}
+
+func (l *localMember) loadStoredLog() {
+	log, err := member.ReadStoredLog(l.getConfig())
+	if err != nil {
+		l.template.Logger.Error("the etcd member on disk is unreadable; this node will join as a learner", "error", err)
 	}
+	l.setLog(log, err != nil)
+}
+
+// refreshRunningLog reads the log of a running member if isNeeded, and otherwise clears it.
+func (l *localMember) refreshRunningLog(ctx context.Context, isNeeded bool) (err error) {
+	if running := l.running.Load(); running != nil {
+		var log voters.Log
+		if isNeeded {
+			log, err = running.ReadLog(ctx)
+		}
+		l.setLog(log, false)
+	}
+	return err
 }
 
 // updateRecord writes the record as changed by change, and only then publishes the change.
 func (l *localMember) updateRecord(change func(*statedir.Membership)) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	status, storedName := l.getStatus()
-	record := statedir.Membership{MemberName: storedName, Position: status.Position, Witnessed: status.Witnessed}
+	record := l.getRecord()
 	change(&record)
 	if err := l.directory.WriteMembership(record); err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.record.MemberName, l.record.Position = record.MemberName, record.Position
+	if record.MemberName != l.record.MemberName {
+		l.log, l.isUnreadable = voters.Log{}, false
+	}
+	l.record = record
 	return nil
-}
-
-// saveProgress saves what the node has witnessed, and advances a running member's generation.
-func (l *localMember) saveProgress() error {
-	return l.updateRecord(func(record *statedir.Membership) {
-		if l.running.Load() != nil {
-			record.Position.Generation++
-		}
-	})
 }
 
 // joinAsLearner starts a new member under the offered name, which leader lists.
@@ -116,7 +138,7 @@ func (l *localMember) joinAsLearner(name string, leader voters.View) error {
 	l.mutex.Lock()
 	l.joinFailedAt = time.Now()
 	l.mutex.Unlock()
-	return errors.Join(err, l.discardMember())
+	return errors.Join(err, l.discardMember(voters.LogPosition{}))
 }
 
 func (l *localMember) createMember(name string, leader voters.View) error {
@@ -132,7 +154,10 @@ func (l *localMember) createMember(name string, leader voters.View) error {
 }
 
 // resumeMember starts the stored member. Generation 0 thus marks a founder that has never run.
-func (l *localMember) resumeMember() error {
+func (l *localMember) resumeMember(term uint64) error {
+	if err := member.RaiseTerm(l.getConfig(), term); err != nil {
+		return err
+	}
 	if err := l.updateRecord(func(record *statedir.Membership) { record.Position.Generation++ }); err != nil {
 		return err
 	}
@@ -141,10 +166,8 @@ func (l *localMember) resumeMember() error {
 
 // startMember starts the member in the record. peers is nil for one that has run before.
 func (l *localMember) startMember(peers []voters.Member) error {
-	status, storedName := l.getStatus()
-	memberConfig := l.template
-	memberConfig.Name, memberConfig.Peers = storedName, peers
-	memberConfig.Lineage = member.GetLineage(status.Position.JoinIndex)
+	memberConfig := l.getConfig()
+	memberConfig.Peers = peers
 	started, err := member.Start(memberConfig)
 	if err == nil {
 		l.running.Store(started)
@@ -165,10 +188,12 @@ func (l *localMember) stopMember() {
 	}
 }
 
-// discardMember stops and deletes the member.
-func (l *localMember) discardMember() error {
+// discardMember stops and deletes the member, and keeps committed in place of its log.
+func (l *localMember) discardMember(committed voters.LogPosition) error {
 	l.stopMember()
-	if err := l.updateRecord(func(record *statedir.Membership) { record.MemberName = "" }); err != nil {
+	if err := l.updateRecord(func(record *statedir.Membership) {
+		record.MemberName, record.Committed = "", voters.MaxPosition(record.Committed, committed)
+	}); err != nil {
 		return err
 	}
 	return os.RemoveAll(l.template.Directory)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -23,14 +24,14 @@ const (
 // persistPeriodically keeps the control directory current until ctx ends.
 func (c *Cluster) persistPeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	// A change to the nodes is saved at once, because a restart looks for its witnesses among them.
+	// A change to the nodes is saved at once, because a restart looks for its peers among them.
 	nodesChanged := make(chan struct{}, 1)
 	defer c.store.Watch(control.NodeSchema.Prefix, func(control.Update) { wait.Notify(nodesChanged) })()
 	var nextStateSave time.Time
 	for {
 		reserved, err := c.directory.AdjustReserve()
 		c.metrics.spaceReserved.Set(convertToGauge(reserved))
-		err = errors.Join(err, c.supervisor.local.saveProgress(), c.renewCertificates())
+		err = errors.Join(err, c.renewCertificates())
 		if start := time.Now(); start.After(nextStateSave) {
 			err = errors.Join(err, c.saveState())
 			nextStateSave = start.Add(min(time.Since(start)*saveIntervalFactor, maxSaveInterval))
@@ -86,7 +87,7 @@ func (c *Cluster) renewCertificates() error {
 // eraseSecrets leaves a removed node with only the mark that it was removed.
 func (c *Cluster) eraseSecrets() error {
 	return errors.Join(
-		c.supervisor.local.discardMember(),
+		c.supervisor.local.discardMember(voters.LogPosition{}),
 		c.directory.WriteState(statedir.State{Removed: true, SavedAt: time.Now()}),
 		c.directory.WriteCertificates(nil, nil),
 	)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ type prober struct {
 	// received holds the statuses in the requests since the last round.
 	received map[control.NodeID]voters.Status
 	heardAt  map[control.NodeID]time.Time
+	// joinRequestedAt holds the nodes that have asked to join again and have sent no status since.
+	joinRequestedAt map[control.NodeID]time.Time
 	// probedAt is the last round in which a peer had probed this node, or no peer answered.
 	probedAt time.Time
 }
@@ -42,13 +45,25 @@ func newProber(store *store, local *localMember) *prober {
 	return &prober{
 		store: store, local: local, startedAt: time.Now(), probedAt: time.Now(), wake: make(chan struct{}, 1),
 		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
+		joinRequestedAt: map[control.NodeID]time.Time{},
 	}
 }
 
 func (p *prober) getOwnStatus() voters.Status {
-	status, _ := p.local.getStatus()
+	status := p.local.getStatus()
 	status.Address, status.Revision = p.local.template.Address, p.store.mirror.Revision()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.joinRequestedAt, func(_ control.NodeID, at time.Time) bool { return time.Since(at) > joinAttemptTimeout })
+	status.EmptyNodes = slices.Collect(maps.Keys(p.joinRequestedAt))
 	return status
+}
+
+// recordJoinRequest notes that a listed node has lost its control directory.
+func (p *prober) recordJoinRequest(node control.NodeID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.joinRequestedAt[node] = time.Now()
 }
 
 func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.Status, error) {
@@ -63,7 +78,6 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 
 // recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.
 func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]voters.Status) {
-	p.local.witnessPosition(status)
 	p.store.endpoints.setRunning(status.Node, status.State == voters.MemberRunning)
 	if status.View.HasLeader {
 		p.store.endpoints.recordLeaderSeen()
@@ -71,6 +85,7 @@ func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	statuses[status.Node], p.heardAt[status.Node] = status, time.Now()
+	delete(p.joinRequestedAt, status.Node)
 }
 
 // probeNodes sends this node's status to targets. It returns their answers, and also those answers

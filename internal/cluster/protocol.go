@@ -23,6 +23,9 @@ var (
 	readMethod    = rpc.Method[[]string, member.Outcome]{Path: "/v1/read", MaxRequestBytes: maxLargeRequestBytes}
 	executeMethod = rpc.Method[member.Transaction, member.Outcome]{Path: "/v1/execute", MaxRequestBytes: maxLargeRequestBytes}
 	changesMethod = rpc.Method[control.Revision, member.Changes]{Path: "/v1/changes", MaxRequestBytes: maxSmallRequestBytes}
+	logMethod     = rpc.Method[struct{}, voters.Log]{Path: "/v1/log", MaxRequestBytes: maxSmallRequestBytes}
+	// campaignMethod makes the node's member a candidate, if it still follows the leader with the given ID.
+	campaignMethod = rpc.Method[uint64, struct{}]{Path: "/v1/campaign", MaxRequestBytes: maxSmallRequestBytes}
 )
 
 type joinRequest struct {

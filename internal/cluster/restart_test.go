@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,7 +57,7 @@ func TestWholeClusterRestartKeepsEveryCommit(t *testing.T) {
 	}
 }
 
-func TestNodeWithoutQuorumServesItsLastKnownState(t *testing.T) {
+func TestTwoOfThreeReturningVotersWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
 	outdated, current := c.nodes[1], c.nodes[2]
@@ -74,35 +76,80 @@ func TestNodeWithoutQuorumServesItsLastKnownState(t *testing.T) {
 	require.ErrorIs(t, err, control.ErrUnavailable, "an outdated node must not answer that the key is absent")
 
 	current.start()
-	assert.Equal(t, "value", outdated.getValue("key"), "two of three voters restore the quorum")
-	assert.True(t, outdated.HasQuorum())
+	for _, n := range []*testNode{outdated, current} {
+		n.waitForRecoveryText("waiting for node1. To go on without node1, stop one running node, run `fieldcam cluster restore`")
+		assert.Equal(t, voters.MemberStored, n.getStatus().State)
+		assert.False(t, n.HasCaughtUp())
+	}
+
+	c.nodes[0].start()
+	require.Eventually(t, outdated.HasCaughtUp, testTimeout, testPollInterval)
+	assert.Equal(t, "value", outdated.getCachedValue("key"))
 }
 
-// A rolled-back voter and a lagging voter are a majority that lacks an acknowledged commit. Plain
-// etcd elects one of them and loses the commit.
+func (n *testNode) waitForRecoveryText(expected string) {
+	require.EventuallyWithT(n.t, func(t *assert.CollectT) { assert.Contains(t, n.DescribeRecovery(), expected) }, testTimeout, testPollInterval)
+}
+
+// A rolled-back voter and the lagging voters are a majority that lacks an acknowledged commit. Plain etcd elects one
+// of them and loses the commit. The lagging voters stop before the copy, so they have seen nothing newer than it.
 func TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne(t *testing.T) {
 	t.Parallel()
+	for _, voterCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, voterCount)
+			rolledBack, lagging, intact := c.nodes[0], c.nodes[1:voterCount/2+1], c.nodes[voterCount/2+1:]
+			crashTogether(lagging...)
+			rollBack := rolledBack.copyDisk()
+			intact[0].putValue("key", "acknowledged")
+			crashTogether(c.listRunning()...)
+
+			rollBack()
+			startTogether(c.nodes[:voterCount/2+1]...)
+			rolledBack.waitForRecoveryText("waiting for " + intact[0].config.Name)
+			assert.False(t, lagging[0].HasQuorum())
+
+			intact[0].start() // One of five voters never returns.
+			assert.Equal(t, "acknowledged", rolledBack.getValue("key"))
+		})
+	}
+}
+
+func TestVoterWithAnEmptyDiskCountsAsAnAnswer(t *testing.T) {
+	t.Parallel()
 	c := startTestCluster(t, 3)
-	rolledBack, lagging, intact := c.nodes[0], c.nodes[1], c.nodes[2]
-	local := rolledBack.supervisor.local
-	local.writeMutex.Lock() // This holds back the node's periodic writes during the copy.
-	rollBack, copied := rolledBack.copyDisk(), rolledBack.getStatus().Position
-	local.writeMutex.Unlock()
-	require.Eventually(t, func() bool { return copied.IsBefore(lagging.getStatus().Witnessed[1]) }, testTimeout, testPollInterval)
+	intact, lagging, emptied := c.nodes[0], c.nodes[1], c.nodes[2]
 	lagging.crash()
 	intact.putValue("key", "acknowledged")
-	intact.crash()
-	rolledBack.crash()
+	crashTogether(intact, emptied)
 
-	rollBack()
-	startTogether(rolledBack, lagging)
-	require.Eventually(t, func() bool { return rolledBack.getStatus().State != voters.MemberStored }, testTimeout, testPollInterval)
-	assert.Equal(t, voters.MemberAbsent, rolledBack.getStatus().State)
-	assert.False(t, lagging.HasQuorum())
+	emptied.eraseDisk()
+	emptied.config.Cluster.JoinToken = c.token
+	startTogether(c.nodes...)
+	assert.Equal(t, "acknowledged", emptied.getValue("key"))
+}
 
-	intact.start()
-	assert.Equal(t, "acknowledged", rolledBack.getValue("key"))
-	c.waitUntilSettled()
+// The commits pass etcd's snapshot interval, so that neither log is read from its first entry.
+func TestOneOfTwoVotersResumesBesideTheRunningOne(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	var group sync.WaitGroup
+	for range 50 {
+		group.Go(func() {
+			for range 21 {
+				c.nodes[0].putValue("key", "acknowledged")
+			}
+		})
+	}
+	group.Wait()
+	for _, n := range c.nodes {
+		name := n.getStatus().MemberName
+		n.crash()
+		n.start()
+		assert.Equal(t, "acknowledged", n.getValue("key"))
+		assert.Equal(t, name, n.getStatus().MemberName)
+	}
 }
 
 func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {

@@ -56,6 +56,8 @@ func (c *Cluster) newServer() *http.Server {
 	readMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Read))
 	executeMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.Execute))
 	changesMethod.Handle(nodesOnly, bindToMember(c.store.endpoints, memberService.WaitForChanges))
+	logMethod.Handle(nodesOnly, c.serveLog)
+	campaignMethod.Handle(nodesOnly, c.serveCampaign)
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
 	server := &http.Server{
 		ReadHeaderTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,9 +21,12 @@ const (
 	// Rounds are minRoundInterval apart after any change, and slow down to maxRoundInterval.
 	minRoundInterval = 10 * time.Millisecond
 	maxRoundInterval = time.Second
-	// maxWaitingInterval applies instead while a stored member waits for its peers.
+	// maxWaitingInterval applies instead while a member is stored or has no leader.
 	maxWaitingInterval = 200 * time.Millisecond
 	warningInterval    = 10 * time.Second
+	// soleVoterTimeout is how long a member that knows no other voter waits for probes, which arrive if its disk
+	// dates from before the other nodes joined.
+	soleVoterTimeout = 2 * time.Second
 )
 
 // supervisor runs the rounds in which a node probes its peers, starts or discards its etcd member
@@ -37,16 +41,21 @@ type supervisor struct {
 	settled atomic.Bool
 	// converged is also true if only nodes that are down could complete the set.
 	converged atomic.Bool
+	// missingNodes holds the nodes that an election needs. It is nil while there is a leader.
+	missingNodes atomic.Pointer[[]control.NodeID]
 }
 
 // run returns when ctx ends, or with ErrRemoved.
 func (s *supervisor) run(ctx context.Context) error {
-	warnings := rate.Sometimes{Interval: warningInterval}
+	warnings, quorumWarnings := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: warningInterval}
 	interval := minRoundInterval
 	for {
 		changed, err := s.runRound(ctx)
 		if err != nil && ctx.Err() == nil {
 			warnings.Do(func() { s.logger.Warn("cluster membership problem; retrying", "error", err) })
+		}
+		if recovery := s.describeRecovery(); recovery != "" && time.Since(s.prober.startedAt) >= startTimeout {
+			quorumWarnings.Do(func() { s.logger.Warn("etcd has no quorum", "recovery", recovery) })
 		}
 		status := s.prober.getOwnStatus()
 		// A voter keeps voting until the leader has taken it out of the quorum.
@@ -56,7 +65,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		switch interval = min(interval*3/2, maxRoundInterval); {
 		case changed:
 			interval = minRoundInterval
-		case status.State == voters.MemberStored:
+		case status.Log.MemberName != "":
 			interval = min(interval, maxWaitingInterval)
 		}
 		select {
@@ -74,31 +83,43 @@ func (s *supervisor) run(ctx context.Context) error {
 func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	answers, heard := s.probePeers(ctx)
 	copyErr := s.adoptNewerState(ctx, heard)
-	changed, memberErr := s.updateOwnMember(heard)
+	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
 	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
 	if own.View.HasLeader && (len(heard) > 0 || len(own.View.Members) == 1) {
 		s.store.endpoints.recordLeaderSeen()
 	}
-	answers[own.Node] = own
+	answers[own.Node], heard[own.Node] = own, own
+	s.missingNodes.Store(findMissingNodes(s.store.nodes.List(), heard))
 	var leaderErr error
 	if running := s.local.running.Load(); running != nil && own.View.IsLeader {
 		var stepped bool
 		stepped, leaderErr = s.leader.runLeaderTasks(ctx, running, answers)
 		changed = changed || stepped
 	}
-	nodes := slices.Clone(s.store.nodes.List())
-	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, answers))
-	nodes = slices.DeleteFunc(nodes, func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
-	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, answers))
+	nodes := s.store.nodes.List()
+	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, nodes, answers))
+	available := slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
+	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, available, answers))
 	return changed, errors.Join(copyErr, memberErr, leaderErr, s.prober.checkInbound())
 }
 
+func hasLeader(statuses map[control.NodeID]voters.Status) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(statuses)), func(status voters.Status) bool { return status.View.HasLeader })
+}
+
+func findMissingNodes(nodes []control.NodeInfo, statuses map[control.NodeID]voters.Status) *[]control.NodeID {
+	if hasLeader(statuses) {
+		return nil
+	}
+	return new(voters.PlanRestart(nodes, statuses).Missing)
+}
+
 // isSettled reports whether a leader has a complete set of voters, and the node table shows them.
-func isSettled(nodes []control.NodeInfo, statuses map[control.NodeID]voters.Status) bool {
+func isSettled(nodes, available []control.NodeInfo, statuses map[control.NodeID]voters.Status) bool {
 	isAbandoned := func(m voters.Member) bool { return m.IsAbandoned(statuses) }
 	for _, status := range statuses {
-		if status.View.IsLeader && voters.IsSettled(nodes, status.View.Members) && !slices.ContainsFunc(status.View.Members, isAbandoned) {
+		if status.View.IsLeader && voters.IsSettled(nodes, available, status.View.Members) && !slices.ContainsFunc(status.View.Members, isAbandoned) {
 			return !slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.Voter != isVoter(status.View, node.ID) })
 		}
 	}
@@ -138,8 +159,8 @@ func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.Node
 	return s.store.copyFrom(ctx, newest.Address)
 }
 
-// updateOwnMember starts or discards this node's member, and reports whether it did.
-func (s *supervisor) updateOwnMember(peers map[control.NodeID]voters.Status) (bool, error) {
+// updateOwnMember starts, stops or discards this node's member, and reports whether it did.
+func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.NodeID]voters.Status) (bool, error) {
 	lineage := member.GetLineage(s.store.mirror.Revision())
 	for id, peer := range peers {
 		if member.GetLineage(peer.View.MinIndex) != lineage {
@@ -147,30 +168,41 @@ func (s *supervisor) updateOwnMember(peers map[control.NodeID]voters.Status) (bo
 			peers[id] = peer
 		}
 	}
-	own, storedName := s.local.getStatus()
+	own, record := s.local.getStatus(), s.local.getRecord()
 	if own.State == voters.MemberAbsent {
 		return s.joinIfAdded(own.MemberName, peers)
 	}
+	logErr := s.local.refreshRunningLog(ctx, !own.View.HasLeader && !hasLeader(peers))
+	statuses := maps.Clone(peers)
+	statuses[own.Node] = s.prober.getOwnStatus()
+	ownMember := voters.OwnMember{
+		Node: own.Node, Name: record.MemberName, JoinIndex: record.Position.JoinIndex,
+		AwaitsProbes: record.Position.Generation > 0 && time.Since(s.prober.startedAt) < soleVoterTimeout,
+	}
 	running := s.local.running.Load()
-	action := voters.DecideMemberAction(voters.OwnMember{
-		Node: own.Node, Name: storedName, Position: own.Position, Running: running != nil, Waited: time.Since(s.prober.startedAt),
-	}, s.store.nodes.List(), peers)
-	if running != nil && running.HasStopped() || member.GetLineage(own.Position.JoinIndex) < lineage {
-		action = voters.ActionDiscardRemoved
+	if running != nil {
+		ownMember.ID = running.ID()
+	}
+	decision := voters.DecideMemberAction(ownMember, s.store.nodes.List(), statuses)
+	if member.GetLineage(record.Position.JoinIndex) < lineage {
+		decision = voters.Decision{Action: voters.ActionDiscard}
+	} else if running != nil && running.HasStopped() && decision.Action == voters.ActionKeep {
+		decision.Action = voters.ActionStop // Only a leader's status provides Decision.Committed.
 	}
 	var err error
-	switch action {
+	switch decision.Action {
 	case voters.ActionKeep:
-		return false, nil
+		return false, logErr
 	case voters.ActionResume:
-		s.logger.Info("etcd has no leader; resuming the member on disk", "member", storedName)
-		err = s.local.resumeMember()
-	case voters.ActionDiscardRemoved:
-		s.logger.Info("deleting an etcd member that has been removed", "member", storedName)
-		err = s.local.discardMember()
-	case voters.ActionDiscardRolledBack:
-		s.logger.Warn("the control directory was rolled back; its etcd member will not vote", "member", storedName)
-		err = s.local.discardMember()
+		s.logger.Info("etcd has no leader; resuming the member on disk", "member", record.MemberName)
+		err = s.local.resumeMember(decision.Term)
+	case voters.ActionStop:
+		s.logger.Info("stopping an etcd member that has been removed or rolled back", "member", record.MemberName)
+		s.local.stopMember()
+		s.local.loadStoredLog()
+	case voters.ActionDiscard:
+		s.logger.Info("deleting an etcd member that has been removed", "member", record.MemberName)
+		err = s.local.discardMember(decision.Committed)
 	}
 	return err == nil, err
 }

@@ -78,6 +78,9 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	n.addCloser(n.cluster.Close)
+	if err := n.waitUntilCaughtUp(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
 	builders := []func() error{
 		n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing, n.buildRecording,
 		n.buildAPI, n.buildRTSP,

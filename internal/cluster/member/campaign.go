@@ -6,6 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// ID returns the member's voters.Member.ID.
+func (m *Member) ID() uint64 { return uint64(m.server.MemberID()) }
+
 // LeaderID returns the voters.Member.ID of the leader that this member follows, or zero.
 func (m *Member) LeaderID() uint64 { return m.server.Lead() }
 

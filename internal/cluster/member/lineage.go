@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
 )
 
 // Lineage numbers the etcd clusters that have held one fieldcam cluster's state: the first, and
@@ -28,6 +29,10 @@ func (l Lineage) Next(now time.Time) Lineage {
 
 // FirstIndex returns a log index below all of this lineage and above all of earlier ones.
 func (l Lineage) FirstIndex() uint64 { return uint64(l) << lineageShift }
+
+func (l Lineage) toPosition(term, index uint64) voters.LogPosition {
+	return voters.LogPosition{Term: l.FirstIndex() + term, Index: l.FirstIndex() + index}
+}
 
 func (l Lineage) toRevision(etcdRevision int64) control.Revision {
 	return control.Revision(int64(l)<<lineageShift + etcdRevision)

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"strings"
 
@@ -33,10 +34,15 @@ func (m *Member) View() voters.View {
 	return view
 }
 
+// AppliedPosition returns a position at or before the last entry that the member has applied.
+func (m *Member) AppliedPosition() voters.LogPosition {
+	return m.lineage.toPosition(m.server.Term(), m.server.AppliedIndex()) // etcd stores the index before the term.
+}
+
 // ApplyStep makes one membership change.
 func (m *Member) ApplyStep(ctx context.Context, step voters.Step) error {
-	// The name is unique, so as a hash input it gives an ID that no removed member had.
-	changed := membership.NewMember(step.Member.Name, newPeerURLs(step.Member.Address), step.Member.Name, nil)
+	// The ID is random: a learner that was removed before it started offers its name again, and etcd refuses a removed ID.
+	changed := membership.NewMember(step.Member.Name, newPeerURLs(step.Member.Address), rand.Text(), nil)
 	changed.IsLearner = step.Member.Learner
 	var err error
 	switch step.Action {

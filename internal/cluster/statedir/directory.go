@@ -1,7 +1,7 @@
 // Package statedir owns a node's control directory:
 //
 //	state          the node's ID and its last known control state; a backup has the same format
-//	membership     the node's etcd member, and the disk positions that it witnessed on other nodes
+//	membership     the node's etcd member, and the last commit that it knew when it discarded one
 //	node.pem       the node's certificate and key, which etcd reads from a file
 //	authority.pem  the certificate of the cluster's authority
 //	reserve        preallocated space that is released to etcd when the disk fills
@@ -45,7 +45,8 @@ type Membership struct {
 	// MemberName is empty if the node has no member.
 	MemberName string
 	Position   voters.DiskPosition
-	Witnessed  map[control.NodeID]voters.DiskPosition
+	// Committed is at or after every commit that the node's discarded members took part in.
+	Committed voters.LogPosition
 }
 
 // ReadState reads the state in the control directory at path, which may be in use.

@@ -1,87 +1,87 @@
 package voters
 
 import (
-	"time"
+	"slices"
 
 	"example.com/fieldcam/internal/cluster/control"
-)
-
-const (
-	// missingVoterTimeout is how long a restart waits for all voters before a majority will do.
-	missingVoterTimeout = 2 * time.Second
-	// soleVoterTimeout is how long a node that knows no other voter waits for the probe of a
-	// leader, which exists if its disk dates from before the other nodes joined.
-	soleVoterTimeout = 2 * time.Second
 )
 
 // MemberAction is what a node does with its member.
 type MemberAction uint8
 
-// The results of DecideMemberAction.
+// The actions of a Decision.
 const (
 	// ActionKeep leaves the member as it is, stored or running.
 	ActionKeep MemberAction = iota
 	// ActionResume starts the stored member.
 	ActionResume
-	// ActionDiscardRemoved deletes a member that is no longer part of etcd.
-	ActionDiscardRemoved
-	// ActionDiscardRolledBack deletes a member whose disk is older than a peer has seen it.
-	ActionDiscardRolledBack
+	// ActionStop stops the running member and keeps its log.
+	ActionStop
+	// ActionDiscard deletes a member that is no longer part of etcd.
+	ActionDiscard
 )
+
+// Decision is the result of DecideMemberAction.
+type Decision struct {
+	Action MemberAction
+	// Term is the term in which ActionResume starts the member.
+	Term uint64
+	// Committed must be durable before ActionDiscard deletes the log. The node reports it from then on.
+	Committed LogPosition
+}
 
 // OwnMember describes the member of the deciding node.
 type OwnMember struct {
-	Node     control.NodeID
-	Name     string
-	Position DiskPosition
-	Running  bool
-	// Waited is the time since the process started.
-	Waited time.Duration
+	Node control.NodeID
+	Name string
+	// ID is 0 unless the member runs.
+	ID        uint64
+	JoinIndex uint64
+	// AwaitsProbes is true while nodes that are not in the node table may have yet to probe this one.
+	AwaitsProbes bool
 }
 
-// DecideMemberAction decides from the node table and the current statuses of the other nodes.
-func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) MemberAction {
+// DecideMemberAction decides from the node table and the current statuses, which include that of own.Node.
+func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, statuses map[control.NodeID]Status) Decision {
 	leaderExists := false
-	for _, peer := range peers {
-		if _, listed := peer.View.FindMember(own.Name); peer.View.IsLeader && !listed && peer.View.MinIndex >= own.Position.JoinIndex {
-			return ActionDiscardRemoved
+	for _, status := range statuses {
+		member, listed := status.View.FindMember(own.Name)
+		listed = listed && (own.ID == 0 || own.ID == member.ID)
+		if status.View.IsLeader && !listed && status.View.MinIndex >= own.JoinIndex && !isFork(status.summarizeView(), statuses) {
+			return Decision{Action: ActionDiscard, Committed: status.Committed}
 		}
-		leaderExists = leaderExists || peer.View.HasLeader
+		leaderExists = leaderExists || status.View.HasLeader
 	}
-	if own.Running {
-		return ActionKeep
+	status := statuses[own.Node]
+	switch {
+	case status.State == MemberRunning && isRemoved(status.Log, statuses) || isFork(status.summarizeView(), statuses):
+		return Decision{Action: ActionStop}
+	case status.State != MemberStored || leaderExists || own.AwaitsProbes && status.Log.isSoleVoter():
+		return Decision{}
 	}
-	for _, peer := range peers {
-		if own.Position.IsBefore(peer.Witnessed[own.Node]) {
-			return ActionDiscardRolledBack
-		}
+	if restart := PlanRestart(nodes, statuses); slices.Contains(restart.Resumed, own.Name) {
+		return Decision{Action: ActionResume, Term: restart.Term}
 	}
-	if !leaderExists && hasEnoughWitnesses(own, nodes, peers) {
-		return ActionResume
-	}
-	return ActionKeep
+	return Decision{}
 }
 
-func hasEnoughWitnesses(own OwnMember, nodes []control.NodeInfo, peers map[control.NodeID]Status) bool {
-	voterCount, answerCount, intactCount, runningCount := 1, 1, 1, 0
-	for _, node := range nodes {
-		if !node.Voter || node.ID == own.Node {
-			continue
-		}
-		voterCount++
-		if peer, answered := peers[node.ID]; answered {
-			answerCount++
-			if peer.State != MemberAbsent {
-				intactCount++
-			}
-			if peer.State == MemberRunning {
-				runningCount++
-			}
+// isRemoved reports whether log belongs to a voter that a later committed configuration lacks.
+func isRemoved(log Log, statuses map[control.NodeID]Status) bool {
+	for _, status := range statuses {
+		if later := status.Log; later.Committed.Compare(log.Committed) > 0 && !later.countsVoteOf(log) && !later.isSoleVoter() {
+			return log.countsVoteOf(log)
 		}
 	}
-	if voterCount == 1 {
-		return own.Position.Generation == 0 || own.Waited >= soleVoterTimeout
+	return false
+}
+
+// isFork reports whether log comes from a disk that predates the second voter. Such a member elects itself, so its
+// terms and indexes are not comparable with the cluster's. Plan never returns to one voter.
+func isFork(log Log, statuses map[control.NodeID]Status) bool {
+	for _, status := range statuses {
+		if names := status.Log.getCommittedConfiguration().Voters; len(names) > 1 && slices.Contains(names, log.MemberName) {
+			return log.isSoleVoter()
+		}
 	}
-	// A running majority with no leader is most likely in an election, and will replace this member.
-	return answerCount == voterCount && runningCount <= voterCount/2 || own.Waited >= missingVoterTimeout && intactCount > voterCount/2
+	return false
 }

@@ -2,43 +2,63 @@ package voters
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
 
+// newStoredStatus returns a member whose log ends at lastIndex. Each configuration has one digit per voter.
+func newStoredStatus(node control.NodeID, lastIndex uint64, configurations ...string) Status {
+	log := Log{MemberName: FormatMemberName(node, "a"), Term: 1, LastEntry: LogPosition{1, lastIndex}}
+	for _, digits := range configurations {
+		var names []string
+		for _, digit := range digits {
+			names = append(names, string(digit)+"-a")
+		}
+		log.Configurations = append(log.Configurations, Configuration{Voters: names})
+	}
+	return Status{Version: StatusVersion, Node: node, State: MemberStored, Log: log}
+}
+
+func newLeaderStatus(node control.NodeID, index uint64, names ...string) Status {
+	view := View{HasLeader: true, IsLeader: true, MinIndex: index}
+	for _, name := range names {
+		view.Members = append(view.Members, Member{Name: name})
+	}
+	return Status{Node: node, State: MemberRunning, MemberName: FormatMemberName(node, "a"), View: view}
+}
+
 func TestDecideMemberAction(t *testing.T) {
-	nodes := []control.NodeInfo{{ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: 3, Voter: true}, {ID: 4}}
-	position := DiskPosition{JoinIndex: 10, Generation: 5}
-	stored := Status{State: MemberStored}
-	newWitness := func(seen DiskPosition) Status {
-		return Status{State: MemberStored, Witnessed: map[control.NodeID]DiskPosition{1: seen}}
-	}
-	newLeader := func(index uint64, members ...Member) Status {
-		return Status{State: MemberRunning, View: View{HasLeader: true, IsLeader: true, MinIndex: index, Members: members}}
-	}
-	type peers = map[control.NodeID]Status
-	for _, test := range []struct {
-		name     string
-		peers    peers
-		waited   time.Duration
+	stored, previousRelease := newStoredStatus, newLeaderStatus(2, 20, "1-a", "2-a")
+	previousRelease.View.HasLeader, previousRelease.View.IsLeader = false, false
+	for name, test := range map[string]struct {
+		statuses []Status
 		expected MemberAction
 	}{
-		{"alone", nil, time.Hour, ActionKeep},
-		{"all voters answer", peers{2: newWitness(position), 3: stored}, 0, ActionResume},
-		{"a majority waits for the last voter", peers{2: stored}, 0, ActionKeep},
-		{"a majority goes on without it", peers{2: stored}, missingVoterTimeout, ActionResume},
-		{"the others are in an election", peers{2: {State: MemberRunning}, 3: {State: MemberRunning}}, 0, ActionKeep},
-		{"an empty disk is no witness", peers{2: {}}, time.Hour, ActionKeep},
-		{"a later generation was seen", peers{2: stored, 3: stored, 4: newWitness(DiskPosition{10, 6})}, 0, ActionDiscardRolledBack},
-		{"a later member was seen", peers{2: newWitness(DiskPosition{11, 0})}, 0, ActionDiscardRolledBack},
-		{"a leader will replace it", peers{2: newLeader(20, Member{Name: "1-a"}), 3: stored}, time.Hour, ActionKeep},
-		{"a leader has removed it", peers{2: newLeader(20)}, 0, ActionDiscardRemoved},
-		{"a leader's view predates it", peers{2: newLeader(9)}, 0, ActionKeep},
+		"two of three answer":               {[]Status{stored(1, 20, "123"), stored(2, 20, "123")}, ActionKeep},
+		"second newest of three":            {[]Status{stored(1, 20, "123"), stored(2, 19, "123"), stored(3, 21, "123")}, ActionResume},
+		"oldest of three":                   {[]Status{stored(1, 19, "123"), stored(2, 20, "123"), stored(3, 21, "123")}, ActionKeep},
+		"the third disk is empty":           {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), {Node: 3}}, ActionResume},
+		"the third knows of a later commit": {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), {Node: 3, Committed: LogPosition{1, 21}}}, ActionKeep},
+		"a removal is not committed":        {[]Status{stored(1, 20, "123", "12"), stored(2, 20, "123", "12")}, ActionKeep},
+		"a majority of an older configuration is incomplete": {
+			[]Status{stored(1, 19, "123", "1234"), stored(2, 20, "123", "1234"), stored(4, 21, "1234")}, ActionKeep,
+		},
+		"a running peer reports no log":   {[]Status{stored(1, 20, "12"), previousRelease}, ActionResume},
+		"a stored peer reports no log":    {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), {Node: 3, State: MemberStored}}, ActionKeep},
+		"a leader will replace it":        {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 20, "1-a", "2-a", "3-a")}, ActionKeep},
+		"a leader has removed it":         {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 20, "2-a", "3-a")}, ActionDiscard},
+		"a leader's view predates it":     {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 9, "2-a", "3-a")}, ActionKeep},
+		"the leader's disk has one voter": {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 30, "2-a")}, ActionKeep},
+		"its own disk has one voter":      {[]Status{newLeaderStatus(1, 30, "1-a"), stored(2, 20, "123")}, ActionStop},
+		"the longest log has one voter":   {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), stored(3, 30, "3")}, ActionResume},
 	} {
-		own := OwnMember{Node: 1, Name: "1-a", Position: position, Waited: test.waited}
-		assert.Equal(t, test.expected, DecideMemberAction(own, nodes, test.peers), test.name)
+		statuses := map[control.NodeID]Status{}
+		for _, status := range test.statuses {
+			statuses[status.Node] = status
+		}
+		decision := DecideMemberAction(OwnMember{Node: 1, Name: "1-a", JoinIndex: 10}, []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}}, statuses)
+		assert.Equal(t, test.expected, decision.Action, name)
 	}
 }

@@ -8,12 +8,14 @@ import (
 )
 
 const (
-	smallVoterCount  = 3
-	largeVoterCount  = 5
-	largeClusterSize = 7
+	// minVoterCount keeps every commit on two disks.
+	minVoterCount   = 2
+	smallVoterCount = 3
+	largeVoterCount = 5
 	// learnerTimeout is how long a learner may be unreachable before another node is tried.
 	learnerTimeout = 5 * time.Second
-	// ReplacementDelay is how long a voter may be unreachable before another node takes its vote.
+	// ReplacementDelay is how long a voter may be unreachable before it loses its vote, so that no restart
+	// waits for it.
 	ReplacementDelay = 30 * time.Second
 )
 
@@ -50,21 +52,25 @@ type LeaderState struct {
 
 // CountRequiredVoters returns the number of voters for a node table.
 func CountRequiredVoters(nodes []control.NodeInfo) int {
-	count := 0
-	for _, node := range nodes {
-		if !node.Draining {
-			count++
-		}
-	}
-	if count >= largeClusterSize {
+	count := countEligibleNodes(nodes)
+	if count >= largeVoterCount {
 		return largeVoterCount
 	}
 	return min(count, smallVoterCount)
 }
 
-// IsSettled reports whether members is a complete set of voters for nodes.
-func IsSettled(nodes []control.NodeInfo, members []Member) bool {
-	return len(members) == CountRequiredVoters(nodes) && !hasLearner(members)
+func countEligibleNodes(nodes []control.NodeInfo) (count int) {
+	for _, node := range nodes {
+		if !node.Draining {
+			count++
+		}
+	}
+	return count
+}
+
+// IsSettled reports whether members has the voters that nodes requires, as far as its subset available allows.
+func IsSettled(nodes, available []control.NodeInfo, members []Member) bool {
+	return len(members) == min(CountRequiredVoters(nodes), countEligibleNodes(available)) && !hasLearner(members)
 }
 
 func hasLearner(members []Member) bool {
@@ -152,7 +158,7 @@ func (s LeaderState) keepsQuorumWithout(removed Member) bool {
 			}
 		}
 	}
-	return healthyCount > voterCount/2
+	return healthyCount > voterCount/2 && (removed.Learner || voterCount >= minVoterCount)
 }
 
 // chooseVoters picks the best remaining node until there are enough.
@@ -160,7 +166,7 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 	candidates := slices.DeleteFunc(slices.Clone(s.Nodes), func(node control.NodeInfo) bool {
 		status := s.Statuses[node.ID]
 		_, isMember := s.findMember(node.ID)
-		return node.Draining || !isMember && (status.MemberName == "" || status.State == MemberRunning)
+		return node.Draining || !s.isAvailable(node.ID) || !isMember && (status.MemberName == "" || status.State == MemberRunning)
 	})
 	chosen := map[control.NodeID]bool{}
 	domainCounts := map[string]int{}
@@ -177,14 +183,19 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 	return chosen
 }
 
+func (s LeaderState) isAvailable(node control.NodeID) bool {
+	member, isMember := s.findMember(node)
+	_, answered := s.Statuses[node]
+	return answered || s.Silences[node] < learnerTimeout || isMember && !member.Learner && s.Silences[node] < ReplacementDelay
+}
+
 // rankNode returns a sort key; the lowest key is the best voter.
 func (s LeaderState) rankNode(node control.NodeInfo, domainCounts map[string]int) []int {
 	member, isMember := s.findMember(node.ID)
 	_, answered := s.Statuses[node.ID]
 	isVoter := isMember && !member.Learner
-	available := answered || s.Silences[node.ID] < learnerTimeout || isVoter && s.Silences[node.ID] < ReplacementDelay
 	return []int{
-		rankTrueFirst(available), domainCounts[node.FailureDomain], rankTrueFirst(node.VoterOnly),
+		domainCounts[node.FailureDomain], rankTrueFirst(node.VoterOnly),
 		rankTrueFirst(isVoter), rankTrueFirst(isMember), rankTrueFirst(answered), int(node.ID),
 	}
 }

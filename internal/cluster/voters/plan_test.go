@@ -54,7 +54,7 @@ func (s *LeaderState) applyAllSteps(t *testing.T) []control.NodeID {
 		case ActionMoveLeader:
 			s.Leader = step.Member.Node()
 		}
-		require.True(t, s.keepsQuorumWithout(Member{}), "step %v lost the quorum", step)
+		require.True(t, s.keepsQuorumWithout(Member{Learner: true}), "step %v lost the quorum", step)
 	}
 	var ids []control.NodeID
 	for _, member := range s.Members {
@@ -66,16 +66,16 @@ func (s *LeaderState) applyAllSteps(t *testing.T) []control.NodeID {
 }
 
 func TestVoterCountFollowsClusterSize(t *testing.T) {
-	for nodeCount, expected := range map[int]int{1: 1, 2: 2, 3: 3, 6: 3, 7: 5, 20: 5} {
+	for nodeCount, expected := range map[int]int{1: 1, 2: 2, 3: 3, 4: 3, 5: 5, 20: 5} {
 		assert.Len(t, newLeaderState(make([]string, nodeCount)...).applyAllSteps(t), expected, "%d nodes", nodeCount)
 	}
 }
 
 func TestVotersSpanFailureDomainsAndPreferVoterOnlyNodes(t *testing.T) {
-	s := newLeaderState("a", "a", "a", "b", "b", "c")
-	assert.Equal(t, []control.NodeID{1, 4, 6}, s.applyAllSteps(t))
+	s := newLeaderState("a", "a", "a", "b", "b", "c", "d", "e")
+	assert.Equal(t, []control.NodeID{1, 4, 6, 7, 8}, s.applyAllSteps(t))
 	s.Nodes[2].VoterOnly = true
-	assert.Equal(t, []control.NodeID{3, 4, 6}, s.applyAllSteps(t))
+	assert.Equal(t, []control.NodeID{3, 4, 6, 7, 8}, s.applyAllSteps(t))
 }
 
 func TestSilentVoterIsReplacedAfterTheDelay(t *testing.T) {
@@ -85,6 +85,19 @@ func TestSilentVoterIsReplacedAfterTheDelay(t *testing.T) {
 	assert.Equal(t, []control.NodeID{1, 2, 3}, s.applyAllSteps(t))
 	s.Silences[2] = ReplacementDelay
 	assert.Equal(t, []control.NodeID{1, 3, 4}, s.applyAllSteps(t))
+}
+
+func TestSilentVotersWithNoReplacementAreRemovedDownToTwo(t *testing.T) {
+	s := newLeaderState("", "", "", "", "")
+	s.applyAllSteps(t)
+	for id := control.NodeID(5); id > 2; id-- {
+		delete(s.Statuses, id)
+		assert.Len(t, s.applyAllSteps(t), int(id))
+		s.Silences[id] = ReplacementDelay
+		assert.Len(t, s.applyAllSteps(t), int(id)-1)
+	}
+	s.Nodes[1].Draining = true
+	assert.Equal(t, []control.NodeID{1, 2}, s.applyAllSteps(t))
 }
 
 func TestRestartedVoterIsKeptWhileAnotherIsDown(t *testing.T) {
@@ -115,7 +128,7 @@ func TestPlanConvergesAndKeepsTheQuorum(t *testing.T) {
 				node.FailureDomain = fmt.Sprint(random.IntN(4))
 			}
 			s.applyAllSteps(t)
-			require.True(t, IsSettled(s.Nodes, s.Members), "seed %d", seed)
+			require.True(t, IsSettled(s.Nodes, s.Nodes, s.Members), "seed %d", seed)
 		}
 	}
 }

@@ -3,13 +3,12 @@
 //
 // A member that has stopped is never trusted while the others have a quorum. They remove it, and
 // its node joins as a new learner, so a rolled-back disk need not even be detected. Only a cluster
-// with no leader resumes members from disk, after checking them against what other nodes witnessed.
+// with no leader resumes members from disk, after PlanRestart has compared their logs.
 //
 // The package is pure: it does no I/O, reads no clock and imports only package control.
 package voters
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,7 +19,7 @@ import (
 // Member is one member of etcd.
 type Member struct {
 	ID uint64
-	// Name comes from FormatMemberName. It is never used for a second member.
+	// Name comes from FormatMemberName. Its node starts at most one member under it.
 	Name    string
 	Address string
 	Learner bool
@@ -60,17 +59,12 @@ func (v View) FindMember(name string) (Member, bool) {
 	return v.Members[index], true
 }
 
-// DiskPosition orders the states of one node's disk over time.
+// DiskPosition describes the history of a node's member.
 type DiskPosition struct {
 	// JoinIndex is a log index at or after the addition of the node's member.
 	JoinIndex uint64
-	// Generation rises every second while the member runs. It is durable before it is reported.
+	// Generation is 0 until the member is first resumed.
 	Generation uint64
-}
-
-// IsBefore reports whether p is an older state than other.
-func (p DiskPosition) IsBefore(other DiskPosition) bool {
-	return cmp.Or(cmp.Compare(p.JoinIndex, other.JoinIndex), cmp.Compare(p.Generation, other.Generation)) < 0
 }
 
 // MemberState is the state of a node's own member.
@@ -86,19 +80,46 @@ const (
 	MemberRunning
 )
 
+// StatusVersion is the Version of this release's statuses. Version 0 has no Log, Committed or EmptyNodes.
+const StatusVersion = 1
+
 // Status is what nodes tell each other about once a second.
 type Status struct {
+	Version uint8
 	Node    control.NodeID
 	Address string
 	State   MemberState
 	// MemberName is the name of the running member, or else the name under which the node offers
 	// to join, if it does. It is never the name of a stored member.
 	MemberName string
-	Position   DiskPosition
 	// View is zero unless the member is running.
 	View View
-	// Witnessed holds the newest Position that each other node has reported to this one.
-	Witnessed map[control.NodeID]DiskPosition
+	// Log is zero unless the member is stored, or is running and has no leader.
+	Log Log
+	// Committed is an entry that the node knows to be committed, even after it has discarded its member.
+	Committed LogPosition
+	// EmptyNodes holds the nodes that are asking this one to join again. They have no certificate for a probe.
+	EmptyNodes []control.NodeID
 	// Revision is that of the node's copy of the control state.
 	Revision control.Revision
+}
+
+// getLog returns the log of the node's member, and whether the status counts as an answer for PlanRestart.
+func (s Status) getLog() (log Log, known bool) {
+	if s.Version == 0 && s.State == MemberRunning { // The election needs its vote, so raft compares its log.
+		return s.summarizeView(), true
+	}
+	return s.Log, s.State == MemberAbsent || s.Log.MemberName != ""
+}
+
+// summarizeView returns a Log that holds only the voters in s.View.
+func (s Status) summarizeView() Log {
+	var names []string
+	for _, member := range s.View.Members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return Log{MemberName: s.MemberName, Configurations: []Configuration{{Voters: names}}}
 }

@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/wait"
+)
+
+// catchUp brings the node up to date with a quorum, once, and then closes c.catchUpDone.
+func (c *Cluster) catchUp(ctx context.Context) {
+	for {
+		err := control.ErrUnavailable
+		if c.HasQuorum() {
+			err = c.publishSelf(ctx)
+		}
+		if err == nil {
+			c.copies.start(ctx, &c.tasks)
+		}
+		if err == nil || errors.Is(err, errDuplicateNode) {
+			c.catchUpError = err
+			close(c.catchUpDone)
+			return
+		}
+		if wait.Sleep(ctx, minRoundInterval) != nil {
+			return
+		}
+	}
+}
+
+// WaitUntilCaughtUp waits until this process has had the current control state once. Before that, Store and Nodes
+// show the state on a disk that may be old, from which no camera or user may be authorized.
+func (c *Cluster) WaitUntilCaughtUp(ctx context.Context) error {
+	select {
+	case <-c.catchUpDone:
+		return c.catchUpError
+	case <-c.removed:
+		return ErrRemoved
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// HasCaughtUp reports whether WaitUntilCaughtUp would succeed at once.
+func (c *Cluster) HasCaughtUp() bool { return isClosed(c.catchUpDone) && c.catchUpError == nil }
+
+func (c *Cluster) waitUntilStarted(ctx context.Context) error {
+	waiting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := c.WaitUntilCaughtUp(waiting); err != nil && waiting.Err() == nil {
+		return err
+	}
+	for !c.supervisor.converged.Load() && waiting.Err() == nil {
+		time.Sleep(minRoundInterval)
+	}
+	return ctx.Err()
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// DescribeRecovery tells the operator which nodes a cluster with no quorum needs, and how to go on without them.
+// It is empty while there is a quorum.
+func (c *Cluster) DescribeRecovery() string { return c.supervisor.describeRecovery() }
+
+func (s *supervisor) describeRecovery() string {
+	const command = "stop one running node, run `fieldcam cluster restore` on it, and start it again."
+	missing := s.missingNodes.Load()
+	if missing == nil || s.store.endpoints.hasQuorum() {
+		return ""
+	}
+	if len(*missing) == 0 {
+		return "The nodes that answer have not elected a leader. If that lasts, " + command
+	}
+	var names []string
+	for _, id := range *missing {
+		name := "node " + id.String()
+		if node, listed := s.store.nodes.Get(id); listed {
+			name = node.Name
+		}
+		names = append(names, name)
+	}
+	return fmt.Sprintf("The cluster is waiting for %[1]s. To go on without %[1]s, %s", strings.Join(names, ", "), command)
+}

@@ -1,0 +1,175 @@
+package voters
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// Restart says which stored members resume in a cluster that has no leader.
+type Restart struct {
+	// Resumed holds the names of the members that resume, in Term.
+	Resumed []string
+	Term    uint64
+	// Missing holds the nodes that have not answered, if the restart needs more answers.
+	Missing []control.NodeID
+}
+
+// PlanRestart applies the restart rule to the statuses of the nodes that answer. Every leader that its result
+// allows has all committed entries, even if one disk is rolled back or empty. journal/voter-rollback.md has the
+// counterexample for each condition.
+func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) Restart {
+	a := collectAnswers(nodes, statuses)
+	for _, configuration := range a.newest.Configurations {
+		bound, missing := a.boundCommits(configuration)
+		if missing != nil {
+			return Restart{Missing: missing}
+		}
+		a.commitBound = MaxPosition(a.commitBound, bound)
+	}
+	if a.isIncomplete(a.newest) {
+		return Restart{Missing: a.silent}
+	}
+	// No more members resume than an election needs, so that it needs the vote of the newest log.
+	restart, active := Restart{Term: a.maxTerm + 1}, a.running
+	for _, log := range a.stored {
+		hasAppliedRemoval := log.Committed.Compare(a.candidate.Committed) > 0 && !log.countsVoteOf(log)
+		if !canElect(active) && !hasAppliedRemoval && a.candidate.countsVoteOf(log) && a.canVoteSafely(log, active) {
+			restart.Resumed, active = append(restart.Resumed, log.MemberName), append(active, log)
+		}
+	}
+	if !canElect(active) {
+		return Restart{Missing: a.silent}
+	}
+	return restart
+}
+
+// answers holds the logs that the nodes have reported.
+type answers struct {
+	// logs holds the zero Log for a node with no member.
+	logs map[control.NodeID]Log
+	// stored is sorted from the newest log to the oldest.
+	running, stored []Log
+	silent          []control.NodeID
+	// candidate is the newest log whose member can campaign.
+	newest, candidate Log
+	maxTerm           uint64
+	// A log that reaches commitBound has every committed entry.
+	commitBound LogPosition
+}
+
+func collectAnswers(nodes []control.NodeInfo, statuses map[control.NodeID]Status) answers {
+	a := answers{logs: map[control.NodeID]Log{}}
+	for id, status := range statuses {
+		for _, empty := range status.EmptyNodes {
+			if _, answered := statuses[empty]; !answered {
+				a.logs[empty] = Log{}
+			}
+		}
+		log, known := status.getLog()
+		switch {
+		case !known:
+		case status.State == MemberRunning:
+			a.logs[id], a.running = log, append(a.running, log)
+		case isFork(log, statuses):
+			a.logs[id] = Log{}
+			continue
+		case isRemoved(log, statuses):
+			a.logs[id] = log
+		default:
+			a.logs[id], a.stored = log, append(a.stored, log)
+		}
+		a.maxTerm, a.commitBound = max(a.maxTerm, log.Term), MaxPosition(a.commitBound, status.Committed, log.Committed)
+		a.newest = slices.MinFunc([]Log{a.newest, log}, compareNewestFirst)
+	}
+	for _, log := range slices.Concat(a.running, a.stored) {
+		if log.countsVoteOf(log) {
+			a.candidate = slices.MinFunc([]Log{log, a.candidate}, compareNewestFirst)
+		}
+	}
+	slices.SortFunc(a.stored, compareNewestFirst)
+	for _, node := range nodes {
+		if _, answered := a.logs[node.ID]; !answered {
+			a.silent = append(a.silent, node.ID)
+		}
+	}
+	return a
+}
+
+func compareNewestFirst(a, b Log) int {
+	return cmp.Or(b.LastEntry.Compare(a.LastEntry), b.Committed.Compare(a.Committed), cmp.Compare(a.MemberName, b.MemberName))
+}
+
+// boundCommits returns a position at or after every entry that configuration has committed. That needs two answers
+// from each majority, since one may come from a rolled-back disk. Without them it returns the silent voters.
+func (a answers) boundCommits(configuration Configuration) (bound LogPosition, missing []control.NodeID) {
+	var logs []Log
+	for _, name := range configuration.Voters {
+		node := Member{Name: name}.Node()
+		if log, answered := a.logs[node]; answered {
+			logs = append(logs, log)
+		} else {
+			missing = append(missing, node)
+		}
+	}
+	intactHolderCount := configuration.getQuorumSize() - len(missing) - 1
+	if intactHolderCount < 1 {
+		return LogPosition{}, missing
+	}
+	slices.SortFunc(logs, compareNewestFirst)
+	return logs[intactHolderCount-1].LastEntry, nil
+}
+
+// isIncomplete reports whether log may lack a committed entry.
+func (a answers) isIncomplete(log Log) bool { return log.LastEntry.Compare(a.commitBound) < 0 }
+
+// canVoteSafely reports whether log and active contain no majority of incomplete logs. Members count votes in their
+// own configurations, which may be older and smaller than the newest.
+func (a answers) canVoteSafely(log Log, active []Log) bool {
+	if !a.isIncomplete(log) {
+		return true
+	}
+	// A silent node may be a candidate in a configuration between those of log and those of the newest log.
+	if len(a.silent) > 0 && !log.hasConfiguration(a.newest.getCommittedConfiguration()) {
+		return false
+	}
+	incomplete := slices.DeleteFunc(append(slices.Clone(active), log), func(l Log) bool { return !a.isIncomplete(l) })
+	for _, candidate := range incomplete {
+		for _, configuration := range candidate.Configurations {
+			// Only a leader that has committed a change can make it take effect on an incomplete log.
+			if candidate.isPending(configuration) && (len(a.silent) == 0 || a.newest.isPending(configuration)) {
+				continue
+			}
+			voteCount := countVotes(candidate, configuration, incomplete)
+			for _, name := range configuration.Voters {
+				// boundCommits has allowed for the silent voters of the newest log's configurations.
+				if !a.newest.hasConfiguration(configuration) && slices.Contains(a.silent, Member{Name: name}.Node()) {
+					voteCount++
+				}
+			}
+			if countVotes(candidate, configuration, []Log{log}) > 0 && voteCount >= configuration.getQuorumSize() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// canElect reports whether one of active can win an election with the votes of the others.
+func canElect(active []Log) bool {
+	return slices.ContainsFunc(active, func(candidate Log) bool {
+		configuration := candidate.getCommittedConfiguration()
+		return candidate.countsVoteOf(candidate) && countVotes(candidate, configuration, active) >= configuration.getQuorumSize()
+	})
+}
+
+// countVotes returns the number of members in logs that would vote for candidate and are voters in configuration.
+func countVotes(candidate Log, configuration Configuration, logs []Log) (count int) {
+	for _, log := range logs {
+		if slices.Contains(configuration.Voters, log.MemberName) && log.LastEntry.Compare(candidate.LastEntry) <= 0 {
+			count++
+		}
+	}
+	return count
+}
