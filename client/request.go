@@ -177,7 +177,8 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelFunc, bas
 	}
 	if response.StatusCode >= http.StatusBadRequest {
 		apiError := readError(response)
-		return attempt{err: apiError, retryable: r.idempotent && apiError.Code == apierror.Unavailable}
+		// A download that a node refuses has no effect.
+		return attempt{err: apiError, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
 	}
 	response.Body = cancelingBody{response.Body, cancel}
 	return attempt{response: response}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
@@ -45,6 +46,30 @@ type Hold struct {
 	Partial   bool      `json:"partial,omitempty"`
 	CreatedBy string    `json:"created_by"`
 	CreatedAt Timestamp `json:"created_at"`
+	// ExpiredBefore is the end of the part that was past its retention period at CreatedAt, or zero. The hold
+	// keeps only what was not yet deleted of that part.
+	ExpiredBefore Timestamp `json:"expired_before,omitzero"`
+	// Missing lists the footage that is already expired or lost, or unavailable. Only AddHold sets it.
+	Missing []CameraGap `json:"missing,omitempty"`
+}
+
+// CameraGap is a gap in the recording of Camera.
+type CameraGap struct {
+	Camera CameraID `json:"camera_id"`
+	ReplayGap
+}
+
+// DeletionOption is an option of a change that may delete stored footage.
+type DeletionOption bool
+
+// ConfirmDeletion allows the change to delete footage. Without it, such a change has no effect and returns an
+// apierror.Error whose Deletion says how much.
+const ConfirmDeletion DeletionOption = true
+
+func (c *Client) sendPolicyChange(ctx context.Context, r request, options []DeletionOption) error {
+	r.query = url.Values{}
+	setParameter(r.query, "confirm_deletion", slices.Contains(options, ConfirmDeletion))
+	return c.sendCommand(ctx, r)
 }
 
 // HoldList is the response of ListHolds.
@@ -60,14 +85,14 @@ func (c *Client) ListGroups(ctx context.Context) ([]Group, error) {
 
 // SetRetention deletes a group's footage once it is older than period, except for footage under a
 // hold. A period of 0 keeps all footage.
-func (c *Client) SetRetention(ctx context.Context, group string, period time.Duration) error {
+func (c *Client) SetRetention(ctx context.Context, group string, period time.Duration, options ...DeletionOption) error {
 	body := RetentionRequest{RetentionSeconds: int64(math.Ceil(period.Seconds()))}
-	return c.sendCommand(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/retention", body))
+	return c.sendPolicyChange(ctx, newRequest(http.MethodPut, "/groups/"+url.PathEscape(group)+"/retention", body), options)
 }
 
 // ConfirmRetention resumes deletion after a restore or a step of cluster time has paused it.
-func (c *Client) ConfirmRetention(ctx context.Context) error {
-	return c.sendCommand(ctx, newRequest(http.MethodPost, "/retention/confirm", nil))
+func (c *Client) ConfirmRetention(ctx context.Context, options ...DeletionOption) error {
+	return c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/retention/confirm", nil), options)
 }
 
 // ListHolds returns the part of each hold that covers cameras in the caller's groups.
@@ -82,6 +107,6 @@ func (c *Client) AddHold(ctx context.Context, hold NewHold) (Hold, error) {
 }
 
 // ReleaseHold removes a legal hold. Its footage is then deleted if it is past retention.
-func (c *Client) ReleaseHold(ctx context.Context, id string) error {
-	return c.sendCommand(ctx, newRequest(http.MethodDelete, "/holds/"+url.PathEscape(id), nil))
+func (c *Client) ReleaseHold(ctx context.Context, id string, options ...DeletionOption) error {
+	return c.sendPolicyChange(ctx, newRequest(http.MethodDelete, "/holds/"+url.PathEscape(id), nil), options)
 }

@@ -458,6 +458,7 @@ paths:
     put:
       parameters:
         - $ref: "#/components/parameters/path.group"
+        - $ref: "#/components/parameters/query.confirm_deletion"
       requestBody:
         content:
           application/json:
@@ -508,6 +509,7 @@ paths:
     delete:
       parameters:
         - $ref: "#/components/parameters/path.hold"
+        - $ref: "#/components/parameters/query.confirm_deletion"
       responses:
         "204":
           description: Success.
@@ -653,6 +655,8 @@ paths:
         - $ref: "#/components/parameters/query.input"
         - $ref: "#/components/parameters/query.zone"
         - $ref: "#/components/parameters/query.is_start"
+        - $ref: "#/components/parameters/query.is_end"
+        - $ref: "#/components/parameters/query.period_start"
       responses:
         "200":
           content:
@@ -699,6 +703,8 @@ paths:
       x-role: viewer
   /api/v1/retention/confirm:
     post:
+      parameters:
+        - $ref: "#/components/parameters/query.confirm_deletion"
       responses:
         "204":
           description: Success.
@@ -1071,6 +1077,12 @@ components:
       name: case_number
       schema:
         type: string
+    query.confirm_deletion:
+      description: Apply the change even if it deletes stored footage. Otherwise such a change is a 409 whose `deletion` says how much.
+      in: query
+      name: confirm_deletion
+      schema:
+        type: boolean
     query.debug:
       description: 1 or 2 selects a text format.
       in: query
@@ -1122,6 +1134,12 @@ components:
       required: true
       schema:
         type: string
+    query.is_end:
+      description: Read the exclusive end of a period, so that a date includes its day.
+      in: query
+      name: is_end
+      schema:
+        type: boolean
     query.is_start:
       description: Refuse a time without a date that is in the future today.
       in: query
@@ -1176,6 +1194,13 @@ components:
       name: offset
       schema:
         type: integer
+    query.period_start:
+      description: Read the end of a period with this start. A time without a date is its first occurrence after the start.
+      in: query
+      name: period_start
+      schema:
+        format: date-time
+        type: string
     query.player:
       description: The ID that the player sent in the Accept header of its replay requests.
       in: query
@@ -1569,6 +1594,33 @@ components:
         - owner_node
         - replica_node
       type: object
+    CameraGap:
+      properties:
+        camera_id:
+          type: integer
+        end:
+          format: date-time
+          type: string
+        reason:
+          type: string
+        start:
+          format: date-time
+          type: string
+        track:
+          enum:
+            - video
+            - position
+            - low_video
+            - audio
+            - event
+          type: string
+      required:
+        - camera_id
+        - start
+        - end
+        - reason
+        - track
+      type: object
     CameraKey:
       properties:
         group:
@@ -1644,6 +1696,21 @@ components:
       required:
         - cameras
       type: object
+    Deletion:
+      properties:
+        bytes:
+          type: integer
+        camera_count:
+          type: integer
+        incomplete:
+          type: boolean
+        video_s:
+          type: integer
+      required:
+        - camera_count
+        - bytes
+        - video_s
+      type: object
     DownloadLinkRequest:
       properties:
         path:
@@ -1662,6 +1729,8 @@ components:
       properties:
         code:
           type: string
+        deletion:
+          $ref: "#/components/schemas/Deletion"
         message:
           type: string
         rows:
@@ -1845,8 +1914,15 @@ components:
         end:
           format: date-time
           type: string
+        expired_before:
+          format: date-time
+          type: string
         id:
           type: string
+        missing:
+          items:
+            $ref: "#/components/schemas/CameraGap"
+          type: array
         note:
           type: string
         partial:

@@ -30,6 +30,18 @@ type Error struct {
 	Message string `json:"message"`
 	// Rows lists the invalid rows of an import or of a bulk request.
 	Rows []RowError `json:"rows,omitempty"`
+	// Deletion is set if a change was refused only because it would delete footage and was not confirmed.
+	Deletion *Deletion `json:"deletion,omitempty"`
+}
+
+// Deletion estimates the stored footage that a change makes expire earlier, and within 24 hours.
+type Deletion struct {
+	CameraCount int `json:"camera_count"`
+	// Bytes counts one copy of all tracks, and VideoSeconds the main video of all cameras.
+	Bytes        int64 `json:"bytes"`
+	VideoSeconds int64 `json:"video_s"`
+	// Incomplete means that nodes that do not answer may have more.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // RowError is the reason why one row was refused. Rows count from 1, as in a spreadsheet.

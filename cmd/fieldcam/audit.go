@@ -46,7 +46,7 @@ func newAuditCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	addTimeFlag(command, &filter.Since, timetext.ParseStart, "since", "only events from this `time`: "+timetext.Examples)
-	addTimeFlag(command, &filter.Until, timetext.ParseTime, "until", "only events before this `time`")
+	addEndFlag(command, &filter.Since, &filter.Until, "until", "only events before this `time`")
 	flags.StringVar(&filter.Actor, "actor", "", "only this user `name`, or token:NAME")
 	flags.StringVar(&filter.Action, "action", "", "only this `action`, such as footage.export")
 	flags.StringVar(&filter.Text, "text", "", "only events that contain `text`, such as a case number")

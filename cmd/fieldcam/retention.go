@@ -19,16 +19,16 @@ func init() {
 	rootCommand.AddCommand(
 		newCommandGroup("retention", "Show and set how long each camera group's footage is kept",
 			newClientCommand("list", "List camera groups and their retention periods", cobra.NoArgs, listRetention),
-			newClientCommand("confirm", "Resume deletion after a restore or a step of cluster time", cobra.NoArgs, confirmRetention),
-			newClientCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or "7 years"; "forever" keeps all`,
+			newDeletingCommand("confirm", "Resume deletion after a restore or a step of cluster time", cobra.NoArgs, confirmRetention),
+			newDeletingCommand("set GROUP PERIOD", `Delete a group's footage after PERIOD, such as 72h or "7 years"; "forever" keeps all`,
 				cobra.ExactArgs(2), setRetention),
 		),
 		newCommandGroup("hold", "Manage legal holds, whose footage outlasts retention",
 			newHoldAddCommand(),
 			newHoldListCommand(),
-			newClientCommand("release HOLD_ID", "Release a hold; footage past retention is then deleted", cobra.ExactArgs(1),
-				func(in invocation) error {
-					return in.printConfirmation(in.client.ReleaseHold(in.ctx, in.arguments[0]), "Released hold %s.", in.arguments[0])
+			newDeletingCommand("release HOLD_ID", "Release a hold; footage past retention is then deleted", cobra.ExactArgs(1),
+				func(in invocation, options ...client.DeletionOption) error {
+					return in.printConfirmation(in.client.ReleaseHold(in.ctx, in.arguments[0], options...), "Released hold %s.", in.arguments[0])
 				}),
 		),
 	)
@@ -47,19 +47,17 @@ func listRetention(in invocation) error {
 	})
 }
 
-func confirmRetention(in invocation) error {
-	return in.printConfirmation(in.client.ConfirmRetention(in.ctx), "Expired footage is deleted again from now on.")
+func confirmRetention(in invocation, options ...client.DeletionOption) error {
+	return in.printConfirmation(in.client.ConfirmRetention(in.ctx, options...), "Expired footage is deleted again from now on.")
 }
 
-func setRetention(in invocation) (err error) {
-	group, text := in.arguments[0], strings.ToLower(in.arguments[1])
-	var period time.Duration
-	if text != unlimitedRetention {
-		if period, err = timetext.ParseRetention(text); err != nil {
-			return fmt.Errorf("period %w", err)
-		}
+func setRetention(in invocation, options ...client.DeletionOption) error {
+	group := in.arguments[0]
+	period, err := timetext.ParseRetention(in.arguments[1])
+	if err != nil {
+		return fmt.Errorf("period %w", err)
 	}
-	return in.printConfirmation(in.client.SetRetention(in.ctx, group, period), "Retention of group %s: %s.", group, formatRetention(period))
+	return in.printConfirmation(in.client.SetRetention(in.ctx, group, period, options...), "Retention of group %s: %s.", group, formatRetention(period))
 }
 
 func formatRetention(period time.Duration) string {
@@ -85,6 +83,10 @@ func newHoldAddCommand() *cobra.Command {
 				return err
 			}
 			defer warnOfMissingVideo(in, ids, request.TimeRange)
+			if hold.ExpiredBefore != 0 {
+				defer in.PrintErrf("Warning: footage before %s is past its retention period. The hold cannot restore what is already deleted.\n",
+					formatTimestamp(hold.ExpiredBefore))
+			}
 			return in.printResult(hold, func(table textTable) { addHoldRows(table, hold) })
 		}))
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number`")

@@ -43,14 +43,14 @@ func serveJSON[Response any](handle func(*call) (Response, error), parameters ..
 	return endpoint{handle: writeResponse, parameters: parameters, responseType: reflect.TypeFor[Response](), contentType: jsonContentType}
 }
 
-func exchangeJSON[Request, Response any](handle func(*call, Request) (Response, error)) endpoint {
+func exchangeJSON[Request, Response any](handle func(*call, Request) (Response, error), parameters ...string) endpoint {
 	result := serveJSON(func(c *call) (response Response, err error) {
 		var request Request
 		if err := decodeBody(c.body, &request); err != nil {
 			return response, err
 		}
 		return handle(c, request)
-	})
+	}, parameters...)
 	result.requestType = reflect.TypeFor[Request]()
 	return result
 }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	exportPath      = "/api/v1/export"
-	maxExportEvents = 100_000
+	exportPath        = "/api/v1/export"
+	downloadLinksPath = "/api/v1/download-links"
+	maxExportEvents   = 100_000
 )
 
 // exportPlan is a validated export.
@@ -37,6 +38,12 @@ func (s *Server) exportFootage(c *call) error {
 	if err != nil {
 		return err
 	}
+	// A browser shows no error of a download. A slot was free when its link was created, so it waits if it lost that one.
+	slot, err := s.Recording.AcquireExportSlot(c.ctx, c.request.URL.Query().Has(ticketParameter))
+	if err != nil {
+		return err
+	}
+	defer slot.Release()
 	if err := s.addExportEvents(c, &plan); err != nil {
 		return err
 	}
@@ -51,7 +58,28 @@ func (s *Server) exportFootage(c *call) error {
 
 	c.response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(plan.estimatedBytes, 10))
 	c.setFileName("fieldcam-export-" + plan.Range.Start.Time().Format(fileTimeLayout) + ".zip")
-	return s.Recording.Export(c.ctx, streamWriter{c}, plan.Request)
+	if err = slot.Export(c.ctx, streamWriter{c}, plan.Request); err != nil {
+		for _, camera := range plan.cameras {
+			c.auditChange("footage.export_fail", camera, detail+": "+err.Error())
+		}
+	}
+	return err
+}
+
+// checkExport returns the estimated size of an export, or the error that it would get now.
+func (s *Server) checkExport(c *call) (estimatedBytes int64, err error) {
+	if err := c.requireRole(supervisor); err != nil {
+		return 0, err
+	}
+	plan, err := s.planExport(c)
+	if err != nil {
+		return 0, err
+	}
+	slot, err := s.Recording.AcquireExportSlot(c.ctx, false)
+	if err == nil {
+		slot.Release()
+	}
+	return plan.estimatedBytes, err
 }
 
 func (s *Server) addExportEvents(c *call, plan *exportPlan) error {

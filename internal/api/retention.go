@@ -67,7 +67,10 @@ func (s *Server) setRetention(c *call, request client.RetentionRequest) (noConte
 	if rule.Period > 0 {
 		detail = fmt.Sprintf("delete footage after %.4g days (%d s)", rule.Period.Hours()/24, request.RetentionSeconds)
 	}
-	return c.auditSuccess(s.Recording.SetRetention(c.ctx, rule), "retention.set", &fleet.Camera{Group: name}, detail)
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+		return s.Recording.SetRetention(c.ctx, rule, isConfirmed)
+	})
+	return c.auditSuccess(err, "retention.set", &fleet.Camera{Group: name}, detail+suffix)
 }
 
 func (s *Server) confirmRetention(c *call) (noContent, error) {
@@ -75,7 +78,10 @@ func (s *Server) confirmRetention(c *call) (noContent, error) {
 		return noContent{}, err
 	}
 	pause := s.Recording.Status().DeletionPause
-	return c.auditSuccess(s.Recording.ResumeDeletion(c.ctx), "retention.confirm", nil, pause)
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+		return s.Recording.ResumeDeletion(c.ctx, isConfirmed)
+	})
+	return c.auditSuccess(err, "retention.confirm", nil, strings.TrimSuffix(pause, ".")+suffix)
 }
 
 // listVisibleCameras returns those cameras of hold that are in the caller's groups.
@@ -120,8 +126,14 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 	if err != nil {
 		return client.Hold{}, err
 	}
-	s.auditHold(c, "hold.add", hold)
-	return c.describeHold(hold), nil
+	s.auditHold(c, "hold.add", hold, "")
+	result := c.describeHold(hold)
+	for i, gaps := range s.Recording.ListDeletedFootage(c.ctx, hold) {
+		for _, gap := range gaps {
+			result.Missing = append(result.Missing, client.CameraGap{Camera: hold.Cameras[i], ReplayGap: describeGap(gap)})
+		}
+	}
+	return result, nil
 }
 
 func (s *Server) releaseHold(c *call) (noContent, error) {
@@ -137,15 +149,18 @@ func (s *Server) releaseHold(c *call) (noContent, error) {
 		return noContent{}, apierror.Errorf(apierror.Forbidden,
 			"hold %q also covers cameras outside your groups; only a supervisor of all its cameras can release it", id)
 	}
-	if err := s.Recording.ReleaseHold(c.ctx, id); err != nil {
+	suffix, err := c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+		return s.Recording.ReleaseHold(c.ctx, id, isConfirmed)
+	})
+	if err != nil {
 		return noContent{}, err
 	}
-	s.auditHold(c, "hold.release", holds[index])
+	s.auditHold(c, "hold.release", holds[index], suffix)
 	return noContent{}, nil
 }
 
-func (s *Server) auditHold(c *call, action string, hold recording.Hold) {
-	detail := fmt.Sprintf("hold %s, case %s, %s", hold.ID, hold.CaseNumber, formatPeriod(hold.TimeRange))
+func (s *Server) auditHold(c *call, action string, hold recording.Hold, suffix string) {
+	detail := fmt.Sprintf("hold %s, case %s, %s", hold.ID, hold.CaseNumber, formatPeriod(hold.TimeRange)) + suffix
 	for _, id := range hold.Cameras {
 		c.auditChange(action, s.getHeldCamera(id), detail)
 	}
@@ -154,6 +169,10 @@ func (s *Server) auditHold(c *call, action string, hold recording.Hold) {
 // describeHold returns the caller's part of hold.
 func (c *call) describeHold(hold recording.Hold) client.Hold {
 	cameras := c.listVisibleCameras(hold)
+	var expiredBefore media.Timestamp
+	if hold.IntactFrom > hold.Start {
+		expiredBefore = min(hold.IntactFrom, hold.End)
+	}
 	return client.Hold{
 		ID: hold.ID,
 		NewHold: client.NewHold{
@@ -162,9 +181,10 @@ func (c *call) describeHold(hold recording.Hold) client.Hold {
 			TimeRange:  hold.TimeRange,
 			Note:       hold.Note,
 		},
-		CameraNames: convertSlice(cameras, func(camera *fleet.Camera) string { return camera.Name }),
-		Partial:     len(cameras) < len(hold.Cameras),
-		CreatedBy:   hold.CreatedBy,
-		CreatedAt:   hold.CreatedAt,
+		CameraNames:   convertSlice(cameras, func(camera *fleet.Camera) string { return camera.Name }),
+		Partial:       len(cameras) < len(hold.Cameras),
+		CreatedBy:     hold.CreatedBy,
+		CreatedAt:     hold.CreatedAt,
+		ExpiredBefore: expiredBefore,
 	}
 }

@@ -37,7 +37,7 @@ func (s *Server) listRoutes() []route {
 		{"DELETE /api/v1/session", viewer, serveJSON(s.signOut)},
 		{"PUT /api/v1/session/password", viewer, exchangeJSON(s.changePassword)},
 		{"POST /api/v1/sign-in-links", viewer, exchangeJSON(s.createSignInLink)},
-		{"POST /api/v1/download-links", viewer, exchangeJSON(s.createDownloadLink)},
+		{"POST " + downloadLinksPath, viewer, exchangeJSON(s.createDownloadLink)},
 
 		{"GET /api/v1/cameras", viewer, serveCachedJSON(&s.cameraLists, s.listCameras,
 			"name", "search", "group", "state", "silent_for", "min_backlog_bytes", "spool_full", "needs_approval", "sort", "offset",
@@ -79,9 +79,9 @@ func (s *Server) listRoutes() []route {
 
 		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds, "search")},
 		{"POST /api/v1/holds", supervisor, exchangeJSON(s.addHold)},
-		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold)},
-		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention)},
-		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention)},
+		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold, confirmationParameter)},
+		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention, confirmationParameter)},
+		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention, confirmationParameter)},
 
 		{"GET /api/v1/users", administrator, serveJSON(s.listUsers)},
 		{"POST /api/v1/users", administrator, exchangeJSON(s.addUser)},
@@ -95,7 +95,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/audit.csv", administrator, serveStream("text/csv", s.exportAudit,
 			"since", "until", "actor", "action", "camera_id", "camera_name", "text")},
 
-		{"GET /api/v1/parse/time", viewer, serveJSON(s.parseTypedTime, "input", "zone", "is_start")},
+		{"GET /api/v1/parse/time", viewer, serveJSON(s.parseTypedTime, "input", "zone", "is_start", "is_end", "period_start")},
 		{"GET /api/v1/parse/retention", viewer, serveJSON(parseTypedRetention, "input")},
 
 		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},

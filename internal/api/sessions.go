@@ -75,20 +75,17 @@ func (s *Server) createDownloadLink(c *call, request client.DownloadLinkRequest)
 	if err != nil || !strings.HasPrefix(request.Path, "/api/v1/") {
 		return client.Link{}, apierror.Errorf(apierror.Invalid, "path %q is not a path under /api/v1/", request.Path)
 	}
-	var plan exportPlan
+	var estimatedBytes int64
 	query := target.Query()
 	if target.Path == exportPath {
 		c.query.values = query
-		if err := c.requireRole(supervisor); err != nil {
-			return client.Link{}, err
-		}
-		if plan, err = s.planExport(c); err != nil {
+		if estimatedBytes, err = s.checkExport(c); err != nil {
 			return client.Link{}, err
 		}
 	}
 	query.Set(ticketParameter, s.auth.NewDownloadTicket(c.principal, target.Path+"?"+query.Encode()))
 	target.RawQuery = query.Encode()
-	return client.Link{URL: target.String(), EstimatedBytes: plan.estimatedBytes}, nil
+	return client.Link{URL: target.String(), EstimatedBytes: estimatedBytes}, nil
 }
 
 func (s *Server) describeSession(session auth.Session) client.Session {

@@ -21,6 +21,13 @@ func (s *Server) parseTypedTime(c *call) (client.TypedTime, error) {
 	if c.query.readBool("is_start") {
 		parse = timetext.ParseStart
 	}
+	if periodStart := c.query.readTime("period_start"); c.query.readBool("is_end") || periodStart != 0 {
+		var start time.Time
+		if periodStart != 0 {
+			start = periodStart.Time()
+		}
+		parse = func(text string, now time.Time) (time.Time, error) { return timetext.ParseEnd(text, start, now) }
+	}
 	if c.query.err != nil {
 		return client.TypedTime{}, c.query.err
 	}

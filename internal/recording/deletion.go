@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
@@ -29,20 +28,15 @@ func (s *Service) describeDeletionPause(checkpoint clockCheckpoint) string {
 	return ""
 }
 
-// ResumeDeletion records an administrator's confirmation that cluster time, the holds and the retention
-// periods are right.
-func (s *Service) ResumeDeletion(ctx context.Context) error {
-	now := s.getClusterTime()
-	checkpoint := clockCheckpoint{Time: now, ConfirmedAt: now}
-	if _, err := s.config.Control.Commit(ctx, checkpointSchema.PutOp("", checkpoint), control.RestoreSchema.DeleteOp("")); err != nil {
-		return fmt.Errorf("resume deletion: %w", err)
-	}
-	return nil
+// policyInputs is the control state from which expiry follows.
+type policyInputs struct {
+	periods  map[string]time.Duration
+	holds    map[media.CameraID][]media.TimeRange
+	now      media.Timestamp
+	isPaused bool
 }
 
-// buildPolicy returns what the cached control state expires now. Deletion, repair and the timeline all
-// apply its result with store.Expiry.Covers.
-func (s *Service) buildPolicy() store.Policy {
+func (s *Service) readPolicyInputs() policyInputs {
 	// Rules are read first, so that a rule never applies without a hold or a restore that preceded it.
 	periods := map[string]time.Duration{}
 	for _, rule := range s.ListRetention() {
@@ -50,14 +44,22 @@ func (s *Service) buildPolicy() store.Policy {
 	}
 	holds := s.holds.getTimesByCamera()
 	reading, checkpoint := s.clock.readTrustedTime()
-	isPaused, now := s.describeDeletionPause(checkpoint) != "", reading.ClusterTime.Add(-reading.Uncertainty)
+	return policyInputs{periods, holds, reading.ClusterTime.Add(-reading.Uncertainty), s.describeDeletionPause(checkpoint) != ""}
+}
+
+// buildPolicy returns what the cached control state expires now. Deletion, repair and the timeline all
+// apply its result with store.Expiry.Covers.
+func (s *Service) buildPolicy() store.Policy { return s.derivePolicy(s.readPolicyInputs()) }
+
+func (s *Service) derivePolicy(inputs policyInputs) store.Policy {
+	periods, now := inputs.periods, inputs.now
 	return func(id media.CameraID) store.Expiry {
 		camera, isKnown := s.config.FindCamera(id)
 		period, hasRule := periods[camera.Group]
-		if isPaused || !isKnown || !hasRule {
+		if inputs.isPaused || !isKnown || !hasRule {
 			return store.Expiry{}
 		}
-		expiry := store.Expiry{Before: now.Add(-period), Holds: holds[id]}
+		expiry := store.Expiry{Before: now.Add(-period), Holds: inputs.holds[id]}
 		for group, leftAt := range camera.FormerGroups {
 			inherited := media.TimeRange{Start: math.MinInt64, End: leftAt.Add(store.MaxFrameInterval)}
 			if formerPeriod, hasFormerRule := periods[group]; hasFormerRule {

@@ -34,11 +34,12 @@ func TestExportOfSeveralCamerasVerifies(t *testing.T) {
 	require.NoError(t, err)
 	defer file.Close()
 
-	require.ErrorIs(t, service.Export(t.Context(), file, export.Request{Range: request.Range}), ErrInvalidArgument)
-	require.True(t, service.exportSlots.TryAcquire(1))
-	require.ErrorIs(t, service.Export(t.Context(), file, request), ErrBusy)
-	service.exportSlots.Release(1)
-	require.NoError(t, service.Export(t.Context(), file, request))
+	slot, err := service.AcquireExportSlot(t.Context(), false)
+	require.NoError(t, err)
+	_, err = service.AcquireExportSlot(t.Context(), false)
+	require.ErrorIs(t, err, ErrBusy)
+	require.ErrorIs(t, slot.Export(t.Context(), file, export.Request{Range: request.Range}), ErrInvalidArgument)
+	require.NoError(t, slot.Export(t.Context(), file, request))
 
 	manifest, err := export.Verify(file.Name(), service.ExportPublicKey())
 	require.NoError(t, err)

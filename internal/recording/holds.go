@@ -6,11 +6,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"unicode"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
@@ -23,6 +26,8 @@ const (
 	MaxCaseNumberLength = 200
 	MaxNoteLength       = 4000
 )
+
+const maxConcurrentTimelines = 16
 
 var holdSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
 
@@ -67,14 +72,19 @@ func (t *holdTable) getTimesByCamera() map[media.CameraID][]media.TimeRange {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byCamera == nil {
-		t.byCamera = map[media.CameraID][]media.TimeRange{}
-		for _, hold := range t.byKey {
-			for _, camera := range hold.Cameras {
-				t.byCamera[camera] = append(t.byCamera[camera], hold.TimeRange)
-			}
-		}
+		t.byCamera = groupHoldTimes(maps.Values(t.byKey))
 	}
 	return t.byCamera
+}
+
+func groupHoldTimes(holds iter.Seq[Hold]) map[media.CameraID][]media.TimeRange {
+	byCamera := map[media.CameraID][]media.TimeRange{}
+	for hold := range holds {
+		for _, camera := range hold.Cameras {
+			byCamera[camera] = append(byCamera[camera], hold.TimeRange)
+		}
+	}
+	return byCamera
 }
 
 func (t *holdTable) listByCamera(camera media.CameraID) (holds []Hold) {
@@ -133,19 +143,55 @@ func (s *Service) validateHold(hold Hold) error {
 	return validateTimes(hold.TimeRange)
 }
 
-// ReleaseHold removes a hold. Its footage is deleted if it has expired and no other hold covers it.
-func (s *Service) ReleaseHold(ctx context.Context, id string) error {
-	row, err := holdSchema.Read(ctx, s.config.Control, id)
-	if err == nil && !row.Exists() {
-		err = ErrNotFound
+// ReleaseHold removes a hold. Its footage is deleted if it has expired and no other hold covers it. The
+// result is that of commitChange.
+func (s *Service) ReleaseHold(ctx context.Context, id string, isConfirmed bool) (Deletion, error) {
+	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
+		row, err := holdSchema.Read(ctx, s.config.Control, id)
+		if err != nil || !row.Exists() {
+			return fmt.Errorf("release hold %q: %w", id, cmp.Or(err, ErrNotFound))
+		}
+		change.op, change.mayDelete = holdSchema.DeleteOp(id), true
+		change.after.holds = groupHoldTimes(slices.Values(slices.DeleteFunc(s.ListHolds(), func(hold Hold) bool { return hold.ID == id })))
+		return nil
+	})
+}
+
+// ListDeletedFootage returns, for each camera of hold, the gaps in its range that are expired or lost, and those
+// that may be because nodes do not answer. It reads the timelines only of cameras that can have any.
+func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
+	gaps, view, policy := make([][]Gap, len(hold.Cameras)), s.latest.Load(), s.buildPolicy()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentTimelines)
+	for i, camera := range hold.Cameras {
+		mayHaveLoss := len(view.catalog.Missing[camera]) > 0 ||
+			slices.ContainsFunc(listSpanTimes(view.catalog.Readable[camera], media.SeriesEvent), hold.Overlaps)
+		if !mayHaveLoss && max(policy(camera).Before, view.catalog.ExpiredBefore[camera]) <= hold.Start {
+			continue
+		}
+		group.Go(func() error {
+			timeline, trackGaps, err := s.DescribeTracks(ctx, camera, hold.TimeRange, media.SeriesByPriority[:]...)
+			if err != nil {
+				timeline = []Interval{{hold.TimeRange, StateUnavailable}}
+			}
+			for _, interval := range timeline {
+				gaps[i] = append(gaps[i], Gap{interval, media.TrackVideo})
+			}
+			gaps[i] = slices.DeleteFunc(append(gaps[i], trackGaps...), func(gap Gap) bool { return !gap.State.mayBeDeleted() })
+			return nil
+		})
 	}
-	if err == nil {
-		_, err = s.config.Control.Commit(ctx, holdSchema.DeleteOp(id))
+	_ = group.Wait() // No function returns an error.
+	return gaps
+}
+
+func (s State) mayBeDeleted() bool {
+	switch s {
+	case StateSaved, StateLowRate, StateNotUploaded, StateNeverCaptured, StateNeverConnected, StateUnknown:
+		return false
+	case StateExpired, StateLost, StateUnavailable:
 	}
-	if err != nil {
-		return fmt.Errorf("release hold %q: %w", id, err)
-	}
-	return nil
+	return true
 }
 
 // ListHolds returns all holds, by case number and then by age. It needs no quorum.

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -11,28 +10,34 @@ import (
 
 var ruleSchema = control.Schema[RetentionRule]{Prefix: "recording/retention/", Version: 1}
 
-// SetRetention sets the rule of a camera group. A zero Period removes it, which keeps footage for ever.
-func (s *Service) SetRetention(ctx context.Context, rule RetentionRule) error {
+// SetRetention sets the rule of a camera group. A zero Period removes it, which keeps footage for ever. The
+// result is that of commitChange.
+func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfirmed bool) (Deletion, error) {
 	if rule.Period != 0 && rule.Period < time.Second {
-		return fmt.Errorf("set retention of group %q: %w: period %v is under 1s", rule.Group, ErrInvalidArgument, rule.Period)
+		return Deletion{}, fmt.Errorf("set retention of group %q: %w: period %v is under 1s", rule.Group, ErrInvalidArgument, rule.Period)
 	}
-	op := ruleSchema.PutOp(rule.Group, rule)
-	if rule.Period == 0 {
-		op = ruleSchema.DeleteOp(rule.Group)
-	}
-	// No node updates the checkpoint while there is no rule. A conflict means that another call just has.
-	if s.rules.Len() == 0 {
-		stored, _ := s.clock.checkpoints.Get("")
-		_, checkpoint := s.clock.readTrustedTime()
-		_, err := s.config.Control.Commit(ctx, checkpointSchema.PutOp("", checkpoint).IfRevision(stored.Revision))
-		if err != nil && !errors.Is(err, control.ErrConflict) {
-			return fmt.Errorf("set retention of group %q: %w", rule.Group, err)
+	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
+		if rule.Period == 0 {
+			change.op = ruleSchema.DeleteOp(rule.Group)
+			return nil
 		}
-	}
-	if _, err := s.config.Control.Commit(ctx, op); err != nil {
-		return fmt.Errorf("set retention of group %q: %w", rule.Group, err)
-	}
-	return nil
+		previous, hasRule := change.before.periods[rule.Group]
+		change.op, change.mayDelete = ruleSchema.PutOp(rule.Group, rule), !hasRule || rule.Period < previous
+		change.after.periods[rule.Group] = rule.Period
+		return nil
+	})
+}
+
+// ResumeDeletion records an administrator's statement that cluster time, the holds and the retention
+// periods are right. The result is that of commitChange.
+func (s *Service) ResumeDeletion(ctx context.Context, isConfirmed bool) (Deletion, error) {
+	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
+		now := s.getClusterTime()
+		change.before.isPaused = s.describeDeletionPause(change.checkpoint) != ""
+		change.op, change.mayDelete = control.RestoreSchema.DeleteOp(""), change.before.isPaused
+		change.checkpoint = clockCheckpoint{Time: now, ConfirmedAt: now}
+		return nil
+	})
 }
 
 // ListRetention returns all rules, by group. It needs no quorum.

@@ -42,8 +42,9 @@ func (t typedTime) resolveAfter(start, now time.Time) (end time.Time, err error)
 	} else if combineDateAndClock(start, t.clock, start.Location()).Add(time.Hour).Before(start) {
 		t.date = t.date.AddDate(0, 0, 1) // A daylight saving change before start is no reason to refuse t.
 	}
-	for ; err == nil && !end.After(start); t.date = t.date.AddDate(0, 0, 1) {
+	for err == nil && !end.After(start) {
 		end, err = t.resolveTime(now.Location())
+		t.date = t.date.AddDate(0, 0, 1)
 	}
 	// Such a period comes from swapped times or a missing "pm", and would leave out the intended footage.
 	if err == nil && !t.isDayBoundary && end.After(now) && end.Sub(start) > Day/2 && end.In(now.Location()).Day() != start.Day() {

@@ -34,7 +34,7 @@ func TestShortRetentionAffectsOnlyFootageCapturedInItsGroup(t *testing.T) {
 	uploadLargeClip(t, resident.StreamKey)
 	response := f.sendRequest(t, f.ClientConfig().Token, fmt.Sprintf(`PATCH /api/v1/cameras/%d {"group":"patrol"}`, moved.ID))
 	require.Equal(t, http.StatusOK, response.status, response.body)
-	require.NoError(t, f.admin.SetRetention(t.Context(), "patrol", time.Second))
+	require.NoError(t, f.admin.SetRetention(t.Context(), "patrol", time.Second, client.ConfirmDeletion))
 
 	waitUntil(t, "the group's own footage is deleted", func() bool { return !slices.Contains(f.listRecentStates(t, resident.ID), "saved") })
 	assert.Contains(t, f.listRecentStates(t, moved.ID), "saved")

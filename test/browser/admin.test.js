@@ -134,6 +134,16 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await cluster.requestJSON("PUT", "/groups/patrol/retention", { retention_s: 30 * 86_400 });
   await clickButton(dialog, "Apply");
   await getRow(page, "patrol", "After 30 days").waitFor();
+  await clickButton(getRow(page, "patrol"), "Change");
+  await submitForm(dialog, { Days: "2.5 hours" }, "Apply");
+  await dialog.getByText(/permanently delete .*B .* of \d+ cameras?/).waitFor();
+  const { groups } = await cluster.requestJSON("GET", "/groups");
+  assert.equal(groups.find(({ name }) => name === "patrol").retention_s, 30 * 86_400);
+  await dialog.getByLabel("cannot be undone").check();
+  await clickButton(dialog, "Delete footage");
+  await clickButton(getRow(page, "patrol", "After 2.5 hours"), "Change");
+  await submitForm(dialog, { Days: "never" }, "Apply");
+  await getRow(page, "patrol", "Never").waitFor();
 
   await page.getByRole("link", { name: "Legal holds" }).click();
   await clickButton(page, "Add hold");
@@ -145,6 +155,10 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await page.getByText("No legal holds.").waitFor();
 
   await page.getByRole("link", { name: "Audit log" }).click();
+  await page.getByLabel("From", { exact: true }).fill("yesterday 7:00");
+  await page.getByLabel("To", { exact: true }).fill("7:45");
+  await page.getByText(/Read as: from .* 07:00:00 .* until .* 07:45:00 .*45 min/).waitFor();
+  await page.getByLabel("To", { exact: true }).fill("today");
   await submitForm(page, { Text: "27-00431", Camera: "Unit 214" }, "Search");
   await getRow(page, "Set retention").waitFor({ state: "detached" });
   await getRow(page, "Released hold", "Unit 214").waitFor();

@@ -2,7 +2,7 @@ import { createElement, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
 import { formatError, localizeTimes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
-import { createTimeInput, parseTimeInput } from "../lib/typed-time.js";
+import { createPeriodPreview, createTimeInput, parsePeriodInputs } from "../lib/typed-time.js";
 import { createActions, createButton, createHeading, createIncompleteWarnings, createRegion, createTable, createTime } from "./elements.js";
 import { restoreFilters } from "./filters.js";
 import { createField, createSelect } from "./forms.js";
@@ -23,10 +23,10 @@ export function createAuditPage() {
   /** The cursor of each page up to the current one. */
   let cursors = [""];
 
-  const buildQuery = async () => new URLSearchParams({
-    text: text.value, actor: actor.value, action: action.value, camera_name: camera.value,
-    since: await parseTimeInput(since, { isStart: true }), until: await parseTimeInput(until),
-  });
+  const buildQuery = async () => {
+    const { start, end } = await parsePeriodInputs(since, until);
+    return new URLSearchParams({ text: text.value, actor: actor.value, action: action.value, camera_name: camera.value, since: start, until: end });
+  };
   const { element, refresh } = createRegion(async (signal) => {
     /** @type {{events: AuditEvent[], next?: string, action_labels: Record<string, string>, unreachable_nodes?: string[]}} */
     const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursors.at(-1)}`, undefined, signal);
@@ -66,6 +66,7 @@ export function createAuditPage() {
       createField("Text", text), createField("User", actor), createField("Camera", camera), createField("Action", action),
       createElement("div", { className: "row" }, createField("From", since), createField("To", until)),
       createElement("button", { className: "primary" }, "Search")),
+    createPeriodPreview(since, until),
     element,
   ];
 }

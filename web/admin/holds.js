@@ -1,17 +1,19 @@
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, openDialog } from "../lib/dom.js";
+import { formatDateTime } from "../lib/format.js";
 import { describeMissingVideo } from "../lib/missing-video.js";
 import { requestJSON } from "../lib/request.js";
 import { parseRange } from "../lib/time-range.js";
-import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
+import { createPeriodPreview, createTimeInput, parsePeriodInputs, TIME_ZONE } from "../lib/typed-time.js";
 import { findCameraId } from "./cameras.js";
+import { requestPolicyChange } from "./deletion.js";
 import { createActions, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE } from "./elements.js";
 import { restoreFilters } from "./filters.js";
 import { createField, openForm, splitList } from "./forms.js";
 
 /**
  * @typedef {Record<"id" | "case_number" | "start" | "end" | "created_by", string>
- *   & {cameras: number[], camera_names: string[], note?: string, partial?: boolean}} Hold
+ *   & {cameras: number[], camera_names: string[], note?: string, partial?: boolean, expired_before?: string}} Hold
  */
 
 const DEFAULT_LENGTH_MS = 3_600_000;
@@ -49,7 +51,7 @@ function openAddForm(onChange) {
   const note = createElement("input");
   const submit = async () => {
     const cameras = await Promise.all(splitList(names.value, "\n").map(findCameraId));
-    const range = { start: await parseTimeInput(start, { isStart: true }), end: await parseTimeInput(end) };
+    const range = await parsePeriodInputs(start, end);
     if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
     const hold = await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
     onChange();
@@ -58,16 +60,19 @@ function openAddForm(onChange) {
   openForm({ title: "Add legal hold", submitText: "Add", submit },
     createField("Case number", caseNumber), createField("Cameras", names, "One camera name per line."),
     createElement("div", { className: "field-pair" }, createField(`Start (${TIME_ZONE})`, start), createField(`End (${TIME_ZONE})`, end)),
-    createField("Note (optional)", note));
+    createPeriodPreview(start, end), createField("Note (optional)", note));
 }
 
 /** @param {Hold} hold */
 async function warnOfMissingVideo(hold) {
   const cameras = hold.cameras.map((id, index) => ({ id, name: hold.camera_names[index] }));
   const warnings = await describeMissingVideo(cameras, parseRange(hold));
+  if (hold.expired_before) {
+    warnings.unshift(`Footage before ${formatDateTime(hold.expired_before)} is past its retention period. The hold cannot restore what is already deleted.`);
+  }
   if (warnings.length === 0) return;
   /** @type {HTMLDialogElement} */
-  const dialog = openDialog("The hold was added, but video is missing", createElement("div", { className: "stack" },
+  const dialog = openDialog("The hold was added, but footage is missing", createElement("div", { className: "stack" },
     ...warnings.map((warning) => createElement("p", {}, warning)),
     createElement("p", { className: "muted" }, "The hold also keeps footage of this period that arrives later."),
     createActions(createButton("Close", () => dialog.close(), "primary"))));
@@ -78,7 +83,8 @@ async function warnOfMissingVideo(hold) {
  * @param {() => void} onChange
  */
 function openReleaseForm(hold, onChange) {
-  const submit = () => requestJSON("DELETE", `/holds/${encodeURIComponent(hold.id)}`).then(onChange);
+  const submit = () => requestPolicyChange({ method: "DELETE", path: `/holds/${encodeURIComponent(hold.id)}` }, onChange);
   openForm({ title: `Release a hold of case ${hold.case_number}`, submitText: "Release hold", isDestructive: true, submit },
+    createElement("p", {}, `${hold.camera_names.join(", ")}, from ${formatDateTime(hold.start)} until ${formatDateTime(hold.end)}.`),
     "Its footage is deleted permanently if it is past retention and no other hold covers it.");
 }

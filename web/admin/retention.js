@@ -1,13 +1,14 @@
 import { createElement } from "../lib/dom.js";
-import { formatCount, formatDuration } from "../lib/format.js";
+import { formatCount } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { parseRetention } from "../lib/typed-time.js";
+import { requestPolicyChange } from "./deletion.js";
 import { createActions, createButton, createHeading, createRegion, createTable } from "./elements.js";
 import { createField, openForm } from "./forms.js";
 
 /** @typedef {{name: string, camera_count: number, retention_s: number}} Group */
 
-const SECONDS_PER_DAY = 86_400;
+const SECONDS_BY_UNIT = Object.entries({ day: 86_400, hour: 3600, minute: 60 });
 
 /** @param {import("./main.js").PageContext} context */
 export function createRetentionPage({ isAdministrator }) {
@@ -21,7 +22,7 @@ export function createRetentionPage({ isAdministrator }) {
     return [...resumeButtons, createTable(groups, "No camera groups yet. A group exists once it has a camera.", {
       Group: (group) => group.name,
       Cameras: (group) => group.camera_count.toLocaleString(),
-      "Footage is deleted": (group) => formatRetention(group.retention_s),
+      "Footage is deleted": (group) => (group.retention_s === 0 ? "Never" : `After ${formatPeriod(group.retention_s)}`),
       "": (group) => isAdministrator && createActions(createButton("Change", () => openRetentionForm(group, refresh))),
     })];
   });
@@ -33,15 +34,19 @@ export function createRetentionPage({ isAdministrator }) {
  * @param {() => void} onChange
  */
 function openResumeForm(reason, onChange) {
-  const submit = () => requestJSON("POST", "/retention/confirm").then(onChange);
+  const submit = () => requestPolicyChange({ method: "POST", path: "/retention/confirm" }, onChange);
   openForm({ title: "Resume deletion", submitText: "Resume", isDestructive: true, submit }, createElement("p", {}, reason),
     "First check the clock above, the retention periods and the legal holds, and start every node that still has its disks.");
 }
 
-/** @param {number} seconds */
-function formatRetention(seconds) {
-  if (seconds === 0) return "Never";
-  return `After ${seconds < SECONDS_PER_DAY ? formatDuration(seconds * 1000) : formatCount(seconds / SECONDS_PER_DAY, "day")}`;
+/**
+ * Formats seconds exactly, in the largest unit that needs at most one decimal.
+ * @param {number} seconds
+ * @param {(count: number, unit: string) => string} format
+ */
+function formatPeriod(seconds, format = formatCount) {
+  const [unit, length] = SECONDS_BY_UNIT.find(([, size]) => seconds >= size && (10 * seconds) % size === 0) ?? ["second", 1];
+  return format(seconds / length, unit);
 }
 
 /**
@@ -50,22 +55,21 @@ function formatRetention(seconds) {
  */
 function openRetentionForm(group, onChange) {
   const seconds = group.retention_s;
-  const current = seconds % SECONDS_PER_DAY === 0 ? `${seconds / SECONDS_PER_DAY} days` : `${seconds} seconds`;
-  const period = createElement("input", { defaultValue: seconds === 0 ? "" : current });
+  // The parser reads no localized numbers.
+  const period = createElement("input", { defaultValue: seconds === 0 ? "" : formatPeriod(seconds, (count, unit) => `${count} ${unit}s`) });
   const submit = async () => {
     // An unedited value may be older, and shorter, than what another administrator has set since.
-    if (period.value !== period.defaultValue) {
-      await requestJSON("PUT", `/groups/${encodeURIComponent(group.name)}/retention`, { retention_s: await parsePeriod(period.value) });
-    }
-    onChange();
+    if (period.value === period.defaultValue) return onChange();
+    const body = { retention_s: await parsePeriod(period.value) };
+    return requestPolicyChange({ method: "PUT", path: `/groups/${encodeURIComponent(group.name)}/retention`, body }, onChange);
   };
   openForm({ title: `Retention of ${group.name}`, submitText: "Apply", isDestructive: true, submit },
     createField("Days to keep footage", period, "Or a period such as “2 weeks” or “7 years”. Leave this empty to keep all footage."),
     `Older footage of ${formatCount(group.camera_count, "camera")} is deleted permanently, starting now, unless a legal hold covers it.`);
 }
 
-/** @param {string} text A period, a number of days, or "" or "forever" for 0. */
+/** @param {string} text A period, a number of days, or "" for 0. */
 function parsePeriod(text) {
-  if (/^\s*(forever)?\s*$/i.test(text)) return 0;
+  if (!text.trim()) return 0;
   return parseRetention(Number.isNaN(Number(text)) ? text : `${text} days`);
 }

@@ -1,6 +1,6 @@
 import { createElement } from "../lib/dom.js";
 import { requestJSON } from "../lib/request.js";
-import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
+import { createTimeInput, createTimePreview, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
 import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
 import { createField, openForm, showSecret } from "./forms.js";
 import { ACCOUNT_COLUMNS, createGrantFields } from "./grants.js";
@@ -49,7 +49,7 @@ function openCreateForm(groups, onChange) {
     onChange();
   };
   openForm({ title: "Create token", submitText: "Create", submit },
-    createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry));
+    createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry), createTimePreview(expiry));
 }
 
 /**

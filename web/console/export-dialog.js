@@ -3,8 +3,8 @@ import { createElement, openDialog, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
 import { formatBytes, formatError } from "../lib/format.js";
 import { describeMissingVideo } from "../lib/missing-video.js";
-import { encodeRange } from "../lib/time-range.js";
-import { createTimeInput, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
+import { encodeRange, parseRange } from "../lib/time-range.js";
+import { createPeriodPreview, createTimeInput, parsePeriodInputs, TIME_ZONE } from "../lib/typed-time.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
 
@@ -30,6 +30,7 @@ export function openExportDialog({ directory, layout, playback }, selection) {
         checkbox, createElement("span", { className: "truncate" }, directory.getName(Number(checkbox.value)))))),
     createElement("div", { className: "columns" },
       createElement("label", {}, `Start (${TIME_ZONE})`, start), createElement("label", {}, "End", end)),
+    createPeriodPreview(start, end),
     createElement("label", {}, "Case number (optional)", caseNumber),
     createElement("p", { className: "muted" },
       "The ZIP file has one MP4 per camera and a signed manifest of hashes, capture times and gaps. The export is recorded in the audit log."),
@@ -53,7 +54,7 @@ export function openExportDialog({ directory, layout, playback }, selection) {
   };
   form.oninput = () => showMissingVideo([]);
   const submitExport = async () => {
-    const range = { start: Date.parse(await parseTimeInput(start, { isStart: true })), end: Date.parse(await parseTimeInput(end)) };
+    const range = parseRange(await parsePeriodInputs(start, end));
     if (!(range.start < range.end)) throw new Error("The end must be after the start.");
     if (range.start > getClusterTime()) throw new Error("The start is in the future.");
     const cameraIds = checkboxes.filter((checkbox) => checkbox.checked).map((checkbox) => Number(checkbox.value));

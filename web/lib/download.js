@@ -3,11 +3,12 @@ import { API_PREFIX, sendRequest } from "./request.js";
 
 /**
  * Passes an API resource to the browser's download manager, which streams it to disk and shows progress.
+ * The link is to the first node that can serve it.
  * @param {string} path The part after /api/v1, with any query.
  * @returns {Promise<number>} The estimated size in bytes, if the resource is an export.
  */
 export async function startDownload(path) {
-  const response = await sendRequest("POST", "/download-links", { path: API_PREFIX + path });
+  const response = await sendRequest("POST", "/download-links", { path: API_PREFIX + path }, undefined, { isIdempotent: true });
   const link = await response.json();
   createElement("a", { href: new URL(link.url, response.url).href, download: "", target: "_blank" }).click();
   return link.estimated_bytes;

@@ -22,13 +22,15 @@ for (const type of ["storage", "pageshow"]) {
 export class RequestError extends Error {
   /**
    * @param {number} status
-   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[]}} body
+   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[], deletion?: object}} body
    */
   constructor(status, body) {
     super(body.message ?? `The server answered with HTTP status ${status}.`);
     this.status = status;
     this.code = body.code ?? "unavailable";
     this.rows = body.rows ?? [];
+    /** Set if the request would delete footage and was not confirmed. */
+    this.deletion = body.deletion;
   }
 }
 

@@ -1,8 +1,9 @@
 import { createElement } from "./dom.js";
-import { formatInputTime } from "./format.js";
+import { formatDateTime, formatDuration, formatError, formatInputTime } from "./format.js";
 import { requestJSON } from "./request.js";
 
 export const TIME_ZONE = new Intl.DateTimeFormat().resolvedOptions().timeZone;
+const PREVIEW_DELAY_MS = 200;
 
 /**
  * Returns a field for a time in any form that the commands accept.
@@ -26,15 +27,67 @@ export function setTimeInput(input, time) {
 /**
  * Returns the RFC 3339 time of a field, or "" if it is empty. It throws the reason why a text is invalid or ambiguous.
  * @param {HTMLInputElement} input
- * @param {{isStart?: boolean, signal?: AbortSignal}} [options] A start without a date must not be in the future.
+ * @param {Record<string, string>} [parameters] Further parameters of /parse/time.
  * @returns {Promise<string>}
  */
-export async function parseTimeInput(input, { isStart = false, signal } = {}) {
+export async function parseTimeInput(input, parameters) {
   if (!input.value.trim()) return "";
   // The text of the initial value is ambiguous in the hour that a daylight saving change repeats.
   if (input.value === input.defaultValue && input.dataset.defaultTime) return input.dataset.defaultTime;
-  const query = new URLSearchParams({ input: input.value, zone: TIME_ZONE, is_start: String(isStart) });
-  return (await requestJSON("GET", `/parse/time?${query}`, undefined, signal)).time;
+  const query = new URLSearchParams({ input: input.value, zone: TIME_ZONE, ...parameters });
+  return (await requestJSON("GET", `/parse/time?${query}`)).time;
+}
+
+/**
+ * Is parseTimeInput for a period, in which an end date includes its day and an end time follows the start.
+ * @param {HTMLInputElement} startInput
+ * @param {HTMLInputElement} endInput
+ */
+export async function parsePeriodInputs(startInput, endInput) {
+  const start = await parseTimeInput(startInput, { is_start: "true" });
+  return { start, end: await parseTimeInput(endInput, { is_end: "true", period_start: start }) };
+}
+
+/**
+ * Returns an element that shows how two fields are read as a period, or why they are not.
+ * @param {HTMLInputElement} startInput
+ * @param {HTMLInputElement} endInput
+ */
+export function createPeriodPreview(startInput, endInput) {
+  return createPreview([startInput, endInput], async () => {
+    const { start, end } = await parsePeriodInputs(startInput, endInput);
+    const lengthMs = Date.parse(end) - Date.parse(start);
+    return [start && `from ${formatDateTime(start)}`, end && `until ${formatDateTime(end)}`, lengthMs > 0 && `(${formatDuration(lengthMs)})`]
+      .filter(Boolean).join(" ");
+  });
+}
+
+/**
+ * Is createPeriodPreview for a single time.
+ * @param {HTMLInputElement} input
+ */
+export function createTimePreview(input) {
+  return createPreview([input], () => parseTimeInput(input).then((time) => time && formatDateTime(time)));
+}
+
+/**
+ * @param {HTMLInputElement[]} inputs
+ * @param {() => Promise<string>} describeInputs
+ */
+function createPreview(inputs, describeInputs) {
+  const preview = createElement("p", { className: "muted", ariaLive: "polite" });
+  let timer = 0;
+  const scheduleUpdate = () => {
+    clearTimeout(timer);
+    const ownTimer = setTimeout(async () => {
+      const text = await describeInputs().then((reading) => reading && `Read as: ${reading}`, formatError);
+      if (timer === ownTimer) preview.textContent = text;
+    }, PREVIEW_DELAY_MS);
+    timer = ownTimer;
+  };
+  for (const input of inputs) input.addEventListener("input", scheduleUpdate);
+  scheduleUpdate();
+  return preview;
 }
 
 /**

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/recording"
+)
+
+const confirmationParameter = "confirm_deletion"
+
+// applyPolicyChange runs a change that may delete footage, and returns a suffix for its audit event.
+func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deletion, error)) (auditSuffix string, err error) {
+	isConfirmed := c.query.readBool(confirmationParameter)
+	if c.query.err != nil {
+		return "", c.query.err
+	}
+	deletion, err := change(isConfirmed)
+	if errors.Is(err, recording.ErrUnconfirmed) {
+		refusal := apierror.Errorf(apierror.Conflict, "within %.0f hours this change would permanently delete %s; nothing is changed until it is confirmed",
+			recording.DeletionHorizon.Hours(), formatDeletion(deletion))
+		refusal.Deletion = &apierror.Deletion{
+			CameraCount: deletion.CameraCount, Bytes: deletion.Bytes, VideoSeconds: int64(math.Ceil(deletion.VideoSeconds)), Incomplete: deletion.IsIncomplete,
+		}
+		return "", refusal
+	}
+	if err != nil || deletion == (recording.Deletion{}) {
+		return "", err
+	}
+	return "; confirmed the deletion of " + formatDeletion(deletion), nil
+}
+
+func formatDeletion(deletion recording.Deletion) string {
+	var parts []string
+	if deletion.CameraCount > 0 {
+		length := humanize.CommafWithDigits(deletion.VideoSeconds/time.Hour.Seconds(), 1) + " h"
+		if deletion.VideoSeconds < time.Hour.Seconds() {
+			length = (time.Duration(math.Ceil(deletion.VideoSeconds)) * time.Second).String()
+		}
+		parts = append(parts, fmt.Sprintf("%s (%s of video) of %s, captured from %s", humanize.Bytes(uint64(deletion.Bytes)), length,
+			english.Plural(deletion.CameraCount, "camera", ""), formatPeriod(deletion.Times)))
+	}
+	if deletion.IsIncomplete {
+		parts = append(parts, "an unknown amount of footage on nodes that do not answer")
+	}
+	return strings.Join(parts, ", and ")
+}

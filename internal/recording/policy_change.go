@@ -1,0 +1,179 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// DeletionHorizon is how far ahead the effect of a change is measured. A period of 90 s deletes a
+// recording of the last minute before anyone notices, although none of it has expired at the change.
+const DeletionHorizon = 24 * time.Hour
+
+// ErrUnconfirmed is returned, with the Deletion, by a change that would delete footage and is not confirmed.
+var ErrUnconfirmed = errors.New("the change would delete footage and is not confirmed")
+
+// Deletion estimates the stored footage that a change makes expire earlier, and within DeletionHorizon.
+type Deletion struct {
+	CameraCount int
+	// Bytes counts one copy of all tracks, and VideoSeconds the main video of all cameras, which can exceed a time.Duration.
+	Bytes        int64
+	VideoSeconds float64
+	// Times contains the capture times.
+	Times media.TimeRange
+	// IsIncomplete is set if nodes that did not answer may have more.
+	IsIncomplete bool
+}
+
+// policyChange is a write to the control state and its effect on expiry.
+type policyChange struct {
+	op         control.Op
+	checkpoint clockCheckpoint
+	// before and after are not paused at first, since a pause only postpones a deletion.
+	before, after policyInputs
+	// mayDelete is false if after keeps all footage at least as long as before.
+	mayDelete bool
+}
+
+// commitChange is the only way to shorten the life of footage. It commits the change that prepare
+// describes if isConfirmed is set or the Deletion is zero.
+func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare func(*policyChange) error) (Deletion, error) {
+	for {
+		if err := s.config.Control.Sync(ctx); err != nil {
+			return Deletion{}, err
+		}
+		stored, _ := s.clock.checkpoints.Get("")
+		_, checkpoint := s.clock.readTrustedTime()
+		inputs := s.readPolicyInputs()
+		inputs.isPaused = false
+		change := policyChange{checkpoint: checkpoint, before: inputs, after: inputs}
+		change.after.periods = maps.Clone(inputs.periods)
+		if err := prepare(&change); err != nil {
+			return Deletion{}, err
+		}
+		var deletion Deletion
+		if change.mayDelete && len(change.after.periods) > 0 {
+			deletion = s.measureDeletion(ctx, s.derivePolicy(change.before), s.derivePolicy(change.after))
+		}
+		if deletion != (Deletion{}) && !isConfirmed {
+			return deletion, ErrUnconfirmed
+		}
+		// The checkpoint's revision serializes changes, two of which can delete what neither does alone. The
+		// write also starts the checkpoint, which no node updates while there is no rule.
+		_, err := s.config.Control.Commit(ctx, change.op, checkpointSchema.PutOp("", change.checkpoint).IfRevision(stored.Revision))
+		if !errors.Is(err, control.ErrConflict) {
+			return deletion, err
+		}
+	}
+}
+
+func (s *Service) measureDeletion(ctx context.Context, before, after store.Policy) (deletion Deletion) {
+	known, nodes := s.latest.Load().catalog, listNodeIDs(s.listStorageNodes())
+	responses := slices.Collect(maps.Values(s.endpoints.inventory.callNodes(ctx, nodes, struct{}{})))
+	if absentCount := len(nodes) - len(responses); absentCount > 0 {
+		deletion.IsIncomplete = absentCount > 1
+		responses = append(responses, inventoryResponse{Inventory: known.Readable}, inventoryResponse{Inventory: known.Missing})
+	}
+	stored, estimates := store.Inventory{}, map[media.CameraID]store.Estimates{}
+	for _, response := range responses {
+		for camera, spans := range response.Inventory {
+			stored[camera] = stored[camera].Add(spans...)
+			estimates[camera] = append(estimates[camera], response.Histories[camera].Estimates...)
+		}
+	}
+	for camera, spans := range stored {
+		// Measured and estimated frames can state the same time, so a time counts if either kind is deleted.
+		previous, next := before(camera), after(camera)
+		measured := listShortenedTimes(previous, next)
+		previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
+		always := media.TimeRange{Start: math.MinInt64, End: math.MaxInt64}
+		deletion.addCamera(spans, subtractRanges(always, append(measured, listShortenedTimes(previous, next)...), nil))
+	}
+	return deletion
+}
+
+func (d *Deletion) addCamera(spans store.SpanSet, deleted []media.TimeRange) {
+	previousBytes := d.Bytes
+	for _, times := range deleted {
+		for _, span := range spans {
+			shared := intersectTimes(span.Time, times)
+			if shared.Start == shared.End {
+				continue
+			}
+			if d.Bytes == 0 {
+				d.Times = shared
+			}
+			d.Times = media.TimeRange{Start: min(d.Times.Start, shared.Start), End: max(d.Times.End, shared.End)}
+			d.Bytes += estimateBytes(span, times)
+			if video := intersectTimes(span.Video, times); span.Sequences.Start.Series() == media.SeriesMain {
+				d.VideoSeconds += video.End.Sub(video.Start).Seconds()
+			}
+		}
+	}
+	if d.Bytes > previousBytes {
+		d.CameraCount++
+	}
+}
+
+// intersectTimes returns a range of length zero if a and b share no time.
+func intersectTimes(a, b media.TimeRange) media.TimeRange {
+	start := max(a.Start, b.Start)
+	return media.TimeRange{Start: start, End: max(start, min(a.End, b.End))}
+}
+
+// estimateBytes returns the size of the part of span within times, assuming a steady bit rate.
+func estimateBytes(span store.Span, times media.TimeRange) int64 {
+	shared := intersectTimes(span.Time, times)
+	return int64(math.Ceil(float64(span.Bytes) * float64(shared.End-shared.Start) / float64(span.Time.End-span.Time.Start)))
+}
+
+// listShortenedTimes returns the capture times that after deletes earlier than before does, and within DeletionHorizon.
+func listShortenedTimes(before, after store.Expiry) (shortened []media.TimeRange) {
+	ranges := slices.Concat(before.Holds, before.Inherited, after.Holds, after.Inherited)
+	for _, estimate := range after.Estimates {
+		ranges = append(ranges, estimate.Stated)
+	}
+	boundaries := []media.Timestamp{math.MinInt64, math.MaxInt64}
+	for _, times := range ranges {
+		boundaries = append(boundaries, times.Start, times.End)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	for i, end := range boundaries[1:] {
+		times := media.TimeRange{Start: boundaries[i], End: end}
+		if previous, next := findCutoff(before, times), findCutoff(after, times); next > previous {
+			shortened = append(shortened, intersectTimes(times, media.TimeRange{Start: previous, End: next.Add(DeletionHorizon)}))
+		}
+	}
+	return shortened
+}
+
+// findCutoff returns the capture time before which expiry covers the footage of times. It advances with
+// the clock, unless it is the lowest time.
+func findCutoff(expiry store.Expiry, times media.TimeRange) media.Timestamp {
+	candidates := []media.TimeRange{times}
+	for _, estimate := range expiry.Estimates {
+		if estimate.Stated.Overlaps(times) {
+			candidates = append(candidates, estimate.Bounds)
+		}
+	}
+	cutoff := expiry.Before
+	for _, captured := range candidates {
+		if expiry.Before == 0 || slices.ContainsFunc(expiry.Holds, captured.Overlaps) {
+			return math.MinInt64
+		}
+		for _, inherited := range expiry.Inherited {
+			if captured.Start < inherited.End {
+				cutoff = min(cutoff, inherited.Start)
+			}
+		}
+	}
+	return cutoff
+}

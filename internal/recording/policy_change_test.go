@@ -1,0 +1,88 @@
+package recording
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+// SetRetention, ReleaseHold and ResumeDeletion of a testNode confirm any deletion.
+func (n *testNode) SetRetention(ctx context.Context, rule RetentionRule) error {
+	_, err := n.Service.SetRetention(ctx, rule, true)
+	return err
+}
+
+func (n *testNode) ReleaseHold(ctx context.Context, id string) error {
+	_, err := n.Service.ReleaseHold(ctx, id, true)
+	return err
+}
+
+func (n *testNode) ResumeDeletion(ctx context.Context) error {
+	_, err := n.Service.ResumeDeletion(ctx, true)
+	return err
+}
+
+func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	stream.Start = media.NewTimestamp(time.Now().Add(-time.Hour))
+	moved := Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(80)}}
+	c := startCluster(t, 3, Config{FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	c.storeFrames(stream.Frames(0, 300), 1, 2)
+	ctx, service := t.Context(), c.nodes[0].Service
+	// A change that deletes no video must succeed.
+	expectSeconds := func(expected float64) func(Deletion, error) {
+		return func(deletion Deletion, err error) {
+			t.Helper()
+			require.InDelta(t, expected, deletion.VideoSeconds, 0.3)
+			if expected == 0 {
+				require.NoError(t, err)
+				return
+			}
+			require.ErrorIs(t, err, ErrUnconfirmed)
+			require.Equal(t, 1, deletion.CameraCount)
+			require.InEpsilon(t, expected*10*float64(stream.PayloadSize), deletion.Bytes, 0.2)
+		}
+	}
+	setPeriod := func(group string, period time.Duration) (Deletion, error) {
+		return service.SetRetention(ctx, RetentionRule{group, period}, false)
+	}
+	addHold := func(start, end int) string {
+		hold, err := service.AddHold(ctx, Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(start, end)})
+		require.NoError(t, err)
+		return hold.ID
+	}
+
+	expectSeconds(0)(setPeriod("other", time.Second))
+	expectSeconds(20)(setPeriod("current", time.Second))
+	expectSeconds(20)(setPeriod("current", 2*time.Hour))
+	expectSeconds(0)(setPeriod("current", 72*time.Hour))
+	outer, inner, duplicate := addHold(150, 250), addHold(150, 180), addHold(150, 180)
+	expectSeconds(10)(setPeriod("current", 2*time.Hour))
+	require.NoError(t, c.nodes[0].SetRetention(ctx, RetentionRule{"current", 2 * time.Hour}))
+	expectSeconds(0)(setPeriod("current", 3*time.Hour))
+	expectSeconds(10)(setPeriod("former", 4*time.Hour))
+	expectSeconds(7)(service.ReleaseHold(ctx, outer, false))
+	expectSeconds(0)(service.ReleaseHold(ctx, inner, false))
+	expectSeconds(0)(service.ReleaseHold(ctx, duplicate, false))
+
+	expectSeconds(0)(service.ResumeDeletion(ctx, false))
+	_, err := c.control.Commit(ctx, control.RestoreSchema.PutOp("", control.Restore{}))
+	require.NoError(t, err)
+	expectSeconds(10)(service.ResumeDeletion(ctx, false))
+	require.NotEmpty(t, service.Status().DeletionPause)
+	require.Len(t, service.ListHolds(), 1)
+	require.Equal(t, []RetentionRule{{"current", 3 * time.Hour}, {"other", time.Second}}, service.ListRetention())
+
+	c.stopNode(1)
+	c.stopNode(2)
+	deletion, err := setPeriod("unseen", time.Second)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.True(t, deletion.IsIncomplete)
+}
