@@ -50,3 +50,7 @@ second, which also covers touch screens.
 `go test ./test/api -run none -bench AlertDelivery -benchtime 300x`: three nodes and 600 streams over HTTPS, on a shared 8-core machine with
 no video. From the start of the request until the last stream has the alert: median 27 ms, p99 43 ms. This leaves out the browser's
 rendering and the camera's link.
+
+Each stream compares all open alerts at each change. With 10,000 open on one camera, as from a stuck button that nobody acknowledges, another
+camera's alert reached the last of 600 streams in 490 to 701 ms (8 alerts, a shared 32-core machine). A difference computed once for all
+streams was not built.
