@@ -7,6 +7,12 @@ import { chromium, firefox } from "playwright-core";
 const TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 50;
 
+/**
+ * Firefox reports as a page error each request that fails or that a navigation abandons. One that the service worker
+ * was serving then has no URL. An error of the worker itself names the URL, and does not match.
+ */
+const NETWORK_MESSAGE_PATTERN = /connection to .*wss?:|request did not succeed|Failed to load ‘’\. A ServiceWorker intercepted/;
+
 /** True if the tests run in Firefox, which TEST_BROWSER=firefox selects. */
 export const IS_FIREFOX = process.env.TEST_BROWSER === "firefox";
 
@@ -37,8 +43,7 @@ export async function openPage(browser, options = {}) {
   context.setDefaultTimeout(TIMEOUT_MS);
   const page = await context.newPage();
   page.errors = [];
-  // Firefox also reports each connection that fails or is abandoned.
-  page.on("pageerror", (error) => /connection to .*wss?:|request did not succeed/.test(`${error.name}: ${error.message}`) || page.errors.push(error));
+  page.on("pageerror", (error) => NETWORK_MESSAGE_PATTERN.test(`${error.name}: ${error.message}`) || page.errors.push(error));
   return page;
 }
 
