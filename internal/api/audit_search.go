@@ -26,12 +26,13 @@ const (
 // prepareAuditSearch reads the filters, and waits until this node's copy of the log is current.
 func (s *Server) prepareAuditSearch(c *call) (query audit.Query, unreachableNodes []string, err error) {
 	query = audit.Query{
-		Period:       media.TimeRange{Start: c.query.readTime("since"), End: c.query.readTime("until")},
-		Actor:        auth.NormalizeName(c.query.readString("actor")),
-		Action:       readChoice(&c.query, "action", slices.Sorted(maps.Keys(auditActionLabels))),
-		Text:         c.query.readString("text"),
-		ActionLabels: auditActionLabels,
-		CoversGroup:  c.principal.CoversGroup,
+		Period:        media.TimeRange{Start: c.query.readTime("since"), End: c.query.readTime("until")},
+		Actor:         auth.NormalizeName(c.query.readString("actor")),
+		Action:        readChoice(&c.query, "action", slices.Sorted(maps.Keys(auditActionLabels))),
+		Text:          c.query.readString("text"),
+		ActionLabels:  auditActionLabels,
+		CoversGroup:   c.principal.CoversGroup,
+		GetCameraName: func(id media.CameraID) string { return s.newEvent("", s.Fleet.GetCamera(id), "").CameraName },
 	}
 	if id := c.query.readInteger("camera_id", math.MaxUint32); id != 0 {
 		query.Cameras = []media.CameraID{media.CameraID(id)}

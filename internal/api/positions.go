@@ -75,10 +75,12 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	if c.query.err != nil {
 		return client.FeatureCollection{}, c.query.err
 	}
-	c.auditAccess("positions.search", nil, formatPeriod(period)+", "+area.String())
+	search := c.newEvent("positions.search", nil, formatPeriod(period)+", "+area.String())
+	s.Audit.Record(search)
 	incomplete := s.listIncompleteCameras(c, s.Fleet.ListCameras(), period)
 	sightings, err := s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
 	features := []client.Feature{}
+	var cameras []*fleet.Camera
 	for _, sighting := range sightings {
 		if camera := s.Fleet.GetCamera(sighting.Last.Camera); camera != nil && c.principal.CoversGroup(camera.Group) {
 			feature := describeFix(camera, sighting.Last)
@@ -87,8 +89,11 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 				feature.Properties.ClosestDistanceMeters = new(math.Round(area.MeasureDistance(sighting.Closest.Position)))
 				feature.Properties.ClosestTime = sighting.Closest.Time
 			}
-			features = append(features, feature)
+			features, cameras = append(features, feature), append(cameras, camera)
 		}
+	}
+	for _, event := range s.searchSeries.buildEvents(search, area, period, cameras) {
+		s.Audit.Record(event)
 	}
 	return newFeatureCollection(features, incomplete), err
 }

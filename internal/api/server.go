@@ -44,6 +44,7 @@ type Server struct {
 	oidc           *auth.OIDC
 	httpServer     *http.Server
 	streams        streamSet
+	searchSeries   searchSeriesSet
 	cameraLists    listCache
 	metrics        requestMetrics
 	catchUpGroup   singleflight.Group

@@ -150,6 +150,9 @@ func writeEvent(writes *pebble.Batch, event *Event, origin, index uint64) error 
 	for _, prefix := range listIndexPrefixes(event.Camera, event.Actor, event.Action) {
 		_ = writes.Set(slices.Concat(prefix, id), nil, nil)
 	}
+	for _, camera := range event.Cameras {
+		_ = writes.Set(slices.Concat(encodeCameraKey(keyCamera, camera), id), nil, nil)
+	}
 	if event.CameraName != "" {
 		_ = writes.Set(binary.BigEndian.AppendUint32(encodeNamePrefix(event.CameraName), uint32(event.Camera)), nil, nil)
 	}

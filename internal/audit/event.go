@@ -13,6 +13,9 @@ import (
 // maxTextSize bounds each text field of an event in bytes, and so the memory of the queue.
 const maxTextSize = 1024
 
+// MaxCamerasPerEvent bounds Event.Cameras to about the size of a text field.
+const MaxCamerasPerEvent = 128
+
 // Event says who did what, and when.
 type Event struct {
 	Time media.Timestamp `json:"time"`
@@ -28,6 +31,8 @@ type Event struct {
 	CameraName string         `json:"camera_name,omitempty"`
 	Group      string         `json:"group,omitempty"`
 	Detail     string         `json:"detail,omitempty"`
+	// Cameras, in place of Camera, stands for one event per camera of Group. Only a search by camera returns it.
+	Cameras []media.CameraID `json:"cameras,omitempty"`
 
 	// Marker is set for ActionAlert, ActionAcknowledge and ActionBookmark.
 	Marker MarkerReference `json:"marker,omitzero"`

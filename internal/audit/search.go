@@ -32,6 +32,8 @@ type Query struct {
 	Period        media.TimeRange
 	Actor, Action string
 	Cameras       []media.CameraID
+	// GetCameraName, if set, names a camera that is found in Event.Cameras.
+	GetCameraName func(media.CameraID) string
 	// Text matches any part of any text field, or of the action's entry in ActionLabels, under textmatch.Fold.
 	Text         string
 	ActionLabels map[string]string
@@ -173,7 +175,7 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	default:
 		err = json.Unmarshal(value, &event)
 	}
-	if err != nil || !c.matchesEvent(&event) {
+	if err != nil || !c.selectCamera(&event) || !c.matchesEvent(&event) {
 		return Event{}, false, err
 	}
 	if isRepeated, err := isRepeatedMarker(db, &event, id); err != nil || isRepeated {
@@ -181,6 +183,17 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	}
 	err = readViewingEnd(db, &event)
 	return event, event.latestEnd() >= c.Period.Start, err
+}
+
+// selectCamera replaces event.Cameras by the one that q selects. It returns false if q selects none of them.
+func (q *Query) selectCamera(event *Event) bool {
+	index := slices.IndexFunc(event.Cameras, func(camera media.CameraID) bool { return slices.Contains(q.Cameras, camera) })
+	if index >= 0 {
+		if event.Camera, event.Cameras = event.Cameras[index], nil; q.GetCameraName != nil {
+			event.CameraName = q.GetCameraName(event.Camera)
+		}
+	}
+	return event.Cameras == nil
 }
 
 func (q *Query) matchesEvent(event *Event) bool {

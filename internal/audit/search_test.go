@@ -52,6 +52,17 @@ func TestSearchAppliesEveryFilter(t *testing.T) {
 	}
 }
 
+func TestEventOfSeveralCamerasIsFoundUnderEach(t *testing.T) {
+	log := newFilledLog(t, Event{Time: 10, Cameras: []media.CameraID{1, 2}, Detail: "a"})
+	page, err := log.SearchPage(t.Context(), Query{
+		Cameras: []media.CameraID{2}, GetCameraName: func(id media.CameraID) string { return fmt.Sprint("Unit ", id) },
+	}, 10, waitTimeout)
+	require.NoError(t, err)
+	require.Equal(t, []Event{{Time: 10, Camera: 2, CameraName: "Unit 2", Detail: "a"}}, page.Events)
+	require.Empty(t, searchDetails(t, log, Query{Cameras: []media.CameraID{3, 4}}))
+	require.Empty(t, searchDetails(t, log, Query{}))
+}
+
 func TestSearchResumesAmongEventsWithTheSameTime(t *testing.T) {
 	events := make([]Event, 2*keysPerScan+1)
 	for index := range events {

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
+)
+
+func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
+	var cameras []*fleet.Camera
+	for id := range media.CameraID(4001) {
+		cameras = append(cameras, &fleet.Camera{ID: id + 1, Group: fmt.Sprint((id + 1) % 2)})
+	}
+	var set searchSeriesSet
+	auditSearch := func(actor string, startSecond, endSecond time.Duration, cameraCount int) []audit.Event {
+		period := media.TimeRange{Start: media.Timestamp(0).Add(startSecond * time.Second), End: media.Timestamp(0).Add(endSecond * time.Second)}
+		return set.buildEvents(audit.Event{Actor: actor}, recording.Area{}, period, cameras[:cameraCount])
+	}
+	events, audited := auditSearch("desk1", 0, 15, 4000), map[media.CameraID]bool{}
+	require.Len(t, events, 32)
+	for _, event := range events {
+		for _, id := range event.Cameras {
+			require.Equal(t, fmt.Sprint(id%2), event.Group)
+			audited[id] = true
+		}
+	}
+	require.Len(t, audited, 4000)
+	require.Equal(t, []audit.Event{{Actor: "desk1", Camera: 4001, Group: "1"}}, auditSearch("desk1", 5, 20, 4001), "next step")
+	require.Len(t, auditSearch("desk2", 5, 20, 2), 2, "another actor")
+	require.Len(t, auditSearch("desk1", 5, 3600, 2), 2, "longer period")
+	require.Len(t, auditSearch("desk1", 100, 115, 2), 2, "seek")
+}
