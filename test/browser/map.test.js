@@ -77,6 +77,11 @@ test("in replay the map shows recorded positions and finds who was at a point", 
   await page.getByRole("button", { name: "Who was here then?" }).click();
   await page.getByText("1 camera within 300 m").waitFor();
   assert.deepEqual(await listTileNames(page), ["Unit 211"]);
+  const listSearches = async (cameraId) =>
+    (await cluster.requestJSON("GET", `/audit?action=positions.search&camera_id=${cameraId}`)).events.map((event) => event.detail);
+  await waitUntil("the search is audited under the camera", async () => /within 300 m/.test(await listSearches(1)));
+  assert.match(String(await listSearches(2)), /bbox/);
+  assert.doesNotMatch(String(await listSearches(2)), /within 300 m/);
 });
 
 const INCIDENT = { latitude: 39.83, longitude: -98.58, speed_mps: 20, heading_degrees: 90 };
@@ -109,6 +114,21 @@ test("every camera state of the OpenAPI document has a label and a filter, and c
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Watch the nearest" }).click();
   assert.deepEqual(await listTileNames(page), ["no_video", "rate_limited", "weak_link", "live"]);
+});
+
+test("figures that are unknown are not shown as zero", async (t) => {
+  const page = await openTestPage(t, browser);
+  await page.route("**/api/v1/cameras", (route) => route.abort());
+  await signInWithLink(page, cluster);
+  await page.getByText("not up to date").waitFor();
+  assert.doesNotMatch(await page.locator(".camera-summary").textContent(), /0 cameras/);
+  const status = await cluster.requestJSON("GET", "/status");
+  Object.assign(status.nodes[2], { reachable: false, used_bytes: 0, free_bytes: 0 });
+  Object.assign(status.storage, { checked_at: status.time, repair_complete: false, under_replicated_bytes: 0, repair_progress: 1 });
+  await page.route("**/api/v1/status", (route) => route.fulfill({ json: status }));
+  await page.goto(`${cluster.addresses[0]}/admin/#cluster`);
+  await page.getByText("Nodes up").waitFor();
+  assert.doesNotMatch(await page.getByRole("main").textContent(), /Repair is at 100%| 0 B free/);
 });
 
 test("a connected unit with an old fix is shown as last known, with its age", async (t) => {

@@ -1,3 +1,4 @@
+import { CAMERA_STATES, describeState, isConnected } from "../console/camera-state.js";
 import { createElement } from "../lib/dom.js";
 import { formatBytes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
@@ -15,7 +16,7 @@ import { createField, createSelect } from "./forms.js";
  * @property {number} id
  * @property {string} name
  * @property {string} group
- * @property {string} state
+ * @property {keyof typeof CAMERA_STATES} state
  * @property {boolean} [awaiting_key]
  * @property {string} [source_error]
  * @property {string} [low_source_error]
@@ -30,25 +31,19 @@ import { createField, createSelect } from "./forms.js";
  * @property {{start: string, end: string}[]} [withheld]
  */
 
-/** @type {Record<string, Parameters<typeof createBadge>>} */
-const STATE_BADGES = {
-  live: ["Live", "success"], weak_link: ["Weak link", "warning"], no_video: ["No video", "warning"],
-  rate_limited: ["Upload slowed"], offline: ["Offline"], never_connected: ["Never connected"], revoked: ["Revoked", "danger"],
-};
+/** @param {Camera} camera */
+function createStateBadge(camera) {
+  const { label, color } = describeState(camera);
+  return createBadge(label, color === "text-muted" ? "" : color);
+}
 
 /** Labels by query parameter. */
 const FILTERS = {
   "": "All cameras",
-  "state=live": "Live",
-  "state=weak_link": "Weak link",
-  "state=rate_limited": "Upload slowed",
-  "state=no_video": "Connected without video",
-  "state=offline": "Offline",
+  ...Object.fromEntries(Object.entries(CAMERA_STATES).map(([state, { label }]) => [`state=${state}`, label])),
   "silent_for=24h": "No contact for 24 h",
-  "state=never_connected": "Never connected",
   "spool_full=true": "Spool full",
   "needs_approval=true": "Needs approval",
-  "state=revoked": "Revoked",
 };
 
 /** @type {Record<string, (camera: Camera) => import("../lib/dom.js").Child>} */
@@ -56,7 +51,7 @@ export const CAMERA_COLUMNS = {
   Name: (camera) => createElement("a", { href: `/?cameras=${camera.id}`, title: `Watch camera ${camera.id}` }, camera.name),
   Group: (camera) => camera.group,
   State: (camera) => createElement("div", { className: "row" },
-    createBadge(...STATE_BADGES[camera.state]), camera.spool_full && createBadge("Spool full", "danger"),
+    createStateBadge(camera), camera.spool_full && createBadge("Spool full", "danger"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
     Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
       `Limited to ${camera.rate_limit_kbps} kbit/s: a watched camera nearby needs the cell. Footage is kept on the camera.`),
@@ -67,7 +62,7 @@ export const CAMERA_COLUMNS = {
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,
   "Last contact": (camera) => createTime(camera.last_contact),
-  Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0),
+  Backlog: (camera) => camera.last_contact && formatBytes(camera.backlog_bytes ?? 0) + (isConnected(camera) ? "" : " at last contact"),
 };
 
 /** @param {import("./main.js").PageContext} context */

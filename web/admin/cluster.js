@@ -38,7 +38,7 @@ export function createClusterPage({ signal }) {
     content.replaceChildren(
       createFigures(status),
       createElement("h2", {}, "Nodes"), createNodeTable(status.nodes),
-      createElement("h2", {}, "Largest upload backlogs"), createTable(status.largest_backlogs, "No camera has a backlog.", CAMERA_COLUMNS),
+      createElement("h2", {}, "Largest upload backlogs"), createTable(status.largest_backlogs, "No camera has reported a backlog.", CAMERA_COLUMNS),
       createElement("p", { className: "muted" }, `fieldcam ${status.version}`));
   }, { signal, getIntervalMs: () => POLL_INTERVAL_MS, onError: (error) => content.replaceChildren(createErrorText(error)) });
   return [createHeading("Cluster", "Nodes, storage and repair. This page updates itself."), content];
@@ -52,9 +52,9 @@ function createFigures(status) {
     ["Nodes up", `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
     ["Cameras live", `${counts.live.toLocaleString()} of ${cameraCount.toLocaleString()}`,
       `${counts.weak_link} on weak links, ${counts.rate_limited} slowed, ${counts.no_video} without video, ${counts.offline} offline`],
-    ["Upload backlog", formatBytes(status.backlog_bytes), formatCount(status.full_spool_count, "full spool")],
+    ["Upload backlog", formatBytes(status.backlog_bytes), `${formatCount(status.full_spool_count, "full spool")}, as last reported`],
     ["Disk time left", formatDaysLeft(storage.days_left), `${formatBytes(storage.used_bytes)} used, ${formatBytes(storage.free_bytes)} free`],
-    ["Under-replicated", storage.checked_at ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(storage)],
+    ["Under-replicated", isRedundancyKnown(storage) ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(storage)],
   ];
   return createElement("div", { className: "figures" }, ...figures.map(([label, value, detail]) => createElement("div", { className: "panel" },
     createElement("span", { className: "muted" }, label), createElement("strong", {}, value), createElement("small", { className: "muted" }, detail))));
@@ -66,11 +66,27 @@ function formatDaysLeft(daysLeft) {
   return daysLeft < 3 ? formatDuration(daysLeft * MS_PER_DAY) : formatCount(Math.floor(daysLeft), "day");
 }
 
+/**
+ * After a change of nodes, the sizes are zero until the next comparison.
+ * @param {StorageStatus} storage
+ */
+function isRedundancyKnown(storage) {
+  return Boolean(storage.checked_at) && (storage.repair_complete || storage.under_replicated_bytes + storage.unavailable_bytes > 0);
+}
+
 /** @param {StorageStatus} storage */
 function formatRepair(storage) {
-  if (!storage.checked_at) return "Copies are being compared";
+  if (!isRedundancyKnown(storage)) return "Copies are being compared";
   if (storage.unavailable_bytes > 0) return `${formatBytes(storage.unavailable_bytes)} is on no running node`;
   return storage.repair_complete ? "All footage has two copies" : `Repair is at ${Math.floor(100 * storage.repair_progress)}%`;
+}
+
+/** @param {NodeStatus} node */
+function createDiskUse({ used_bytes: usedBytes, free_bytes: freeBytes }) {
+  if (usedBytes + freeBytes === 0) return "Unknown";
+  return createElement("div", { className: "row" },
+    createElement("meter", { value: usedBytes / (usedBytes + freeBytes), low: 0.8, high: 0.95, optimum: 0, "aria-label": "Disk use" }),
+    `${formatBytes(usedBytes)} used, ${formatBytes(freeBytes)} free`);
 }
 
 /** @param {NodeStatus[]} nodes */
@@ -87,9 +103,7 @@ function createNodeTable(nodes) {
     Voter: (node) => (node.voter ? "Yes" : "No") + (node.voter_only ? ", takes no cameras" : ""),
     "Failure domain": (node) => node.failure_domain ?? "–",
     Cameras: (node) => node.owned_camera_count.toLocaleString(),
-    Disk: (node) => !node.voter_only && createElement("div", { className: "row" },
-      createElement("meter", { value: node.used_bytes / (node.used_bytes + node.free_bytes || 1), low: 0.8, high: 0.95, optimum: 0, "aria-label": "Disk use" }),
-      `${formatBytes(node.used_bytes)} used, ${formatBytes(node.free_bytes)} free`),
+    Disk: (node) => !node.voter_only && createDiskUse(node),
     Address: (node) => node.address,
   });
 }

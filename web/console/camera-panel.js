@@ -3,7 +3,7 @@ import { createElement, setText } from "../lib/dom.js";
 import { formatBytes, formatCount, formatDistance } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
 import { getDistance, hasBacklog, searchCameras, sortByDistance } from "./camera-search.js";
-import { appendFixAge, CAMERA_STATES, describeCause } from "./camera-state.js";
+import { appendFixAge, CAMERA_STATES, describeCause, describeState, isConnected } from "./camera-state.js";
 import { VirtualList } from "./virtual-list.js";
 
 /** @import { Camera } from "./camera-search.js" */
@@ -97,6 +97,7 @@ export class CameraPanel {
     const origin = this.#directory.getCamera(this.#originId);
     let matches = searchCameras(cameras, { query: this.#search.value, group: this.#group.value, state: this.#state.value });
     let summary = formatCount(cameras.length, "camera");
+    if (cameras.length === 0 && status === "outdated") summary = "The list is unavailable";
     if (matches.length < cameras.length) summary = `${matches.length.toLocaleString()} of ${summary}`;
     if (origin?.position) {
       matches = sortByDistance(matches, origin.position);
@@ -115,12 +116,12 @@ export class CameraPanel {
   #renderRow(row, camera) {
     const distance = getDistance(this.#directory.getCamera(this.#originId)?.position, camera.position);
     const cause = describeCause(camera);
-    const { label } = CAMERA_STATES[camera.state];
+    const { label } = describeState(camera);
     const details = [
       cause !== label && cause,
       distance < Infinity && camera.id !== this.#originId && appendFixAge(formatDistance(distance), camera),
       camera.group,
-      hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} to upload`,
+      hasBacklog(camera) && `${formatBytes(camera.backlog_bytes ?? 0)} to upload${isConnected(camera) ? "" : " at last contact"}`,
       camera.spool_full && "storage full",
       camera.provisional && "unapproved device",
     ];

@@ -19,9 +19,17 @@ export const CAMERA_STATES = /** @type {const} */ ({
   revoked: { label: "Revoked", isConnected: false, color: "danger" },
 });
 
-/** @param {Camera} camera */
-export function isConnected({ state }) {
-  return CAMERA_STATES[state].isConnected;
+/**
+ * A page that stays open through an upgrade of the nodes can receive a state that it does not know.
+ * @param {Pick<Camera, "state">} camera
+ */
+export function describeState({ state }) {
+  return CAMERA_STATES[state] ?? { ...CAMERA_STATES.weak_link, label: state };
+}
+
+/** @param {Pick<Camera, "state">} camera */
+export function isConnected(camera) {
+  return describeState(camera).isConnected;
 }
 
 /**

@@ -1,4 +1,4 @@
-import { CAMERA_STATES, describeFixAge, MAX_FIX_AGE_MS } from "../console/camera-state.js";
+import { describeFixAge, describeState, MAX_FIX_AGE_MS } from "../console/camera-state.js";
 import { Observable } from "../console/observable.js";
 import { pollRepeatedly } from "../lib/async.js";
 import { formatCount, formatError } from "../lib/format.js";
@@ -92,7 +92,7 @@ export class UnitPositions extends Observable {
     const { cameras, status } = this.#model.directory;
     const units = cameras.filter((camera) => camera.position).map((camera) => {
       const position = /** @type {Fix} */ (camera.position);
-      const { isConnected, color } = CAMERA_STATES[camera.state];
+      const { isConnected, color } = describeState(camera);
       const fixAge = describeFixAge(camera);
       /** @type {UnitFields} */
       const fields = { id: camera.id, name: camera.name, position, color: fixAge && isConnected ? "text-muted" : color, fixAge };
