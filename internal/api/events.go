@@ -30,6 +30,13 @@ func (s *Server) RecordEventFrame(frame *media.Frame) {
 	s.Audit.Record(event)
 }
 
+// CommitEventFrames returns nil once the events of all earlier calls of RecordEventFrame are on a disk.
+func (s *Server) CommitEventFrames() error {
+	ctx, cancel := context.WithTimeout(context.Background(), durabilityTimeout)
+	defer cancel()
+	return s.Audit.CommitEvents(ctx)
+}
+
 // commitEvents fails unless events, and all that this node recorded before them, reach a disk.
 func (c *call) commitEvents(events ...audit.Event) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
@@ -13,11 +14,16 @@ import (
 )
 
 func (n *node) buildStore() (err error) {
+	barrier := &ingest.EventCommitBarrier{
+		CommitLog: func() error { return n.api.CommitEventFrames() },
+		Report:    func(commits []store.Commit, err error) { n.ingest.HandleCommit(commits, err) },
+	}
+	n.addCloser(barrier.Close)
 	n.store, err = store.Open(store.Config{
 		Directories:    n.settings.Storage.DataDirectories,
 		ClusterID:      fmt.Sprintf("%x", n.getClusterKey().Public()),
 		Now:            n.readClusterTime,
-		OnCommit:       func(commits []store.Commit, err error) { n.ingest.HandleCommit(commits, err) },
+		OnCommit:       barrier.HandleCommit,
 		CommitInterval: n.settings.Storage.CommitInterval,
 		BufferBytes:    n.budget.store,
 		Logger:         n.logger,
