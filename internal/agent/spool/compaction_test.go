@@ -59,6 +59,30 @@ func TestFramesAcknowledgedOutOfOrderStayReleasedAfterARestart(t *testing.T) {
 	require.Equal(t, append(pending, listNumbers(1500, 2800)...), f.uploadAll())
 }
 
+func TestBacklogSizeOfCompactedSegmentsSurvivesARestart(t *testing.T) {
+	f := newFixture(t)
+	f.limit = 1_000_000
+	f.startRun()
+	pending := f.appendPartlyUploadedGOPs(15)
+	require.NoError(t, f.Close())
+	f.startRun()
+	require.InEpsilon(t, len(pending)*f.payloadSize, f.Status().PendingBytes, 0.02)
+}
+
+func TestSpaceThatCloseFreesHidesNoLoss(t *testing.T) {
+	f := newFixture(t)
+	f.limit = 20_000
+	f.startRun()
+	_, err := f.Append(media.Frame{Track: media.TrackAudio, CaptureTime: 1, Payload: f.buildPayload(0)})
+	require.NoError(t, err)
+	f.appendFrames(5)
+	f.tryUploadFrame(nil, f.FindSequence(media.SeriesAudio, 0))
+	require.ErrorContains(t, f.Close(), "3 frames could not be written")
+	f.startRun()
+	require.Equal(t, 3, f.Status().LostFrames)
+	require.Equal(t, []int{0, 1}, f.uploadAll())
+}
+
 func TestPowerLossOrDiskErrorDuringCompactionLosesNoFrame(t *testing.T) {
 	for seed := range uint64(10) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))

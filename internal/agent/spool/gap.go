@@ -84,10 +84,15 @@ func (s *Spool) loseUndatedFrames(l *frameLog, indexes media.SequenceRange) {
 func (s *Spool) noteUnwrittenFrames(w *writer) {
 	w.log.Unwritten = nil
 	w.notedAt, w.notedCount = s.now, w.log.FrameCount
-	if s.IsBlocked(w.log.series) {
-		for i := range w.queued {
-			w.log.Unwritten = s.current.appendLoss(w.log.Unwritten, &w.queued[i])
-		}
+	if w.err == nil && !s.isFull(w) {
+		return
+	}
+	records := w.queued
+	if w.err != nil {
+		records = slices.Concat(w.unsynced, w.queued) // The retry may fail too.
+	}
+	for i := range records {
+		w.log.Unwritten = s.current.appendLoss(w.log.Unwritten, &records[i])
 	}
 }
 

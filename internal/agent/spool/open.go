@@ -160,6 +160,11 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 	for _, indexes := range parseIndexRanges(l.Released) {
 		l.pending.Remove(indexes)
 	}
+	for _, saved := range l.OmittedCounts {
+		if found := l.findSegment(saved[0]); found != nil {
+			found.omittedCount = min(saved[1], uint32(l.listReleased(found.indexes()).Count()))
+		}
+	}
 	l.Gaps, l.Unwritten = append(l.Gaps, l.Unwritten...), nil
 	if l.run.SealedKey == nil {
 		s.loseUndatedFrames(l, newIndexRange(0, l.FrameCount))

@@ -33,6 +33,8 @@ type frameLog struct {
 	ReleasedBelow uint32 `cbor:"5,keyasint,omitempty"`
 	// Released lists later frames that were not pending then, in the encoding of appendIndexRanges.
 	Released []byte `cbor:"18,keyasint,omitempty"`
+	// OmittedCounts has the first index and the omittedCount of each compacted segment.
+	OmittedCounts [][2]uint32 `cbor:"20,keyasint,omitempty"`
 	// StartTime and EndTime are the capture times of the first and the last frame.
 	StartTime  spooledTime `cbor:"6,keyasint,omitzero"`
 	EndTime    spooledTime `cbor:"7,keyasint,omitzero"`

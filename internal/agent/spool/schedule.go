@@ -85,12 +85,6 @@ func (s *Spool) planJob() bool {
 	for i := range s.writers {
 		s.stateDirty = s.stateDirty || s.isUnwrittenNoteDue(&s.writers[i])
 	}
-	if s.stateDirty && (s.stateError == nil || s.now >= s.retryStateAt) {
-		for i := range s.writers {
-			s.noteUnwrittenFrames(&s.writers[i])
-		}
-		job.state, s.stateDirty = s.state.encode(), false
-	}
 	job.obsoleteFiles, s.obsoleteFiles = s.obsoleteFiles, nil
 	var hasWrite, hasSync bool
 	for i := range s.writers {
@@ -99,6 +93,12 @@ func (s *Spool) planJob() bool {
 			hasSync = hasSync || job.writes[i].sync
 			hasWrite = hasWrite || job.writes[i].name != ""
 		}
+	}
+	if s.stateDirty && (s.stateError == nil || s.now >= s.retryStateAt) {
+		for i := range s.writers {
+			s.noteUnwrittenFrames(&s.writers[i])
+		}
+		job.state, s.stateDirty = s.state.encode(), false
 	}
 	if target := s.loadRequest; target != nil {
 		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.log.run.ID, s.evictSegment(target)}, nil
@@ -145,6 +145,20 @@ func (s *Spool) CompleteJob(now media.Instant, job *Job) {
 	s.job, s.jobRunning = Job{disk: job.disk}, false
 }
 
+// flushSegments writes and syncs the frames that fit, and closes the active segments. Jobs must run inline.
+func (s *Spool) flushSegments() (err error) {
+	s.Poll(s.now)
+	s.Poll(s.now.Add(SyncInterval))
+	for i := range s.writers {
+		err = errors.Join(err, s.job.disk.segments[i].close())
+		if last := s.writers[i].active; last != nil {
+			s.writers[i].active = nil
+			s.removeIfReleased(last)
+		}
+	}
+	return err
+}
+
 // Close writes and syncs the frames in memory, saves the state and closes the files. No job may be
 // running. It fails if a pending frame could not be written.
 func (s *Spool) Close() error {
@@ -153,24 +167,17 @@ func (s *Spool) Close() error {
 	for i := range s.writers {
 		s.writers[i].retryAt = s.now
 	}
-	s.Poll(s.now)
-	s.Poll(s.now.Add(SyncInterval))
+	// Closing an acknowledged segment can make room for more frames.
+	err := errors.Join(s.flushSegments(), s.flushSegments())
 	// Only a state that is saved after the last write lists the right unwritten frames.
 	s.stateDirty = true
 	s.Poll(s.now)
-	err := s.stateError
+	err = errors.Join(err, s.stateError)
 	for i := range s.writers {
-		w := &s.writers[i]
-		err = errors.Join(err, s.job.disk.segments[i].close())
-		if len(w.queued) > 0 {
+		if w := &s.writers[i]; len(w.queued) > 0 {
 			err = errors.Join(err, fmt.Errorf("%d frames could not be written", len(w.queued)), w.err)
 		}
-		if last := w.active; last != nil {
-			w.active = nil
-			s.removeIfReleased(last)
-		}
 	}
-	s.Poll(s.now)
 	if err := errors.Join(err, s.job.disk.directory.Sync(), s.job.disk.directory.Close()); err != nil {
 		return fmt.Errorf("close spool %q: %w", s.config.Directory, err)
 	}

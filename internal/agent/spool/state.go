@@ -27,7 +27,7 @@ const (
 	stateMagic      = "FCS"
 	stateHeaderSize = 12
 	stateBlockSize  = 4096
-	// maxSavedRanges bounds frameLog.Released. The next run sends the frames of further ranges again.
+	// maxSavedRanges bounds frameLog.Released and OmittedCounts. The next run sends the frames of further ranges again.
 	maxSavedRanges = 4096
 )
 
@@ -68,6 +68,12 @@ func (s *state) encode() []byte {
 		}
 		released := l.listReleased(newIndexRange(l.ReleasedBelow, l.FrameCount))
 		l.Released = appendIndexRanges(nil, released[:min(len(released), maxSavedRanges)])
+		l.OmittedCounts = nil
+		for _, stored := range l.segments {
+			if stored.omittedCount > 0 && len(l.OmittedCounts) < maxSavedRanges {
+				l.OmittedCounts = append(l.OmittedCounts, [2]uint32{stored.first, stored.omittedCount})
+			}
+		}
 	}
 	body, err := cbor.Marshal(s)
 	if err != nil {
