@@ -206,5 +206,5 @@ Of seeds 80101-80132, on commit 33c8466, 28 passed. Three seeds were then run fi
 | 70207 | `picture_order` | The agent corrected its clock by 471 ms between the two tracks' frames. | Fixed: source-delay.md. |
 | 80104, two of six runs | `epoch_conflict`; `node_crash` in raft, "need non-empty snapshot" | All five nodes are killed at once, and a voter returns with an old disk. It seems to be elected with an old log. Not traced; the forced election in internal/cluster/campaign.go is new, and 25b47ab was not run on this seed. | **Open** |
 | 80121, one of six runs | `false_absence` | With two nodes down, a replay with audio reports only the main video's gaps. | Open |
-| 80131 | `false_loss` | A lost range is extended to a saved one 80 ms away, over two frames that are still to be uploaded. | Open |
+| 80131 | `false_loss` | A lost range is extended to a saved one 80 ms away, over two frames that are still to be uploaded. | Fixed: [gap-proof.md](gap-proof.md) |
 | 80132 | `replay_incomplete` | Footage is `unavailable` 0.3 s after the last node of a killed cluster restarts. Not traced. | Open |

@@ -29,6 +29,26 @@ live video, memory must not grow with the backlog, and the simulator runs 4,000 
 
 `BenchmarkOpen` on a machine at load 60: 1 ms with one segment, 10 ms with 675 (an hour), 419 ms with 32,000 (32 GiB).
 
+## Acknowledged frames in a full spool
+
+On links that carry part of each GOP, every segment keeps a pending frame, so whole-file deletion freed nothing: a 16 MB
+spool lost frames at a backlog of 9.9 MB.
+
+| option | result |
+| --- | --- |
+| Punch holes | Not built: FAT and exFAT have none. |
+| Rewrite every segment that has an acknowledged frame | Not built: it wears the card on every weak link, although most spools never fill. |
+| Rewrite only when under 2 MiB is free | Chosen. A segment is rewritten again only after an eighth of it is released, so its upload causes at most about eight times its size in writes. |
+
+A compacted file lists the frames that it omits. Otherwise a restart with an older state would take them for damage and report a loss.
+
+## Alerts
+
+An alert was confirmed once it was queued. With real processes, an offline agent that was killed right after the reply kept 0 of 20
+alerts, and now keeps 20. On a file system that another program kept full, over ten restarts, it confirmed 10 and kept 0. It now confirms and
+keeps 8, one for each reserve file, and refuses 2. Deleting a ballast file was rejected because video or the other program would take the
+space first; a reserve file is renamed and overwritten in place. A copy-on-write file system may refuse that too, and the command then fails.
+
 ## Memory
 
 The limit is 50 MiB while an hour's backlog drains. The figures are peak RSS from `BenchmarkDrainBacklog`, one run each,

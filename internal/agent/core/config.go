@@ -80,7 +80,7 @@ type Datagram struct {
 }
 
 // Observer receives a Core's events. Each field may be nil. Callbacks must not call the Core.
-// The frames that they report include the loss and idle events that the Core makes itself.
+// The frames that they report include the loss and pause events that the Core makes itself.
 type Observer struct {
 	// OnFirstSent reports the first time that this run sends any byte of a frame.
 	OnFirstSent func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)
