@@ -20,7 +20,7 @@ or cut off, and must then be unable to store, show or acknowledge a frame. A rev
 | question | choice | alternative, and why not |
 | --- | --- | --- |
 | Who takes over | The surviving member. Its seal is a local flag, so a takeover is two etcd round trips and no other message. | A controller node adds its own failover and a seal round trip. Other nodes act only if both members fail, or the survivor does nothing for 2 s. |
-| Order | Read, seal, compare-and-swap, announce, for every kind of change, in one pipeline. | The compare-and-swap alone would validate a cached record. The read stays because it shows a quorum before a working pair is sealed. For about 67 cameras it took 3-40 ms, and the commit 10-22 ms. |
+| Order | Read, seal, compare-and-swap, announce, in one pipeline. Only a [move](#a-move-that-loses-its-quorum) omits the seal. | The compare-and-swap alone would validate a cached record. The read stays because it shows a quorum before a working pair is sealed. For about 67 cameras it took 3-40 ms, and the commit 10-22 ms. |
 | A commit that times out | Nothing. A process serves an epoch when it sees a committed record that names it, from any source. Edits are idempotent. | A claim ID in each proposal is needed only if the proposer must know that its own proposal won. |
 | Who removes an unsealed epoch | A node of the old pair, once it has applied the newer record or restarted. | Seal requests from the new owner need a retry loop and an owner, which a revoked camera lacks. |
 | Both members lost | The other nodes divide these cameras by ID and replace the pairs unasked. | Waiting for the next Hello makes a reconnect wait on etcd, and three edges race for each camera. |
@@ -30,6 +30,21 @@ or cut off, and must then be unable to store, show or acknowledge a frame. A rev
 
 Both members together spend about 3 µs per live frame (`BenchmarkLiveFrame`, 1,000-byte payloads, with the test
 network's copy, on a busy machine). That is 90 µs of a 3,000 µs camera-second, so there is one lock and no sharding.
+
+## A move that loses its quorum
+
+Three full disks were freed, two of three voters were killed 5 s later, and the cameras on the surviving pair stayed dark. The rebalance
+had sealed them and could not commit. Kills at random times on a saturated core did not reproduce it, because the window is one etcd commit.
+Stopping the voters as soon as a survivor logged its read did: see the last row.
+
+| option | outcome |
+| --- | --- |
+| Lift the seal after a failed commit | Unsafe. The commit may have been applied, and a revocation may since have sealed the new epoch at the new replica alone. |
+| Commit first, and list the old pair in `unsealed_epochs` | Takeovers do not seal that list, so one could leave the old epoch running after a single fault. |
+| Commit first, with the old pair in `previous` | Chosen. The new owner is always an old member, so the two epochs never run together. It then removes the field, at one more batched commit a move. Until then every change seals both pairs. |
+| Runs with dark cameras on the surviving pair | 10 of 10 when sealing first, 0 of 8 with `previous`. Runs that left that pair no camera are not counted. |
+
+Earlier releases ignore the field, so moves seal first until every node's heartbeat names this release. Takeovers keep their order.
 
 ## Wrong guesses
 

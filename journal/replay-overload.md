@@ -33,3 +33,12 @@ and seeks. And the rate fell only while it was used up, which a saturated CPU ne
 Three more runs were invalid because other jobs delayed the simulator by seconds: one without pacing (82.8% on time), and
 two of the final version at a load average near 100, in which live video suffered too. No run had an `unavailable` gap.
 In the worst, 27 of 600 replays got a retryable refusal.
+
+## One node stopped, the others overloaded
+
+With four nodes on one core beside 10 to 100 busy loops, replays after a graceful stop all succeeded. With 300, the three running nodes refused
+all six, after 5-11 s each. Round trips exceeded 300 ms, so every peer was suspected about once a second, and a suspicion canceled each
+request to it. With one node down, every other answer is needed. Pausing each node at random for up to 2.5 s, half of the time, gave the same refusal.
+
+A first attempt still ends at a suspicion, which keeps the failover from a paused holder fast. A retry goes to suspected nodes too, and lasts
+until the node is down: unreachable for 2 s, and reached by no peer.

@@ -36,3 +36,16 @@ sinks guard that. Downloads, which cannot carry a header, use a ticket for one r
   of all. Only the entries of the highest role count.
 - The first administrator was first planned as a token derived from the cluster's signing key. It could not have been
   revoked, so `cluster init` seeds an ordinary user and token instead.
+
+## A user whom the provider removes
+
+The provider was asked only at sign-in, so such a session lasted up to 16 h. Only the last option was built, and tested against a mock provider.
+
+| option | outcome |
+| --- | --- |
+| Sessions of 15 minutes, renewed by a redirect or a hidden frame | An unreachable provider signs everyone out, and a redirect reloads the wall. |
+| Back-channel logout | The provider must support it and reach the nodes. It says nothing of a changed group. |
+| The refresh token inside the session token | Each node would use it, and a provider that rotates tokens accepts each once. |
+| One refresh token per user in etcd, which the leader uses | Chosen. Only error codes about the user end sessions, so an expired client secret does not empty the dispatch room. |
+
+A leader that dies between a refresh and its commit loses a rotated token, and so does a restore. That user signs in again.

@@ -7,6 +7,7 @@ import (
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/web"
 )
@@ -54,7 +55,19 @@ func (n *node) buildAPI() error {
 	}
 	n.addComponent("audit log", auditLog.Run)
 	n.addComponent("alerted cameras", func(ctx context.Context) error { return auditLog.FollowAlertedCameras(ctx, n.hub.SetAlerted) })
+	n.addComponent("cluster events", func(ctx context.Context) error {
+		n.cluster.ForwardEvents(ctx, func(ctx context.Context, event cluster.Event) error {
+			return auditLog.CommitEvents(ctx, audit.Event{
+				Time: media.NewTimestamp(event.Time), Node: event.Node, Actor: event.Actor, Action: event.Action, Detail: event.Detail,
+			})
+		})
+		return nil
+	})
 	n.addComponent("API", n.api.Run)
+	n.addComponent("single sign-on checks", func(ctx context.Context) error {
+		n.api.CheckSingleSignOn(ctx, n.cluster.IsLeader)
+		return nil
+	})
 	return nil
 }
 

@@ -9,11 +9,14 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/oauth2"
 
@@ -25,9 +28,41 @@ import (
 
 type claims = map[string]any
 
+type testProvider struct {
+	*httptest.Server
+	// refreshTokens maps each unused token to the claims of its sign-in, in JSON.
+	refreshTokens sync.Map
+	// refreshOverrides maps a subject to the claims that a refresh replaces, or to its "error" and "status".
+	refreshOverrides sync.Map
+	refreshCount     atomic.Int64
+}
+
+// refreshClaims returns the claims for the refresh token in r, or writes an error and returns "".
+func (p *testProvider) refreshClaims(w http.ResponseWriter, r *http.Request) string {
+	defer p.refreshCount.Add(1)
+	idToken := claims{"error": "invalid_grant", "status": http.StatusBadRequest}
+	if payload, isKnown := p.refreshTokens.Load(r.FormValue("refresh_token")); isKnown {
+		clear(idToken)
+		_ = json.Unmarshal([]byte(payload.(string)), &idToken)
+	}
+	if overrides, exists := p.refreshOverrides.Load(idToken["sub"]); exists {
+		maps.Copy(idToken, overrides.(claims))
+	}
+	if idToken["error"] != nil {
+		w.WriteHeader(idToken["status"].(int))
+		_ = json.NewEncoder(w).Encode(claims{"error": idToken["error"]})
+		return ""
+	}
+	p.refreshTokens.Delete(r.FormValue("refresh_token"))
+	payload, _ := json.Marshal(idToken)
+	return string(payload)
+}
+
 // startProvider runs a provider whose authorization code is a PKCE challenge, a space, and the
-// claims of the ID token to issue. Its UserInfo endpoint answers with the claim "userinfo".
-func startProvider(t *testing.T) *httptest.Server {
+// claims of the ID token to issue. Its UserInfo endpoint answers with the claim "userinfo". It issues a refresh
+// token, which is valid once, unless the claim "no_refresh" is set.
+func startProvider(t *testing.T) *testProvider {
+	provider := &testProvider{}
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	require.NoError(t, err)
 	discovery := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: key.Public(), KeyID: "1", Algorithm: oidc.RS256}}}
@@ -46,17 +81,32 @@ func startProvider(t *testing.T) *httptest.Server {
 	})
 	mux.HandleFunc("POST /token", func(w http.ResponseWriter, r *http.Request) {
 		challenge, payload, _ := strings.Cut(r.FormValue("code"), " ")
-		if _, secret, _ := r.BasicAuth(); secret != "secret" || challenge != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
+		isRefresh := r.FormValue("grant_type") == "refresh_token"
+		if _, secret, _ := r.BasicAuth(); secret != "secret" ||
+			!isRefresh && challenge != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
 			w.WriteHeader(http.StatusBadRequest)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(claims{"access_token": payload, "id_token": oidctest.SignIDToken(key, "1", oidc.RS256, payload)})
+		if isRefresh {
+			if payload = provider.refreshClaims(w, r); payload == "" {
+				return
+			}
+		}
+		response := claims{"access_token": payload, "id_token": oidctest.SignIDToken(key, "1", oidc.RS256, payload)}
+		if token := rand.Text(); !strings.Contains(payload, "no_refresh") {
+			response["refresh_token"] = token
+			provider.refreshTokens.Store(token, payload)
+		}
+		if strings.Contains(payload, "no_id_token") {
+			delete(response, "id_token")
+		}
+		_ = json.NewEncoder(w).Encode(response)
 	})
-	server := httptest.NewServer(mux)
-	t.Cleanup(server.Close)
-	discovery.SetIssuer(server.URL)
-	return server
+	provider.Server = httptest.NewServer(mux)
+	t.Cleanup(provider.Close)
+	discovery.SetIssuer(provider.URL)
+	return provider
 }
 
 // runSingleSignOn acts as the browser and returns the fragment of the final console URL. overrides
@@ -88,7 +138,11 @@ func TestSingleSignOn(t *testing.T) {
 	provider := startProvider(t)
 	f, ctx := newFixture(t, localcluster.Options{Configure: func(_ int, node *config.Node) {
 		node.OIDC.Issuer, node.OIDC.ClientID, node.OIDC.ClientSecret = provider.URL, "fieldcam", "secret"
-		node.OIDC.Roles = []config.OIDCRole{{ClaimValue: "command", Role: "supervisor", CameraGroups: []string{"Patrol"}}}
+		node.OIDC.CheckInterval = time.Second
+		node.OIDC.Roles = []config.OIDCRole{
+			{ClaimValue: "command", Role: "supervisor", CameraGroups: []string{"Patrol"}},
+			{ClaimValue: "dispatch", Role: "viewer", CameraGroups: []string{"Patrol"}},
+		}
 	}}), t.Context()
 
 	session, err := f.newClient(t, 1, "").SignIn(ctx, client.SignInRequest{Code: f.runSingleSignOn(t, nil).Get("code")})
@@ -136,7 +190,53 @@ func TestSingleSignOn(t *testing.T) {
 	_, err = f.newClient(t, 0, session.Token).GetSession(ctx)
 	requireCode(t, apierror.Unauthenticated, err)
 
+	t.Run("sessions follow the provider", func(t *testing.T) { f.checkSessionsFollowProvider(t, provider) })
+
 	provider.Close()
 	require.Contains(t, f.runSingleSignOn(t, nil).Get("error"), "exchange the authorization code")
 	require.NotEmpty(t, f.addUser(t, "local", viewer, "*"))
+}
+
+func (f fixture) checkSessionsFollowProvider(t *testing.T, provider *testProvider) {
+	signIn := func(subject string, overrides claims) client.Session {
+		overrides["sub"], overrides["preferred_username"] = subject, subject
+		session, err := f.newClient(t, 1, "").SignIn(t.Context(), client.SignInRequest{Code: f.runSingleSignOn(t, overrides).Get("code")})
+		require.NoError(t, err)
+		return session
+	}
+	assert.WithinDuration(t, time.Now().Add(15*time.Minute), signIn("unchecked", claims{"no_refresh": true}).ExpiresAt.Time(), time.Minute)
+
+	const signedOut client.Role = ""
+	tests := map[string]struct {
+		overrides claims
+		expected  client.Role
+	}{
+		"unchanged":        {claims{}, supervisor},
+		"provider-failure": {claims{"error": "invalid_grant", "status": http.StatusBadGateway}, supervisor},
+		"expired-secret":   {claims{"error": "invalid_client", "status": http.StatusUnauthorized}, supervisor},
+		"demoted":          {claims{"groups": "dispatch"}, viewer},
+		"removed":          {claims{"error": "invalid_grant", "status": http.StatusBadRequest}, signedOut},
+		"transferred":      {claims{"groups": "payroll"}, signedOut},
+		"userinfo-only":    {claims{"no_id_token": true, "userinfo": claims{"sub": "userinfo-only", "groups": "payroll"}}, signedOut},
+	}
+	clients := map[string]*client.Client{}
+	for subject, test := range tests {
+		session := signIn(subject, claims{})
+		require.WithinDuration(t, time.Now().Add(16*time.Hour), session.ExpiresAt.Time(), time.Minute)
+		clients[subject] = f.newClient(t, 2, session.Token)
+		provider.refreshOverrides.Store(subject, test.overrides)
+	}
+	waitForRoles := func() {
+		for subject, test := range tests {
+			waitUntil(t, "the role of "+subject+" is the expected one", func() bool {
+				session, err := clients[subject].GetSession(t.Context())
+				return session.User.Role == test.expected && (err == nil || apierror.HasCode(err, apierror.Unauthenticated))
+			})
+		}
+	}
+	waitForRoles()
+	waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: "removed", Action: "session.end", Text: "invalid_grant"})
+	laterCount := provider.refreshCount.Load() + int64(2*len(tests))
+	waitUntil(t, "the replaced refresh tokens are used", func() bool { return provider.refreshCount.Load() >= laterCount })
+	waitForRoles()
 }

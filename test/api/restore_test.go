@@ -71,6 +71,12 @@ func TestLastDiskToReturnAfterARestoreWithdrawsEveryCredentialAgain(t *testing.T
 	w.runCommand("camera revoke 215") // This returns once the running epoch is sealed.
 	assert.Regexp(t, "215 +restricted +revoked", w.runCommand("camera list"))
 	assert.Regexp(t, "demoted +viewer +patrol", w.runCommand("user list"))
+	for action, detail := range map[string]string{
+		"cluster.backup": "control.backup, encrypted", "cluster.rotate": "", "cluster.token": "", "cluster.restore": "control.backup",
+		"node.join": f.Nodes()[2].Name,
+	} {
+		waitForAuditEvent(t, f.admin, client.AuditFilter{Action: action, Text: detail})
+	}
 	for name, bearer := range bearers {
 		_, err := f.newClient(t, 2, bearer).GetSession(ctx)
 		assert.True(t, apierror.HasCode(err, apierror.Unauthenticated), "session of %s: %v", name, err)
