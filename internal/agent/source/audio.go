@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
@@ -87,43 +86,4 @@ func (d *latmDecoder) decodeElement(data []byte) ([]media.AudioPacket, error) {
 		units = append(units, subframe[0][0])
 	}
 	return buildPackets(format, units...), nil
-}
-
-// reportAudioError logs that audio is skipped. That never affects the video.
-func (s *stream) reportAudioError(err error) {
-	if err != nil && !s.config.NoAudio {
-		s.audioLog.Do(func() { s.config.Logger.Warn("skipped audio that cannot be recorded", "error", err) })
-	}
-}
-
-// writeAudio outputs consecutive packets from the time start on the video's clock, and returns the time of their end.
-func (s *stream) writeAudio(packets []media.AudioPacket, start time.Duration) time.Duration {
-	return s.writeOffsetAudio(packets, start, new(time.Duration))
-}
-
-// writeOffsetAudio is writeAudio for a track with a clock of its own. Adding videoOffset to a time on that clock gives
-// the time on the video's. It is nil if it is unknown.
-func (s *stream) writeOffsetAudio(packets []media.AudioPacket, start time.Duration, videoOffset *time.Duration) time.Duration {
-	for _, packet := range packets {
-		if s.config.NoAudio || packet.Codec == 0 || len(packet.Data) == 0 {
-			continue
-		}
-		if len(packet.Data) > maxAudioPacketSize {
-			s.reportAudioError(fmt.Errorf("a packet of %d bytes exceeds the limit of %d", len(packet.Data), maxAudioPacketSize))
-			continue
-		}
-		frame := &timedFrame{
-			Frame:      Frame{Track: media.TrackAudio, Keyframe: true, Payload: packet.Append(nil)},
-			decodeTime: start,
-			arrived:    s.config.Now(),
-			isFirst:    !s.hasAudio,
-		}
-		if videoOffset != nil {
-			frame.videoTime = new(start + *videoOffset)
-		}
-		s.hasAudio = true
-		s.writeFrame(frame)
-		start += packet.Duration()
-	}
-	return start
 }

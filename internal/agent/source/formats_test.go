@@ -16,6 +16,7 @@ import (
 
 	"github.com/asticode/go-astits"
 	srt "github.com/datarhei/gosrt"
+	"github.com/pion/rtp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -175,5 +176,16 @@ func FuzzDemuxFLV(f *testing.F) {
 			return errors.Join(demuxer.addVideoTag(first, 0), demuxer.addVideoTag(second, 0),
 				demuxer.addAudioTag(first, 0), demuxer.addAudioTag(second, 0))
 		})
+	})
+}
+
+func FuzzJoinAACFragments(f *testing.F) {
+	f.Add([]byte("\x00\x10\x00\x18ab"), []byte("\x00\x10\x00\x18c"))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		fragments := aacFragments{sizeLength: 13}
+		for index, payload := range [][]byte{first, second} {
+			joined := fragments.addPacket(&rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(index)}, Payload: payload})
+			require.NotEqual(t, joined == nil, fragments.joined == nil)
+		}
 	})
 }

@@ -82,8 +82,8 @@ func parseURL(text string) (*url.URL, error) {
 		text = strings.ReplaceAll(text, "#", "%23")
 	}
 	location, err := url.Parse(text)
-	// A password that starts with digits and contains "/" or "?" parses as a port and a path.
-	if err != nil || isRTSP && (strings.Contains(location.Fragment, "@") || location.User == nil && strings.Contains(text, "@")) {
+	// A part of a password that contains "/", "?" or "#" may parse as the host or the port.
+	if err != nil || isRTSP && strings.Contains(location.RequestURI()+location.Fragment, "@") {
 		return nil, errors.New("the URL is malformed; percent-encode special characters in the password")
 	}
 	if !hostPattern.MatchString(location.Host) {
@@ -109,6 +109,8 @@ func parseOptions(text string, names ...string) (url.Values, error) {
 		name := match[1]
 		value, err := url.QueryUnescape(match[2])
 		switch {
+		case !slices.Contains(names, name) && options.Has("passphrase"): // The name may be a part of it.
+			return nil, fmt.Errorf("option %d of the URL is unknown; the options are %s", len(options)+1, strings.Join(names, ", "))
 		case !slices.Contains(names, name):
 			return nil, fmt.Errorf("option %q is unknown; the options are %s", name, strings.Join(names, ", "))
 		case options.Has(name):

@@ -19,8 +19,12 @@ import (
 	"github.com/pion/rtp"
 )
 
-// responseTimeout is how long a camera may take to answer one RTSP request.
-const responseTimeout = 2 * readTimeout
+const (
+	// responseTimeout is how long a camera may take to answer one RTSP request.
+	responseTimeout = 2 * readTimeout
+	// maxRedirects bounds a recursion in gortsplib.
+	maxRedirects = 5
+)
 
 var errSetup = errors.New("set up the video track")
 
@@ -30,17 +34,18 @@ func newRTSPReader(location *url.URL) (reader, error) {
 		return reader{}, err
 	}
 	location.Fragment = ""
+	filter := newReplyFilter(location)
 	address, err := base.ParseURL(location.String())
 	if err != nil {
-		return reader{}, err
+		return reader{}, filter.explainError(err)
 	}
 	read := func(ctx context.Context, s *stream) error {
 		var firstError error
 		// TCP comes first, since it loses no packets.
 		for _, protocol := range []gortsplib.Protocol{gortsplib.ProtocolTCP, gortsplib.ProtocolUDP, gortsplib.ProtocolUDPMulticast} {
-			err := newRTSPSession(address, protocol, tlsConfig, s).readTracks(ctx, address)
+			err := newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address)
 			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil {
-				return explainSecurityError(err)
+				return err
 			}
 			firstError = cmp.Or(firstError, err)
 		}
@@ -53,6 +58,7 @@ func newRTSPReader(location *url.URL) (reader, error) {
 // rtspSession is one connection to a camera.
 type rtspSession struct {
 	client gortsplib.Client
+	filter replyFilter
 	// mutex guards the fields below. Over UDP, each track has a goroutine.
 	mutex  sync.Mutex
 	stream *stream
@@ -60,11 +66,12 @@ type rtspSession struct {
 	videoEpoch time.Time
 }
 
-func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, s *stream) *rtspSession {
+func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, filter replyFilter, s *stream) *rtspSession {
 	authenticator := digestAuthenticator{user: address.User}
 	var method base.Method
 	var localHost string
-	return &rtspSession{stream: s, client: gortsplib.Client{
+	var dialCount int
+	return &rtspSession{stream: s, filter: filter, client: gortsplib.Client{
 		Scheme:        address.Scheme,
 		Host:          address.Host,
 		Protocol:      &protocol,
@@ -72,7 +79,7 @@ func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *t
 		ReadTimeout:   responseTimeout,
 		WriteTimeout:  responseTimeout,
 		AnyPortEnable: true,
-		OnDecodeError: s.reportDamage,
+		OnDecodeError: func(err error) { s.reportDamage(filter.explainError(err)) },
 		OnPacketsLost: func(count uint64) { s.reportDamage(fmt.Errorf("%d RTP packets were lost", count)) },
 		OnRequest: func(request *base.Request) {
 			method = request.Method
@@ -81,10 +88,13 @@ func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *t
 		OnResponse: func(response *base.Response) {
 			if authenticator.readChallenge(response); method == base.Describe && response.StatusCode == base.StatusOK {
 				response.Header["Content-Type"] = base.HeaderValue{"application/sdp"}
-				response.Body = sanitizeSDP(response.Body, s.reportAudioError)
+				response.Body = sanitizeSDP(response.Body, func(err error) { s.reportAudioError(filter.explainError(err)) })
 			}
 		},
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if dialCount++; dialCount > 1+maxRedirects {
+				return nil, trustedError{fmt.Errorf("the camera redirected more than %d times", maxRedirects)}
+			}
 			connection, err := new(net.Dialer).DialContext(ctx, network, address)
 			if err == nil {
 				localHost = connection.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().String()
@@ -110,14 +120,15 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	defer r.client.Close()
 	defer context.AfterFunc(ctx, r.client.Close)()
 	var session *description.Session
-	err := sendAuthorized(func() (response *base.Response, err error) {
+	var response *base.Response
+	err := sendAuthorized(func() (_ *base.Response, err error) {
 		session, response, err = r.client.Describe(address)
 		return response, err
 	})
 	if err != nil {
-		return err
+		return r.filter.explainError(err)
 	}
-	track, videoFormat, err := selectRTSPVideo(session)
+	track, videoFormat, err := selectRTSPVideo(session, r.filter)
 	if err != nil {
 		return err
 	}
@@ -135,7 +146,7 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 				r.videoEpoch = sentAt.Add(-convertTicks(assembler.presentationTicks, videoClockRate))
 			}
 		})
-		r.stream.reportAudioError(r.setUpAudio(session))
+		r.stream.reportAudioError(r.setUpAudio(session, response.Body))
 	} else {
 		demuxer := newTSDemuxer(r.stream)
 		defer demuxer.flushTracks(false)
@@ -148,14 +159,14 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	}
 	return r.stream.readWithWatchdog(ctx, r.client.Close, func() error {
 		if err := sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }); err != nil {
-			return err
+			return r.filter.explainError(err)
 		}
-		return r.client.Wait()
+		return r.filter.explainError(r.client.Wait())
 	})
 }
 
 func (r *rtspSession) setUpTrack(session *description.Session, track *description.Media) error {
-	return sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) })
+	return r.filter.explainError(sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) }))
 }
 
 // handlePackets passes a track's packets to handle, each with the camera's wall clock if a sender report has given it.
@@ -169,14 +180,16 @@ func (r *rtspSession) handlePackets(track *description.Media, trackFormat format
 }
 
 // setUpAudio adds the first audio track that can be recorded.
-func (r *rtspSession) setUpAudio(session *description.Session) (err error) {
-	for _, track := range session.Medias {
+func (r *rtspSession) setUpAudio(session *description.Session, sdp []byte) (err error) {
+	for trackIndex, track := range session.Medias {
 		if track.Type != description.MediaTypeAudio || track.IsBackChannel || r.stream.config.NoAudio {
 			continue
 		}
 		decoders := map[format.Format]rtpAudioDecoder{}
-		for _, audioFormat := range track.Formats {
-			if decoders[audioFormat], err = newRTPAudioDecoder(audioFormat); err != nil {
+		for index, parsed := range track.Formats {
+			audioFormat := applyRTPMap(parsed, sdp, trackIndex)
+			track.Formats[index] = audioFormat
+			if decoders[audioFormat], err = newRTPAudioDecoder(audioFormat, r.filter); err != nil {
 				delete(decoders, audioFormat)
 			}
 		}

@@ -36,6 +36,8 @@ const (
 type mockCamera struct {
 	sdp     string
 	packets []*rtp.Packet
+	// audioClockRate, if set, is the rate of the timestamps of the packets that are not H.264.
+	audioClockRate int64
 	// senderReports has, by payload type, a report that follows each packet over TCP.
 	senderReports map[uint8]rtcp.SenderReport
 	isUDPOnly     bool
@@ -86,7 +88,7 @@ func (c mockCamera) serveConnection(t *testing.T, connection net.Conn, datagrams
 		}
 		start := time.Now()
 		for _, packet := range c.packets {
-			time.Sleep(time.Until(start.Add(convertTicks(int64(packet.Timestamp), videoClockRate))))
+			time.Sleep(time.Until(start.Add(c.getSendTime(packet))))
 			encoded, err := packet.Marshal()
 			assert.NoError(t, err)
 			if transport := transports[fmt.Sprint(packet.PayloadType)]; transport.InterleavedIDs != nil {
@@ -102,6 +104,13 @@ func (c mockCamera) serveConnection(t *testing.T, connection net.Conn, datagrams
 			}
 		}
 	}
+}
+
+func (c mockCamera) getSendTime(packet *rtp.Packet) time.Duration {
+	if c.audioClockRate != 0 && packet.PayloadType != 96 {
+		return convertTicks(int64(packet.Timestamp), c.audioClockRate)
+	}
+	return convertTicks(int64(packet.Timestamp), videoClockRate)
 }
 
 func writeInterleaved(session *conn.Conn, channel int, payload []byte) {

@@ -19,6 +19,8 @@ var (
 	sessionLinePattern = regexp.MustCompile(`^a=(control:|key-mgmt:mikey )`)
 	mediaLinePattern   = regexp.MustCompile(`^a=(control:|key-mgmt:mikey |rtpmap:|fmtp:|sendonly)`)
 	formatLinePattern  = regexp.MustCompile(`a=fmtp:.*\n`)
+	opusMapPattern     = regexp.MustCompile(`(?i)(a=rtpmap:\d+) opus\S*`)
+	rtpMapPattern      = regexp.MustCompile(`a=rtpmap:(\d+) [^/\s]+/([1-9]\d{2,5})(?:/(\d))?\s`)
 	aacMapPattern      = regexp.MustCompile(`(?i)a=rtpmap:(\d+) mpeg4-generic/(\d{1,6})(?:/([1-6]))?`)
 )
 
@@ -27,7 +29,7 @@ var (
 func sanitizeSDP(body []byte, onAudioError func(error)) []byte {
 	sanitized := []byte(sdpHeader)
 	var tracks []string
-	for line := range strings.Lines(string(body)) {
+	for line := range strings.Lines(strings.ReplaceAll(string(body), "\r", "\n")) {
 		switch line = strings.TrimSpace(line) + "\r\n"; {
 		case strings.HasPrefix(line, "m="):
 			tracks = append(tracks, line)
@@ -38,6 +40,7 @@ func sanitizeSDP(body []byte, onAudioError func(error)) []byte {
 		}
 	}
 	for _, track := range tracks {
+		track = opusMapPattern.ReplaceAllString(track, "$1 opus/48000/2") // RFC 7587 allows no other, even for mono.
 		if validateTrack(track) != nil {
 			track = replaceFormatParameters(track)
 		}
@@ -76,8 +79,29 @@ func replaceFormatParameters(track string) string {
 	return fmt.Sprintf("%sa=fmtp:%s mode=AAC-hbr;sizelength=13;indexlength=3;indexdeltalength=3;config=%x\r\n", track, match[1], encoded)
 }
 
+// mappedFormat is a format with the values of its rtpmap. gortsplib ignores them for a static payload type, and takes
+// the clock rate of AAC from its configuration, which for HE-AAC has half the rate.
+type mappedFormat struct {
+	format.Format
+	clockRate, channelCount int
+}
+
+func (f mappedFormat) ClockRate() int { return f.clockRate }
+
+// applyRTPMap looks up a format of the track at trackIndex in a sanitized session description.
+func applyRTPMap(parsed format.Format, sdp []byte, trackIndex int) mappedFormat {
+	track := strings.Split(string(sdp), "\nm=")[1+trackIndex]
+	for _, match := range rtpMapPattern.FindAllStringSubmatch(track+"\n", -1) {
+		if match[1] == strconv.Itoa(int(parsed.PayloadType())) {
+			clockRate, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+			return mappedFormat{parsed, clockRate, int(cmp.Or(match[3], "1")[0] - '0')}
+		}
+	}
+	return mappedFormat{parsed, parsed.ClockRate(), 1}
+}
+
 // selectRTSPVideo returns the first H.264 track, or else the first that carries MPEG-TS.
-func selectRTSPVideo(session *description.Session) (*description.Media, format.Format, error) {
+func selectRTSPVideo(session *description.Session, filter replyFilter) (*description.Media, format.Format, error) {
 	var videoFormat *format.H264
 	if track := session.FindFormat(&videoFormat); track != nil {
 		// Mode 1 includes the packets of mode 0, which gortsplib refuses over UDP. Video is never a back channel.
@@ -93,7 +117,7 @@ func selectRTSPVideo(session *description.Session) (*description.Media, format.F
 		case name == "H265":
 			err = CodecError{nameH265}
 		case track.Type == description.MediaTypeVideo:
-			err = CodecError{name}
+			err = CodecError{filter.filterText(name)}
 		}
 	}
 	return nil, nil, err

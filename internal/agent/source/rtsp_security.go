@@ -29,14 +29,14 @@ func buildTLSConfig(location *url.URL) (*tls.Config, error) {
 	text := options.Get(fingerprintOption)
 	expected, err := hex.DecodeString(strings.ReplaceAll(text, ":", ""))
 	if err != nil || len(expected) != sha256.Size {
-		return nil, fmt.Errorf("fingerprint %q is not a SHA-256 digest of 64 hexadecimal digits", text)
+		return nil, errors.New("the fingerprint is not a SHA-256 digest of 64 hexadecimal digits")
 	}
 	if location.Scheme != "rtsps" {
 		return nil, errors.New("a fingerprint needs the scheme rtsps")
 	}
 	verify := func(state tls.ConnectionState) error {
 		if actual := sha256.Sum256(state.PeerCertificates[0].Raw); !bytes.Equal(actual[:], expected) {
-			return fmt.Errorf("the camera's certificate has the fingerprint %x, not %x", actual, expected)
+			return trustedError{fmt.Errorf("the camera's certificate has the fingerprint %x, not %x", actual, expected)}
 		}
 		return nil
 	}
@@ -46,18 +46,6 @@ func buildTLSConfig(location *url.URL) (*tls.Config, error) {
 func isUnauthorized(err error) bool {
 	status, ok := errors.AsType[liberrors.ErrClientBadStatusCode](err)
 	return ok && status.Code == base.StatusUnauthorized
-}
-
-// explainSecurityError adds the remedy to an error about a password or a certificate.
-func explainSecurityError(err error) error {
-	if isUnauthorized(err) {
-		return fmt.Errorf("the camera refused the user name or password; give them as rtsp://USER:PASSWORD@HOST/PATH: %w", err)
-	}
-	if failure, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return fmt.Errorf("the camera's certificate is not trusted; to accept it, append #%s=%x to the URL: %w",
-			fingerprintOption, sha256.Sum256(failure.UnverifiedCertificates[0].Raw), failure.Err)
-	}
-	return err
 }
 
 // sendAuthorized repeats a request once if the camera answers it with a new challenge. gortsplib does so only for the

@@ -118,7 +118,7 @@ func Run(ctx context.Context, config Config) error {
 func readToEnd(ctx context.Context, read readFunc, s *stream) error {
 	for {
 		err := read(ctx, s)
-		if err == nil && s.frameCount == 0 {
+		if s.flushAudio(); err == nil && s.frameCount == 0 {
 			err = errors.New("it ended before its first H.264 keyframe")
 		}
 		if err != nil && ctx.Err() == nil {

@@ -58,8 +58,10 @@ func newSRTReader(location *url.URL, modems []string) (reader, error) {
 		policy, err := newListenPolicy(location, options, modems)
 		read := func(ctx context.Context, s *stream) error { return acceptSRT(ctx, policy, config, s) }
 		return reader{read: read, endpoint: endpoint{network: "udp", policy: policy}}, err
-	case mode != "caller" && mode != "":
+	case mode == "rendezvous":
 		return reader{}, fmt.Errorf("mode %q is not supported; use caller or listener", mode)
+	case mode != "caller" && mode != "":
+		return reader{}, errors.New(`the value of option "mode" is neither caller nor listener`)
 	case options.Has(interfaceOption):
 		return reader{}, fmt.Errorf("option %q needs mode=listener", interfaceOption)
 	}
@@ -81,10 +83,10 @@ func buildSRTConfig(options url.Values) (srt.Config, error) {
 			return config, fmt.Errorf("the value of option %q contains the passphrase; separate options with &", name)
 		}
 		if _, err := strconv.ParseInt(value, 10, 64); err != nil && slices.Contains(srtNumberOptions, name) {
-			return config, fmt.Errorf("option %q is %q, which is not an integer", name, value)
+			return config, fmt.Errorf("the value of option %q is not an integer", name)
 		}
 		if slices.Contains(srtBooleanOptions, name) && !slices.Contains(srtBooleanValues, value) {
-			return config, fmt.Errorf("option %q is %q, which is not one of %q", name, value, srtBooleanValues)
+			return config, fmt.Errorf("the value of option %q is not one of %q", name, srtBooleanValues)
 		}
 	}
 	if err := config.UnmarshalQuery(options.Encode()); err != nil {
@@ -152,6 +154,8 @@ func authenticateCaller(request srt.ConnRequest, config srt.Config) srt.Rejectio
 		return srt.REJX_NOTFOUND
 	case request.IsEncrypted() != (config.Passphrase != ""):
 		return srt.REJ_UNSECURE
+	case request.IsEncrypted() && request.Version() < 5: // gosrt accepts any key in such a handshake.
+		return srt.REJ_VERSION
 	case request.IsEncrypted() && request.SetPassphrase(config.Passphrase) != nil:
 		return srt.REJ_BADSECRET
 	default:

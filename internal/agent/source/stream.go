@@ -59,8 +59,10 @@ type input struct {
 	normalizer          h264.Normalizer
 	accessUnitCount     int
 	frameCount          int
-	hasAudio            bool
-	watchdog            *time.Timer
+	audio               audioOutput
+	// videoLateness is the arrival time minus the timestamp of the latest picture.
+	videoLateness time.Duration
+	watchdog      *time.Timer
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -81,6 +83,7 @@ func (s *stream) endInput(ctx context.Context, err error) {
 	if s.frameCount > 0 {
 		s.failureLog = rate.Sometimes{Interval: s.failureLog.Interval}
 	}
+	s.flushAudio()
 	s.output(nil)
 	if s.input = (input{}); ctx.Err() == nil {
 		s.reportFailure(err)
@@ -141,6 +144,8 @@ func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
 		Payload:            picture.Payload,
 	}
 	s.writeFrame(&timedFrame{Frame: frame, decodeTime: times.decodeTime, arrived: times.arrived, isFirst: s.frameCount == 1})
+	s.videoLateness = times.arrived.Sub(0) - times.decodeTime
+	s.flushDueAudio()
 }
 
 func (s *stream) writeFrame(frame *timedFrame) {
