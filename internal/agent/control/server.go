@@ -25,6 +25,7 @@ const (
 	urgentBitrateChange = 0.1
 	commandInterval     = time.Second
 	requestTimeout      = 5 * time.Second
+	maxHeaderBytes      = 8 << 10
 	maxEventBytes       = 4096
 	// pressIDHeader carries the media.PressID of an event that is posted to the sockets of several cameras.
 	pressIDHeader = "Fieldcam-Press-Id"
@@ -92,7 +93,12 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+StatusPath, s.serveStatus)
 	mux.HandleFunc("GET "+EncoderPath, s.serveCommands)
 	mux.HandleFunc("POST "+EventsPath, s.serveEvent)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{
+		Handler:        mux,
+		ReadTimeout:    requestTimeout, // It also ends idle connections, and does not limit a response.
+		MaxHeaderBytes: maxHeaderBytes,
+		BaseContext:    func(net.Listener) context.Context { return ctx },
+	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {
 		return err

@@ -62,8 +62,9 @@ func (e *audioRateEstimator) addPacket(audio timedAudio, videoLateness time.Dura
 		e.countsSamples = true
 	}
 	if realTime := audio.arrived.Sub(e.first.arrived); realTime >= rateWindow {
-		if float64((videoLateness - e.videoLateness).Abs()) <= maxRateError*float64(realTime) {
-			e.addWindow(realTime, audio.start-e.first.start)
+		if videoTime := realTime - (videoLateness - e.videoLateness); float64((videoTime - realTime).Abs()) <= maxRateError*float64(realTime) {
+			// The sound is right if it agrees with either, as when a whole stream falls behind.
+			e.addWindow(min(max(e.playingTime, min(realTime, videoTime)), max(realTime, videoTime)), audio.start-e.first.start)
 		}
 		e.first, e.videoLateness, e.playingTime, e.countsSamples = audio, videoLateness, 0, false
 	}

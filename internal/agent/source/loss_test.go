@@ -209,7 +209,7 @@ func TestUDPBufferOverrunIsReportedAsLoss(t *testing.T) {
 	sender, err := net.Dial("udp", connection.LocalAddr().String())
 	require.NoError(t, err)
 	defer sender.Close()
-	receiver := udpReceiver{connection: connection, buffer: make([]byte, maxDatagramSize)}
+	receiver := udpReceiver{connection: connection, stream: newTestStream(nil), buffer: make([]byte, maxDatagramSize)}
 	var expected byte
 	hasLoss := false
 	for number := range byte(250) {
@@ -223,4 +223,22 @@ func TestUDPBufferOverrunIsReportedAsLoss(t *testing.T) {
 		}
 	}
 	assert.True(t, hasLoss)
+}
+
+func TestUDPSourceIgnoresASecondHost(t *testing.T) {
+	connection, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer connection.Close()
+	receiver := udpReceiver{connection: connection, stream: newTestStream(nil), buffer: make([]byte, maxDatagramSize)}
+	var data []byte
+	for _, host := range []byte{1, 2, 1} {
+		sender, err := net.DialUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, host)}, connection.LocalAddr().(*net.UDPAddr))
+		require.NoError(t, err)
+		_, err = sender.Write([]byte{host})
+		require.NoError(t, errors.Join(err, sender.Close()))
+		received, err := receiver.receiveDatagram()
+		require.NoError(t, err)
+		data, receiver.stream.frameCount = append(data, received.data...), 1
+	}
+	assert.Equal(t, []byte{1, 1}, data)
 }

@@ -82,7 +82,7 @@ func readDatagrams(s *stream, receive func() (datagram, error)) error {
 	defer demuxer.flushTracks(false)
 	for {
 		received, err := receive()
-		if err == nil {
+		if err == nil && (len(received.data) > 0 || received.followsLoss) {
 			err = demuxer.addDatagram(received)
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
@@ -37,7 +38,7 @@ func newUDPReader(location *url.URL, modems []string) (reader, error) {
 			return err
 		}
 		defer connection.Close()
-		receiver := udpReceiver{connection: connection, buffer: make([]byte, maxDatagramSize)}
+		receiver := udpReceiver{connection: connection, stream: s, buffer: make([]byte, maxDatagramSize)}
 		// The socket stays open between inputs, so that no datagram of a starting encoder is lost.
 		interrupt := func() { _ = connection.SetReadDeadline(time.Now()) } // It fails only on a closed socket.
 		for ctx.Err() == nil {
@@ -120,10 +121,12 @@ func joinGroup(descriptor int, group netip.Addr, interfaces []net.Interface) {
 	}
 }
 
-// udpReceiver reads datagrams of MPEG-TS, with or without an RTP header.
+// udpReceiver reads datagrams of MPEG-TS, with or without an RTP header. Once a host has sent video, it ignores all others.
 type udpReceiver struct {
 	connection *net.UDPConn
+	stream     *stream
 	buffer     []byte
+	sender     netip.Addr
 	sequence   rtpSequence
 	// dropMessage is the latest SO_RXQ_OVFL message, which counts the datagrams that the socket has dropped.
 	dropMessage []byte
@@ -149,10 +152,15 @@ func (r *udpReceiver) detectOverrun(message []byte) bool {
 
 func (r *udpReceiver) receiveDatagram() (datagram, error) {
 	var control [32]byte
-	size, controlSize, _, _, err := r.connection.ReadMsgUDPAddrPort(r.buffer, control[:])
+	size, controlSize, _, sender, err := r.connection.ReadMsgUDPAddrPort(r.buffer, control[:])
 	if err != nil {
 		return datagram{}, err
 	}
+	if r.stream.frameCount > 0 && sender.Addr() != r.sender {
+		r.stream.reportDamage(fmt.Errorf("ignored datagrams from %v, since the video comes from %v", sender.Addr(), r.sender))
+		return datagram{}, nil
+	}
+	r.sender = sender.Addr()
 	data, followsLoss := r.buffer[:size], r.detectOverrun(control[:controlSize])
 	var packet rtp.Packet
 	isRTP := packet.Unmarshal(data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
