@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - exhaustive
     - gocognit
     - gocritic
     - misspell
@@ -18,6 +19,8 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    exhaustive:
+      check: [switch, mapliteral]
     gocognit:
       min-complexity: 30
     nolintlint:
@@ -54,5 +57,11 @@ linters:
   exclusions:
     presets: [std-error-handling]
     paths: [node_modules]
+    rules:
+      # Code that stores or describes footage must name every track, series and timeline state.
+      - linters: [exhaustive]
+        path-except: ^(cmd/fieldcam/|internal/(recording|store)/|internal/media/track\.go|internal/api/(footage|export|retention|camera_deletion)\.go)
+      - linters: [exhaustive]
+        path: _test\.go
 formatters:
   enable: [gofmt, goimports]

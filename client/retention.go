@@ -67,7 +67,9 @@ type DeletionOption bool
 const ConfirmDeletion DeletionOption = true
 
 func (c *Client) sendPolicyChange(ctx context.Context, r request, options []DeletionOption) error {
-	r.query = url.Values{}
+	if r.query == nil {
+		r.query = url.Values{}
+	}
 	setParameter(r.query, "confirm_deletion", slices.Contains(options, ConfirmDeletion))
 	return c.sendCommand(ctx, r)
 }

@@ -123,10 +123,10 @@ func (c *Client) DrainNode(ctx context.Context, name string, draining bool) erro
 }
 
 // RemoveNode removes an evacuated node. With force it removes any node, and its copies with it.
-func (c *Client) RemoveNode(ctx context.Context, name string, force bool) error {
+func (c *Client) RemoveNode(ctx context.Context, name string, force bool, options ...DeletionOption) error {
 	r := newRequest(http.MethodDelete, "/nodes/"+url.PathEscape(name), nil)
 	r.query = url.Values{"force": {strconv.FormatBool(force)}}
-	return c.sendCommand(ctx, r)
+	return c.sendPolicyChange(ctx, r, options)
 }
 
 // GetMetrics returns the metrics of the node at baseURL in the Prometheus text format.

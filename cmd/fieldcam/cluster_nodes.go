@@ -38,12 +38,13 @@ func newDrainCommand() *cobra.Command {
 
 func newRemoveNodeCommand() *cobra.Command {
 	var force bool
-	command := newClientCommand("remove NODE", "Remove a drained node from the cluster", cobra.ExactArgs(1), func(in invocation) error {
+	const summary = "Remove a drained node from the cluster"
+	command := newDeletingCommand("remove NODE", summary, cobra.ExactArgs(1), func(in invocation, options ...client.DeletionOption) error {
 		node, _, err := in.findNode()
 		if err != nil {
 			return err
 		}
-		return in.printConfirmation(in.client.RemoveNode(in.ctx, node.Name, force),
+		return in.printConfirmation(in.client.RemoveNode(in.ctx, node.Name, force, options...),
 			"Removed %s. Its disks still hold recordings; erase them before reuse.", node.Name)
 	})
 	command.Flags().BoolVar(&force, "force", false, "remove the node without draining it; footage that only it holds is lost")

@@ -10,20 +10,19 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/recording"
 )
 
-const (
-	stateSaved   = "saved"
-	stateLowRate = "low_rate"
-)
-
-var missingStateLabels = map[string]string{
-	"not_uploaded":    "not uploaded yet",
-	"never_captured":  "not recorded",
-	"never_connected": "before its first connection",
-	stateLowRate:      "at the low rate only",
-	"unavailable":     "on nodes that do not answer",
-	"unknown":         "without a recording",
+var stateLabels = map[recording.State]string{
+	recording.StateSaved:          "saved",
+	recording.StateNotUploaded:    "not uploaded yet",
+	recording.StateNeverCaptured:  "not recorded",
+	recording.StateNeverConnected: "before its first connection",
+	recording.StateLowRate:        "at the low rate only",
+	recording.StateLost:           "lost",
+	recording.StateExpired:        "expired",
+	recording.StateUnavailable:    "on nodes that do not answer",
+	recording.StateUnknown:        "without a recording",
 }
 
 var trackLabels = map[media.Track]string{
@@ -40,7 +39,7 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 		return
 	}
 	for _, id := range ids {
-		timeline, err := in.client.GetTimeline(in.ctx, id, period, client.TrackLowVideo, client.TrackAudio)
+		timeline, err := in.client.GetTimeline(in.ctx, id, period, slices.Sorted(maps.Keys(trackLabels))...)
 		warning := describeMissingFootage(timeline)
 		if err != nil {
 			warning = fmt.Sprintf("may lack video: %v", err)
@@ -55,7 +54,8 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 func describeMissingFootage(timeline client.Timeline) string {
 	gaps, hasVideo := slices.Clone(timeline.TrackGaps), false
 	for _, part := range timeline.Ranges {
-		if hasVideo = hasVideo || part.State == stateSaved || part.State == stateLowRate; part.State != stateSaved {
+		state := recording.State(part.State)
+		if hasVideo = hasVideo || state == recording.StateSaved || state == recording.StateLowRate; state != recording.StateSaved {
 			gaps = append(gaps, client.ReplayGap{TimeRange: part.TimeRange, Reason: part.State})
 		}
 	}
@@ -82,7 +82,7 @@ func formatGapDurations(gaps []client.ReplayGap, track media.Track) string {
 	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(durations)) {
-		parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(missingStateLabels[state], state)))
+		parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(stateLabels[recording.State(state)], state)))
 	}
 	return strings.Join(parts, ", ")
 }

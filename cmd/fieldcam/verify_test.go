@@ -6,7 +6,9 @@ import (
 	"errors"
 	"iter"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +27,7 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 		return func(func(media.Frame, error) bool) {}
 	}
 	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}, Range: media.TimeRange{End: 2e6}}))
-	path := filepath.Join(t.TempDir(), "export.zip")
+	path := filepath.Join(t.TempDir(), "incident.zip")
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))
 	runVerify := func(key string) (string, error) {
 		var output bytes.Buffer
@@ -50,4 +52,18 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 	require.ErrorContains(t, err, "not by the trusted key")
 	_, err = runVerify("key.txt")
 	require.ErrorContains(t, err, "base64")
+
+	t.Run("after the documented check with OpenSSL", func(t *testing.T) {
+		document, err := os.ReadFile("../../docs/export.md")
+		require.NoError(t, err)
+		recipe := exec.Command("bash", "-ec", regexp.MustCompile(`(    .*\n)+    openssl .*\n(    .*\n)*`).FindString(string(document)))
+		recipe.Dir = filepath.Dir(path)
+		require.NoError(t, os.WriteFile(filepath.Join(recipe.Dir, "county-export-key.txt"), []byte(export.FormatKey(publicKey)+"\n"), 0o600))
+		output, err := recipe.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "Signature Verified Successfully")
+		path = filepath.Join(recipe.Dir, "incident")
+		_, err = runVerify(export.FormatKey(publicKey))
+		require.NoError(t, err)
+	})
 }

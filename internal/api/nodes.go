@@ -60,10 +60,20 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 	}
 	nodes := s.describeNodes(s.Recording.Status())
 	index := slices.IndexFunc(nodes, func(node client.NodeStatus) bool { return node.Name == name })
+	var suffix string
 	switch {
 	case index < 0:
 		return noContent{}, fmt.Errorf("node %q: %w", name, control.ErrUnknownNode)
 	case isForced:
+		var err error
+		if !nodes[index].VoterOnly {
+			suffix, err = c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
+				return s.Recording.CheckNodeRemoval(c.ctx, mesh.NodeID(nodes[index].ID), isConfirmed)
+			})
+		}
+		if err != nil {
+			return noContent{}, err
+		}
 		if err := s.Nodes.SetDraining(c.ctx, name, true); err != nil {
 			return noContent{}, err
 		}
@@ -71,7 +81,7 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 		return noContent{}, apierror.Errorf(apierror.Conflict, "node %q holds footage that lacks two copies on other nodes; drain it first",
 			name)
 	}
-	return c.auditSuccess(s.Nodes.Remove(c.ctx, name), "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced))
+	return c.auditSuccess(s.Nodes.Remove(c.ctx, name), "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced)+suffix)
 }
 
 // listNodeNames leaves out the nodes that were removed.

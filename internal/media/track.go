@@ -26,8 +26,13 @@ const (
 )
 
 var (
-	trackNames  = [TrackCount]string{"video", "position", "low_video", "audio", "event"}
-	trackSeries = [TrackCount]Series{SeriesMain, SeriesMain, SeriesLow, SeriesAudio, SeriesEvent}
+	trackNames  = [...]string{"video", "position", "low_video", "audio", "event"}
+	trackSeries = [...]Series{SeriesMain, SeriesMain, SeriesLow, SeriesAudio, SeriesEvent}
+
+	// These fail to compile if a table lacks a track or a series.
+	_ [TrackCount]string  = trackNames
+	_ [TrackCount]Series  = trackSeries
+	_ [SeriesCount]Series = SeriesByPriority
 )
 
 // Series returns the series that numbers the frames of t, which must be below TrackCount.
@@ -71,7 +76,7 @@ const (
 )
 
 // SeriesByPriority lists the series from the highest live priority to the lowest.
-var SeriesByPriority = [SeriesCount]Series{SeriesEvent, SeriesAudio, SeriesLow, SeriesMain}
+var SeriesByPriority = [...]Series{SeriesEvent, SeriesAudio, SeriesLow, SeriesMain}
 
 // IsBackfilled reports whether the frames of s are spooled, and resent until they have a durable ack.
 func (s Series) IsBackfilled() bool { return s != SeriesLow }

@@ -177,21 +177,12 @@ func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
 			for _, interval := range timeline {
 				gaps[i] = append(gaps[i], Gap{interval, media.TrackVideo})
 			}
-			gaps[i] = slices.DeleteFunc(append(gaps[i], trackGaps...), func(gap Gap) bool { return !gap.State.mayBeDeleted() })
+			gaps[i] = slices.DeleteFunc(append(gaps[i], trackGaps...), func(gap Gap) bool { return !mayBeDeleted[gap.State] })
 			return nil
 		})
 	}
 	_ = group.Wait() // No function returns an error.
 	return gaps
-}
-
-func (s State) mayBeDeleted() bool {
-	switch s {
-	case StateSaved, StateLowRate, StateNotUploaded, StateNeverCaptured, StateNeverConnected, StateUnknown:
-		return false
-	case StateExpired, StateLost, StateUnavailable:
-	}
-	return true
 }
 
 // ListHolds returns all holds, by case number and then by age. It needs no quorum.

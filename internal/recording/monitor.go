@@ -57,6 +57,8 @@ type clusterView struct {
 	status       Status
 	participants []participant
 	catalog      catalog
+	// inventories has the nodeState.previous of each node. Frames that old have had time to reach their second node.
+	inventories map[mesh.NodeID]store.Inventory
 	// hasAllNodes is set if every node answered, so that catalog.Missing is worth passing on.
 	hasAllNodes bool
 	// isCaughtUp is set once this process has seen that every frame has two copies. Until then, its disk
@@ -127,6 +129,10 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 		view.catalog.ObservedAt = previous.catalog.ObservedAt // That node may know of deletions since then.
 	}
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
+	view.inventories = map[mesh.NodeID]store.Inventory{}
+	for _, node := range m.nodes {
+		view.inventories[node.id()] = node.previous
+	}
 	m.previousRoundAt = startedAt
 	s.latest.Store(view)
 	m.logChange(previous.status, view.status)

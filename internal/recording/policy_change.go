@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -76,7 +77,7 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 
 func (s *Service) measureDeletion(ctx context.Context, before, after store.Policy) (deletion Deletion) {
 	known, nodes := s.latest.Load().catalog, listNodeIDs(s.listStorageNodes())
-	responses := slices.Collect(maps.Values(s.endpoints.inventory.callNodes(ctx, nodes, struct{}{})))
+	responses := slices.Collect(maps.Values(s.endpoints.inventory.callNodes(s.outages.includeSuspects(ctx), nodes, struct{}{})))
 	if absentCount := len(nodes) - len(responses); absentCount > 0 {
 		deletion.IsIncomplete = absentCount > 1
 		responses = append(responses, inventoryResponse{Inventory: known.Readable}, inventoryResponse{Inventory: known.Missing})
@@ -93,10 +94,34 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 		previous, next := before(camera), after(camera)
 		measured := listShortenedTimes(previous, next)
 		previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
-		always := media.TimeRange{Start: math.MinInt64, End: math.MaxInt64}
-		deletion.addCamera(spans, subtractRanges(always, append(measured, listShortenedTimes(previous, next)...), nil))
+		deletion.addCamera(spans, subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next)...), nil))
 	}
 	return deletion
+}
+
+// CheckNodeRemoval returns the footage that only node has among the nodes that answer, with ErrUnconfirmed if there
+// is any and isConfirmed is not set.
+func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConfirmed bool) (deletion Deletion, err error) {
+	view := s.latest.Load()
+	inventory := view.inventories[node]
+	responses := s.endpoints.inventory.callNodes(s.outages.includeSuspects(ctx), listNodeIDs(s.listStorageNodes()), struct{}{})
+	if own, hasAnswered := responses[node]; inventory == nil && hasAnswered {
+		inventory = own.Inventory
+	} else if inventory == nil {
+		inventory = view.catalog.Missing
+	}
+	delete(responses, node)
+	for camera, spans := range inventory {
+		spans = slices.Clone(spans)
+		for _, response := range responses {
+			spans = spans.Remove(response.Inventory[camera]...)
+		}
+		deletion.addCamera(spans, []media.TimeRange{allTimes})
+	}
+	if deletion != (Deletion{}) && !isConfirmed {
+		err = ErrUnconfirmed
+	}
+	return deletion, err
 }
 
 func (d *Deletion) addCamera(spans store.SpanSet, deleted []media.TimeRange) {

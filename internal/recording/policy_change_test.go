@@ -80,8 +80,11 @@ func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
 	require.Len(t, service.ListHolds(), 1)
 	require.Equal(t, []RetentionRule{{"current", 3 * time.Hour}, {"other", time.Second}}, service.ListRetention())
 
+	c.waitForRepair()
+	expectSeconds(0)(service.CheckNodeRemoval(ctx, c.nodes[1].self, false))
 	c.stopNode(1)
 	c.stopNode(2)
+	expectSeconds(30)(service.CheckNodeRemoval(ctx, c.nodes[1].self, false))
 	deletion, err := setPeriod("unseen", time.Second)
 	require.ErrorIs(t, err, ErrUnconfirmed)
 	require.True(t, deletion.IsIncomplete)

@@ -54,6 +54,7 @@ func TestHoldsAndRepairCoverEverySeries(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
 	streams := []storetest.Stream{main, low, audio, event}
+	require.Len(t, streams, media.SeriesCount)
 	for _, stream := range streams {
 		c.waitUntil("footage after the hold is deleted", func() bool {
 			return c.countCopies(stream, 120, 150)[1] == 0

@@ -59,7 +59,9 @@ func (c *coverage) isTrackGap(series media.Series, interval Interval) bool {
 		return isExpected
 	case StateNeverCaptured, StateUnknown:
 		return isExpected && interval.End.Sub(interval.Start) > maxAudioPacketDuration
-	case StateLost, StateUnavailable:
+	case StateUnavailable:
+		return series.IsContinuous() || slices.ContainsFunc(listSpanTimes(c.missing, series), interval.Overlaps)
+	case StateLost:
 	}
 	return true
 }

@@ -2,6 +2,8 @@ package recording
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -43,6 +45,15 @@ const (
 	// unreachable or have a failed disk.
 	StateUnavailable State = "unavailable"
 )
+
+// mayBeDeleted says of every State whether its footage can have been recorded and be gone.
+var mayBeDeleted = map[State]bool{
+	StateExpired: true, StateLost: true, StateUnavailable: true,
+	StateSaved: false, StateLowRate: false, StateNotUploaded: false, StateNeverCaptured: false, StateNeverConnected: false, StateUnknown: false,
+}
+
+// ListStates returns every State.
+func ListStates() []State { return slices.Sorted(maps.Keys(mayBeDeleted)) }
 
 // Interval is a time range of one camera with a single State.
 type Interval struct {

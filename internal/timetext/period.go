@@ -27,7 +27,7 @@ func ParseEnd(text string, start, now time.Time) (time.Time, error) {
 	case err != nil:
 		return time.Time{}, err
 	case !typed.hasDate && !start.IsZero():
-		return typed.resolveAfter(start.In(now.Location()), now)
+		return resolveAfter(typed, start.In(now.Location()), now)
 	case typed.isDayBoundary:
 		typed.date = typed.date.AddDate(0, 0, 1)
 	}
@@ -35,7 +35,7 @@ func ParseEnd(text string, start, now time.Time) (time.Time, error) {
 }
 
 // resolveAfter returns the first time after start at which clocks show t.clock.
-func (t typedTime) resolveAfter(start, now time.Time) (end time.Time, err error) {
+func resolveAfter(t typedTime, start, now time.Time) (end time.Time, err error) {
 	t.date = combineDateAndClock(start, time.Time{}, time.UTC)
 	if _, err := applyZone(t.date, t.zone, time.UTC); err == nil && t.zone != "" {
 		t.date = t.date.AddDate(0, 0, -2) // The date at a fixed offset can be up to 26 hours behind the local one.

@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
@@ -16,7 +17,7 @@ async function submitExport(page, startHoursAgo, endHoursAgo) {
   await dialog.getByRole("button", { name: "Download anyway" }).waitFor();
 }
 
-test("the export form warns of a period without video, and of video on nodes that are down", async (t) => {
+test("the export form moves on from a busy node, and warns of a period without video and of video on nodes that are down", async (t) => {
   await waitUntil("video is saved", async () => {
     const { ranges } = await cluster.requestJSON("GET", `/cameras/4/timeline?start=${formatHoursAgo(1)}&end=${formatHoursAgo(0)}`);
     return ranges.some(({ state }) => state === "saved");
@@ -28,6 +29,18 @@ test("the export form warns of a period without video, and of video on nodes tha
   await page.getByRole("button", { name: "Export" }).click();
   await submitExport(page, 2, 1);
   await page.getByText("Unit 214 has no video in this period").waitFor();
+
+  const pageOrigin = new URL(page.url()).origin;
+  const refuse = (route) => route.fulfill({ status: 503, json: { code: "unavailable", message: "this node runs its limit of 2 exports" } });
+  await page.route("**/download-links", refuse);
+  await page.getByRole("button", { name: "Download anyway" }).click();
+  await page.getByText("limit of 2 exports").waitFor();
+  await page.unroute("**/download-links");
+  await page.route(`${pageOrigin}/api/v1/download-links`, refuse);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download anyway" }).click()]);
+  assert.notEqual(new URL(download.url()).origin, pageOrigin);
+  assert.equal(await download.failure(), null);
+  await page.getByRole("button", { name: "Export" }).click();
 
   for (const nodeId of [camera.owner_node, camera.replica_node]) await cluster.callMethod("killNode", nodeId - 1);
   await submitExport(page, 1, 0);

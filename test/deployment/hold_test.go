@@ -44,7 +44,7 @@ func checkHoldSurvivesRetentionAndALostDisk(g *guide, administrator *client.Clie
 	_, err = administrator.AddHold(t.Context(), client.NewHold{CaseNumber: "27-0114", Cameras: []client.CameraID{camera.ID}, TimeRange: held})
 	require.NoError(t, err)
 	require.NoError(t, administrator.SetRetention(t.Context(), camera.Group, time.Second, client.ConfirmDeletion))
-	g.hosts["node2"].runScript(t, "fieldcam retention confirm") // The restore has paused deletion.
+	g.hosts["node2"].runScript(t, "fieldcam retention confirm --yes") // The restore has paused deletion.
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		timeline, _ := administrator.GetTimeline(t.Context(), camera.ID, earlier) // It only explains a failure.
 		assert.Zero(collect, len(replayPayloads(t, administrator, camera.ID, earlier)), "frames before the hold %v: %v", held, timeline)

@@ -9,6 +9,9 @@ import { encodeRange, parseRange } from "./time-range.js";
 const TRACK_LABELS = { video: "video", position: "positions", low_video: "low-rate video", audio: "audio", event: "events" };
 /** @type {Record<string, string>} */
 const STATE_LABELS = {
+  saved: "saved",
+  lost: "lost",
+  expired: "expired",
   not_uploaded: "not uploaded yet",
   never_captured: "not recorded",
   never_connected: "before its first connection",
@@ -25,7 +28,7 @@ const STATE_LABELS = {
 export async function describeMissingVideo(cameras, range) {
   const past = { start: range.start, end: Math.min(range.end, getClusterTime()) };
   if (past.start >= past.end) return [];
-  const query = `${encodeRange(past)}&tracks=low_video,audio`;
+  const query = `${encodeRange(past)}&tracks=${Object.keys(TRACK_LABELS).join()}`;
   const sentences = await Promise.all(cameras.map(({ id, name }) => requestJSON("GET", `/cameras/${id}/timeline?${query}`)
     .then((timeline) => describeTimeline(name, timeline), (error) => `${name} may lack video: ${formatError(error)}`)));
   return sentences.filter(Boolean);

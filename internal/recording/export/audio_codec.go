@@ -61,7 +61,7 @@ func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
 		entry.Type = mp4.BoxTypeOpus()
 		codec.sampleEntry.children = []box{newBox(&mp4.DOps{OutputChannelCount: packet.ChannelCount, InputSampleRate: uint32(packet.SampleRate)})}
 		codec.silence = []byte{0xf8, 0xff, 0xfe} // 20 ms of CELT with the silence flag (RFC 6716, 4.3).
-	default:
+	case media.CodecMuLaw, media.CodecALaw:
 		silentSample := byte(0xff)
 		if entry.Type = boxTypeMuLaw; packet.Codec == media.CodecALaw {
 			entry.Type, silentSample = boxTypeALaw, 0xd5

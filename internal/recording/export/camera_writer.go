@@ -29,6 +29,7 @@ var fileNameEndings = map[media.Track]string{
 	media.TrackLowVideo: "_low-rate.mp4",
 	media.TrackAudio:    "_audio-only.mp4",
 	media.TrackPosition: ".gpx",
+	media.TrackEvent:    "", // Events are in the manifest.
 }
 
 // cameraWriter writes the files of one camera and its entry in the manifest.
@@ -68,10 +69,23 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.
 	if c.sortGaps(); err == nil {
 		err = c.writeLowRateVideo()
 	}
+	if err == nil {
+		err = c.addEventGaps()
+	}
 	if c.sortGaps(); err == nil {
 		err = c.writeGPSTrack()
 	}
 	return c.entry, err
+}
+
+// addEventGaps reads the event track only for its gaps. The events themselves come with the Request.
+func (c *cameraWriter) addEventGaps() error {
+	for _, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, c.times, c.addGap) {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *cameraWriter) sortGaps() {

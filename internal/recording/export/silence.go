@@ -13,27 +13,27 @@ const maxAudioJitter = 100 * time.Millisecond
 // silenceTracker finds the times that a timeline calls saved and the files fill with silence: short
 // pauses of the source, and packets that an MP4 track cannot hold.
 type silenceTracker struct {
-	gaps []Gap
-	// nextSequence follows the previous frame, and end is the end of that frame's sound.
-	nextSequence media.Sequence
-	end          media.Timestamp
-	isOmitting   bool
+	gaps     []Gap
+	previous media.Frame
+	// end is the end of the sound of previous.
+	end        media.Timestamp
+	isOmitting bool
 }
 
 // addFrame takes the audio frames in sequence order.
 func (s *silenceTracker) addFrame(frame *media.Frame, isWritten bool) {
-	isConsecutive := s.end != 0 && frame.Sequence == s.nextSequence
+	isConsecutive := s.end != 0 && frame.Sequence == s.previous.Sequence+1
 	isAdjacent := isConsecutive && frame.CaptureTime.Sub(s.end) <= maxAudioJitter
 	if s.isOmitting = s.isOmitting && isAdjacent; s.isOmitting {
 		s.gaps[len(s.gaps)-1].End = max(frame.CaptureTime, s.end)
 	} else if isConsecutive && !isAdjacent {
 		state := stateNeverCaptured
-		if frame.Flags&media.FlagEstimatedTime != 0 {
+		if frame.Flags&media.FlagEstimatedTime != 0 || frame.Run != s.previous.Run {
 			state = stateUnknown
 		}
 		s.gaps = append(s.gaps, Gap{media.TimeRange{Start: s.end, End: frame.CaptureTime}, state, media.TrackAudio})
 	}
-	s.nextSequence, s.end = frame.Sequence+1, frame.CaptureTime+1
+	s.previous, s.end = *frame, frame.CaptureTime+1
 	if packet, err := media.ParseAudioPacket(frame.Payload); err == nil {
 		s.end = max(s.end, frame.CaptureTime.Add(packet.Duration()))
 	}

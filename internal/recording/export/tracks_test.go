@@ -97,6 +97,15 @@ func TestAudioWithoutPicturesGetsItsOwnFile(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.5, 1.5, 2.5}, findBeeps(t, filepath.Join(directory, files[0].Name), "anull")[:3], 0.01)
 }
 
+func TestManifestHasTheGapsOfEverySeries(t *testing.T) {
+	var gaps []Gap
+	for series := range media.Series(media.SeriesCount) {
+		gaps = append(gaps, Gap{testRequest.Range, "lost", series.FirstTrack()})
+	}
+	_, manifest := extractArchive(t, buildArchive(t, nil, gaps...))
+	require.ElementsMatch(t, gaps, manifest.Cameras[0].Gaps)
+}
+
 func TestGeneratedSilenceIsAGap(t *testing.T) {
 	const interval = 20 * time.Millisecond
 	getTimes := func(start, end time.Duration) media.TimeRange {
