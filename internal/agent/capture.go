@@ -75,6 +75,7 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 		Keyframe:           frame.Keyframe,
 		Damaged:            frame.Damaged,
 		Captured:           frame.Captured,
+		Uncertainty:        c.config.SourceDelay.Duration(),
 		PresentationOffset: frame.PresentationOffset,
 		Payload:            frame.Payload,
 	})
@@ -100,7 +101,7 @@ func (c *camera) captureSample(now media.Instant, sample core.Sample) {
 	if sample.Track.Series() == media.SeriesMain {
 		c.lastCaptured = sample.Captured
 	}
-	sample.Uncertainty = c.loop.schedulingDelay.estimate(now)
+	sample.Uncertainty += c.loop.schedulingDelay.estimate(now)
 	if _, err := c.core.Capture(now, sample); errors.Is(err, core.ErrSampleSize) {
 		c.logger.Error("discarded a frame; lower the encoder's bitrate", "error", err)
 	} else if err != nil {

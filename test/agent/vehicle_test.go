@@ -71,11 +71,13 @@ cameras:
 	front.waitForTrack(media.TrackVideo, restart)
 	front.waitForTrack(media.TrackAudio, restart)
 	rear.waitForTrack(media.TrackVideo, restart)
-	var sourceDelay atomic.Int64
+	var hasSourceDelay atomic.Bool
 	viewer := api.NewViewer(client.ViewerConfig{})
 	defer viewer.Close()
-	viewer.Subscribe(keys[0].ID, func(frame *client.LiveFrame) { sourceDelay.Store(frame.SourceDelay.Milliseconds()) })
-	waitUntil(t, "a viewer has the configured source delay", func() bool { return sourceDelay.Load() == 450 })
+	viewer.Subscribe(keys[0].ID, func(frame *client.LiveFrame) {
+		hasSourceDelay.Store(frame.SourceDelay == 450*time.Millisecond && frame.TimeUncertainty >= frame.SourceDelay)
+	})
+	waitUntil(t, "a frame's age bound and uncertainty include source_delay", hasSourceDelay.Load)
 	waitUntil(t, "the cluster shows the failed source", func() bool {
 		cabin, err := api.GetCamera(t.Context(), keys[1].ID)
 		return err == nil && cabin.SourceError != ""
