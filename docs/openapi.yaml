@@ -967,7 +967,7 @@ paths:
         default:
           $ref: "#/components/responses/Error"
       security: []
-      summary: Answer 200 unless the node is isolated, degraded, draining or stopping.
+      summary: Answer 200 unless the node is catching up, isolated, degraded, draining or stopping.
 components:
   parameters:
     path.account:

@@ -3,34 +3,47 @@
 ## Problem
 
 Raft assumes that a member never forgets. A rolled-back voter and a lagging one are a majority that lacks
-acknowledged keys; an early prototype lost keys that way. With a leader present, raft panics instead
-(`tocommit is out of range`). etcd's `bootstrap.go` resumes whatever log it finds.
+acknowledged keys. With a leader present, raft panics instead (`tocommit is out of range`). etcd's `bootstrap.go`
+resumes whatever log it finds.
 
 ## Options
 
 | option | result |
 | --- | --- |
-| Compare the log with the peers' logs before starting. | Rejected by reasoning: a log that is behind may be lagging or rolled back, and a forgotten vote does not show at all. |
-| After an outage, wait for all voters. | Safe, but a power failure that kills one server would need an operator. |
-| Replace every restarted member; resume only with no leader, after asking witnesses. | Chosen. |
+| Replace every restarted member while there is a leader. | Kept. Kept, old and empty disks take one path, so every restart exercises it. From process start to voting took 166 ms at the median and 350 ms at most (`BenchmarkLeaderFailure`, 60 restarts). |
+| With no leader, ask witnesses: each member raises a generation on its disk every second, and the others store it. A majority resumes after 2 s. | Released in 8e56d09, and wrong. A voter that stopped before the disk was copied has witnessed nothing newer. The scenario `power-failure` recorded 11,474 frames from revoked keys. We had rejected comparing logs because a short log may be lagging or rolled back; the answer is that it need not be told apart. |
+| Wait for all voters, then resume all. | Unsafe: the two incomplete logs can win the election. |
+| Resume the newest log alone, with `ForceNewCluster`. | Rejected from etcd's source: it drops the entries after the stored commit index, which is not synced. |
+| Wait for two answers from every majority, and resume only the members that an election needs, newest log first. | Chosen. |
 
 ## Decision
 
-While the others have a quorum, a restarted node never starts its old member. It offers a new member name;
-the leader removes the old one, adds a learner and promotes it. Kept, old and empty disks take the same path,
-so every restart exercises it. From process start to voting again took 166 ms at the median and 350 ms at
-most (`BenchmarkLeaderFailure`, 60 restarts, a nearly empty store).
+`voters.PlanRestart` is the rule. A stopped member's log is read from its files. So is that of a running member with no
+leader, since etcd does not expose raft's state. An empty node has no certificate, so its join request is its answer.
 
-With no leader, some member has to resume. A running member raises a generation on its disk every second, and
-the other nodes store the highest that they have heard. A node whose disk is behind any witness deletes its
-member. The rest resume when all voters have answered, or a majority after 2 s.
+The model in package `voters` runs `Plan` and `DecideMemberAction` over the real raft library, with delayed and lost
+messages, outdated statuses, pauses, partitions, drains and an unsynced commit index. Each condition was then removed,
+for 3,000 seeds of the test of all orders (3 and 5 voters) and of the random test with one old or empty disk:
 
-Limits:
+| removed condition | counterexample | failed runs of 9,000 |
+| --- | --- | --- |
+| Two answers from every majority | The only intact holder of a commit is silent. | 225 |
+| No more members than an election needs (and the next row) | The two incomplete logs of three elect one of themselves. | 409 |
+| No majority of incomplete logs in their own configurations | Three voters grew to four. Three resume, and two of them still count votes among three. | 3 |
+| A node that discards its member keeps reporting the leader's commit position | A removed member's node looks like an empty disk, so one old disk becomes two faults. | 1 |
+| Uncommitted configurations count | The change was committed, and only a silent node knows. | 0; `TestDecideMemberAction` has it |
+| Resume above the highest term | A paused leader sends a commit index that the rolled-back log lacks. | 0; kept by reasoning |
 
-- For the length of a replacement there are two voters. Losing one of them for good in that time needs
-  `fieldcam cluster restore`.
-- A rollback goes unnoticed only if there is no leader and no answering node has stored a later generation
-  than the disk has. To lose a key, every other voter that has the key must be down as well.
+The third and fourth are not in the rule as first designed.
+
+A process builds no component until one linearizable read has brought its mirror up to date. Gating each of the API, the
+RTSP output, ingest and deletion was the alternative; it would have left the next listener open by default.
+
+A mirror that is ahead of etcd takes several old disks. Following etcd would undo revocations, and writing the mirror into
+etcd would be a second restore protocol. The node freezes its mirror, pauses deletion on all nodes and asks for a restore.
+
+A forced election first reads the logs of a majority, and the newest campaigns. The lowest node ID did so before, and with
+a lagging log it deposed the leader and lost.
 
 A restore founds a new etcd cluster. Its lineage, the minute of the restore, is the high part of every
 revision, so revisions keep rising, and nodes of the old cluster recognize the newer state and follow it.
@@ -38,25 +51,34 @@ revision, so revisions keep rising, and nodes of the old cluster recognize the n
 Every node holds the authority's key and issues its own certificates. It already holds the keys for cameras
 and sign-in, so a signing service would have protected little, and renewal would have needed a quorum.
 
+## Limits
+
+- With two voters, the loss of either member needs `fieldcam cluster restore`. That covers two nodes, the length of a
+  replacement, and three nodes of which one has been away for 30 s.
+- An image of the first node from before the second voter, data directories included, cannot be told from a new cluster.
+  Started alone, it serves its own state until another voter's log shows a later configuration.
+- By reasoning, not seen in the model: a leader can commit an entry after a membership change under the earlier
+  configuration. If the other voters have learned of the change's commit and lack that entry, a rollback of one holder
+  with the other one silent loses it. The window is one lost message wide.
+- 1 of 20,000 random runs with intact disks waited for an operator: a leader had committed its own removal and held one
+  further entry, which the rule cannot tell from the case above.
+
 ## What went wrong
 
 - Adding two learners together made both fail to start: etcd compares the member list that it is given with
   the one it fetches. They now join one at a time.
 - A disk copied in the founder's first second knew no other voter, resumed alone and hit the raft panic.
-  Such a node now waits 2 s for a leader's probe, and changes to the node table are saved at once.
+  Such a node waits 2 s for a probe. If it starts first it still elects itself. The others then deleted their members on
+  its word; later they read its revision and believed themselves ahead of etcd. They now ignore it, and it stops.
 - A stopping node ended its member before its port, looked restarted, and lost its vote just before it became
   absent. The port closes first now.
-- A learner holds no elections, so it reported a dead leader for ever, which would have kept the voters from
-  resuming. Only voters report a leader now.
+- A learner holds no elections, so it reported a dead leader for ever. Only voters report a leader now.
+- The model's first version stalled in 60 of 3,000 runs with intact disks. Most were an older fault: a learner that was
+  removed before it started offered its name again, and etcd refuses the ID derived from it for ever. IDs are random now.
+  The others were removed members that still counted as candidates or voters in the plan.
 
 ## Checks
 
-| break, not committed | caught by |
-| --- | --- |
-| ignore the witnesses | `TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne`: the acknowledged key reads as absent |
-| resume the old member beside a leader | `TestRestartedVoterRejoinsAsANewMember`. Its first version passed, because it rolled back to a member that had already been removed; it now rolls back the current one. |
-
-`go test ./internal/cluster -run RandomFaults -faults 150 -fault-seed N` pauses voters, restarts them on kept,
-old and empty disks, and restarts all of them, while two clients increment a counter. Seeds 4 and 5, at a load
-average of up to 140 on 8 cores, ended at 3,528 (3,527 confirmed, 6 with an unknown outcome) and 3,429 (3,429
-confirmed).
+`go test ./internal/cluster/voters -seeds N` runs the model; 1,800 seeds cover every order of returns for five voters.
+`go test ./internal/cluster -run RandomFaults -faults 150 -fault-seed N` pauses real voters, restarts them on kept,
+old and empty disks, and restarts all of them, while two clients increment a counter.

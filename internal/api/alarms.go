@@ -45,7 +45,7 @@ func (s *Server) listAlarms(role auth.Role) []client.Alarm {
 func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules []recording.RetentionRule) []client.Alarm {
 	nodes := s.describeNodes(storage)
 	alarms := alarmList{}
-	alarms.addOutages(nodes, s.HasQuorum())
+	alarms.addOutages(nodes, s.HasQuorum(), s.DescribeRecovery())
 	alarms.addNodeFaults(nodes)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
@@ -68,7 +68,7 @@ func (s *Server) keepsFootageFor(days float64, rules []recording.RetentionRule) 
 	return len(groups) > 0
 }
 
-func (l *alarmList) addOutages(nodes []client.NodeStatus, hasQuorum bool) {
+func (l *alarmList) addOutages(nodes []client.NodeStatus, hasQuorum bool, recovery string) {
 	var runningCount, writableCount int
 	for _, node := range nodes {
 		if node.Reachable && !node.VoterOnly {
@@ -84,7 +84,8 @@ func (l *alarmList) addOutages(nodes []client.NodeStatus, hasQuorum bool) {
 	}
 	l.add(writableCount < copyCount, client.AlarmNotSaving,
 		"%s: fewer than %d nodes can store them. Cameras keep their footage until they can.", effect, copyCount)
-	l.add(!hasQuorum, client.AlarmQuorumLost, "Quorum is lost: failover and changes do not work.%s", exception)
+	l.add(!hasQuorum, client.AlarmQuorumLost, "Quorum is lost: failover and changes do not work.%s",
+		strings.TrimRight(exception+" "+recovery, " "))
 }
 
 func (l *alarmList) addNodeFaults(nodes []client.NodeStatus) {

@@ -45,6 +45,8 @@ type Config struct {
 	Store     control.Store
 	Nodes     *control.NodeTable
 	HasQuorum func() bool
+	// DescribeRecovery returns the sentences that tell an operator how to regain the quorum.
+	DescribeRecovery func() string
 	// WaitUntilCopied waits until the earlier commits would survive a restore.
 	WaitUntilCopied func(context.Context) error
 	// Health returns what this node reports in its heartbeats.

@@ -71,7 +71,11 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 			Fleet: fleet.New(fleet.Config{Store: controlState}),
 			Nodes: control.NewNodeTable(controltest.NewStore(nodes...), nil, nil), Mesh: state,
 			HasQuorum: func() bool { return state.hasQuorum }, Health: func() mesh.Health { return state.health },
+			DescribeRecovery: func() string { return "Start node3." },
 		}}
+		if !state.hasQuorum {
+			require.Contains(t, server.computeAlarms(viewer, state.storage, state.rules)[0].Message, ". Start node3.")
+		}
 		readKind := func(alarm client.Alarm) client.AlarmKind { return alarm.Kind }
 		require.ElementsMatch(t, test.expected, convertSlice(server.computeAlarms(administrator, state.storage, state.rules), readKind), name)
 		require.NotContains(t, convertSlice(server.computeAlarms(viewer, state.storage, state.rules), readKind), client.AlarmDiskFilling, name)

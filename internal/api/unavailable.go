@@ -9,9 +9,9 @@ import (
 )
 
 // ServeUnavailable serves the API port of a node that has not caught up with the control state, until ctx ends. It
-// serves /livez and the console's files, and answers every other route with 503 and the result of describeRecovery.
-// It uses only Settings, Listener, DefaultCertificate, Nodes, Console and Logger of config.
-func ServeUnavailable(ctx context.Context, config Config, describeRecovery func() string) error {
+// serves /livez and the console's files, and answers every other route with 503 and the result of DescribeRecovery.
+// Of config it also uses Settings, Listener, DefaultCertificate, Nodes, Console and Logger.
+func ServeUnavailable(ctx context.Context, config Config) error {
 	tlsConfig, err := newTLSConfig(config)
 	if err != nil {
 		return err
@@ -23,7 +23,7 @@ func ServeUnavailable(ctx context.Context, config Config, describeRecovery func(
 				s.serveRoute(route, w, r)
 				return
 			}
-			message := "Node " + config.Settings.Name + " has not caught up with the cluster since it started. " + describeRecovery()
+			message := "Node " + config.Settings.Name + " has not caught up with the cluster since it started. " + config.DescribeRecovery()
 			writeError(w, apierror.Errorf(apierror.Unavailable, "%s", strings.TrimSpace(message)))
 		})
 	}

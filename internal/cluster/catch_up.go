@@ -13,10 +13,17 @@ import (
 
 // catchUp brings the node up to date with a quorum, once, and then closes c.catchUpDone.
 func (c *Cluster) catchUp(ctx context.Context) {
+	copiedRevision := c.copies.readNewestRevision()
 	for {
 		err := control.ErrUnavailable
 		if c.HasQuorum() {
 			err = c.publishSelf(ctx)
+		}
+		// A disk from before the second voter has a quorum by itself. Only the data directories can show its age.
+		isOutdated := err == nil && len(c.supervisor.local.getStatus().View.ListVoterNames()) == 1 &&
+			copiedRevision > c.store.mirror.Revision()
+		if c.supervisor.isBehindCopies.Store(isOutdated); isOutdated {
+			err = control.ErrUnavailable
 		}
 		if err == nil {
 			c.copies.start(ctx, &c.tasks)
@@ -70,11 +77,18 @@ func isClosed(channel <-chan struct{}) bool {
 }
 
 // DescribeRecovery tells the operator which nodes a cluster with no quorum needs, and how to go on without them.
-// It is empty while there is a quorum.
+// It is empty while the operator has nothing to do.
 func (c *Cluster) DescribeRecovery() string { return c.supervisor.describeRecovery() }
 
 func (s *supervisor) describeRecovery() string {
 	const command = "stop one running node, run `fieldcam cluster restore` on it, and start it again."
+	if self, _ := s.store.nodes.Get(s.store.endpoints.self); s.store.isAheadOfEtcd() {
+		return fmt.Sprintf("The voters have lost confirmed changes that %[1]s still has, so deletion is paused. "+
+			"Stop all nodes, run `fieldcam cluster restore` on %[1]s, and start them again.", self.Name)
+	}
+	if s.isBehindCopies.Load() {
+		return "Its state_directory is older than its data directories. Start the other nodes. To go on without them, " + command
+	}
 	missing := s.missingNodes.Load()
 	if missing == nil || s.store.endpoints.hasQuorum() {
 		return ""

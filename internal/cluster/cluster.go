@@ -111,6 +111,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.store.aheadRevision.Store(int64(local.getRecord().AheadRevision))
 	prober := newProber(c.store, local)
 	c.supervisor = &supervisor{
 		store: c.store, local: local, prober: prober, logger: logger,
@@ -137,6 +138,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 	c.tasks.Go(func() { c.store.followChanges(ctx) })
 	c.tasks.Go(func() { c.persistPeriodically(ctx) })
 	c.tasks.Go(func() { c.catchUp(ctx) })
+	c.tasks.Go(func() { c.store.checkDivergencePeriodically(ctx) })
 	c.tasks.Go(func() {
 		if errors.Is(c.supervisor.run(ctx), ErrRemoved) {
 			close(c.removed)
@@ -164,7 +166,7 @@ func (c *Cluster) Close() error {
 	if c.isRemoved() {
 		return errors.Join(err, c.eraseSecrets(), c.directory.Close())
 	}
-	return errors.Join(err, c.saveState(), c.directory.Close())
+	return errors.Join(err, c.supervisor.saveAheadRevision(), c.saveState(), c.directory.Close())
 }
 
 // Store returns the control state.
@@ -183,8 +185,8 @@ func (c *Cluster) Self() control.NodeInfo {
 // Secrets returns the keys that all nodes share.
 func (c *Cluster) Secrets() Secrets { return c.store.secrets }
 
-// HasQuorum reports whether the node has recently reached an etcd member that has a leader.
-func (c *Cluster) HasQuorum() bool { return c.store.endpoints.hasQuorum() }
+// HasQuorum reports whether the node has recently reached an etcd member that has a leader and all commits.
+func (c *Cluster) HasQuorum() bool { return c.store.endpoints.hasQuorum() && !c.store.isAheadOfEtcd() }
 
 // IsSettled reports whether etcd has a leader and its full number of voters.
 func (c *Cluster) IsSettled() bool { return c.supervisor.settled.Load() }

@@ -5,6 +5,7 @@
 //	cluster.go                 Open, Close and the accessors
 //	store.go, endpoints.go     control.Store on any voter, with retries
 //	follow.go                  keeps the copy of the control state current
+//	catch_up.go, divergence.go whether that copy can be trusted
 //	probes.go, supervisor.go   the once-a-second exchange of statuses, and what follows from it
 //	local_member.go, leader.go this node's etcd member, and the tasks of the leader
 //	found.go, restore.go       a new cluster, and one from a backup

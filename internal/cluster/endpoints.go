@@ -96,6 +96,12 @@ func (e *endpoints) recordLeaderSeen() {
 	e.leaderSeenAt = time.Now()
 }
 
+func (e *endpoints) hasSeenLeader() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return !e.leaderSeenAt.IsZero()
+}
+
 func (e *endpoints) hasQuorum() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

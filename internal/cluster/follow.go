@@ -26,7 +26,7 @@ func (s *store) followChanges(ctx context.Context) {
 		group.Go(func() {
 			for timeout := minPollTimeout; ctx.Err() == nil; {
 				start := time.Now()
-				succeeded := s.pollOneMember(ctx, timeout, &followed)
+				succeeded := s.endpoints.hasSeenLeader() && s.pollOneMember(ctx, timeout, &followed)
 				if time.Since(start) < timeout || timeout >= maxPollTimeout {
 					timeout = minPollTimeout
 				} else if s.endpoints.hasQuorum() {
@@ -52,19 +52,22 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 		changes, err := candidate.service.WaitForChanges(ctx, s.mirror.Revision())
 		if err != nil {
 			s.endpoints.recordFailure(candidate.node)
-		} else {
-			s.applyChanges(changes)
 		}
+		succeeded := err == nil && s.applyChanges(changes)
 		followed.Delete(candidate.node)
-		return err == nil
+		return succeeded
 	}
 	return false
 }
 
-// applyChanges applies what the mirror lacks. The mirror's revision never falls.
-func (s *store) applyChanges(changes member.Changes) {
+// applyChanges applies what the mirror lacks, and returns false if it refuses the changes. The mirror's revision never
+// falls.
+func (s *store) applyChanges(changes member.Changes) bool {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
+	if s.isAheadOfEtcd() && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == member.GetLineage(s.mirror.Revision())) {
+		return false
+	}
 	if changes.Snapshot != nil && changes.Snapshot.Revision > s.mirror.Revision() {
 		s.mirror.Replace(*changes.Snapshot)
 	}
@@ -73,6 +76,7 @@ func (s *store) applyChanges(changes member.Changes) {
 			s.mirror.Apply(update)
 		}
 	}
+	return true
 }
 
 // copyFrom catches up with another node's copy of the control state. It needs no quorum.

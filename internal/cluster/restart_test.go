@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
@@ -152,6 +153,45 @@ func TestOneOfTwoVotersResumesBesideTheRunningOne(t *testing.T) {
 	}
 }
 
+func TestMirrorAheadOfEtcdPausesDeletionAndSurvivesForARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	rolledBack, ahead := c.nodes[:3], c.nodes[3]
+	var rollBacks []func()
+	for _, n := range rolledBack {
+		rollBacks = append(rollBacks, n.copyDisk())
+	}
+	for range 20 {
+		ahead.putValue("hold", "acknowledged")
+	}
+	crashTogether(rolledBack...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+	startTogether(rolledBack...)
+
+	ahead.waitForRecoveryText("lost confirmed changes that node4 still has")
+	assert.False(t, ahead.HasQuorum())
+	require.ErrorIs(t, ahead.Store().Sync(t.Context()), control.ErrUnavailable)
+	require.Eventually(t, func() bool {
+		_, _ = ahead.store.endpoints.callAny(t.Context(), 0, ahead.store.newExecuteCall(nil, false)) // This raises etcd's revision.
+		outcome, err := ahead.store.endpoints.callAny(t.Context(), 1, func(ctx context.Context, service memberService) (member.Outcome, error) {
+			return service.Read(ctx, []string{control.RestoreSchema.Key("")})
+		})
+		return err == nil && outcome.Entries[0].Exists() && outcome.Revision > ahead.store.mirror.Revision()
+	}, testTimeout, testPollInterval)
+	ahead.stop()
+	ahead.start()
+	assert.False(t, ahead.HasCaughtUp(), "etcd has passed the mirror's revision, with other commits")
+
+	crashTogether(c.nodes...)
+	require.NoError(t, ahead.restoreState("", false))
+	startTogether(c.nodes...)
+	for _, n := range c.nodes {
+		require.Eventually(t, func() bool { return n.HasCaughtUp() && n.getCachedValue("hold") != "" }, testTimeout, testPollInterval)
+	}
+}
+
 func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
@@ -169,6 +209,32 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
 	first.start()
 	assert.NotEqual(t, foundingName, first.getStatus().MemberName)
 	assert.Equal(t, "acknowledged", first.getValue("key"))
+}
+
+func TestDiskFromBeforeTheOthersJoinedDoesNotPrevailByStartingFirst(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	first := c.nodes[0]
+	first.stop()
+	rollBack := first.copyDisk()
+	first.start()
+	startTogether(c.joinNode(""), c.joinNode(""))
+	c.waitUntilSettled()
+	first.putValue("key", "acknowledged")
+	require.NoError(t, first.WaitUntilCopied(t.Context()))
+	crashTogether(c.nodes...)
+
+	rollBack()
+	first.start()
+	first.waitForRecoveryText("older than its data directories")
+	assert.False(t, first.HasCaughtUp())
+
+	startTogether(c.nodes[1:]...)
+	c.waitUntilSettled()
+	for _, n := range c.nodes {
+		require.Eventually(t, n.HasCaughtUp, testTimeout, testPollInterval)
+		assert.Equal(t, "acknowledged", n.getValue("key"))
+	}
 }
 
 func TestLearnerOfADeadLeaderReportsNoQuorum(t *testing.T) {

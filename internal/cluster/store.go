@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -30,6 +31,8 @@ type store struct {
 	endpoints   *endpoints
 	// applyMutex makes comparing an update with the mirror's revision and applying it atomic.
 	applyMutex sync.Mutex
+	// aheadRevision is the mirror's revision when it was found to be ahead of etcd, or 0.
+	aheadRevision atomic.Int64
 }
 
 func loadMirror(snapshot control.Update) *control.Mirror {
@@ -161,7 +164,7 @@ func splitOps(ops []control.Op) iter.Seq[[]control.Op] {
 }
 
 func (s *store) readKeys(ctx context.Context, keys []string) (member.Outcome, error) {
-	return s.endpoints.callAny(ctx, len(keys), func(ctx context.Context, service memberService) (member.Outcome, error) {
+	return s.callEtcd(ctx, len(keys), func(ctx context.Context, service memberService) (member.Outcome, error) {
 		return service.Read(ctx, keys)
 	})
 }
@@ -170,8 +173,12 @@ func (s *store) executeOps(ctx context.Context, ops []control.Op, independent bo
 	if err := control.ValidateCommit(ops); err != nil {
 		return member.Outcome{}, err
 	}
+	return s.callEtcd(ctx, len(ops), s.newExecuteCall(ops, independent))
+}
+
+func (s *store) newExecuteCall(ops []control.Op, independent bool) memberCall {
 	transaction := member.Transaction{ID: rand.Text(), Base: s.mirror.Revision(), Ops: ops, Independent: independent}
-	return s.endpoints.callAny(ctx, len(ops), func(ctx context.Context, service memberService) (member.Outcome, error) {
+	return func(ctx context.Context, service memberService) (member.Outcome, error) {
 		return service.Execute(ctx, transaction)
-	})
+	}
 }

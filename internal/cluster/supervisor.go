@@ -13,6 +13,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/wait"
 )
@@ -41,6 +42,8 @@ type supervisor struct {
 	settled atomic.Bool
 	// converged is also true if only nodes that are down could complete the set.
 	converged atomic.Bool
+	// isBehindCopies is true while the only voter lacks commits that this node's data directories have.
+	isBehindCopies atomic.Bool
 	// missingNodes holds the nodes that an election needs. It is nil while there is a leader.
 	missingNodes atomic.Pointer[[]control.NodeID]
 }
@@ -55,7 +58,7 @@ func (s *supervisor) run(ctx context.Context) error {
 			warnings.Do(func() { s.logger.Warn("cluster membership problem; retrying", "error", err) })
 		}
 		if recovery := s.describeRecovery(); recovery != "" && time.Since(s.prober.startedAt) >= startTimeout {
-			quorumWarnings.Do(func() { s.logger.Warn("etcd has no quorum", "recovery", recovery) })
+			quorumWarnings.Do(func() { s.logger.Warn("the control state is unavailable", "recovery", recovery) })
 		}
 		status := s.prober.getOwnStatus()
 		// A voter keeps voting until the leader has taken it out of the quorum.
@@ -101,7 +104,16 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, nodes, answers))
 	available := slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
 	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, available, answers))
-	return changed, errors.Join(copyErr, memberErr, leaderErr, s.prober.checkInbound())
+	return changed, errors.Join(copyErr, memberErr, leaderErr, s.saveAheadRevision(), s.prober.checkInbound())
+}
+
+// saveAheadRevision keeps a divergence known after etcd's revision has passed the mirror's.
+func (s *supervisor) saveAheadRevision() error {
+	revision := control.Revision(s.store.aheadRevision.Load())
+	if revision == s.local.getRecord().AheadRevision {
+		return nil
+	}
+	return s.local.updateRecord(func(record *statedir.Membership) { record.AheadRevision = revision })
 }
 
 func hasLeader(statuses map[control.NodeID]voters.Status) bool {

@@ -30,6 +30,7 @@ func (n *node) buildAPI() error {
 		Store:              n.cluster.Store(),
 		Nodes:              n.cluster.Nodes(),
 		HasQuorum:          n.cluster.HasQuorum,
+		DescribeRecovery:   n.cluster.DescribeRecovery,
 		WaitUntilCopied:    n.cluster.WaitUntilCopied,
 		Health:             n.getHealth,
 		Mesh:               n.mesh,

@@ -32,8 +32,8 @@ func (n *node) waitUntilCaughtUp(ctx context.Context) error {
 		defer stop()
 		return api.ServeUnavailable(serving, api.Config{
 			Settings: n.settings, Listener: listener, DefaultCertificate: n.cluster.GetHTTPSCertificate,
-			Nodes: n.cluster.Nodes(), Console: web.Files, Logger: n.logger,
-		}, n.cluster.DescribeRecovery)
+			Nodes: n.cluster.Nodes(), DescribeRecovery: n.cluster.DescribeRecovery, Console: web.Files, Logger: n.logger,
+		})
 	})
 	if err = n.cluster.WaitUntilCaughtUp(serving); errors.Is(err, context.Canceled) {
 		err = nil

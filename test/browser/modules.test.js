@@ -47,12 +47,14 @@ test("a race passes over failed and silent addresses and aborts the other attemp
     signals[address] = signal;
     signal.onabort = () => reject(new Error("aborted"));
     if (address === "failed") reject(new Error("refused"));
+    if (address === "waiting") reject(Object.assign(new Error("waiting for node3"), { status: 503 }));
     if (address === "working") resolve("response");
   });
   const winner = await raceAddresses(["failed", "silent", "working", "unused"], attempt, { delayMs: 1, timeoutMs: 60_000 });
   assert.deepEqual(winner, { address: "working", result: "response" });
   assert.deepEqual([signals.silent.aborted, signals.working.aborted, signals.unused], [true, false, undefined]);
   await assert.rejects(raceAddresses(["failed", "silent"], attempt, { delayMs: 1, timeoutMs: 5 }), /aborted/);
+  await assert.rejects(raceAddresses(["waiting", "failed"], attempt, { delayMs: 1, timeoutMs: 60_000 }), /waiting for node3/);
 });
 
 test("records are reassembled from chunks of any size", () => {

@@ -90,8 +90,7 @@ func formatAgentArguments(camera string, more ...string) []string {
 	return append([]string{"agent", "--key-file", camera + ".key", "--spool-dir", camera + ".spool"}, more...)
 }
 
-// writeReleasedState runs a released cluster and its agents, and leaves them as a power loss would.
-func (u *upgrade) writeReleasedState() (stored storedState) {
+func (u *upgrade) startReleasedCluster() {
 	u.runCommand(u.released, "cluster", "init", "--config", formatConfigName(0))
 	profileText, err := os.ReadFile(filepath.Join(u.directory, ".config", "fieldcam", "profile.json"))
 	require.NoError(u.t, err)
@@ -101,7 +100,11 @@ func (u *upgrade) writeReleasedState() (stored storedState) {
 	u.writeFile("token", u.token)
 	u.joinNodes(u.released)
 	u.writeFile("ca.pem", u.runCommand(u.released, "cluster", "ca", "--config", formatConfigName(0)))
+}
 
+// writeReleasedState runs a released cluster and its agents, and leaves them as a power loss would.
+func (u *upgrade) writeReleasedState() (stored storedState) {
+	u.startReleasedCluster()
 	for _, camera := range []string{"recorded", "interrupted", "offline"} {
 		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
 	}

@@ -17,7 +17,8 @@ export async function pollRepeatedly(poll, { getIntervalMs, onError, signal }) {
 
 /**
  * Attempts the addresses in order, starting the next after a failure or delayMs, and resolves with
- * the first success. The other attempts are aborted. It rejects with the last error if all fail.
+ * the first success. The other attempts are aborted. If all fail, it rejects with the last error that has an
+ * HTTP status, since that states a reason, or else with the last error.
  * @template T
  * @param {string[]} addresses
  * @param {(address: string, signal: AbortSignal) => Promise<T>} attempt
@@ -30,6 +31,8 @@ export function raceAddresses(addresses, attempt, { delayMs, timeoutMs }) {
     /** @type {Set<AbortController>} */
     const running = new Set();
     let delayTimer = 0;
+    /** @type {unknown} */
+    let responseError;
     const startNext = async () => {
       clearTimeout(delayTimer);
       const address = remaining.shift();
@@ -45,7 +48,8 @@ export function raceAddresses(addresses, attempt, { delayMs, timeoutMs }) {
         for (const other of running) other.abort();
       } catch (error) {
         running.delete(controller);
-        if (running.size + remaining.length === 0) reject(error);
+        if (error instanceof Error && "status" in error && error.status) responseError = error;
+        if (running.size + remaining.length === 0) reject(responseError ?? error);
       }
       clearTimeout(timeoutTimer);
       startNext();

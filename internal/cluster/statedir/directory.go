@@ -47,6 +47,8 @@ type Membership struct {
 	Position   voters.DiskPosition
 	// Committed is at or after every commit that the node's discarded members took part in.
 	Committed voters.LogPosition
+	// AheadRevision is the revision at which the node's state was found to be ahead of etcd, or 0.
+	AheadRevision control.Revision
 }
 
 // ReadState reads the state in the control directory at path, which may be in use.

@@ -53,9 +53,7 @@ func (s *modelMembership) applyEntry(entry *raftpb.Entry) *raftpb.ConfChange {
 }
 
 func (s *modelMembership) getConfiguration() Configuration {
-	configuration := Status{View: View{Members: s.members}}.summarizeView().Configurations[0]
-	configuration.RemovedCount = len(s.removed)
-	return configuration
+	return Configuration{Voters: View{Members: s.members}.ListVoterNames(), RemovedCount: len(s.removed)}
 }
 
 // modelNode runs the raft library as etcd does, on a disk in memory.

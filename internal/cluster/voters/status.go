@@ -59,6 +59,17 @@ func (v View) FindMember(name string) (Member, bool) {
 	return v.Members[index], true
 }
 
+// ListVoterNames returns the names of the members that are not learners, in ascending order.
+func (v View) ListVoterNames() (names []string) {
+	for _, member := range v.Members {
+		if !member.Learner {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // DiskPosition describes the history of a node's member.
 type DiskPosition struct {
 	// JoinIndex is a log index at or after the addition of the node's member.
@@ -114,12 +125,5 @@ func (s Status) getLog() (log Log, known bool) {
 
 // summarizeView returns a Log that holds only the voters in s.View.
 func (s Status) summarizeView() Log {
-	var names []string
-	for _, member := range s.View.Members {
-		if !member.Learner {
-			names = append(names, member.Name)
-		}
-	}
-	slices.Sort(names)
-	return Log{MemberName: s.MemberName, Configurations: []Configuration{{Voters: names}}}
+	return Log{MemberName: s.MemberName, Configurations: []Configuration{{Voters: s.View.ListVoterNames()}}}
 }

@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/voters"
+	"example.com/fieldcam/internal/wait"
+)
+
+const divergenceCheckInterval = time.Second
+
+// errAheadOfEtcd takes more than one old disk. etcd then issues the mirror's revisions again, for other changes.
+var errAheadOfEtcd = fmt.Errorf("%w: etcd has lost commits that this node's mirror holds", control.ErrUnavailable)
+
+// isAheadOfEtcd reports whether the mirror holds commits that etcd has lost. It then stays unchanged, as the source
+// for a restore, and the node makes no request to etcd. A new lineage ends that.
+func (s *store) isAheadOfEtcd() bool {
+	revision := control.Revision(s.aheadRevision.Load())
+	return revision != 0 && member.GetLineage(revision) == member.GetLineage(s.mirror.Revision())
+}
+
+// predatesSecondVoter reports whether view has one voter and the node table has more. Such a member elects itself,
+// and its state is not the cluster's.
+func (s *store) predatesSecondVoter(view voters.View) bool {
+	listed := slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return !node.Voter })
+	return len(view.ListVoterNames()) == 1 && len(listed) > 1
+}
+
+// callEtcd makes a linearizable request, whose revision is at least that of every earlier commit.
+func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (member.Outcome, error) {
+	if s.isAheadOfEtcd() {
+		return member.Outcome{}, errAheadOfEtcd
+	}
+	mirrored, running := s.mirror.Revision(), s.endpoints.local.Load()
+	outcome, err := s.endpoints.callAny(ctx, keyCount, call)
+	switch {
+	case err != nil || outcome.Revision >= mirrored:
+		return outcome, err
+	case member.GetLineage(outcome.Revision) != member.GetLineage(mirrored):
+		return member.Outcome{}, fmt.Errorf("%w: the voter that answered has yet to follow the restore", control.ErrUnavailable)
+	case running != nil && s.predatesSecondVoter(running.View()):
+		return member.Outcome{}, fmt.Errorf("%w: this node's etcd member is from an old disk", control.ErrUnavailable)
+	}
+	s.aheadRevision.Store(int64(mirrored))
+	return member.Outcome{}, errAheadOfEtcd
+}
+
+// checkDivergencePeriodically pauses deletion on all nodes while this node is ahead of etcd, which may lack a hold.
+func (s *store) checkDivergencePeriodically(ctx context.Context) {
+	for wait.Sleep(ctx, divergenceCheckInterval) == nil {
+		if s.endpoints.hasQuorum() && s.Sync(ctx) != nil && s.isAheadOfEtcd() {
+			pause := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()}).IfRevision(0)
+			_, _ = s.endpoints.callAny(ctx, 1, s.newExecuteCall([]control.Op{pause}, false)) // The next check repeats it.
+		}
+	}
+}

@@ -1,0 +1,34 @@
+//go:build release
+
+package upgrade
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/sim/localcluster/clustertest"
+)
+
+// rollingCommit is the oldest release whose nodes work beside the current ones.
+const rollingCommit = "8e56d09"
+
+func TestNodesUpgradeOneAtATimeWhileCamerasRecord(t *testing.T) {
+	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
+	u.buildRelease(rollingCommit)
+	u.encodeClip("clip.mp4", "320x180")
+	u.startReleasedCluster()
+	for index := range nodeCount {
+		camera := fmt.Sprint("camera", index)
+		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
+		agent := u.startProcess(u.released, formatAgentArguments(camera, "--source", "clip.mp4")...)
+		u.waitUntil("the agent has uploaded video", func() bool { return u.replayCamera(u.released, camera) != "" })
+		u.stopProcesses(syscall.SIGTERM, u.nodes[index])
+		u.nodes[index] = u.startProcess(u.current, "node", "--config", formatConfigName(index))
+		u.waitUntilReady(u.released)
+		require.NoError(t, agent.Wait())
+		require.Equal(t, clipFrameCount, u.countFrames(u.replayCamera(u.released, camera)), camera)
+	}
+}
