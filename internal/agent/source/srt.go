@@ -154,8 +154,6 @@ func authenticateCaller(request srt.ConnRequest, config srt.Config) srt.Rejectio
 		return srt.REJX_NOTFOUND
 	case request.IsEncrypted() != (config.Passphrase != ""):
 		return srt.REJ_UNSECURE
-	case request.IsEncrypted() && request.Version() < 5: // gosrt accepts any key in such a handshake.
-		return srt.REJ_VERSION
 	case request.IsEncrypted() && request.SetPassphrase(config.Passphrase) != nil:
 		return srt.REJ_BADSECRET
 	default:

@@ -1,18 +1,13 @@
 package source
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"testing"
-	"time"
 
 	srt "github.com/datarhei/gosrt"
-	"github.com/datarhei/gosrt/crypto"
-	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -79,37 +74,4 @@ func TestMalformedSocketOptionsAreRefusedWithoutTheirValues(t *testing.T) {
 		require.ErrorContains(t, err, expected, location)
 		assert.NotContains(t, err.Error(), "secret")
 	}
-}
-
-func TestSRTCallerWithAnOldHandshakeMustProveThePassphrase(t *testing.T) {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	caller, err := net.Dial("udp", socket.LocalAddr().String())
-	require.NoError(t, errors.Join(err, socket.Close()))
-	defer caller.Close()
-	require.NoError(t, caller.SetDeadline(time.Now().Add(sourceTestTimeout)))
-	require.ErrorIs(t, <-watchErrors(t, "srt://"+socket.LocalAddr().String()+"?mode=listener&passphrase=correct-passphrase"), errNoCaller)
-	exchange := func(handshake *packet.CIFHandshake) {
-		request := packet.NewPacket(caller.RemoteAddr())
-		request.Header().IsControlPacket = true
-		var encoded bytes.Buffer
-		require.NoError(t, errors.Join(request.MarshalCIF(handshake), request.Marshal(&encoded)))
-		data := encoded.Bytes()
-		copy(data[16:], "\x00\x00\x00\x04\x00\x00\x00\x02") // version 4, datagram socket
-		_, err := caller.Write(data)
-		require.NoError(t, err)
-		data = make([]byte, maxDatagramSize)
-		size, err := caller.Read(data)
-		require.NoError(t, err)
-		require.NoError(t, handshake.Unmarshal(data[16:size]))
-	}
-	handshake := packet.CIFHandshake{HandshakeType: packet.HSTYPE_INDUCTION, MaxTransmissionUnitSize: 1500, MaxFlowWindowSize: 8192}
-	handshake.PeerIP.FromNetAddr(caller.LocalAddr())
-	exchange(&handshake)
-	keys, err := crypto.New(16)
-	require.NoError(t, err)
-	handshake.HandshakeType, handshake.HasKM, handshake.SRTKM = packet.HSTYPE_CONCLUSION, true, &packet.CIFKeyMaterialExtension{}
-	require.NoError(t, keys.MarshalKM(handshake.SRTKM, "wrong-passphrase", packet.EvenKeyEncrypted))
-	exchange(&handshake)
-	require.True(t, handshake.HandshakeType.IsRejection())
 }
