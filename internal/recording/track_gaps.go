@@ -58,7 +58,8 @@ func (c *coverage) isTrackGap(series media.Series, interval Interval) bool {
 	case StateNotUploaded, StateExpired, StateNeverConnected:
 		return isExpected
 	case StateNeverCaptured, StateUnknown:
-		return isExpected && interval.End.Sub(interval.Start) > maxAudioPacketDuration
+		return isExpected && (interval.End.Sub(interval.Start) > maxAudioPacketDuration ||
+			slices.ContainsFunc(classifySpans(c.readable.Overlapping(sequences), nil).holes, interval.Overlaps))
 	case StateUnavailable:
 		return series.IsContinuous() || slices.ContainsFunc(listSpanTimes(c.missing, series), interval.Overlaps)
 	case StateLost:

@@ -5,12 +5,14 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -68,4 +70,17 @@ func TestMissingAudioIsAGapInReplayAndManifest(t *testing.T) {
 	c.restartNode(3, vfs.NewMem())
 	c.waitForRepair()
 	requireAudioGap(StateLost)
+}
+
+func TestShortTimeWithoutAudioIsAGapOnlyIfAPacketIsMissing(t *testing.T) {
+	stream := storetest.NewStream(1)
+	c := coverage{isComplete: true, isExhaustive: true, backlog: Backlog{ReportedAt: stream.Time(1000)}}
+	for i, frame := range newAudioFrames(stream, 0, 49) {
+		if frame.CaptureTime = stream.Start.Add(time.Duration(i+1) * 20 * time.Millisecond); i != 24 {
+			c.readable = c.readable.Add(store.NewSpan(&frame))
+		}
+	}
+	gaps := c.listTrackGaps(stream.Times(0, 10), media.SeriesByPriority[:])
+	require.Len(t, gaps, 1)
+	require.True(t, gaps[0].Contains(stream.Time(5)), "gap: %v", gaps[0])
 }
