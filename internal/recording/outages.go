@@ -49,7 +49,7 @@ func (t *outageTracker) isDown(node mesh.NodeID) bool {
 type outageTrackerKey struct{}
 
 // includeSuspects returns a context whose requests also go to suspected nodes, and last until those are down.
-// It is for a retry that no other node can answer: under overload, nearly every request meets a suspicion.
+// It is for a request that no other node can answer: under overload, nearly every request meets a suspicion.
 func (t *outageTracker) includeSuspects(ctx context.Context) context.Context {
 	return context.WithValue(ctx, outageTrackerKey{}, t)
 }

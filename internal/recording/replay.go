@@ -184,11 +184,7 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 			r.skipUnavailable(span, &request)
 			continue
 		}
-		readContext := ctx
-		if retryCount > 0 {
-			readContext = r.service.outages.includeSuspects(ctx)
-		}
-		if err = r.readFromAny(readContext, holders, &request, visit); err == nil {
+		if err = r.readFromAny(ctx, holders, &request, visit); err == nil {
 			retryCount = 0
 			continue
 		}
@@ -207,8 +203,9 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 // refreshCoverage fails if a partition has begun since the replay did and outlasts maxPartitionWait, so
 // that the client continues on another node and does not take the rest for a gap.
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
+	ctx = r.service.outages.includeSuspects(ctx)
 	if r.coverage.isPartitioned {
-		r.coverage, err = r.service.fetchCoverage(r.service.outages.includeSuspects(ctx), r.camera)
+		r.coverage, err = r.service.fetchCoverage(ctx, r.camera)
 		return err
 	}
 	if r.coverage, err = r.service.waitForCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned {
@@ -226,7 +223,10 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 		defer r.waitForStartingReplays()
 		defer r.reportStart()
 	}
-	for _, holder := range holders {
+	for index, holder := range holders {
+		if index == len(holders)-1 {
+			ctx = r.service.outages.includeSuspects(ctx)
+		}
 		if err = r.service.readFromHolder(ctx, holder, request, frameLimit, visit); err != nil && ctx.Err() == nil {
 			r.service.metrics.holderErrors.Inc()
 		}
