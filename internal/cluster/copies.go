@@ -71,8 +71,9 @@ func (c *stateCopies) readNewestRevision() (newest control.Revision) {
 // start first merges the copies, so that a node serves no request from a state older than its disks'.
 func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
 	for _, directory := range c.directories {
-		if c.store.endpoints.hasQuorum() {
-			_ = c.mergeIfRestored(ctx, directory) // keepCurrent retries and logs.
+		// keepCurrent retries and logs other errors, so that a failed disk does not keep the node down.
+		for err := control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
+			err = c.mergeIfRestored(ctx, directory)
 		}
 		tasks.Go(func() { c.keepCurrent(ctx, directory) })
 	}

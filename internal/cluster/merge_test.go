@@ -1,10 +1,14 @@
 package cluster
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -138,4 +142,22 @@ func TestDataDirectoryThatReturnsAfterARestoreBringsTheNodeTable(t *testing.T) {
 		names = append(names, node.Name)
 	}
 	assert.Equal(t, []string{restoring.config.Name, returning.config.Name, rejoined.config.Name, added.config.Name}, names)
+}
+
+func TestStartWaitsForAQuorumToMergeACopyFromBeforeARestore(t *testing.T) {
+	t.Parallel()
+	n := newTestCluster(t, "").nodes[0]
+	isolated, err := loadStore(n.config)
+	require.NoError(t, err)
+	copies, err := newStateCopies(Config{Node: n.config, Logger: n.logger}, isolated)
+	require.NoError(t, err)
+	content, err := copies.codec.Encode(control.Update{Revision: 1})
+	require.NoError(t, errors.Join(err, copies.codec.Write(n.config.Storage.DataDirectories[0], content)))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	var tasks sync.WaitGroup
+	copies.start(ctx, &tasks)
+	assert.Error(t, ctx.Err(), "start returned without the merge")
+	tasks.Wait()
 }
