@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
 )
@@ -113,7 +115,7 @@ func saveDownload(in invocation, path string, startDownload func() (*client.Down
 	if err != nil {
 		return path, fmt.Errorf("download %s: %w", path, err)
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := errors.Join(file.CloseAtomicallyReplace(), statedir.SyncParent(path)); err != nil {
 		return path, err
 	}
 	return path, in.printResult(map[string]any{"path": path, "size_bytes": size}, func(table textTable) {

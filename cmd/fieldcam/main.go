@@ -32,6 +32,10 @@ func main() {
 	refuseRepeatedFlags(rootCommand)
 	err := rootCommand.ExecuteContext(ctx)
 	stop()
+	// Redirected output may be the only copy of a key, and some file systems report a full disk only here.
+	if info, statErr := os.Stdout.Stat(); statErr == nil && info.Mode().IsRegular() {
+		err = errors.Join(err, os.Stdout.Sync())
+	}
 	if err == nil {
 		return
 	}

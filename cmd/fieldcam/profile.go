@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/cluster/statedir"
 )
 
 const (
@@ -208,6 +209,9 @@ func saveProfile(connection profile) (string, error) {
 	}
 	if err == nil {
 		err = renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	}
+	if err == nil {
+		err = statedir.SyncParent(path)
 	}
 	if err != nil {
 		return "", fmt.Errorf("save profile: %w", err)

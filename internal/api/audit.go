@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -78,7 +79,7 @@ func (c *call) auditAccess(action string, camera *fleet.Camera, detail string) {
 	c.server.Audit.Record(c.newEvent(action, camera, detail))
 }
 
-// auditChange records an event that must be on a second node before the response is sent. It does
+// auditChange records an event for whose sync the response waits. It does
 // so even if the client has gone.
 func (c *call) auditChange(action string, camera *fleet.Camera, detail string) {
 	c.recordChange(c.newEvent(action, camera, detail))
@@ -104,8 +105,13 @@ func (c *call) waitForAudit() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
 		defer cancel()
 		c.server.Audit.WaitUntilDurable(ctx)
-		if c.request.Method != http.MethodGet {
-			_ = c.server.WaitUntilCopied(ctx) // The change has taken effect, and the other nodes copy it too.
+		err := c.server.Audit.CommitEvents(ctx)
+		if c.request.Method != http.MethodGet && c.server.HasQuorum() {
+			err = errors.Join(err, c.server.WaitUntilCopied(ctx))
+		}
+		// The request has taken effect, and its response may hold a secret that is shown only once.
+		if err != nil {
+			c.server.Logger.Warn("replying before the audit log or the copy of the control state is synced", "error", err)
 		}
 	}
 }

@@ -61,7 +61,7 @@ func (s *Server) createSignInLink(c *call, request client.SignInLinkRequest) (cl
 	if err != nil {
 		return client.Link{}, err
 	}
-	c.auditAccess("session.link", nil, "valid for "+lifetime.String())
+	c.auditChange("session.link", nil, "valid for "+lifetime.String())
 	return client.Link{URL: formatSignInURL(code)}, nil
 }
 

@@ -77,9 +77,8 @@ func writeValue(path string, value any) error {
 
 // replaceFile replaces a file atomically and durably. Only its owner can read it.
 func replaceFile(path string, data []byte) error {
-	parent := filepath.Dir(path)
 	// renameio.WriteFile would keep the permissions of an existing file.
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(parent), renameio.WithStaticPermissions(0o600))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}
@@ -89,8 +88,11 @@ func replaceFile(path string, data []byte) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return errors.Join(err, file.Cleanup())
 	}
-	return syncDirectory(parent)
+	return SyncParent(path)
 }
+
+// SyncParent makes the directory entry of path durable.
+func SyncParent(path string) error { return syncDirectory(filepath.Dir(path)) }
 
 func syncDirectory(path string) error {
 	directory, err := os.Open(path)
