@@ -133,7 +133,9 @@ func (n *localNode) beginFault(action plan.Action, start media.Instant) (faultIn
 	default:
 		err = n.cluster.Partition(n.index)
 	}
-	n.record.Faults = append(n.record.Faults, history.Fault{Type: string(action.Type), Start: start, End: media.Never})
+	n.record.Faults = append(n.record.Faults, history.Fault{
+		Type: string(action.Type), Start: start, End: media.Never, BytesPerSecond: newDegradation(action.Event).BytesPerSecond,
+	})
 	return len(n.record.Faults) - 1, err
 }
 

@@ -43,6 +43,9 @@ type installedRun struct{ *run }
 // RunInstalled runs one share of spec. It adds cameras in a new group, whose recordings expire, and
 // revokes them at the end. It changes nothing else: node events are left to the operator.
 func RunInstalled(ctx context.Context, spec *scenario.Scenario, options InstalledOptions) (*Result, error) {
+	if options.Share.Count > 1 && spec.HasEvent(scenario.SiteLimit) {
+		return nil, fmt.Errorf("the queue of a %s event needs one load host, and the run has %d", scenario.SiteLimit, options.Share.Count)
+	}
 	api, err := client.New(options.Client)
 	if err != nil {
 		return nil, err
@@ -60,7 +63,7 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 		clear(r.cells)
 	}
 	r.target, r.api, r.clientConfig, r.idleTime = r, api, options.Client, finalStatusTime
-	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, OnTick: r.recordLag})
+	r.emulator = emulator.New(emulator.Config{IsRemote: true, Cells: r.cells, Site: r.site, OnTick: r.recordLag})
 	for _, node := range nodes {
 		r.addNode(node.Address)
 	}

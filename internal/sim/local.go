@@ -102,6 +102,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 	emulatorConfig := emulator.Config{
 		DirectLanding: spec.Landing == scenario.LandingDirect,
 		Cells:         r.cells,
+		Site:          r.site,
 		NodePorts:     map[netip.AddrPort]*link.NodePort{},
 		OnTick:        r.recordLag,
 	}
@@ -182,6 +183,9 @@ func (r *localRun) completeHistory(ctx context.Context) error {
 		return err
 	}
 	r.recordFinalNodeStates()
+	for _, n := range r.processes {
+		r.recordBottleneck(link.Usage{ServedBytes: float64(r.cluster.Port(n.index).CountLimitedBytes()), CapacityBytes: n.sumPortCapacity(r.history.End)})
+	}
 	if r.options.HistoryDirectory == "" {
 		return nil
 	}

@@ -63,6 +63,7 @@ type run struct {
 	clientConfig client.Config
 	emulator     *emulator.Emulator
 	cells        link.Cells
+	site         link.Site
 	recorders    []*deviceRecorder // By camera index; clones are not included.
 	viewers      []*viewer
 
@@ -75,7 +76,8 @@ type run struct {
 }
 
 func newRun(runPlan *plan.Plan, progress io.Writer) *run {
-	r := &run{progress: progress, plan: runPlan, cells: link.NewCells(runPlan.Scenario), setupStart: time.Now()}
+	r := &run{progress: progress, plan: runPlan, setupStart: time.Now()}
+	r.cells, r.site = link.NewCells(runPlan.Scenario), link.NewSite(runPlan.Scenario)
 	r.history = &history.History{
 		WarmupEnd:       runPlan.Measured.Start,
 		CaptureEnd:      runPlan.Measured.End,

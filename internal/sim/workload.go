@@ -50,6 +50,7 @@ func (r *run) runWorkload(parent context.Context) error {
 		return err
 	}
 	r.history.End = r.clock.now()
+	r.recordBottleneck(r.site.MeasureUsage(r.history.End))
 	for _, name := range slices.Sorted(maps.Keys(r.cells)) {
 		r.history.Cells = append(r.history.Cells, history.Cell{Name: name, Utilization: r.cells[name].Utilization()})
 	}

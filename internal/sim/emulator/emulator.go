@@ -46,6 +46,7 @@ type Config struct {
 	NodePorts map[netip.AddrPort]*link.NodePort
 	// Cells are those that the devices' paths name.
 	Cells link.Cells
+	Site  link.Site
 	// DirectLanding sends packets to the node that the agent names. Otherwise each new source
 	// address reaches a random available node, as behind a load balancer.
 	DirectLanding bool

@@ -15,10 +15,10 @@ import (
 	"example.com/fieldcam/internal/sim/link"
 )
 
-// Source addresses run from 127.1.0.0 up to 127.255.0.0.
+// Each path index stands for one carrier, and has its own /12 of source addresses, from 127.16.0.0 on.
 const (
-	firstSourceAddress = 127<<24 | 1<<16
-	sourceAddressCount = 254 << 16
+	sourceAddressCount = 1 << 20
+	firstSourceAddress = 127<<24 | sourceAddressCount
 )
 
 const cacheLineSize = 64
@@ -38,7 +38,9 @@ type uplinkPacket struct {
 	packet
 	route udpsocket.Endpoint
 	// nodePort is the port model that the packet has yet to pass, or nil.
-	nodePort *link.NodePort
+	nodePort      *link.NodePort
+	pathIndex     uint8
+	hasPassedSite bool
 }
 
 // loop runs its vehicles at scheduled ticks. Agents see the scheduled time, so a loop that runs late
@@ -161,7 +163,7 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 
 func (l *loop) sendToNodes(tick media.Instant) error {
 	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
-	l.duePackets = slices.DeleteFunc(l.duePackets, func(p uplinkPacket) bool { return p.nodePort != nil && !l.passNodePort(tick, p) })
+	l.duePackets = slices.DeleteFunc(l.duePackets, func(p uplinkPacket) bool { return !l.passBottlenecks(tick, p) })
 	// The packets left the CPU cache during their delay. Loading them in one pass overlaps the misses.
 	var sum byte
 	for _, p := range l.duePackets {
@@ -182,15 +184,22 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 	return nil
 }
 
-// passNodePort reports whether p reaches its node at tick. Otherwise it drops or reschedules p.
-func (l *loop) passNodePort(tick media.Instant, p uplinkPacket) bool {
-	delivery, isAccepted := p.nodePort.Receive(l.origin+tick, p.copies*(p.size+link.HeaderSize))
+// passBottlenecks reports whether p passes the site's link and its node's port at tick. Otherwise it drops or reschedules p.
+func (l *loop) passBottlenecks(tick media.Instant, p uplinkPacket) bool {
+	delivery, isAccepted, size := tick, true, p.copies*(p.size+link.HeaderSize)
+	if !p.hasPassedSite {
+		delivery, isAccepted = l.emulator.config.Site.PassPacket(tick, int(p.pathIndex), size)
+		p.hasPassedSite = true
+	}
+	if isAccepted && delivery == tick && p.nodePort != nil {
+		delivery, isAccepted = p.nodePort.Receive(l.origin+tick, size)
+		delivery, p.nodePort = delivery-l.origin, nil
+	}
 	switch {
 	case !isAccepted:
 		l.freeBuffer(p.data)
-	case delivery > l.origin+tick:
-		p.nodePort = nil
-		l.uplink.add(roundUpToTick(delivery-l.origin), p)
+	case delivery > tick:
+		l.uplink.add(roundUpToTick(delivery), p)
 	default:
 		return true
 	}
@@ -224,7 +233,7 @@ func (l *loop) freeBuffer(buffer *packetBuffer) { l.freeBuffers = append(l.freeB
 func (l *loop) allocateAddress(m *modem) sourceAddress {
 	for {
 		var address sourceAddress
-		binary.BigEndian.PutUint32(address[:], firstSourceAddress+uint32(l.addressCount%sourceAddressCount))
+		binary.BigEndian.PutUint32(address[:], firstSourceAddress+uint32(m.index*sourceAddressCount+l.addressCount%sourceAddressCount))
 		l.addressCount++
 		if l.modems[address] == nil {
 			l.modems[address] = m

@@ -41,7 +41,7 @@ func (m *modem) send(now media.Instant, buffer *packetBuffer, datagram *core.Dat
 	if port.address == (sourceAddress{}) {
 		loop.routeError = cmp.Or(loop.routeError, m.openRoute(port, datagram.Address))
 	}
-	p := uplinkPacket{packet{data: buffer, size: size}, port.route, port.nodePort}
+	p := uplinkPacket{packet: packet{data: buffer, size: size}, route: port.route, nodePort: port.nodePort, pathIndex: uint8(m.index)}
 	if m.path.Cell() != nil {
 		m.sendInCell(now, p, port.hasRoute)
 		return true

@@ -25,6 +25,8 @@ type History struct {
 	Revocations []*Revocation
 	Nodes       []*Node
 	Cells       []Cell
+	// BottleneckUtilization is nil unless an event limited the rate of the site's link or of a node's port.
+	BottleneckUtilization *float64
 }
 
 // IsMeasured reports whether instant is in the measured time.
@@ -184,6 +186,8 @@ type Cell struct {
 type Fault struct {
 	Type       string
 	Start, End media.Instant
+	// BytesPerSecond is the rate limit of the node's port, or zero.
+	BytesPerSecond float64
 }
 
 // Crash is an exit that no event asked for.

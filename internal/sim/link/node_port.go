@@ -27,10 +27,24 @@ type NodePort struct {
 	// wasDegraded saves the mutex until the first degradation.
 	wasDegraded atomic.Bool
 
-	mutex                           sync.Mutex
-	degradations                    []Degradation
-	sendBusyUntil, receiveBusyUntil media.Instant
-	lastDelivery                    media.Instant
+	mutex         sync.Mutex
+	degradations  []Degradation
+	send, receive portQueue
+	lastDelivery  media.Instant
+}
+
+// portQueue is one direction of a NodePort.
+type portQueue struct {
+	busyUntil media.Instant
+	// limitedBytes counts what was accepted under a rate limit.
+	limitedBytes int
+}
+
+// CountLimitedBytes returns what the busier direction has accepted under a rate limit.
+func (p *NodePort) CountLimitedBytes() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return max(p.send.limitedBytes, p.receive.limitedBytes)
 }
 
 // AddDegradation starts a degradation. Where several overlap, delays add and the lowest rate applies.
@@ -57,7 +71,7 @@ func (p *NodePort) Send(now media.Instant, size int) (delivery media.Instant, is
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if delivery, isAccepted = p.enqueueBytes(&p.sendBusyUntil, now, size); !isAccepted {
+	if delivery, isAccepted = p.enqueueBytes(&p.send, now, size); !isAccepted {
 		return delivery, false
 	}
 	for _, degradation := range p.degradations {
@@ -74,12 +88,12 @@ func (p *NodePort) Receive(now media.Instant, size int) (delivery media.Instant,
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.enqueueBytes(&p.receiveBusyUntil, now, size)
+	return p.enqueueBytes(&p.receive, now, size)
 }
 
-func (p *NodePort) enqueueBytes(busyUntil *media.Instant, now media.Instant, size int) (media.Instant, bool) {
-	if busyUntil.Sub(now) > NodeQueueLimit {
-		return busyUntil.Add(-NodeQueueLimit), false
+func (p *NodePort) enqueueBytes(q *portQueue, now media.Instant, size int) (media.Instant, bool) {
+	if q.busyUntil.Sub(now) > NodeQueueLimit {
+		return q.busyUntil.Add(-NodeQueueLimit), false
 	}
 	var serviceTime time.Duration
 	for _, degradation := range p.degradations {
@@ -88,8 +102,9 @@ func (p *NodePort) enqueueBytes(busyUntil *media.Instant, now media.Instant, siz
 		}
 	}
 	if serviceTime == 0 {
-		return max(*busyUntil, now), true
+		return max(q.busyUntil, now), true
 	}
-	*busyUntil = max(*busyUntil, now).Add(serviceTime)
-	return *busyUntil, true
+	q.busyUntil = max(q.busyUntil, now).Add(serviceTime)
+	q.limitedBytes += size
+	return q.busyUntil, true
 }

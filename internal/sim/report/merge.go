@@ -1,6 +1,9 @@
 package report
 
-import "maps"
+import (
+	"cmp"
+	"maps"
+)
 
 // MergeCounts adds the report of other cameras, from another load host, except for the ratios and
 // percentiles. The simulator's lag is that of the worst host.
@@ -9,6 +12,7 @@ func (r *Report) MergeCounts(other *Report) {
 	r.Run = other.Run
 	r.Run.CPUCount += cpuCount
 	maps.Copy(r.Cells, other.Cells)
+	r.Bottleneck = cmp.Or(r.Bottleneck, other.Bottleneck)
 	r.Join.KeyframeRequests += other.Join.KeyframeRequests
 	r.Reconnect.EpochChanges += other.Reconnect.EpochChanges
 	r.Recording.add(other.Recording.FrameCounts)

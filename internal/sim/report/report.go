@@ -14,6 +14,7 @@ type Report struct {
 	SlowViewers SlowViewers      `json:"slow_viewers"`
 	Groups      map[string]Group `json:"groups"`
 	Cells       map[string]Cell  `json:"cells"`
+	Bottleneck  Bottleneck       `json:"bottleneck"`
 	Join        Join             `json:"join"`
 	Reconnect   Reconnect        `json:"reconnect"`
 	Failover    PictureAge       `json:"failover"`
@@ -73,6 +74,11 @@ type SlowViewers struct {
 // Cell holds the figures of one shared uplink.
 type Cell struct {
 	Utilization float64 `json:"utilization"`
+}
+
+// Bottleneck holds the figures of the site's link, or of the busiest port of a node, while its rate was limited.
+type Bottleneck struct {
+	Utilization *float64 `json:"utilization"`
 }
 
 // PictureAge holds a distribution of picture ages.

@@ -31,6 +31,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, name := range slices.Sorted(maps.Keys(r.Cells)) {
 		table.addRow(fmt.Sprintf("cell %q", name), "%.1f%% used", r.Cells[name].Utilization*100)
 	}
+	if utilization := r.Bottleneck.Utilization; utilization != nil {
+		table.addRow("bottleneck", "%.1f%% used", *utilization*100)
+	}
 	if r.Live.DegradedRatio != nil {
 		table.addRow("marked degraded", "%.2f%% of samples, %.2f%% falsely", *r.Live.DegradedRatio*100, *r.Live.FalseDegradedRatio*100)
 	}

@@ -23,6 +23,7 @@ const (
 	NodePause     EventType = "node_pause"
 	NodePartition EventType = "node_partition"
 	NodeDegrade   EventType = "node_degrade"
+	SiteLimit     EventType = "site_limit"
 )
 
 // IsNodeFault reports whether events of type t act on a node.
@@ -48,6 +49,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	NodePause:     {[]string{"node", "duration_s"}, nil},
 	NodePartition: {[]string{"node", "duration_s"}, nil},
 	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s"}},
+	SiteLimit:     {[]string{"duration_s", "mbit_s"}, []string{"queue_ms", "paths"}},
 }
 
 // Event is one scheduled fault or burst of load. Its Type decides which fields apply.
@@ -73,7 +75,8 @@ type Event struct {
 	Disk     string       `json:"disk"`
 	JitterMs float64      `json:"jitter_ms"`
 	// MbitS is nil for an unlimited rate.
-	MbitS *float64 `json:"mbit_s"`
+	MbitS   *float64 `json:"mbit_s"`
+	QueueMs float64  `json:"queue_ms"`
 }
 
 // UnmarshalJSON implements json.Unmarshaler. A field of another event type is an unknown field.
@@ -101,6 +104,9 @@ func (e *Event) UnmarshalJSON(data []byte) error {
 		if !slices.Contains(required, name) && !slices.Contains(allowed.optional, name) {
 			return fmt.Errorf("%s event: unknown field %q", e.Type, name)
 		}
+	}
+	if e.Type == SiteLimit && present["queue_ms"] == nil {
+		e.QueueMs = 50
 	}
 	if present["count"] != nil && e.Count < 1 {
 		return fmt.Errorf("%s event: count is %d, expected at least 1", e.Type, e.Count)

@@ -140,7 +140,7 @@ func (s *Scenario) HasEvent(eventType EventType) bool {
 	return slices.ContainsFunc(s.Events, func(event Event) bool { return event.Type == eventType })
 }
 
-// Scale multiplies every count by factor, with a minimum of 1, and validates the result.
+// Scale multiplies every count by factor, with a minimum of 1, and the rate of each site_limit. It validates the result.
 func (s *Scenario) Scale(factor float64) error {
 	var checks validator
 	checks.checkPositive("scale", factor, maxCameras)
@@ -160,6 +160,9 @@ func (s *Scenario) Scale(factor float64) error {
 	}
 	for i := range s.Events {
 		scale(&s.Events[i].Count)
+		if event := &s.Events[i]; event.Type == SiteLimit {
+			event.MbitS = new(*event.MbitS * factor)
+		}
 	}
 	return s.validate()
 }

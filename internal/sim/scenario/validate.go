@@ -230,6 +230,7 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	v.checkBetween(prefix+"recover_within_s", float64(event.RecoverWithin), 0, maxSeconds)
 	v.checkBetween(prefix+"extra_delay_ms", event.ExtraDelayMs, 0, maxDelayMs)
 	v.checkBetween(prefix+"jitter_ms", event.JitterMs, 0, maxDelayMs)
+	v.checkBetween(prefix+"queue_ms", event.QueueMs, 0, maxDelayMs)
 	if event.MbitS != nil {
 		v.checkBetween(prefix+"mbit_s", *event.MbitS, 0.1, maxKbps)
 	}
