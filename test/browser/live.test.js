@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { parseFrame, RecordParser } from "../../web/stream/records.js";
 import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
 import { readPixel, startScreencast } from "./harness/screencast.js";
@@ -143,6 +144,36 @@ test("pausing live video and resuming at once keeps the picture and plays on", a
   await page.keyboard.press("Space");
   await waitUntil("the replay plays", async () => (await tile.getRecording()).pictures.length > 40);
   assert.equal(await tile.locator.getAttribute("data-mark"), "replay");
+});
+
+test("a paused tile gets its picture when the keyframe is uploaded after the frames at its position", async (t) => {
+  const page = await openTestPage(t, browser);
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  const readRecords = async (url) => [...new RecordParser().parseChunk(await (await page.request.get(url, { headers })).body())]
+    .map((record) => ({ ...record, frame: record.type === 1 ? parseFrame(record.body, 0) : undefined }));
+  const keyframeTime = await waitUntil("7 s from a keyframe on are saved", async () => {
+    const query = new URLSearchParams({ start: new Date(Date.now() - 10_000).toISOString(), end: new Date(Date.now() - 3000).toISOString() });
+    const records = await readRecords(`${cluster.addresses[0]}/api/v1/cameras/5/replay?${query}`);
+    return records.every(({ type }) => type !== 2) && records.find(({ frame }) => frame?.isVideo)?.frame.picture.time;
+  });
+  let isUploaded = false;
+  let responseCount = 0;
+  await page.route(/replay\?.*low_video/, async (route) => {
+    const records = await readRecords(route.request().url());
+    const isSent = ({ frame }) => isUploaded || !frame || frame.picture.time > keyframeTime;
+    await route.fulfill({ body: Buffer.concat(records.filter(isSent).flatMap(({ type, body }) => {
+      const header = Buffer.alloc(5, type);
+      header.writeUInt32BE(body.byteLength, 1);
+      return [header, Buffer.from(body)];
+    })) });
+    responseCount++;
+  });
+  await signInWithLink(page, cluster, `/?cameras=5&time=${new Date(keyframeTime + 1000).toISOString()}&paused`);
+  await waitUntil("the tile has read the incomplete GOP", () => responseCount > 0);
+  await page.locator(".tile.has-warning:not(.has-picture)").waitFor();
+  isUploaded = true;
+  await page.locator(".tile.has-picture:not(.has-warning)").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a refused tile recovers when access is granted", async (t) => {

@@ -14,6 +14,8 @@ const SEEK_WARNING_DELAY_MS = 300;
 const SUBMIT_AHEAD_MS = 600;
 /** A decoder may need this many further frames before it outputs a picture. */
 const REORDER_FRAME_COUNT = 17;
+/** @type {Record<string, string>} */
+const GAP_LABELS = { ...RECORDING_STATE_LABELS, low_rate: "", no_reference: "Earlier frames that this picture needs are missing" };
 
 /** A tile's recorded pictures and sound. */
 export class ReplayFeed {
@@ -71,8 +73,7 @@ export class ReplayFeed {
     const { errorMessage } = this.#reader;
     const [gapReason = "", audioGapReason] = ["video", "audio"].map((track) => this.#reader.getGapReason(track));
     const lag = playback.getTime() - (this.#player.picture?.time ?? -Infinity);
-    const gapLabel = gapReason === "low_rate" ? "" : RECORDING_STATE_LABELS[gapReason];
-    const cause = gapLabel || errorMessage || describeDecodingError(this.#player);
+    const cause = GAP_LABELS[gapReason] || errorMessage || describeDecodingError(this.#player);
     const isSeeking = readClock() - this.#startedAt <= SEEK_WARNING_DELAY_MS;
     const isLate = !isSeeking && lag > MAX_REPLAY_LAG_MS * (cause ? 1 : Math.max(playback.speed, 1));
     const sound = audioGapReason ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);

@@ -59,17 +59,24 @@ async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
   const parser = new RecordParser();
   const gaps = [];
-  let keyframe;
+  let keyframe, firstMainFrame, firstMainKeyframe;
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
     signal.throwIfAborted();
     const records = [...parser.parseChunk(chunk.value)];
     const frames = records.filter(({ type }) => type === RECORD_FRAME).map(({ body }) => parseFrame(body, 0));
     keyframe ??= frames.find(({ isVideo }) => isVideo);
+    firstMainFrame ??= frames.find(({ track }) => track === "video");
+    firstMainKeyframe ??= frames.find(({ track, isKeyframe }) => track === "video" && isKeyframe);
     onFrames(frames);
     for (const { type, body } of records) {
       if (type === RECORD_GAP) gaps.push({ track: "video", ...parseRange(/** @type {Record<"start" | "end" | "reason", string>} */ (parseJSON(body))) });
       if (type === RECORD_ERROR) throw new Error(parseJSON(body).message);
-      if (type === RECORD_END) return { gaps, keyframe };
+      if (type !== RECORD_END) continue;
+      // The response lists no gap before range.start, although one there leaves the rest of its GOP undecodable.
+      if (firstMainFrame !== firstMainKeyframe) {
+        gaps.unshift({ track: "video", reason: "no_reference", start: range.start, end: firstMainKeyframe?.picture.time ?? range.end });
+      }
+      return { gaps, keyframe };
     }
   }
   throw new Error("The replay response was truncated.");
