@@ -27,3 +27,10 @@ cameras with three modems, which is ten times a node's share in a cluster of 20.
 | Collecting and storing one minute of all cameras | 367 ms |
 | Reading one camera's day | 7 ms |
 | Listing a month of all cameras | 102 ms |
+
+## Time without contact
+
+The up share was first taken over the reports that arrived, and a report arrives only while a modem is up: a cut of 100 s read as
+91-100% up. Dividing by 60 alone would count lost reports, and those between two polls, as downtime. So a report also stands for the
+seconds up to the next one, if that follows within 4 s. On real nodes, a cut of 100 s now reads 20% and 13% in two minutes, which is
+100 s, and an uncut camera reads 100%. The reports of an owner's last 10 s are still lost in its crash, and count as downtime.

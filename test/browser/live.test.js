@@ -232,7 +232,7 @@ test("video goes on through node faults", async (t) => {
     assert.ok(longestLiveFreezeMs <= 1500, `${method} ${nodeIndex}: a picture was marked live for ${longestLiveFreezeMs} ms`);
     assert.ok(longestFreezeMs <= MAX_FAILOVER_FREEZE_MS, `${method} ${nodeIndex}: the picture froze for ${longestFreezeMs} ms`);
 
-    await page.locator(".alarms p").first().waitFor();
+    await page.locator(".alarms[role=alert] p").first().waitFor();
     await page.getByRole("option", { name: "Unit 215" }).click();
     await new Tile(page, 5).waitForMotion();
     await page.getByRole("option", { name: "Unit 215" }).click();
