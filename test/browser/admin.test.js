@@ -160,7 +160,7 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await page.getByText(/Read as: from .* 07:00:00 .* until .* 07:45:00 .*45 min/).waitFor();
   await page.getByLabel("To", { exact: true }).fill("today");
   await submitForm(page, { Text: "27-00431", Camera: "Unit 214" }, "Search");
-  await getRow(page, "Set retention").waitFor({ state: "detached" });
+  await getRow(page, "Set retention").first().waitFor({ state: "detached" });
   await getRow(page, "Released hold", "Unit 214").waitFor();
   assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g),
     ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
