@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -26,7 +27,6 @@ const (
 // frame that stays there to backlog. No other bookkeeping is needed for delivery.
 type backfillQueue struct {
 	readFrame      func(media.Sequence) (media.Frame, error)
-	format         Format
 	unacknowledged media.SequenceSet
 	// backlog are the frames to read from the spool.
 	backlog media.SequenceSet
@@ -39,13 +39,7 @@ type backfillQueue struct {
 
 func (q *backfillQueue) startSession(now media.Instant, session *Session, live *liveQueues) {
 	q.frames = nil
-	q.format = session.Format
 	q.unacknowledged = media.NewSequenceSet(session.Unacknowledged...)
-	for series := range media.Series(media.SeriesCount) {
-		if !session.Format.Series().Contains(series) {
-			q.unacknowledged.Remove(series.Sequences())
-		}
-	}
 	q.backlog = slices.Clone(q.unacknowledged)
 	for _, held := range session.Held {
 		q.backlog.Remove(held)
@@ -56,7 +50,7 @@ func (q *backfillQueue) startSession(now media.Instant, session *Session, live *
 
 func (q *backfillQueue) excludeLiveFrames(live *liveQueues) {
 	for series := range live {
-		q.excludeFromBacklog(live[series].frames.items())
+		q.excludeFromBacklog(live[series].frames.Items())
 	}
 }
 
@@ -110,15 +104,15 @@ func (q *backfillQueue) removeFrames(shouldRemove func(*outgoingFrame) bool) {
 	})
 }
 
-func (q *backfillQueue) applyOutcome(entry outcome) {
-	q.removeFrames(func(frame *outgoingFrame) bool { return entry.sequences.Contains(frame.Sequence) })
-	q.awaited.Remove(entry.sequences)
-	if entry.kind != outcomeDropped {
-		q.unacknowledged.Remove(entry.sequences)
-		q.backlog.Remove(entry.sequences)
+func (q *backfillQueue) applyOutcome(entry codec.Outcome) {
+	q.removeFrames(func(frame *outgoingFrame) bool { return entry.Sequences.Contains(frame.Sequence) })
+	q.awaited.Remove(entry.Sequences)
+	if entry.Kind != codec.OutcomeDropped {
+		q.unacknowledged.Remove(entry.Sequences)
+		q.backlog.Remove(entry.Sequences)
 		return
 	}
-	for _, sequences := range q.unacknowledged.Intersect(entry.sequences) {
+	for _, sequences := range q.unacknowledged.Intersect(entry.Sequences) {
 		q.backlog.Add(sequences)
 	}
 }
@@ -128,7 +122,7 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, mayS
 	lacksCredit := credit == 0
 	for _, frame := range q.frames {
 		switch {
-		case frame.pending.isEmpty(), !frame.wasSent && !mayStartFrame:
+		case frame.pending.IsEmpty(), !frame.wasSent && !mayStartFrame:
 		case !frame.fitsCredit(credit):
 			lacksCredit = true
 		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
@@ -171,7 +165,7 @@ func (q *backfillQueue) loadLowestFrame(series media.Series) *outgoingFrame {
 		}
 		q.backlog.Remove(sequence.ToRange())
 		if err == nil {
-			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill, q.format)
+			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill)
 			q.frames = append(q.frames, frame)
 			return frame
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -15,12 +16,12 @@ func BenchmarkCameraSecond(b *testing.B) {
 	var now media.Instant
 	var delivered media.SequenceRange
 	sender := NewSender(SenderConfig{OnDurable: func(media.SequenceRange) {}})
-	receiver := NewReceiver(now, ReceiverConfig{Budget: NewBudget(1 << 20), Deliver: func(delivery media.Delivery) {
+	receiver := receiver.New(now, receiver.Config{Budget: receiver.NewBudget(1 << 20), Deliver: func(delivery media.Delivery) {
 		delivered = media.SequenceRange{Start: firstSequence, End: delivery.Sequence + 1}
 	}})
 	receiver.SetDemand(media.DemandWatched)
 	for path := range wire.PathID(3) {
-		sender.AddPath(now, path)
+		sender.AddPath(now, path, NewModem(ModemConfig{}))
 	}
 	sender.StartSession(now, Session{})
 	buffer := make([]byte, wire.MaxPlaintextSize)

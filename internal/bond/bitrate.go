@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -31,7 +32,7 @@ func (s *Sender) BitrateTarget() int { return s.bitrate.target }
 func (s *Sender) sumGoodput() float64 {
 	total := 0.0
 	for _, p := range s.paths {
-		if !p.isStalled && !s.isUnfitForLive(p) {
+		if !p.isStalled && !s.isIneligibleForLive(p) {
 			total += p.goodput
 		}
 	}
@@ -56,6 +57,6 @@ func (s *Sender) updateBitrateTarget(now media.Instant) {
 	weight := min(float64(now.Sub(controller.updatedAt).Abs())/float64(capacityRiseTime), 1)
 	controller.capacity = min(goodput, controller.capacity+(goodput-controller.capacity)*weight)
 	controller.updatedAt = now
-	drainRate := float64(s.countPendingLiveBytes()) / toSeconds(s.tuning.BitrateDrainTime)
-	controller.target = int(min(max(8*(s.tuning.BitrateFactor*controller.capacity-drainRate), minBitrateTarget), 8*maxRate))
+	drainRate := float64(s.countPendingLiveBytes()) / s.tuning.BitrateDrainTime.Seconds()
+	controller.target = int(min(max(8*(s.tuning.BitrateFactor*controller.capacity-drainRate), minBitrateTarget), 8*estimate.MaxRate))
 }

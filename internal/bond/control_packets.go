@@ -3,6 +3,8 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -12,22 +14,22 @@ const ackPathTolerance = 40 * time.Millisecond
 
 // maxAckDelay returns the longest ack delay that the sender currently requests.
 func (s *Sender) maxAckDelay() time.Duration {
-	if s.feedback.isWatched {
+	if s.feedback.IsWatched {
 		return s.tuning.AckDelay
 	}
 	return s.tuning.UnwatchedAckDelay
 }
 
-func (s *Sender) buildHeader(p *path) uplinkHeader {
-	header := uplinkHeader{outcomeCount: s.appliedOutcomeCount}
+func (s *Sender) buildHeader(p *path) codec.UplinkHeader {
+	header := codec.UplinkHeader{OutcomeCount: s.appliedOutcomeCount}
 	if !p.isStalled {
-		header.ackDelay = s.maxAckDelay()
+		header.AckDelay = s.maxAckDelay()
 	}
 	if fastest := s.findFastestPath(); fastest != nil {
-		delayLimit := fastest.delay + fastest.jitter + fastest.lossPenalty + ackPathTolerance
+		delayLimit := fastest.delay + fastest.Jitter + fastest.lossPenalty + ackPathTolerance
 		for _, candidate := range s.paths {
-			if !candidate.isStalled && candidate.delay+candidate.jitter+candidate.lossPenalty <= delayLimit {
-				header.ackPaths |= 1 << candidate.id
+			if !candidate.isStalled && candidate.delay+candidate.Jitter+candidate.lossPenalty <= delayLimit {
+				header.AckPaths |= 1 << candidate.id
 			}
 		}
 	}
@@ -36,29 +38,29 @@ func (s *Sender) buildHeader(p *path) uplinkHeader {
 
 func (p *path) finishPacket(now media.Instant, record *sentPacket, payload []byte) wire.Packet {
 	packet := wire.Packet{Path: p.id, Number: p.nextNumber(), Payload: payload}
-	record.size = int32(len(payload) + linkOverhead)
+	record.Size = int32(len(payload) + codec.LinkOverhead)
 	p.recordPacket(now, record)
 	return packet
 }
 
 func (s *Sender) buildProbe(now media.Instant, p *path, buffer []byte) wire.Packet {
 	p.lastProbeAt = now
-	return p.finishPacket(now, &sentPacket{isProbe: true}, s.buildHeader(p).append(buffer[:0]))
+	return p.finishPacket(now, &sentPacket{Packet: estimate.Packet{IsProbe: true}}, s.buildHeader(p).Append(buffer[:0]))
 }
 
 func (s *Sender) buildMessagePacket(now media.Instant, p *path, buffer []byte) wire.Packet {
 	header := s.buildHeader(p)
-	header.hasMessage = true
-	return p.finishPacket(now, &sentPacket{}, s.appendOutgoing(header.append(buffer[:0])))
+	header.HasMessage = true
+	return p.finishPacket(now, &sentPacket{}, s.AppendOutgoing(header.Append(buffer[:0])))
 }
 
 func (s *Sender) buildPaddingPacket(now media.Instant, p *path, buffer []byte, size int) wire.Packet {
-	buffer = s.buildHeader(p).append(buffer[:0])
+	buffer = s.buildHeader(p).Append(buffer[:0])
 	return p.finishPacket(now, &sentPacket{}, append(buffer, make([]byte, size-len(buffer))...))
 }
 
-func (s *Sender) buildParityPacket(now media.Instant, p *path, buffer, shard []byte) wire.Packet {
+func (s *Sender) buildParityPacket(now media.Instant, p *path, buffer, symbol []byte) wire.Packet {
 	header := s.buildHeader(p)
-	header.isShard = true
-	return p.finishPacket(now, &sentPacket{}, append(header.append(buffer[:0]), shard...))
+	header.IsSymbol = true
+	return p.finishPacket(now, &sentPacket{}, append(header.Append(buffer[:0]), symbol...))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -11,7 +12,7 @@ const (
 	// minSkipAge is the age of the oldest live frame below which no decodable frame is skipped.
 	minSkipAge = 400 * time.Millisecond
 	// maxCatchUpAge is the age of the oldest live frame above which a queued keyframe always wins.
-	maxCatchUpAge = LiveDeadline + 500*time.Millisecond
+	maxCatchUpAge = codec.LiveDeadline + 500*time.Millisecond
 	// maxLiveQueueSize and maxLiveQueueLength bound the live queue when no keyframe comes.
 	maxLiveQueueSize        = 12 << 20
 	maxLiveQueueLength      = 1024
@@ -30,8 +31,8 @@ func (s *Sender) applyDeadlinePolicy(now media.Instant) {
 // skipLateFrames moves the rest of a GOP to backfill when skipping to the next keyframe puts
 // more frames on time than catching up. It decides as late as it can, since capacity may return.
 func (s *Sender) skipLateFrames(now media.Instant, q *liveQueue) {
-	for q.frames.len() > 0 {
-		frames := q.frames.items()
+	for q.frames.Len() > 0 {
+		frames := q.frames.Items()
 		isOverLimit := s.isOverMemoryLimit(q)
 		if frames[0].isDecodable && now.Sub(frames[0].CapturedAt) < minSkipAge && !isOverLimit {
 			return
@@ -58,23 +59,23 @@ func (s *Sender) skipLateFrames(now media.Instant, q *liveQueue) {
 // receiver grants an unwatched camera. As backfill they need none here and little there. Events are
 // too small to matter, and may be alerts.
 func (s *Sender) isOverMemoryLimit(q *liveQueue) bool {
-	frames := q.frames.items()
-	needsCredit := s.hasSession && !s.feedback.isWatched && !q.isHeld() && q.series != media.SeriesEvent
-	lacksCredit := needsCredit && !frames[len(frames)-1].fitsCredit(s.feedback.liveCredit)
+	frames := q.frames.Items()
+	needsCredit := s.hasSession && !s.feedback.IsWatched && !q.isHeld() && q.series != media.SeriesEvent
+	lacksCredit := needsCredit && !frames[len(frames)-1].fitsCredit(s.feedback.LiveCredit)
 	return lacksCredit || q.size > maxLiveQueueSize || len(frames) > maxLiveQueueLength
 }
 
 // findSkipStart returns the index from which to skip the frames before keyframeIndex, or
 // keyframeIndex to skip none.
 func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex int) int {
-	frames := q.frames.items()
+	frames := q.frames.Items()
 	if s.isFirstGOPObsolete(now, q, frames[keyframeIndex]) {
 		return 0
 	}
 	if frames[0].CapturedAt >= q.heldFrom {
 		return keyframeIndex
 	}
-	start := slices.IndexFunc(frames[:keyframeIndex], func(frame *outgoingFrame) bool { return !frame.pending.isEmpty() })
+	start := slices.IndexFunc(frames[:keyframeIndex], func(frame *outgoingFrame) bool { return !frame.pending.IsEmpty() })
 	if start < 0 {
 		return keyframeIndex
 	}
@@ -83,7 +84,7 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 	isEntryGOP := q.series == media.SeriesLow && s.fallback.capacity.value > 2*q.stream.estimateRate(now)
 	pendingBytes, onTimeBytes := 0.0, 0.0
 	for _, frame := range frames[start:keyframeIndex] {
-		if pendingBytes += float64(frame.pending.size()); pendingBytes > s.forecastBytes(now, q, frame.CapturedAt.Add(LiveDeadline)) {
+		if pendingBytes += float64(frame.pending.Size()); pendingBytes > s.forecastBytes(now, q, frame.CapturedAt.Add(codec.LiveDeadline)) {
 			continue
 		}
 		// Frames that are mostly sent are cheaper to finish than any frame of the next GOP.
@@ -96,7 +97,7 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 
 // isFirstGOPObsolete reports whether no capacity would make the frames of q before keyframe worth sending live.
 func (s *Sender) isFirstGOPObsolete(now media.Instant, q *liveQueue, keyframe *outgoingFrame) bool {
-	switch first := q.frames.items()[0]; {
+	switch first := q.frames.Items()[0]; {
 	case !first.isDecodable:
 		return true
 	case now.Sub(keyframe.CapturedAt) > maxCatchUpAge+s.clock.ackLag:
@@ -104,22 +105,22 @@ func (s *Sender) isFirstGOPObsolete(now media.Instant, q *liveQueue, keyframe *o
 		return true
 	case q.series == media.SeriesLow:
 		// Its old frames are sent for the sake of the later ones, which stand in for main frames that are waiting.
-		return now.Sub(keyframe.CapturedAt) > LiveDeadline ||
+		return now.Sub(keyframe.CapturedAt) > codec.LiveDeadline ||
 			first.CapturedAt >= q.heldFrom && !s.live[media.SeriesMain].hasPendingBytesBefore(keyframe.CapturedAt)
 	default:
-		return first.CapturedAt >= q.heldFrom || now.Sub(first.CapturedAt) > maxCatchUpAge+s.clock.ackLag && !first.pending.isEmpty()
+		return first.CapturedAt >= q.heldFrom || now.Sub(first.CapturedAt) > maxCatchUpAge+s.clock.ackLag && !first.pending.IsEmpty()
 	}
 }
 
 // computeSpareBytes returns how many bytes can precede keyframe before it or one of its predicted
 // successors is late.
 func (s *Sender) computeSpareBytes(now media.Instant, q *liveQueue, keyframe *outgoingFrame) float64 {
-	keyframeBytes := float64(keyframe.pending.size())
-	spareBytes := s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(LiveDeadline)) - keyframeBytes
+	keyframeBytes := float64(keyframe.pending.Size())
+	spareBytes := s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(codec.LiveDeadline)) - keyframeBytes
 	// The GOP has to stay on time only until the keyframe after it can take over the links.
-	if span := q.stream.gopDuration - LiveDeadline; span > 0 {
+	if span := q.stream.gopDuration - codec.LiveDeadline; span > 0 {
 		neededBytes := keyframeBytes + q.stream.deltaRate()*span.Seconds()
-		spareBytes = min(spareBytes, s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(span+LiveDeadline))-neededBytes)
+		spareBytes = min(spareBytes, s.forecastGOPBytes(now, q, keyframe.CapturedAt.Add(span+codec.LiveDeadline))-neededBytes)
 	}
 	return spareBytes
 }
@@ -131,11 +132,11 @@ func (s *Sender) forecastBytes(now media.Instant, q *liveQueue, deadline media.I
 	deadline = s.toMappedDeadline(deadline)
 	total := 0.0
 	for _, p := range s.paths {
-		if !hasUsablePath || !p.isDown && !s.isUnfitForLive(p) {
+		if !hasUsablePath || !p.isDown && !s.isIneligibleForLive(p) {
 			total += p.forecastBytes(now, deadline)
 		}
 	}
-	return max(total-s.sumHigherRates(now, q)*toSeconds(max(deadline.Sub(now), 0)), 0)
+	return max(total-s.sumHigherRates(now, q)*max(deadline.Sub(now), 0).Seconds(), 0)
 }
 
 // forecastGOPBytes is forecastBytes for a deadline in the next GOP. It leaves a margin for falling
@@ -154,7 +155,7 @@ func (s *Sender) forecastGOPBytes(now media.Instant, q *liveQueue, deadline medi
 // toMappedDeadline converts the time by which a viewer needs a frame to the mapped time (see
 // sessionClock) by which the receiver needs it. It assumes that the fastest path is symmetric.
 func (s *Sender) toMappedDeadline(deadline media.Instant) media.Instant {
-	lowestDelay := 2 * LiveDeadline
+	lowestDelay := 2 * codec.LiveDeadline
 	for _, p := range s.paths {
 		lowestDelay = min(lowestDelay, p.baseDelay())
 	}
@@ -170,9 +171,9 @@ func (s *Sender) requestKeyframeIfBehind(now media.Instant, q *liveQueue) {
 		return
 	}
 	pendingBytes := q.countPendingBytes()
-	oldest := q.frames.items()[0]
-	isLate := float64(oldest.pending.size()) > s.forecastBytes(now, q, oldest.CapturedAt.Add(LiveDeadline)) ||
-		float64(pendingBytes) > s.forecastBytes(now, q, now.Add(LiveDeadline))
+	oldest := q.frames.Items()[0]
+	isLate := float64(oldest.pending.Size()) > s.forecastBytes(now, q, oldest.CapturedAt.Add(codec.LiveDeadline)) ||
+		float64(pendingBytes) > s.forecastBytes(now, q, now.Add(codec.LiveDeadline))
 	if !q.isDecodable || isLate && pendingBytes > 2*q.stream.keyframeSize {
 		s.nextKeyframeRequest = now.Add(keyframeRequestInterval)
 		s.config.OnKeyframeRequest()

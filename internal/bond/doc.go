@@ -1,9 +1,9 @@
-// Package bond carries one camera's frames over several unreliable paths at once.
+// Package bond sends one camera's frames over several unreliable paths at once.
 //
-// Sender runs in the agent and Receiver in the camera's owner. Both are state machines over
-// plaintext packets: they do no I/O, start no goroutine and take the time as a parameter. Neither is
-// safe for concurrent use, and their callbacks must not call back into them. Budget is the only type
-// that goroutines share. The package imports media and wire only.
+// Sender runs in the agent, and package receiver in the camera's owner. Sender is a state machine over
+// plaintext packets: it does no I/O, starts no goroutine and takes the time as a parameter. It is not
+// safe for concurrent use, and its callbacks must not call back into it. The package imports only
+// media, wire and its subpackages. Its tests connect a Sender to a receiver, and so cover both.
 //
 // docs/bonding.md describes the mechanisms and the message formats, and docs/tracks.md the series and rate limits.
 package bond

@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -50,12 +51,12 @@ type fallbackController struct {
 // updateHolds decides which of the two videos are sent live.
 func (s *Sender) updateHolds(now media.Instant) {
 	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
-	f, demand, goodput := &s.fallback, s.feedback.demand, s.sumGoodput()
+	f, demand, goodput := &s.fallback, s.feedback.Demand, s.sumGoodput()
 	isOnline := s.hasSession && goodput > 0
 	if isOnline {
 		s.reportedCapacity.update(now, goodput, reportedCapacityWindow)
 	}
-	hasLow := s.format.Series().Contains(media.SeriesLow) && low.stream.isFlowing(now) && low.isDecodable
+	hasLow := low.stream.isFlowing(now) && low.isDecodable
 	needsLow := hasLow && demand.Has(media.DemandLow)
 	if !hasLow || !demand.Has(media.DemandEitherRate) {
 		f.isActive = false
@@ -74,7 +75,7 @@ func (s *Sender) updateHolds(now media.Instant) {
 	}
 	// Once the source has stopped, no keyframe would move held frames to backfill.
 	if main.stream.isFlowing(now) && (s.isRateLimited(now) || f.isActive && !demand.Has(media.DemandMainOnly)) {
-		main.holdFrom(distantPast)
+		main.holdFrom(estimate.DistantPast)
 	} else {
 		main.release()
 	}
@@ -86,14 +87,14 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
 	f := &s.fallback
 	capacity := goodput - s.sumHigherRates(now, low)
-	if s.feedback.demand.Has(media.DemandLow) {
+	if s.feedback.Demand.Has(media.DemandLow) {
 		capacity -= low.stream.estimateRate(now)
 	}
-	capacity = max(capacity, minRate)
+	capacity = max(capacity, estimate.MinRate)
 	f.capacity.update(now, capacity, f.tuning.CapacityWindow)
 	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
-	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*toSeconds(f.tuning.PredictionHorizon)
+	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*f.tuning.PredictionHorizon.Seconds()
 	rate := main.stream.estimateRate(now)
 	switch {
 	case !main.isDecodable || !main.stream.isFlowing(now):
@@ -102,9 +103,9 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 		f.isActive = false
 	case !f.isActive:
 		// A long low-rate GOP brings a switch forward, but is no reason for one.
-		f.isActive = predictedBacklog+min(float64(low.countPendingBytes()), 2*predictedBacklog) > capacity*toSeconds(f.tuning.FallbackDelay)
+		f.isActive = predictedBacklog+min(float64(low.countPendingBytes()), 2*predictedBacklog) > capacity*f.tuning.FallbackDelay.Seconds()
 	case min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
-		predictedBacklog < float64(main.stream.keyframeSize)+capacity*toSeconds(f.tuning.ReturnDelay):
+		predictedBacklog < float64(main.stream.keyframeSize)+capacity*f.tuning.ReturnDelay.Seconds():
 		f.isActive = false
 		f.flapPenalty.value += f.tuning.FlapPenalty
 	}
@@ -115,7 +116,7 @@ func (s *Sender) sumModemQueues(now media.Instant) float64 {
 	total := 0.0
 	for _, p := range s.paths {
 		if !p.isStalled {
-			total += p.goodput * toSeconds(max(p.busyUntil.Sub(now), 0))
+			total += p.goodput * max(p.busyUntil.Sub(now), 0).Seconds()
 		}
 	}
 	return total

@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -22,19 +23,19 @@ type pendingQuery struct {
 }
 
 // findLiveFrame returns the live frame with the highest priority among those that match query, or nil.
-func (s *Sender) findLiveFrame(_ media.Instant, query pendingQuery) *outgoingFrame {
+func (s *Sender) findLiveFrame(query pendingQuery) *outgoingFrame {
 	// Each of two equal paths is ahead of the other by part of a packet. Both would go on skipping a small
 	// frame for as long as the main series has a backlog.
 	isTied := query.skipBytes < wire.MaxPlaintextSize
 	for _, series := range media.SeriesByPriority {
 		for index, frame := range s.live[series].listSendable() {
-			if frame.pending.isEmpty() {
+			if frame.pending.IsEmpty() {
 				continue
 			}
 			if index > 0 && !frame.fitsCredit(query.credit) {
 				break
 			}
-			query.skipBytes -= frame.pending.size()
+			query.skipBytes -= frame.pending.Size()
 			if (query.skipBytes < 0 || isTied && series != media.SeriesMain) && frame.CapturedAt > query.capturedAfter {
 				return frame
 			}
@@ -76,7 +77,7 @@ func (s *Sender) estimateMainRate() float64 {
 // only for as long as the picture that it accompanies takes to be captured.
 func (s *Sender) isWaitingToFillPacket(now media.Instant, first *outgoingFrame) bool {
 	dueAt, pendingBytes := first.CapturedAt.Add(maxFillDelay), 0
-	if s.feedback.isWatched {
+	if s.feedback.IsWatched {
 		dueAt = first.CapturedAt.Add(maxFillDelay / 2)
 	}
 	if now >= dueAt {
@@ -85,7 +86,7 @@ func (s *Sender) isWaitingToFillPacket(now media.Instant, first *outgoingFrame) 
 	for series := range s.live {
 		size := countPendingBytes(s.live[series].listSendable())
 		pendingBytes += size
-		isUrgent := size > 0 && s.feedback.isWatched && media.Series(series) != media.SeriesAudio
+		isUrgent := size > 0 && s.feedback.IsWatched && media.Series(series) != media.SeriesAudio
 		if isUrgent || pendingBytes >= wire.MaxPlaintextSize-minFragmentSpace {
 			return false
 		}
@@ -95,7 +96,7 @@ func (s *Sender) isWaitingToFillPacket(now media.Instant, first *outgoingFrame) 
 }
 
 // updateQueues retires the frames that an ack has completed, and applies its outcomes.
-func (s *Sender) updateQueues(now media.Instant, firstOutcomeIndex uint16, outcomes []outcome) {
+func (s *Sender) updateQueues(now media.Instant, firstOutcomeIndex uint16, outcomes []codec.Outcome) {
 	for series := range s.live {
 		s.live[series].removeAcked()
 	}
@@ -105,7 +106,7 @@ func (s *Sender) updateQueues(now media.Instant, firstOutcomeIndex uint16, outco
 	s.updateHolds(now)
 }
 
-func (s *Sender) applyOutcomeWindow(firstIndex uint16, outcomes []outcome) {
+func (s *Sender) applyOutcomeWindow(firstIndex uint16, outcomes []codec.Outcome) {
 	for offset, entry := range outcomes {
 		index := firstIndex + uint16(offset)
 		if int16(index-s.appliedOutcomeCount) < 0 {
@@ -113,15 +114,15 @@ func (s *Sender) applyOutcomeWindow(firstIndex uint16, outcomes []outcome) {
 		}
 		s.appliedOutcomeCount = index + 1
 		s.backfill.applyOutcome(entry)
-		switch entry.kind {
-		case outcomeDropped:
-			s.live[entry.sequences.Start.Series()].restartFrames(entry.sequences)
+		switch entry.Kind {
+		case codec.OutcomeDropped:
+			s.live[entry.Sequences.Start.Series()].restartFrames(entry.Sequences)
 			s.backfill.excludeLiveFrames(&s.live)
-		case outcomeDurable:
-			s.config.OnDurable(entry.sequences)
+		case codec.OutcomeDurable:
+			s.config.OnDurable(entry.Sequences)
 		default:
 			if s.config.OnRefused != nil {
-				s.config.OnRefused(entry.sequences, entry.kind.refusal())
+				s.config.OnRefused(entry.Sequences, entry.Kind.Refusal())
 			}
 		}
 	}

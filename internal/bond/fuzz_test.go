@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -42,10 +43,9 @@ func requireFiniteOutput(t *testing.T, now media.Instant, nextPacket func(media.
 func FuzzReceiver(f *testing.F) {
 	addSessionPackets(f, true)
 	f.Fuzz(func(t *testing.T, first, second []byte, number uint32) {
-		budget := NewBudget(1 << 20)
-		format := LatestFormat - Format(number>>31)
+		budget := receiver.NewBudget(1 << 20)
 		checkCamera := func(delivery media.Delivery) { require.Equal(t, testCamera, delivery.Camera) }
-		receiver := NewReceiver(0, ReceiverConfig{Camera: testCamera, Budget: budget, Format: format, Deliver: checkCamera})
+		receiver := receiver.New(0, receiver.Config{Camera: testCamera, Budget: budget, Deliver: checkCamera})
 		for index, packet := range []wire.Packet{{Number: 5, Payload: first}, {Number: wire.PacketNumber(number), Payload: second}} {
 			now := media.Instant(time.Duration(index) * time.Second)
 			_ = receiver.HandlePacket(now, packet)
@@ -68,43 +68,16 @@ func FuzzSender(f *testing.F) {
 			OnDurable: func(media.SequenceRange) {},
 		})
 		for path := range wire.PathID(testPathCount) {
-			sender.AddPath(0, path)
+			sender.AddPath(0, path, NewModem(ModemConfig{}))
 			sender.NotePathAlive(0, path, 0)
 		}
-		sender.StartSession(0, Session{Format: LatestFormat - Format(intervalNs>>31)})
+		sender.StartSession(0, Session{})
 		sender.Submit(0, LiveFrame{Frame: frame})
 		requireFiniteOutput(t, 0, sender.NextPacket)
 		for index, payload := range [][]byte{first, second} {
 			now := media.Instant(index+1) * media.Instant(intervalNs)
 			_ = sender.HandlePacket(now, wire.Packet{Payload: payload})
 			requireFiniteOutput(t, now, sender.NextPacket)
-		}
-	})
-}
-
-// FuzzFrameEncoding expects every frame that one format decodes to pass unchanged through the other.
-func FuzzFrameEncoding(f *testing.F) {
-	seed := media.Frame{
-		Sequence:           firstSequence,
-		Track:              media.TrackAudio,
-		Flags:              media.FlagKeyframe,
-		Run:                1 << 63,
-		CaptureTime:        -5,
-		TimeUncertainty:    time.Hour,
-		PresentationOffset: -time.Second,
-	}
-	f.Add(FormatInitial.appendFrameHeader(nil, &seed))
-	f.Add(append(FormatSeries.appendFrameHeader(nil, &seed), "payload"...))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		for source, target := range map[Format]Format{FormatInitial: FormatSeries, FormatSeries: FormatInitial} {
-			frame, err := source.parseFrame(firstSequence, data)
-			if err != nil {
-				continue
-			}
-			frame.Camera = 0
-			decoded, err := target.parseFrame(firstSequence, append(target.appendFrameHeader(nil, &frame), frame.Payload...))
-			require.NoError(t, err)
-			require.Equal(t, frame.Append(nil), decoded.Append(nil))
 		}
 	})
 }

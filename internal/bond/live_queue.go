@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/fifo"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -17,15 +18,14 @@ const resumeWindow = 2 * time.Second
 // although the encoder gives no keyframe on request.
 type liveQueue struct {
 	series media.Series
-	format Format
 	// heldFrom is the capture time from which frames are held, or media.Never.
 	heldFrom media.Instant
 	// frames rise in sequence. The first one lacks a transport ack.
-	frames queue[*outgoingFrame]
+	frames fifo.Queue[*outgoingFrame]
 	// size is the total encoded size of frames.
 	size int
 	// recent holds every submitted frame from the oldest one that a new session could need.
-	recent queue[*outgoingFrame]
+	recent fifo.Queue[*outgoingFrame]
 	// isDecodable says whether the receiver could decode the next delta frame.
 	isDecodable bool
 	// skipRatio is the recent share of GOPs with a skip, and hasSkipped is its next sample.
@@ -42,7 +42,7 @@ func (q *liveQueue) release() { q.heldFrom = media.Never }
 
 // listSendable returns the frames that are not held.
 func (q *liveQueue) listSendable() []*outgoingFrame {
-	frames := q.frames.items()
+	frames := q.frames.Items()
 	if !q.isHeld() {
 		return frames
 	}
@@ -54,7 +54,7 @@ func (q *liveQueue) listSendable() []*outgoingFrame {
 }
 
 func (q *liveQueue) push(source LiveFrame) {
-	frame := newOutgoingFrame(source, frameLive, q.format)
+	frame := newOutgoingFrame(source, frameLive)
 	if frame.IsKeyframe() {
 		if q.skipRatio *= 0.75; q.hasSkipped {
 			q.skipRatio += 0.25
@@ -62,50 +62,50 @@ func (q *liveQueue) push(source LiveFrame) {
 		q.isDecodable, q.hasSkipped = true, false
 	}
 	frame.isDecodable = q.isDecodable
-	q.frames.push(frame)
-	q.recent.push(frame)
+	q.frames.Push(frame)
+	q.recent.Push(frame)
 	q.size += frame.EncodedSize()
 }
 
 // removeFrames retires the frames at the indexes [start, end), and passes each to onRemove.
 func (q *liveQueue) removeFrames(start, end int, onRemove func(*outgoingFrame)) {
-	for _, frame := range q.frames.items()[start:end] {
+	for _, frame := range q.frames.Items()[start:end] {
 		frame.state = frameRetired
 		q.size -= frame.EncodedSize()
 		if onRemove != nil {
 			onRemove(frame)
 		}
 	}
-	q.frames.deleteRange(start, end)
+	q.frames.DeleteRange(start, end)
 }
 
 func (q *liveQueue) removeAcked() {
 	count := 0
-	for frames := q.frames.items(); count < len(frames) && frames[count].isAcked(); {
+	for frames := q.frames.Items(); count < len(frames) && frames[count].isAcked(); {
 		count++
 	}
 	q.removeFrames(0, count, nil)
 }
 
 func (q *liveQueue) trimRecent(now media.Instant, unacknowledged media.SequenceSet) {
-	for q.recent.len() > 0 {
-		oldest := q.recent.items()[0]
-		isQueued := q.frames.len() > 0 && oldest.CapturedAt >= q.frames.items()[0].CapturedAt
+	for q.recent.Len() > 0 {
+		oldest := q.recent.Items()[0]
+		isQueued := q.frames.Len() > 0 && oldest.CapturedAt >= q.frames.Items()[0].CapturedAt
 		isDurable := q.series.IsBackfilled() && !unacknowledged.Contains(oldest.Sequence)
 		if isQueued || now.Sub(oldest.CapturedAt) < resumeWindow && !isDurable {
 			return
 		}
-		q.recent.dropFirst(1)
+		q.recent.DropFirst(1)
 	}
 }
 
 // restartFrames starts a new attempt for the queued frames in sequences, which the receiver dropped.
 func (q *liveQueue) restartFrames(sequences media.SequenceRange) {
-	frames := q.frames.items()
+	frames := q.frames.Items()
 	for index, frame := range frames {
 		if sequences.Contains(frame.Sequence) {
 			frame.state = frameRetired
-			frames[index] = newOutgoingFrame(frame.LiveFrame, frameLive, q.format)
+			frames[index] = newOutgoingFrame(frame.LiveFrame, frameLive)
 			frames[index].isDecodable = frame.isDecodable
 		}
 	}
@@ -113,11 +113,10 @@ func (q *liveQueue) restartFrames(sequences media.SequenceRange) {
 
 // startSession rebuilds the queue for a new receiver from the recent frames that it lacks.
 func (q *liveQueue) startSession(session *Session) {
-	q.format = session.Format
 	lastLive := session.ResumeAfter[q.series]
-	recent := slices.Clone(q.recent.items())
-	q.recent.dropFirst(len(recent))
-	q.removeFrames(0, q.frames.len(), nil)
+	recent := slices.Clone(q.recent.Items())
+	q.recent.DropFirst(len(recent))
+	q.removeFrames(0, q.frames.Len(), nil)
 	q.isDecodable = lastLive != 0 && (len(recent) > 0 || q.stream.lastSequence == lastLive)
 	previous := lastLive
 	for _, frame := range recent {
@@ -133,17 +132,17 @@ func (q *liveQueue) startSession(session *Session) {
 }
 
 func (q *liveQueue) hasPendingBytesBefore(capturedAt media.Instant) bool {
-	return slices.ContainsFunc(q.frames.items(), func(frame *outgoingFrame) bool {
-		return frame.CapturedAt < capturedAt && !frame.pending.isEmpty()
+	return slices.ContainsFunc(q.frames.Items(), func(frame *outgoingFrame) bool {
+		return frame.CapturedAt < capturedAt && !frame.pending.IsEmpty()
 	})
 }
 
-func (q *liveQueue) countPendingBytes() int { return countPendingBytes(q.frames.items()) }
+func (q *liveQueue) countPendingBytes() int { return countPendingBytes(q.frames.Items()) }
 
 func countPendingBytes(frames []*outgoingFrame) int {
 	total := 0
 	for _, frame := range frames {
-		total += frame.pending.size()
+		total += frame.pending.Size()
 	}
 	return total
 }

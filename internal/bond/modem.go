@@ -1,6 +1,9 @@
 package bond
 
-import "example.com/fieldcam/internal/media"
+import (
+	"example.com/fieldcam/internal/bond/estimate"
+	"example.com/fieldcam/internal/media"
+)
 
 // maxLoggedPackets bounds a Modem's log while one of its paths gets no acks.
 const maxLoggedPackets = 2 * maxPacketsInFlight
@@ -19,8 +22,8 @@ type ModemConfig struct {
 type Modem struct {
 	config  ModemConfig
 	paths   []*path
-	log     packetLog
-	policer policer
+	log     estimate.PacketLog
+	policer estimate.Policer
 	// servedBytes is the highest path.servedBytes.
 	servedBytes [classCount]int64
 }
@@ -32,65 +35,15 @@ func (m *Modem) IsUnmetered() bool { return m.config.IsUnmetered }
 func NewModem(config ModemConfig) *Modem { return &Modem{config: config} }
 
 // addPacket enters a packet of size link bytes into every path's model of the modem queue.
-func (m *Modem) addPacket(now media.Instant, size int32) logIndex {
-	index := m.log.end()
-	neededFrom := m.policer.nextIndex
+func (m *Modem) addPacket(now media.Instant, size int32) estimate.LogIndex {
+	index := m.log.End()
+	neededFrom := m.policer.NextIndex
 	for _, p := range m.paths {
-		p.busyUntil = max(now, p.busyUntil).Add(p.predictServiceTime(int(size)))
+		p.busyUntil = max(now, p.busyUntil).Add(p.PredictServiceTime(int(size)))
 		neededFrom = min(neededFrom, p.replayStart)
 	}
-	m.log.dropBefore(max(neededFrom, index-maxLoggedPackets))
-	m.log.packets.push(loggedPacket{sentAt: now, size: size})
-	m.policer.takeTokens(now, size)
+	m.log.DropBefore(max(neededFrom, index-maxLoggedPackets))
+	m.log.Packets.Push(estimate.LoggedPacket{SentAt: now, Size: size})
+	m.policer.TakeTokens(now, size)
 	return index
-}
-
-type packetFate uint8
-
-const (
-	fatePending packetFate = iota
-	fateDelivered
-	fateLost
-	// fateIgnored marks a loss with a known cause, such as an outage.
-	fateIgnored
-)
-
-type loggedPacket struct {
-	sentAt media.Instant
-	size   int32
-	fate   packetFate
-}
-
-// logIndex counts the packets that were sent on a modem before a given one.
-type logIndex int64
-
-// packetLog holds a modem's recent packets in the order of their sending.
-type packetLog struct {
-	packets queue[loggedPacket]
-	first   logIndex
-	// resolvedUntil is when the newest delivered packet was sent.
-	resolvedUntil media.Instant
-}
-
-func (l *packetLog) end() logIndex { return l.first + logIndex(l.packets.len()) }
-
-// listRange returns the packets at [start, end) that are still in the log.
-func (l *packetLog) listRange(start, end logIndex) []loggedPacket {
-	return l.packets.items()[max(start-l.first, 0):max(end-l.first, 0)]
-}
-
-func (l *packetLog) dropBefore(index logIndex) {
-	if index > l.first {
-		l.packets.dropFirst(int(index - l.first))
-		l.first = index
-	}
-}
-
-func (l *packetLog) setFate(packet *sentPacket, fate packetFate) {
-	if packet.logIndex >= l.first {
-		l.packets.items()[packet.logIndex-l.first].fate = fate
-	}
-	if fate == fateDelivered {
-		l.resolvedUntil = max(l.resolvedUntil, packet.sentAt)
-	}
 }

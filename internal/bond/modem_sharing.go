@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -39,13 +40,13 @@ type liveDemand struct {
 }
 
 func (s *Sender) liveClass() trafficClass {
-	if s.feedback.isWatched {
+	if s.feedback.IsWatched {
 		return classWatched
 	}
 	return classLive
 }
 
-// claimSendTime is findSendTime among the senders of a vehicle. One that must give way fills the queue only to a
+// claimSendTime is FindSendTime among the senders of a vehicle. One that must give way fills the queue only to a
 // depth that the other never lets it drain to, so priority is strict and yet the modem is not idle.
 //
 // If the other starves all the same, the two disagree about the base delay. The modem is then left idle briefly,
@@ -76,7 +77,7 @@ func (p *path) addServedBytes(packet *sentPacket) {
 	if packet.isLive {
 		class = p.demand.class
 	}
-	p.servedBytes[class] = max(p.servedBytes[class], p.modem.servedBytes[class]-maxFairnessCredit) + int64(packet.size)
+	p.servedBytes[class] = max(p.servedBytes[class], p.modem.servedBytes[class]-maxFairnessCredit) + int64(packet.Size)
 	p.modem.servedBytes[class] = max(p.modem.servedBytes[class], p.servedBytes[class])
 }
 
@@ -84,8 +85,8 @@ func (p *path) addServedBytes(packet *sentPacket) {
 // that starts behind their queue would otherwise take that queue for base delay, and keep it full.
 func (p *path) limitBaseDelay(clockOrigin media.Instant) {
 	for _, other := range p.modem.paths {
-		if !p.isBaseConfirmed && other != p && other.hasBase && !other.isStalled {
-			p.departureOrigin = max(p.departureOrigin, clockOrigin.Add(-other.baseDelay()))
+		if !p.IsBaseConfirmed && other != p && other.HasBase && !other.isStalled {
+			p.DepartureOrigin = max(p.DepartureOrigin, clockOrigin.Add(-other.baseDelay()))
 		}
 	}
 }
@@ -95,7 +96,7 @@ func (s *Sender) divideGoodput(now media.Instant) {
 	demand := liveDemand{modemClaim{s.liveClass(), now.Add(time.Second)}, s.sumHigherRates(now, nil)}
 	total := 0.0
 	for _, p := range s.paths {
-		if p.demand = demand; !p.isStalled && !s.isUnfitForLive(p) {
+		if p.demand = demand; !p.isStalled && !s.isIneligibleForLive(p) {
 			total += p.modemGoodput
 		}
 	}
@@ -107,7 +108,7 @@ func (s *Sender) divideGoodput(now media.Instant) {
 	}
 }
 
-// findFairRate returns the max-min fair part of capacity for a sender that wants all of it, after the higher classes.
+// findFairRate returns the max-min fair part of capacity for a sender that requests all of it, after the higher classes.
 func (p *path) findFairRate(now media.Instant, capacity float64) float64 {
 	for fairRate := 0.0; ; {
 		remaining, contenderCount := capacity, 1.0
@@ -121,7 +122,7 @@ func (p *path) findFairRate(now media.Instant, capacity float64) float64 {
 			}
 		}
 		if remaining/contenderCount <= fairRate {
-			return max(fairRate, min(minRate, capacity))
+			return max(fairRate, min(estimate.MinRate, capacity))
 		}
 		fairRate = remaining / contenderCount
 	}

@@ -1,6 +1,9 @@
 package bond
 
-import "example.com/fieldcam/internal/media"
+import (
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/media"
+)
 
 // LiveFrame is a newly captured frame.
 type LiveFrame struct {
@@ -32,7 +35,7 @@ type outgoingFrame struct {
 	isDecodable bool
 	wasSent     bool
 	// pending are the bytes to send, for the first time or again.
-	pending, acked byteSet
+	pending, acked codec.ByteSet
 	// A backfill frame stays on one path until pinnedUntil, so that skew costs the receiver no memory.
 	pinnedPath  *path
 	pinnedUntil media.Instant
@@ -40,40 +43,42 @@ type outgoingFrame struct {
 	inlineRanges [4]media.SequenceRange
 }
 
-func newOutgoingFrame(source LiveFrame, state frameState, format Format) *outgoingFrame {
+func newOutgoingFrame(source LiveFrame, state frameState) *outgoingFrame {
 	frame := &outgoingFrame{LiveFrame: source, state: state}
-	frame.header = format.appendFrameHeader(frame.inlineHeader[:0], &frame.Frame)
+	frame.header = codec.AppendFrameHeader(frame.inlineHeader[:0], &frame.Frame)
 	frame.inlineRanges[0].End = media.Sequence(frame.EncodedSize())
-	frame.pending.ranges, frame.acked.ranges = frame.inlineRanges[:1:1], frame.inlineRanges[1:1]
+	frame.pending.Ranges, frame.acked.Ranges = frame.inlineRanges[:1:1], frame.inlineRanges[1:1]
 	return frame
 }
 
-// EncodedSize returns the size of f in its session's format.
+// EncodedSize returns the size of f with the transport's frame header.
 func (f *outgoingFrame) EncodedSize() int { return len(f.header) + len(f.Payload) }
 
-func (f *outgoingFrame) isAcked() bool { return f.acked.contains(byteRange{0, int32(f.EncodedSize())}) }
+func (f *outgoingFrame) isAcked() bool {
+	return f.acked.Contains(codec.ByteRange{Start: 0, End: int32(f.EncodedSize())})
+}
 
 // fitsCredit reports whether the receiver has reserved memory for f, or could.
 func (f *outgoingFrame) fitsCredit(credit int) bool {
-	return f.EncodedSize()+frameOverhead <= credit || !f.acked.isEmpty()
+	return f.EncodedSize()+codec.FrameOverhead <= credit || !f.acked.IsEmpty()
 }
 
-func (f *outgoingFrame) markAcked(bytes byteRange) {
-	f.acked.add(bytes)
-	f.pending.remove(bytes)
+func (f *outgoingFrame) markAcked(bytes codec.ByteRange) {
+	f.acked.Add(bytes)
+	f.pending.Remove(bytes)
 }
 
-func (f *outgoingFrame) markLost(bytes byteRange) {
-	if !f.acked.contains(bytes) {
-		f.pending.add(bytes)
+func (f *outgoingFrame) markLost(bytes codec.ByteRange) {
+	if !f.acked.Contains(bytes) {
+		f.pending.Add(bytes)
 	}
 }
 
 // appendBytes appends a range of the frame's encoding.
-func (f *outgoingFrame) appendBytes(buffer []byte, bytes byteRange) []byte {
+func (f *outgoingFrame) appendBytes(buffer []byte, bytes codec.ByteRange) []byte {
 	headerSize := int32(len(f.header))
-	if bytes.start < headerSize {
-		buffer = append(buffer, f.header[bytes.start:min(bytes.end, headerSize)]...)
+	if bytes.Start < headerSize {
+		buffer = append(buffer, f.header[bytes.Start:min(bytes.End, headerSize)]...)
 	}
-	return append(buffer, f.Payload[max(bytes.start-headerSize, 0):max(bytes.end-headerSize, 0)]...)
+	return append(buffer, f.Payload[max(bytes.Start-headerSize, 0):max(bytes.End-headerSize, 0)]...)
 }

@@ -3,6 +3,7 @@ package bond
 import (
 	"encoding/binary"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -16,15 +17,15 @@ func (s *Sender) buildDataPacket(
 ) wire.Packet {
 	header := s.buildHeader(p)
 	record := sentPacket{isLive: frame.state == frameLive}
-	header.isShard = record.isLive && s.needsParity(now, p)
-	if buffer = header.append(buffer[:0]); header.isShard {
+	header.IsSymbol = record.isLive && s.needsParity(now, p)
+	if buffer = header.Append(buffer[:0]); header.IsSymbol {
 		buffer = s.parity.appendDataHeader(buffer)
 	}
-	for sizeLimit := p.mtu.packetSize(); frame != nil; frame = findNext() {
+	for sizeLimit := p.mtu.PacketSize(); frame != nil; frame = findNext() {
 		if !frame.wasSent {
 			s.startFrame(now, p, frame)
 		}
-		var bytes byteRange
+		var bytes codec.ByteRange
 		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
 		if record.fragmentCount++; record.fragmentCount == maxFragmentsPerPacket || sizeLimit-len(buffer) < minFragmentSpace {
@@ -32,8 +33,8 @@ func (s *Sender) buildDataPacket(
 		}
 	}
 	p.lastDataAt = now
-	if header.isShard {
-		s.parity.addDataShard(now, buffer[uplinkHeaderSize+shardHeaderSize:], p.lossRatio)
+	if header.IsSymbol {
+		s.parity.addDataSymbol(now, buffer[codec.UplinkHeaderSize+codec.SymbolHeaderSize:], p.lossRatio)
 	}
 	return p.finishPacket(now, &record, buffer)
 }
@@ -49,14 +50,14 @@ func (s *Sender) startFrame(now media.Instant, p *path, frame *outgoingFrame) {
 }
 
 // appendFragment appends the first pending bytes of frame that keep buffer within sizeLimit.
-func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, byteRange) {
-	header := fragmentHeader{sequence: frame.Sequence, frameSize: frame.EncodedSize(), offset: frame.pending.firstOffset()}
+func (s *Sender) appendFragment(buffer []byte, sizeLimit int, frame *outgoingFrame) ([]byte, codec.ByteRange) {
+	header := codec.FragmentHeader{Sequence: frame.Sequence, FrameSize: frame.EncodedSize(), Offset: frame.pending.FirstOffset()}
 	if frame.state == frameLive {
-		header.isLive, header.liveFloor = true, s.live[frame.Sequence.Series()].frames.items()[0].Sequence
-		header.earliestCapture = s.clock.toEarliestSessionTime(frame.CapturedAt)
+		header.IsLive, header.LiveFloor = true, s.live[frame.Sequence.Series()].frames.Items()[0].Sequence
+		header.EarliestCapture = s.clock.toEarliestSessionTime(frame.CapturedAt)
 	}
-	buffer = header.append(buffer)
+	buffer = header.Append(buffer)
 	const lengthSize = 2
-	bytes := frame.pending.takeFirst(sizeLimit - len(buffer) - lengthSize)
-	return frame.appendBytes(binary.BigEndian.AppendUint16(buffer, uint16(bytes.size())), bytes), bytes
+	bytes := frame.pending.TakeFirst(sizeLimit - len(buffer) - lengthSize)
+	return frame.appendBytes(binary.BigEndian.AppendUint16(buffer, uint16(bytes.Size())), bytes), bytes
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -33,8 +34,8 @@ type testPair struct {
 	t        require.TestingT
 	now      media.Instant
 	sender   *Sender
-	receiver *Receiver
-	budget   *Budget
+	receiver *receiver.Receiver
+	budget   *receiver.Budget
 	// route returns the delay of each copy of a packet that is to arrive.
 	route     func(packet wire.Packet, isUplink bool) []time.Duration
 	inTransit []packetInTransit
@@ -46,7 +47,6 @@ type testPair struct {
 	onDeliver   func(media.SequenceRange)
 	isReadReady func() bool
 
-	format Format
 	// frames holds the main series, and otherFrames the others.
 	frames                 []media.Frame
 	otherFrames            [media.SeriesCount][]media.Frame
@@ -62,9 +62,8 @@ func routeAll(wire.Packet, bool) []time.Duration  { return []time.Duration{testD
 func routeNone(wire.Packet, bool) []time.Duration { return nil }
 
 func newTestPair(t require.TestingT, budgetBytes int64) *testPair {
-	p := &testPair{t: t, budget: NewBudget(budgetBytes), route: routeAll, isReadReady: func() bool { return true }}
+	p := &testPair{t: t, budget: receiver.NewBudget(budgetBytes), route: routeAll, isReadReady: func() bool { return true }}
 	p.onDeliver = p.storeFrames
-	p.format = LatestFormat
 	p.refusals = map[media.Sequence]media.FrameRefusal{}
 	p.sender = NewSender(SenderConfig{
 		ReadFrame: func(sequence media.Sequence) (media.Frame, error) {
@@ -86,7 +85,7 @@ func newTestPair(t require.TestingT, budgetBytes int64) *testPair {
 		OnKeyframeRequest: func() { p.keyframeRequestCount++ },
 	})
 	for path := range wire.PathID(testPathCount) {
-		p.sender.AddPath(0, path)
+		p.sender.AddPath(0, path, NewModem(ModemConfig{}))
 	}
 	return p
 }
@@ -109,15 +108,13 @@ func (p *testPair) startSession(session Session) {
 		p.receiver.Close()
 	}
 	p.inTransit = nil
-	p.receiver = NewReceiver(p.now.Add(-testDelay), ReceiverConfig{
+	p.receiver = receiver.New(p.now.Add(-testDelay), receiver.Config{
 		Camera:      testCamera,
 		Budget:      p.budget,
-		Format:      p.format,
 		ResumeAfter: p.lastLive,
 		Deliver:     p.checkDelivery,
 	})
 	p.receiver.SetDemand(media.DemandWatched | media.DemandEitherRate)
-	session.Format = p.format
 	session.ResumeAfter = p.lastLive
 	session.Unacknowledged = p.unacknowledged
 	p.sender.StartSession(p.now, session)

@@ -3,41 +3,37 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
+	"example.com/fieldcam/internal/bond/fifo"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
 const (
-	// linkOverhead is what a link carries per packet beside the plaintext, with IPv4 and UDP headers.
-	linkOverhead = wire.PacketOverhead + 28
 	// typicalHeaderSize is the plaintext of a data packet that is not frame bytes.
-	typicalHeaderSize     = uplinkHeaderSize + 12
+	typicalHeaderSize     = codec.UplinkHeaderSize + 12
 	maxFragmentsPerPacket = 6
 	maxPacketsInFlight    = 4096
 	initialDelay          = 150 * time.Millisecond
-	// backgroundLoss is the loss ratio up to which the scheduler treats paths alike.
-	backgroundLoss = 0.03
 )
 
 type sentFragment struct {
 	frame *outgoingFrame
-	bytes byteRange
+	bytes codec.ByteRange
 }
 
-// sentPacket is the record of a packet whose fate is not yet known.
+// sentPacket is the record of a packet whose outcome is not yet known.
 type sentPacket struct {
-	sentAt media.Instant
+	estimate.Packet
 	// departure is when the packet is predicted to leave the modem queue.
 	departure media.Instant
 	// overtakenAt is the session time at which a later packet arrived before this one.
-	overtakenAt time.Duration
-	logIndex    logIndex
-	// size is in link bytes, and queuedBytes is the predicted modem queue that the packet joined.
-	size, queuedBytes int32
-	fragments         [maxFragmentsPerPacket]sentFragment
-	port              PortIndex
-	fragmentCount     uint8
-	isProbe, isLive   bool
+	overtakenAt   time.Duration
+	fragments     [maxFragmentsPerPacket]sentFragment
+	port          PortIndex
+	fragmentCount uint8
+	isLive        bool
 	// isPortProbe marks a probe that tests its source port, in a stall or a trial.
 	isPortProbe bool
 	// isRedundant says that another packet or the send queue is responsible for the fragments.
@@ -47,13 +43,14 @@ type sentPacket struct {
 
 // path is the sender's state for one modem.
 type path struct {
-	id    wire.PathID
-	modem *Modem
-	estimator
-	reorderTracker
+	id     wire.PathID
+	modem  *Modem
+	tuning *Tuning
+	estimate.Estimator
+	estimate.ReorderTracker
 	portSearch
-	mtu             mtuDetector
-	queueLimit      queueLimiter
+	mtu             estimate.MTUDetector
+	queueLimit      estimate.QueueLimiter
 	lossRatio       float64
 	lossSampleCount int
 	meter           rateMeter
@@ -65,10 +62,10 @@ type path struct {
 	// servedBytes is the path's virtual time in the fair queueing of each class.
 	servedBytes [classCount]int64
 	// replayStart follows the newest packet that is known to have left the modem queue.
-	replayStart logIndex
+	replayStart estimate.LogIndex
 
 	// sent describes consecutive packet numbers from firstNumber on.
-	sent        queue[sentPacket]
+	sent        fifo.Queue[sentPacket]
 	firstNumber wire.PacketNumber
 	// ackedEnd is one more than the highest acknowledged packet number.
 	ackedEnd wire.PacketNumber
@@ -128,13 +125,14 @@ func newPath(now media.Instant, id wire.PathID, modem *Modem, tuning *Tuning) *p
 	p := &path{
 		id:            id,
 		modem:         modem,
-		estimator:     newEstimator(tuning),
-		queueLimit:    newQueueLimiter(),
+		Estimator:     estimate.NewEstimator(&tuning.Estimator),
+		tuning:        tuning,
+		queueLimit:    estimate.NewQueueLimiter(),
 		backfillPacer: backfillPacer{share: 1, sentAt: now, periodEnd: now},
 		share:         1,
 		delay:         initialDelay,
 		upSince:       now,
-		handshakeAt:   distantPast,
+		handshakeAt:   estimate.DistantPast,
 	}
 	p.meter.periodStart = now
 	p.updateCosts()
@@ -144,11 +142,11 @@ func newPath(now media.Instant, id wire.PathID, modem *Modem, tuning *Tuning) *p
 
 // startSession forgets the packets and the clock of the previous session, and keeps the estimates.
 func (p *path) startSession(now media.Instant) {
-	p.sent.dropFirst(p.sent.len())
-	p.firstNumber, p.ackedEnd, p.hasBase = 0, 0, false
+	p.sent.DropFirst(p.sent.Len())
+	p.firstNumber, p.ackedEnd, p.HasBase = 0, 0, false
 	p.busyUntil, p.oldestDeparture = now, media.Never
-	p.replayStart = p.modem.log.end()
-	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = distantPast, distantPast, now
+	p.replayStart = p.modem.log.End()
+	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = estimate.DistantPast, estimate.DistantPast, now
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))
 	p.isStalled, p.isDown = !p.hasRecentHandshake(now), false
@@ -158,32 +156,32 @@ func (p *path) startSession(now media.Instant) {
 	}
 }
 
-func (p *path) nextNumber() wire.PacketNumber { return p.firstNumber + wire.PacketNumber(p.sent.len()) }
+func (p *path) nextNumber() wire.PacketNumber { return p.firstNumber + wire.PacketNumber(p.sent.Len()) }
 
 // packetsInFlight returns the packets after the highest acknowledged one.
 func (p *path) packetsInFlight() []sentPacket {
-	return p.sent.items()[max(p.ackedEnd, p.firstNumber)-p.firstNumber:]
+	return p.sent.Items()[max(p.ackedEnd, p.firstNumber)-p.firstNumber:]
 }
 
 // baseDelay is delay without the wait behind cross traffic.
-func (p *path) baseDelay() time.Duration { return max(p.delay-p.crossDelay, 0) }
+func (p *path) baseDelay() time.Duration { return max(p.delay-p.CrossDelay, 0) }
 
 // capacity returns the link bytes per second that the modem carries for the vehicle.
-func (p *path) capacity() float64 { return p.modem.policer.limitRate(p.rate) }
+func (p *path) capacity() float64 { return p.modem.policer.LimitRate(p.Rate) }
 
 // updateCosts recomputes the figures that the scheduler reads for every packet.
 func (p *path) updateCosts() {
-	size := p.mtu.packetSize()
-	p.modemGoodput = p.capacity() * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+linkOverhead)
+	size := p.mtu.PacketSize()
+	p.modemGoodput = p.capacity() * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+codec.LinkOverhead)
 	p.goodput = p.modemGoodput * p.share
-	p.packetTime = p.predictServiceTime(size + linkOverhead)
-	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-backgroundLoss, 0) / max(1-p.lossRatio, 0.1))
-	p.worstDelay = p.delay + 2*(p.jitter+p.packetTime+p.lossPenalty)
+	p.packetTime = p.PredictServiceTime(size + codec.LinkOverhead)
+	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-estimate.BackgroundLoss, 0) / max(1-p.lossRatio, 0.1))
+	p.worstDelay = p.delay + 2*(p.Jitter+p.packetTime+p.lossPenalty)
 }
 
 // forecastBytes returns the frame bytes beyond those in flight that can arrive by deadline.
 func (p *path) forecastBytes(now, deadline media.Instant) float64 {
-	return p.goodput * toSeconds(max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0))
+	return p.goodput * max(deadline.Sub(max(now, p.busyUntil))-p.delay, 0).Seconds()
 }
 
 // predictArrival returns when a full packet sent now would arrive, with its penalties.
@@ -193,16 +191,16 @@ func (p *path) predictArrival(now media.Instant) media.Instant {
 
 // computeLoadPenalty spreads the load over paths whose predictions are uncertain, which leaves each more headroom.
 func (p *path) computeLoadPenalty() time.Duration {
-	weight := p.tuning.LoadPenalty * toSeconds(p.predictionError)
+	weight := p.tuning.LoadPenalty * p.predictionError.Seconds()
 	packetTime := p.packetTime
-	if p.hasCrossTraffic {
+	if p.HasCrossTraffic {
 		weight += p.tuning.CrossLoadPenalty
-		packetTime = p.trainRate.predictDuration(p.mtu.packetSize() + linkOverhead)
+		packetTime = p.TrainRate.PredictDuration(p.mtu.PacketSize() + codec.LinkOverhead)
 	}
 	return time.Duration(weight * float64(len(p.packetsInFlight())) * float64(packetTime))
 }
 
-// findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
+// FindSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
 // queue has room for several packets, so that one wake-up sends them all. A policer's bucket
 // counts as a queue of Tuning.QueueTarget, so a lower queueTarget leaves tokens for more urgent data.
 func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.Instant {
@@ -210,8 +208,8 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 		return media.Never
 	}
 	usableShare := p.tuning.BucketShare * float64(queueTarget) / float64(p.tuning.QueueTarget)
-	sendTime := max(now, p.modem.policer.findSendTime(p.mtu.packetSize()+linkOverhead, 1-usableShare))
-	queueTarget = min(queueTarget, p.predictServiceTime(p.queueLimit.limit))
+	sendTime := max(now, p.modem.policer.FindSendTime(p.mtu.PacketSize()+codec.LinkOverhead, 1-usableShare))
+	queueTarget = min(queueTarget, p.PredictServiceTime(p.queueLimit.Limit))
 	if p.busyUntil.Sub(now) <= queueTarget || p.needsFollower(now) {
 		return sendTime
 	}
@@ -220,52 +218,52 @@ func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.
 
 // needsFollower reports whether the packet just sent would not measure the link unless another follows it.
 func (p *path) needsFollower(now media.Instant) bool {
-	return p.hasCrossTraffic && p.trainLength == 1 && now == p.lastDataAt
+	return p.HasCrossTraffic && p.trainLength == 1 && now == p.lastDataAt
 }
 
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
-	p.selectPort(packet.isProbe)
-	packet.sentAt, packet.port = now, p.getSendingPort()
-	packet.isPortProbe = packet.isProbe && (p.isStalled || packet.port != p.port)
-	packet.queuedBytes = int32(min(p.rate*toSeconds(max(p.busyUntil.Sub(now), 0)), maxQueueLimit))
-	packet.logIndex = p.modem.addPacket(now, packet.size)
+	p.selectPort(packet.IsProbe)
+	packet.SentAt, packet.port = now, p.getSendingPort()
+	packet.isPortProbe = packet.IsProbe && (p.isStalled || packet.port != p.port)
+	packet.QueuedBytes = int32(min(p.Rate*max(p.busyUntil.Sub(now), 0).Seconds(), estimate.MaxQueueLimit))
+	packet.LogIndex = p.modem.addPacket(now, packet.Size)
 	packet.departure = p.busyUntil
-	p.sent.push(*packet)
+	p.sent.Push(*packet)
 	p.oldestDeparture = min(p.oldestDeparture, p.busyUntil)
 	p.addServedBytes(packet)
 	if packet.fragmentCount > 0 && !packet.isLive {
-		p.backfillPacer.addPacket(now, p.trainRate.predictDuration(int(packet.size)))
+		p.backfillPacer.addPacket(now, p.TrainRate.PredictDuration(int(packet.Size)))
 	}
 	if p.trainLength++; now != p.lastPacketAt {
 		p.trainLength = 1
 	}
 	p.lastPacketAt, p.hasLivePackets = now, p.hasLivePackets || packet.isLive
-	p.meter.addBytes(now, int(packet.size))
+	p.meter.addBytes(now, int(packet.Size))
 }
 
 // predictDepartures replays the packets in flight through the queue model. A packet that had not
 // arrived by reportedUntil cannot have departed earlier than delay before that.
 func (p *path) predictDepartures(reportedUntil media.Instant) {
-	p.busyUntil, p.oldestDeparture = p.lastDeparture(), media.Never
+	p.busyUntil, p.oldestDeparture = p.LastDeparture(), media.Never
 	packets := p.packetsInFlight()
 	next := p.replayStart
 	for index := range packets {
-		p.replayPackets(next, packets[index].logIndex)
-		next = packets[index].logIndex + 1
-		p.busyUntil = max(p.busyUntil, packets[index].sentAt).Add(p.predictServiceTime(int(packets[index].size)))
+		p.replayPackets(next, packets[index].LogIndex)
+		next = packets[index].LogIndex + 1
+		p.busyUntil = max(p.busyUntil, packets[index].SentAt).Add(p.PredictServiceTime(int(packets[index].Size)))
 		// A probe that has probably met a dead edge is never overdue.
 		if p.oldestDeparture == media.Never && (!packets[index].isPortProbe || !p.suspectsDeadEdge(&packets[index])) {
 			p.oldestDeparture = p.busyUntil
-			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.jitter-p.getLateAllowance()))
+			p.busyUntil = max(p.busyUntil, reportedUntil.Add(-p.delay-p.Jitter-p.getLateAllowance()))
 		}
 		packets[index].departure = p.busyUntil
 	}
-	p.replayPackets(next, p.modem.log.end())
+	p.replayPackets(next, p.modem.log.End())
 }
 
 // replayPackets adds the other senders' packets at [start, end) to the queue model.
-func (p *path) replayPackets(start, end logIndex) {
-	for _, packet := range p.modem.log.listRange(start, end) {
-		p.busyUntil = max(p.busyUntil, packet.sentAt).Add(p.predictServiceTime(int(packet.size)))
+func (p *path) replayPackets(start, end estimate.LogIndex) {
+	for _, packet := range p.modem.log.ListRange(start, end) {
+		p.busyUntil = max(p.busyUntil, packet.SentAt).Add(p.PredictServiceTime(int(packet.Size)))
 	}
 }

@@ -3,12 +3,13 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
 	// maxLiveDelay is the worst-case delay above which a path cannot be trusted with live frames.
-	maxLiveDelay = LiveDeadline * 4 / 5
+	maxLiveDelay = codec.LiveDeadline * 4 / 5
 	// A path is negligible below 1/negligibleRateDivisor of the fastest path's goodput.
 	negligibleRateDivisor = 5
 	// lowBandwidthThreshold is the rate, in bytes per second, below which one lost packet takes long to detect.
@@ -19,18 +20,18 @@ const (
 	meteredBackfillDelay = time.Second
 )
 
-// isUnfitForLive reports whether p would put more frames at risk than it adds capacity for.
-func (s *Sender) isUnfitForLive(p *path) bool {
-	if p.worstDelay <= maxLiveDelay/2 && p.meanRate >= lowBandwidthThreshold {
+// isIneligibleForLive reports whether p would put more frames at risk than it adds capacity for.
+func (s *Sender) isIneligibleForLive(p *path) bool {
+	if p.worstDelay <= maxLiveDelay/2 && p.MeanRate >= lowBandwidthThreshold {
 		return false
 	}
 	fastest := s.findFastestPath()
 	return p.worstDelay > max(maxLiveDelay, 2*fastest.worstDelay) || p.modemGoodput < fastest.modemGoodput/negligibleRateDivisor
 }
 
-func (s *Sender) isUnfitForBackfill(now media.Instant, p *path) bool {
+func (s *Sender) isIneligibleForBackfill(now media.Instant, p *path) bool {
 	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
-		p.hasCrossTraffic && !s.isBacklogUrgent && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
+		p.HasCrossTraffic && !s.isBacklogUrgent && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
 }
 
 // updateCostPenalties leaves to the metered paths only what the unmetered ones cannot carry: live data that would

@@ -16,13 +16,8 @@ type pathSet struct {
 	meteredBackfillAt media.Instant
 }
 
-// AddPath starts using a metered modem that no other Sender uses.
-func (s *Sender) AddPath(now media.Instant, id wire.PathID) {
-	s.AddModemPath(now, id, NewModem(ModemConfig{}))
-}
-
-// AddModemPath starts using modem. id must be less than wire.MaxPaths.
-func (s *Sender) AddModemPath(now media.Instant, id wire.PathID, modem *Modem) {
+// AddPath starts using modem. id must be less than wire.MaxPaths.
+func (s *Sender) AddPath(now media.Instant, id wire.PathID, modem *Modem) {
 	previous := s.pathsByID[id]
 	if slices.Contains(s.paths, previous) {
 		return

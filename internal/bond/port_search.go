@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -90,14 +91,14 @@ func (s *Sender) GetPort(id wire.PathID) PortIndex { return s.pathsByID[id].getS
 // RebindPath moves a path to its next source port. The path must have been added.
 func (s *Sender) RebindPath(id wire.PathID) {
 	p := s.pathsByID[id]
-	p.port, p.handshakeAt = p.port+1, distantPast
+	p.port, p.handshakeAt = p.port+1, estimate.DistantPast
 }
 
 // TryNewPort returns an unused source port, from which the path sends its next probes, and to which it moves if one of them
 // is acked. It starts no trial for a watched camera or a silent path, nor a second one from the same port in one session.
 func (s *Sender) TryNewPort(id wire.PathID) (port PortIndex, isStarted bool) {
 	p := s.pathsByID[id]
-	if !s.hasSession || s.feedback.isWatched || p.isStalled || p.trialPort != 0 {
+	if !s.hasSession || s.feedback.IsWatched || p.isStalled || p.trialPort != 0 {
 		return 0, false
 	}
 	p.lastTrialPort = max(p.lastTrialPort, p.port) + searchPortCount
@@ -125,7 +126,7 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 
 // mayBurstProbes reports whether p may probe all of its ports at once, which costs extra packets.
 func (s *Sender) mayBurstProbes(p *path) bool {
-	return s.feedback.isWatched && p.wasAcked && p.meanRate >= lowBandwidthThreshold
+	return s.feedback.IsWatched && p.wasAcked && p.MeanRate >= lowBandwidthThreshold
 }
 
 func (p *path) hasRecentHandshake(now media.Instant) bool {
@@ -147,7 +148,7 @@ func (s *Sender) suspectsNodeFault(now media.Instant) bool {
 	return now.Sub(s.clock.reportedUntil) > s.getAckTimeout() || s.findFastestPath() == nil
 }
 
-// checkRebindTimer runs for a stalled path. The stall of one path is mostly its link's doing, so its
+// checkRebindTimer runs for a stalled path. The stall of a single path is usually a link fault, so its
 // search waits until the path is down. It does not wait if the cause may be a node.
 func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 	if now >= p.nextRebind {
@@ -155,12 +156,12 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 			s.RebindPath(p.id)
 		}
 		if now.Sub(p.stalledAt) > staleEstimateAge {
-			p.restartRate(min(initialRate, p.meanRate))
+			p.RestartRate(min(estimate.InitialRate, p.MeanRate))
 			p.updateCosts()
 		}
 		p.isDown, p.isSearching = true, true
-		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), distantPast
-		p.dropRecords(max(p.sent.len()-maxStalledPackets, 0))
+		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), estimate.DistantPast
+		p.dropRecords(max(p.sent.Len()-maxStalledPackets, 0))
 	}
 	// The first probe of a stall tests the port in use.
 	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.suspectsNodeFault(now) {

@@ -3,18 +3,17 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
-	// probeInterval is the period of the probes that track a usable path's base delay and liveness.
-	probeInterval = 300 * time.Millisecond
 	// fastProbeInterval applies early in a stall, and while a step in delay is unconfirmed.
 	fastProbeInterval = 30 * time.Millisecond
 	fastProbeDuration = time.Second
 	// probeShareDivisor keeps fast probes to that fraction of a narrow link.
 	probeShareDivisor = 8
-	probeSize         = uplinkHeaderSize + linkOverhead
 	// outageProbeInterval applies until a stall has lasted outageProbeDuration.
 	outageProbeInterval = 55 * time.Millisecond
 	outageProbeDuration = 30 * time.Second
@@ -26,12 +25,12 @@ const (
 
 func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 	switch stallDuration := now.Sub(p.stalledAt); {
-	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.suspectsDelayStep():
-		return min(max(fastProbeInterval, p.predictServiceTime(probeShareDivisor*probeSize)), outageProbeInterval)
+	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.SuspectsDelayStep():
+		return min(max(fastProbeInterval, p.PredictServiceTime(probeShareDivisor*codec.ProbeSize)), outageProbeInterval)
 	case p.isStalled && stallDuration < outageProbeDuration && !p.holdsProbes:
 		return outageProbeInterval
 	}
-	return probeInterval
+	return codec.ProbeInterval
 }
 
 // isProbeDue places probes after a pause in sending, where they are likely to find the queue empty.
@@ -39,7 +38,7 @@ func (s *Sender) isProbeDue(now media.Instant, p *path) bool {
 	if p.burstProbeCount > 0 {
 		return true
 	}
-	dueAt := max(p.lastProbeAt.Add(p.selectProbeInterval(now)), p.lastPacketAt.Add(minIdleGap*3/2))
+	dueAt := max(p.lastProbeAt.Add(p.selectProbeInterval(now)), p.lastPacketAt.Add(estimate.MinIdleGap*3/2))
 	s.lowerDeadline(dueAt.Add(probeTimerSlack))
 	return now >= dueAt
 }
@@ -50,9 +49,9 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 	if p.isStalled || s.findOldestLiveCapture() == media.Never {
 		return 0
 	}
-	if p.mtu.sizeIndex > 0 && now.Sub(p.mtu.lastProbeAt) >= mtuProbeInterval {
-		p.mtu.lastProbeAt = now
-		return packetSizes[p.mtu.sizeIndex-1]
+	if p.mtu.SizeIndex > 0 && now.Sub(p.mtu.LastProbeAt) >= estimate.MTUProbeInterval {
+		p.mtu.LastProbeAt = now
+		return estimate.PacketSizes[p.mtu.SizeIndex-1]
 	}
 	if now.Sub(p.lastDataAt) >= s.tuning.CapacityProbeInterval && s.needsMoreCapacity(p) {
 		p.lastDataAt, p.pendingPaddingCount = now, capacityProbeLength
@@ -61,7 +60,7 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 		return 0
 	}
 	p.pendingPaddingCount--
-	return p.mtu.packetSize()
+	return p.mtu.PacketSize()
 }
 
 // needsMoreCapacity reports whether the paths other than idle have little headroom over the video.

@@ -36,7 +36,7 @@ func TestEveryFrameBecomesDurableAfterRandomFaults(t *testing.T) {
 			}
 
 			p.route, p.onDeliver = routeAll, p.storeFrames
-			p.sender.AddPath(p.now, 0)
+			p.sender.AddPath(p.now, 0, NewModem(ModemConfig{}))
 			p.receiver.SetBackfillPaused(false)
 			p.advanceUntilDurable(4 * durableTimeout)
 			p.receiver.Close()
@@ -53,7 +53,7 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 	case 1:
 		p.sender.RemovePath(p.now, wire.PathID(random.IntN(3)))
 	case 2, 3:
-		p.sender.AddPath(p.now, wire.PathID(random.IntN(wire.MaxPaths)))
+		p.sender.AddPath(p.now, wire.PathID(random.IntN(wire.MaxPaths)), NewModem(ModemConfig{}))
 	case 4:
 		p.receiver.SetDemand(media.Demand(random.IntN(int(media.AllDemands) + 1)))
 		p.receiver.SetBackfillPaused(random.IntN(2) == 0)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -32,7 +33,7 @@ type rateLimiter struct {
 // leaves the rest for an outage. Call it about once a second, with the totals of all spools that share the space.
 func (s *Sender) SetSpoolUsage(now media.Instant, backlogBytes, freeBytes int64) {
 	s.isBacklogUrgent = backlogBytes >= freeBytes/(urgentBacklogDivisor-1) ||
-		float64(freeBytes) <= s.estimateCaptureRate(now)*toSeconds(minSpoolHeadroom)
+		float64(freeBytes) <= s.estimateCaptureRate(now)*minSpoolHeadroom.Seconds()
 }
 
 // SetRateLimit replaces the sender's limit. While the camera is unwatched, it then spools its main video and uploads slowly.
@@ -44,13 +45,13 @@ func (s *Sender) SetRateLimit(now media.Instant, limit wire.RateLimit) {
 	s.limiter.rate = max(1000*int(min(kbps, math.MaxInt32/1000)), MinRateLimit)
 	s.limiter.expiresAt = now.Add(min(limit.Duration, MaxRateLimitDuration))
 	if kbps == 0 {
-		s.limiter.expiresAt = distantPast
+		s.limiter.expiresAt = estimate.DistantPast
 	}
 	s.updateHolds(now)
 }
 
 func (s *Sender) isRateLimited(now media.Instant) bool {
-	return now < s.limiter.expiresAt && !s.feedback.demand.Has(media.DemandWatched)
+	return now < s.limiter.expiresAt && !s.feedback.Demand.Has(media.DemandWatched)
 }
 
 func (s *Sender) isPathLimited(now media.Instant, p *path) bool {
@@ -68,7 +69,7 @@ func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 	if isPaced {
 		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
 	}
-	return s.backfill.findPending(now, p, s.feedback.backfillCredit, !isPaced)
+	return s.backfill.findPending(now, p, s.feedback.BackfillCredit, !isPaced)
 }
 
 // chargeBackfillFrame postpones the next backfill frame by the time that frame takes at the limit.

@@ -8,32 +8,32 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
-func encodeFragment(header fragmentHeader, data []byte) []byte {
-	return slices.Concat(header.append(uplinkHeader{}.append(nil)), []byte{byte(len(data) >> 8), byte(len(data))}, data)
+func encodeFragment(header codec.FragmentHeader, data []byte) []byte {
+	return slices.Concat(header.Append(codec.UplinkHeader{}.Append(nil)), []byte{byte(len(data) >> 8), byte(len(data))}, data)
 }
 
 func TestReceiverRejectsMalformedPackets(t *testing.T) {
 	otherFrame := (&media.Frame{Sequence: firstSequence + 1}).Append(nil)
-	valid := fragmentHeader{sequence: firstSequence, frameSize: len(otherFrame)}
+	valid := codec.FragmentHeader{Sequence: firstSequence, FrameSize: len(otherFrame)}
 	for name, payload := range map[string][]byte{
 		"empty":                     nil,
 		"truncated data":            encodeFragment(valid, otherFrame)[:20],
-		"data beyond the frame":     encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: 50, offset: 20}, otherFrame),
-		"frame above the limit":     encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: maxFrameSize + 1}, otherFrame),
-		"frame shorter than header": encodeFragment(fragmentHeader{sequence: firstSequence, frameSize: 1}, []byte{1}),
-		"two sequences":             encodeFragment(valid, otherFrame),
-		"floor in another series": encodeFragment(fragmentHeader{
-			sequence: firstSequence + media.SeriesLow.Sequences().Start, isLive: true, liveFloor: firstSequence, frameSize: 100,
+		"data beyond the frame":     encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: 50, Offset: 20}, otherFrame),
+		"frame above the limit":     encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: codec.MaxFrameSize + 1}, otherFrame),
+		"frame shorter than header": encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: 1}, []byte{1}),
+		"floor in another series": encodeFragment(codec.FragmentHeader{
+			Sequence: firstSequence + media.SeriesLow.Sequences().Start, IsLive: true, LiveFloor: firstSequence, FrameSize: 100,
 		}, otherFrame),
-		"shard index out of range": append(shardHeader{index: 200}.append(uplinkHeader{isShard: true}.append(nil)), 0),
+		"symbol index out of range": append(codec.SymbolHeader{Index: 200}.Append(codec.UplinkHeader{IsSymbol: true}.Append(nil)), 0),
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPair(t, 64<<20)
-			p.format = FormatInitial
 			p.startSession(Session{})
 			require.Error(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: 100, Payload: payload}))
 			assert.Empty(t, p.deliveries)
@@ -83,12 +83,14 @@ func TestFrameLargerThanTheBudgetIsUploaded(t *testing.T) {
 func TestWatchedCameraGetsMemoryThatOthersAreRefused(t *testing.T) {
 	for _, demand := range []media.Demand{media.DemandWatched, 0} {
 		p := newTestPair(t, 1_000_000)
-		p.budget.used.Store(900_000)
+		other := receiver.New(0, receiver.Config{Budget: p.budget})
+		fragment := encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: 900_000}, []byte{0})
+		require.NoError(t, other.HandlePacket(0, wire.Packet{Payload: fragment}))
 		p.startSession(Session{})
 		p.receiver.SetDemand(demand)
 		p.streamGOP(25)
 		assert.Equal(t, demand != 0, len(p.deliveries) > 0)
-		p.budget.release(900_000)
+		other.Close()
 		p.advanceUntilDurable(2 * time.Second)
 	}
 }
@@ -100,7 +102,7 @@ func TestIncompleteFramesOfAnOfflineCameraExpire(t *testing.T) {
 	p.route = routeNone
 	p.advance(time.Second)
 	require.Greater(t, p.budget.Used(), int64(500_000))
-	p.advance(2 * expiryInterval)
+	p.advance(2 * receiver.ExpiryInterval)
 	assert.Zero(t, p.budget.Used())
 	p.route = routeAll
 	p.advanceUntilDurable(5 * time.Second)
@@ -108,7 +110,7 @@ func TestIncompleteFramesOfAnOfflineCameraExpire(t *testing.T) {
 
 func TestNewestMessageArrivesOnceInEachDirection(t *testing.T) {
 	p := newConnectedPair(t)
-	largest := make([]byte, MaxMessageSize)
+	largest := make([]byte, codec.MaxMessageSize)
 	for _, message := range [][]byte{[]byte("old"), largest} {
 		p.sender.SendMessage(message)
 		p.receiver.SendMessage(message)
@@ -118,32 +120,6 @@ func TestNewestMessageArrivesOnceInEachDirection(t *testing.T) {
 	assert.Equal(t, [][]byte{largest, nil}, [][]byte{p.receiver.Message(), p.receiver.Message()})
 }
 
-func TestParityRecoversALossBurst(t *testing.T) {
-	var encoder parityEncoder
-	recovery := parityDecoder{budget: NewBudget(1 << 20)}
-	var lost, recovered [][]byte
-	for index := range 20 {
-		shard := []byte{byte(index + 1), 2, 3}
-		encoder.addDataShard(0, shard, 0)
-		if index >= 5 && index < 5+minParityShards {
-			lost = append(lost, shard)
-			continue
-		}
-		_, err := recovery.addShard(0, shardHeader{index: index}, shard)
-		require.NoError(t, err)
-	}
-	encoder.closeBlockIfDue(media.Instant(parityBlockDuration), 0)
-	for _, shard := range encoder.ready.items() {
-		input := decoder{data: shard.encoded}
-		header := input.readShardHeader()
-		shards, err := recovery.addShard(0, header, input.data)
-		require.NoError(t, err)
-		recovered = append(recovered, shards...)
-	}
-	assert.Equal(t, lost, recovered)
-	assert.Zero(t, recovery.budget.Used())
-}
-
 func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
 	p := newConnectedPair(t)
 	for _, flags := range []media.Flags{media.FlagKeyframe, 0, 0, media.FlagKeyframe, 0, 0} {
@@ -151,8 +127,8 @@ func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
 	}
 	// Frame 1 is skipped, and the ack for frame 0 reaches the sender only after it has sent frame 4.
 	for _, step := range []struct{ counter, floor media.Sequence }{{0, 0}, {2, 0}, {3, 0}, {4, 0}, {5, 5}} {
-		encoded := append(p.format.appendFrameHeader(nil, &p.frames[step.counter]), p.frames[step.counter].Payload...)
-		header := fragmentHeader{sequence: firstSequence + step.counter, isLive: true, liveFloor: firstSequence + step.floor, frameSize: len(encoded)}
+		encoded := append(codec.AppendFrameHeader(nil, &p.frames[step.counter]), p.frames[step.counter].Payload...)
+		header := codec.FragmentHeader{Sequence: firstSequence + step.counter, IsLive: true, LiveFloor: firstSequence + step.floor, FrameSize: len(encoded)}
 		require.NoError(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: wire.PacketNumber(100 + step.counter), Payload: encodeFragment(header, encoded)}))
 	}
 	assert.Equal(t, []int{0, 3, 4, 5}, p.listCounters(true))
@@ -162,9 +138,29 @@ func TestKeyframeStaysLiveWhenTheFloorMovesPastIt(t *testing.T) {
 func TestSkippedFramesCannotTakeOneCameraPastItsLimit(t *testing.T) {
 	p := newConnectedPair(t)
 	for counter := range media.Sequence(40) {
-		header := fragmentHeader{sequence: firstSequence + counter, isLive: true, liveFloor: firstSequence + counter, frameSize: maxFrameSize}
+		header := codec.FragmentHeader{Sequence: firstSequence + counter, IsLive: true, LiveFloor: firstSequence + counter, FrameSize: codec.MaxFrameSize}
 		require.NoError(t, p.receiver.HandlePacket(p.now, wire.Packet{Number: wire.PacketNumber(100 + counter), Payload: encodeFragment(header, []byte{0})}))
 	}
-	assert.LessOrEqual(t, p.budget.Peak(), int64(maxCredit+maxFrameSize+frameOverhead))
+	assert.LessOrEqual(t, p.budget.Peak(), int64(codec.MaxCredit+codec.MaxFrameSize+codec.FrameOverhead))
 	assert.Zero(t, p.budget.Refusals())
+}
+
+func TestParityRecoversALossBurst(t *testing.T) {
+	p := newConnectedPair(t)
+	p.sender.tuning.ParityMargin, p.sender.tuning.OverdueThreshold = time.Hour, time.Hour
+	dataCount := 0
+	p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
+		isData := isUplink && len(packet.Payload) > codec.UplinkHeaderSize
+		if isData {
+			dataCount++
+		}
+		// Without acks the sender resends nothing.
+		if !isUplink || isData && dataCount > 2 && dataCount <= 2+minParitySymbols {
+			return nil
+		}
+		return routeAll(packet, isUplink)
+	}
+	p.streamGOP(5)
+	p.advance(time.Second)
+	assert.Equal(t, listRange(0, 5), p.listCounters(true))
 }

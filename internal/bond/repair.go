@@ -3,6 +3,8 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -11,7 +13,7 @@ const (
 	// ackLossAllowance is how long the absence of all acks is attributed to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
 	// lossBurstSize is the length of an ordinary loss burst, in link bytes.
-	lossBurstSize             = 4 * (wire.MaxPlaintextSize + linkOverhead)
+	lossBurstSize             = 4 * (wire.MaxPlaintextSize + codec.LinkOverhead)
 	maxLateAllowance          = 800 * time.Millisecond
 	lateAllowanceDecayPackets = 200
 	// unwatchedLateAllowance keeps most of a fleet from resending when a node is briefly slow.
@@ -36,34 +38,34 @@ func (packet *sentPacket) requeueFragments() {
 }
 
 // detectLosses declares the packets lost that were overtaken more than the reorder window before
-// ackTime. Their records stay for maxReorderWindow, so that a late arrival widens the window.
+// ackTime. Their records stay for MaxReorderWindow, so that a late arrival widens the window.
 func (p *path) detectLosses(ackTime time.Duration) {
-	packets := p.sent.items()
+	packets := p.sent.Items()
 	resolvedCount := 0
 	for index := range len(packets) - len(p.packetsInFlight()) {
 		packet := &packets[index]
-		if !packet.isAcked && !packet.isLost && ackTime-packet.overtakenAt >= p.reorderWindow()-reorderMargin/2 {
+		if !packet.isAcked && !packet.isLost && ackTime-packet.overtakenAt >= p.ReorderWindow()-estimate.ReorderMargin/2 {
 			packet.isLost = true
 			packet.requeueFragments()
 			p.observeLoss(packet)
 		}
-		if index == resolvedCount && (packet.isAcked || packet.isLost && ackTime-packet.overtakenAt > maxReorderWindow) {
+		if index == resolvedCount && (packet.isAcked || packet.isLost && ackTime-packet.overtakenAt > estimate.MaxReorderWindow) {
 			resolvedCount++
 		}
 	}
 	p.dropRecords(resolvedCount)
 }
 
-// observeLoss ignores the losses of an outage, of a dead edge and of MTU probes. An outage's losses can be
+// ObserveLoss ignores the losses of an outage, of a dead edge and of MTU probes. An outage's losses can be
 // detected after its end, since the first ack may only repeat the arrivals from before it.
 func (p *path) observeLoss(packet *sentPacket) {
-	fate := fateIgnored
-	if !p.isDown && packet.sentAt >= p.upSince && !p.suspectsDeadEdge(packet) && int(packet.size) <= p.mtu.packetSize()+linkOverhead {
+	outcome := estimate.OutcomeIgnored
+	if !p.isDown && packet.SentAt >= p.upSince && !p.suspectsDeadEdge(packet) && int(packet.Size) <= p.mtu.PacketSize()+codec.LinkOverhead {
 		p.sampleLoss(1)
-		p.queueLimit.observeLoss(packet)
-		fate = fateLost
+		p.queueLimit.ObserveLoss(&packet.Packet)
+		outcome = estimate.OutcomeLost
 	}
-	p.modem.log.setFate(packet, fate)
+	p.modem.log.SetOutcome(&packet.Packet, outcome)
 }
 
 // sampleLoss averages over a window that starts short, so that a lossy path is recognized early.
@@ -75,9 +77,9 @@ func (p *path) sampleLoss(sample float64) {
 
 func (p *path) dropRecords(count int) {
 	if count > 0 {
-		p.replayStart = max(p.replayStart, p.sent.items()[count-1].logIndex+1)
+		p.replayStart = max(p.replayStart, p.sent.Items()[count-1].LogIndex+1)
 	}
-	p.sent.dropFirst(count)
+	p.sent.DropFirst(count)
 	p.firstNumber += wire.PacketNumber(count)
 }
 
@@ -85,7 +87,7 @@ func (p *path) dropRecords(count int) {
 // so an ack that comes after all still cancels what has not been resent.
 func (p *path) reinjectPackets() {
 	p.hasLivePackets = false
-	packets := p.sent.items()
+	packets := p.sent.Items()
 	for index := range packets {
 		if packet := &packets[index]; !packet.isAcked {
 			packet.requeueFragments()
@@ -98,16 +100,16 @@ func (p *path) reinjectPackets() {
 // count, since the scheduler knew it. Backfill is worth a copy only when no other backfill waits.
 // With cross traffic the prediction is too uncertain: copies cost more frames than they save.
 func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
-	if slow.isStalled || slow.hasCrossTraffic || slow.oldestDeparture == media.Never {
+	if slow.isStalled || slow.HasCrossTraffic || slow.oldestDeparture == media.Never {
 		return
 	}
-	if slow.hasLivePackets && s.isUnfitForLive(slow) {
+	if slow.hasLivePackets && s.isIneligibleForLive(slow) {
 		slow.reinjectPackets()
 	}
 	alternative := media.Never
 	for _, p := range s.paths {
 		if p != slow && !p.isStalled {
-			margin := s.tuning.ReinjectionGain + slow.getLateAllowance() + slow.jitter + p.jitter + max(slow.delay-p.delay, 0)
+			margin := s.tuning.ReinjectionGain + slow.getLateAllowance() + slow.Jitter + p.Jitter + max(slow.delay-p.delay, 0)
 			alternative = min(alternative, p.predictArrival(now).Add(margin))
 		}
 	}
@@ -127,18 +129,18 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
 	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
-	if p.hasBase && p.lastDeparture().Sub(p.lastSentAt) > maxQueueDelay+p.jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
-		return distantPast
+	if p.HasBase && p.LastDeparture().Sub(p.LastSentAt) > maxQueueDelay+p.Jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
+		return estimate.DistantPast
 	}
 	if p.oldestDeparture == media.Never {
 		return media.Never
 	}
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
-	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.predictServiceTime(lossBurstSize))
-	overdueAt := p.oldestDeparture.Add(p.delay + p.jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
-	if p.hasCrossTraffic {
+	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.PredictServiceTime(lossBurstSize))
+	overdueAt := p.oldestDeparture.Add(p.delay + p.Jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
+	if p.HasCrossTraffic {
 		// Another flow's burst can double the queue within one round trip.
-		overdueAt = overdueAt.Add(p.crossDelay + s.tuning.CrossQueueTarget)
+		overdueAt = overdueAt.Add(p.CrossDelay + s.tuning.Estimator.CrossQueueTarget)
 	}
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt

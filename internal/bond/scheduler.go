@@ -3,6 +3,8 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -24,16 +26,16 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	s.parity.closeBlockIfDue(now, s.tuning.ParityRatio)
 	if p, frame, query := s.scheduleLive(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
-			return s.findLiveFrame(now, query)
+			return s.findLiveFrame(query)
 		}), true
 	}
-	if len(s.outgoing) > 0 {
+	if len(s.Outgoing) > 0 {
 		if p := s.findFastestPath(); p != nil {
 			return s.buildMessagePacket(now, p, buffer), true
 		}
 	}
-	if p, shard := s.scheduleParity(now); p != nil {
-		return s.buildParityPacket(now, p, buffer, shard), true
+	if p, symbol := s.scheduleParity(now); p != nil {
+		return s.buildParityPacket(now, p, buffer, symbol), true
 	}
 	if p, frame := s.scheduleBackfill(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
@@ -52,14 +54,14 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 // queue. That path skips the bytes that the other paths will deliver sooner once they have room, so
 // a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
 func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
-	query = pendingQuery{credit: s.feedback.liveCredit, capturedAfter: distantPast}
-	if first := s.findLiveFrame(now, query); first == nil || s.isWaitingToFillPacket(now, first) {
+	query = pendingQuery{credit: s.feedback.LiveCredit, capturedAfter: estimate.DistantPast}
+	if first := s.findLiveFrame(query); first == nil || s.isWaitingToFillPacket(now, first) {
 		return nil, nil, query
 	}
 	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
-	var fullPaths pathMask
+	var fullPaths codec.PathMask
 	for _, p := range s.paths {
-		if p.isStalled || s.isUnfitForLive(p) {
+		if p.isStalled || s.isIneligibleForLive(p) {
 			continue
 		}
 		if sendTime := p.claimSendTime(now, s.liveClass(), queueTarget); sendTime == media.Never {
@@ -75,20 +77,20 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 		return nil, nil, query
 	}
 	for _, p := range s.paths {
-		if fullPaths.contains(p.id) {
+		if fullPaths.Contains(p.id) {
 			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty-p.costPenalty)), maxLiveQueueSize))
 		}
 	}
 	if margin := s.computeSafetyMargin(selected); margin > 0 && fullPaths != 0 {
-		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-LiveDeadline), now.Add(-minSkipAge))
+		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-codec.LiveDeadline), now.Add(-minSkipAge))
 	}
-	return selected, s.findLiveFrame(now, query), query
+	return selected, s.findLiveFrame(query), query
 }
 
 // selectQueueTarget shortens the modem queues while a watched camera sends the backlog of a failover.
 // Its picture is old already, and the resend of a lost packet waits in the queue once more.
 func (s *Sender) selectQueueTarget(now media.Instant) time.Duration {
-	if now < s.catchUpUntil && s.feedback.isWatched && now.Sub(s.findOldestLiveCapture()) > minSkipAge {
+	if now < s.catchUpUntil && s.feedback.IsWatched && now.Sub(s.findOldestLiveCapture()) > minSkipAge {
 		return s.tuning.CatchUpQueueTarget
 	}
 	return s.tuning.QueueTarget
@@ -101,7 +103,7 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 		return nil, nil
 	}
 	for _, p := range s.paths {
-		if p.isStalled || s.isUnfitForBackfill(now, p) {
+		if p.isStalled || s.isIneligibleForBackfill(now, p) {
 			continue
 		}
 		sendTime := p.backfillPacer.findSendTime()

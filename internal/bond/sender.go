@@ -3,6 +3,8 @@ package bond
 import (
 	"errors"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -33,7 +35,7 @@ type SenderConfig struct {
 //
 // After any other call, and at Deadline, call NextPacket until it returns false.
 type Sender struct {
-	messageSlots
+	codec.MessageSlots
 	pathSet
 	config           SenderConfig
 	tuning           Tuning
@@ -48,11 +50,10 @@ type Sender struct {
 	isBacklogUrgent bool
 
 	hasSession   bool
-	format       Format
 	clock        sessionClock
 	catchUpUntil media.Instant
 	// feedback is the header of the newest ack.
-	feedback            ackHeader
+	feedback            codec.AckHeader
 	appliedOutcomeCount uint16
 	nextKeyframeRequest media.Instant
 	deadline            media.Instant
@@ -60,17 +61,16 @@ type Sender struct {
 
 // NewSender returns a sender with no path and no session.
 func NewSender(config SenderConfig) *Sender {
-	s := &Sender{config: config, tuning: DefaultTuning(), deadline: media.Never, nextKeyframeRequest: distantPast}
+	s := &Sender{config: config, tuning: DefaultTuning(), deadline: media.Never, nextKeyframeRequest: estimate.DistantPast}
 	if config.Tuning != nil {
 		s.tuning = *config.Tuning
 	}
-	s.format = LatestFormat
-	s.limiter.expiresAt = distantPast
+	s.limiter.expiresAt = estimate.DistantPast
 	s.fallback.tuning = s.tuning.FallbackTuning
 	for series := range s.live {
 		s.live[series] = liveQueue{series: media.Series(series), heldFrom: media.Never}
 	}
-	s.live[media.SeriesLow].holdFrom(distantPast)
+	s.live[media.SeriesLow].holdFrom(estimate.DistantPast)
 	s.backfill.readFrame = config.ReadFrame
 	return s
 }
@@ -79,7 +79,7 @@ func NewSender(config SenderConfig) *Sender {
 // series, with or without a session. The frame's sequence may be zero while there is no session.
 func (s *Sender) Submit(now media.Instant, frame LiveFrame) {
 	series := frame.Track.Series()
-	if s.hasSession && series.IsBackfilled() && s.format.Series().Contains(series) {
+	if s.hasSession && series.IsBackfilled() {
 		s.backfill.unacknowledged.AddSequence(frame.Sequence)
 	}
 	live := &s.live[series]

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -14,25 +16,25 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 	if !s.hasSession {
 		return nil
 	}
-	if len(packet.Payload) > 0 && packet.Payload[0]&messageFlag != 0 {
-		s.incoming = bytes.Clone(packet.Payload[1:])
+	if len(packet.Payload) > 0 && packet.Payload[0]&codec.MessageFlag != 0 {
+		s.Incoming = bytes.Clone(packet.Payload[1:])
 		return nil
 	}
-	input := decoder{data: packet.Payload, format: s.format}
-	header := input.readAckHeader()
-	var outcomes [maxOutcomesPerAck]outcome
-	for index := range min(header.outcomeCount, len(outcomes)) {
-		outcomes[index] = input.readOutcome()
+	input := codec.Decoder{Data: packet.Payload}
+	header := input.ReadAckHeader()
+	var outcomes [codec.MaxOutcomesPerAck]codec.Outcome
+	for index := range min(header.OutcomeCount, len(outcomes)) {
+		outcomes[index] = input.ReadOutcome()
 	}
-	if input.failed || header.outcomeCount > len(outcomes) {
-		return newMalformedError("ack header", packet)
+	if input.Failed || header.OutcomeCount > len(outcomes) {
+		return codec.NewMalformedError("ack header", packet)
 	}
-	s.clock.observeAck(now, header.sentAt)
-	if header.sentAt >= s.feedback.sentAt {
+	s.clock.observeAck(now, header.SentAt)
+	if header.SentAt >= s.feedback.SentAt {
 		s.feedback = header
 	}
-	for len(input.data) > 0 {
-		s.applyArrivalBlock(&input, header.sentAt)
+	for len(input.Data) > 0 {
+		s.applyArrivalBlock(&input, header.SentAt)
 	}
 	wasOffline := s.findFastestPath() == nil
 	for _, p := range s.paths {
@@ -43,39 +45,39 @@ func (s *Sender) HandlePacket(now media.Instant, packet wire.Packet) error {
 	for _, p := range s.paths {
 		s.reinjectSlowPackets(now, p)
 	}
-	s.updateQueues(now, header.firstOutcomeIndex, outcomes[:header.outcomeCount])
+	s.updateQueues(now, header.FirstOutcomeIndex, outcomes[:header.OutcomeCount])
 	if wasOffline {
 		s.applyDeadlinePolicy(now)
 	}
-	if input.failed {
-		return newMalformedError("arrival block", packet)
+	if input.Failed {
+		return codec.NewMalformedError("arrival block", packet)
 	}
 	return nil
 }
 
-func (s *Sender) applyArrivalBlock(input *decoder, ackTime time.Duration) {
-	block, count := input.readBlockHeader()
-	p := s.pathsByID[block.path]
-	entry := arrival{time: int64(ackTime / timeUnit)}
+func (s *Sender) applyArrivalBlock(input *codec.Decoder, ackTime time.Duration) {
+	block, count := input.ReadBlockHeader()
+	p := s.pathsByID[block.Path]
+	entry := codec.Arrival{Time: int64(ackTime / codec.TimeUnit)}
 	for offset := range wire.PacketNumber(count) {
-		if entry = input.readArrival(entry.time); input.failed {
+		if entry = input.ReadArrival(entry.Time); input.Failed {
 			return
 		}
-		if number := block.first + offset; p != nil && entry.status != statusMissing && number >= p.firstNumber && number < p.nextNumber() {
-			p.applyArrival(number, entry.status, time.Duration(entry.time)*timeUnit)
+		if number := block.First + offset; p != nil && entry.Status != codec.StatusMissing && number >= p.firstNumber && number < p.nextNumber() {
+			p.applyArrival(number, entry.Status, time.Duration(entry.Time)*codec.TimeUnit)
 		}
 	}
 }
 
-func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arrivedAt time.Duration) {
-	packets := p.sent.items()
+func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus, arrivedAt time.Duration) {
+	packets := p.sent.Items()
 	packet := &packets[number-p.firstNumber]
 	if packet.isAcked {
 		return
 	}
 	packet.isAcked = true
-	p.modem.log.setFate(packet, fateDelivered)
-	if status == statusRefused {
+	p.modem.log.SetOutcome(&packet.Packet, estimate.OutcomeDelivered)
+	if status == codec.StatusRefused {
 		packet.requeueFragments()
 	} else {
 		for _, fragment := range packet.fragments[:packet.fragmentCount] {
@@ -83,46 +85,46 @@ func (p *path) applyArrival(number wire.PacketNumber, status arrivalStatus, arri
 		}
 	}
 	if number < p.ackedEnd {
-		p.observeReordered(arrivedAt - packet.overtakenAt)
+		p.ObserveReordered(arrivedAt - packet.overtakenAt)
 		return
 	}
 	for skipped := max(p.ackedEnd, p.firstNumber); skipped < number; skipped++ {
 		packets[skipped-p.firstNumber].overtakenAt = arrivedAt
-		p.mtu.observeLoss(&packets[skipped-p.firstNumber])
+		p.mtu.ObserveLoss(&packets[skipped-p.firstNumber].Packet)
 	}
 	p.observeAckedPort(packet)
 	p.sampleLoss(0)
 	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
 	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
-	if isLowered := p.mtu.observeDelivery(packet); isLowered {
+	if isLowered := p.mtu.ObserveDelivery(&packet.Packet); isLowered {
 		// The packet size explains the losses so far.
-		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, newQueueLimiter()
-		p.modem.policer = policer{nextIndex: p.modem.log.end()}
+		p.lossRatio, p.lossSampleCount, p.queueLimit = 0, 0, estimate.NewQueueLimiter()
+		p.modem.policer = estimate.Policer{NextIndex: p.modem.log.End()}
 	}
-	if status != statusReordered {
-		p.observeInOrder()
-		p.observeArrival(packet, arrivedAt, number == p.sampledEnd, p.modem.log.listRange(p.replayStart, packet.logIndex))
-		p.queueLimit.observeDelivery(packet, int(min(p.rate*toSeconds(p.lastDeparture().Sub(packet.sentAt)), maxQueueLimit)))
+	if status != codec.StatusReordered {
+		p.ObserveInOrder()
+		p.ObserveArrival(&packet.Packet, arrivedAt, number == p.sampledEnd, p.modem.log.ListRange(p.replayStart, packet.LogIndex))
+		p.queueLimit.ObserveDelivery(&packet.Packet, int(min(p.Rate*p.LastDeparture().Sub(packet.SentAt).Seconds(), estimate.MaxQueueLimit)))
 		if packet.isPortProbe && p.isDown {
 			p.holdsProbes = number == p.sampledEnd
 		}
 		p.sampledEnd = number + 1
 	}
 	p.ackedEnd, p.hasProgress = number+1, true
-	p.replayStart = packet.logIndex + 1
+	p.replayStart = packet.LogIndex + 1
 }
 
 // updatePath brings a path's losses, predictions and state up to date after an ack.
 func (s *Sender) updatePath(now media.Instant, p *path) {
-	if p.hasBase {
+	if p.HasBase {
 		p.limitBaseDelay(s.clock.origin)
-		p.delay = max(s.clock.origin.Sub(p.departureOrigin), 0) + p.crossDelay
+		p.delay = max(s.clock.origin.Sub(p.DepartureOrigin), 0) + p.CrossDelay
 	}
-	p.isUnwatched = !s.feedback.isWatched
+	p.isUnwatched = !s.feedback.IsWatched
 	p.predictionError = max(p.baseDelay()+s.clock.ackLag-s.tuning.FreshFeedbackDelay, 0) / 2
-	p.detectLosses(s.feedback.sentAt)
-	p.modem.policer.observeFates(&p.modem.log, p.tuning)
-	p.backfillPacer.observeCrossDelay(now, p.crossDelay, p.baseDelay()+s.tuning.UnwatchedAckDelay, s.tuning.BackfillCrossDelay)
+	p.detectLosses(s.feedback.SentAt)
+	p.modem.policer.ObserveOutcomes(&p.modem.log, &p.tuning.Estimator)
+	p.backfillPacer.observeCrossDelay(now, p.CrossDelay, p.baseDelay()+s.tuning.UnwatchedAckDelay, s.tuning.BackfillCrossDelay)
 	p.backfillPacer.share = max(p.backfillPacer.share, s.selectMinBackfillShare(p))
 	p.updateCosts()
 	p.predictDepartures(s.clock.reportedUntil)

@@ -1,15 +1,14 @@
 package bond
 
 import (
-	"math"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
-	// distantPast is before every instant, and far enough from the limit to subtract from one.
-	distantPast media.Instant = math.MinInt64 / 4
 	// clockDriftDivisor bounds the drift between the two monotonic clocks to 500 ppm, which is the
 	// largest frequency correction that Linux applies.
 	clockDriftDivisor = 2000
@@ -19,7 +18,6 @@ const (
 
 // Session is the result of a handshake.
 type Session struct {
-	Format Format
 	// ResumeAfter is the newest live frame of each series that the cluster has.
 	ResumeAfter media.SeriesSequences
 	// Held are frames that the owner has and will acknowledge without a resend.
@@ -35,13 +33,12 @@ type Session struct {
 // Packet numbers restart at zero. Each series resumes after ResumeAfter if the sender still has that
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
-	s.hasSession, s.catchUpUntil = true, distantPast
-	s.format = session.Format
+	s.hasSession, s.catchUpUntil = true, estimate.DistantPast
 	if session.ResumeAfter != (media.SeriesSequences{}) {
 		s.catchUpUntil = now.Add(maxCatchUpDuration)
 	}
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
-	s.feedback = ackHeader{demand: s.feedback.demand, isWatched: true, liveCredit: maxCredit}
+	s.feedback = codec.AckHeader{Demand: s.feedback.Demand, IsWatched: true, LiveCredit: codec.MaxCredit}
 	s.appliedOutcomeCount = 0
 	s.parity = parityEncoder{}
 	for _, p := range s.pathsByID {
@@ -49,14 +46,8 @@ func (s *Sender) StartSession(now media.Instant, session Session) {
 			p.startSession(now)
 		}
 	}
-	for series := range media.Series(media.SeriesCount) {
-		live := &s.live[series]
-		live.startSession(&session)
-		if !s.format.Series().Contains(series) {
-			live.holdFrom(distantPast)
-		} else if series.IsBackfilled() && series != media.SeriesMain {
-			live.release()
-		}
+	for series := range s.live {
+		s.live[series].startSession(&session)
 	}
 	s.backfill.startSession(now, &session, &s.live)
 	s.applyDeadlinePolicy(now)

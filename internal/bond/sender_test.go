@@ -56,7 +56,7 @@ func TestReturningPathNeverReusesAPacketNumber(t *testing.T) {
 	}
 	p.startSession(Session{})
 	for range 2 {
-		p.sender.AddPath(p.now, 0)
+		p.sender.AddPath(p.now, 0, NewModem(ModemConfig{}))
 		p.streamGOP(10)
 		p.sender.RemovePath(p.now, 0)
 	}
@@ -121,7 +121,7 @@ func TestSenderMemoryIsBoundedOfflineWithoutKeyframes(t *testing.T) {
 	for index := range 10_000 {
 		now := media.Instant(time.Duration(index) * 40 * time.Millisecond)
 		sender.Submit(now, LiveFrame{Frame: media.Frame{Payload: payload}, CapturedAt: now})
-		require.LessOrEqual(t, sender.live[media.SeriesMain].recent.len()*len(payload), maxLiveQueueSize)
+		require.LessOrEqual(t, sender.live[media.SeriesMain].recent.Len()*len(payload), maxLiveQueueSize)
 	}
 }
 

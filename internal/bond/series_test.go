@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -66,7 +67,7 @@ func newShapedPair(t *testing.T) (p *testPair, kbps *int) {
 		if !isUplink {
 			return routeAll(packet, isUplink)
 		}
-		serviceTime := time.Duration(8*(len(packet.Payload)+linkOverhead)) * time.Millisecond / time.Duration(*kbps)
+		serviceTime := time.Duration(8*(len(packet.Payload)+codec.LinkOverhead)) * time.Millisecond / time.Duration(*kbps)
 		busyUntil[packet.Path] = max(busyUntil[packet.Path], p.now).Add(serviceTime)
 		return []time.Duration{busyUntil[packet.Path].Sub(p.now) + testDelay}
 	}
@@ -206,21 +207,6 @@ func TestLowRateFramesAreNotResentForLackOfADurableAck(t *testing.T) {
 	assert.Len(t, p.deliveries, 25)
 }
 
-func TestOtherSeriesWaitForASessionThatCarriesThem(t *testing.T) {
-	p := newTestPair(t, 64<<20)
-	p.format = FormatInitial
-	p.captureFrame(media.TrackEvent, 10, media.FlagKeyframe)
-	p.startSession(Session{})
-	p.receiver.SetDemand(media.AllDemands)
-	p.streamTracks(2*time.Second, allTracks...)
-	p.advance(3 * durableTimeout)
-	assert.Len(t, p.deliveries, len(p.frames))
-
-	p.format = LatestFormat
-	p.startSession(Session{})
-	p.advanceUntilDurable(2 * time.Second)
-}
-
 func TestBackfillSendsEventsAndAudioBeforeVideo(t *testing.T) {
 	p := newTestPair(t, 64<<20)
 	for _, track := range []media.Track{media.TrackVideo, media.TrackAudio, media.TrackEvent} {
@@ -235,28 +221,23 @@ func TestBackfillSendsEventsAndAudioBeforeVideo(t *testing.T) {
 
 func TestRefusedFramesDoNotBlockTheBacklog(t *testing.T) {
 	const refusedCount, validCount = 60, 100
-	for format, expectedRefusalCount := range map[Format]int{FormatInitial: 0, FormatSeries: refusedCount} {
-		p := newTestPair(t, 64<<20)
-		p.format = format
-		for range refusedCount + validCount {
-			p.spoolFrame(6000, 0)
-		}
-		p.onDeliver = func(sequences media.SequenceRange) {
-			if sequences.Start < firstSequence+refusedCount {
-				p.receiver.MarkRefused(p.now, sequences, media.RefusedUndecryptable)
-			} else {
-				p.storeFrames(sequences)
-			}
-		}
-		p.startSession(Session{})
-		p.advance(5 * time.Second)
-		assert.EqualValues(t, validCount, p.stored.Count())
-		assert.Len(t, p.deliveries, refusedCount+validCount)
-		assert.Len(t, p.refusals, expectedRefusalCount)
-		if expectedRefusalCount > 0 {
-			p.advance(3 * durableTimeout)
-			assert.Len(t, p.deliveries, refusedCount+validCount)
-			assert.Equal(t, media.RefusedUndecryptable, p.refusals[firstSequence])
+	p := newTestPair(t, 64<<20)
+	for range refusedCount + validCount {
+		p.spoolFrame(6000, 0)
+	}
+	p.onDeliver = func(sequences media.SequenceRange) {
+		if sequences.Start < firstSequence+refusedCount {
+			p.receiver.MarkRefused(p.now, sequences, media.RefusedUndecryptable)
+		} else {
+			p.storeFrames(sequences)
 		}
 	}
+	p.startSession(Session{})
+	p.advance(5 * time.Second)
+	assert.EqualValues(t, validCount, p.stored.Count())
+	assert.Len(t, p.deliveries, refusedCount+validCount)
+	assert.Len(t, p.refusals, refusedCount)
+	p.advance(3 * durableTimeout)
+	assert.Len(t, p.deliveries, refusedCount+validCount)
+	assert.Equal(t, media.RefusedUndecryptable, p.refusals[firstSequence])
 }

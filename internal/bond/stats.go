@@ -56,7 +56,7 @@ type rateMeter struct {
 
 func (m *rateMeter) addBytes(now media.Instant, size int) {
 	if elapsed := now.Sub(m.periodStart); elapsed >= time.Second {
-		m.rate = float64(m.totalBytes-m.periodStartBytes) / toSeconds(elapsed)
+		m.rate = float64(m.totalBytes-m.periodStartBytes) / elapsed.Seconds()
 		m.periodStart, m.periodStartBytes = now, m.totalBytes
 	}
 	m.totalBytes += uint64(size)

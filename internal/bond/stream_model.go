@@ -3,6 +3,7 @@ package bond
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -29,7 +30,7 @@ func (m *streamModel) observeFrame(frame *LiveFrame) {
 		m.frameInterval += (interval - m.frameInterval) / 16
 		decay := 1 - float64(interval)/float64(meanRateWindow)
 		m.recentBytes = m.recentBytes*decay + float64(frame.EncodedSize())
-		m.recentSeconds = m.recentSeconds*decay + toSeconds(interval)
+		m.recentSeconds = m.recentSeconds*decay + interval.Seconds()
 	}
 	m.lastFrameAt = frame.CapturedAt
 	if !frame.IsKeyframe() {
@@ -49,7 +50,7 @@ func (m *streamModel) deltaRate() float64 {
 
 // isFlowing reports whether the source has produced a frame within the live deadline.
 func (m *streamModel) isFlowing(now media.Instant) bool {
-	return m.keyframeSize > 0 && now.Sub(m.lastFrameAt) < LiveDeadline
+	return m.keyframeSize > 0 && now.Sub(m.lastFrameAt) < codec.LiveDeadline
 }
 
 // estimateRate returns the mean bytes per second of the series, or zero if its source has stopped.
@@ -57,5 +58,5 @@ func (m *streamModel) estimateRate(now media.Instant) float64 {
 	if !m.isFlowing(now) {
 		return 0
 	}
-	return m.recentBytes / max(m.recentSeconds, toSeconds(minSkipAge))
+	return m.recentBytes / max(m.recentSeconds, minSkipAge.Seconds())
 }

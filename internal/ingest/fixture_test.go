@@ -169,7 +169,7 @@ func (p path) completeHandshake(key wire.StreamKey, hello wire.Hello) (result ha
 	}
 	if result.keys != nil {
 		var err error
-		result.firstPacket, err = result.keys.Seal(nil, wire.Packet{})
+		result.firstPacket, err = result.keys.Encrypt(nil, wire.Packet{})
 		require.NoError(p.t, err)
 		p.sendUntilDropped(result.firstPacket, int(result.welcome.OwnerNode-1), shard.DropReplayed)
 	}

@@ -14,7 +14,7 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-var enrolledHello = wire.Hello{Spool: enrolledSpool, Run: 1}
+var enrolledHello = wire.Hello{Format: wire.LatestFormat, Spool: enrolledSpool, Run: 1}
 
 func TestBadDatagramsAreCounted(t *testing.T) {
 	f := newFixture(t)

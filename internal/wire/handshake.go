@@ -48,8 +48,8 @@ func newKeyPair(private PrivateKey) noise.DHKey {
 	return noise.DHKey{Private: private[:], Public: public[:]}
 }
 
-func newSession(header Header, sealer, opener *noise.CipherState) *Session {
-	return &Session{id: header.Session, camera: header.Camera, sealer: newAEAD(sealer.UnsafeKey()), opener: newAEAD(opener.UnsafeKey())}
+func newSession(header Header, encrypter, decrypter *noise.CipherState) *Session {
+	return &Session{id: header.Session, camera: header.Camera, encrypter: newAEAD(encrypter.UnsafeKey()), decrypter: newAEAD(decrypter.UnsafeKey())}
 }
 
 // Initiator is the agent's side of one Noise IK handshake.

@@ -105,7 +105,7 @@ func FuzzDatagram(f *testing.F) {
 	initiator, _ := startHandshake(f)
 	agent, _ := newSessions(f)
 	_, unrelated := newSessions(f)
-	data, err := agent.Seal(nil, Packet{Payload: []byte("data")})
+	data, err := agent.Encrypt(nil, Packet{Payload: []byte("data")})
 	require.NoError(f, err)
 	f.Add(data)
 	f.Add(initiator.AppendHello(nil, 0))
@@ -115,7 +115,7 @@ func FuzzDatagram(f *testing.F) {
 		if reset, err := ParseReset(datagram); err == nil {
 			require.Equal(t, datagram, AppendReset(nil, reset.Header, reset.Reason, reset.Token))
 		}
-		_, err := unrelated.Open(nil, datagram)
+		_, err := unrelated.Decrypt(nil, datagram)
 		require.Error(t, err)
 		_, err = responder.ReadHello(datagram)
 		require.Error(t, err)

@@ -18,7 +18,7 @@ const (
 	HeaderSize = 12
 	// CameraOffset is where the camera ID starts in the header.
 	CameraOffset = 4
-	// PacketOverhead is the number of bytes that Session.Seal adds to a payload.
+	// PacketOverhead is the number of bytes that Session.Encrypt adds to a payload.
 	PacketOverhead = HeaderSize + tagSize
 	// MaxPlaintextSize is the largest Packet.Payload.
 	MaxPlaintextSize = MaxDatagramSize - PacketOverhead

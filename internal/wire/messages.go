@@ -12,6 +12,12 @@ import (
 // MaxRanges is the longest list of ranges in a message. It keeps every message within one datagram.
 const MaxRanges = 8
 
+// MinFormat to LatestFormat are the supported transport formats, which docs/bonding.md specifies.
+const (
+	MinFormat    uint8 = 1
+	LatestFormat uint8 = 1
+)
+
 // Hello is the agent's half of the handshake.
 type Hello struct {
 	Spool media.SpoolID `cbor:"1,keyasint"`
@@ -20,17 +26,18 @@ type Hello struct {
 	Incarnation media.Incarnation `cbor:"3,keyasint"`
 	// HighestEpoch is the highest epoch that this spool has accepted.
 	HighestEpoch media.Epoch `cbor:"4,keyasint"`
-	// MinFormat to Format are the transport formats that the agent speaks. Format 0 has only the main series.
+	// MinFormat to Format are the transport formats that the agent speaks.
 	Format    uint8 `cbor:"5,keyasint,omitempty"`
 	MinFormat uint8 `cbor:"6,keyasint,omitempty"`
 	// SourceDelay applies to the live frames of the session.
 	SourceDelay media.SourceDelay `cbor:"7,keyasint,omitempty"`
 }
 
-// SelectFormat returns the newest format that the agent shares with an owner that speaks formats 0 to latest.
+// SelectFormat returns the newest supported format that the agent speaks.
 // If there is none, the owner answers with RefusalUnsupportedVersion.
-func (h Hello) SelectFormat(latest uint8) (format uint8, ok bool) {
-	return min(h.Format, latest), h.MinFormat <= min(h.Format, latest)
+func (h Hello) SelectFormat() (format uint8, ok bool) {
+	format = min(h.Format, LatestFormat)
+	return format, format >= max(h.MinFormat, MinFormat)
 }
 
 // Refusal is the authenticated reason for which a Welcome grants no session. Zero means granted.

@@ -23,8 +23,8 @@ type Packet struct {
 type Session struct {
 	id          SessionID
 	camera      media.CameraID
-	sealer      cipher.AEAD
-	opener      cipher.AEAD
+	encrypter   cipher.AEAD
+	decrypter   cipher.AEAD
 	nextNumbers [MaxPaths]uint64
 	windows     [MaxPaths]replayWindow
 }
@@ -54,23 +54,23 @@ func (s *Session) NeedsRekey() bool {
 	return false
 }
 
-// Seal appends the datagram for packet. Numbers must rise on each path, since they are nonces.
+// Encrypt appends the datagram for packet. Numbers must rise on each path, since they are nonces.
 // packet.Payload must not overlap buffer's spare capacity.
-func (s *Session) Seal(buffer []byte, packet Packet) ([]byte, error) {
+func (s *Session) Encrypt(buffer []byte, packet Packet) ([]byte, error) {
 	if packet.Path >= MaxPaths || len(packet.Payload) > MaxPlaintextSize {
-		return buffer, fmt.Errorf("seal packet: path %d or payload size %d is out of range", packet.Path, len(packet.Payload))
+		return buffer, fmt.Errorf("encrypt packet: path %d or payload size %d is out of range", packet.Path, len(packet.Payload))
 	}
 	if uint64(packet.Number) < s.nextNumbers[packet.Path] {
-		return buffer, fmt.Errorf("seal packet: number %d on path %d does not rise", packet.Number, packet.Path)
+		return buffer, fmt.Errorf("encrypt packet: number %d on path %d does not rise", packet.Number, packet.Path)
 	}
 	s.nextNumbers[packet.Path] = uint64(packet.Number) + 1
 	buffer = Header{TypeData, packet.Path, s.id, s.camera, packet.Number}.append(buffer)
-	return s.sealer.Seal(buffer, buffer[len(buffer)-HeaderSize:], packet.Payload, nil), nil
+	return s.encrypter.Seal(buffer, buffer[len(buffer)-HeaderSize:], packet.Payload, nil), nil
 }
 
-// Open authenticates datagram, checks it against the replay window and decrypts its payload into
+// Decrypt authenticates datagram, checks it against the replay window and decrypts its payload into
 // buffer[:0], which must not overlap datagram.
-func (s *Session) Open(buffer, datagram []byte) (Packet, error) {
+func (s *Session) Decrypt(buffer, datagram []byte) (Packet, error) {
 	header, err := parseHeaderOfType(datagram, TypeData)
 	if err != nil {
 		return Packet{}, err
@@ -78,7 +78,7 @@ func (s *Session) Open(buffer, datagram []byte) (Packet, error) {
 	if header.Session != s.id {
 		return Packet{}, ErrAuthentication
 	}
-	payload, err := s.opener.Open(buffer[:0], datagram[:HeaderSize], datagram[HeaderSize:], nil)
+	payload, err := s.decrypter.Open(buffer[:0], datagram[:HeaderSize], datagram[HeaderSize:], nil)
 	if err != nil {
 		return Packet{}, ErrAuthentication
 	}
@@ -88,7 +88,7 @@ func (s *Session) Open(buffer, datagram []byte) (Packet, error) {
 	return Packet{header.Path, header.Number, payload}, nil
 }
 
-// IsNewest reports whether packet has the highest number that Open has accepted on its path. Only
+// IsNewest reports whether packet has the highest number that Decrypt has accepted on its path. Only
 // such a packet may change the path's reply address.
 func (s *Session) IsNewest(packet Packet) bool {
 	return s.windows[packet.Path].next == uint64(packet.Number)+1

@@ -10,30 +10,30 @@ import (
 func TestSessionAcceptsOnlyTheFirstIntactCopy(t *testing.T) {
 	agent, owner := newSessions(t)
 	expected := Packet{Path: 2, Number: 10, Payload: make([]byte, MaxPlaintextSize)}
-	datagram, err := agent.Seal(nil, expected)
+	datagram, err := agent.Encrypt(nil, expected)
 	require.NoError(t, err)
 	require.Len(t, datagram, MaxDatagramSize)
 	for index := range datagram {
-		_, err := owner.Open(nil, flipBit(datagram, index))
+		_, err := owner.Decrypt(nil, flipBit(datagram, index))
 		require.Error(t, err, "byte %d", index)
 	}
-	_, err = agent.Open(nil, datagram)
+	_, err = agent.Decrypt(nil, datagram)
 	require.ErrorIs(t, err, ErrAuthentication, "reflected datagram")
-	packet, err := owner.Open(nil, datagram)
+	packet, err := owner.Decrypt(nil, datagram)
 	require.NoError(t, err)
 	require.Equal(t, expected, packet)
 	require.True(t, owner.IsNewest(packet))
-	_, err = owner.Open(nil, datagram)
+	_, err = owner.Decrypt(nil, datagram)
 	require.ErrorIs(t, err, ErrReplayed)
 }
 
 func TestSessionNeverReusesANonce(t *testing.T) {
 	agent, _ := newSessions(t)
 	require.False(t, agent.NeedsRekey())
-	_, err := agent.Seal(nil, Packet{Number: rekeyPacketNumber})
+	_, err := agent.Encrypt(nil, Packet{Number: rekeyPacketNumber})
 	require.NoError(t, err)
 	require.True(t, agent.NeedsRekey())
-	_, err = agent.Seal(nil, Packet{Number: rekeyPacketNumber})
+	_, err = agent.Encrypt(nil, Packet{Number: rekeyPacketNumber})
 	require.ErrorContains(t, err, "does not rise")
 }
 

@@ -12,28 +12,28 @@ import (
 )
 
 const (
-	// SealedKeySize is the size of a run's key after sealing to the cluster's public key.
-	SealedKeySize = 32 + box.AnonymousOverhead
+	// WrappedKeySize is the size of a run's key after encryption to the cluster's public key.
+	WrappedKeySize = 32 + box.AnonymousOverhead
 	// SpoolOverhead is the number of bytes that SpoolCipher.Encrypt adds to a payload.
 	SpoolOverhead = spoolIndexSize + tagSize
 	// MaxSpooledPayloadSize is the largest payload that still fits a frame with media.FlagEncrypted.
-	MaxSpooledPayloadSize = media.MaxPayloadSize - SealedKeySize - SpoolOverhead
+	MaxSpooledPayloadSize = media.MaxPayloadSize - WrappedKeySize - SpoolOverhead
 
 	spoolIndexSize = 8
 )
 
-// SealedKey is a run's spool key, readable only with the cluster's private key.
-type SealedKey [SealedKeySize]byte
+// WrappedKey is a run's spool key, readable only with the cluster's private key.
+type WrappedKey [WrappedKeySize]byte
 
 // SpoolCipher encrypts the payloads of one agent run with AES-256-GCM under a key that exists in the
 // clear only in memory. The nonce is the camera and the frame's spool index. The payload of a frame
-// with media.FlagEncrypted is the run's SealedKey followed by the result of Encrypt:
+// with media.FlagEncrypted is the run's WrappedKey followed by the result of Encrypt:
 //
-//	| sealed key | spool index | ciphertext | tag |
+//	| wrapped key | spool index | ciphertext | tag |
 type SpoolCipher struct {
-	aead      cipher.AEAD
-	sealedKey SealedKey
-	nonce     [12]byte
+	aead       cipher.AEAD
+	wrappedKey WrappedKey
+	nonce      [12]byte
 }
 
 // NewSpoolCipher draws a key for one run of camera. random is crypto/rand.Reader outside simulations.
@@ -42,21 +42,21 @@ func NewSpoolCipher(camera media.CameraID, cluster PublicKey, random io.Reader) 
 	if _, err := io.ReadFull(random, key[:]); err != nil {
 		return nil, fmt.Errorf("draw spool key: %w", err)
 	}
-	sealedKey, err := box.SealAnonymous(nil, key[:], (*[32]byte)(&cluster), random)
+	wrappedKey, err := box.SealAnonymous(nil, key[:], (*[32]byte)(&cluster), random)
 	if err != nil {
-		return nil, fmt.Errorf("seal spool key: %w", err)
+		return nil, fmt.Errorf("wrap spool key: %w", err)
 	}
-	return newSpoolCipher(camera, key, SealedKey(sealedKey)), nil
+	return newSpoolCipher(camera, key, WrappedKey(wrappedKey)), nil
 }
 
-func newSpoolCipher(camera media.CameraID, key [32]byte, sealedKey SealedKey) *SpoolCipher {
-	spoolCipher := &SpoolCipher{aead: newAEAD(key), sealedKey: sealedKey}
+func newSpoolCipher(camera media.CameraID, key [32]byte, wrappedKey WrappedKey) *SpoolCipher {
+	spoolCipher := &SpoolCipher{aead: newAEAD(key), wrappedKey: wrappedKey}
 	binary.BigEndian.PutUint32(spoolCipher.nonce[spoolIndexSize:], uint32(camera))
 	return spoolCipher
 }
 
-// SealedKey returns the form of the key that may be written to disk.
-func (c *SpoolCipher) SealedKey() SealedKey { return c.sealedKey }
+// WrappedKey returns the form of the key that may be written to disk.
+func (c *SpoolCipher) WrappedKey() WrappedKey { return c.wrappedKey }
 
 // Encrypt appends the encrypted form of payload. Within a run, an index names one payload.
 func (c *SpoolCipher) Encrypt(buffer []byte, index uint64, payload []byte) []byte {
@@ -87,16 +87,16 @@ type BacklogDecrypter struct {
 
 // Decrypt returns the clear payload of a frame with media.FlagEncrypted.
 func (d *BacklogDecrypter) Decrypt(payload []byte) ([]byte, error) {
-	if len(payload) < SealedKeySize {
-		return nil, fmt.Errorf("decrypt backlog of camera %d: payload size %d is below the sealed key's %d", d.Camera, len(payload), SealedKeySize)
+	if len(payload) < WrappedKeySize {
+		return nil, fmt.Errorf("decrypt backlog of camera %d: payload size %d is below the wrapped key's %d", d.Camera, len(payload), WrappedKeySize)
 	}
-	if sealedKey := SealedKey(payload); d.latest == nil || d.latest.sealedKey != sealedKey {
+	if wrappedKey := WrappedKey(payload); d.latest == nil || d.latest.wrappedKey != wrappedKey {
 		public := d.ClusterKey.Public()
-		key, ok := box.OpenAnonymous(nil, payload[:SealedKeySize], (*[32]byte)(&public), (*[32]byte)(&d.ClusterKey))
+		key, ok := box.OpenAnonymous(nil, payload[:WrappedKeySize], (*[32]byte)(&public), (*[32]byte)(&d.ClusterKey))
 		if !ok {
-			return nil, fmt.Errorf("decrypt backlog of camera %d: the spool key is not sealed to this cluster", d.Camera)
+			return nil, fmt.Errorf("decrypt backlog of camera %d: the spool key is not encrypted to this cluster", d.Camera)
 		}
-		d.latest = newSpoolCipher(d.Camera, [32]byte(key), sealedKey)
+		d.latest = newSpoolCipher(d.Camera, [32]byte(key), wrappedKey)
 	}
-	return d.latest.Decrypt(nil, payload[SealedKeySize:])
+	return d.latest.Decrypt(nil, payload[WrappedKeySize:])
 }

@@ -10,8 +10,8 @@ import (
 func encryptBacklog(t testing.TB, payload string) []byte {
 	spoolCipher, err := NewSpoolCipher(streamKey.Camera, streamKey.Cluster, rand.Reader)
 	require.NoError(t, err)
-	sealedKey := spoolCipher.SealedKey()
-	return spoolCipher.Encrypt(sealedKey[:], 12, []byte(payload))
+	wrappedKey := spoolCipher.WrappedKey()
+	return spoolCipher.Encrypt(wrappedKey[:], 12, []byte(payload))
 }
 
 func TestOnlyTheClusterDecryptsBacklog(t *testing.T) {

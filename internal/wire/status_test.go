@@ -46,11 +46,13 @@ func TestLargestStatusFitsOneDatagram(t *testing.T) {
 }
 
 func TestNewestSharedFormatIsSelected(t *testing.T) {
-	for hello, expected := range map[Hello]uint8{{}: 0, {Format: 1}: 1, {Format: 5, MinFormat: 2}: 2} {
-		format, ok := hello.SelectFormat(2)
+	for offered, expected := range map[uint8]uint8{MinFormat: MinFormat, LatestFormat + 1: LatestFormat} {
+		format, ok := Hello{Format: offered}.SelectFormat()
 		require.True(t, ok)
 		require.Equal(t, expected, format)
 	}
-	_, ok := Hello{Format: 5, MinFormat: 3}.SelectFormat(2)
-	require.False(t, ok)
+	for _, hello := range []Hello{{}, {Format: LatestFormat + 2, MinFormat: LatestFormat + 1}} {
+		_, ok := hello.SelectFormat()
+		require.False(t, ok)
+	}
 }

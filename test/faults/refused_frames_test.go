@@ -38,7 +38,7 @@ func connectRawAgent(t *testing.T, streamKey string) *rawAgent {
 	for deadline := time.Now().Add(testTimeout); a.keys == nil; {
 		require.Less(t, time.Now(), deadline, "no session")
 		if initiator == nil || initiator.Token() != token {
-			initiator, err = wire.NewInitiator(key, 1, token, wire.Hello{Spool: 1, Run: 1}, rand.Reader)
+			initiator, err = wire.NewInitiator(key, 1, token, wire.Hello{Format: wire.LatestFormat, Spool: 1, Run: 1}, rand.Reader)
 			require.NoError(t, err)
 		}
 		a.sendDatagram(initiator.AppendHello(nil, 0))
@@ -69,16 +69,16 @@ func (a *rawAgent) uploadBacklog(backlog media.SequenceRange, readFrame func(med
 	durable media.SequenceSet,
 ) {
 	sender := bond.NewSender(bond.SenderConfig{ReadFrame: readFrame, OnDurable: durable.Add})
-	sender.AddPath(media.Now(), 0)
+	sender.AddPath(media.Now(), 0, bond.NewModem(bond.ModemConfig{}))
 	sender.StartSession(media.Now(), bond.Session{Unacknowledged: media.NewSequenceSet(backlog)})
 	buffer := make([]byte, wire.MaxPlaintextSize)
 	for deadline := time.Now().Add(testTimeout); durable.Count() < expectedCount && time.Now().Before(deadline); {
 		for packet, isDue := sender.NextPacket(media.Now(), buffer); isDue; packet, isDue = sender.NextPacket(media.Now(), buffer) {
-			data, err := a.keys.Seal(nil, packet)
+			data, err := a.keys.Encrypt(nil, packet)
 			require.NoError(a.t, err)
 			a.sendDatagram(data)
 		}
-		if packet, err := a.keys.Open(buffer, a.receiveDatagram()); err == nil {
+		if packet, err := a.keys.Decrypt(buffer, a.receiveDatagram()); err == nil {
 			require.NoError(a.t, sender.HandlePacket(media.Now(), packet))
 		}
 	}

@@ -21,7 +21,10 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
-var releasedCommits = []string{"25b47ab"}
+var releasedCommits = []string{formatZeroCommit}
+
+// formatZeroCommit is the release whose agents the current nodes refuse.
+const formatZeroCommit = "25b47ab"
 
 const clipFrameCount = 75
 
@@ -55,7 +58,12 @@ func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 			u.waitUntilReady(u.current)
 			u.checkStoredState(stored)
 			u.checkSpoolsUpload(stored)
-			u.checkReleasedClients(stored)
+			agentProgram := u.released
+			if commit == formatZeroCommit {
+				u.checkRefusedAgentKeepsSpooling(stored)
+				agentProgram = u.current
+			}
+			u.checkReleasedClients(stored, agentProgram)
 			// A restore also keeps the cameras that were added and moved after the backup.
 			stored.retention = u.readState(u.current).retention
 
@@ -180,15 +188,24 @@ func (u *upgrade) checkSpoolsUpload(stored storedState) {
 	assert.Len(u.t, u.replayCamera(u.current, "offline"), len(stored.footage))
 }
 
-func (u *upgrade) checkReleasedClients(stored storedState) {
+func (u *upgrade) checkRefusedAgentKeepsSpooling(stored storedState) {
+	u.writeFile("refused.key", u.runCommand(u.current, "camera", "add", "refused", "--group", "patrol"))
+	agent := u.startProcess(u.released, formatAgentArguments("refused", "--source", "clip.mp4")...)
+	require.Error(u.t, agent.Wait(), "at the end of its source, a refused agent exits with an error")
+	assert.Contains(u.t, fmt.Sprint(agent.Stderr), "refusal code 5")
+	u.runCommand(u.current, formatAgentArguments("refused", "--upload-only")...)
+	assert.True(u.t, stored.footage == u.replayCamera(u.current, "refused"), "the refused agent's footage differs from its clip")
+}
+
+func (u *upgrade) checkReleasedClients(stored storedState, agentProgram string) {
 	for _, camera := range []string{"released-agent", "all-tracks"} {
 		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
 	}
-	u.runCommand(u.released, formatAgentArguments("released-agent", "--source", "clip.mp4")...)
+	u.runCommand(agentProgram, formatAgentArguments("released-agent", "--source", "clip.mp4")...)
 	assert.True(u.t, stored.footage == u.replayCamera(u.released, "released-agent"), "the released agent's footage differs from its clip")
 
 	agents := []*exec.Cmd{
-		u.startProcess(u.released, formatAgentArguments("released-agent", "--source", "clip.mp4", "--loop")...),
+		u.startProcess(agentProgram, formatAgentArguments("released-agent", "--source", "clip.mp4", "--loop")...),
 		u.startProcess(u.current, formatAgentArguments("all-tracks", "--source", "clip.mp4", "--low-source", "low.mp4", "--loop")...),
 	}
 	for _, camera := range []string{"released-agent", "all-tracks"} {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -29,7 +29,7 @@ type Owner struct {
 	// OwnerAddress is announced in each Welcome.
 	OwnerAddress string
 	// Format is the newest transport format that the owner speaks.
-	Format bond.Format
+	Format uint8
 	// Demand is what the viewers need from each new session.
 	Demand media.Demand
 	// CheckFrame, if set, returns the reason for which a frame is refused, or zero.
@@ -48,7 +48,7 @@ type Owner struct {
 	issuedCount uint8
 	handshake   *wire.Handshake // until its session's first packet
 	session     *wire.Session
-	receiver    *bond.Receiver
+	receiver    *receiver.Receiver
 	delivered   []outcome
 }
 
@@ -62,7 +62,7 @@ func NewOwner(t testing.TB, addresses ...string) *Owner {
 	const camera = 214
 	clusterKey := wire.NewPrivateKey()
 	return &Owner{
-		t: t, clusterKey: clusterKey, token: 1, Epoch: 1, Format: bond.LatestFormat, Demand: media.DemandWatched,
+		t: t, clusterKey: clusterKey, token: 1, Epoch: 1, Format: wire.LatestFormat, Demand: media.DemandWatched,
 		Key:       wire.NewStreamKey(camera, clusterKey.Public(), addresses),
 		decrypter: wire.BacklogDecrypter{Camera: camera, ClusterKey: clusterKey},
 	}
@@ -103,7 +103,7 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 		Withheld: o.Withheld, OwnerAddress: o.OwnerAddress, ClusterTime: o.ToClusterTime(o.now),
 	}
 	welcome.SetResumeAfter(o.LastLive)
-	welcome.Format, _ = handshake.Hello.SelectFormat(uint8(o.Format))
+	welcome.Format = min(handshake.Hello.Format, o.Format)
 	if handshake.PublicKey != o.Key.Private.Public() {
 		welcome.Refusal = wire.RefusalWrongKey
 	}
@@ -114,10 +114,9 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 	o.handshake, o.Hello = handshake, handshake.Hello
 	o.session, err = handshake.Answer(welcome)
 	assert.NoError(o.t, err)
-	o.receiver = bond.NewReceiver(o.now, bond.ReceiverConfig{
+	o.receiver = receiver.New(o.now, receiver.Config{
 		Camera:      o.Key.Camera,
-		Format:      bond.Format(welcome.Format),
-		Budget:      bond.NewBudget(64 << 20),
+		Budget:      receiver.NewBudget(64 << 20),
 		ResumeAfter: o.LastLive,
 		Deliver:     o.deliverFrame,
 	})
@@ -126,7 +125,7 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 }
 
 func (o *Owner) handleData(datagram []byte) {
-	packet, err := o.session.Open(nil, datagram)
+	packet, err := o.session.Decrypt(nil, datagram)
 	if !assert.NoError(o.t, err) || !assert.NoError(o.t, o.receiver.HandlePacket(o.now, packet)) {
 		return
 	}
@@ -181,7 +180,7 @@ func (o *Owner) NextDatagram(now media.Instant) (wire.PathID, []byte) {
 	if !ok {
 		return 0, nil
 	}
-	datagram, err := o.session.Seal(nil, packet)
+	datagram, err := o.session.Encrypt(nil, packet)
 	assert.NoError(o.t, err)
 	return packet.Path, datagram
 }

@@ -15,21 +15,21 @@ import (
 
 var errNotSendable = errors.New("the frame is acknowledged, withheld or unreadable")
 
-// spoolCipher implements spool.Cipher. Disk jobs seal with a copy of their own, because a
+// spoolCipher implements spool.Cipher. Disk jobs encrypt with a copy of their own, because a
 // wire.SpoolCipher is not safe for concurrent use.
-type spoolCipher struct{ sealer, opener wire.SpoolCipher }
+type spoolCipher struct{ encrypter, decrypter wire.SpoolCipher }
 
-func (c *spoolCipher) SealedKey() []byte {
-	key := c.opener.SealedKey()
+func (c *spoolCipher) WrappedKey() []byte {
+	key := c.decrypter.WrappedKey()
 	return key[:]
 }
 
-func (c *spoolCipher) Seal(buffer []byte, nonce uint64, plaintext []byte) []byte {
-	return c.sealer.Encrypt(buffer, nonce, plaintext)
+func (c *spoolCipher) Encrypt(buffer []byte, nonce uint64, plaintext []byte) []byte {
+	return c.encrypter.Encrypt(buffer, nonce, plaintext)
 }
 
-func (c *spoolCipher) Open(ciphertext []byte) ([]byte, error) {
-	return c.opener.Decrypt(nil, ciphertext)
+func (c *spoolCipher) Decrypt(ciphertext []byte) ([]byte, error) {
+	return c.decrypter.Decrypt(nil, ciphertext)
 }
 
 func (c *Core) openSpool(newID media.SpoolID) error {
@@ -54,15 +54,15 @@ func (c *Core) openSpool(newID media.SpoolID) error {
 
 // readFrame supplies the sender's backfill.
 func (c *Core) readFrame(sequence media.Sequence) (media.Frame, error) {
-	frame, sealedKey, ok := c.spool.Read(sequence)
+	frame, wrappedKey, ok := c.spool.Read(sequence)
 	switch {
 	case !ok && c.spool.Sendable().Contains(sequence):
 		return media.Frame{}, bond.ErrFramePending
 	case !ok:
 		return media.Frame{}, errNotSendable
-	case sealedKey != nil:
+	case wrappedKey != nil:
 		frame.Flags |= media.FlagEncrypted
-		frame.Payload = slices.Concat(sealedKey, frame.Payload)
+		frame.Payload = slices.Concat(wrappedKey, frame.Payload)
 	}
 	return frame, nil
 }

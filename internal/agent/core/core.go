@@ -35,7 +35,6 @@ type Core struct {
 	handshake handshake
 	session   *wire.Session // nil while there is none
 	info      SessionInfo   // of the latest session
-	format    bond.Format   // of the latest session
 	// endedSessionID names the session that ended last.
 	endedSessionID wire.SessionID
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
@@ -162,7 +161,7 @@ func (c *Core) handleData(now media.Instant, datagram []byte) {
 	if c.session == nil {
 		return
 	}
-	packet, err := c.session.Open(c.plaintext[:], datagram)
+	packet, err := c.session.Decrypt(c.plaintext[:], datagram)
 	if err != nil || c.sender.HandlePacket(now, packet) != nil {
 		return
 	}
@@ -200,7 +199,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if !ok {
 		return Datagram{}, false
 	}
-	payload, err := c.session.Seal(buffer[:0], packet)
+	payload, err := c.session.Encrypt(buffer[:0], packet)
 	if err != nil {
 		// The session's packet numbers cannot be used any more.
 		c.endSession()

@@ -118,7 +118,8 @@ func (c *Core) startHandshake(now media.Instant) {
 		Run:          c.run,
 		Incarnation:  c.spool.Incarnation(),
 		HighestEpoch: c.spool.Metadata().HighestEpoch,
-		Format:       uint8(bond.LatestFormat),
+		Format:       wire.LatestFormat,
+		MinFormat:    wire.MinFormat,
 		SourceDelay:  c.config.SourceDelay,
 	}
 	var err error
@@ -181,6 +182,10 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 	}
 	h.initiator = nil
 	c.notePathAlive(now, path, port)
+	if welcome.Refusal == 0 && welcome.Format < wire.MinFormat {
+		// A node that speaks only format 0 ignores Hello.MinFormat.
+		welcome.Refusal = wire.RefusalUnsupportedVersion
+	}
 	metadata := c.spool.Metadata()
 	switch {
 	case welcome.Refusal != 0:
@@ -216,11 +221,9 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	welcome := &granted.welcome
 	c.session, c.nextStatusAt = granted.session, now
 	c.report.statusCount = 0
-	c.format = bond.Format(welcome.Format)
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.setOwnerAddress(welcome.OwnerAddress)
 	c.sender.StartSession(now, bond.Session{
-		Format:         c.format,
 		ResumeAfter:    welcome.ResumeAfter(),
 		Held:           media.NewSequenceSet(welcome.Held...),
 		Unacknowledged: c.spool.Sendable(),

@@ -112,6 +112,7 @@ func TestRefusalIsReportedAndTheSpoolIsKept(t *testing.T) {
 	for expected, breakKey := range map[string]func(*fixture){
 		"the stream key is revoked":                      func(f *fixture) { f.owner.Refusal = wire.RefusalRevoked },
 		"the stream key is not the camera's current key": func(f *fixture) { f.owner.Key.Private = wire.NewPrivateKey() },
+		wire.RefusalUnsupportedVersion.String():          func(f *fixture) { f.owner.Format = 0 },
 		"the stream key belongs to another cluster": func(f *fixture) {
 			f.config.Key = wire.NewStreamKey(f.owner.Key.Camera, wire.NewPrivateKey().Public(), f.owner.Key.Addresses).Encode()
 		},

@@ -72,7 +72,7 @@ func (c *Core) SetPathUp(now media.Instant, path int, isUp bool) {
 	}
 	p.helloDue, p.rebindInterval = true, minRebindInterval
 	p.restartRebindTimer(now)
-	c.sender.AddModemPath(now, wire.PathID(path), p.modem)
+	c.sender.AddPath(now, wire.PathID(path), p.modem)
 }
 
 // setOwnerAddress takes the owner's own ingest address, or "", at the start of a session.

@@ -87,7 +87,7 @@ func (c *Core) sendStatus(now media.Instant) {
 	backlogBytes, freeBytes := c.spool.SumSharedUsage()
 	c.sender.SetSpoolUsage(now, backlogBytes, freeBytes)
 	// A loss that goes on is reported once in a detailsPeriod. Offline, the spool's state keeps it.
-	if c.report.statusCount%detailsPeriod == 0 && now < c.onlineUntil && c.format.Series().Contains(media.SeriesEvent) {
+	if c.report.statusCount%detailsPeriod == 0 && now < c.onlineUntil {
 		c.spool.ReportGaps(func(event media.Frame) (uint32, error) { return c.submitFrame(event, now) })
 	}
 	status := c.Status(now)

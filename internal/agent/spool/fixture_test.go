@@ -21,9 +21,9 @@ const testDirectory = "spool"
 // plainCipher leaves payloads readable. The core's tests cover encryption.
 type plainCipher struct{}
 
-func (plainCipher) SealedKey() []byte                      { return []byte("sealed key") }
-func (plainCipher) Open(ciphertext []byte) ([]byte, error) { return ciphertext, nil }
-func (plainCipher) Seal(buffer []byte, _ uint64, plaintext []byte) []byte {
+func (plainCipher) WrappedKey() []byte                        { return []byte("wrapped key") }
+func (plainCipher) Decrypt(ciphertext []byte) ([]byte, error) { return ciphertext, nil }
+func (plainCipher) Encrypt(buffer []byte, _ uint64, plaintext []byte) []byte {
 	return append(buffer, plaintext...)
 }
 

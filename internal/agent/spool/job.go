@@ -157,7 +157,7 @@ func (d *disk) writeSegment(target *segmentFile, write *segmentWrite) (writtenBy
 	}
 	for _, record := range write.records {
 		buffer = appendRecord(buffer, record, func(buffer []byte) []byte {
-			return d.cipher.Seal(buffer, uint64(record.Track.Series())<<32|uint64(record.Index), record.Payload)
+			return d.cipher.Encrypt(buffer, uint64(record.Track.Series())<<32|uint64(record.Index), record.Payload)
 		})
 	}
 	*pooled, writtenBytes = buffer, int64(len(buffer))

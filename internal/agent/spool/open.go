@@ -146,7 +146,7 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 	isUnsaved := l.StartTime == spooledTime{}
 	for i, found := range l.segments {
 		isLast := i == len(l.segments)-1
-		if !found.sealed || l.run.SealedKey == nil || isLast && (isLatest || isUnsaved) {
+		if !found.sealed || l.run.WrappedKey == nil || isLast && (isLatest || isUnsaved) {
 			s.scanSegment(found)
 		}
 		if !isLast {
@@ -166,7 +166,7 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 		}
 	}
 	l.Gaps, l.Unwritten = append(l.Gaps, l.Unwritten...), nil
-	if l.run.SealedKey == nil {
+	if l.run.WrappedKey == nil {
 		s.loseUndatedFrames(l, newIndexRange(0, l.FrameCount))
 	}
 	for _, found := range slices.Clone(l.segments) {
@@ -185,8 +185,8 @@ func (s *Spool) scanSegment(target *segment) {
 		return
 	}
 	s.state.ID = cmp.Or(s.state.ID, contents.spoolID)
-	if l.run.SealedKey == nil {
-		l.run.SealedKey = contents.sealedKey
+	if l.run.WrappedKey == nil {
+		l.run.WrappedKey = contents.wrappedKey
 	}
 	if len(contents.records) == 0 {
 		return
@@ -204,7 +204,7 @@ func (s *Spool) scanSegment(target *segment) {
 func (s *Spool) startRun() {
 	s.current = &run{
 		ID:          s.config.Run,
-		SealedKey:   s.config.Cipher.SealedKey(),
+		WrappedKey:  s.config.Cipher.WrappedKey(),
 		StreamKeyID: s.config.StreamKeyID,
 		LastContact: s.state.Metadata.LastContact,
 	}

@@ -17,12 +17,12 @@ type loadedSegment struct {
 	segmentContents
 }
 
-// Read returns the pending frame that has sequence. For a frame of an earlier run, sealedKey is that
+// Read returns the pending frame that has sequence. For a frame of an earlier run, wrappedKey is that
 // run's, and the payload is still encrypted and valid only until the next call of Read or Poll.
 //
 // It returns false while a job loads the frame's segment, and for a frame that is not, or is found
 // not to be, in Sendable.
-func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []byte, ok bool) {
+func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, wrappedKey []byte, ok bool) {
 	l, index := s.findLog(sequence)
 	if l == nil || !l.pending.Contains(media.Sequence(index)) || l.withheld.Contains(media.Sequence(index)) {
 		return media.Frame{}, nil, false
@@ -34,9 +34,9 @@ func (s *Spool) Read(sequence media.Sequence) (frame media.Frame, sealedKey []by
 	l.run.Correction.apply(&record.Frame)
 	record.Sequence = sequence
 	if l.run != s.current {
-		sealedKey = l.run.SealedKey
+		wrappedKey = l.run.WrappedKey
 	}
-	return record.Frame, sealedKey, true
+	return record.Frame, wrappedKey, true
 }
 
 // Resolve returns a frame of the current run, which the caller has kept, as Read would return it.
@@ -58,7 +58,7 @@ func (s *Spool) readRecord(l *frameLog, index uint32) (Record, bool) {
 		return Record{}, false
 	}
 	var err error
-	if record.Payload, err = s.config.Cipher.Open(record.Payload); err != nil {
+	if record.Payload, err = s.config.Cipher.Decrypt(record.Payload); err != nil {
 		s.loseFrame(l, &record)
 	}
 	return record, err == nil

@@ -12,7 +12,7 @@ type run struct {
 	// Number orders the runs of a spool.
 	Number     uint32          `cbor:"1,keyasint"`
 	ID         media.RunID     `cbor:"2,keyasint"`
-	SealedKey  []byte          `cbor:"3,keyasint"`
+	WrappedKey []byte          `cbor:"3,keyasint"`
 	Correction *TimeCorrection `cbor:"8,keyasint"`
 	// StreamKeyID identifies the stream key that the run had, and LastContact is the latest known
 	// cluster time at which it, or a run before it, had a session.

@@ -17,7 +17,7 @@ import (
 //	| "FCR" | version | CRC-32C of the rest | media.Frame encoding |
 //
 // The frame's sequence field holds its index, and its payload is encrypted. The first record has
-// track trackHeader, and its payload is the spool ID and the run's sealed key, so that segments
+// track trackHeader, and its payload is the spool ID and the run's wrapped key, so that segments
 // outlive the loss of the state files. In a compacted segment a record with track trackReleased follows.
 // Its payload lists the omitted frames, as pairs of a 32-bit first and end index.
 const (
@@ -108,7 +108,7 @@ func appendRecord(buffer []byte, record Record, appendPayload func([]byte) []byt
 
 func encodeSegmentHeader(id media.SpoolID, r *run) []byte {
 	return appendRecord(nil, Record{Frame: media.Frame{Track: trackHeader, Run: r.ID}}, func(buffer []byte) []byte {
-		return append(binary.BigEndian.AppendUint64(buffer, uint64(id)), r.SealedKey...)
+		return append(binary.BigEndian.AppendUint64(buffer, uint64(id)), r.WrappedKey...)
 	})
 }
 
@@ -134,11 +134,11 @@ func parseIndexRanges(data []byte) (ranges media.SequenceSet) {
 
 // segmentContents is the intact part of a segment file.
 type segmentContents struct {
-	data      []byte
-	spoolID   media.SpoolID
-	sealedKey []byte   // nil if the header is damaged
-	records   []Record // in rising index order; payloads are encrypted and alias data
-	released  media.SequenceSet
+	data       []byte
+	spoolID    media.SpoolID
+	wrappedKey []byte   // nil if the header is damaged
+	records    []Record // in rising index order; payloads are encrypted and alias data
+	released   media.SequenceSet
 }
 
 // parseSegment returns the intact records of the run id in data. After a damaged record it resumes
@@ -163,7 +163,7 @@ func parseSegment(data []byte, id media.RunID) segmentContents {
 		switch {
 		case frame.Track == trackHeader && len(frame.Payload) >= spoolIDSize:
 			contents.spoolID = media.SpoolID(binary.BigEndian.Uint64(frame.Payload))
-			contents.sealedKey = bytes.Clone(frame.Payload[spoolIDSize:])
+			contents.wrappedKey = bytes.Clone(frame.Payload[spoolIDSize:])
 		case frame.Track == trackReleased:
 			contents.released = parseIndexRanges(frame.Payload)
 		case count == 0 || contents.records[count-1].Index < index:

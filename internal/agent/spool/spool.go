@@ -22,12 +22,12 @@ const (
 // Cipher encrypts payloads under the current run's key. Jobs call Seal concurrently with the other
 // methods.
 type Cipher interface {
-	// SealedKey returns the run's key in a form that only the cluster can open.
-	SealedKey() []byte
-	// Seal appends the ciphertext of a frame to buffer. Within a run, nonce names one frame.
-	Seal(buffer []byte, nonce uint64, plaintext []byte) []byte
-	// Open returns the plaintext of a frame of the current run.
-	Open(ciphertext []byte) ([]byte, error)
+	// WrappedKey returns the run's key in a form that only the cluster can open.
+	WrappedKey() []byte
+	// Encrypt appends the ciphertext of a frame to buffer. Within a run, nonce names one frame.
+	Encrypt(buffer []byte, nonce uint64, plaintext []byte) []byte
+	// Decrypt returns the plaintext of a frame of the current run.
+	Decrypt(ciphertext []byte) ([]byte, error)
 }
 
 // Config configures a Spool for one agent run.

@@ -88,7 +88,7 @@ func TestSpoolOfFormatVersion1KeepsItsSequencesAndAcknowledgements(t *testing.T)
 	f := newOpenFixture(t)
 	f.appendFrames(50)
 	type cborMap = map[int]any
-	savedRun := cborMap{1: 0, 2: f.settings.Run, 3: plainCipher{}.SealedKey(), 4: []cborMap{{1: 0, 2: 1000, 3: 7 << 32}}, 5: 10}
+	savedRun := cborMap{1: 0, 2: f.settings.Run, 3: plainCipher{}.WrappedKey(), 4: []cborMap{{1: 0, 2: 1000, 3: 7 << 32}}, 5: 10}
 	body, err := cbor.Marshal(cborMap{1: f.ID(), 2: f.settings.Camera, 4: []cborMap{savedRun}})
 	require.NoError(t, err)
 	f.editFile(stateFileNames[0], func([]byte) []byte {
@@ -110,7 +110,7 @@ func TestLockExcludesASecondAgent(t *testing.T) {
 }
 
 func FuzzParseSegment(f *testing.F) {
-	header := encodeSegmentHeader(1, &run{SealedKey: []byte("key")})
+	header := encodeSegmentHeader(1, &run{WrappedKey: []byte("key")})
 	f.Add(appendRecord(header, Record{Index: 7}, func(buffer []byte) []byte { return append(buffer, "payload"...) }))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		records := parseSegment(data, 0).records

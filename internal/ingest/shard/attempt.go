@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -72,13 +71,18 @@ func (c *camera) advanceAttempts() media.Instant {
 func (c *camera) decideAttempt(a *attempt) {
 	record, hello := c.entry.record, a.handshake.Hello
 	c.wait.extend(c.shard.now, record.Epoch)
-	format, hasCommonFormat := hello.SelectFormat(uint8(bond.LatestFormat))
+	format, hasCommonFormat := hello.SelectFormat()
 	switch {
 	case record.PublicKey != a.handshake.PublicKey:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalWrongKey})
 	case record.Revoked:
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalRevoked})
 	case !hasCommonFormat:
+		if !c.entry.hasLoggedFormat {
+			c.entry.hasLoggedFormat = true
+			c.shard.config.Logger.Warn("refused an agent with an unsupported transport format; install this node's release on the device, "+
+				"which then uploads its spool", "camera", c.id, "agent_format", hello.Format, "min_format", wire.MinFormat)
+		}
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalUnsupportedVersion})
 	case !record.IsAssigned():
 		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
@@ -87,14 +91,14 @@ func (c *camera) decideAttempt(a *attempt) {
 		a.expiresAt = c.shard.now
 	case record.Owner != c.shard.self:
 	case c.mayReplaceSession(hello):
-		c.admitAttempt(a, bond.Format(format))
+		c.admitAttempt(a, format)
 	case c.shouldRejectHello(hello):
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }
 
 // admitAttempt grants a if the current epoch can, and otherwise asks for one that can.
-func (c *camera) admitAttempt(a *attempt, format bond.Format) {
+func (c *camera) admitAttempt(a *attempt, format uint8) {
 	record, hello := c.entry.record, a.handshake.Hello
 	grant, err := c.shard.replicator.GrantSession(c.id, hello)
 	if required, ok := errors.AsType[replication.EpochTooLowError](err); ok {
@@ -124,7 +128,7 @@ func (c *camera) requestChange(a *attempt, report coordinator.Report) {
 func (c *camera) grantAttempt(a *attempt, t terms) {
 	s := c.shard
 	welcome := wire.Welcome{
-		Format:       uint8(t.format),
+		Format:       t.format,
 		Epoch:        t.grant.Epoch,
 		Incarnation:  t.grant.Incarnation,
 		Provisional:  t.grant.Provisional,

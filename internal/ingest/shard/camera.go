@@ -69,7 +69,7 @@ func (s *Shard) removeCamera(c *camera) {
 func (c *camera) handleData(d *datagram) bool {
 	s := c.shard
 	if c.session != nil {
-		packet, err := c.session.keys.Open(s.plaintext[:], d.data)
+		packet, err := c.session.keys.Decrypt(s.plaintext[:], d.data)
 		if err == nil {
 			c.session.handlePacket(d, packet)
 			return true
@@ -83,7 +83,7 @@ func (c *camera) handleData(d *datagram) bool {
 		if a.session == nil {
 			continue
 		}
-		if packet, err := a.session.keys.Open(s.plaintext[:], d.data); err == nil {
+		if packet, err := a.session.keys.Decrypt(s.plaintext[:], d.data); err == nil {
 			c.startSession(a.session)
 			a.session.handlePacket(d, packet)
 			c.applyPolicy()

@@ -18,7 +18,7 @@ func newCameraWithSession(t *testing.T, current *session) *camera {
 }
 
 func TestEnrolledSpoolWinsOverClones(t *testing.T) {
-	clone, restarted := wire.Hello{Spool: 8, Run: 2}, wire.Hello{Spool: enrolledSpool, Run: 3}
+	clone, restarted := wire.Hello{Format: wire.LatestFormat, Spool: 8, Run: 2}, wire.Hello{Format: wire.LatestFormat, Spool: enrolledSpool, Run: 3}
 	for _, test := range []struct {
 		name     string
 		current  *session
@@ -29,7 +29,7 @@ func TestEnrolledSpoolWinsOverClones(t *testing.T) {
 		{"clone while the camera is connected", &session{terms: terms{hello: enrolledHello}}, clone, 2 * time.Second, false},
 		{"clone while the camera is offline", &session{terms: terms{hello: enrolledHello}}, clone, time.Minute, true},
 		{"clone just after a failover", nil, clone, 0, false},
-		{"displaced clone just after a failover", nil, wire.Hello{Spool: 8, Run: 2, Incarnation: 256}, 0, false},
+		{"displaced clone just after a failover", nil, wire.Hello{Format: wire.LatestFormat, Spool: 8, Run: 2, Incarnation: 256}, 0, false},
 		{"camera just after a failover", nil, enrolledHello, 0, true},
 		{"camera while a clone is connected", &session{terms: terms{hello: clone}}, enrolledHello, 0, true},
 		{"same run again", &session{terms: terms{hello: enrolledHello}}, enrolledHello, 0, true},
@@ -49,7 +49,7 @@ func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
 			c.shard.now = c.shard.now.Add(step)
 			c.wait.extend(c.shard.now, epoch)
 		}
-		return c.mayReplaceSession(wire.Hello{Spool: 8, Run: 2})
+		return c.mayReplaceSession(wire.Hello{Format: wire.LatestFormat, Spool: 8, Run: 2})
 	}
 	require.False(t, isAdmittedAfter(time.Second, PollInterval, 1))
 	require.False(t, isAdmittedAfter(time.Minute, time.Minute, 1), "the node was paused")

@@ -24,7 +24,7 @@ const (
 	enrolledSpool media.SpoolID  = 7
 )
 
-var enrolledHello = wire.Hello{Spool: enrolledSpool, Run: 1}
+var enrolledHello = wire.Hello{Format: wire.LatestFormat, Spool: enrolledSpool, Run: 1}
 
 // testCluster is three nodes of one shard each, in virtual time, and one camera whose path lands on the edge.
 type testCluster struct {
@@ -169,7 +169,7 @@ func (c *testCluster) connectAgent() *testAgent {
 		ReadFrame: func(media.Sequence) (media.Frame, error) { return media.Frame{}, bond.ErrFramePending },
 		OnDurable: func(media.SequenceRange) {},
 	})
-	sender.AddPath(c.now, 0)
+	sender.AddPath(c.now, 0, bond.NewModem(bond.ModemConfig{}))
 	sender.NotePathAlive(c.now, 0, 0)
 	sender.StartSession(c.now, bond.Session{})
 	return &testAgent{c, keys, sender, media.NewSequence(welcome.Incarnation, 0)}
@@ -187,14 +187,14 @@ func (a *testAgent) sendKeyframe() media.Sequence {
 func (a *testAgent) exchangePackets() {
 	c := a.cluster
 	for _, reply := range c.replies {
-		if packet, err := a.keys.Open(nil, reply); err == nil {
+		if packet, err := a.keys.Decrypt(nil, reply); err == nil {
 			require.NoError(c.t, a.sender.HandlePacket(c.now, packet))
 		}
 	}
 	c.replies = nil
 	buffer := make([]byte, wire.MaxPlaintextSize)
 	for packet, isDue := a.sender.NextPacket(c.now, buffer); isDue; packet, isDue = a.sender.NextPacket(c.now, buffer) {
-		data, err := a.keys.Seal(nil, packet)
+		data, err := a.keys.Encrypt(nil, packet)
 		require.NoError(c.t, err)
 		c.sendDatagram(data)
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -65,7 +65,7 @@ type Config struct {
 type Group struct {
 	config        Config
 	responder     *wire.Responder
-	reorderBudget *bond.Budget
+	reorderBudget *receiver.Budget
 	shards        []*Shard
 	// overloadedUntil is a media.Instant.
 	overloadedUntil atomic.Int64
@@ -77,7 +77,7 @@ func NewGroup(config Config) *Group {
 	g := &Group{
 		config:        config,
 		responder:     wire.NewResponder(config.ClusterKey, config.Random),
-		reorderBudget: bond.NewBudget(config.Limits.Reorder),
+		reorderBudget: receiver.NewBudget(config.Limits.Reorder),
 	}
 	for index := range config.ShardCount {
 		g.shards = append(g.shards, newShard(g, index))
@@ -108,8 +108,7 @@ func (g *Group) HandleCommit(commits []store.Commit, err error) {
 	}
 }
 
-// SendNotice sends notice, unreliably, to the camera's agent if it has a session with this node. Agents
-// of bond.FormatInitial get none, because they take every Notice for a measurement of cluster time.
+// SendNotice sends notice, unreliably, to the camera's agent if it has a session with this node.
 func (g *Group) SendNotice(camera media.CameraID, notice wire.Notice) {
 	g.SelectShard(camera).inbox.edit(func(in *input) { in.notices = append(in.notices, queuedNotice{camera, notice}) })
 }

@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/ownership/replication"
@@ -17,7 +18,7 @@ const noticeInterval = 10 * time.Second
 type terms struct {
 	hello  wire.Hello
 	grant  replication.Grant
-	format bond.Format
+	format uint8
 }
 
 // session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
@@ -26,7 +27,7 @@ type session struct {
 	camera    *camera
 	keys      *wire.Session
 	routes    [wire.MaxPaths]route
-	receiver  *bond.Receiver
+	receiver  *receiver.Receiver
 	decrypter wire.BacklogDecrypter
 	// startedAt is when the first packet arrived.
 	startedAt     media.Instant
@@ -44,10 +45,9 @@ func newSession(c *camera, keys *wire.Session, t terms) *session {
 		terms:     t,
 		keys:      keys,
 		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: sh.config.ClusterKey},
-		receiver: bond.NewReceiver(sh.now, bond.ReceiverConfig{
+		receiver: receiver.New(sh.now, receiver.Config{
 			Camera:      c.id,
 			Budget:      sh.group.reorderBudget,
-			Format:      t.format,
 			ResumeAfter: t.grant.LastLive,
 			Deliver:     func(delivery media.Delivery) { sh.deliveries = append(sh.deliveries, delivery) },
 		}),
@@ -100,7 +100,7 @@ func (s *session) handleAgentStatus(message []byte) {
 }
 
 func (s *session) sendNotice(notice wire.Notice) {
-	for len(notice.Addresses) > 0 && len(notice.Encode()) > bond.MaxMessageSize {
+	for len(notice.Addresses) > 0 && len(notice.Encode()) > codec.MaxMessageSize {
 		notice.Addresses = notice.Addresses[1:]
 	}
 	s.receiver.SendMessage(notice.Encode())
@@ -124,7 +124,7 @@ func (s *session) sendPackets(now media.Instant) media.Instant {
 			return s.receiver.Deadline()
 		}
 		s.hasSentPacket = true
-		if data, err := s.keys.Seal(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
+		if data, err := s.keys.Encrypt(sh.datagram[:0], packet); err == nil && s.routes[packet.Path].edge != 0 {
 			sh.sendReply(&s.routes[packet.Path], data)
 		} else {
 			sh.group.CountDrops(DropSendError, 1)

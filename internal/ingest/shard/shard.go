@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -60,7 +59,9 @@ type entry struct {
 	record.Pair
 	// isDeferred is set while the camera's owner handles its datagrams in batches.
 	isDeferred bool
-	record     *record.Record
+	// hasLoggedFormat says that a refusal of the agent's transport format has been logged.
+	hasLoggedFormat bool
+	record          *record.Record
 	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
 	camera *camera
 	// sessionCount counts the camera's sessions with this process.
@@ -137,7 +138,7 @@ func (s *Shard) handleControlInput(in *input) {
 	}
 	for _, queued := range in.notices {
 		e := s.entries[queued.camera]
-		if e != nil && e.camera != nil && e.camera.session != nil && e.camera.session.format != bond.FormatInitial {
+		if e != nil && e.camera != nil && e.camera.session != nil {
 			e.camera.session.sendNotice(queued.notice)
 		}
 	}

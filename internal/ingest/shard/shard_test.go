@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -73,7 +72,7 @@ func TestSessionStartsAfterARoundTripOfManySeconds(t *testing.T) {
 	c := newTestCluster(t)
 	_, keys := c.completeHandshake(enrolledHello)
 	c.runFor(20 * time.Second)
-	data, err := keys.Seal(nil, wire.Packet{})
+	data, err := keys.Encrypt(nil, wire.Packet{})
 	require.NoError(t, err)
 	c.sendDatagram(data)
 	c.runFor(2 * PollInterval)
@@ -88,12 +87,12 @@ func TestRecordAboveTheEpochLimitGetsARefusal(t *testing.T) {
 }
 
 func TestHandshakeNegotiatesTheFormat(t *testing.T) {
-	const latest = uint8(bond.LatestFormat)
+	const latest = wire.LatestFormat
 	for name, test := range map[string]struct {
 		minFormat, format, expected uint8
 		refusal                     wire.Refusal
 	}{
-		"agent that names no format": {},
+		"agent that names no format": {refusal: wire.RefusalUnsupportedVersion},
 		"newer agent":                {format: latest + 1, expected: latest},
 		"too new an agent":           {minFormat: latest + 1, format: latest + 1, refusal: wire.RefusalUnsupportedVersion},
 	} {

@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/ownership/replication"
 )
 
@@ -39,7 +39,7 @@ func (g *Group) CountDrops(reason DropReason, count int) { g.drops[reason].Add(u
 func (g *Group) Drops(reason DropReason) uint64 { return g.drops[reason].Load() }
 
 // ReorderBudget returns the reorder memory, which the shards share.
-func (g *Group) ReorderBudget() *bond.Budget { return g.reorderBudget }
+func (g *Group) ReorderBudget() *receiver.Budget { return g.reorderBudget }
 
 // Statistics holds one shard's counters and gauges.
 type Statistics struct {

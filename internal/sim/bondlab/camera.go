@@ -213,7 +213,6 @@ func (c *camera) handleDatagram(message *datagram) {
 	case message.kind == kindWelcome && message.session == c.helloSession && isHandshaking:
 		c.session, c.nextHello = c.helloSession, media.Never
 		c.sender.StartSession(c.now, bond.Session{
-			Format:         bond.LatestFormat,
 			ResumeAfter:    c.viewer.lastLive,
 			Held:           c.owner.listHeld(),
 			Unacknowledged: c.unacknowledged,

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/cellshare"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
@@ -28,7 +28,7 @@ type nodeFault struct {
 }
 
 type cluster struct {
-	budgets                  []*bond.Budget
+	budgets                  []*receiver.Budget
 	faults                   []nodeFault
 	hostPause, pauseInterval time.Duration
 	cameras                  []*camera
@@ -46,7 +46,7 @@ func newCluster(schedule *plan.Plan) (*cluster, error) {
 	}
 	c := &cluster{controller: cellshare.NewController()}
 	for range spec.Nodes {
-		c.budgets = append(c.budgets, bond.NewBudget(int64(cmp.Or(spec.ReorderBudgetMiB, defaultBudgetMiB))<<20))
+		c.budgets = append(c.budgets, receiver.NewBudget(int64(cmp.Or(spec.ReorderBudgetMiB, defaultBudgetMiB))<<20))
 	}
 	for _, action := range schedule.Actions {
 		if action.Type == scenario.Replay {

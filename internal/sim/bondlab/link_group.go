@@ -87,7 +87,7 @@ func (g *linkGroup) addVehicle(vehicle *plan.Vehicle, cameras []*camera, cells l
 				view = bond.NewModem(bond.ModemConfig{IsUnmetered: slices.Contains(options.UnmeteredPaths, index)})
 			}
 			c.network.modems = append(c.network.modems, initial)
-			c.sender.AddModemPath(0, wire.PathID(index), view)
+			c.sender.AddPath(0, wire.PathID(index), view)
 		}
 		if index < len(traffic.Uploads) {
 			g.uploads = append(g.uploads, newTCPUpload(path, profile.MinDelay(), traffic.Uploads[index], cameras[0].schedule.Measured.End))

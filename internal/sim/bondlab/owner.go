@@ -3,7 +3,7 @@ package bondlab
 import (
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -18,7 +18,7 @@ const (
 // owner is the cluster's side of one camera, across epochs.
 type owner struct {
 	camera    *camera
-	receiver  *bond.Receiver
+	receiver  *receiver.Receiver
 	session   int
 	status    wire.AgentStatus
 	epochEnd  media.Instant
@@ -60,9 +60,8 @@ func (o *owner) startSession(session int) {
 	}
 	node := c.network.cluster.drawNode(c.now, 0, c.network.random)
 	o.session, o.epochEnd = session, c.network.cluster.findEpochEnd(c.now, node)
-	o.receiver = bond.NewReceiver(c.now+ownerClockOffset, bond.ReceiverConfig{
+	o.receiver = receiver.New(c.now+ownerClockOffset, receiver.Config{
 		Budget:      c.network.cluster.budgets[node],
-		Format:      bond.LatestFormat,
 		ResumeAfter: c.viewer.lastLive,
 		Deliver:     o.acceptFrame,
 	})

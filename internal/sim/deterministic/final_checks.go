@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -37,7 +37,7 @@ func (s *Simulation) findDegradedCamera(since media.Instant) error {
 		if c.isChangingKey {
 			return fmt.Errorf("key change of camera %d is incomplete", c.id)
 		}
-		if age := c.viewer.getPictureAge(); age > bond.LiveDeadline || c.viewer.pictureCapturedAt <= since {
+		if age := c.viewer.getPictureAge(); age > codec.LiveDeadline || c.viewer.pictureCapturedAt <= since {
 			return fmt.Errorf("picture of camera %d is %v old", c.id, age)
 		}
 		if c.viewer.subscription.FurtherSeries.Contains(media.SeriesAudio) && c.viewer.soundCapturedAt <= since {

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/core"
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/receiver"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
@@ -36,7 +36,7 @@ type fleet struct {
 type ownerSession struct {
 	handshake *wire.Handshake
 	session   *wire.Session
-	receiver  *bond.Receiver
+	receiver  *receiver.Receiver
 	endpoints [wire.MaxPaths]udpsocket.Endpoint
 	received  media.SequenceSet
 }
@@ -99,7 +99,7 @@ func (f *fleet) receivePackets() {
 					f.acceptHello(s, datagram.Data)
 				}
 				f.socket.Send(&datagram.From, s.handshake.AppendWelcome(nil, header.Path))
-			} else if packet, err := s.session.Open(buffer, datagram.Data); err != nil || s.receiver.HandlePacket(f.tick, packet) != nil {
+			} else if packet, err := s.session.Decrypt(buffer, datagram.Data); err != nil || s.receiver.HandlePacket(f.tick, packet) != nil {
 				f.Fatalf("camera %d sent an invalid packet: %v", header.Camera, err)
 			}
 		}
@@ -112,7 +112,7 @@ func (f *fleet) acceptHello(s *ownerSession, datagram []byte) {
 	require.NoError(f, err)
 	s.session, err = s.handshake.Answer(wire.Welcome{Epoch: 1, Incarnation: media.NewIncarnation(1, 0), ClusterTime: media.NewTimestamp(time.Now())})
 	require.NoError(f, err)
-	s.receiver = bond.NewReceiver(f.tick, bond.ReceiverConfig{Budget: bond.NewBudget(1 << 30), Deliver: func(delivery media.Delivery) {
+	s.receiver = receiver.New(f.tick, receiver.Config{Budget: receiver.NewBudget(1 << 30), Deliver: func(delivery media.Delivery) {
 		s.received.AddSequence(delivery.Sequence)
 		f.onFrame(delivery)
 	}})
@@ -134,7 +134,7 @@ func (f *fleet) sendAcks() {
 			if !ok {
 				break
 			}
-			datagram, _ := s.session.Seal(sealed, packet)
+			datagram, _ := s.session.Encrypt(sealed, packet)
 			f.socket.Send(&s.endpoints[packet.Path], datagram)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/sim/bondlab"
 	"example.com/fieldcam/internal/sim/scenario"
 )
@@ -79,7 +79,7 @@ func buildPanels(samples []bondlab.Sample) (panels []panel) {
 		}})
 	}
 	return append(panels, panel{"Delay at the viewer, s", 0.5, []series{
-		buildSeries("live deadline", `stroke="#222" stroke-dasharray="5 4"`, func(int) float64 { return bond.LiveDeadline.Seconds() }),
+		buildSeries("live deadline", `stroke="#222" stroke-dasharray="5 4"`, func(int) float64 { return codec.LiveDeadline.Seconds() }),
 		buildSeries("picture age", `stroke="#009e73" stroke-width="1.3"`, func(i int) float64 { return samples[i].PictureAge.Seconds() }),
 	}})
 }

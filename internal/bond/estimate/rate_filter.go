@@ -1,16 +1,20 @@
-package bond
+package estimate
 
 import (
+	"math"
 	"time"
 
 	"example.com/fieldcam/internal/media"
 )
 
+// Limits of the estimates.
 const (
+	// DistantPast is before every instant, and far enough from the limit to subtract from one.
+	DistantPast media.Instant = math.MinInt64 / 4
 	// Rates are in link bytes per second.
-	initialRate = 125_000
-	minRate     = 2_000
-	maxRate     = 50_000_000
+	InitialRate = 125_000
+	MinRate     = 2_000
+	MaxRate     = 50_000_000
 	// maxServiceTime caps one sample, so that a pause of the link does not dominate the estimate.
 	maxServiceTime = 150 * time.Millisecond
 	// maxRateRise caps the rate at that multiple of its slow average, because packets that waited
@@ -37,30 +41,27 @@ type rateFilter struct {
 }
 
 func newRateFilter() rateFilter {
-	return rateFilter{current: initialRate, mean: initialRate, sampledAt: distantPast}
+	return rateFilter{current: InitialRate, mean: InitialRate, sampledAt: DistantPast}
 }
 
 // restart replaces the estimate, and lets the next sample replace it in turn.
 func (f *rateFilter) restart(rate float64) { f.current, f.sampledBytes, f.busySeconds = rate, 0, 0 }
 
-func (f *rateFilter) predictDuration(size int) time.Duration {
+func (f *rateFilter) PredictDuration(size int) time.Duration {
 	return toDuration(float64(size) / f.current)
 }
 
 // addSample averages over windowScale times the windows of tuning.
 func (f *rateFilter) addSample(sample serviceSample, tuning *Tuning, windowScale float64) {
-	duration := min(max(sample.duration, 0), max(maxServiceTime, 2*f.predictDuration(sample.size)))
+	duration := min(max(sample.duration, 0), max(maxServiceTime, 2*f.PredictDuration(sample.size)))
 	elapsed := max(sample.departure.Sub(f.sampledAt), 0)
 	windowShare := float64(elapsed)/float64(tuning.RateWindow) + float64(duration)/float64(tuning.RateBusyWindow)
 	decay := 1 / (1 + windowShare/windowScale)
 	f.sampledAt = sample.departure
 	f.sampledBytes = f.sampledBytes*decay + float64(sample.size)
-	f.busySeconds = f.busySeconds*decay + toSeconds(duration)
-	f.current = min(max(f.sampledBytes/max(f.busySeconds, toSeconds(minBusyTime)), minRate), maxRateRise*max(f.mean, initialRate), maxRate)
-	f.mean += (f.current - f.mean) * min(toSeconds(max(min(elapsed, 50*time.Millisecond), duration)), 0.5)
+	f.busySeconds = f.busySeconds*decay + duration.Seconds()
+	f.current = min(max(f.sampledBytes/max(f.busySeconds, minBusyTime.Seconds()), MinRate), maxRateRise*max(f.mean, InitialRate), MaxRate)
+	f.mean += (f.current - f.mean) * min(max(min(elapsed, 50*time.Millisecond), duration).Seconds(), 0.5)
 }
-
-// toSeconds is Duration.Seconds without its integer divisions.
-func toSeconds(duration time.Duration) float64 { return float64(duration) * 1e-9 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }

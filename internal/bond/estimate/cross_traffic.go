@@ -1,9 +1,10 @@
-package bond
+package estimate
 
 import (
 	"math"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -19,14 +20,6 @@ const (
 	// else emptyQueueWeight times against.
 	unloadedQueueWeight = 6
 	emptyQueueWeight    = 150
-
-	// minBackfillShare is the part of a link that backfill keeps beside flows that never let the queue drain.
-	minBackfillShare = 0.03
-	// fairBackfillShare replaces minBackfillShare while the backlog is urgent.
-	fairBackfillShare = 0.5
-	// Backfill's share grows by backfillShareGrowth per second, or is multiplied by backfillShareDecrease per round trip.
-	backfillShareGrowth   = 0.2
-	backfillShareDecrease = 0.5
 )
 
 // crossDetector tells whether a modem's queue holds traffic that is not in the modem's log. Such traffic
@@ -38,7 +31,7 @@ type crossDetector struct {
 	hasLeader  bool
 	// score is the moving average, over trains, of leaderVote less 1 for a late second packet.
 	score           float64
-	hasCrossTraffic bool
+	HasCrossTraffic bool
 }
 
 // observeService compares a packet's measured service time with the one that the rate within trains predicts.
@@ -60,10 +53,10 @@ func (d *crossDetector) observeService(measured, predicted, queueTime time.Durat
 	}
 	d.hasLeader = false
 	d.score += (d.leaderVote - vote - d.score) / crossWindowTrains
-	if d.hasCrossTraffic {
+	if d.HasCrossTraffic {
 		threshold /= 3
 	}
-	d.hasCrossTraffic = d.score > threshold
+	d.HasCrossTraffic = d.score > threshold
 }
 
 // bulkDetector tells a bulk transfer, which never lets the queue drain, from traffic with a rate of its own,
@@ -74,10 +67,10 @@ type bulkDetector struct {
 	observedAt   media.Instant
 }
 
-func (d *bulkDetector) observeQueue(packet *sentPacket, crossDelay time.Duration) {
-	elapsed := min(packet.sentAt.Sub(d.observedAt).Abs(), probeInterval)
-	d.observedAt = packet.sentAt
-	switch isStanding, isOwnQueueEmpty := crossDelay >= minDelayStep, packet.queuedBytes == 0; {
+func (d *bulkDetector) observeQueue(packet *Packet, crossDelay time.Duration) {
+	elapsed := min(packet.SentAt.Sub(d.observedAt).Abs(), codec.ProbeInterval)
+	d.observedAt = packet.SentAt
+	switch isStanding, isOwnQueueEmpty := crossDelay >= minDelayStep, packet.QueuedBytes == 0; {
 	case isStanding && isOwnQueueEmpty:
 		d.standingTime += elapsed * unloadedQueueWeight
 	case isStanding:
@@ -95,53 +88,4 @@ func (d *bulkDetector) computeLiveShare(crossDelay time.Duration, tuning *Tuning
 	certainty := math.Pow(min(float64(d.standingTime)/float64(bulkStandingTime), 1), 4)
 	ownQueue := float64(tuning.CrossQueueTarget) + certainty*float64(tuning.BulkQueueTarget-tuning.CrossQueueTarget)
 	return ownQueue / (ownQueue + float64(crossDelay))
-}
-
-// backfillPacer makes backfill yield to cross traffic: its share of the link follows additive increase and
-// multiplicative decrease, by whether the cross traffic's queue has stayed long for a whole period.
-type backfillPacer struct {
-	share float64
-	// debt is the link time that backfill had used beyond its share at sentAt.
-	debt          time.Duration
-	sentAt        media.Instant
-	periodEnd     media.Instant
-	minCrossDelay time.Duration
-}
-
-func (b *backfillPacer) observeCrossDelay(now media.Instant, crossDelay, period, target time.Duration) {
-	if b.minCrossDelay = min(b.minCrossDelay, crossDelay); now < b.periodEnd {
-		return
-	}
-	if b.minCrossDelay > target {
-		b.share *= backfillShareDecrease
-	} else {
-		b.share = min(b.share+backfillShareGrowth*toSeconds(period), 1)
-	}
-	b.periodEnd = now.Add(period)
-	b.minCrossDelay = crossDelay
-}
-
-func (s *Sender) selectMinBackfillShare(p *path) float64 {
-	switch {
-	case !p.hasCrossTraffic:
-		return 1
-	case s.isBacklogUrgent:
-		return fairBackfillShare
-	default:
-		return minBackfillShare
-	}
-}
-
-// addPacket carries over at most one packet of debt. A packet that completes a train does not wait for the pacer,
-// and with one after each live packet, an unlimited debt would outlast the cross traffic.
-func (b *backfillPacer) addPacket(now media.Instant, serviceTime time.Duration) {
-	remaining := max(b.findSendTime().Sub(now), -claimSlack)
-	b.sentAt, b.debt = now, min(time.Duration(float64(remaining)*b.share), serviceTime)+serviceTime
-}
-
-func (b *backfillPacer) findSendTime() media.Instant {
-	if b.share == 1 {
-		return b.sentAt
-	}
-	return b.sentAt.Add(time.Duration(float64(b.debt) / b.share))
 }

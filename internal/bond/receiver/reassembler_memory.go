@@ -1,14 +1,15 @@
-package bond
+package receiver
 
 import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
 func (r *reassembler) isAtCameraLimit() bool {
-	return int64(r.reservedBytes) > min(r.config.Budget.limit/cameraDivisor, maxCredit) || len(r.frames) >= maxBufferedFrames
+	return int64(r.reservedBytes) > min(r.config.Budget.limit/cameraDivisor, codec.MaxCredit) || len(r.frames) >= maxBufferedFrames
 }
 
 // computeCredits returns the size of the largest new frame of each class that would be admitted.
@@ -41,15 +42,15 @@ func (r *reassembler) dropSkippedFrames() {
 }
 
 // reserveMemory reserves the whole frame at its first fragment, so an admitted frame can complete.
-func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
-	isNext := fragment.isLive && fragment.sequence == r.findCursor(fragment.sequence).next
+func (r *reassembler) reserveMemory(fragment *codec.FragmentHeader) bool {
+	isNext := fragment.IsLive && fragment.Sequence == r.findCursor(fragment.Sequence).next
 	share := shareUnwatched
 	if r.isWatched && isNext {
 		share = shareWatchedNextLive
-	} else if r.isWatched && fragment.isLive {
+	} else if r.isWatched && fragment.IsLive {
 		share = shareWatchedLive
 	}
-	size := fragment.frameSize + frameOverhead
+	size := fragment.FrameSize + codec.FrameOverhead
 	if !isNext && r.isAtCameraLimit() || !r.config.Budget.reserve(share, size) {
 		return false
 	}
@@ -57,7 +58,7 @@ func (r *reassembler) reserveMemory(fragment *fragmentHeader) bool {
 	return true
 }
 
-func (r *reassembler) newFrame(fragment *fragmentHeader) *incomingFrame {
+func (r *reassembler) newFrame(fragment *codec.FragmentHeader) *incomingFrame {
 	var frame *incomingFrame
 	if last := len(r.spareFrames) - 1; last >= 0 {
 		frame, r.spareFrames = r.spareFrames[last], r.spareFrames[:last]
@@ -66,25 +67,25 @@ func (r *reassembler) newFrame(fragment *fragmentHeader) *incomingFrame {
 	}
 	// A frame whose first fragment comes as backfill has no capture time, and must not look recent.
 	frame.earliestCapture = r.sessionStart.Add(-time.Hour)
-	frame.sequence, frame.isLive, frame.encoded = fragment.sequence, fragment.isLive, make([]byte, fragment.frameSize)
+	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, make([]byte, fragment.FrameSize)
 	return frame
 }
 
 func (r *reassembler) removeFrame(index int) {
 	frame := r.frames[index]
 	r.frames = slices.Delete(r.frames, index, index+1)
-	size := len(frame.encoded) + frameOverhead
+	size := len(frame.encoded) + codec.FrameOverhead
 	r.reservedBytes -= size
 	r.config.Budget.release(size)
 	if len(r.spareFrames) < maxSpareFrames {
-		*frame = incomingFrame{received: byteSet{frame.received.ranges[:0]}}
+		*frame = incomingFrame{received: codec.ByteSet{Ranges: frame.received.Ranges[:0]}}
 		r.spareFrames = append(r.spareFrames, frame)
 	}
 }
 
 // dropFrame removes a frame whose fragments were acknowledged, and asks the sender for all of it.
 func (r *reassembler) dropFrame(index int) {
-	r.outcomes.add(outcome{r.frames[index].sequence.ToRange(), outcomeDropped})
+	r.outcomes.add(codec.Outcome{Sequences: r.frames[index].sequence.ToRange(), Kind: codec.OutcomeDropped})
 	r.removeFrame(index)
 }
 
@@ -92,7 +93,7 @@ func (r *reassembler) dropFrame(index int) {
 func (r *reassembler) expireFrames(now media.Instant) {
 	r.delivered[0], r.delivered[1] = r.delivered[1][:0], r.delivered[0]
 	for index := len(r.frames); index > 0; index-- {
-		if now.Sub(r.frames[index-1].updatedAt) >= expiryInterval {
+		if now.Sub(r.frames[index-1].updatedAt) >= ExpiryInterval {
 			r.dropFrame(index - 1)
 		}
 	}

@@ -1,8 +1,9 @@
-package bond
+package receiver
 
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -15,7 +16,7 @@ const (
 	// maxUnreportedArrivals is the count at which a fast path is acknowledged without delay.
 	maxUnreportedArrivals = 64
 	// ackPathTimeout is the silence after which a path is presumed down. Probes come more often.
-	ackPathTimeout = probeInterval + 100*time.Millisecond
+	ackPathTimeout = codec.ProbeInterval + 100*time.Millisecond
 )
 
 func (r *Receiver) toSessionTime(instant media.Instant) time.Duration {
@@ -26,22 +27,19 @@ func (r *Receiver) scheduleAck(deadline media.Instant) {
 	r.ackDeadline = min(r.ackDeadline, max(deadline, r.lastAckAt.Add(minAckInterval)))
 }
 
-func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header uplinkHeader, status arrivalStatus) {
+func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header codec.UplinkHeader, status codec.ArrivalStatus) {
 	log := r.paths[packet.Path]
 	if log == nil {
 		log = &arrivalLog{}
 		r.paths[packet.Path], r.hasPath = log, true
 	}
 	log.lastPacketAt = now
-	r.ackPaths = header.ackPaths
+	r.ackPaths = header.AckPaths
 	r.activePaths |= 1 << packet.Path
 
-	delay := header.ackDelay
-	if followsGap := log.record(packet.Number, arrival{status, int64(r.toSessionTime(now) / timeUnit)}); followsGap {
-		delay = min(delay, log.reorderWindow())
-	}
-	if r.frames.isWatched {
-		now = min(now, r.ackTime)
+	delay := header.AckDelay
+	if followsGap := log.record(packet.Number, codec.Arrival{Status: status, Time: int64(r.toSessionTime(now) / codec.TimeUnit)}); followsGap {
+		delay = min(delay, log.ReorderWindow())
 	}
 	r.scheduleAck(now.Add(delay))
 	if log.unreportedCount() >= maxUnreportedArrivals {
@@ -60,10 +58,10 @@ func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
 			continue
 		}
 		rank := 0
-		if r.activePaths.contains(path) {
+		if r.activePaths.Contains(path) {
 			rank++
 		}
-		if r.ackPaths.contains(path) && now.Sub(log.lastPacketAt) < ackPathTimeout {
+		if r.ackPaths.Contains(path) && now.Sub(log.lastPacketAt) < ackPathTimeout {
 			rank += 2
 		}
 		if rank > bestRank {
@@ -77,29 +75,29 @@ func (r *Receiver) selectAckPath(now media.Instant) wire.PathID {
 func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
 	r.ackDeadline, r.lastAckAt, r.activePaths = media.Never, now, 0
 	outcomes := r.outcomes.fillWindow()
-	header := ackHeader{
-		demand:            r.demand,
-		sentAt:            r.toSessionTime(now),
-		firstOutcomeIndex: r.outcomes.firstIndex,
-		outcomeCount:      len(outcomes),
+	header := codec.AckHeader{
+		Demand:            r.demand,
+		SentAt:            r.toSessionTime(now),
+		FirstOutcomeIndex: r.outcomes.firstIndex,
+		OutcomeCount:      len(outcomes),
 	}
-	header.liveCredit, header.backfillCredit = r.frames.computeCredits()
-	buffer = header.append(buffer)
+	header.LiveCredit, header.BackfillCredit = r.frames.computeCredits()
+	buffer = header.Append(buffer)
 	for _, entry := range outcomes {
-		buffer = entry.append(buffer, r.outcomes.format)
+		buffer = entry.Append(buffer)
 	}
 
 	blockCount := 0
 	for _, log := range r.paths {
-		if log != nil && log.arrivals.len() > 0 {
+		if log != nil && log.arrivals.Len() > 0 {
 			blockCount++
 		}
 	}
 	for path, log := range r.paths {
-		if log == nil || log.arrivals.len() == 0 {
+		if log == nil || log.arrivals.Len() == 0 {
 			continue
 		}
-		buffer = log.appendBlock(buffer, (maxAckSize-len(buffer))/blockCount, wire.PathID(path), int64(header.sentAt/timeUnit))
+		buffer = log.appendBlock(buffer, (codec.MaxAckSize-len(buffer))/blockCount, wire.PathID(path), int64(header.SentAt/codec.TimeUnit))
 		blockCount--
 		if log.unreportedCount() > 0 {
 			r.ackDeadline = now

@@ -1,20 +1,19 @@
-package bond
+package receiver
 
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
-// ReceiverConfig holds a Receiver's dependencies.
-type ReceiverConfig struct {
+// Config holds a Receiver's dependencies.
+type Config struct {
 	// Camera replaces the camera that each frame names, which the agent could forge.
 	Camera media.CameraID
 	Budget *Budget
-	Format Format
 	// ResumeAfter is the newest frame of each series that an earlier session delivered live.
 	ResumeAfter media.SeriesSequences
 	// Deliver gets each complete frame and owns its payload. A frame that the sender resends for
@@ -25,7 +24,7 @@ type ReceiverConfig struct {
 // Receiver is the owner's end of one session. It reassembles frames, releases each live frame as
 // soon as it is decodable, and produces acks.
 type Receiver struct {
-	messageSlots
+	codec.MessageSlots
 	// start is the origin of session time.
 	start    media.Instant
 	frames   reassembler
@@ -36,21 +35,18 @@ type Receiver struct {
 
 	nextExpiry  media.Instant
 	ackDeadline media.Instant
-	// ackTime is the latest time at which a watched camera's ack delay starts.
-	ackTime     media.Instant
 	lastAckAt   media.Instant
 	lastAckPath wire.PathID
-	// ackPaths is the sender's latest preference, and activePaths had a packet since the last ack.
-	ackPaths, activePaths pathMask
+	// AckPaths is the sender's latest preference, and activePaths had a packet since the last ack.
+	ackPaths, activePaths codec.PathMask
 	hasPath, isClosed     bool
 }
 
-// NewReceiver starts a session. now must not be later than the sending of the session's Welcome:
+// New starts a session. now must not be later than the sending of the session's Welcome:
 // the first bounds on frame age rest on that order.
-func NewReceiver(now media.Instant, config ReceiverConfig) *Receiver {
-	r := &Receiver{start: now, ackDeadline: media.Never, ackTime: media.Never, lastAckAt: now, nextExpiry: now.Add(expiryInterval)}
+func New(now media.Instant, config Config) *Receiver {
+	r := &Receiver{start: now, ackDeadline: media.Never, lastAckAt: now, nextExpiry: now.Add(ExpiryInterval)}
 	r.parity.budget = config.Budget
-	r.outcomes.format = config.Format
 	r.frames = newReassembler(now, config, &r.outcomes)
 	return r
 }
@@ -61,16 +57,16 @@ func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
 	if r.isClosed {
 		return nil
 	}
-	input := decoder{data: packet.Payload}
-	header := input.readUplinkHeader()
-	if input.failed || packet.Path >= wire.MaxPaths {
-		return newMalformedError("header", packet)
+	input := codec.Decoder{Data: packet.Payload}
+	header := input.ReadUplinkHeader()
+	if input.Failed || packet.Path >= wire.MaxPaths {
+		return codec.NewMalformedError("header", packet)
 	}
-	if header.hasMessage {
-		r.incoming = bytes.Clone(input.readBytes(len(input.data)))
+	if header.HasMessage {
+		r.Incoming = bytes.Clone(input.ReadBytes(len(input.Data)))
 	}
-	if header.isShard {
-		if err := r.addShard(now, packet, &input); err != nil {
+	if header.IsSymbol {
+		if err := r.addSymbol(now, packet, &input); err != nil {
 			return err
 		}
 	}
@@ -78,48 +74,44 @@ func (r *Receiver) HandlePacket(now media.Instant, packet wire.Packet) error {
 	if err != nil {
 		return err
 	}
-	r.outcomes.confirm(header.outcomeCount)
+	r.outcomes.confirm(header.OutcomeCount)
 	r.recordArrival(now, packet, header, status)
 	return nil
 }
 
-// addShard consumes a shard header, and the rest of input too if it is parity.
-func (r *Receiver) addShard(now media.Instant, packet wire.Packet, input *decoder) error {
-	header := input.readShardHeader()
-	if input.failed {
-		return newMalformedError("shard header", packet)
+// addSymbol consumes a symbol header, and the rest of input too if it is parity.
+func (r *Receiver) addSymbol(now media.Instant, packet wire.Packet, input *codec.Decoder) error {
+	header := input.ReadSymbolHeader()
+	if input.Failed {
+		return codec.NewMalformedError("symbol header", packet)
 	}
-	recovered, err := r.parity.addShard(now, header, input.data)
-	for _, shard := range recovered {
-		_, shardErr := r.addFragments(now, packet, &decoder{data: shard})
-		err = errors.Join(err, shardErr)
+	recovered, err := r.parity.addSymbol(now, header, input.Data)
+	for _, symbol := range recovered {
+		_, symbolErr := r.addFragments(now, packet, &codec.Decoder{Data: symbol})
+		err = errors.Join(err, symbolErr)
 	}
-	if header.dataCount > 0 {
-		input.data = nil
+	if header.DataCount > 0 {
+		input.Data = nil
 	}
 	return err
 }
 
-func (r *Receiver) addFragments(now media.Instant, packet wire.Packet, input *decoder) (arrivalStatus, error) {
-	status := statusReceived
-	for input.hasFragment() {
-		fragment, data := input.readFragment()
-		if input.failed {
-			return statusMissing, newMalformedError("fragment", packet)
+func (r *Receiver) addFragments(now media.Instant, packet wire.Packet, input *codec.Decoder) (codec.ArrivalStatus, error) {
+	status := codec.StatusReceived
+	for input.HasFragment() {
+		fragment, data := input.ReadFragment()
+		if input.Failed {
+			return codec.StatusMissing, codec.NewMalformedError("fragment", packet)
 		}
 		isStored, err := r.frames.addFragment(now, &fragment, data)
 		if err != nil {
-			return statusMissing, err
+			return codec.StatusMissing, err
 		}
 		if !isStored {
-			status = statusRefused
+			status = codec.StatusRefused
 		}
 	}
 	return status, nil
-}
-
-func newMalformedError(part string, packet wire.Packet) error {
-	return fmt.Errorf("parse packet %d of %d bytes on path %d: malformed %s", packet.Number, len(packet.Payload), packet.Path, part)
 }
 
 // NextPacket returns the next packet to send, if one is due. Its payload is built in buffer[:0],
@@ -129,16 +121,16 @@ func (r *Receiver) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bo
 		return wire.Packet{}, false
 	}
 	if now >= r.nextExpiry {
-		r.nextExpiry = now.Add(expiryInterval)
+		r.nextExpiry = now.Add(ExpiryInterval)
 		r.frames.expireFrames(now)
-		r.parity.discardBlocks(now.Add(-LiveDeadline))
+		r.parity.discardBlocks(now.Add(-codec.LiveDeadline))
 	}
 	switch {
 	case now >= r.ackDeadline:
 		path := r.selectAckPath(now)
 		return r.numberPacket(path, r.appendAck(now, buffer[:0])), true
-	case len(r.outgoing) > 0:
-		return r.numberPacket(r.selectAckPath(now), r.appendOutgoing(append(buffer[:0], messageFlag))), true
+	case len(r.Outgoing) > 0:
+		return r.numberPacket(r.selectAckPath(now), r.AppendOutgoing(append(buffer[:0], codec.MessageFlag))), true
 	}
 	return wire.Packet{}, false
 }
@@ -154,7 +146,7 @@ func (r *Receiver) Deadline() media.Instant {
 	switch {
 	case r.isClosed || !r.hasPath:
 		return media.Never
-	case len(r.outgoing) > 0:
+	case len(r.Outgoing) > 0:
 		return r.start
 	}
 	return min(r.ackDeadline, r.nextExpiry)
@@ -162,7 +154,7 @@ func (r *Receiver) Deadline() media.Instant {
 
 // MarkDurable tells the sender, reliably, that sequences are stored on two nodes.
 func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange) {
-	r.outcomes.add(outcome{sequences, outcomeDurable})
+	r.outcomes.add(codec.Outcome{Sequences: sequences, Kind: codec.OutcomeDurable})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
@@ -170,15 +162,14 @@ func (r *Receiver) MarkDurable(now media.Instant, sequences media.SequenceRange)
 // them as backfill.
 func (r *Receiver) MarkDropped(now media.Instant, sequences media.SequenceRange) {
 	r.frames.forgetDelivered(sequences)
-	r.outcomes.add(outcome{sequences, outcomeDropped})
+	r.outcomes.add(codec.Outcome{Sequences: sequences, Kind: codec.OutcomeDropped})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
 // MarkRefused tells the sender, reliably, that sequences were delivered and will never be stored.
-// reason must not be zero. FormatInitial has no such outcome: its sender goes on with the other
-// frames, and resends these after durableTimeout.
+// reason must not be zero.
 func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange, reason media.FrameRefusal) {
-	r.outcomes.add(outcome{sequences, newRefusedKind(reason)})
+	r.outcomes.add(codec.Outcome{Sequences: sequences, Kind: codec.NewRefusedKind(reason)})
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
@@ -198,10 +189,6 @@ func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused 
 // SetLivePaused withdraws or restores an unwatched sender's credit for live frames, which it then
 // leaves to backfill.
 func (r *Receiver) SetLivePaused(isPaused bool) { r.frames.isLivePaused = isPaused }
-
-// SetAckTime is for a caller whose time for NextPacket lags the arrival times. It keeps that lag from
-// delaying a watched camera's acks.
-func (r *Receiver) SetAckTime(ackTime media.Instant) { r.ackTime = ackTime }
 
 // Close returns the receiver's memory to the budget. A closed receiver ignores packets.
 func (r *Receiver) Close() {

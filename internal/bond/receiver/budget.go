@@ -1,6 +1,10 @@
-package bond
+package receiver
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"example.com/fieldcam/internal/bond/codec"
+)
 
 // budgetShare is the percentage of a Budget up to which a class of frames may reserve memory. The
 // differences between the shares are what each class keeps free for those above it.
@@ -48,9 +52,9 @@ func (b *Budget) Refusals() uint64 { return b.refusals.Load() }
 func (b *Budget) computeCredit(share budgetShare, used int64) int {
 	available := b.limit*int64(share)/100 - used
 	if available >= b.limit/oversizedDivisor {
-		return maxCredit
+		return codec.MaxCredit
 	}
-	return int(min(max(available, 0), maxCredit))
+	return int(min(max(available, 0), codec.MaxCredit))
 }
 
 func (b *Budget) reserve(share budgetShare, size int) bool {

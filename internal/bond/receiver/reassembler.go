@@ -1,4 +1,4 @@
-package bond
+package receiver
 
 import (
 	"cmp"
@@ -6,15 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
-	// expiryInterval is the period of the reassembler's cleanup. A frame with no new fragment and the
+	// ExpiryInterval is the period of the reassembler's cleanup. A frame with no new fragment and the
 	// record of a delivery both last one to two periods, which is less than durableTimeout.
-	expiryInterval = 4 * time.Second
-	// frameOverhead is the memory charged for a frame beside its bytes.
-	frameOverhead = 192
+	ExpiryInterval = 4 * time.Second
 	// maxBufferedFrames and maxRangesPerFrame bound the work that one fragment can cause.
 	maxBufferedFrames = 4096
 	maxRangesPerFrame = 2048
@@ -25,14 +24,14 @@ const (
 type incomingFrame struct {
 	sequence        media.Sequence
 	encoded         []byte
-	received        byteSet
+	received        codec.ByteSet
 	isLive          bool
 	earliestCapture media.Instant
 	updatedAt       media.Instant
 }
 
 func (f *incomingFrame) isComplete() bool {
-	return f.received.contains(byteRange{0, int32(len(f.encoded))})
+	return f.received.Contains(codec.ByteRange{Start: 0, End: int32(len(f.encoded))})
 }
 
 // liveCursor is the state of live delivery in one series.
@@ -50,7 +49,7 @@ func (c *liveCursor) jumpTo(sequence media.Sequence) {
 
 // reassembler turns fragments into deliveries within a memory budget.
 type reassembler struct {
-	config       ReceiverConfig
+	config       Config
 	sessionStart media.Instant
 	outcomes     *outcomeLog
 	// frames is sorted by sequence.
@@ -63,7 +62,7 @@ type reassembler struct {
 	isWatched, isLivePaused, isBackfillPaused bool
 }
 
-func newReassembler(now media.Instant, config ReceiverConfig, outcomes *outcomeLog) reassembler {
+func newReassembler(now media.Instant, config Config, outcomes *outcomeLog) reassembler {
 	r := reassembler{config: config, sessionStart: now, outcomes: outcomes}
 	for series, lastLive := range config.ResumeAfter {
 		r.cursors[series].next = max(lastLive, media.Series(series).Sequences().Start) + 1
@@ -78,21 +77,21 @@ func (r *reassembler) findCursor(sequence media.Sequence) *liveCursor {
 
 // addFragment stores a fragment and delivers the frames that it completes or releases. isStored is
 // false if the sender has to send the fragment again.
-func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, data []byte) (isStored bool, err error) {
-	cursor := r.findCursor(fragment.sequence)
-	if fragment.liveFloor > cursor.next {
-		if err := r.skipTo(cursor, fragment.liveFloor); err != nil {
+func (r *reassembler) addFragment(now media.Instant, fragment *codec.FragmentHeader, data []byte) (isStored bool, err error) {
+	cursor := r.findCursor(fragment.Sequence)
+	if fragment.LiveFloor > cursor.next {
+		if err := r.skipTo(cursor, fragment.LiveFloor); err != nil {
 			return false, err
 		}
 	}
-	index, isFound := r.findFrame(fragment.sequence)
+	index, isFound := r.findFrame(fragment.Sequence)
 	if !isFound {
-		if r.delivered[0].Contains(fragment.sequence) || r.delivered[1].Contains(fragment.sequence) {
+		if r.delivered[0].Contains(fragment.Sequence) || r.delivered[1].Contains(fragment.Sequence) {
 			return true, nil
 		}
-		if fragment.isLive && r.isAtCameraLimit() {
+		if fragment.IsLive && r.isAtCameraLimit() {
 			r.dropSkippedFrames()
-			index, _ = r.findFrame(fragment.sequence)
+			index, _ = r.findFrame(fragment.Sequence)
 		}
 		if !r.reserveMemory(fragment) {
 			r.config.Budget.refusals.Add(1)
@@ -101,17 +100,17 @@ func (r *reassembler) addFragment(now media.Instant, fragment *fragmentHeader, d
 		r.frames = slices.Insert(r.frames, index, r.newFrame(fragment))
 	}
 	frame := r.frames[index]
-	if size, rangeCount := len(frame.encoded), len(frame.received.ranges); size != fragment.frameSize || rangeCount > maxRangesPerFrame {
+	if size, rangeCount := len(frame.encoded), len(frame.received.Ranges); size != fragment.FrameSize || rangeCount > maxRangesPerFrame {
 		r.dropFrame(index)
 		return false, fmt.Errorf("reassemble frame %d: fragment names size %d, frame has size %d in %d ranges (limit %d)",
-			fragment.sequence, fragment.frameSize, size, rangeCount, maxRangesPerFrame)
+			fragment.Sequence, fragment.FrameSize, size, rangeCount, maxRangesPerFrame)
 	}
-	copy(frame.encoded[fragment.offset:], data)
-	frame.received.add(byteRange{int32(fragment.offset), int32(fragment.offset + len(data))})
-	frame.isLive = frame.isLive && fragment.isLive
+	copy(frame.encoded[fragment.Offset:], data)
+	frame.received.Add(codec.ByteRange{Start: int32(fragment.Offset), End: int32(fragment.Offset + len(data))})
+	frame.isLive = frame.isLive && fragment.IsLive
 	frame.updatedAt = now
-	if fragment.hasCaptureTime() {
-		frame.earliestCapture = min(r.sessionStart.Add(fragment.earliestCapture), now)
+	if fragment.HasCaptureTime() {
+		frame.earliestCapture = min(r.sessionStart.Add(fragment.EarliestCapture), now)
 	}
 	switch {
 	case !frame.isComplete():
@@ -128,7 +127,7 @@ func (r *reassembler) findFrame(sequence media.Sequence) (index int, isFound boo
 	})
 }
 
-// skipTo stops waiting for the frames before liveFloor, which the sender has moved to backfill. The
+// skipTo stops waiting for the frames before LiveFloor, which the sender has moved to backfill. The
 // floor may already be past the keyframe to which the sender skipped, so complete frames stay live.
 func (r *reassembler) skipTo(cursor *liveCursor, liveFloor media.Sequence) error {
 	index, _ := r.findFrame(cursor.next)
@@ -161,9 +160,9 @@ func (r *reassembler) releaseLiveFrames(cursor *liveCursor, index int) error {
 func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
 	incoming := *r.frames[index]
 	r.removeFrame(index)
-	frame, err := r.config.Format.parseFrame(incoming.sequence, incoming.encoded)
+	frame, err := codec.ParseFrame(incoming.sequence, incoming.encoded)
 	if err != nil {
-		r.outcomes.add(outcome{incoming.sequence.ToRange(), newRefusedKind(media.RefusedMalformed)})
+		r.outcomes.add(codec.Outcome{Sequences: incoming.sequence.ToRange(), Kind: codec.NewRefusedKind(media.RefusedMalformed)})
 		return fmt.Errorf("reassemble frame %d: %w", incoming.sequence, err)
 	}
 	frame.Camera = r.config.Camera

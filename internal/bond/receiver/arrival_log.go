@@ -1,8 +1,11 @@
-package bond
+package receiver
 
 import (
 	"time"
 
+	"example.com/fieldcam/internal/bond/codec"
+	"example.com/fieldcam/internal/bond/estimate"
+	"example.com/fieldcam/internal/bond/fifo"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -20,67 +23,67 @@ const (
 // arrivalLog is the receiver's state for one path.
 type arrivalLog struct {
 	// arrivals describes consecutive packet numbers from first on.
-	arrivals queue[arrival]
+	arrivals fifo.Queue[codec.Arrival]
 	first    int64
 	// reportedEnds holds the packet number at which each of the latest acks ended, newest first.
 	reportedEnds [ackRepeatCount]int64
-	reorderTracker
+	estimate.ReorderTracker
 	lastPacketAt    media.Instant
 	nextReplyNumber wire.PacketNumber
 }
 
-func (l *arrivalLog) endNumber() int64 { return l.first + int64(l.arrivals.len()) }
+func (l *arrivalLog) endNumber() int64 { return l.first + int64(l.arrivals.Len()) }
 
 func (l *arrivalLog) unreportedCount() int {
 	return int(l.endNumber() - max(l.reportedEnds[0], l.first))
 }
 
 // record logs a packet, and reports whether it is the first one after missing packets.
-func (l *arrivalLog) record(packetNumber wire.PacketNumber, entry arrival) (followsGap bool) {
+func (l *arrivalLog) record(packetNumber wire.PacketNumber, entry codec.Arrival) (followsGap bool) {
 	number := int64(packetNumber)
 	gap := number - l.endNumber()
 	if gap < 0 {
 		l.recordReordered(number, entry)
 		return false
 	}
-	if gap > maxLoggedGap && l.unreportedCount() == 0 || gap+int64(l.arrivals.len()) >= maxLoggedArrivals {
-		l.arrivals.dropFirst(l.arrivals.len())
+	if gap > maxLoggedGap && l.unreportedCount() == 0 || gap+int64(l.arrivals.Len()) >= maxLoggedArrivals {
+		l.arrivals.DropFirst(l.arrivals.Len())
 		l.first = number
 	}
 	for l.endNumber() < number {
 		// A missing packet keeps the time at which the gap was detected.
-		l.arrivals.push(arrival{statusMissing, entry.time})
+		l.arrivals.Push(codec.Arrival{Status: codec.StatusMissing, Time: entry.Time})
 	}
-	l.arrivals.push(entry)
-	l.observeInOrder()
+	l.arrivals.Push(entry)
+	l.ObserveInOrder()
 	return gap > 0
 }
 
-func (l *arrivalLog) recordReordered(number int64, entry arrival) {
+func (l *arrivalLog) recordReordered(number int64, entry codec.Arrival) {
 	if number < l.first {
 		return
 	}
-	slot := &l.arrivals.items()[number-l.first]
-	if slot.status != statusMissing || entry.status == statusRefused {
+	slot := &l.arrivals.Items()[number-l.first]
+	if slot.Status != codec.StatusMissing || entry.Status == codec.StatusRefused {
 		return
 	}
-	l.observeReordered(time.Duration(entry.time-slot.time) * timeUnit)
-	*slot = arrival{statusReordered, entry.time}
+	l.ObserveReordered(time.Duration(entry.Time-slot.Time) * codec.TimeUnit)
+	*slot = codec.Arrival{Status: codec.StatusReordered, Time: entry.Time}
 }
 
 // appendBlock appends a block of at most sizeLimit bytes. Unreported arrivals have priority over
 // repeated ones.
 func (l *arrivalLog) appendBlock(buffer []byte, sizeLimit int, path wire.PathID, ackTime int64) []byte {
 	const typicalArrivalSize = 2
-	fittingCount := int64(sizeLimit-maxBlockHeaderSize) / typicalArrivalSize
+	fittingCount := int64(sizeLimit-codec.MaxBlockHeaderSize) / typicalArrivalSize
 	start := max(l.first, min(l.reportedEnds[0], l.endNumber()-fittingCount))
-	block := blockHeader{path, wire.PacketNumber(start)}
-	buffer, count := appendArrivalBlock(buffer, len(buffer)+sizeLimit, block, ackTime, l.arrivals.items()[start-l.first:])
+	block := codec.BlockHeader{Path: path, First: wire.PacketNumber(start)}
+	buffer, count := codec.AppendArrivalBlock(buffer, len(buffer)+sizeLimit, block, ackTime, l.arrivals.Items()[start-l.first:])
 
 	copy(l.reportedEnds[1:], l.reportedEnds[:])
 	l.reportedEnds[0] = max(l.reportedEnds[0], start+int64(count))
 	if expiredCount := l.reportedEnds[ackRepeatCount-1] - l.first; expiredCount > 0 {
-		l.arrivals.dropFirst(int(expiredCount))
+		l.arrivals.DropFirst(int(expiredCount))
 		l.first += expiredCount
 	}
 	return buffer

@@ -1,9 +1,10 @@
-package bond
+package estimate
 
 import (
 	"math"
 	"math/rand/v2"
 
+	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -11,7 +12,7 @@ const (
 	particleCount = 128
 	// A larger bucket acts like one of maxBucketSize, since no burst is longer.
 	minBucketSize = 1500
-	maxBucketSize = maxQueueLimit
+	maxBucketSize = MaxQueueLimit
 	// A particle's probability that a burst of radio loss starts is within these limits.
 	minBurstStart, maxBurstStart = 0.003, 0.3
 	// burstContinuation is the probability that such a burst takes the next packet too.
@@ -40,7 +41,7 @@ type bucketParticle struct {
 	weight     float64
 }
 
-// bucketFilter is a particle filter that estimates a token bucket from the fates of packets. A loss lowers the
+// bucketFilter is a particle filter that estimates a token bucket from the outcomes of packets. A loss lowers the
 // estimate only as far as a lack of tokens explains it better than radio loss does. Without losses, the
 // rates drift and only the higher ones survive, which probes for capacity.
 type bucketFilter struct {
@@ -66,9 +67,9 @@ func (f *bucketFilter) drawLogUniform(low, high float64) float64 {
 
 func (f *bucketFilter) drawParticle(deliveredRate, weight float64) bucketParticle {
 	size := f.drawLogUniform(minBucketSize, maxBucketSize)
-	rate := max(deliveredRate*f.drawLogUniform(0.25, 4), minRate)
+	rate := max(deliveredRate*f.drawLogUniform(0.25, 4), MinRate)
 	return bucketParticle{
-		tokenBucket: tokenBucket{rate: rate, size: size, tokens: f.drawLogUniform(probeSize, size)},
+		tokenBucket: tokenBucket{rate: rate, size: size, tokens: f.drawLogUniform(codec.ProbeSize, size)},
 		burstStart:  f.drawLogUniform(minBurstStart, maxBurstStart),
 		weight:      weight,
 	}
@@ -81,10 +82,10 @@ func (f *bucketFilter) drawFactor(deviation float64) float64 {
 	return (1 + half) / (1 - half)
 }
 
-// observePacket returns the probability that the filter gave to the packet's fate.
-func (f *bucketFilter) observePacket(packet loggedPacket, deliveredRate float64) (likelihood float64) {
-	seconds := toSeconds(packet.sentAt.Sub(f.updatedAt))
-	f.updatedAt = packet.sentAt
+// observePacket returns the probability that the filter gave to the packet's outcome.
+func (f *bucketFilter) observePacket(packet LoggedPacket, deliveredRate float64) (likelihood float64) {
+	seconds := packet.SentAt.Sub(f.updatedAt).Seconds()
+	f.updatedAt = packet.SentAt
 	deviation := f.drift * math.Sqrt(min(seconds, 1))
 	for index := range f.particles {
 		particle := &f.particles[index]
@@ -92,11 +93,11 @@ func (f *bucketFilter) observePacket(packet loggedPacket, deliveredRate float64)
 			if f.random.Float64() < seconds*rateStepsPerSecond {
 				particle.rate *= f.drawLogUniform(1, maxRateStep)
 			}
-			particle.rate = min(max(particle.rate*f.drawFactor(deviation), minRate), maxRate)
+			particle.rate = min(max(particle.rate*f.drawFactor(deviation), MinRate), MaxRate)
 			particle.size = min(max(particle.size*f.drawFactor(deviation/2), minBucketSize), maxBucketSize)
 			particle.fill(seconds)
 		}
-		particle.weight *= particle.observeFate(float64(packet.size), packet.fate == fateLost, f.random)
+		particle.weight *= particle.observeOutcome(float64(packet.Size), packet.outcome == OutcomeLost, f.random)
 		likelihood += particle.weight
 	}
 	squaredWeights := 0.0
@@ -111,8 +112,8 @@ func (f *bucketFilter) observePacket(packet loggedPacket, deliveredRate float64)
 	return likelihood
 }
 
-// observeFate returns the probability of the fate of a packet of size bytes, and applies that fate.
-func (p *bucketParticle) observeFate(size float64, isLost bool, random *rand.Rand) float64 {
+// observeOutcome returns the probability of the outcome of a packet of size bytes, and applies that outcome.
+func (p *bucketParticle) observeOutcome(size float64, isLost bool, random *rand.Rand) float64 {
 	const maxDropProbability = 0.97
 	noise := min(p.rate*tokenNoiseSeconds, size)
 	dropProbability := min(max(0.5+(size-p.tokens)/(2*noise), 0), maxDropProbability)
