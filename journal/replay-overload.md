@@ -41,4 +41,6 @@ all six, after 5-11 s each. Round trips exceeded 300 ms, so every peer was suspe
 request to it. With one node down, every other answer is needed. Pausing each node at random for up to 2.5 s, half of the time, gave the same refusal.
 
 A first attempt still ends at a suspicion, which keeps the failover from a paused holder fast. A retry goes to suspected nodes too, and lasts
-until the node is down: unreachable for 2 s, and reached by no peer.
+until the node is down: unreachable for 2 s, and reached by no peer. The first version gave only retries of reads that rule. Any frame reset the retry count,
+so six replays a node had not ended after 7 minutes. With the rule on the last holder of each attempt, all six replays beside 300 loops succeeded,
+in 26-47 s (one run).

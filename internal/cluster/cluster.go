@@ -32,7 +32,7 @@ var ErrRemoved = errors.New("this node has been removed from the cluster; run `f
 type Config struct {
 	Node config.Node
 	// MergeEntry carries the changes in the data directories across a restore.
-	MergeEntry MergeFunc
+	MergeEntry control.MergeFunc
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

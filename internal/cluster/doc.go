@@ -10,6 +10,8 @@
 //	local_member.go, leader.go this node's etcd member, and the tasks of the leader
 //	found.go, restore.go       a new cluster, and one from a backup
 //	join.go, admission.go      the two sides of a join
+//	copies.go, merge.go        the copies in the data directories, and their merge after a restore
+//	events.go                  audit events of the commands that bypass the API
 //
 // Each periodic task has one goroutine, which Close stops and waits for. Video does not pass
 // through this package; see package mesh.

@@ -13,9 +13,6 @@ import (
 // opsPerMerge keeps a commit small enough to succeed while cameras change owners.
 const opsPerMerge = 256
 
-// MergeFunc is the type of Config.MergeEntry.
-type MergeFunc = control.MergeFunc
-
 // mergeOp is a write of a merge. origin is 0 for a value that resolves a conflict, which is a new change.
 type mergeOp struct {
 	control.Op
@@ -23,7 +20,7 @@ type mergeOp struct {
 }
 
 // planMerge is a three-way merge of surviving's entries into current.
-func planMerge(current, surviving *stateHistory, mergeEntry MergeFunc) (ops []mergeOp, err error) {
+func planMerge(current, surviving *stateHistory, mergeEntry control.MergeFunc) (ops []mergeOp, err error) {
 	addValue := func(entry, survivor control.Entry, origin control.Revision) {
 		value, mergeErr := mergeEntry(entry, survivor, origin == 0)
 		if mergeErr != nil {
@@ -55,7 +52,7 @@ func planMerge(current, surviving *stateHistory, mergeEntry MergeFunc) (ops []me
 }
 
 // mergeSurvivingState commits what a state of another lineage has changed since the restored one.
-func mergeSurvivingState(ctx context.Context, store *store, snapshot control.Update, mergeEntry MergeFunc) error {
+func mergeSurvivingState(ctx context.Context, store *store, snapshot control.Update, mergeEntry control.MergeFunc) error {
 	surviving, err := readHistory(snapshot)
 	if err != nil {
 		return err
@@ -67,7 +64,7 @@ func mergeSurvivingState(ctx context.Context, store *store, snapshot control.Upd
 	}
 }
 
-func tryMerge(ctx context.Context, store *store, surviving *stateHistory, mergeEntry MergeFunc) error {
+func tryMerge(ctx context.Context, store *store, surviving *stateHistory, mergeEntry control.MergeFunc) error {
 	if err := store.Sync(ctx); err != nil {
 		return err
 	}
