@@ -41,6 +41,8 @@ import (
 //	'f' camera, press ID             -> ID of the first event that added a marker of the press
 //	'g' press ID, camera, number     -> empty; each marker of the press
 //	'r' press ID                     -> ID of the event that acknowledged the press
+//	'i' partition, ^time, camera, number -> first byte of a marker's action, and its folded searchable text
+//	'j'                              -> number of events that the 'i' keys account for
 const (
 	keyVersion       = 'v'
 	keyCount         = 'n'
@@ -62,6 +64,9 @@ const (
 	keyPressFirstEvent      = 'f'
 	keyPressMarker          = 'g'
 	keyPressAcknowledgement = 'r'
+
+	keyIncident     = 'i'
+	keyIndexedCount = 'j'
 )
 
 var errClosed = errors.New("the audit log is closed")
@@ -131,6 +136,9 @@ func (d *database) insertBatch(batch eventBatch) (count uint64, err error) {
 		}
 		if slices.ContainsFunc(events, func(event Event) bool { return event.Action == ActionAlert || event.Action == ActionAcknowledge }) {
 			defer d.openAlerts.invalidate()
+		}
+		if err := addIndexedCount(db, writes, uint64(len(events))); err != nil {
+			return err
 		}
 		_ = writes.Set(countKey, encodeIntegers(nil, count), nil)
 		return writes.Commit(pebble.NoSync)

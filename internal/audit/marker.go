@@ -51,7 +51,8 @@ func indexMarker(writes *pebble.Batch, event *Event, id []byte) error {
 		err = writes.Set(encodeKey(keyOpenAlert), nil, nil)
 	}
 	timeKey := encodeCameraKey(keyMarkerTime, event.Camera, uint64(event.Marker.Time), event.Marker.Number)
-	return errors.Join(err, keepEarliest(writes, encodeKey(keyMarker), id), writes.Set(timeKey, nil, nil), indexPress(writes, event, id))
+	return errors.Join(err, keepEarliest(writes, encodeKey(keyMarker), id), writes.Set(timeKey, nil, nil),
+		indexPress(writes, event, id), indexIncident(writes, event))
 }
 
 func closeAlert(writes *pebble.Batch, camera media.CameraID, number uint64, acknowledgementID []byte) error {

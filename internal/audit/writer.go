@@ -22,6 +22,7 @@ func (l *Log) writeEvents(ctx context.Context) error {
 	workers.Go(func() { l.syncEvents(workerContext) })
 	workers.Go(func() { l.replicateEvents(workerContext) })
 	workers.Go(func() { l.mergeOtherCopies(workerContext) })
+	workers.Go(func() { l.runIncidentBackfill(workerContext) })
 	workers.Go(func() { l.sendHeartbeats(workerContext) })
 	workers.Go(func() {
 		select {

@@ -1,0 +1,136 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/textmatch"
+)
+
+// IncidentQuery selects alerts and bookmarks.
+type IncidentQuery struct {
+	// Cameras is the set of cameras to search. An empty set matches nothing.
+	Cameras map[media.CameraID]bool
+	// Period selects by the marked time. A zero End means no upper bound.
+	Period media.TimeRange
+	// Action is ActionAlert, ActionBookmark, or empty for both.
+	Action string
+	// Each word of Text must be a part of the marker's text, camera name or actor, under textmatch.Fold.
+	Text string
+	// Before is the IncidentPage.Next of an earlier search.
+	Before []byte
+}
+
+// IncidentPage is a part of a search result, by descending marked time.
+type IncidentPage struct {
+	Markers []Marker
+	// Next is the IncidentQuery.Before that continues the search on any node, or nil at its end.
+	Next []byte
+	// IsIndexing means that markers stored by an earlier release may be missing.
+	IsIndexing bool
+}
+
+// SearchIncidents returns at most limit markers of this node's copy. Repeated events count toward limit, which must be positive.
+func (l *Log) SearchIncidents(ctx context.Context, query IncidentQuery, limit int) (IncidentPage, error) {
+	openCount := l.database.openCount.Load()
+	page, err := l.database.searchIncidents(ctx, query, limit)
+	if l.database.openCount.Load() != openCount {
+		err = errReopened
+	}
+	if err != nil {
+		return IncidentPage{}, fmt.Errorf("search alerts and bookmarks: %w", err)
+	}
+	return page, nil
+}
+
+func (d *database) searchIncidents(ctx context.Context, query IncidentQuery, limit int) (page IncidentPage, err error) {
+	unindexedCount, err := d.countUnindexedEvents()
+	if err != nil {
+		return page, err
+	}
+	page.IsIndexing = unindexedCount > 0
+	cursors, err := d.findIncidents(ctx, query, limit+1)
+	if err != nil {
+		return page, err
+	}
+	if len(cursors) > limit {
+		cursors, page.Next = cursors[:limit], cursors[limit]
+	}
+	err = d.runOperation(func(db *pebble.DB) error {
+		for _, cursor := range cursors {
+			camera, number := decodeMarkerSuffix(cursor[8:])
+			marker, err := readMarker(db, camera, number)
+			if err != nil {
+				return err
+			}
+			// A repeated event may have indexed the marker under a second time.
+			if marker != nil && !marker.isRepeated && bytes.HasSuffix(encodeIncidentKey(&marker.Added), cursor) {
+				page.Markers = append(page.Markers, *marker)
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+// findIncidents returns sorted cursors, among which are those of the first limit matches.
+func (d *database) findIncidents(ctx context.Context, query IncidentQuery, limit int) ([][]byte, error) {
+	var (
+		scans     errgroup.Group
+		isStarted [incidentPartitionCount]bool
+		matches   [incidentPartitionCount][][]byte
+	)
+	for camera := range query.Cameras {
+		if partition := getIncidentPartition(camera); !isStarted[partition] {
+			isStarted[partition] = true
+			scans.Go(func() (err error) {
+				matches[partition], err = d.scanIncidentPartition(ctx, query, partition, limit)
+				return err
+			})
+		}
+	}
+	err := scans.Wait()
+	return slices.SortedFunc(slices.Values(slices.Concat(matches[:]...)), bytes.Compare), err
+}
+
+func (q IncidentQuery) encodeBounds(partition byte) (lower, upper []byte) {
+	latest := media.Timestamp(math.MaxInt64)
+	if q.Period.End != 0 {
+		latest = q.Period.End - 1
+	}
+	lower = encodeDescendingTime([]byte{keyIncident, partition}, latest)
+	if bytes.Compare(q.Before, lower[incidentPrefixSize:]) > 0 {
+		lower = append(lower[:incidentPrefixSize], q.Before...)
+	}
+	return lower, encodeIntegers(encodeDescendingTime([]byte{keyIncident, partition}, q.Period.Start), math.MaxUint64, math.MaxUint64)
+}
+
+func (d *database) scanIncidentPartition(ctx context.Context, query IncidentQuery, partition byte, limit int) (cursors [][]byte, err error) {
+	lower, upper := query.encodeBounds(partition)
+	if bytes.Compare(lower, upper) >= 0 {
+		return nil, nil
+	}
+	words := bytes.Fields([]byte(textmatch.Fold(query.Text)))
+	err = d.scanRange(lower, upper, func(_ *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid() && len(cursors) < limit && ctx.Err() == nil; iterator.Next() {
+			cursor, value := iterator.Key()[incidentPrefixSize:], iterator.Value()
+			camera, _ := decodeMarkerSuffix(cursor[8:])
+			if (query.Action == "" || query.Action[0] == value[0]) && containsAll(value[1:], words) && query.Cameras[camera] {
+				cursors = append(cursors, slices.Clone(cursor))
+			}
+		}
+		return ctx.Err()
+	})
+	return cursors, err
+}
+
+func containsAll(text []byte, words [][]byte) bool {
+	return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
+}
