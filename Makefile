@@ -18,6 +18,7 @@ test: lint test-go test-browser
 
 lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
 	$(GOLANGCI_LINT) run --build-tags release ./...
+	GOOS=windows go vet ./cmd/fieldcam
 	npm run lint
 	npm run typecheck
 

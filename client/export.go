@@ -22,12 +22,18 @@ type ExportRequest struct {
 	Period  TimeRange
 	// CaseNumber is optional. It goes into the manifest and the audit log.
 	CaseNumber string
+	// OmitAudio leaves out the sound. The manifest, the report and the audit log say so.
+	OmitAudio bool
+	// Zone is the IANA time zone of the report. It defaults to that of the node.
+	Zone string
 }
 
 // ExportKey is the public key that verifies the cluster's export manifests.
 type ExportKey struct {
 	// PublicKey is an Ed25519 key in base64.
 	PublicKey string `json:"public_key"`
+	// Fingerprint is the SHA-256 of the key's 32 bytes, in groups of hexadecimal digits.
+	Fingerprint string `json:"fingerprint"`
 }
 
 // Download is a file that is being received. A read fails if the node could not complete the file.
@@ -40,10 +46,12 @@ type Download struct {
 	EstimatedBytes int64
 }
 
-// Export streams a ZIP archive with one MP4 file per camera and a signed manifest.
+// Export streams a ZIP archive with one MP4 file per camera, a report and a signed manifest.
 func (c *Client) Export(ctx context.Context, export ExportRequest) (*Download, error) {
 	query := encodePeriod(export.Period)
 	setParameter(query, "case_number", export.CaseNumber)
+	setParameter(query, "omit_audio", export.OmitAudio)
+	setParameter(query, "zone", export.Zone)
 	for _, camera := range export.Cameras {
 		query.Add("camera", fmt.Sprint(camera))
 	}

@@ -35,6 +35,8 @@ type AlarmList struct {
 	Alarms    []Alarm   `json:"alarms"`
 	Addresses []string  `json:"addresses"`
 	Time      Timestamp `json:"time"`
+	// Role is the caller's current role.
+	Role Role `json:"role,omitempty"`
 }
 
 // NodeStatus describes one node. The figures of a node that is not Reachable are the last known.

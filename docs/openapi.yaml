@@ -412,6 +412,27 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Create a link to one GET route that needs no header for one minute.
       x-role: viewer
+  /api/v1/events:
+    get:
+      parameters:
+        - $ref: "#/components/parameters/query.camera"
+        - $ref: "#/components/parameters/query.since"
+        - $ref: "#/components/parameters/query.until"
+        - $ref: "#/components/parameters/query.kind"
+        - $ref: "#/components/parameters/query.text"
+        - $ref: "#/components/parameters/query.before"
+        - $ref: "#/components/parameters/query.limit"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/IncidentPage"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: The incident log. The alerts and bookmarks of the caller's cameras, newest first.
+      x-role: viewer
   /api/v1/export:
     get:
       parameters:
@@ -419,6 +440,8 @@ paths:
         - $ref: "#/components/parameters/query.start"
         - $ref: "#/components/parameters/query.end"
         - $ref: "#/components/parameters/query.case_number"
+        - $ref: "#/components/parameters/query.omit_audio"
+        - $ref: "#/components/parameters/query.zone"
       responses:
         "200":
           content:
@@ -1051,10 +1074,9 @@ components:
       schema:
         type: string
     query.camera:
-      description: A camera ID. Repeat the parameter for each camera.
+      description: A camera ID. Repeat the parameter for each camera. An export requires at least one.
       in: query
       name: camera
-      required: true
       schema:
         items:
           type: integer
@@ -1146,6 +1168,15 @@ components:
       name: is_start
       schema:
         type: boolean
+    query.kind:
+      description: Only events of this kind.
+      in: query
+      name: kind
+      schema:
+        enum:
+          - alert
+          - bookmark
+        type: string
     query.latitude:
       description: The center of the area in degrees north.
       in: query
@@ -1153,7 +1184,7 @@ components:
       schema:
         type: number
     query.limit:
-      description: The largest number of results. The default is all cameras or modems, or 100 audit events (at most 10,000).
+      description: The largest number of results. The default is all cameras or modems, or 100 events (at most 10,000 of the audit log and 1,000 of the incident log).
       in: query
       name: limit
       schema:
@@ -1194,6 +1225,12 @@ components:
       name: offset
       schema:
         type: integer
+    query.omit_audio:
+      description: Leave out the sound. The manifest, the report and the audit log say so.
+      in: query
+      name: omit_audio
+      schema:
+        type: boolean
     query.period_start:
       description: Read the end of a period with this start. A time without a date is its first occurrence after the start.
       in: query
@@ -1324,10 +1361,9 @@ components:
       schema:
         type: integer
     query.zone:
-      description: The IANA time zone of a time that names none.
+      description: The IANA time zone of a time that names none, where it is required, or of an export's report, where it defaults to the node's.
       in: query
       name: zone
-      required: true
       schema:
         type: string
   responses:
@@ -1377,6 +1413,12 @@ components:
           items:
             $ref: "#/components/schemas/Alarm"
           type: array
+        role:
+          enum:
+            - viewer
+            - supervisor
+            - administrator
+          type: string
         time:
           format: date-time
           type: string
@@ -1793,10 +1835,13 @@ components:
       type: object
     ExportKey:
       properties:
+        fingerprint:
+          type: string
         public_key:
           type: string
       required:
         - public_key
+        - fingerprint
       type: object
     Feature:
       properties:
@@ -2002,6 +2047,68 @@ components:
         - added
         - updated_count
         - unchanged_count
+      type: object
+    IncidentEvent:
+      properties:
+        acknowledged_at:
+          format: date-time
+          type: string
+        acknowledged_by:
+          type: string
+        camera:
+          type: integer
+        camera_name:
+          type: string
+        created_at:
+          format: date-time
+          type: string
+        created_by:
+          type: string
+        footage_expired:
+          type: boolean
+        hold_cases:
+          items:
+            type: string
+          type: array
+        id:
+          type: string
+        kind:
+          type: string
+        other_cameras:
+          items:
+            type: integer
+          type: array
+        press_id:
+          type: string
+        text:
+          type: string
+        time:
+          format: date-time
+          type: string
+      required:
+        - id
+        - camera
+        - camera_name
+        - kind
+        - time
+        - created_at
+      type: object
+    IncidentPage:
+      properties:
+        events:
+          items:
+            $ref: "#/components/schemas/IncidentEvent"
+          type: array
+        indexing:
+          type: boolean
+        next:
+          type: string
+        unreachable_nodes:
+          items:
+            type: string
+          type: array
+      required:
+        - events
       type: object
     IncompleteCamera:
       properties:

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds static binaries and Debian packages in dist/.
+# Builds static binaries and Debian packages in dist/, and the client commands for Windows and macOS.
 # ARCHITECTURES lists Debian architectures.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -10,7 +10,7 @@ trap 'rm -rf "$staging"' EXIT
 export CGO_ENABLED=0
 
 build_binary() {
-	GOOS=linux GOARCH=$1 GOARM=7 go build -trimpath -ldflags "-s -w" -o "$2" ./cmd/fieldcam
+	GOOS=${3:-linux} GOARCH=$1 GOARM=7 go build -trimpath -ldflags "-s -w" -o "$2" ./cmd/fieldcam
 }
 
 build_package() {
@@ -40,4 +40,9 @@ for architecture in ${ARCHITECTURES:-amd64 arm64 armhf}; do
 	build_binary "$go_architecture" "dist/fieldcam-linux-$go_architecture"
 	build_package "$architecture" "dist/fieldcam-linux-$go_architecture"
 done
+for architecture in amd64 arm64; do
+	build_binary "$architecture" "dist/fieldcam-windows-$architecture.exe" windows
+	build_binary "$architecture" "dist/fieldcam-macos-$architecture" darwin
+done
+cp web/fieldcam-verify.html dist/
 (cd dist && sha256sum fieldcam* >SHA256SUMS)

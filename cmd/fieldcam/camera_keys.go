@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/cluster/statedir"
 )
 
 func newCameraAddCommand() *cobra.Command {
@@ -162,7 +161,7 @@ func saveIssuedKeys(keysPath string, issueKeys func() ([]client.CameraKey, error
 	}
 	keys, err := issueKeys()
 	if len(keys) > 0 {
-		err = errors.Join(err, writeKeysCSV(file, keys, info.Size() == 0), file.Sync(), statedir.SyncParent(keysPath))
+		err = errors.Join(err, writeKeysCSV(file, keys, info.Size() == 0), file.Sync(), syncParent(keysPath))
 	}
 	return err
 }

@@ -15,6 +15,7 @@ func init() {
 		newEventAddCommand(client.EventAlert, "Raise an alert on every console that may see the camera"),
 		newEventAddCommand(client.EventBookmark, "Mark a moment on a camera's timeline"),
 		newEventListCommand(),
+		newEventLogCommand(),
 		newClientCommand("open", "List the alerts that nobody has acknowledged", cobra.NoArgs, listOpenAlerts),
 		newClientCommand("acknowledge CAMERA EVENT_ID", "Acknowledge an alert", cobra.ExactArgs(2), runOnCamera(acknowledgeAlert)),
 	))

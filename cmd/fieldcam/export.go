@@ -2,21 +2,17 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
 )
@@ -27,14 +23,23 @@ const (
 	downloadBufferSize       = 256 << 10
 )
 
-func init() {
-	rootCommand.AddCommand(newExportCommand(), newClientCommand("export-key", "Print the public key that verifies this cluster's exports", cobra.NoArgs, func(in invocation) error {
+func init() { rootCommand.AddCommand(newExportCommand(), newExportKeyCommand()) }
+
+func newExportKeyCommand() *cobra.Command {
+	var printsFingerprint bool
+	command := newClientCommand("export-key", "Print the public key that verifies this cluster's exports", cobra.NoArgs, func(in invocation) error {
 		key, err := in.client.GetExportKey(in.ctx)
 		if err != nil {
 			return err
 		}
-		return in.printResult(key, func(table textTable) { table.addRow(key.PublicKey) })
-	}))
+		text := key.PublicKey
+		if printsFingerprint {
+			text = key.Fingerprint
+		}
+		return in.printResult(key, func(table textTable) { table.addRow(text) })
+	})
+	command.Flags().BoolVar(&printsFingerprint, "fingerprint", false, "print the key's fingerprint, which recipients of exports need")
+	return command
 }
 
 func newExportCommand() *cobra.Command {
@@ -42,7 +47,7 @@ func newExportCommand() *cobra.Command {
 		request    client.ExportRequest
 		outputPath string
 	)
-	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
+	command := newClientCommand("export CAMERA...", "Download footage as MP4 files with a report and a signed manifest, in one ZIP archive", cobra.MinimumNArgs(1),
 		runOnCameras(func(in invocation, ids []client.CameraID) error {
 			request.Cameras = ids
 			if strings.EqualFold(filepath.Ext(outputPath), ".mp4") {
@@ -64,6 +69,8 @@ func newExportCommand() *cobra.Command {
 		}))
 	command.Example = `  fieldcam export "Unit 214" "Unit 87" --start 14:05 --end 14:40 --case 27-00431 -o incident.zip`
 	command.Flags().StringVar(&request.CaseNumber, "case", "", "case `number` for the manifest and the audit log")
+	command.Flags().BoolVar(&request.OmitAudio, "no-audio", false, "leave out the sound; the report and the manifest say so")
+	command.Flags().StringVar(&request.Zone, "zone", "", "time `zone` of the report, such as America/Chicago (default the node's)")
 	command.Flags().StringVarP(&outputPath, "output", "o", "", "new `file` to write, or - for standard output (default fieldcam-export-START.zip)")
 	return addPeriodFlags(command, &request.Period)
 }
@@ -76,7 +83,7 @@ func warnOfGaps(in invocation, path string) error {
 		for _, gap := range camera.Gaps {
 			gapCounts[gap.Track]++
 		}
-		if !slices.ContainsFunc(camera.Files, func(file export.File) bool { return file.Track.IsVideo() }) {
+		if !camera.HasVideo() {
 			in.PrintErrf("Warning: the export has no video of %s.\n", camera.Name)
 		}
 		for track, count := range gapCounts {
@@ -106,17 +113,13 @@ func saveDownload(in invocation, path string, startDownload func() (*client.Down
 	if err := checkFileAbsent(path); err != nil {
 		return path, err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return path, err
-	}
-	defer func() { _ = file.Cleanup() }()
-	size, err := copyWithProgress(in, file, download)
+	var size int64
+	err = writeFileAtomically(path, func(file io.Writer) (err error) {
+		size, err = copyWithProgress(in, file, download)
+		return err
+	})
 	if err != nil {
 		return path, fmt.Errorf("download %s: %w", path, err)
-	}
-	if err := errors.Join(file.CloseAtomicallyReplace(), statedir.SyncParent(path)); err != nil {
-		return path, err
 	}
 	return path, in.printResult(map[string]any{"path": path, "size_bytes": size}, func(table textTable) {
 		table.addRow(fmt.Sprintf("Wrote %s (%s).", path, formatByteCount(size)))

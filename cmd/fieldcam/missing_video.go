@@ -10,19 +10,24 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/recording"
 )
 
-var stateLabels = map[recording.State]string{
-	recording.StateSaved:          "saved",
-	recording.StateNotUploaded:    "not uploaded yet",
-	recording.StateNeverCaptured:  "not recorded",
-	recording.StateNeverConnected: "before its first connection",
-	recording.StateLowRate:        "at the low rate only",
-	recording.StateLost:           "lost",
-	recording.StateExpired:        "expired",
-	recording.StateUnavailable:    "on nodes that do not answer",
-	recording.StateUnknown:        "without a recording",
+// Package recording, which defines the states, builds only on Linux.
+const (
+	stateSaved   = "saved"
+	stateLowRate = "low_rate"
+)
+
+var stateLabels = map[string]string{
+	stateSaved:        "saved",
+	"not_uploaded":    "not uploaded yet",
+	"never_captured":  "not recorded",
+	"never_connected": "before its first connection",
+	stateLowRate:      "at the low rate only",
+	"lost":            "lost",
+	"expired":         "expired",
+	"unavailable":     "on nodes that do not answer",
+	"unknown":         "without a recording",
 }
 
 var trackLabels = map[media.Track]string{
@@ -54,8 +59,7 @@ func warnOfMissingVideo(in invocation, ids []client.CameraID, period client.Time
 func describeMissingFootage(timeline client.Timeline) string {
 	gaps, hasVideo := slices.Clone(timeline.TrackGaps), false
 	for _, part := range timeline.Ranges {
-		state := recording.State(part.State)
-		if hasVideo = hasVideo || state == recording.StateSaved || state == recording.StateLowRate; state != recording.StateSaved {
+		if hasVideo = hasVideo || part.State == stateSaved || part.State == stateLowRate; part.State != stateSaved {
 			gaps = append(gaps, client.ReplayGap{TimeRange: part.TimeRange, Reason: part.State})
 		}
 	}
@@ -82,7 +86,7 @@ func formatGapDurations(gaps []client.ReplayGap, track media.Track) string {
 	}
 	var parts []string
 	for _, state := range slices.Sorted(maps.Keys(durations)) {
-		parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(stateLabels[recording.State(state)], state)))
+		parts = append(parts, fmt.Sprint(durations[state].Round(time.Millisecond), " ", cmp.Or(stateLabels[state], state)))
 	}
 	return strings.Join(parts, ", ")
 }

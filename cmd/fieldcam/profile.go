@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,11 +16,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/cluster/statedir"
 )
 
 const (
@@ -208,10 +207,10 @@ func saveProfile(connection profile) (string, error) {
 		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	if err == nil {
-		err = renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path)))
-	}
-	if err == nil {
-		err = statedir.SyncParent(path)
+		err = writeFileAtomically(path, func(file io.Writer) error {
+			_, err := file.Write(append(data, '\n'))
+			return err
+		})
 	}
 	if err != nil {
 		return "", fmt.Errorf("save profile: %w", err)

@@ -1,14 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/api"
-	"example.com/fieldcam/internal/cluster"
-	"example.com/fieldcam/internal/config"
 )
 
 // addAddresses appends those of addresses that the profile lacks.
@@ -28,16 +24,6 @@ func (p *profile) replaceAnnounced(announced []string) {
 	})
 	p.addAddresses(announced)
 	p.AnnouncedAddresses = announced
-}
-
-// addLocalAddresses adds the addresses that a node of the profile's cluster on this host knows. The
-// profile of `cluster init` is older than every other node, and may not have been used since.
-func (p *profile) addLocalAddresses() {
-	defaults := config.NewDefault()
-	nodes, authorityPEM, err := cluster.ReadLocalNodes(cmp.Or(p.ControlDirectory, defaults.ControlDirectory()))
-	if err == nil && string(authorityPEM) == p.CertificateAuthority {
-		p.addAddresses(api.ListAddresses(nodes))
-	}
 }
 
 // refreshProfile saves the cluster's current addresses if apiClient uses the saved token. Its request

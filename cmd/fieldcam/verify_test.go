@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,12 +30,12 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 	require.NoError(t, exporter.WriteArchive(&archive, export.Request{Cameras: []export.Camera{{ID: 1, Name: "Unit 214"}}, Range: media.TimeRange{End: 2e6}}))
 	path := filepath.Join(t.TempDir(), "incident.zip")
 	require.NoError(t, os.WriteFile(path, archive.Bytes(), 0o600))
-	runVerify := func(key string) (string, error) {
+	runVerify := func(key string, flags ...string) (string, error) {
 		var output bytes.Buffer
 		command := newVerifyCommand()
 		command.SetOut(&output)
 		command.SetErr(&output)
-		command.SetArgs([]string{path, "--public-key", key})
+		command.SetArgs(append([]string{path, "--public-key", key}, flags...))
 		err := command.Execute()
 		return output.String(), err
 	}
@@ -52,6 +53,15 @@ func TestVerifySucceedsOnlyWithTheSignersKey(t *testing.T) {
 	require.ErrorContains(t, err, "not by the trusted key")
 	_, err = runVerify("key.txt")
 	require.ErrorContains(t, err, "base64")
+
+	fingerprint := export.FormatFingerprint(publicKey)
+	output, err = runVerify("", "--fingerprint", strings.ToLower(strings.ReplaceAll(fingerprint, " ", ":")))
+	require.NoError(t, err)
+	require.Contains(t, output, "Verified")
+	_, err = runVerify("", "--fingerprint", export.FormatFingerprint(nil))
+	require.ErrorContains(t, err, "not the trusted fingerprint")
+	_, err = runVerify("", "--fingerprint", fingerprint[:9])
+	require.ErrorContains(t, err, "64 hexadecimal digits")
 
 	t.Run("after the documented check with OpenSSL", func(t *testing.T) {
 		document, err := os.ReadFile("../../docs/export.md")

@@ -34,7 +34,9 @@ func (l *alarmList) add(isActive bool, kind client.AlarmKind, format string, arg
 }
 
 func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
-	return client.AlarmList{Alarms: s.listAlarms(c.principal.Role), Addresses: ListAddresses(s.Nodes.List()), Time: s.getClusterTime()}, nil
+	return client.AlarmList{
+		Alarms: s.listAlarms(c.principal.Role), Addresses: ListAddresses(s.Nodes.List()), Time: s.getClusterTime(), Role: client.Role(c.principal.Role),
+	}, nil
 }
 
 // listAlarms returns the alarms for a user of role.

@@ -26,7 +26,7 @@ const (
 // prepareAuditSearch reads the filters, and waits until this node's copy of the log is current.
 func (s *Server) prepareAuditSearch(c *call) (query audit.Query, unreachableNodes []string, err error) {
 	query = audit.Query{
-		Period:        media.TimeRange{Start: c.query.readTime("since"), End: c.query.readTime("until")},
+		Period:        c.query.readOpenPeriod(),
 		Actor:         auth.NormalizeName(c.query.readString("actor")),
 		Action:        readChoice(&c.query, "action", slices.Sorted(maps.Keys(auditActionLabels))),
 		Text:          c.query.readString("text"),
@@ -40,9 +40,6 @@ func (s *Server) prepareAuditSearch(c *call) (query audit.Query, unreachableNode
 	cameraName := c.query.readString("camera_name")
 	if cameraName != "" && query.Cameras != nil {
 		c.query.reportProblem("give only one of the query parameters camera_id and camera_name")
-	}
-	if query.Period.End != 0 {
-		c.query.checkPeriod(query.Period)
 	}
 	if c.query.err != nil {
 		return query, nil, c.query.err
@@ -79,10 +76,7 @@ func (s *Server) findAuditedCameras(c *call, name string) (visible []media.Camer
 }
 
 func (s *Server) searchAudit(c *call) (client.AuditPage, error) {
-	before := readParameter(&c.query, "before", "the next field of an earlier page", func(text string) ([]byte, bool) {
-		id, err := hex.DecodeString(text)
-		return id, err == nil
-	})
+	before := c.query.readCursor()
 	pageSize := cmp.Or(int(c.query.readInteger("limit", maxAuditPageSize)), defaultAuditPageSize)
 	query, unreachableNodes, err := s.prepareAuditSearch(c)
 	if err != nil {

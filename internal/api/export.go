@@ -24,7 +24,10 @@ type exportPlan struct {
 }
 
 func (s *Server) planExport(c *call) (plan exportPlan, err error) {
-	plan.Request = export.Request{Range: c.query.readPeriod(), CaseNumber: c.query.readString("case_number"), ExportedBy: c.principal.Name}
+	plan.Request = export.Request{
+		Range: c.query.readPeriod(), CaseNumber: c.query.readString("case_number"), ExportedBy: c.principal.Name,
+		OmitAudio: c.query.readBool("omit_audio"), Location: c.query.readZone(),
+	}
 	if plan.cameras, err = c.findQueryCameras(); err != nil {
 		return exportPlan{}, err
 	}
@@ -50,6 +53,9 @@ func (s *Server) exportFootage(c *call) error {
 	detail := formatPeriod(plan.Range)
 	if plan.CaseNumber != "" {
 		detail += ", case " + plan.CaseNumber
+	}
+	if plan.OmitAudio {
+		detail += ", without sound"
 	}
 	for _, camera := range plan.cameras {
 		c.auditChange("footage.export", camera, detail)
@@ -121,5 +127,6 @@ func (c *call) findQueryCameras() ([]*fleet.Camera, error) {
 }
 
 func (s *Server) getExportKey(*call) (client.ExportKey, error) {
-	return client.ExportKey{PublicKey: export.FormatKey(s.Recording.ExportPublicKey())}, nil
+	key := s.Recording.ExportPublicKey()
+	return client.ExportKey{PublicKey: export.FormatKey(key), Fingerprint: export.FormatFingerprint(key)}, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"net/url"
 	"slices"
@@ -117,6 +118,23 @@ func (q *queryParser) readPeriod() media.TimeRange {
 	period := media.TimeRange{Start: q.readTime("start"), End: q.readTime("end")}
 	q.checkPeriod(period)
 	return period
+}
+
+// readOpenPeriod reads the optional parameters since and until.
+func (q *queryParser) readOpenPeriod() media.TimeRange {
+	period := media.TimeRange{Start: q.readTime("since"), End: q.readTime("until")}
+	if period.End != 0 {
+		q.checkPeriod(period)
+	}
+	return period
+}
+
+// readCursor reads the parameter before.
+func (q *queryParser) readCursor() []byte {
+	return readParameter(q, "before", "the next field of an earlier page", func(text string) ([]byte, bool) {
+		cursor, err := hex.DecodeString(text)
+		return cursor, err == nil
+	})
 }
 
 func (q *queryParser) checkPeriod(period media.TimeRange) {

@@ -61,10 +61,12 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/cameras/{id}/replay", viewer, serveStream(replaystream.ContentType, s.replayFootage,
 			"start", "end", "track", "tracks")},
 		{"DELETE /api/v1/cameras/{id}/replay-view", viewer, serveJSON(s.endReplayView, "player")},
-		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage, "camera", "start", "end", "case_number")},
+		{"GET " + exportPath, supervisor, serveStream("application/zip", s.exportFootage,
+			"camera", "start", "end", "case_number", "omit_audio", "zone")},
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 
 		{"GET /api/v1/alerts", viewer, serveStream("application/x-ndjson", s.streamAlerts)},
+		{"GET /api/v1/events", viewer, serveJSON(s.searchIncidentLog, "camera", "since", "until", "kind", "text", "before", "limit")},
 		{"GET /api/v1/cameras/{id}/events", viewer, serveJSON(s.listEvents, "start", "end")},
 		{"POST /api/v1/cameras/{id}/events", viewer, exchangeJSON(s.addEvent)},
 		{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", viewer, serveJSON(s.acknowledgeAlert)},

@@ -10,13 +10,18 @@ import (
 	"example.com/fieldcam/internal/timetext"
 )
 
-// parseTypedTime gives the console the parser that the commands use.
-func (s *Server) parseTypedTime(c *call) (client.TypedTime, error) {
-	c.query.requireParameters("zone")
-	location := readParameter(&c.query, "zone", "a time zone such as America/Chicago", func(name string) (*time.Location, bool) {
+// readZone reads the parameter zone.
+func (q *queryParser) readZone() *time.Location {
+	return readParameter(q, "zone", "a time zone such as America/Chicago", func(name string) (*time.Location, bool) {
 		location, err := time.LoadLocation(name)
 		return location, err == nil
 	})
+}
+
+// parseTypedTime gives the console the parser that the commands use.
+func (s *Server) parseTypedTime(c *call) (client.TypedTime, error) {
+	c.query.requireParameters("zone")
+	location := c.query.readZone()
 	text, parse := c.query.readString("input"), timetext.ParseTime
 	if c.query.readBool("is_start") {
 		parse = timetext.ParseStart

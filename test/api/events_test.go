@@ -32,6 +32,7 @@ func TestEvents(t *testing.T) {
 	t.Run("an export says who added and acknowledged each, and when", f.testExportedEvents)
 	t.Run("one press is one alert for all cameras and for a restored spool", f.testAlertOfVehicle)
 	t.Run("a viewer token cannot acknowledge", f.testViewerToken)
+	t.Run("the incident log follows groups, retention and holds, and names a stopped node", f.testIncidentLog)
 }
 
 func (f fixture) listRecentEvents(t *testing.T, camera client.CameraID) []client.Event {

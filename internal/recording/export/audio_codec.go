@@ -39,12 +39,17 @@ func (c *audioCodec) measurePacket(data []byte) int64 {
 	return int64(packet.SampleCount())
 }
 
-func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
+func newAudioSampleEntry(packet media.AudioPacket) *mp4.AudioSampleEntry {
 	entry := &mp4.AudioSampleEntry{ChannelCount: uint16(packet.ChannelCount), SampleSize: 16}
 	entry.DataReferenceIndex = 1
 	if packet.SampleRate <= math.MaxUint16 {
 		entry.SampleRate = uint32(packet.SampleRate) * fixedPointOne
 	}
+	return entry
+}
+
+func newAudioCodec(packet media.AudioPacket) (audioCodec, error) {
+	entry := newAudioSampleEntry(packet)
 	packet.Config, packet.Data = bytes.Clone(packet.Config), nil
 	codec := audioCodec{sampleEntry: newBox(entry), timescale: packet.SampleRate, format: packet}
 	switch packet.Codec {

@@ -28,6 +28,8 @@ type audioTrack struct {
 	formatHeader []byte
 	start        media.Timestamp
 	tickCount    int64
+	// flac is nil unless the format is G.711.
+	flac *flacTrack
 }
 
 // writeAudio appends a TrackAudio frame, and reports whether it was valid.
@@ -69,7 +71,7 @@ func (m *movieWriter) selectAudioTrack(frame *media.Frame) *audioTrack {
 	if err != nil || len(m.audio) == maxAudioTracks {
 		return nil
 	}
-	t := &audioTrack{audioCodec: codec, formatHeader: bytes.Clone(header), start: frame.CaptureTime}
+	t := &audioTrack{audioCodec: codec, formatHeader: bytes.Clone(header), start: frame.CaptureTime, flac: newFLACTrack(codec.format)}
 	t.sizes.SampleSize = uint32(codec.sampleSize)
 	if frame.CaptureTime.Sub(m.origin) <= maxSilence {
 		t.start = min(t.start, m.origin) // Not every player honors a delay in the edit list.
@@ -92,12 +94,15 @@ func (t *audioTrack) addPacket(data []byte, ticks int64) {
 		t.addSamples(data[:int(ticks)*t.sampleSize])
 		t.addDurations(ticks, 1)
 	}
+	if t.flac != nil {
+		t.flac.addG711(data[:int(ticks)*t.sampleSize])
+	}
 }
 
-// finish places the track in a movie whose playback starts at origin.
-func (t *audioTrack) finish(origin media.Timestamp) finishedTrack {
+// finish places the track in a movie whose playback starts at origin. A FLAC copy precedes it, and is the enabled one.
+func (t *audioTrack) finish(origin media.Timestamp) []finishedTrack {
 	mediaStart := min(max(convertToTicks(origin.Sub(t.start), t.timescale), 0), t.tickCount)
-	return finishedTrack{
+	original := finishedTrack{
 		header:        mp4.Tkhd{Matrix: identityMatrix, Volume: fullVolume, AlternateGroup: 1},
 		handler:       "soun",
 		mediaHeader:   &mp4.Smhd{},
@@ -108,4 +113,10 @@ func (t *audioTrack) finish(origin media.Timestamp) finishedTrack {
 		delay:         max(convertToTicks(t.start.Sub(origin), movieTimescale), 0),
 		duration:      (t.tickCount - mediaStart) * movieTimescale / int64(t.timescale),
 	}
+	if t.flac == nil {
+		return []finishedTrack{original}
+	}
+	playable := original
+	playable.sampleTable, original.isDisabled = t.flac.buildBox([]box{t.flac.sampleEntry}), true
+	return []finishedTrack{playable, original}
 }

@@ -1,17 +1,18 @@
-// Package export writes and verifies evidence exports: a ZIP archive of MP4 files, a manifest and the
-// manifest's signature.
+// Package export writes and verifies evidence exports: a ZIP archive of MP4 files, a report, a manifest and
+// the manifest's signature.
 //
 // It imports only media, media/h264 and continuity, and starts no goroutine.
 package export
 
 import (
 	"archive/zip"
+	"cmp"
 	"compress/flate"
 	"crypto/ed25519"
-	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -45,11 +46,23 @@ type Request struct {
 	Range      media.TimeRange
 	ExportedBy string
 	CaseNumber string
+	OmitAudio  bool
+	// Location is the time zone of the report. It defaults to that of this host.
+	Location *time.Location
 }
 
 // TrackReader returns the recorded frames of the series of track in sequence order, from the keyframe at or
 // before times. While they are read, it passes the track's gaps to addGap.
 type TrackReader func(camera media.CameraID, track media.Track, times media.TimeRange, addGap func(Gap)) iter.Seq2[media.Frame, error]
+
+func omitAudio(readTrack TrackReader) TrackReader {
+	return func(camera media.CameraID, track media.Track, times media.TimeRange, addGap func(Gap)) iter.Seq2[media.Frame, error] {
+		if track == media.TrackAudio {
+			return func(func(media.Frame, error) bool) {}
+		}
+		return readTrack(camera, track, times, addGap)
+	}
+}
 
 // Exporter holds what an export needs besides its Request.
 type Exporter struct {
@@ -58,14 +71,17 @@ type Exporter struct {
 	Now       media.Timestamp
 }
 
-// WriteArchive streams the export to w. After an error, what was written is not a valid archive.
+// WriteArchive streams the export of one or more cameras to w. After an error, what was written is not a valid archive.
 func (e Exporter) WriteArchive(w io.Writer, request Request) error {
 	output := archiveWriter{zip.NewWriter(w), e.Now}
 	// A streaming reader finds the end of an entry of unknown size only if it is deflated. Video does not compress.
 	output.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.NoCompression) })
 	manifest := Manifest{
 		Version: manifestVersion, PublicKey: e.Key.Public().(ed25519.PublicKey), CreatedAt: e.Now,
-		ExportedBy: request.ExportedBy, CaseNumber: request.CaseNumber, Range: request.Range,
+		ExportedBy: request.ExportedBy, CaseNumber: request.CaseNumber, Range: request.Range, AudioOmitted: request.OmitAudio,
+	}
+	if request.OmitAudio {
+		e.ReadTrack = omitAudio(e.ReadTrack)
 	}
 	for _, camera := range request.Cameras {
 		entry, err := e.writeCamera(output, camera, request.Range)
@@ -74,7 +90,11 @@ func (e Exporter) WriteArchive(w io.Writer, request Request) error {
 		}
 		manifest.Cameras = append(manifest.Cameras, entry)
 	}
-	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	report, err := writeReport(output, manifest, cmp.Or(request.Location, time.Local))
+	if err != nil {
+		return err
+	}
+	encoded, err := encodeManifest(manifest, *report)
 	if err != nil {
 		return fmt.Errorf("encode manifest: %w", err)
 	}

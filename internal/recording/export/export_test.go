@@ -169,9 +169,10 @@ func FuzzKeyframePayload(f *testing.F) {
 func FuzzManifest(f *testing.F) {
 	archive := openArchive(f, buildArchive(f, nil))
 	original, _ := readFile(archive, manifestName, maxManifestBytes)
+	report, _ := readFile(archive, reportName, maxManifestBytes)
 	f.Add(original)
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		files := fstest.MapFS{manifestName: {Data: manifest}, signatureName: {Data: ed25519.Sign(testKey, original)}}
+		files := fstest.MapFS{manifestName: {Data: manifest}, signatureName: {Data: ed25519.Sign(testKey, original)}, reportName: {Data: report}}
 		_, err := verifyFiles(files, nil, testKey.Public().(ed25519.PublicKey))
 		require.Equal(t, bytes.Equal(manifest, original), err == nil)
 	})

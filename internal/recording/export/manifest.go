@@ -2,6 +2,8 @@ package export
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
+	"slices"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -33,6 +35,41 @@ type Manifest struct {
 	CaseNumber string            `json:"case_number,omitempty"`
 	Range      media.TimeRange   `json:"range"`
 	Cameras    []CameraEntry     `json:"cameras"`
+	// AudioOmitted means that the export was requested without audio.
+	AudioOmitted bool `json:"audio_omitted,omitempty"`
+	// Report is nil in an export of an earlier release.
+	Report *File `json:"-"`
+}
+
+// encodeManifest lists report as the last file of the first camera. The verifiers of earlier releases
+// would call a file that is listed anywhere else an alteration.
+func encodeManifest(manifest Manifest, report File) ([]byte, error) {
+	manifest.Cameras = slices.Clone(manifest.Cameras)
+	manifest.Cameras[0].Files = append(slices.Clip(manifest.Cameras[0].Files), report)
+	return json.MarshalIndent(manifest, "", "  ")
+}
+
+// decodeManifest is the inverse of encodeManifest.
+func decodeManifest(encoded []byte) (manifest Manifest, err error) {
+	if err := json.Unmarshal(encoded, &manifest); err != nil || len(manifest.Cameras) == 0 {
+		return manifest, err
+	}
+	files := manifest.Cameras[0].Files
+	if last := len(files) - 1; last >= 0 && files[last].Name == reportName {
+		manifest.Cameras[0].Files, manifest.Report = slices.Clip(files[:last]), &files[last]
+	}
+	return manifest, nil
+}
+
+// listFiles returns every file whose hash the manifest has.
+func (m Manifest) listFiles() (files []File) {
+	for _, camera := range m.Cameras {
+		files = append(files, camera.Files...)
+	}
+	if m.Report != nil {
+		files = append(files, *m.Report)
+	}
+	return files
 }
 
 // CameraEntry describes the export of one camera.
@@ -45,6 +82,11 @@ type CameraEntry struct {
 	PendingBackfill bool `json:"pending_backfill"`
 	// UndecodableFrameCount counts the recorded video frames that are in no file.
 	UndecodableFrameCount int `json:"undecodable_frame_count"`
+}
+
+// HasVideo reports whether any file has main or low-rate video.
+func (c CameraEntry) HasVideo() bool {
+	return slices.ContainsFunc(c.Files, func(file File) bool { return file.Track.IsVideo() })
 }
 
 // Gap is a time range that one track lacks. A gap of TrackVideo also stands for the positions.

@@ -60,7 +60,7 @@ func (m *movieWriter) writeBox(b box) {
 func (m *movieWriter) iterateTables(yield func(*sampleTable) bool) {
 	isOpen := yield(&m.video.sampleTable)
 	for i := 0; isOpen && i < len(m.audio); i++ {
-		isOpen = yield(&m.audio[i].sampleTable)
+		isOpen = yield(&m.audio[i].sampleTable) && (m.audio[i].flac == nil || yield(&m.audio[i].flac.sampleTable))
 	}
 }
 
@@ -101,13 +101,14 @@ func (m *movieWriter) flushChunks() {
 
 // finish writes the remaining samples and the moov box.
 func (m *movieWriter) finish() error {
+	m.flushFLACTracks()
 	m.flushChunks()
 	var tracks []finishedTrack
 	if m.video.sizes.SampleCount > 0 {
 		tracks = append(tracks, m.video.finish())
 	}
 	for _, audio := range m.audio {
-		tracks = append(tracks, audio.finish(m.origin))
+		tracks = append(tracks, audio.finish(m.origin)...)
 	}
 	created := uint64(m.start.Time().Unix() + secondsFrom1904To1970)
 	header := &mp4.Mvhd{

@@ -13,6 +13,8 @@ const (
 	// maxFileFrames and maxTableEntries bound the sample tables in memory: four hours of video, and of audio with it.
 	maxFileFrames   = 4 * 3600 * 30
 	maxTableEntries = 4 * 3600 * 80
+	// maxFileBytes keeps a file within the 2 GB that a browser can hash.
+	maxFileBytes = 1 << 30
 	// maxDescriptions limits the distinct parameter sets of one file.
 	maxDescriptions = 256
 	// maxGapInFile keeps a sample's duration within 31 bits, which some players require.
@@ -154,7 +156,7 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 		maxGap = maxSilence
 	}
 	// Players play only the first audio track unless told otherwise.
-	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries ||
+	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries || movie.size >= maxFileBytes ||
 		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1
 	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
 		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep

@@ -67,6 +67,7 @@ type finishedTrack struct {
 	handler     string
 	mediaHeader mp4.IImmutableBox
 	sampleTable box
+	isDisabled  bool
 	// The track is presented from mediaStart on. Both times are in timescale.
 	timescale                 int
 	mediaStart, mediaDuration int64
@@ -75,9 +76,12 @@ type finishedTrack struct {
 }
 
 func (t finishedTrack) buildBox(id uint32, created uint64) box {
-	const enabledAndInMovie, emptyEdit = 3, -1
+	const enabled, inMovie, emptyEdit = 1, 2, -1
 	header := t.header
-	header.FullBox = mp4.FullBox{Version: 1, Flags: [3]byte{2: enabledAndInMovie}}
+	header.FullBox = mp4.FullBox{Version: 1, Flags: [3]byte{2: enabled | inMovie}}
+	if t.isDisabled {
+		header.RemoveFlag(enabled)
+	}
 	header.TrackID = id
 	header.CreationTimeV1, header.ModificationTimeV1 = created, created
 	header.DurationV1 = uint64(t.delay + t.duration)

@@ -2,19 +2,27 @@ package export
 
 import (
 	"archive/zip"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 const maxManifestBytes = 256 << 20
+
+// fileManagerNames are the files that macOS and Windows add to a directory that a user opens.
+var fileManagerNames = []string{".DS_Store", "Thumbs.db", "desktop.ini"}
 
 // Verify checks the export at path, which is an archive or the directory it was extracted to: the
 // manifest's signature, each listed file's size and SHA-256, and that no other file is present. With a
@@ -31,7 +39,9 @@ func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
 			return Manifest{}, err
 		}
 		for _, entry := range entries {
-			names = append(names, entry.Name())
+			if entry.IsDir() || !slices.Contains(fileManagerNames, entry.Name()) {
+				names = append(names, entry.Name())
+			}
 		}
 		return verifyFiles(os.DirFS(path), names, trustedKey)
 	}
@@ -61,16 +71,19 @@ func verifyFiles(files fs.FS, names []string, trustedKey ed25519.PublicKey) (Man
 	if err != nil {
 		return Manifest{}, err
 	}
+	// macOS decomposes the accents in the names of extracted files.
+	storedNames := map[string]string{}
+	for _, name := range names {
+		storedNames[norm.NFC.String(name)] = name
+	}
 	isExpected := map[string]bool{manifestName: true, signatureName: true}
 	var errs []error
-	for _, camera := range manifest.Cameras {
-		for _, file := range camera.Files {
-			if isExpected[file.Name] {
-				return Manifest{}, fmt.Errorf("the manifest lists %q twice", file.Name)
-			}
-			isExpected[file.Name] = true
-			errs = append(errs, verifyDigest(files, file))
+	for _, file := range manifest.listFiles() {
+		if file.Name = cmp.Or(storedNames[norm.NFC.String(file.Name)], file.Name); isExpected[file.Name] {
+			return Manifest{}, fmt.Errorf("the manifest lists %q twice", file.Name)
 		}
+		isExpected[file.Name] = true
+		errs = append(errs, verifyDigest(files, file))
 	}
 	for _, name := range names {
 		// A second archive entry with a listed name could replace the verified one on extraction.
@@ -88,8 +101,8 @@ func readManifest(files fs.FS, trustedKey ed25519.PublicKey) (Manifest, error) {
 	if err := errors.Join(manifestErr, signatureErr); err != nil {
 		return Manifest{}, err
 	}
-	var manifest Manifest
-	switch err := json.Unmarshal(encoded, &manifest); {
+	manifest, err := decodeManifest(encoded)
+	switch {
 	case err != nil:
 		return Manifest{}, fmt.Errorf("parse %s: %w", manifestName, err)
 	case manifest.Version != manifestVersion:
@@ -147,4 +160,25 @@ func ParseKey(text string) (ed25519.PublicKey, error) {
 		return nil, fmt.Errorf("public key %q is not %d bytes in base64", text, ed25519.PublicKeySize)
 	}
 	return key, nil
+}
+
+// FormatFingerprint returns the SHA-256 of key in groups of four hexadecimal digits.
+func FormatFingerprint(key ed25519.PublicKey) string { return formatDigest(sha256.Sum256(key)) }
+
+func formatDigest(digest [sha256.Size]byte) string {
+	var groups []string
+	for group := range slices.Chunk(digest[:], 2) {
+		groups = append(groups, fmt.Sprintf("%X", group))
+	}
+	return strings.Join(groups, " ")
+}
+
+// NormalizeFingerprint converts a fingerprint in any letter case and grouping to the form of FormatFingerprint.
+func NormalizeFingerprint(text string) (string, error) {
+	groups := strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || r == ':' || r == '-' })
+	digest, err := hex.DecodeString(strings.Join(groups, ""))
+	if err != nil || len(digest) != sha256.Size {
+		return "", fmt.Errorf("fingerprint %q is not %d hexadecimal digits", text, 2*sha256.Size)
+	}
+	return formatDigest([sha256.Size]byte(digest)), nil
 }

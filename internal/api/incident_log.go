@@ -1,0 +1,61 @@
+package api
+
+import (
+	"cmp"
+	"encoding/hex"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	defaultIncidentPageSize = 100
+	maxIncidentPageSize     = 1000
+	maxIncidentTextSize     = 1024
+)
+
+func (s *Server) readIncidentQuery(c *call) (audit.IncidentQuery, error) {
+	query := audit.IncidentQuery{
+		Cameras: map[media.CameraID]bool{},
+		Period:  c.query.readOpenPeriod(),
+		Action:  actionByKind[readChoice(&c.query, "kind", []media.MarkerKind{media.MarkerAlert, media.MarkerBookmark})],
+		Text:    c.query.readString("text"),
+		Before:  c.query.readCursor(),
+	}
+	if len(query.Text) > maxIncidentTextSize {
+		c.query.reportProblem("query parameter text has %d bytes, and the limit is %d", len(query.Text), maxIncidentTextSize)
+	}
+	cameras, err := s.Fleet.ListCameras(), c.query.err
+	if c.query.values.Has("camera") {
+		cameras, err = c.findQueryCameras()
+	}
+	for _, camera := range cameras {
+		if c.principal.CoversGroup(camera.Group) {
+			query.Cameras[camera.ID] = true
+		}
+	}
+	return query, err
+}
+
+func (s *Server) searchIncidentLog(c *call) (client.IncidentPage, error) {
+	pageSize := cmp.Or(int(c.query.readInteger("limit", maxIncidentPageSize)), defaultIncidentPageSize)
+	query, err := s.readIncidentQuery(c)
+	if err != nil {
+		return client.IncidentPage{}, err
+	}
+	unreachableNodes, err := s.catchUpAudit(c.ctx)
+	if err != nil {
+		return client.IncidentPage{}, err
+	}
+	page, err := s.Audit.SearchIncidents(c.ctx, query, pageSize)
+	lookUpRetention := s.Recording.NewRetentionLookup()
+	events := convertSlice(page.Markers, func(marker audit.Marker) client.IncidentEvent {
+		retention := lookUpRetention(marker.Added.Camera, marker.Added.Marker.Time)
+		if !c.principal.Role.Includes(supervisor) {
+			retention.CaseNumbers = nil
+		}
+		return client.IncidentEvent{Event: describeMarker(marker), FootageExpired: retention.IsExpired, HoldCases: retention.CaseNumbers}
+	})
+	return client.IncidentPage{Events: events, Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes, Indexing: page.IsIndexing}, err
+}

@@ -1,0 +1,37 @@
+package recording
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// MomentRetention is what retention and holds mean for the footage of one camera at one time.
+type MomentRetention struct {
+	// IsExpired means that the footage is deleted or about to be.
+	IsExpired bool
+	// CaseNumbers are those of the holds that cover it, sorted.
+	CaseNumbers []string
+}
+
+// NewRetentionLookup returns a function, for one goroutine, that answers from the cached control state and asks no node.
+func (s *Service) NewRetentionLookup() func(media.CameraID, media.Timestamp) MomentRetention {
+	policy, deletedBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
+	holdsByCamera := map[media.CameraID][]Hold{}
+	return func(camera media.CameraID, time media.Timestamp) (result MomentRetention) {
+		if _, isCached := holdsByCamera[camera]; !isCached {
+			holdsByCamera[camera] = s.holds.listByCamera(camera)
+		}
+		current := policy(camera)
+		deleted := store.Expiry{Before: deletedBefore[camera], Inherited: current.Inherited}
+		for _, hold := range holdsByCamera[camera] {
+			if deleted.Holds = append(deleted.Holds, hold.intactTimes()); hold.Contains(time) {
+				result.CaseNumbers = append(result.CaseNumbers, hold.CaseNumber)
+			}
+		}
+		slices.Sort(result.CaseNumbers)
+		moment := store.Span{Time: media.TimeRange{Start: time, End: time + 1}}
+		return MomentRetention{IsExpired: current.Covers(moment) || deleted.Covers(moment), CaseNumbers: slices.Compact(result.CaseNumbers)}
+	}
+}
