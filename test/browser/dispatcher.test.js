@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { appendFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
+import { extractArchive, playReport, verifyInBrowser } from "./harness/export-archive.js";
 import { Tile } from "./harness/tile.js";
 
 const FRAME_RATE = 30;
@@ -114,6 +116,67 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
   await tile.waitForMark("live");
 });
 
+test("the incident log finds an alert, replays, holds and exports it, and a recipient verifies the export", async (t) => {
+  const text = "<b>Shots</b> fired";
+  const alert = await cluster.requestJSON("POST", "/cameras/4/events", { kind: "alert", text });
+  await cluster.requestJSON("POST", `/cameras/4/events/${alert.id}/acknowledge`);
+  await cluster.requestJSON("POST", "/cameras/221/events", { kind: "bookmark", text }); // This is "Body camera 1214".
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
+  await signInWithLink(page, cluster, "/?cameras=1,2");
+  await new Tile(page, 1).locator.waitFor();
+  await page.getByRole("link", { name: "Incidents" }).click();
+  await page.getByRole("row").filter({ hasText: "Body camera 1214" }).waitFor();
+  await page.getByLabel("Unit").fill("214");
+  await page.getByRole("button", { name: "Unit 214" }).waitFor();
+  await page.getByLabel("Text").fill("fired shots");
+  await page.keyboard.press("Enter");
+  await waitUntil("one event matches", async () => await page.locator("tbody tr").count() === 1);
+  assert.match(await page.locator("tbody tr").textContent(), new RegExp(`Unit 214Alert${text}${alert.created_by}${alert.created_by}`));
+  assert.ok(await page.locator(".table-frame").evaluate((frame) => frame.scrollWidth <= frame.clientWidth));
+  await page.locator("tbody a").click();
+  await new Tile(page, 4).waitForMark("replay");
+  await page.evaluate(() => history.back());
+
+  await page.getByRole("button", { name: "Hold" }).click();
+  await page.keyboard.type("27-0001\n");
+  await page.getByText("Held: 27-0001").waitFor();
+  await page.getByRole("button", { name: "Close" }).click(); // The cluster is younger than the held period.
+  assert.equal(await page.getByRole("link", { name: "Wall" }).getAttribute("href"), "/?cameras=1,2");
+  await page.getByRole("button", { name: "Export" }).click();
+  await page.getByLabel("Include sound").uncheck();
+  await page.getByText("How a recipient verifies it").click();
+  const fingerprint = await page.locator("details code:not(:empty)").textContent();
+  await page.getByRole("button", { name: "Download" }).click();
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: "Download anyway" }).click()]);
+  await download.saveAs(join(cluster.directory, "incident.zip"));
+
+  const directory = await extractArchive(join(cluster.directory, "incident.zip"));
+  const recipient = await openTestPage(t, browser);
+  assert.deepEqual(await playReport(recipient, directory), { hasVideo: true, hasAudio: false });
+  for (const expected of [text, "Sound was left out", /C[SD]T \(UTC-0/]) await recipient.getByText(expected).first().waitFor();
+  assert.match(await verifyInBrowser(recipient, directory, fingerprint), /^Verified/);
+  assert.match(await verifyInBrowser(recipient, directory, "0".repeat(64)), /^Failed.*not signed by/);
+  await writeFile(join(directory, "extra.mp4"), "video");
+  assert.match(await verifyInBrowser(recipient, directory, fingerprint), /^Failed.*extra.mp4” was added/);
+  for (const name of ["report.html", "manifest.json"]) {
+    await appendFile(join(directory, name), " ");
+    assert.match(await verifyInBrowser(recipient, directory, fingerprint), new RegExp(`^Failed.*${name}” was altered`));
+  }
+});
+
+test("the time field takes keys, a reload keeps a replay's position, and a page follows a change of role", async (t) => {
+  await cluster.requestJSON("POST", "/users", { name: "trainee", role: "viewer", groups: ["*"], password: PASSWORD });
+  const page = await openTestPage(t, browser);
+  await page.goto(`${cluster.addresses[0]}/?cameras=1`);
+  await submitSignIn(page, "trainee", PASSWORD);
+  await new Tile(page, 1).waitForMark("live");
+  for (const key of ["t", "x", "Escape", "t"]) await page.keyboard.press(key);
+  await page.keyboard.type("2020-01-01T00:00:00Z\n");
+  await page.waitForFunction(() => /cameras=1&time=2020-01-01T00:00:(?!00)/.test(location.search));
+  await cluster.requestJSON("PATCH", "/users/trainee", { role: "supervisor" });
+  await page.getByRole("link", { name: "Administration" }).waitFor();
+});
+
 test("replay seeks, steps by one frame, and returns to live at 8×", async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster, "/?cameras=1");
@@ -196,6 +259,9 @@ test("the keyboard alone chooses a span, selects a range and bookmarks a moment"
   await page.keyboard.type("Suspect leaves\n");
   await page.getByRole("button", { name: /Bookmark · .* · Suspect leaves/ }).press("Enter");
   await new Tile(page, 1).waitForMark("replay");
+  await page.getByRole("button", { name: /Suspect leaves/ }).click();
+  await page.keyboard.press("Space");
+  await page.waitForFunction(() => location.search.includes("paused"));
 });
 
 test("a double click opens a camera, and a future time is refused", { skip: IS_FIREFOX && "its driver sends two single clicks" }, async (t) => {
@@ -218,11 +284,11 @@ test("every display size shows whole marks, names and times, and usable pictures
   const tile = new Tile(page, 1);
   await tile.locator.getByText("Unit 211").waitFor();
   await tile.locator.getByText(/\d\d:\d\d:\d\d/).waitFor();
-  for (const [width, height, minMarkSize] of [[390, 844, 11], [844, 390, 11], [1366, 768, 11], [3840, 2160, 22]]) {
+  for (const [width, height, minMarkSize] of [[390, 844, 11], [844, 390, 11], [768, 1024, 11], [1366, 768, 11], [3840, 2160, 22]]) {
     await page.setViewportSize({ width, height });
     await waitUntil(`the layout suits ${width}x${height}`, () => tile.locator.evaluate((element, minFontSize) => {
       const isWhole = (part) => part.scrollWidth <= part.clientWidth;
-      return [document.documentElement, ...element.querySelectorAll("h3, time, .mark")].every(isWhole)
+      return [...document.querySelectorAll("html, .controls"), ...element.querySelectorAll("h3, h3 span, time, .mark")].every(isWhole)
         && element.querySelector(".tile-picture").clientHeight >= 100
         && parseFloat(getComputedStyle(element.querySelector(".mark")).fontSize) >= minFontSize;
     }, minMarkSize));

@@ -10,10 +10,12 @@ const MAX_TILE_ZOOM = 12;
 const MARKUP_ADDRESS = "<b>1 Main Street</b>";
 const { stdout: redTile } = await runCommand("ffmpeg",
   ["-f", "lavfi", "-i", "color=0xff0000:256x256,format=rgb24", "-frames:v", "1", "-c:v", "png", "-f", "image2", "-"], { encoding: "buffer" });
+let failedQueryCount = 0;
 const mapServer = createServer((request, response) => {
   const { pathname, searchParams } = new URL(request.url, "http://localhost");
   const places = [MARKUP_ADDRESS, "2 Main Street"].map((name) => ({ display_name: name, lat: "39.83", lon: "-98.58" }));
-  if (pathname === "/search") response.end(JSON.stringify(places.filter((place) => place.display_name.includes(searchParams.get("q")))));
+  if (searchParams.get("q") === "Outage") response.writeHead(500).end(String(++failedQueryCount));
+  else if (pathname === "/search") response.end(JSON.stringify(places.filter((place) => place.display_name.includes(searchParams.get("q")))));
   else response.writeHead(Number(pathname.split("/")[1]) > MAX_TILE_ZOOM ? 404 : 200).end(redTile);
 });
 await once(mapServer.listen(0, "127.0.0.1"), "listening");
@@ -56,6 +58,9 @@ test("a click on a unit watches it, over tiles that come only through the cluste
 test("an address opens the nearest cameras", async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster);
+  await findPlace(page, "Outage");
+  await page.getByText("The address service did not answer.").waitFor();
+  assert.equal(failedQueryCount, 1);
   await findPlace(page, "Elm");
   await page.getByText("No address matches “Elm”.").waitFor();
   await findPlace(page, "-98.58, 39.83");

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { readdir, writeFile } from "node:fs/promises";
+import { readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
-import { Cluster, runCommand } from "./harness/cluster.js";
+import { launchBrowser, launchFirefox, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { Cluster } from "./harness/cluster.js";
+import { extractArchive, measurePeak, playReport } from "./harness/export-archive.js";
 import { encodeClip, hashFrames, measureSyncError, observeSignals, readSignals } from "./harness/sync-signal.js";
 import { Tile } from "./harness/tile.js";
 import { Uplink } from "./harness/uplink.js";
@@ -60,6 +61,24 @@ async function listenToCamera(t, name, ...flags) {
   return { cameraId, page, tile, takeSignals };
 }
 
+/** Exports the period in query, checks that Firefox and the tests' browser play it, and returns the path of its one MP4 file. */
+async function exportAndPlay(t, cameraId, query) {
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  const archive = join(cluster.directory, `export-${cameraId}.zip`);
+  await writeFile(archive, (await fetch(`${cluster.addresses[0]}/api/v1/export?camera=${cameraId}&${query}`, { headers })).body);
+  const directory = await extractArchive(archive);
+  const movies = (await readdir(directory)).filter((name) => name.endsWith(".mp4")).map((name) => join(directory, name));
+  assert.equal(movies.length, 1);
+  const firefox = await launchFirefox();
+  const pages = await Promise.all([browser, firefox].map((player) => openTestPage(t, player)));
+  t.after(() => firefox.close());
+  for (const page of pages) {
+    assert.deepEqual(await playReport(page, directory), { hasVideo: true, hasAudio: true });
+    assert.ok(await measurePeak(page, await readFile(movies[0])) > 0.3, "the beeps are audible");
+  }
+  return movies[0];
+}
+
 function assertInStep(t, description, signals) {
   const errorMs = measureSyncError(signals);
   t.diagnostic(`${description}: ${signals.beeps.length} beeps, ${errorMs} ms from their flashes`);
@@ -108,25 +127,20 @@ test("picture and sound stay live on a narrow link, and every main frame is expo
 
   await waitUntil("the main video is saved", async () =>
     (await cluster.requestJSON("GET", `/cameras/${cameraId}/timeline?${query}`)).ranges.every(({ state }) => state === "saved"));
-  const headers = { Authorization: `Bearer ${cluster.token}` };
-  const response = await fetch(`${cluster.addresses[0]}/api/v1/export?camera=${cameraId}&${query}`, { headers });
-  const directory = join(cluster.directory, "export");
-  await writeFile(`${directory}.zip`, response.body);
-  await runCommand("unzip", ["-j", `${directory}.zip`, "-d", directory]);
-  const movies = (await readdir(directory)).filter((name) => name.endsWith(".mp4")).map((name) => join(directory, name));
-  assert.equal(movies.length, 1);
-  const [exported, source] = await Promise.all([hashFrames(movies[0]), hashFrames(mainClip)]);
+  const movie = await exportAndPlay(t, cameraId, query);
+  const [exported, source] = await Promise.all([hashFrames(movie), hashFrames(mainClip)]);
   assert.ok(exported.length >= NARROW_DURATION_S * 30);
   assert.deepEqual(exported, exported.map((_, index) => source[(source.indexOf(exported[0]) + index) % source.length]));
-  assertInStep(t, "export", await readSignals(movies[0]));
+  assertInStep(t, "export", await readSignals(movie));
 });
 
 describe("with other cameras", () => {
   for (const [codec, sampleRate] of [["libopus", 48_000], ["pcm_mulaw", 8000]]) {
     test(`${codec} plays in step with the picture`, async (t) => {
       const { urls: [url] } = publishClips(t, codec, [lowClip], ["-c:a", codec, "-ar", sampleRate]);
-      const { takeSignals } = await listenToCamera(t, codec, "--source", url);
+      const { cameraId, takeSignals } = await listenToCamera(t, codec, "--source", url);
       assertInStep(t, codec, await takeSignals(5));
+      await exportAndPlay(t, cameraId, `start=${new Date(Date.now() - 3000).toISOString()}&end=${new Date().toISOString()}`);
     });
   }
 

@@ -3,7 +3,8 @@ import { startDownload } from "../lib/download.js";
 import { formatError, localizeTimes } from "../lib/format.js";
 import { requestJSON } from "../lib/request.js";
 import { createPeriodPreview, createTimeInput, parsePeriodInputs } from "../lib/typed-time.js";
-import { createActions, createButton, createHeading, createIncompleteWarnings, createRegion, createTable, createTime } from "./elements.js";
+import { createCameraSuggestions, findCamera } from "./camera-input.js";
+import { createButton, createCursorRegion, createHeading, createIncompleteWarnings, createTable, createTime } from "./elements.js";
 import { restoreFilters } from "./filters.js";
 import { createField, createSelect } from "./forms.js";
 
@@ -20,24 +21,19 @@ export function createAuditPage() {
   const since = createTimeInput();
   const until = createTimeInput();
   const saveFilters = restoreFilters({ text, actor, camera, action, since, until });
-  /** The cursor of each page up to the current one. */
-  let cursors = [""];
 
   const buildQuery = async () => {
     const { start, end } = await parsePeriodInputs(since, until);
+    await completeCameraName(camera);
     return new URLSearchParams({ text: text.value, actor: actor.value, action: action.value, camera_name: camera.value, since: start, until: end });
   };
-  const { element, refresh } = createRegion(async (signal) => {
+  const { element, showFirstPage } = createCursorRegion(async (cursor, signal) => {
     /** @type {{events: AuditEvent[], next?: string, action_labels: Record<string, string>, unreachable_nodes?: string[]}} */
-    const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursors.at(-1)}`, undefined, signal);
+    const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursor}`, undefined, signal);
     showActions(page.action_labels);
-    const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
-    const older = createButton("Older", () => showPage([...cursors, page.next ?? ""]));
-    newer.disabled = cursors.length === 1;
-    older.disabled = !page.next;
     const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
-    return [...createIncompleteWarnings(page.unreachable_nodes), createEventTable(page.events, page.action_labels, emptyText),
-      createActions(newer, older)];
+    const table = createEventTable(page.events, page.action_labels, emptyText);
+    return { content: [...createIncompleteWarnings(page.unreachable_nodes), table], next: page.next };
   });
 
   /** @param {Record<string, string>} labels */
@@ -47,17 +43,11 @@ export function createAuditPage() {
     action.value = selected;
   }
 
-  /** @param {string[]} newCursors */
-  function showPage(newCursors) {
-    cursors = newCursors;
-    refresh();
-  }
-
   /** @param {SubmitEvent} event */
   const onsubmit = (event) => {
     event.preventDefault();
     saveFilters();
-    showPage([""]);
+    showFirstPage();
   };
   return [
     createHeading("Audit log", "Who viewed, replayed, exported or changed what. Every node keeps a copy.",
@@ -66,9 +56,23 @@ export function createAuditPage() {
       createField("Text", text), createField("User", actor), createField("Camera", camera), createField("Action", action),
       createElement("div", { className: "row" }, createField("From", since), createField("To", until)),
       createElement("button", { className: "primary" }, "Search")),
-    createPeriodPreview(since, until),
+    createCameraSuggestions(camera), createPeriodPreview(since, until),
     element,
   ];
+}
+
+/**
+ * Replaces a unit number in input by its camera's name. A present or former name stays.
+ * @param {HTMLInputElement} input
+ */
+async function completeCameraName(input) {
+  const text = input.value.trim();
+  if (!text) return;
+  await requestJSON("GET", `/audit?${new URLSearchParams({ camera_name: text, limit: "1" })}`).catch(async (error) => {
+    if (error.status !== 404) throw error;
+    const { name } = await findCamera(text);
+    if (input.value.trim() === text) input.value = name;
+  });
 }
 
 /**

@@ -110,13 +110,3 @@ export function createCamerasPage({ isAdministrator }) {
     element,
   ];
 }
-
-/**
- * @param {string} name
- * @returns {Promise<number>}
- */
-export async function findCameraId(name) {
-  const { cameras } = await requestJSON("GET", `/cameras?${new URLSearchParams({ name })}`);
-  if (cameras.length === 0) throw new Error(`No camera in your groups is named “${name}”.`);
-  return cameras[0].id;
-}

@@ -50,7 +50,7 @@ export function createTime(time) {
 export function createTable(rows, emptyText, columns) {
   /** @param {Row} row */
   const createRow = (row) => createElement("tr", {},
-    ...Object.values(columns).map((createCell) => createElement("td", {}, createCell(row))));
+    ...Object.entries(columns).map(([heading, createCell]) => createElement("td", { "data-heading": heading }, createCell(row))));
   const table = createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)))),
     createElement("tbody", {}, ...rows.map(createRow)));
@@ -94,6 +94,31 @@ export function createPagedRegion(noun, loadPage) {
   }
 
   return { ...region, showFirstPage: () => showOffset(0) };
+}
+
+/**
+ * Returns a region that shows one page of a log, newest first, and the buttons for its neighbors.
+ * @param {(cursor: string, signal: AbortSignal) => Promise<{content: Node[], next?: string}>} loadPage
+ */
+export function createCursorRegion(loadPage) {
+  /** The cursor of each page up to the current one. */
+  let cursors = [""];
+  const region = createRegion(async (signal) => {
+    const { content, next = "" } = await loadPage(cursors[cursors.length - 1], signal);
+    const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
+    const older = createButton("Older", () => showPage([...cursors, next]));
+    newer.disabled = cursors.length === 1;
+    older.disabled = !next;
+    return [...content, createActions(newer, older)];
+  });
+
+  /** @param {string[]} newCursors */
+  function showPage(newCursors) {
+    cursors = newCursors;
+    region.refresh();
+  }
+
+  return { ...region, showFirstPage: () => showPage([""]) };
 }
 
 /**

@@ -5,7 +5,7 @@ import { describeMissingVideo } from "../lib/missing-video.js";
 import { requestJSON } from "../lib/request.js";
 import { parseRange } from "../lib/time-range.js";
 import { createPeriodPreview, createTimeInput, parsePeriodInputs, TIME_ZONE } from "../lib/typed-time.js";
-import { findCameraId } from "./cameras.js";
+import { createCameraSuggestions, findCamera } from "./camera-input.js";
 import { requestPolicyChange } from "./deletion.js";
 import { createActions, createButton, createHeading, createPagedRegion, createTable, createTime, PAGE_SIZE } from "./elements.js";
 import { restoreFilters } from "./filters.js";
@@ -37,20 +37,25 @@ export function createHoldsPage() {
   });
   search.oninput = saveFilters;
   return [
-    createHeading("Legal holds", "Held footage outlasts retention until its hold is released.", createButton("Add hold", () => openAddForm(refresh), "primary")),
+    createHeading("Legal holds", "Held footage outlasts retention until its hold is released.",
+      createButton("Add hold", () => openHoldForm({ start: getClusterTime() - DEFAULT_LENGTH_MS, end: getClusterTime() }, refresh), "primary")),
     createElement("div", { className: "row filters", oninput: showFirstPage }, createField("Search", search)),
     element,
   ];
 }
 
-/** @param {() => void} onChange */
-function openAddForm(onChange) {
+/**
+ * @param {import("../lib/time-range.js").TimeRange} initialRange
+ * @param {() => void} onChange
+ * @param {import("./camera-input.js").NamedCamera[]} [givenCameras] Without them, the form asks for names.
+ */
+export function openHoldForm(initialRange, onChange, givenCameras) {
   const caseNumber = createElement("input", { required: true });
   const names = createElement("textarea", { required: true, rows: 3 });
-  const [start, end] = [getClusterTime() - DEFAULT_LENGTH_MS, getClusterTime()].map(createTimeInput);
+  const [start, end] = [initialRange.start, initialRange.end].map(createTimeInput);
   const note = createElement("input");
   const submit = async () => {
-    const cameras = await Promise.all(splitList(names.value, "\n").map(findCameraId));
+    const cameras = (givenCameras ?? await Promise.all(splitList(names.value, "\n").map(findCamera))).map(({ id }) => id);
     const range = await parsePeriodInputs(start, end);
     if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
     const hold = await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
@@ -58,7 +63,10 @@ function openAddForm(onChange) {
     await warnOfMissingVideo(hold);
   };
   openForm({ title: "Add legal hold", submitText: "Add", submit },
-    createField("Case number", caseNumber), createField("Cameras", names, "One camera name per line."),
+    createField("Case number", caseNumber),
+    ...givenCameras
+      ? [createElement("p", {}, `Cameras: ${givenCameras.map(({ name }) => name).join(", ")}`)]
+      : [createField("Cameras", names, "One camera name or unit number per line."), createCameraSuggestions(names)],
     createElement("div", { className: "field-pair" }, createField(`Start (${TIME_ZONE})`, start), createField(`End (${TIME_ZONE})`, end)),
     createPeriodPreview(start, end), createField("Note (optional)", note));
 }
@@ -86,5 +94,6 @@ function openReleaseForm(hold, onChange) {
   const submit = () => requestPolicyChange({ method: "DELETE", path: `/holds/${encodeURIComponent(hold.id)}` }, onChange);
   openForm({ title: `Release a hold of case ${hold.case_number}`, submitText: "Release hold", isDestructive: true, submit },
     createElement("p", {}, `${hold.camera_names.join(", ")}, from ${formatDateTime(hold.start)} until ${formatDateTime(hold.end)}.`),
+    createElement("p", {}, `Added by ${hold.created_by}${hold.note ? `: “${hold.note}”` : "."}`),
     "Its footage is deleted permanently if it is past retention and no other hold covers it.");
 }

@@ -5,6 +5,7 @@ import { createAuditPage } from "./audit.js";
 import { createCamerasPage } from "./cameras.js";
 import { createClusterPage } from "./cluster.js";
 import { createHoldsPage } from "./holds.js";
+import { createIncidentsPage } from "./incidents.js";
 import { createModemsPage } from "./modems.js";
 import { createRetentionPage } from "./retention.js";
 import { createTokensPage } from "./tokens.js";
@@ -31,23 +32,27 @@ const PAGES = [
   { id: "modems", title: "Modems", role: "viewer", createPage: createModemsPage },
   { id: "account", title: "Your account", role: "viewer", createPage: createAccountPage },
 ];
+/** The header links to this page, which is shown without the list of the others. */
+const INCIDENTS_PAGE = { id: "incidents", title: "Incident log", createPage: createIncidentsPage };
 
 const session = await startShell();
 const pages = PAGES.filter((page) => ROLES_BY_RANK.indexOf(page.role) <= ROLES_BY_RANK.indexOf(session.user.role));
 const links = pages.map((page) => createElement("a", { href: `#${page.id}` }, page.title));
+const navigation = createElement("nav", { "aria-label": "Administration" }, ...links);
 const content = createElement("div", { className: "admin-page" });
 let pageController = new AbortController();
 
 function showPage() {
   pageController.abort();
   pageController = new AbortController();
-  const page = pages.find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? pages[0];
+  const page = [...pages, INCIDENTS_PAGE].find(({ id }) => location.hash.split("?")[0] === `#${id}`) ?? pages[0];
   for (const link of links) link.ariaCurrent = link.hash === `#${page.id}` ? "page" : null;
+  navigation.hidden = page === INCIDENTS_PAGE;
   document.title = `${page.title} · fieldcam`;
   content.replaceChildren(...page.createPage({ session, isAdministrator: session.user.role === "administrator",
     signal: pageController.signal }));
 }
 
-document.querySelector("main")?.append(createElement("nav", { "aria-label": "Administration" }, ...links), content);
+document.querySelector("main")?.append(navigation, content);
 addEventListener("hashchange", showPage);
 showPage();

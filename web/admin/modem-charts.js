@@ -1,5 +1,5 @@
 import { createElement, createSvgElement, setText } from "../lib/dom.js";
-import { formatDuration, formatTime } from "../lib/format.js";
+import { formatDateTime, formatDuration } from "../lib/format.js";
 
 /**
  * @typedef {"up_share" | "loss" | "rate_kbps" | "capacity_kbps" | "min_capacity_kbps" | "rtt_ms" | "max_rtt_ms"} Figure
@@ -9,8 +9,12 @@ import { formatDuration, formatTime } from "../lib/format.js";
  */
 
 const MS_PER_MINUTE = 60_000;
-/** How far from the pointer a minute is still selected, as a share of the chart's width. */
-const POINTER_TOLERANCE = 0.01;
+/** A pointer that moves fewer pixels than this has clicked and not dragged. */
+const DRAG_THRESHOLD = 10;
+const axisFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
+
+/** @param {number} time */
+const floorToMinute = (time) => Math.floor(time / MS_PER_MINUTE) * MS_PER_MINUTE;
 
 /** @param {number} share */
 const formatShare = (share) => `${(100 * share).toFixed(1)}%`;
@@ -38,21 +42,34 @@ const CHARTS = [
 /**
  * Returns the charts of one modem. Their legends show the minute under the pointer, or else the latest.
  * @param {Minute[]} allMinutes
- * @param {TimeRange} range
+ * @param {TimeRange} period Is extended to whole minutes.
+ * @param {(range: TimeRange) => void} onZoom Receives the range that the user has dragged across.
  */
-export function createModemCharts(allMinutes, range) {
-  const minutes = allMinutes.filter((minute) => Date.parse(minute.start) >= range.start);
+export function createModemCharts(allMinutes, period, onZoom) {
+  const range = { start: floorToMinute(period.start), end: floorToMinute(period.end - 1) + MS_PER_MINUTE };
+  const minutes = allMinutes.filter((minute) => range.start <= Date.parse(minute.start) && Date.parse(minute.start) < range.end);
   if (minutes.length === 0) return createElement("p", { className: "muted" }, "No report in this period.");
   const charts = CHARTS.map((chart) => createChart(chart, minutes.filter((minute) => hasFigure(minute, chart.lines[0][1])), range));
   const showMinute = (/** @type {Minute | undefined} */ minute) => charts.forEach((chart) => chart.showLegend(minute));
-  const length = range.end - range.start;
   for (const { plot } of charts) {
-    plot.onpointermove = plot.onpointerdown = (event) => {
+    const getPointerMinute = (/** @type {PointerEvent} */ { clientX }) => {
       const { left, width } = plot.getBoundingClientRect();
-      const time = range.start + length * (event.clientX - left) / width - MS_PER_MINUTE / 2;
-      const computeDistance = (/** @type {Minute} */ minute) => Math.abs(Date.parse(minute.start) - time);
-      const nearest = minutes.reduce((best, minute) => (computeDistance(minute) < computeDistance(best) ? minute : best));
-      showMinute(computeDistance(nearest) <= length * POINTER_TOLERANCE ? nearest : undefined);
+      return floorToMinute(Math.min(range.start + (range.end - range.start) * Math.max(clientX - left, 0) / (width - 1), range.end - 1));
+    };
+    const showPointerMinute = (/** @type {PointerEvent} */ event) => {
+      const time = getPointerMinute(event);
+      showMinute(minutes.find((minute) => Date.parse(minute.start) === time));
+    };
+    plot.onpointermove = showPointerMinute;
+    plot.onlostpointercapture = () => (plot.onpointerup = null);
+    plot.onpointerdown = (press) => {
+      showPointerMinute(press);
+      plot.setPointerCapture(press.pointerId);
+      plot.onpointerup = (release) => {
+        if (Math.abs(release.clientX - press.clientX) < DRAG_THRESHOLD) return;
+        const bounds = [press, release].map(getPointerMinute);
+        onZoom({ start: Math.min(...bounds), end: Math.max(...bounds) + MS_PER_MINUTE });
+      };
     };
   }
   showMinute(minutes.at(-1));
@@ -74,7 +91,7 @@ function createChart({ title, minScale, formatValue, lines }, minutes, range) {
       return `${isAdjacent ? "L" : "M"}${offsets[index]} ${1 - minute[figure] / scale}h1`;
     }).join(""),
   }));
-  const viewBox = `0 -0.02 ${(range.end - range.start) / MS_PER_MINUTE + 1} 1.04`;
+  const viewBox = `0 -0.02 ${(range.end - range.start) / MS_PER_MINUTE} 1.04`;
   const plot = createSvgElement("svg", { viewBox, preserveAspectRatio: "none", role: "img", "aria-label": title }, ...paths.toReversed());
   const time = createElement("span", { className: "muted" });
   const legends = lines.map((_, index) => createElement("span", { className: `line-${index}` }));
@@ -83,11 +100,11 @@ function createChart({ title, minScale, formatValue, lines }, minutes, range) {
     createElement("div", { className: "row" }, createElement("strong", {}, title), `0 to ${formatValue(scale)}`),
     createElement("small", { className: "row" }, time, ...legends),
     plot,
-    createElement("small", { className: "axis muted" }, ...axisTimes.map((axisTime) => createElement("span", {}, formatTime(axisTime)))));
+    createElement("small", { className: "axis muted" }, ...axisTimes.map((axisTime) => createElement("span", {}, axisFormat.format(axisTime)))));
 
   /** @param {Minute | undefined} minute */
   const showLegend = (minute) => {
-    setText(time, minute ? formatTime(Date.parse(minute.start)) : "No data");
+    setText(time, minute ? formatDateTime(minute.start) : "No data");
     lines.forEach(([label, figure], index) =>
       setText(legends[index], minute && hasFigure(minute, figure) ? `${label} ${formatValue(minute[figure])}` : ""));
   };

@@ -67,19 +67,32 @@ function createUsagePage() {
 function createHistoryPage(cameraId) {
   const hours = createSelect({ 1: "Last hour", 6: "Last 6 hours", 24: "Last 24 hours" }, "24");
   hours.ariaLabel = "Period";
+  const zoom = createElement("input", { type: "hidden" });
+  const saveFilters = restoreFilters({ camera: createElement("input", { type: "hidden" }), hours, zoom });
+  const zoomOutButton = createButton("Zoom out", () => setZoom(undefined));
   const { element, refresh } = createRegion(async (signal) => {
     const [camera, history] = await Promise.all(["", "/modems"]
       .map((suffix) => requestJSON("GET", `/cameras/${cameraId}${suffix}`, undefined, signal)));
-    const range = { start: getClusterTime() - Number(hours.value) * MS_PER_HOUR, end: getClusterTime() };
+    const [start, end] = zoom.value.split("-").map(Number);
+    const range = start < end ? { start, end } : { start: getClusterTime() - Number(hours.value) * MS_PER_HOUR, end: getClusterTime() };
+    zoomOutButton.disabled = !zoom.value;
     const sections = history.modems.map((/** @type {ModemHistory} */ modem) => createElement("section", { className: "stack" },
       createElement("h2", {}, `${camera.name}: ${modem.name}`),
-      createModemCharts(modem.minutes, range),
+      createModemCharts(modem.minutes, range, setZoom),
       createTable(modem.months.toReversed(), "The agent has reported no byte counts.",
         { Month: (usage) => usage.month, ...BYTE_COLUMNS })));
     const placeholder = createElement("p", { className: "muted" }, `${camera.name} has not reported any modem.`);
     return [...createIncompleteWarnings(history.unreachable_nodes), ...sections.length > 0 ? sections : [placeholder]];
   });
-  hours.oninput = refresh;
-  const description = "Time without contact counts as down. Point at a chart for the figures of one minute.";
+
+  /** @param {import("../lib/time-range.js").TimeRange | undefined} range */
+  function setZoom(range) {
+    zoom.value = range ? `${range.start}-${range.end}` : "";
+    saveFilters();
+    refresh();
+  }
+
+  hours.oninput = () => setZoom(undefined);
+  const description = "Time without contact counts as down. Point at a chart for the figures of one minute. Drag across it to zoom in.";
   return [createHeading("Modem history", description, hours, createButton("Refresh", refresh)), element];
 }

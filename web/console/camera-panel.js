@@ -1,4 +1,5 @@
 import { hasOpenAlert } from "../lib/alerts.js";
+import { setCameraName } from "../lib/camera-name.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatBytes, formatCount, formatDistance } from "../lib/format.js";
 import { createIconButton } from "../lib/icons.js";
@@ -128,7 +129,7 @@ export class CameraPanel {
     row.ariaSelected = String(this.#layout.cameraIds.includes(camera.id));
     row.setAttribute("title", `${camera.name}\n${cause}`.trim());
     row.replaceChildren(
-      createElement("strong", { className: "truncate" }, camera.name),
+      setCameraName(createElement("strong"), camera.name),
       createElement("span", { className: "camera-state", "data-state": camera.state }, label),
       createElement("small", { className: "truncate muted" },
         hasOpenAlert(camera.id) && createElement("span", { className: "alert-badge" }, "Alert"), details.filter(Boolean).join(" · ")));

@@ -1,8 +1,10 @@
 // Everything that a button or a key can do, each defined once.
 import { openBookmarkForm } from "../lib/bookmark.js";
+import { getClusterTime } from "../lib/clock.js";
 import { showToast } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
 import { describeFixAge, selectNearest } from "./camera-state.js";
+import { focusTimeInput } from "./controls.js";
 import { openExportDialog } from "./export-dialog.js";
 import { toggleFullScreen } from "./full-screen.js";
 import { FrameStepper } from "./frame-stepper.js";
@@ -25,6 +27,8 @@ import { createViewLink } from "./view-url.js";
 const NEAREST_CAMERA_COUNT = 3;
 /** A pause stops at the selected feed's picture, unless that is more than this behind the wall. */
 const MAX_PAUSE_OFFSET_MS = 5000;
+/** With no selection on the timeline, an export extends this far to both sides of the wall's time. */
+const EXPORT_MARGIN_MS = 60_000;
 
 /**
  * @param {Model} model
@@ -92,7 +96,9 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     exportVideo: defineCommand("Export video", "e", () => {
       if (!canExport) throw new Error("Exporting needs the supervisor role. Copy the link and send it to a supervisor.");
       if (layout.cameraIds.length === 0) throw new Error("Add the cameras to export to the wall first.");
-      openExportDialog(model, timeline.selection);
+      const time = model.playback.getTime();
+      openExportDialog(layout.cameraIds.map((id) => ({ id, name: directory.getName(id) })),
+        timeline.selection ?? { start: time - EXPORT_MARGIN_MS, end: Math.min(time + EXPORT_MARGIN_MS, getClusterTime()) });
     }),
   };
 }
@@ -127,6 +133,7 @@ function createPlaybackCommands({ playback, layout }, { wall }) {
     stepForward: defineCommand("Next frame", ".", () => stepFrame(1)),
     decreaseSpeed: defineCommand("Slower", "-", () => changeSpeed(-1)),
     increaseSpeed: defineCommand("Faster", "+", () => changeSpeed(1)),
+    focusTime: defineCommand("Go to a time", "t", focusTimeInput),
     returnToLive: defineCommand("Back to live", "l", () => playback.returnToLive()),
   };
 }

@@ -3,7 +3,7 @@ import { createElement, showToast } from "../lib/dom.js";
 import { formatDateTime, formatError } from "../lib/format.js";
 import { createIcon, createIconButton } from "../lib/icons.js";
 import { createTimeInput, parseTimeInput, setTimeInput } from "../lib/typed-time.js";
-import { blurAfterMouseChoice, formatKey } from "./keyboard.js";
+import { blurAfterMouseChoice, blurAfterMouseClick, formatKey } from "./keyboard.js";
 import { SPEEDS } from "./playback.js";
 
 const TIME_INPUT_INTERVAL_MS = 250;
@@ -18,8 +18,7 @@ const MAX_CLOCK_ERROR_MS = 2000;
 export function createCommandButton(icon, { label, key, run }, text) {
   const button = createIconButton(icon, label, run, text);
   button.title = `${label} (${formatKey(key)})`;
-  // After a mouse click, Space must pause the video and not press this button again.
-  button.addEventListener("click", (event) => event.detail > 0 && button.blur());
+  blurAfterMouseClick(button);
   return button;
 }
 
@@ -57,6 +56,10 @@ export function createControls({ playback }, commands) {
       createCommandButton("fullscreen", commands.toggleWallFullscreen), createCommandButton("keyboard", commands.showHelp)));
 }
 
+export function focusTimeInput() {
+  /** @type {HTMLElement} */ (document.querySelector(".time-form input")).focus();
+}
+
 /**
  * Returns a form that shows the wall's time until the user edits it, and seeks on submission.
  * @param {import("./playback.js").Playback} playback
@@ -65,6 +68,15 @@ function createTimeForm(playback) {
   const input = Object.assign(createTimeInput(), { required: true, ariaLabel: "Local date and time" });
   const button = createElement("button", { title: "Replay from this time" }, "Go");
   const form = createElement("form", { className: "time-form" }, input, button);
+  input.onfocus = () => input.select();
+  input.onmousedown = (event) => {
+    if (document.activeElement === input) return;
+    event.preventDefault(); // The default action would replace the selection by a caret.
+    input.focus();
+  };
+  input.onkeydown = (event) => {
+    if (event.key === "Escape") input.blur();
+  };
   form.onsubmit = async (event) => {
     event.preventDefault();
     try {

@@ -1,39 +1,38 @@
+import { setCameraName } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, openDialog, showToast } from "../lib/dom.js";
 import { startDownload } from "../lib/download.js";
 import { formatBytes, formatError } from "../lib/format.js";
 import { describeMissingVideo } from "../lib/missing-video.js";
+import { requestJSON } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
 import { createPeriodPreview, createTimeInput, parsePeriodInputs, TIME_ZONE } from "../lib/typed-time.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
 
-/** With no selection on the timeline, the range extends this far to both sides of the wall's time. */
-const DEFAULT_MARGIN_MS = 60_000;
-
 /**
- * Opens the form that downloads the wall's cameras as a signed archive.
- * @param {import("./console.js").Model} model
- * @param {TimeRange | undefined} selection
+ * Opens the form that downloads the footage of cameras as a signed archive.
+ * @param {{id: number, name: string}[]} cameras
+ * @param {TimeRange} initialRange
  */
-export function openExportDialog({ directory, layout, playback }, selection) {
-  const start = createTimeInput(selection?.start ?? playback.getTime() - DEFAULT_MARGIN_MS);
-  const end = createTimeInput(selection?.end ?? Math.min(playback.getTime() + DEFAULT_MARGIN_MS, getClusterTime()));
-  const checkboxes = layout.cameraIds.map((id) => createElement("input", { type: "checkbox", value: String(id), checked: true }));
+export function openExportDialog(cameras, initialRange) {
+  const [start, end] = [initialRange.start, initialRange.end].map(createTimeInput);
+  const checkboxes = cameras.map(({ id }) => createElement("input", { type: "checkbox", value: String(id), checked: true }));
+  const includeAudio = createElement("input", { type: "checkbox", checked: true });
   const caseNumber = createElement("input", { autocomplete: "off" });
   const errorText = createElement("p", { className: "error", role: "alert" });
   const missingList = createElement("div", { className: "missing-video", role: "status", hidden: true });
   const submitButton = createElement("button", { className: "primary" }, "Download");
   const form = createElement("form", { className: "stack" },
     createElement("fieldset", { className: "columns" }, createElement("legend", {}, "Cameras"),
-      ...checkboxes.map((checkbox) => createElement("label", { className: "inline" },
-        checkbox, createElement("span", { className: "truncate" }, directory.getName(Number(checkbox.value)))))),
+      ...checkboxes.map((checkbox, index) => createElement("label", { className: "inline" },
+        checkbox, setCameraName(createElement("span"), cameras[index].name)))),
     createElement("div", { className: "columns" },
       createElement("label", {}, `Start (${TIME_ZONE})`, start), createElement("label", {}, "End", end)),
     createPeriodPreview(start, end),
     createElement("label", {}, "Case number (optional)", caseNumber),
-    createElement("p", { className: "muted" },
-      "The ZIP file has one MP4 per camera and a signed manifest of hashes, capture times and gaps. The export is recorded in the audit log."),
+    createElement("label", { className: "inline" }, includeAudio, "Include sound"),
+    createHandoverHelp(),
     missingList, errorText,
     createElement("div", { className: "actions" }, createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel"), submitButton));
   /** @type {HTMLDialogElement} */
@@ -42,7 +41,7 @@ export function openExportDialog({ directory, layout, playback }, selection) {
   /** Shows what is missing, and reports whether the user has already seen that for this request. */
   const confirmMissingVideo = async (/** @type {number[]} */ cameraIds, /** @type {TimeRange} */ range) => {
     if (!missingList.hidden) return true;
-    const sentences = await describeMissingVideo(cameraIds.map((id) => ({ id, name: directory.getName(id) })), range);
+    const sentences = await describeMissingVideo(cameras.filter(({ id }) => cameraIds.includes(id)), range);
     showMissingVideo(sentences);
     return sentences.length === 0;
   };
@@ -61,6 +60,8 @@ export function openExportDialog({ directory, layout, playback }, selection) {
     if (cameraIds.length === 0) throw new Error("Select at least one camera.");
     const query = encodeRange(range);
     for (const id of cameraIds) query.append("camera", String(id));
+    query.set("zone", TIME_ZONE);
+    if (!includeAudio.checked) query.set("omit_audio", "true");
     if (caseNumber.value.trim()) query.set("case_number", caseNumber.value.trim());
     if (!await confirmMissingVideo(cameraIds, range) || !dialog.open) return;
     await downloadExport(query);
@@ -73,6 +74,16 @@ export function openExportDialog({ directory, layout, playback }, selection) {
     submitButton.disabled = false;
     submitButton.focus();
   };
+}
+
+function createHandoverHelp() {
+  const fingerprint = createElement("code");
+  const ontoggle = async () => (fingerprint.textContent = await requestJSON("GET", "/export-key").then((key) => key.fingerprint, formatError));
+  return createElement("div", { className: "muted" },
+    "The ZIP file has the videos and a signed, printable report of times, gaps and events. The export is recorded in the audit log.",
+    createElement("details", { ontoggle }, createElement("summary", {}, "How a recipient verifies it"),
+      createElement("p", {}, "Give them ", createElement("a", { href: "/fieldcam-verify.html", download: "" }, "the verification page"),
+        " and this key fingerprint, separately from the ZIP file:"), fingerprint));
 }
 
 /** @param {URLSearchParams} query */

@@ -48,3 +48,11 @@ export function blurAfterMouseChoice(select) {
   select.addEventListener("keydown", () => (isMouse = false));
   select.addEventListener("change", () => isMouse && select.blur());
 }
+
+/**
+ * After a mouse click, Space must pause the video and not press button again.
+ * @param {HTMLButtonElement} button
+ */
+export function blurAfterMouseClick(button) {
+  button.addEventListener("click", (event) => event.detail > 0 && button.blur());
+}

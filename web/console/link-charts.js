@@ -21,14 +21,16 @@ export class LinkCharts {
   /** @type {Sample[]} */
   #samples = [];
   #controller = new AbortController();
+  #rows = createElement("div");
 
   /** @param {number} cameraId */
   constructor(cameraId) {
     const { signal } = this.#controller;
+    this.element.append(this.#rows, createElement("a", { href: `/admin/#modems?camera=${cameraId}` }, "Modem history"));
     pollRepeatedly(async () => this.#addSample(await requestJSON("GET", `/cameras/${cameraId}`, undefined, signal)), {
       signal,
       getIntervalMs: () => POLL_INTERVAL_MS,
-      onError: (error) => this.element.replaceChildren(createElement("p", { className: "error" }, formatError(error))),
+      onError: (error) => this.#rows.replaceChildren(createElement("p", { className: "error" }, formatError(error))),
     });
   }
 
@@ -46,7 +48,7 @@ export class LinkCharts {
     const scaleKbps = Math.max(MIN_SCALE_KBPS, ...allModems.flatMap((modem) => [modem.rate_kbps, modem.estimate_kbps]));
     const backlogs = this.#samples.map((sample) => sample.backlog_bytes ?? 0);
     const backlogNote = isConnected(camera) ? "to upload" : "at last contact";
-    this.element.replaceChildren(
+    this.#rows.replaceChildren(
       ...modems.map((modem) => this.#createModemRow(modem, scaleKbps)),
       createRow("Backlog", createChart("Upload backlog", Math.max(MIN_SCALE_BYTES, ...backlogs), { backlog: backlogs }),
         formatBytes(camera.backlog_bytes ?? 0), camera.spool_full ? "storage full" : backlogNote));

@@ -1,4 +1,5 @@
 import { hasOpenAlert } from "../lib/alerts.js";
+import { setCameraName } from "../lib/camera-name.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
@@ -45,7 +46,7 @@ export class Tile {
   #alertBadge = createElement("span", { className: "alert-badge", hidden: true }, "Alert");
   #soundButton;
   #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
-  #name = createElement("h3", { className: "truncate" });
+  #name = createElement("h3");
   #warning = createElement("p", { className: "tile-warning" });
   #time = createElement("time", { className: "truncate" });
   #provisional = createElement("strong", { className: "provisional", hidden: true }, "Unapproved device");
@@ -86,13 +87,14 @@ export class Tile {
   }
 
   followPlayback() {
-    const { seekCount, audibleId } = this.#model.playback;
+    const { seekCount, audibleId, speed } = this.#model.playback;
     if (this.#seekCount !== seekCount) {
       this.#seekCount = seekCount;
       this.#reopenFeed();
     }
     const isAudible = audibleId === this.#cameraId;
-    if (this.#soundButton.ariaPressed !== String(isAudible)) this.#soundButton.ariaPressed = String(isAudible);
+    const pressedState = isAudible && speed !== 1 ? "mixed" : String(isAudible);
+    if (this.#soundButton.ariaPressed !== pressedState) this.#soundButton.ariaPressed = pressedState;
     this.#feed.followPlayback(isAudible);
   }
 
@@ -107,10 +109,12 @@ export class Tile {
     this.#provisional.toggleAttribute("hidden", !picture?.isProvisional);
     this.#quality.toggleAttribute("hidden", !picture?.isLowRate);
     this.#alertBadge.toggleAttribute("hidden", !hasOpenAlert(this.#cameraId));
-    setText(this.#mark, mark);
-    setText(this.#name, this.#model.directory.getName(this.#cameraId));
-    const cause = warning && mark !== "replay" ? describeCause(this.#model.directory.getCamera(this.#cameraId)) : "";
-    setText(this.#warning, `${cause}\n${warning}`.trim());
+    const camera = this.#model.directory.getCamera(this.#cameraId);
+    const isRevoked = mark === "offline" && camera?.state === "revoked";
+    setText(this.#mark, isRevoked ? "revoked" : mark);
+    setCameraName(this.#name, this.#model.directory.getName(this.#cameraId));
+    const cause = warning && mark !== "replay" ? describeCause(camera) : "";
+    setText(this.#warning, isRevoked ? "Its key was revoked" : `${cause}\n${warning}`.trim());
     setText(this.#time, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
     setText(this.#detail, detail);
   }

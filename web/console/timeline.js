@@ -1,4 +1,5 @@
 import { pollRepeatedly } from "../lib/async.js";
+import { setCameraName } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatDateTime, formatDuration, formatError, formatTime } from "../lib/format.js";
@@ -6,7 +7,7 @@ import { requestJSON } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
 import { describeCause } from "./camera-state.js";
 import { RECORDING_STATE_LABELS } from "./feeds.js";
-import { blurAfterMouseChoice } from "./keyboard.js";
+import { blurAfterMouseChoice, blurAfterMouseClick } from "./keyboard.js";
 import { listTicks, SCALES } from "./timeline-axis.js";
 
 /** @import { TimeRange } from "../lib/time-range.js" */
@@ -36,7 +37,7 @@ export class Timeline {
   #pollController = new AbortController();
   /** @type {PointerEvent | undefined} */
   #dragStart;
-  #title = createElement("strong", { className: "truncate" });
+  #title = createElement("strong");
   #hint = createElement("span", { className: "timeline-hint truncate muted" }, HINT);
   #legend = createElement("div", { className: "timeline-legend" });
   #ranges = createElement("div", { className: "timeline-ranges" });
@@ -80,7 +81,7 @@ export class Timeline {
     // The range stays while the pointer is down, so that a drag means the times that the user saw.
     if (!this.#dragStart && (time < this.#visible.start || time > this.#visible.end)) this.#moveVisibleRange();
     else if (hasCameraChanged) this.restartPolling();
-    setText(this.#title, this.#cameraId ? directory.getName(this.#cameraId) : "No camera selected");
+    setCameraName(this.#title, this.#cameraId ? directory.getName(this.#cameraId) : "No camera selected");
     this.#positionElement(this.#playhead, time);
     this.#track.ariaValueText = playback.position === undefined ? "Live" : formatTime(time);
   }
@@ -134,6 +135,7 @@ export class Timeline {
     this.#events.replaceChildren(...events.map(({ time, kind, text }) => {
       const title = [kind === "alert" ? "Alert" : "Bookmark", formatDateTime(time), text].filter(Boolean).join(" · ");
       const button = createElement("button", { title, "data-kind": kind, onclick: () => this.#model.playback.seekTo(Date.parse(time)) });
+      blurAfterMouseClick(button);
       return this.#positionElement(button, Date.parse(time));
     }));
   }

@@ -1,10 +1,12 @@
 // The view in the URL: ?cameras=3,1,7&enlarged=3&time=2030-01-02T03:04:05.678Z&paused
 import { raceAddresses } from "../lib/async.js";
 import { getAddresses } from "../lib/request.js";
+import { saveViewUrl } from "../lib/saved-view.js";
 
 /** @import { Model } from "./console.js" */
 
 const MAX_CAMERA_ID = 2 ** 32 - 1;
+const REPLAY_UPDATE_INTERVAL_MS = 1000;
 /** Browsers allow a write to the clipboard for about 5 s after a click. */
 const PROBE_OPTIONS = { delayMs: 300, timeoutMs: 2000 };
 
@@ -53,9 +55,17 @@ export function bindUrl(model) {
   const cameraIds = (parameters.get("cameras") ?? "").split(",").map(Number).filter((id) => Number.isInteger(id) && id > 0 && id <= MAX_CAMERA_ID);
   layout.update({ cameraIds, enlargedId: Number(parameters.get("enlarged")) });
 
-  const updateUrl = () => history.replaceState(null, "", formatViewUrl(model));
+  // A replay from the incident log does not replace the wall to which the user returns, until its cameras change.
+  const incidentCameras = location.hash === "#incident" && String(layout.cameraIds);
+  const saveView = () => String(layout.cameraIds) !== incidentCameras && saveViewUrl(formatViewUrl(model));
+  const updateUrl = () => {
+    history.replaceState(null, "", formatViewUrl(model));
+    saveView();
+  };
+  saveView();
   layout.addObserver(updateUrl);
-  // Browsers limit the rate of history updates, so a running replay is recorded only when it starts.
+  // Browsers limit the rate of history updates, so a running replay is recorded when it starts and then at intervals.
+  setInterval(() => playback.position !== undefined && !playback.isPaused && updateUrl(), REPLAY_UPDATE_INTERVAL_MS);
   let recordedSeekCount = -1;
   playback.addObserver(() => {
     if (playback.isPaused || playback.seekCount !== recordedSeekCount) updateUrl();

@@ -9,6 +9,8 @@ const PICTURE_ASPECT_RATIO = 16 / 9;
 const TILE_BARS_HEIGHT_REM = 4.2;
 /** The least width that holds a mark and a name. A wall of more tiles scrolls. */
 const MIN_TILE_WIDTH_REM = 13;
+/** Beside an enlarged tile, the name may go below the mark. */
+const MIN_SMALL_TILE_WIDTH_REM = 8;
 /** Square grids for a wall with one enlarged tile: their size, and the cells that tile spans. */
 const ENLARGED_GRIDS = [{ size: 3, span: 2 }, { size: 4, span: 3 }, { size: 5, span: 3 }];
 
@@ -72,13 +74,23 @@ export class Wall {
 
   #arrangeGrid() {
     const tileCount = Math.max(this.#tiles.size, 1);
-    const enlargedGrid = this.#model.layout.enlargedId && tileCount > 1 && ENLARGED_GRIDS.find(({ size, span }) => size ** 2 - span ** 2 + 1 >= tileCount);
+    const enlargedGrid = this.#model.layout.enlargedId && tileCount > 1 && chooseEnlargedGrid(tileCount, this.element.clientWidth);
     const columnCount = enlargedGrid ? enlargedGrid.size : chooseColumnCount(tileCount, this.element.getBoundingClientRect());
     const span = enlargedGrid ? enlargedGrid.span : 1;
     this.element.style.setProperty("--column-count", String(columnCount));
     this.element.style.setProperty("--row-count", String(Math.max(span, Math.ceil((tileCount - 1 + span ** 2) / columnCount))));
     this.element.style.setProperty("--enlarged-span", String(span));
   }
+}
+
+/**
+ * Returns the smallest grid that holds tileCount tiles, or else the largest that fits into width.
+ * @param {number} tileCount
+ * @param {number} width
+ */
+function chooseEnlargedGrid(tileCount, width) {
+  const grids = ENLARGED_GRIDS.filter(({ size }, index) => index === 0 || width / size >= convertRem(MIN_SMALL_TILE_WIDTH_REM));
+  return grids.find(({ size, span }) => size ** 2 - span ** 2 + 1 >= tileCount) ?? grids.at(-1);
 }
 
 /**

@@ -7,8 +7,11 @@ import { learnAddresses, requestJSON } from "./request.js";
 
 const POLL_INTERVAL_MS = 2000;
 
-/** Returns the banner of cluster alarms. Its polls also refresh the node addresses and cluster time. */
-export function createAlarmBanner() {
+/**
+ * Returns the banner of cluster alarms. Its polls also refresh the node addresses and cluster time.
+ * @param {string} pageRole The page reloads once the user has another role and no dialog is open.
+ */
+export function createAlarmBanner(pageRole) {
   const banner = createElement("div", { className: "alarms", role: "alert" });
   /** @param {string[]} messages */
   const showMessages = (messages) => {
@@ -17,8 +20,9 @@ export function createAlarmBanner() {
   };
   pollRepeatedly(async () => {
     const requestedAt = readClock();
-    /** @type {{alarms: {message: string}[] | null, addresses: string[], time: string}} */
-    const { alarms, addresses, time } = await requestJSON("GET", "/alarms");
+    /** @type {{alarms: {message: string}[] | null, addresses: string[], time: string, role?: string}} */
+    const { alarms, addresses, time, role = pageRole } = await requestJSON("GET", "/alarms");
+    if (role !== pageRole && !document.querySelector("dialog[open]")) location.reload();
     learnAddresses(addresses);
     adjustClusterTime(Date.parse(time), requestedAt);
     showMessages((alarms ?? []).map((alarm) => alarm.message));

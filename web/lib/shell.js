@@ -5,6 +5,7 @@ import { createElement, setText } from "./dom.js";
 import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
 import { learnAddresses, signOut } from "./request.js";
+import { getSavedViewUrl } from "./saved-view.js";
 import { createBrand, obtainSession, showCard } from "./sign-in.js";
 
 const CLOCK_INTERVAL_MS = 250;
@@ -22,7 +23,8 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
-  document.body.prepend(...createAlertBanners(session.user), createHeader(session.user), createAlarmBanner(), startFailoverChecks());
+  document.body.prepend(...createAlertBanners(session.user), createHeader(session.user),
+    createAlarmBanner(session.user.role), startFailoverChecks());
   document.querySelector("main")?.removeAttribute("hidden");
   return session;
 }
@@ -33,20 +35,36 @@ function createHeader(user) {
   setInterval(() => setText(clock, formatTime(getClusterTime())), CLOCK_INTERVAL_MS);
   return createElement("header", { className: "app-header" },
     createBrand(),
-    createElement("nav", { className: "tabs", "aria-label": "Main" },
-      createPageLink("/", "Video wall"), user.role !== "viewer" && createPageLink("/admin/", "Administration")),
+    createTabs(user.role),
     clock,
     createElement("a", { href: "/admin/#account", className: "account-link", title: "Account" }, `${user.name} · ${user.role}`),
     createElement("button", { onclick: signOut }, "Sign out"));
 }
 
+/** @param {string} role */
+function createTabs(role) {
+  const wall = createPageLink("/", "Video wall", "Wall");
+  const incidents = createPageLink("/admin/#incidents", "Incident log", "Incidents");
+  const other = role === "viewer" ? createPageLink("/admin/#modems", "Modem use", "Modems") : createPageLink("/admin/", "Administration", "Admin");
+  const updateLinks = () => {
+    const adminLink = location.hash.split("?")[0] === incidents.hash ? incidents : other;
+    const current = location.pathname === "/" ? wall : adminLink;
+    for (const link of [wall, incidents, other]) link.ariaCurrent = link === current ? "page" : "false";
+    if (current !== wall) wall.href = getSavedViewUrl();
+  };
+  for (const type of ["hashchange", "pageshow"]) addEventListener(type, updateLinks);
+  updateLinks();
+  return createElement("nav", { className: "tabs", "aria-label": "Main" }, wall, incidents, other);
+}
+
 /**
  * @param {string} href
  * @param {string} text
+ * @param {string} shortText Replaces text on a phone.
  */
-function createPageLink(href, text) {
-  const isCurrent = location.pathname === href;
+function createPageLink(href, text, shortText) {
+  const link = createElement("a", { href, "data-short-text": shortText }, createElement("span", {}, text));
   // Following the link of the current page would drop the state that its URL holds.
-  const onclick = (/** @type {MouseEvent} */ event) => !isCurrent || event.ctrlKey || event.metaKey || event.shiftKey;
-  return createElement("a", { href, onclick, "aria-current": isCurrent ? "page" : "false" }, text);
+  link.onclick = (event) => link.ariaCurrent !== "page" || event.ctrlKey || event.metaKey || event.shiftKey;
+  return link;
 }

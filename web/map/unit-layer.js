@@ -1,4 +1,5 @@
 import { hasOpenAlert } from "../lib/alerts.js";
+import { shortenName } from "../lib/camera-name.js";
 import { measureDistance } from "./gestures.js";
 
 /**
@@ -49,11 +50,12 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
       else context.fillRect(point.x - radius, point.y - radius, 2 * radius, 2 * radius);
     }
   }
-  context.strokeStyle = getColor("text");
   for (const { x, y } of watched.map((unit) => viewport.toScreen(unit))) {
     context.beginPath();
     context.arc(x, y, fontSize, 0, 2 * Math.PI);
-    context.stroke();
+    // A light ring on a wider dark one shows on any tile.
+    Object.assign(context, { strokeStyle: getColor("background"), lineWidth: fontSize / 2.5 }).stroke();
+    Object.assign(context, { strokeStyle: getColor("text"), lineWidth: fontSize / 8 }).stroke();
   }
 }
 
@@ -93,7 +95,7 @@ function drawLabels(context, viewport, { fontSize, getColor }, units) {
   const boxes = [];
   for (const unit of units) {
     const { x, y } = viewport.toScreen(unit);
-    const name = unit.name.length > MAX_LABEL_LENGTH ? `${unit.name.slice(0, MAX_LABEL_LENGTH)}…` : unit.name;
+    const name = shortenName(unit.name, MAX_LABEL_LENGTH);
     const text = unit.fixAge ? `${name}, ${unit.fixAge}` : name;
     const width = context.measureText(text).width + 2 * padding;
     const offset = fontSize + padding;

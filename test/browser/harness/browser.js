@@ -24,9 +24,13 @@ function findProgram(variable, names) {
   return path;
 }
 
+export function launchFirefox() {
+  return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("FIREFOX", ["firefox-esr", "firefox"]) });
+}
+
 /** flags apply to Chromium. */
 export function launchBrowser(flags = []) {
-  if (IS_FIREFOX) return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("FIREFOX", ["firefox-esr", "firefox"]) });
+  if (IS_FIREFOX) return launchFirefox();
   const executablePath = findProgram("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]);
   return chromium.launch({ executablePath, args: ["--disable-gpu", ...flags] });
 }

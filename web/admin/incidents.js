@@ -1,0 +1,102 @@
+import { openExportDialog } from "../console/export-dialog.js";
+import { getClusterTime } from "../lib/clock.js";
+import { createElement } from "../lib/dom.js";
+import { requestJSON } from "../lib/request.js";
+import { createPeriodPreview, createTimeInput, parsePeriodInputs } from "../lib/typed-time.js";
+import { createCameraSuggestions, findCameras } from "./camera-input.js";
+import {
+  createActions, createBadge, createButton, createCursorRegion, createHeading, createIncompleteWarnings, createTable, createTime,
+} from "./elements.js";
+import { restoreFilters } from "./filters.js";
+import { createField, createSelect } from "./forms.js";
+import { openHoldForm } from "./holds.js";
+
+/**
+ * @typedef {Record<"id" | "time" | "kind" | "camera_name", string> & {camera: number, footage_expired?: boolean, hold_cases?: string[]}
+ *   & Partial<Record<"text" | "created_by" | "acknowledged_by" | "acknowledged_at" | "press_id", string>>} IncidentEvent
+ */
+
+/** A hold or an export starts with this much footage on either side of its event. */
+const MARGIN_MS = 300_000;
+
+/** @param {import("./main.js").PageContext} context */
+export function createIncidentsPage({ session }) {
+  const text = createElement("input", { type: "search", placeholder: "Words of a note, unit or author" });
+  const unit = createElement("input", { type: "text", autocomplete: "off" });
+  const kind = createSelect({ "": "All", alert: "Alerts", bookmark: "Bookmarks" });
+  const since = createTimeInput();
+  const until = createTimeInput();
+  const saveFilters = restoreFilters({ text, unit, kind, since, until });
+  const { element, refresh, showFirstPage } = createCursorRegion(async (before, signal) => {
+    const { start, end } = await parsePeriodInputs(since, until);
+    const query = new URLSearchParams({ text: text.value, kind: kind.value, since: start, until: end, before });
+    for (const { id } of unit.value.trim() ? await findCameras(unit.value.trim()) : []) query.append("camera", String(id));
+    /** @type {{events: IncidentEvent[], next?: string, unreachable_nodes?: string[], indexing?: boolean}} */
+    const page = await requestJSON("GET", `/events?${query}`, undefined, signal);
+    const warnings = createIncompleteWarnings(page.unreachable_nodes);
+    if (page.indexing) {
+      warnings.push(createElement("p", { className: "error", role: "status" }, "The result may be incomplete: events from before the upgrade are still being indexed."));
+    }
+    return { content: [...warnings, createIncidentTable(page.events, session.user.role !== "viewer", () => void refresh())], next: page.next };
+  });
+  /** @param {SubmitEvent} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    saveFilters();
+    showFirstPage();
+  };
+  return [
+    createHeading("Incident log", "Alerts and bookmarks, newest first. Select a time to replay it."),
+    createElement("form", { className: "row filters", onsubmit },
+      createField("Text", text), createField("Unit", unit), createField("From", since), createField("To", until), createField("Kind", kind),
+      createElement("button", { className: "primary" }, "Search")),
+    createCameraSuggestions(unit), createPeriodPreview(since, until), element,
+  ];
+}
+
+/**
+ * The events of one press of a vehicle's button share a row.
+ * @param {IncidentEvent[]} events
+ * @param {boolean} isSupervisor
+ * @param {() => void} onHold
+ */
+function createIncidentTable(events, isSupervisor, onHold) {
+  const getKey = (/** @type {IncidentEvent} */ event) => event.press_id ?? event;
+  const rows = [...new Set(events.map(getKey))].map((key) => events.filter((event) => getKey(event) === key));
+  return createTable(rows, "No alert or bookmark matches.", {
+    Time: (row) => createElement("a", { href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}#incident` },
+      createTime(row[0].time)),
+    Unit: (row) => row.map((event) => event.camera_name).join(", "),
+    Event: (row) => createElement("div", { className: "row" },
+      row[0].kind === "alert" ? createBadge("Alert", "danger") : createBadge("Bookmark"), row[0].text,
+      ...[...new Set(row.flatMap((event) => event.hold_cases ?? []))].map((caseNumber) =>
+        createFootageBadge(`Held: ${caseNumber}`, "success", row.map((event) => event.hold_cases?.includes(caseNumber)))),
+      createFootageBadge("Footage expired", "warning", row.map((event) => event.footage_expired))),
+    "Raised by": ([event]) => event.created_by ?? "The unit",
+    Acknowledged: ([event]) => event.kind === "alert" && (event.acknowledged_at
+      ? createElement("div", {}, createElement("p", {}, event.acknowledged_by), createElement("small", { className: "muted" }, createTime(event.acknowledged_at)))
+      : createBadge("Not yet", "warning")),
+    "": (row) => isSupervisor && createIncidentActions(row, onHold),
+  });
+}
+
+/**
+ * @param {string} text
+ * @param {"success" | "warning"} severity
+ * @param {(boolean | undefined)[]} conditions Whether text applies, for each camera of a row.
+ */
+function createFootageBadge(text, severity, conditions) {
+  return conditions.some(Boolean) && createBadge(conditions.every(Boolean) ? text : `${text} (some cameras)`, severity);
+}
+
+/**
+ * @param {IncidentEvent[]} row
+ * @param {() => void} onHold
+ */
+function createIncidentActions(row, onHold) {
+  const cameras = row.map((event) => ({ id: event.camera, name: event.camera_name }));
+  const [start, end] = [-MARGIN_MS, MARGIN_MS].map((offset) => Date.parse(row[0].time) + offset);
+  return createActions(
+    createButton("Hold", () => openHoldForm({ start, end }, onHold, cameras)),
+    createButton("Export", () => openExportDialog(cameras, { start, end: Math.min(end, getClusterTime()) })));
+}
