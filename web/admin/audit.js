@@ -70,7 +70,7 @@ async function completeCameraName(input) {
   if (!text) return;
   await requestJSON("GET", `/audit?${new URLSearchParams({ camera_name: text, limit: "1" })}`).catch(async (error) => {
     if (error.status !== 404) throw error;
-    const { name } = await findCamera(text);
+    const { name } = await findCamera(text, error);
     if (input.value.trim() === text) input.value = name;
   });
 }
