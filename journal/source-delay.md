@@ -36,3 +36,17 @@ Real agents on emulated modems, four seeds of 60 s, before and after. A false li
 
 In `bondlab` the full-rate share fell from 90.9% to 90.3% on two-modems-low, and from 38.2% to 37.1% on weak-coverage. The on-time
 share did not change, and the p99 picture age rose by 13 ms.
+
+## The switch comes too late for a slow source
+
+The sender falls back at a predicted delay of 1.3 s, which leaves a source only 200 ms. With delays of 300 and 100 ms, 99.84-99.93% of frames
+were on time in three runs, and 99.81% in a fourth on a loaded host. In `bondlab`, with weak-coverage scored against 1,150 ms:
+
+| fallback delay, return margin, return delay | weak-coverage: late, % | its switches a minute | two-modems-low: full rate, % |
+| --- | --- | --- | --- |
+| 1,300 ms, 0.9, 400 ms | 0.17 | 5.3 | 90.3 |
+| 1,000 ms, 0.9, 400 ms | 0.01 | 5.5 | 88.8 |
+| 1,100 ms, 0.9, 600 ms | 0.05 | 5.5 | 89.6 |
+| 1,100 ms, 0.8, 550 ms | 0.05 | 6.6 | 90.3 |
+
+With the last row, real agents had 99.98% on time, for 6.2 switches a minute in place of 3.8.
