@@ -55,7 +55,8 @@ export function openHoldForm(initialRange, onChange, givenCameras) {
   const [start, end] = [initialRange.start, initialRange.end].map(createTimeInput);
   const note = createElement("input");
   const submit = async () => {
-    const cameras = (givenCameras ?? await Promise.all(splitList(names.value, "\n").map(findCamera))).map(({ id }) => id);
+    const selected = givenCameras ?? await Promise.all(splitList(names.value, "\n").map((name) => findCamera(name)));
+    const cameras = selected.map(({ id }) => id);
     const range = await parsePeriodInputs(start, end);
     if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
     const hold = await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
