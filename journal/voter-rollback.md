@@ -82,3 +82,10 @@ and sign-in, so a signing service would have protected little, and renewal would
 `go test ./internal/cluster/voters -seeds N` runs the model; 1,800 seeds cover every order of returns for five voters.
 `go test ./internal/cluster -run RandomFaults -faults 150 -fault-seed N` pauses real voters, restarts them on kept,
 old and empty disks, and restarts all of them, while two clients increment a counter.
+
+| check | result |
+| --- | --- |
+| Model: all orders, 3,600 seeds each for 3 and 5 voters | No lost commit and no operator. |
+| Model: random faults with one old or empty disk, 20,000 seeds | No lost commit. |
+| Real etcd: 100 random faults, seed 4 | The counter ended at 2,739, with 2,739 confirmed. |
+| `power-failure`, 40 seeds | No violation. `patrol` was on time for 70.9% of its frames with the scenario's own seed. |
