@@ -45,21 +45,25 @@ func (s *Shard) closeBatch() {
 	b.closedAt, b.isRunning = s.now, true
 }
 
-// advanceBatch handles the next datagrams of the batch. After the last, it reviews every camera.
-func (s *Shard) advanceBatch() {
+// advanceBatch handles the next datagrams of the batch, and reports whether they were its last.
+func (s *Shard) advanceBatch() (isFinished bool) {
 	b := &s.batch
 	if !b.isRunning {
-		return
+		return false
 	}
 	for end := min(b.handledCount+maxBatchStep, len(b.order)); b.handledCount < end; b.handledCount++ {
 		s.handleDatagram(&b.datagrams[uint32(b.order[b.handledCount])], true)
 	}
 	if b.handledCount < len(b.order) {
-		return
+		return false
 	}
 	b.reset()
 	b.order, b.handledCount, b.isRunning = b.order[:0], 0, false
+	return true
+}
 
+// reviewCameras does each camera's periodic work. It runs between batches, when the deferred cameras' acks are complete.
+func (s *Shard) reviewCameras() {
 	s.health = s.config.Health()
 	if s.shedder.adjustShare(); s.shedder.isSheddingLive() {
 		s.markOverloaded()

@@ -15,6 +15,7 @@ type Effects struct {
 	replication.Effects
 	// outboxes holds the relay messages that have an entry.
 	outboxes []*outbox
+	hints    []outgoingHint
 	// replies are datagrams for this node's socket. replyData backs them.
 	replies   []reply
 	replyData chunkqueue.Queue
@@ -22,6 +23,11 @@ type Effects struct {
 	routes      []coordinator.Update
 	connections []connection
 	reports     []coordinator.Report
+}
+
+type outgoingHint struct {
+	priorityHint
+	edge mesh.NodeID
 }
 
 type reply struct {
@@ -56,11 +62,13 @@ type Fanout interface {
 // ApplyEffects passes e, the result of the last Poll, to outputs, and empties it.
 func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 	for _, m := range e.Messages {
-		s.messageParts = [3][]byte{m.Header, m.Payload, m.Trailer}
-		outputs.SendMessage(m.To, m.Kind, s.messageParts[:]...)
+		outputs.SendMessage(m.To, m.Kind, m.Parts...)
+	}
+	for _, hint := range e.hints {
+		outputs.SendMessage(hint.edge, mesh.KindPriorityHint, hint.encode())
 	}
 	for _, box := range e.outboxes {
-		s.messageParts = [3][]byte{box.message}
+		s.messageParts[0] = box.message
 		if !outputs.SendMessage(box.to, box.kind, s.messageParts[:]...) {
 			s.group.CountDrops(DropQueueFull, box.entryCount)
 		}
@@ -97,6 +105,7 @@ func (s *Shard) ApplyEffects(e *Effects, outputs *Outputs) {
 func (e *Effects) reset() {
 	e.Reset()
 	e.outboxes = truncate(e.outboxes)
+	e.hints = truncate(e.hints)
 	e.replies = truncate(e.replies)
 	e.replyData.Reset()
 	e.routes = truncate(e.routes)

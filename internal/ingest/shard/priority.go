@@ -6,7 +6,6 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/ownership/replication"
 )
 
 // viewerArrivalTimeout is how long after a failover the camera's viewers may take to reach its new owner.
@@ -46,8 +45,7 @@ func (c *camera) sendPriorityHint(edge mesh.NodeID) {
 	case s.self.Node:
 		c.entry.isDeferred = c.isDeferred
 	default:
-		hint := replication.Message{To: edge, Kind: mesh.KindPriorityHint, Header: priorityHint{c.id, c.isDeferred}.encode()}
-		s.effects.Messages = append(s.effects.Messages, hint)
+		s.effects.hints = append(s.effects.hints, outgoingHint{priorityHint{c.id, c.isDeferred}, edge})
 	}
 }
 

@@ -48,7 +48,7 @@ type Shard struct {
 	outboxes map[outboxKey]*outbox
 	// The remaining fields are scratch space.
 	deliveries   []media.Delivery
-	messageParts [3][]byte
+	messageParts [1][]byte
 	plaintext    [wire.MaxPlaintextSize]byte
 	datagram     [wire.MaxDatagramSize]byte
 }
@@ -114,7 +114,9 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 		}
 	}
 
-	s.advanceBatch()
+	if isFinished := s.advanceBatch(); isFinished {
+		s.reviewCameras()
+	}
 	s.replicator.Tick(now)
 	s.handleEvents()
 	return &s.effects

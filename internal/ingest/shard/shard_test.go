@@ -33,6 +33,7 @@ func TestLanesFollowTheViewers(t *testing.T) {
 		assert.NotContains(t, c.sentKinds, step.unused)
 	}
 	last := agent.sendKeyframe()
+	c.demand = media.DemandWatched
 	agent.streamFor(5 * batchInterval)
 	assert.Equal(t, last, c.published[last.Counter()], "no frame is missing")
 }

@@ -14,8 +14,8 @@ const backfillPause = time.Second
 // AcceptsBackfill reports whether memory, the stores and the link to the replica have room for the camera's backfill.
 func (r *Replicator) AcceptsBackfill(camera media.CameraID) bool {
 	s := r.getOwnedStream(camera)
-	return s != nil && s.IsSynchronized && s.sentCount == len(s.pending) && s.backfillPauseSweeps == 0 &&
-		r.memory.fitsBackfill(0) && !r.isCongested(s, mesh.KindBackfill)
+	return s != nil && s.IsSynchronized && s.backfillPauseSweeps == 0 && r.memory.fitsBackfill(0) &&
+		!r.isCongested(s, s.selectLiveKind()) && !r.isCongested(s, mesh.KindBackfill)
 }
 
 // submitBackfill sends frame once. A frame that is lost on the way is reported as dropped, since the

@@ -16,23 +16,25 @@ type Effects struct {
 	Publications []Publication
 	Events       []Event
 
-	// headers backs the headers of Messages.
+	// parts backs the Parts of Messages, and headers those parts that are no payloads.
+	parts   [][]byte
 	headers []byte
 }
 
 // Reset empties e and keeps its capacity.
 func (e *Effects) Reset() {
 	clear(e.Messages)
+	clear(e.parts)
 	clear(e.Appends)
 	clear(e.Publications)
-	*e = Effects{e.Messages[:0], e.Appends[:0], e.Publications[:0], e.Events[:0], e.headers[:0]}
+	*e = Effects{e.Messages[:0], e.Appends[:0], e.Publications[:0], e.Events[:0], e.parts[:0], e.headers[:0]}
 }
 
-// Message is a mesh message whose body is Header, Payload and Trailer.
+// Message is a mesh message whose body is the concatenation of Parts.
 type Message struct {
-	To                       mesh.NodeID
-	Kind                     mesh.Kind
-	Header, Payload, Trailer []byte
+	To    mesh.NodeID
+	Kind  mesh.Kind
+	Parts [][]byte
 }
 
 // Append is a frame that the replica has accepted under Epoch.
@@ -73,22 +75,32 @@ func (r *Replicator) emitEvent(s *stream, kind EventKind, sequences media.Sequen
 	r.effects.Events = append(r.effects.Events, Event{kind, s.record.Camera, s.record.Epoch, sequences})
 }
 
-// sendMessage fills in m's camera and epoch and addresses it to the stream's partner. Probes follow the live
-// frames on their lane. A replica's answers are small, so all are urgent.
-func (r *Replicator) sendMessage(s *stream, m *message) {
+// sendMessage fills in m's camera and epoch and addresses it to the stream's partner. frames are those of a live message.
+func (r *Replicator) sendMessage(s *stream, m *message, frames ...liveFrame) {
 	m.camera, m.epoch = s.record.Camera, s.record.Epoch
-	kind := s.selectLiveKind()
-	if m.kind == typeBackfill {
-		kind = mesh.KindBackfill
-	} else if s.role == roleReplica {
-		kind = mesh.KindUrgentReplication
-	}
 	e := r.effects
-	start := len(e.headers)
+	firstPart, start := len(e.parts), len(e.headers)
 	e.headers = m.appendHeader(e.headers)
-	end := len(e.headers)
-	e.headers = m.appendTrailer(e.headers)
-	e.Messages = append(e.Messages, Message{s.partner.Node, kind, e.headers[start:end], m.frame.Payload, e.headers[end:]})
+	for index := range frames {
+		frame := &frames[index]
+		e.headers = appendEntryHeader(e.headers, &frame.Delivery, s.Demand)
+		e.parts, start = append(e.parts, e.headers[start:], frame.Payload), len(e.headers)
+		e.headers = append(e.headers, byte(frame.SourceDelay))
+	}
+	e.parts = append(e.parts, e.headers[start:], m.frame.Payload)
+	e.Messages = append(e.Messages, Message{s.partner.Node, s.selectKind(m.kind), e.parts[firstPart:]})
+}
+
+// selectKind puts probes and acceptances on the lane of the live frames. A replica's other answers are rare and small.
+func (s *stream) selectKind(t messageType) mesh.Kind {
+	switch t {
+	case typeLive, typeProbe, typeLiveAccepted:
+		return s.selectLiveKind()
+	case typeBackfill:
+		return mesh.KindBackfill
+	default:
+		return mesh.KindUrgentReplication
+	}
 }
 
 func (s *stream) selectLiveKind() mesh.Kind {

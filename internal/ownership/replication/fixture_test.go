@@ -48,6 +48,8 @@ type testCluster struct {
 	inFlight             []func()
 	congestedKinds       []mesh.Kind
 	sentFrameCount       int
+	extentCount          int
+	peers                []mesh.PeerState
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -88,10 +90,8 @@ func (p *testProcess) applyEffects() {
 		}
 	}
 	for _, m := range p.effects.Messages {
-		c, data := p.cluster, slices.Concat(m.Header, m.Payload, m.Trailer)
-		if _, hasFrame := ParseRouting(data); hasFrame {
-			c.sentFrameCount++
-		}
+		c, data := p.cluster, slices.Concat(m.Parts...)
+		c.countFrames(data)
 		receiver := c.listProcesses()[m.To-1]
 		c.inFlight = append(c.inFlight, func() {
 			receiver.HandleMessage(c.now, p.config.Self, data)
@@ -114,6 +114,21 @@ func (p *testProcess) applyEffects() {
 	}
 	p.effects.Reset()
 }
+
+func (c *testCluster) countFrames(data []byte) {
+	m, _ := parseMessage(data)
+	if m.kind == typeLive {
+		c.extentCount++
+	}
+	if m.kind == typeBackfill {
+		c.sentFrameCount++
+	}
+	for entries := m.entries; len(entries) > 0; _, _, entries, _ = parseEntry(entries) {
+		c.sentFrameCount++
+	}
+}
+
+func (p *testProcess) Peers() []mesh.PeerState { return p.cluster.peers }
 
 func (p *testProcess) QueueUsage(_ mesh.NodeID, kind mesh.Kind) float64 {
 	if slices.Contains(p.cluster.congestedKinds, kind) {

@@ -12,7 +12,7 @@ import (
 //	0                       1        5       9
 //	| version (4), type (4) | camera | epoch | body |
 //
-//	live:     | live count (8) | earliest capture (8) | demand (1) | frame | source delay (1), unless it is the default |
+//	live:     | live count (8) | entries; see extent.go |
 //	backfill: | frame |
 //	probe:    | live count (8) | attempt (4) | last accepted of each series (8 each) |
 //	resume:   | live count (8) | attempt (4) |
@@ -43,9 +43,9 @@ const (
 	messageTypeCount
 )
 
-// bodySizes excludes the frame.
+// bodySizes excludes frames and entries.
 var bodySizes = [messageTypeCount]int{
-	typeLive: 17, typeProbe: 12 + 8*media.SeriesCount, typeResume: 12, typeLiveAccepted: 8,
+	typeLive: 8, typeProbe: 12 + 8*media.SeriesCount, typeResume: 12, typeLiveAccepted: 8,
 	typeBackfillAccepted: 16, typeDurable: 16, typeDropped: 16,
 }
 
@@ -57,13 +57,12 @@ type message struct {
 	// (owner) or accepted (replica) before this message.
 	liveCount uint64
 	// attempt matches a resume to its probe.
-	attempt         uint32
-	lastAccepted    media.SeriesSequences
-	demand          media.Demand
-	sourceDelay     media.SourceDelay
-	earliestCapture media.Instant
-	sequences       media.SequenceRange
-	frame           media.Frame
+	attempt      uint32
+	lastAccepted media.SeriesSequences
+	sequences    media.SequenceRange
+	frame        media.Frame
+	// entries is the rest of a parsed live message.
+	entries []byte
 }
 
 func (t messageType) hasFrame() bool { return t == typeLive || t == typeBackfill }
@@ -76,19 +75,15 @@ func ParseRouting(data []byte) (camera media.CameraID, hasFrame bool) {
 	return media.CameraID(binary.BigEndian.Uint32(data[1:])), messageType(data[0] & 0xf).hasFrame()
 }
 
-// appendHeader appends the encoding of m without the frame's payload.
+// appendHeader appends the encoding of m without entries or the frame's payload.
 func (m *message) appendHeader(buffer []byte) []byte {
 	buffer = append(buffer, messageVersion<<4|byte(m.kind))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(m.camera))
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(m.epoch))
 	switch m.kind {
-	case typeLive:
-		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
-		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.earliestCapture))
-		return m.frame.AppendHeader(append(buffer, byte(m.demand)))
 	case typeBackfill:
 		return m.frame.AppendHeader(buffer)
-	case typeLiveAccepted:
+	case typeLive, typeLiveAccepted:
 		return binary.BigEndian.AppendUint64(buffer, m.liveCount)
 	case typeProbe, typeResume:
 		buffer = binary.BigEndian.AppendUint64(buffer, m.liveCount)
@@ -105,14 +100,6 @@ func (m *message) appendHeader(buffer []byte) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(m.sequences.Start))
 		return binary.BigEndian.AppendUint64(buffer, uint64(m.sequences.End))
 	}
-}
-
-// appendTrailer appends what follows the frame's payload. A node that predates the trailer ignores it.
-func (m *message) appendTrailer(buffer []byte) []byte {
-	if m.sourceDelay == 0 {
-		return buffer
-	}
-	return append(buffer, byte(m.sourceDelay))
 }
 
 // parseMessage decodes data. A frame's payload aliases data.
@@ -132,9 +119,9 @@ func parseMessage(data []byte) (m message, err error) {
 	}
 	switch m.kind {
 	case typeLive:
-		m.liveCount = binary.BigEndian.Uint64(body)
-		m.earliestCapture = media.Instant(binary.BigEndian.Uint64(body[8:]))
-		m.demand = media.Demand(body[16])
+		m.liveCount, m.entries = binary.BigEndian.Uint64(body), body[8:]
+	case typeBackfill:
+		m.frame, _, err = media.ParseFrame(body)
 	case typeLiveAccepted:
 		m.liveCount = binary.BigEndian.Uint64(body)
 	case typeProbe, typeResume:
@@ -145,16 +132,10 @@ func parseMessage(data []byte) (m message, err error) {
 				m.lastAccepted[series] = media.Sequence(binary.BigEndian.Uint64(body[12+8*series:]))
 			}
 		}
-	case typeBackfill, typeReady, typeSealed:
+	case typeReady, typeSealed:
 	default:
 		m.sequences.Start = media.Sequence(binary.BigEndian.Uint64(body))
 		m.sequences.End = media.Sequence(binary.BigEndian.Uint64(body[8:]))
-	}
-	if m.kind.hasFrame() {
-		var trailer []byte
-		if m.frame, trailer, err = media.ParseFrame(body[bodySizes[m.kind]:]); len(trailer) > 0 {
-			m.sourceDelay = media.SourceDelay(trailer[0])
-		}
 	}
 	return m, err
 }

@@ -12,6 +12,8 @@ type ownerState struct {
 	// sentCount of them have been sent.
 	pending   []liveFrame
 	sentCount int
+	// extentDeadline is when the unsent frames are due if nobody watches.
+	extentDeadline media.Instant
 	// lastLive holds the newest live frames that are accepted or pending.
 	lastLive media.SeriesSequences
 	// attempt rises with each resume, so that the answers to repeated probes cause one retransmission.
@@ -77,29 +79,24 @@ func (s *stream) isWithheld(captureTime media.Timestamp) bool {
 
 func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
 	s.pending = append(s.pending, frame)
+	s.extendExtent(&frame)
 	s.lastLive[frame.Sequence.Series()] = frame.Sequence
 	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.liveBytes += getFrameBytes(&frame.Frame)
 }
 
-// sendPending sends the stream's unsent live frames, unless their lane is congested.
+// sendPending sends the stream's unsent live frames if they are due and their lane is not congested.
 func (r *Replicator) sendPending(now media.Instant, s *stream) {
-	if !s.IsSynchronized || s.sentCount == len(s.pending) || r.isCongested(s, s.selectLiveKind()) {
+	if !s.IsSynchronized || !r.isExtentDue(now, s) || r.isCongested(s, s.selectLiveKind()) {
 		return
 	}
 	if s.sentCount == 0 {
 		s.progressAt = now
 	}
-	for ; s.sentCount < len(s.pending); s.sentCount++ {
-		frame := &s.pending[s.sentCount]
-		r.sendMessage(s, &message{
-			kind:            typeLive,
-			liveCount:       s.countSent(),
-			earliestCapture: frame.EarliestCapture,
-			sourceDelay:     frame.SourceDelay,
-			demand:          s.Demand,
-			frame:           frame.Frame,
-		})
+	for s.sentCount < len(s.pending) {
+		extent := r.selectExtent(s)
+		r.sendMessage(s, &message{kind: typeLive, liveCount: s.countSent()}, extent...)
+		s.sentCount += len(extent)
 	}
 }
 
@@ -142,8 +139,13 @@ func (r *Replicator) resumeTransfer(now media.Instant, s *stream, acceptedCount 
 	}
 	r.releaseAccepted(now, s, acceptedCount)
 	s.attempt++
-	s.sentCount = 0
 	setStatusField(r, s, &s.IsSynchronized, true)
+	r.resendPending(now, s)
+}
+
+// resendPending makes every unaccepted frame due. The replica ignores second copies.
+func (r *Replicator) resendPending(now media.Instant, s *stream) {
+	s.sentCount, s.extentDeadline = 0, now
 	r.sendPending(now, s)
 }
 

@@ -29,20 +29,30 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 // acknowledges all of them and the history is complete. It does not depend on the store, so live video goes
 // on with a full disk.
 func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
-	if m.liveCount != s.acceptedCount {
-		return
+	previousCount := s.acceptedCount
+	clockOffset, isMapped := r.config.Network.EarliestLocal(s.partner, 0)
+	for count, entries := m.liveCount, m.entries; len(entries) > 0 && count <= s.acceptedCount; count++ {
+		delivery, demand, rest, err := parseEntry(entries)
+		if err != nil {
+			r.statistics.MalformedMessages++
+			break
+		}
+		if entries = rest; count < s.acceptedCount {
+			continue
+		}
+		if delivery.EarliestCapture += clockOffset; !isMapped {
+			delivery.EarliestCapture = now.Add(-unknownAge)
+		}
+		s.countAccepted(&delivery.Frame)
+		setStatusField(r, s, &s.Demand, demand)
+		r.retainFrame(s, liveFrame{delivery, now})
+		r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, delivery.Frame})
 	}
-	earliestCapture, isMapped := r.config.Network.EarliestLocal(s.partner, m.earliestCapture)
-	if !isMapped {
-		earliestCapture = now.Add(-unknownAge)
+	if s.acceptedCount > previousCount {
+		s.lastFrameAt = now
+		setStatusField(r, s, &s.IsActive, true)
+		r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
 	}
-	s.countAccepted(&m.frame)
-	s.lastFrameAt = now
-	setStatusField(r, s, &s.IsActive, true)
-	setStatusField(r, s, &s.Demand, m.demand)
-	r.retainFrame(s, liveFrame{media.Delivery{Frame: m.frame, Live: true, EarliestCapture: earliestCapture, SourceDelay: m.sourceDelay}, now})
-	r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})
-	r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, m.frame})
 }
 
 // answerProbe repeats every answer that the owner may have missed.

@@ -23,6 +23,9 @@ func (b *memoryBudget) fitsBackfill(frameBytes int64) bool {
 	return b.isWithinPercent(b.liveBytes+b.backfillBytes, 10) && b.fitsLive(frameBytes, false)
 }
 
+// fitsExtents keeps frames that wait for an extent from taking the share of backfill.
+func (b *memoryBudget) fitsExtents() bool { return b.isWithinPercent(b.liveBytes, 5) }
+
 func (b *memoryBudget) fitsGOP(isWatched bool) bool {
 	if isWatched {
 		return b.isWithinPercent(b.getUsedBytes(), 70)

@@ -68,9 +68,8 @@ func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand 
 	}
 	wasWatched := s.isWatched()
 	if setStatusField(r, s, &s.Demand, demand); s.isWatched() != wasWatched {
-		// The next frames could overtake those in flight on the other lane. The replica ignores second copies.
-		s.sentCount = 0
-		r.sendPending(now, s)
+		// The next frames could overtake those in flight on the other lane.
+		r.resendPending(now, s)
 	}
 }
 

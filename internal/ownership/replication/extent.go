@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+// An extent is the consecutive frames of one live message. The replica allocates and accepts them together. Frames
+// that nobody watches wait for up to extentDuration to fill one. Each frame is an entry:
+//
+//	| earliest capture (8) | demand (1) | frame | source delay (1) |
+//
+// An outdated node sends one entry without its last field, and ignores what follows the first frame.
+const (
+	extentDuration  = 240 * time.Millisecond
+	maxExtentBytes  = 128 << 10
+	entryHeaderSize = 9
+)
+
+// appendEntryHeader appends what precedes the payload of delivery.
+func appendEntryHeader(buffer []byte, delivery *media.Delivery, demand media.Demand) []byte {
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(delivery.EarliestCapture))
+	return delivery.AppendHeader(append(buffer, byte(demand)))
+}
+
+// parseEntry decodes the first entry. The payload aliases entries, and EarliestCapture is on the owner's clock.
+func parseEntry(entries []byte) (delivery media.Delivery, demand media.Demand, rest []byte, err error) {
+	if len(entries) < entryHeaderSize {
+		return delivery, 0, nil, fmt.Errorf("parse live entry: %d bytes is shorter than the header", len(entries))
+	}
+	delivery.Live, delivery.EarliestCapture = true, media.Instant(binary.BigEndian.Uint64(entries))
+	if delivery.Frame, rest, err = media.ParseFrame(entries[entryHeaderSize:]); len(rest) > 0 {
+		delivery.SourceDelay, rest = media.SourceDelay(rest[0]), rest[1:]
+	}
+	return delivery, media.Demand(entries[8]), rest, err
+}
+
+// isExtentDue reports whether the stream has unsent frames that should wait no longer.
+func (r *Replicator) isExtentDue(now media.Instant, s *stream) bool {
+	return s.sentCount < len(s.pending) && (s.isWatched() || now >= s.extentDeadline || !r.memory.fitsExtents())
+}
+
+// extendExtent sets the deadline for the frame that was just added to s.pending. An event may raise an alert, so it does not wait.
+func (s *stream) extendExtent(frame *liveFrame) {
+	if s.sentCount == len(s.pending)-1 {
+		s.extentDeadline = frame.receivedAt.Add(extentDuration)
+	}
+	if frame.Sequence.Series() == media.SeriesEvent {
+		s.extentDeadline = min(s.extentDeadline, frame.receivedAt)
+	}
+}
+
+// selectExtent returns the unsent frames, at least one, that share the next message.
+func (r *Replicator) selectExtent(s *stream) []liveFrame {
+	unsent := s.pending[s.sentCount:]
+	if len(unsent) == 1 || r.isOutdated(s.partner) {
+		return unsent[:1]
+	}
+	size := 0
+	for index := range unsent {
+		if size += unsent[index].EncodedSize(); size > maxExtentBytes {
+			return unsent[:max(index, 1)]
+		}
+	}
+	return unsent
+}
+
+func (r *Replicator) isOutdated(member mesh.Member) bool {
+	return slices.ContainsFunc(r.config.Network.Peers(), func(peer mesh.PeerState) bool { return peer.IsOutdated && peer.Member == member })
+}

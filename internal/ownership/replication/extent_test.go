@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
+
+func (c *testCluster) submitUnwatched(t *testing.T, start, end uint32) {
+	for counter := start; counter < end; counter++ {
+		require.NoError(t, c.first.Submit(c.now, 1, newDelivery(unwatchedCamera, counter, true)))
+	}
+}
+
+func (c *testCluster) joinUnwatched() {
+	c.first.SetDemand(c.now, unwatchedCamera, media.DemandWatched)
+	c.first.applyEffects()
+}
+
+func TestUnwatchedFramesShareAMessageUnlessTheReplicaIsOutdated(t *testing.T) {
+	for isOutdated, expectedMessageCount := range map[bool]int{false: 1, true: 3} {
+		c := newTestCluster(t)
+		c.peers = []mesh.PeerState{{Member: c.second.config.Self, IsOutdated: isOutdated}}
+		c.submitUnwatched(t, 0, 3)
+		assert.Zero(t, c.extentCount)
+		assert.True(t, c.first.AcceptsBackfill(unwatchedCamera))
+		c.runFor(extentDuration + sweepInterval)
+		assert.Equal(t, expectedMessageCount, c.extentCount)
+		assert.Equal(t, []uint32{0, 1, 2}, c.first.published)
+		assert.Len(t, c.second.appended, 3)
+	}
+}
+
+func TestJoinFlushesTheExtent(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 2)
+	c.joinUnwatched()
+	c.deliverMessages()
+	assert.Equal(t, []uint32{0, 1}, c.first.published)
+}
+
+func TestEventFlushesTheExtent(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 2)
+	event := newDelivery(unwatchedCamera, 0, true)
+	event.Track = media.TrackEvent
+	event.Sequence += media.SeriesEvent.Sequences().Start
+	require.NoError(t, c.first.Submit(c.now, 1, event))
+	c.deliverMessages()
+	assert.Len(t, c.first.appended, 3)
+}
+
+func TestResentExtentAddsOnlyItsNewFrames(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 2)
+	c.now = c.now.Add(extentDuration)
+	c.submitUnwatched(t, 2, 4)
+	c.joinUnwatched()
+	c.deliverMessages()
+	assert.Equal(t, 2, c.extentCount)
+	assert.Equal(t, []uint32{0, 1, 2, 3}, c.first.published)
+	assert.Len(t, c.second.appended, 4)
+}
