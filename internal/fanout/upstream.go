@@ -2,15 +2,10 @@ package fanout
 
 import (
 	"bytes"
-	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
-
-// unknownAge is the age given to a frame from a node whose clock offset is not measured yet. It
-// marks the view degraded.
-const unknownAge = time.Minute
 
 // upstream is this node's subscription to a camera's owner in one epoch. It is soft state: renewing
 // it repairs a lost request, and the owner drops it when the renewals stop.
@@ -90,7 +85,7 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 	case received.recordType == recordFrame:
 		earliestCapture, known := s.hub.config.Mesh.EarliestLocal(from, received.earliestCapture)
 		if !known {
-			earliestCapture = now.Add(-unknownAge)
+			earliestCapture = now.Add(-media.UnknownAge)
 		}
 		received.frame.Payload = bytes.Clone(received.frame.Payload)
 		s.appendEntry(entry{

@@ -14,6 +14,9 @@ type Instant int64
 // Never is later than every instant. It is the deadline of a state machine with no timer.
 const Never Instant = math.MaxInt64
 
+// UnknownAge is the age given to a frame whose capture time cannot be mapped to this clock. It marks the frame as degraded.
+const UnknownAge = time.Minute
+
 var processStart = time.Now()
 
 // Now reads the monotonic clock. State machines take the time as a parameter instead.

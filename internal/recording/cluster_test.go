@@ -148,10 +148,14 @@ func (c *testCluster) waitForRepair() {
 func (c *testCluster) countCopies(stream storetest.Stream, start, end int) [2]int {
 	counts := make([]int, end-start)
 	for _, node := range c.nodes {
-		stored, err := store.ScanSequences(node.storeConfig.FS, node.storeConfig.Directories)
-		require.NoError(c.t, err)
+		var stored media.SequenceSet
+		require.NoError(c.t, store.ScanFrames(node.storeConfig.FS, node.storeConfig.Directories, func(frame media.Frame) {
+			if frame.Camera == stream.Camera {
+				stored.AddSequence(frame.Sequence)
+			}
+		}))
 		for i := range counts {
-			if node.stop != nil && stored[stream.Camera].Contains(stream.Sequences(start+i, end).Start) {
+			if node.stop != nil && stored.Contains(stream.Sequences(start+i, end).Start) {
 				counts[i]++
 			}
 		}

@@ -170,7 +170,7 @@ func (s *Service) handleCopyFrames(w http.ResponseWriter, r *http.Request) {
 		if errors.Is(err, io.EOF) {
 			return
 		} else if err == nil {
-			err = s.config.Store.AppendCopyWithBounds(ctx, frame, bounds)
+			err = s.config.Store.AppendCopy(ctx, frame, bounds)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -111,7 +111,7 @@ func (d *disk) writeBatch(b *batch) (err error) {
 	}
 	if d.recordWriteResult(err); err != nil {
 		// Linux reports a write-back error once, so a later sync of this file would prove nothing.
-		d.sealActiveSegment()
+		d.closeActiveSegment()
 		return err
 	}
 	d.store.metrics.writtenBytes.Add(float64(d.writer.size - d.active.size))
@@ -122,7 +122,7 @@ func (d *disk) writeBatch(b *batch) (err error) {
 	config := &d.store.config
 	if d.active.size >= config.SegmentBytes || d.active.extentCount >= maxSegmentExtents ||
 		time.Since(d.active.createdAt) >= config.SegmentDuration {
-		d.sealActiveSegment()
+		d.closeActiveSegment()
 	}
 	return nil
 }
@@ -137,14 +137,14 @@ func (d *disk) startSegment() (err error) {
 	return err
 }
 
-// sealActiveSegment ends the segment being written and has it indexed. It requires commitMutex.
-func (d *disk) sealActiveSegment() {
+// closeActiveSegment ends the segment being written and has it indexed. It requires commitMutex.
+func (d *disk) closeActiveSegment() {
 	if d.writer != nil {
 		_ = d.writer.file.Close() // every commit that was reported as durable has been synced
 	}
 	if d.active != nil {
 		d.mutex.Lock()
-		d.active.isSealed = true
+		d.active.isClosed = true
 		d.mutex.Unlock()
 		wait.Notify(d.maintenanceRequests)
 	}

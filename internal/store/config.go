@@ -61,7 +61,7 @@ type Config struct {
 	// BufferBytes limits the frames that are accepted and not yet durable. Their payloads are
 	// referenced, not copied. A commit starts early when a third of the limit is queued.
 	BufferBytes int64
-	// SegmentBytes and SegmentDuration are the size and age at which a segment is sealed. They
+	// SegmentBytes and SegmentDuration are the size and age at which a segment is closed. They
 	// bound the work of a restart.
 	SegmentBytes    int64
 	SegmentDuration time.Duration

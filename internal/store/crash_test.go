@@ -81,7 +81,7 @@ func TestAcknowledgedFramesSurvivePowerLoss(t *testing.T) {
 func runRandomOperation(f *fixture, random *rand.Rand, streams []storetest.Stream) {
 	switch random.IntN(8) {
 	case 0:
-		_ = f.disks[0].sealAndIndex(func(*unindexedSegment) bool { return true })
+		_ = f.disks[0].closeAndIndex(func(*unindexedSegment) bool { return true })
 	case 1:
 		_ = f.expire(map[media.CameraID]Expiry{2: {Before: streams[1].Time(1000), Holds: []media.TimeRange{streams[1].Times(40, 60)}}})
 	default:

@@ -20,7 +20,7 @@ const formatVersion = 2
 // of its directory.
 type segmentID uint64
 
-// tableID names one version of a sealed segment's table file. A table is only ever replaced by one
+// tableID names one version of a closed segment's table file. A table is only ever replaced by one
 // with fewer extents, so the extent count serves as its version.
 type tableID struct {
 	segment     segmentID
@@ -31,7 +31,7 @@ type tableID struct {
 //
 //	format.json          format version and cluster ID
 //	SEGMENT.segment      commits
-//	SEGMENT-COUNT.table  the extents of a sealed segment that are still valid
+//	SEGMENT-COUNT.table  the extents of a closed segment that are still valid
 //	catalog              what all nodes have stored
 //	index/               Pebble database, derived from the table files
 type directory struct {

@@ -67,14 +67,14 @@ type disk struct {
 }
 
 // unindexedSegment is a segment whose extents are listed in memory: the one being written, and any
-// that await indexing. Its fields are guarded by disk.mutex and constant once it is sealed.
+// that await indexing. Its fields are guarded by disk.mutex and constant once it is closed.
 type unindexedSegment struct {
 	id          segmentID
 	createdAt   time.Time
 	size        int64
 	extents     map[media.CameraID][]extent
 	extentCount int
-	isSealed    bool
+	isClosed    bool
 }
 
 func (u *unindexedSegment) addExtents(extents []extent, size int64) {
@@ -173,7 +173,7 @@ func (d *disk) getStatus() DiskStatus {
 
 // closeFiles releases the disk's files. It requires commitMutex and maintenanceMutex.
 func (d *disk) closeFiles() (err error) {
-	d.sealActiveSegment()
+	d.closeActiveSegment()
 	d.index.close()
 	if d.directoryLock != nil {
 		err = d.directoryLock.Close()

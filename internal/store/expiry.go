@@ -89,7 +89,7 @@ func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Contex
 		expiries[camera] = d.computeExpiry(policy, camera)
 	}
 	// A failure to index, as on a full disk, must not prevent the deletions that would cure it.
-	errs := d.sealAndIndex(func(active *unindexedSegment) bool {
+	errs := d.closeAndIndex(func(active *unindexedSegment) bool {
 		for camera, extents := range active.extents {
 			expiry := expiries[camera]
 			if slices.ContainsFunc(extents, func(e extent) bool { return expiry.Covers(e.Span) }) {

@@ -148,7 +148,7 @@ func TestFlippedBitCostsOneExtent(t *testing.T) {
 			f.recordStreams(0, 30, stream)
 			storetest.CorruptPayload(t, f.config.FS, dataDirectory, stream.Frame(12).Payload)
 			expected := media.SequenceSet{stream.Sequences(0, 10), stream.Sequences(15, 30)}
-			scanned, err := ScanSequences(f.config.FS, f.config.Directories)
+			scanned, err := scanSequences(f.config)
 			require.NoError(t, err)
 			require.Equal(t, expected, scanned[1])
 			if detector == "read" {

@@ -102,7 +102,7 @@ func (f *fixture) recordStreams(start, end int, streams ...storetest.Stream) {
 func (f *fixture) indexAll() {
 	f.t.Helper()
 	for _, d := range f.disks {
-		require.NoError(f.t, d.sealAndIndex(func(*unindexedSegment) bool { return true }))
+		require.NoError(f.t, d.closeAndIndex(func(*unindexedSegment) bool { return true }))
 	}
 }
 
@@ -126,4 +126,15 @@ func (f *fixture) expire(expiries map[media.CameraID]Expiry) error {
 	return f.DeleteExpired(context.Background(), func(context.Context) (Policy, error) {
 		return func(camera media.CameraID) Expiry { return expiries[camera] }, nil
 	})
+}
+
+// scanSequences returns the sequences of the frames that ScanFrames visits.
+func scanSequences(config Config) (map[media.CameraID]media.SequenceSet, error) {
+	result := map[media.CameraID]media.SequenceSet{}
+	err := ScanFrames(config.FS, config.Directories, func(frame media.Frame) {
+		set := result[frame.Camera]
+		set.AddSequence(frame.Sequence)
+		result[frame.Camera] = set
+	})
+	return result, err
 }

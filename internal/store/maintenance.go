@@ -14,7 +14,7 @@ import (
 // maintenanceInterval is how often failed maintenance is tried again and the index's state is checked.
 const maintenanceInterval = time.Second
 
-// runMaintenance indexes sealed segments, removes corrupt extents and rebuilds an invalid index.
+// runMaintenance indexes closed segments, removes corrupt extents and rebuilds an invalid index.
 func (d *disk) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
@@ -41,7 +41,7 @@ func (d *disk) requestRebuild(cause error) {
 	wait.Notify(d.maintenanceRequests)
 }
 
-// updateIndex rebuilds the index if it is invalid, and adds every sealed segment to it.
+// updateIndex rebuilds the index if it is invalid, and adds every closed segment to it.
 func (d *disk) updateIndex() error {
 	d.maintenanceMutex.Lock()
 	defer d.maintenanceMutex.Unlock()
@@ -58,9 +58,9 @@ func (d *disk) updateIndex() error {
 		}
 	}
 	d.mutex.RLock()
-	sealed := slices.DeleteFunc(slices.Clone(d.unindexed), func(segment *unindexedSegment) bool { return !segment.isSealed })
+	closed := slices.DeleteFunc(slices.Clone(d.unindexed), func(segment *unindexedSegment) bool { return !segment.isClosed })
 	d.mutex.RUnlock()
-	for _, segment := range sealed {
+	for _, segment := range closed {
 		if err := d.indexSegment(segment); err != nil {
 			return err
 		}
@@ -87,11 +87,11 @@ func (d *disk) indexSegment(segment *unindexedSegment) error {
 	return d.replaceTable(table{}, contents, deletion{})
 }
 
-// sealAndIndex indexes the segment being written too, if isSelected returns true for it.
-func (d *disk) sealAndIndex(isSelected func(*unindexedSegment) bool) error {
+// closeAndIndex indexes the segment being written too, if isSelected returns true for it.
+func (d *disk) closeAndIndex(isSelected func(*unindexedSegment) bool) error {
 	d.commitMutex.Lock()
 	if d.active != nil && isSelected(d.active) {
-		d.sealActiveSegment()
+		d.closeActiveSegment()
 	}
 	d.commitMutex.Unlock()
 	return d.updateIndex()

@@ -42,7 +42,7 @@ type batch struct {
 	sorted   sync.Once
 	finished sync.Once
 	done     chan struct{}
-	// copiedBounds holds the bounds that were passed to AppendCopyWithBounds.
+	// copiedBounds holds the bounds that were passed to AppendCopy.
 	copiedBounds map[frameID]media.TimeRange
 }
 
@@ -58,13 +58,8 @@ func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
 
 // AppendCopy queues a frame that repair copies from another node. It waits while half of the buffer
 // is in use, so that it never causes Append to fail. The frame is not reported to Config.OnCommit;
-// it appears in the Inventory once it is durable.
-func (s *Store) AppendCopy(ctx context.Context, frame media.Frame) error {
-	return s.AppendCopyWithBounds(ctx, frame, media.TimeRange{})
-}
-
-// AppendCopyWithBounds is AppendCopy for a frame that has the given Estimate.Bounds on the other node.
-func (s *Store) AppendCopyWithBounds(ctx context.Context, frame media.Frame, bounds media.TimeRange) error {
+// it appears in the Inventory once it is durable. bounds is its Estimate.Bounds on the other node, or zero.
+func (s *Store) AppendCopy(ctx context.Context, frame media.Frame, bounds media.TimeRange) error {
 	for {
 		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, bounds, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
 			return err

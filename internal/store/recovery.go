@@ -113,7 +113,7 @@ func (d *disk) loadSegment(id segmentID, tables []tableID, records cameraRecords
 		return d.index.replaceTable(table{}, contents, deletion{})
 	}
 	d.removeTableFiles(tables, tableID{})
-	segment := &unindexedSegment{id: id, isSealed: true}
+	segment := &unindexedSegment{id: id, isClosed: true}
 	segment.addExtents(contents.extents, contents.endOffset)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

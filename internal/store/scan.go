@@ -32,17 +32,6 @@ func ScanFrames(fileSystem vfs.FS, dataDirectories []string, visit func(media.Fr
 	return nil
 }
 
-// ScanSequences returns the sequences of the frames that ScanFrames visits.
-func ScanSequences(fileSystem vfs.FS, dataDirectories []string) (map[media.CameraID]media.SequenceSet, error) {
-	result := map[media.CameraID]media.SequenceSet{}
-	err := ScanFrames(fileSystem, dataDirectories, func(frame media.Frame) {
-		set := result[frame.Camera]
-		set.AddSequence(frame.Sequence)
-		result[frame.Camera] = set
-	})
-	return result, err
-}
-
 func (d directory) scanSegment(id segmentID, tables []tableID, visit func(media.Frame)) error {
 	file, size, err := d.openWithSize(d.segmentPath(id))
 	if err != nil {

@@ -19,8 +19,8 @@ const scrubPositionFile = "scrub-position"
 func (d *disk) runScrubber(ctx context.Context) {
 	for next := d.readScrubPosition(); wait.Sleep(ctx, d.store.config.ScrubPause) == nil; next = 0 {
 		if d.isWorking() {
-			// Only a commit seals a segment by age, and an idle disk has none.
-			_ = d.sealAndIndex(func(active *unindexedSegment) bool { // runMaintenance retries and reports an error
+			// Only a commit closes a segment by age, and an idle disk has none.
+			_ = d.closeAndIndex(func(active *unindexedSegment) bool { // runMaintenance retries and reports an error
 				return time.Since(active.createdAt) >= d.store.config.SegmentDuration
 			})
 		}
@@ -102,7 +102,7 @@ func (d *disk) removeCorruptExtents() error {
 	if len(reported) == 0 {
 		return nil
 	}
-	if err := d.sealAndIndex(func(active *unindexedSegment) bool { return reported[active.id] != nil }); err != nil {
+	if err := d.closeAndIndex(func(active *unindexedSegment) bool { return reported[active.id] != nil }); err != nil {
 		return err
 	}
 	d.maintenanceMutex.Lock()

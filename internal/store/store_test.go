@@ -26,7 +26,7 @@ func TestFramesAreReadableBeforeAndAfterIndexingAndRestart(t *testing.T) {
 			f.recordStreams(70, 100, streams...)
 			f.recordStreams(40, 70, streams...)
 			for range 2 {
-				scanned, err := ScanSequences(f.config.FS, f.config.Directories)
+				scanned, err := scanSequences(f.config)
 				require.NoError(t, err)
 				for _, stream := range streams {
 					f.requireFrames(stream, 0, 100)
@@ -71,7 +71,7 @@ func TestDuplicatesAreReportedUnderEachEpochAndStoredOnce(t *testing.T) {
 	s.Commit()
 	require.NoError(t, s.Append(stream.Frame(0), 3))
 	require.NoError(t, s.Append(stream.Frame(2), 3))
-	require.NoError(t, s.AppendCopy(context.Background(), stream.Frame(1)))
+	require.NoError(t, s.AppendCopy(context.Background(), stream.Frame(1), media.TimeRange{}))
 	s.Commit()
 	first := stream.Sequences(0, 1)
 	require.ElementsMatch(t, []Commit{{1, 1, first}, {1, 2, first}, {1, 3, first}, {1, 3, stream.Sequences(2, 3)}}, commits)
@@ -89,7 +89,7 @@ func TestFullBufferRefusesRepairBeforeIngest(t *testing.T) {
 	f.appendFrames(stream.Frames(0, 2))
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Millisecond)
 	defer cancel()
-	require.ErrorIs(t, f.AppendCopy(ctx, stream.Frame(2)), ErrBusy)
+	require.ErrorIs(t, f.AppendCopy(ctx, stream.Frame(2), media.TimeRange{}), ErrBusy)
 	f.appendFrames(stream.Frames(2, 4))
 	require.ErrorIs(t, f.Append(stream.Frame(4), 1), ErrBusy)
 	f.Commit()

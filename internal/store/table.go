@@ -18,7 +18,7 @@ const (
 )
 
 // A table lists extents. One starts each commit in a segment file, which makes the file
-// self-describing, and one, sorted by sequence, is the table file of a sealed segment. Integers are
+// self-describing, and one, sorted by sequence, is the table file of a closed segment. Integers are
 // big-endian.
 //
 //	header:  0       4         12       20           28            32          36            40        44

@@ -12,7 +12,7 @@ import (
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-// testdata/version1 has 40 frames each of cameras 1 and 2, in one indexed and one unsealed segment. Those
+// testdata/version1 has 40 frames each of cameras 1 and 2, in one indexed and one open segment. Those
 // of camera 2 have estimated times.
 func TestFormatVersion1OpensWholeAndKeepsEstimatedFootage(t *testing.T) {
 	directory := t.TempDir()

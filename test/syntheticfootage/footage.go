@@ -77,7 +77,7 @@ func fillNode(ctx context.Context, node localcluster.Node, period media.TimeRang
 	for minute := 0; minute < int(period.End.Sub(period.Start)/time.Minute) && err == nil; minute++ {
 		for camera := range media.CameraID(CameraCount) {
 			for _, frame := range generateMinute(camera+1, period.Start, minute, keyframe) {
-				err = errors.Join(err, recordings.AppendCopy(ctx, frame))
+				err = errors.Join(err, recordings.AppendCopy(ctx, frame, media.TimeRange{}))
 			}
 		}
 		recordings.Commit()

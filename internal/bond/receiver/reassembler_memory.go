@@ -2,7 +2,6 @@ package receiver
 
 import (
 	"slices"
-	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
@@ -66,7 +65,7 @@ func (r *reassembler) newFrame(fragment *codec.FragmentHeader) *incomingFrame {
 		frame = &incomingFrame{}
 	}
 	// A frame whose first fragment comes as backfill has no capture time, and must not look recent.
-	frame.earliestCapture = r.sessionStart.Add(-time.Hour)
+	frame.earliestCapture = r.sessionStart.Add(-media.UnknownAge)
 	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, make([]byte, fragment.FrameSize)
 	return frame
 }

@@ -2,14 +2,9 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 )
-
-// unknownAge is the age given to a frame when the owner's clock cannot be mapped, which marks the
-// frame as degraded.
-const unknownAge = time.Hour
 
 func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message) {
 	switch m.kind {
@@ -41,7 +36,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 			continue
 		}
 		if delivery.EarliestCapture += clockOffset; !isMapped {
-			delivery.EarliestCapture = now.Add(-unknownAge)
+			delivery.EarliestCapture = now.Add(-media.UnknownAge)
 		}
 		s.countAccepted(&delivery.Frame)
 		setStatusField(r, s, &s.Demand, demand)
