@@ -128,6 +128,12 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 		return nil, f.cluster.Pause(r.Index)
 	case "partitionNode":
 		return nil, f.cluster.Partition(r.Index)
+	case "snapshotDisk":
+		return nil, f.cluster.SnapshotDisks(r.Index)
+	case "restartWithOldDisk":
+		return nil, f.cluster.Restart(r.Index, localcluster.DiskOld)
+	case "restartNode":
+		return nil, f.cluster.Restart(r.Index, localcluster.DiskKeep)
 	case "restoreNode":
 		return nil, f.restoreNode(ctx, r.Index)
 	case "cutLinks", "restoreLinks":
