@@ -211,6 +211,42 @@ test("a touch on a small tile's hidden buttons only shows them", async (t) => {
   await page.waitForURL(/cameras=1,3$/);
 });
 
+test("a modem chart shows only the minute under the pointer, zooms, and keeps its period", async (t) => {
+  const page = await openTestPage(t, browser);
+  const start = Date.parse("2026-03-01T18:00:00Z");
+  const figures = { up_share: 1, loss: 0, rate_kbps: 0, min_capacity_kbps: 0, rtt_ms: 1, max_rtt_ms: 1 };
+  const minutes = [100, 102].map((index) => ({ ...figures, start: new Date(start + index * 60_000), capacity_kbps: 10 * index }));
+  await page.route("**/cameras/1/modems", (route) => route.fulfill({ json: { modems: [{ name: "wwan0", months: [], minutes }] } }));
+  await signInWithLink(page, cluster);
+  await page.goto(`${cluster.addresses[0]}/admin/#modems?camera=1&hours=6&zoom=${start}-${start + 200 * 60_000}`);
+  const chart = page.locator(".modem-charts .panel").first();
+  const { x, y, width } = await chart.locator("svg").boundingBox();
+  for (const [index, legend] of [[100, /Mar 1, 2026, 13:40:00 CST.*1\.00/], [101, "No data"], [102, /13:42:00 CST.*1\.02/]]) {
+    await page.mouse.move(x + width * (index + 0.5) / 200, y + 10);
+    await chart.locator("small", { hasText: legend }).waitFor();
+  }
+  await page.mouse.down();
+  await page.mouse.move(x + width, y + 10);
+  await page.mouse.up();
+  await page.reload();
+  await chart.getByText("Mar 1, 13:42").waitFor();
+  await page.getByRole("button", { name: "Zoom out" }).click();
+  assert.match(page.url(), /camera=1&hours=6$/);
+});
+
+test("a small tile shows its unit number, a revoked key, and that a fast replay is silent", async (t) => {
+  const { added: [{ id }] } = await cluster.requestJSON("POST", "/cameras", { cameras: [{ name: "Northeast County Sheriff Unit 987 dashboard" }] });
+  await cluster.requestJSON("POST", "/cameras/revoke", { cameras: [id] });
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
+  await signInWithLink(page, cluster, `/?cameras=1,${id}&enlarged=1`);
+  const tile = page.locator(".tile", { hasText: "Key revoked" });
+  const [outer, inner] = [await tile.boundingBox(), await tile.getByText("987", { exact: true }).boundingBox()];
+  assert.ok(inner.width > 15 && inner.x + inner.width <= outer.x + outer.width);
+  for (const key of ["s", "j", "+"]) await page.keyboard.press(key);
+  await page.locator(".tile-sound[aria-pressed=mixed]").waitFor();
+  await page.getByText("No sound at 2× speed").waitFor({ state: "attached" });
+});
+
 test("a link that is copied after the page's node has died opens the view", async (t) => {
   const page = await openTestPage(t, browser, { permissions: ["clipboard-read", "clipboard-write"] });
   await signInWithLink(page, cluster, "/?cameras=4");

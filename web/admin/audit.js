@@ -86,7 +86,7 @@ function createEventTable(events, actionLabels, emptyText) {
     Until: (event) => event.until && createElement("span", {}, createTime(event.until), event.unfinished && " or later"),
     User: (event) => event.actor,
     Action: (event) => createElement("span", { className: "nowrap", title: event.action }, actionLabels[event.action] ?? event.action),
-    Camera: (event) => createElement("span", { className: "nowrap" }, event.camera_name),
+    Camera: (event) => event.camera_name,
     Group: (event) => event.group,
     Detail: (event) => localizeTimes(event.detail ?? ""),
     Address: (event) => event.source,

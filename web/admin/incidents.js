@@ -67,7 +67,7 @@ function createIncidentTable(events, isSupervisor, onHold) {
     Time: (row) => createElement("a", { href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}#incident` },
       createTime(row[0].time)),
     Unit: (row) => row.map((event) => event.camera_name).join(", "),
-    Event: (row) => createElement("div", { className: "row" },
+    Event: (row) => createElement("p", {},
       row[0].kind === "alert" ? createBadge("Alert", "danger") : createBadge("Bookmark"), row[0].text,
       ...[...new Set(row.flatMap((event) => event.hold_cases ?? []))].map((caseNumber) =>
         createFootageBadge(`Held: ${caseNumber}`, "success", row.map((event) => event.hold_cases?.includes(caseNumber)))),

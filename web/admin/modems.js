@@ -94,5 +94,5 @@ function createHistoryPage(cameraId) {
 
   hours.oninput = () => setZoom(undefined);
   const description = "Time without contact counts as down. Point at a chart for the figures of one minute. Drag across it to zoom in.";
-  return [createHeading("Modem history", description, hours, createButton("Refresh", refresh)), element];
+  return [createHeading("Modem history", description, hours, zoomOutButton, createButton("Refresh", refresh)), element];
 }

@@ -114,7 +114,7 @@ export class Tile {
     setText(this.#mark, isRevoked ? "revoked" : mark);
     setCameraName(this.#name, this.#model.directory.getName(this.#cameraId));
     const cause = warning && mark !== "replay" ? describeCause(camera) : "";
-    setText(this.#warning, isRevoked ? "Its key was revoked" : `${cause}\n${warning}`.trim());
+    setText(this.#warning, isRevoked ? "Key revoked" : `${cause}\n${warning}`.trim());
     setText(this.#time, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
     setText(this.#detail, detail);
   }

@@ -10,7 +10,7 @@ const TILE_BARS_HEIGHT_REM = 4.2;
 /** The least width that holds a mark and a name. A wall of more tiles scrolls. */
 const MIN_TILE_WIDTH_REM = 13;
 /** Beside an enlarged tile, the name may go below the mark. */
-const MIN_SMALL_TILE_WIDTH_REM = 8;
+const MIN_SMALL_TILE_SIZE_REM = 8;
 /** Square grids for a wall with one enlarged tile: their size, and the cells that tile spans. */
 const ENLARGED_GRIDS = [{ size: 3, span: 2 }, { size: 4, span: 3 }, { size: 5, span: 3 }];
 
@@ -74,7 +74,7 @@ export class Wall {
 
   #arrangeGrid() {
     const tileCount = Math.max(this.#tiles.size, 1);
-    const enlargedGrid = this.#model.layout.enlargedId && tileCount > 1 && chooseEnlargedGrid(tileCount, this.element.clientWidth);
+    const enlargedGrid = this.#model.layout.enlargedId && tileCount > 1 && chooseEnlargedGrid(tileCount, this.element);
     const columnCount = enlargedGrid ? enlargedGrid.size : chooseColumnCount(tileCount, this.element.getBoundingClientRect());
     const span = enlargedGrid ? enlargedGrid.span : 1;
     this.element.style.setProperty("--column-count", String(columnCount));
@@ -84,12 +84,13 @@ export class Wall {
 }
 
 /**
- * Returns the smallest grid that holds tileCount tiles, or else the largest that fits into width.
+ * Returns the smallest grid that holds tileCount tiles, or else the largest whose columns and enlarged tile fit into wall.
  * @param {number} tileCount
- * @param {number} width
+ * @param {Element} wall
  */
-function chooseEnlargedGrid(tileCount, width) {
-  const grids = ENLARGED_GRIDS.filter(({ size }, index) => index === 0 || width / size >= convertRem(MIN_SMALL_TILE_WIDTH_REM));
+function chooseEnlargedGrid(tileCount, wall) {
+  const grids = ENLARGED_GRIDS.filter(({ size, span }, index) => index === 0
+    || (wall.clientWidth / size >= convertRem(MIN_SMALL_TILE_SIZE_REM) && wall.clientHeight / span >= convertRem(MIN_SMALL_TILE_SIZE_REM)));
   return grids.find(({ size, span }) => size ** 2 - span ** 2 + 1 >= tileCount) ?? grids.at(-1);
 }
 

@@ -1,6 +1,7 @@
 import { AlertList } from "./alert-list.js";
 import { createSound } from "./alert-sound.js";
 import { followAlerts, getAlertKey, listCameraIds } from "./alert-stream.js";
+import { setCameraName } from "./camera-name.js";
 import { createElement, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 import { createIcon } from "./icons.js";
@@ -24,7 +25,7 @@ export function hasOpenAlert(cameraId) {
  */
 export function createAlertBanners(user) {
   const count = createElement("b");
-  const newest = createElement("span", { className: "truncate" });
+  const newest = createElement("span");
   const soundButton = createElement("button", { hidden: true, "aria-label": "Turn on the alert sound" }, "Turn on sound");
   const banner = createElement("section", { className: "alerts", hidden: true, "aria-label": "Alerts" },
     createElement("header", {}, createIcon("warning"), count, newest, soundButton));
@@ -42,7 +43,8 @@ export function createAlertBanners(user) {
     const keys = alerts.map(getAlertKey);
     if (alerts.length > 0) banner.hidden = false;
     setText(count, formatCount(alerts.length, "open alert"));
-    setText(newest, alerts.some(({ camera }) => camera !== alerts[0].camera) ? `Newest: ${alerts[alerts.length - 1].camera_name}` : "");
+    const hasSeveralCameras = alerts.some(({ camera }) => camera !== alerts[0].camera);
+    setCameraName(newest, hasSeveralCameras ? `Newest: ${alerts[alerts.length - 1].camera_name}` : "");
     list.setAlerts(alerts);
     if (keys.some((key) => !knownKeys.has(key))) playSound();
     knownKeys = new Set(keys);

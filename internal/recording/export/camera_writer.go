@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -164,11 +165,27 @@ func (f *fileWriter) Write(data []byte) (int, error) {
 	return f.output.Write(data)
 }
 
+// shortenCameraName joins the words of name. Beyond maxFileNameLength it removes letters from the end, and then
+// whole numbers, because a truncated unit number would name another unit.
+func shortenCameraName(name string) string {
+	for {
+		name = strings.Join(strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }), "-")
+		if utf8.RuneCountInString(name) <= maxFileNameLength {
+			return name
+		}
+		if index := strings.LastIndexFunc(name, unicode.IsLetter); index >= 0 {
+			_, size := utf8.DecodeRuneInString(name[index:])
+			name = name[:index] + "-" + name[index+size:]
+		} else {
+			name = name[:max(strings.LastIndex(name, "-"), 0)]
+		}
+	}
+}
+
 // createFile gives the file a name that is unique in the archive and valid on every common file system.
 func (c *cameraWriter) createFile(file File) (*fileWriter, error) {
-	words := strings.FieldsFunc(c.entry.Name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 	start := file.FirstCaptureTime.Time().Format("20060102T150405Z")
-	name := fmt.Sprintf("%.*s_%d_%s", maxFileNameLength, cmp.Or(strings.Join(words, "-"), "camera"), c.entry.ID, start)
+	name := fmt.Sprintf("%s_%d_%s", cmp.Or(shortenCameraName(c.entry.Name), "camera"), c.entry.ID, start)
 	if c.partCounts[file.Track]++; c.partCounts[file.Track] > 1 {
 		name += fmt.Sprintf("_part%d", c.partCounts[file.Track])
 	}

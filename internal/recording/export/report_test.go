@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -86,4 +87,10 @@ func TestG711IsKeptBesideALosslessCopy(t *testing.T) {
 		require.Equal(t, runTool(t, "ffmpeg", "-i", path, "-map", "0:1", "-f", "s16le", "-"),
 			runTool(t, "ffmpeg", "-xerror -i", path, "-map", "0:0", "-f", "s16le", "-"))
 	}
+}
+
+func TestShortenedFileNameKeepsTheUnitNumber(t *testing.T) {
+	require.Equal(t, "Northeast-County-Sheriff-Patrol-Supervisor-Uni-215",
+		shortenCameraName("Northeast County Sheriff Patrol Supervisor Unit 215 dashboard"))
+	require.Equal(t, "7", shortenCameraName("Unit 7 "+strings.Repeat("1", 60)))
 }

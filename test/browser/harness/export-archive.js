@@ -1,6 +1,8 @@
 // Opens an export as its recipient does: from local files, with no account.
+import { readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
+import { IS_FIREFOX } from "./browser.js";
 import { runCommand } from "./cluster.js";
 
 /** Extracts the ZIP archive at path, and returns the directory. */
@@ -33,6 +35,9 @@ export function measurePeak(page, bytes) {
 export async function verifyInBrowser(page, directory, fingerprint) {
   await page.goto(new URL("../../../web/fieldcam-verify.html", import.meta.url).href);
   await page.getByLabel("fingerprint").fill(fingerprint);
-  await page.getByLabel("folder").setInputFiles(directory);
+  const input = page.getByLabel("folder");
+  // Firefox's driver cannot select a directory.
+  if (IS_FIREFOX) await input.evaluate((element) => void Object.assign(element, { webkitdirectory: false, multiple: true }));
+  await input.setInputFiles(IS_FIREFOX ? (await readdir(directory)).map((name) => join(directory, name)) : directory);
   return page.locator(".success, .failure").textContent();
 }
