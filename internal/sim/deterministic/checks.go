@@ -135,8 +135,10 @@ func (s *Simulation) checkRecordChange(previous, next *record.Record) {
 		return
 	}
 	c := s.getCamera(next.Camera)
+	// Only an owner that is a member of the preceding epoch can end it after the commit. A revocation has no owner.
+	isMove := next.IsAssigned() && next.Previous.HasMember(next.Owner) && next.Previous.Epoch+1 == next.Epoch
 	for epoch := range next.Epoch {
-		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && epoch != next.Previous.Epoch {
+		if _, hasEnded := c.endedAt[epoch]; !hasEnded && !next.IsUnsealed(epoch) && (!isMove || epoch != next.Previous.Epoch) {
 			c.endedAt[epoch] = s.now
 		}
 	}
