@@ -36,6 +36,12 @@ for 3,000 seeds of the test of all orders (3 and 5 voters) and of the random tes
 
 The third and fourth are not in the rule as first designed.
 
+Removing an absent voter first made three nodes weaker: with two voters left, one empty disk ended all elections, and the
+cluster needed a restore although every node was back. Each of two voters has every commit. So once all nodes answer, the others
+discard their members and the intact voter commits the removal of its peers to its own log. An empty member under the lost ID was
+rejected: it would vote before it had caught up, and its node cannot join without a quorum. Of 2,000 random model runs with one
+old or empty disk, 131 needed an operator before this step, and 29 with it.
+
 A process builds no component until one linearizable read has brought its mirror up to date. Gating each of the API, the
 RTSP output, ingest and deletion was the alternative; it would have left the next listener open by default.
 
@@ -53,8 +59,8 @@ and sign-in, so a signing service would have protected little, and renewal would
 
 ## Limits
 
-- With two voters, the loss of either member needs `fieldcam cluster restore`. That covers two nodes, the length of a
-  replacement, and three nodes of which one has been away for 30 s.
+- After one of two voters has lost its member, commits are on one disk until the first learner is promoted.
+- An old or empty disk in the middle of a membership change can need `fieldcam cluster restore`.
 - An image of the first node from before the second voter, data directories included, cannot be told from a new cluster.
   Started alone, it serves its own state until another voter's log shows a later configuration.
 - By reasoning, not seen in the model: a leader can commit an entry after a membership change under the earlier

@@ -34,6 +34,7 @@ func (s *store) predatesSecondVoter(view voters.View) bool {
 // callEtcd makes a linearizable request, whose revision is at least that of every earlier commit.
 func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (member.Outcome, error) {
 	if s.isAheadOfEtcd() {
+		_ = wait.Sleep(ctx, retryDelay) // Callers repeat a request at once after control.ErrUnavailable.
 		return member.Outcome{}, errAheadOfEtcd
 	}
 	mirrored, running := s.mirror.Revision(), s.endpoints.local.Load()

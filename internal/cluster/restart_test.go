@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -150,6 +151,53 @@ func TestOneOfTwoVotersResumesBesideTheRunningOne(t *testing.T) {
 		n.start()
 		assert.Equal(t, "acknowledged", n.getValue("key"))
 		assert.Equal(t, name, n.getStatus().MemberName)
+	}
+}
+
+func TestTwoRemainingVotersRecoverFromAFurtherFault(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"restart", "old disk", "disk of an earlier member", "empty disk", "empty disk beside a running voter"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 3)
+			intact, faulty, absent := c.nodes[0], c.nodes[1], c.nodes[2]
+			rollBack := faulty.copyDisk()
+			if fault == "disk of an earlier member" {
+				faulty.stop()
+				faulty.start()
+				c.waitUntilSettled()
+			}
+			absent.crash()
+			require.Eventually(t, func() bool { // The drain removes the vote without the wait for voters.ReplacementDelay.
+				return intact.Nodes().SetDraining(t.Context(), absent.config.Name, true) == nil && len(intact.getStatus().View.Members) == 2
+			}, testTimeout, testPollInterval)
+			require.NoError(t, intact.Nodes().SetDraining(t.Context(), absent.config.Name, false))
+			faulty.putValue("key", "acknowledged")
+
+			stopped := []*testNode{faulty, intact}
+			if fault == "empty disk beside a running voter" {
+				stopped = stopped[:1]
+			}
+			crashTogether(stopped...)
+			if strings.HasPrefix(fault, "empty") {
+				faulty.eraseDisk()
+				faulty.config.Cluster.JoinToken = c.token
+			} else if fault != "restart" {
+				rollBack()
+			}
+			if fault == "restart" { // The removed voter is not awaited.
+				startTogether(stopped...)
+				assert.Equal(t, "acknowledged", intact.getValue("key"))
+				stopped = nil
+			}
+			startTogether(append(stopped, absent)...)
+			require.Len(t, c.listRunning(), 3)
+			c.waitUntilSettled()
+			for _, n := range c.nodes {
+				assert.Equal(t, "acknowledged", n.getValue("key"))
+				require.Eventually(t, n.HasCaughtUp, testTimeout, testPollInterval)
+			}
+		})
 	}
 }
 

@@ -209,12 +209,16 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 		s.logger.Info("etcd has no leader; resuming the member on disk", "member", record.MemberName)
 		err = s.local.resumeMember(decision.Term)
 	case voters.ActionStop:
-		s.logger.Info("stopping an etcd member that has been removed or rolled back", "member", record.MemberName)
+		s.logger.Info("stopping an etcd member that has been removed or rolled back, or has lost the other voter", "member", record.MemberName)
 		s.local.stopMember()
 		s.local.loadStoredLog()
 	case voters.ActionDiscard:
 		s.logger.Info("deleting an etcd member that has been removed", "member", record.MemberName)
 		err = s.local.discardMember(decision.Committed)
+	case voters.ActionRemovePeers:
+		s.logger.Warn("the other of two voters has lost its etcd member; continuing from this node's log", "member", record.MemberName)
+		err = member.RemovePeers(s.local.getConfig(), decision.Term)
+		s.local.loadStoredLog()
 	}
 	return err == nil, err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -40,7 +41,7 @@ func readLogTail(directory string, start *walpb.Snapshot) (logTail, error) {
 	return logTail{start, state, slices.DeleteFunc(entries, func(e *raftpb.Entry) bool { return e.GetTerm() < start.GetTerm() })}, nil
 }
 
-// summarize needs the members as of tail.start or of a later committed entry.
+// summarize needs the members as of tail.start or of a later committed entry, and applies the tail's changes to them.
 func (t logTail) summarize(name string, lineage Lineage, members memberSet) (voters.Log, error) {
 	start := lineage.toPosition(t.start.GetTerm(), t.start.GetIndex())
 	log := voters.Log{
@@ -105,9 +106,15 @@ func readSnapshotTail(directory string) (logTail, error) {
 
 // ReadStoredLog summarizes the log of the stopped member that c describes.
 func ReadStoredLog(c Config) (voters.Log, error) {
+	log, _, err := readStoredMember(c)
+	return log, err
+}
+
+// readStoredMember also returns the members as of the log's last entry.
+func readStoredMember(c Config) (voters.Log, memberSet, error) {
 	tail, err := readSnapshotTail(c.Directory)
 	if err != nil {
-		return voters.Log{}, fmt.Errorf("read the etcd log in %q: %w", c.Directory, err)
+		return voters.Log{}, memberSet{}, fmt.Errorf("read the etcd log in %q: %w", c.Directory, err)
 	}
 	// A snapshot from the leader stays in a file of its own until it has been applied.
 	path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(c.Directory)).DBFilePath(tail.start.GetIndex())
@@ -116,9 +123,10 @@ func ReadStoredLog(c Config) (voters.Log, error) {
 	}
 	members, err := readStoredMemberSet(path)
 	if err != nil {
-		return voters.Log{}, fmt.Errorf("read the etcd members in %q: %w", path, err)
+		return voters.Log{}, memberSet{}, fmt.Errorf("read the etcd members in %q: %w", path, err)
 	}
-	return tail.summarize(c.Name, c.Lineage, members)
+	log, err := tail.summarize(c.Name, c.Lineage, members)
+	return log, members, err
 }
 
 func readStoredMemberSet(path string) (members memberSet, err error) {
@@ -145,9 +153,16 @@ func readStoredMemberSet(path string) (members memberSet, err error) {
 // RaiseTerm durably moves the stopped member that c describes to term, which includes the lineage. The member then
 // rejects every earlier leader, which may have counted votes and acknowledgements that a rollback has erased.
 func RaiseTerm(c Config, term uint64) error {
-	err := saveTerm(c.Directory, term-c.Lineage.FirstIndex())
+	term -= c.Lineage.FirstIndex()
+	saveTerm := func(log *wal.WAL, state *raftpb.HardState) error {
+		if state.GetTerm() >= term {
+			return nil
+		}
+		return log.Save(&raftpb.HardState{Term: new(term), Commit: new(state.GetCommit())}, nil)
+	}
+	err := writeLog(c.Directory, saveTerm)
 	if errors.Is(err, io.ErrUnexpectedEOF) && wal.Repair(zap.NewNop(), datadir.ToWALDir(c.Directory)) { // A torn last record.
-		err = saveTerm(c.Directory, term-c.Lineage.FirstIndex())
+		err = writeLog(c.Directory, saveTerm)
 	}
 	if err != nil {
 		return fmt.Errorf("raise the term of etcd member %q in %q: %w", c.Name, c.Directory, err)
@@ -155,7 +170,31 @@ func RaiseTerm(c Config, term uint64) error {
 	return nil
 }
 
-func saveTerm(directory string, term uint64) error {
+// RemovePeers appends, in term, the removal of every other member to the log of the stopped member that c describes, and
+// commits the whole log. etcd's ForceNewCluster would drop the entries after the stored commit index, which is not synced.
+func RemovePeers(c Config, term uint64) error {
+	if err := RaiseTerm(c, term); err != nil {
+		return err
+	}
+	summary, members, err := readStoredMember(c)
+	if err != nil {
+		return err
+	}
+	return writeLog(c.Directory, func(log *wal.WAL, state *raftpb.HardState) error {
+		var entries []*raftpb.Entry
+		index := summary.LastEntry.Index - c.Lineage.FirstIndex()
+		for _, peer := range members.members {
+			if peer.Name != c.Name {
+				index++
+				change := pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(peer.ID))})
+				entries = append(entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: state.Term, Index: new(index), Data: change})
+			}
+		}
+		return log.Save(&raftpb.HardState{Term: state.Term, Commit: new(index)}, entries)
+	})
+}
+
+func writeLog(directory string, write func(*wal.WAL, *raftpb.HardState) error) error {
 	start, err := findLastSnapshot(directory)
 	if err != nil {
 		return err
@@ -165,8 +204,8 @@ func saveTerm(directory string, term uint64) error {
 		return err
 	}
 	_, state, _, err := log.ReadAll()
-	if err == nil && state.GetTerm() < term {
-		err = log.Save(&raftpb.HardState{Term: new(term), Commit: new(state.GetCommit())}, nil)
+	if err == nil {
+		err = write(log, state)
 	}
 	return errors.Join(err, log.Close())
 }

@@ -19,12 +19,14 @@ const (
 	ActionStop
 	// ActionDiscard deletes a member that is no longer part of etcd.
 	ActionDiscard
+	// ActionRemovePeers commits the removal of all other members to the stored member's log.
+	ActionRemovePeers
 )
 
 // Decision is the result of DecideMemberAction.
 type Decision struct {
 	Action MemberAction
-	// Term is the term in which ActionResume starts the member.
+	// Term is the term in which ActionResume starts the member, or ActionRemovePeers appends its entries.
 	Term uint64
 	// Committed must be durable before ActionDiscard deletes the log. The node reports it from then on.
 	Committed LogPosition
@@ -56,13 +58,32 @@ func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, statuses map[co
 	switch {
 	case status.State == MemberRunning && isRemoved(status.Log, statuses) || isFork(status.summarizeView(), statuses):
 		return Decision{Action: ActionStop}
-	case status.State != MemberStored || leaderExists || own.AwaitsProbes && status.Log.isSoleVoter():
+	case leaderExists || own.AwaitsProbes && status.Log.isSoleVoter():
 		return Decision{}
 	}
-	if restart := PlanRestart(nodes, statuses); slices.Contains(restart.Resumed, own.Name) {
+	switch restart := PlanRestart(nodes, statuses); {
+	case slices.Contains(restart.Resumed, own.Name):
 		return Decision{Action: ActionResume, Term: restart.Term}
+	case restart.Survivor.MemberName != "":
+		return decideSurvivorAction(own, restart, statuses)
 	}
 	return Decision{}
+}
+
+// decideSurvivorAction first discards all other logs, from which isFork would take the survivor for an old disk.
+func decideSurvivorAction(own OwnMember, restart Restart, statuses map[control.NodeID]Status) Decision {
+	if own.Name != restart.Survivor.MemberName {
+		return Decision{Action: ActionDiscard, Committed: restart.Survivor.Committed}
+	}
+	if statuses[own.Node].State == MemberRunning {
+		return Decision{Action: ActionStop}
+	}
+	for id, status := range statuses {
+		if id != own.Node && status.State != MemberAbsent {
+			return Decision{}
+		}
+	}
+	return Decision{Action: ActionRemovePeers, Term: restart.Term}
 }
 
 // isRemoved reports whether log belongs to a voter that a later committed configuration lacks.

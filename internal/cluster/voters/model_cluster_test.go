@@ -195,6 +195,8 @@ func (c *modelCluster) supervise(n *modelNode) {
 	case ActionDiscard:
 		c.stopMember(n)
 		n.disk = modelDisk{committed: MaxPosition(n.disk.committed, decision.Committed)}
+	case ActionRemovePeers:
+		n.removePeers(decision.Term)
 	case ActionKeep:
 		if n.isLeader() {
 			c.changeMembership(n)

@@ -97,6 +97,22 @@ func (n *modelNode) startMember(term uint64) {
 	requireNoError(err)
 }
 
+func (n *modelNode) removePeers(term uint64) {
+	var state modelMembership
+	for _, entry := range n.disk.entries {
+		state.applyEntry(entry)
+	}
+	for _, peer := range state.members {
+		if peer.ID != n.disk.member.ID {
+			n.disk.entries = append(slices.Clip(n.disk.entries), &raftpb.Entry{
+				Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: new(uint64(len(n.disk.entries) + 1)),
+				Data: pbutil.MustMarshalMessage(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &peer.ID}),
+			})
+		}
+	}
+	n.disk.hardState = &raftpb.HardState{Term: &term, Commit: new(uint64(len(n.disk.entries)))}
+}
+
 func (n *modelNode) saveReady(ready raft.Ready) {
 	requireNoError(n.storage.Append(ready.Entries))
 	if len(ready.Entries) > 0 {

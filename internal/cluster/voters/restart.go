@@ -14,6 +14,8 @@ type Restart struct {
 	Term    uint64
 	// Missing holds the nodes that have not answered, if the restart needs more answers.
 	Missing []control.NodeID
+	// Survivor is the log of one of two voters, if the other's member no longer exists. It becomes the only voter.
+	Survivor Log
 }
 
 // PlanRestart applies the restart rule to the statuses of the nodes that answer. Every leader that its result
@@ -30,6 +32,9 @@ func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) R
 	}
 	if a.isIncomplete(a.newest) {
 		return Restart{Missing: a.silent}
+	}
+	if len(a.silent) == 0 && a.hasLostPartner(statuses) {
+		return Restart{Survivor: a.newest, Term: a.maxTerm + 1}
 	}
 	// No more members resume than an election needs, so that it needs the vote of the newest log.
 	restart, active := Restart{Term: a.maxTerm + 1}, a.running
@@ -119,6 +124,18 @@ func (a answers) boundCommits(configuration Configuration) (bound LogPosition, m
 	}
 	slices.SortFunc(logs, compareNewestFirst)
 	return logs[intactHolderCount-1].LastEntry, nil
+}
+
+// hasLostPartner reports whether the newest log is one of two voters, and the other's node has answered without that
+// member. No election can then succeed, and no commit has happened or can happen without the newest log.
+func (a answers) hasLostPartner(statuses map[control.NodeID]Status) bool {
+	names := a.newest.getCommittedConfiguration().Voters
+	isLost := func(name string) bool {
+		node := Member{Name: name}.Node()
+		return a.logs[node].MemberName != name && statuses[node].Log.MemberName != name && statuses[node].MemberName != name
+	}
+	lacksNewest := func(c Configuration) bool { return !slices.Contains(c.Voters, a.newest.MemberName) }
+	return len(names) == minVoterCount && slices.ContainsFunc(names, isLost) && !slices.ContainsFunc(a.newest.Configurations, lacksNewest)
 }
 
 // isIncomplete reports whether log may lack a committed entry.

@@ -74,7 +74,32 @@ func TestClusterWithIntactDisksRecoversFromAnyFaults(t *testing.T) {
 	})
 }
 
-// The cluster may need an operator here, for example after a fault on one of two remaining voters.
+func TestOneOldOrEmptyDiskAmongTwoVotersNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, []int{2, 3, 5}, func(c *modelCluster, _ uint64) {
+		image := []modelDisk{c.nodes[0].disk, {}}[c.random.IntN(2)]
+		c.injectFaults(c.random.IntN(8))
+		c.endFaults()
+		c.silence = ReplacementDelay
+		c.requireSettled()
+		for _, n := range c.nodes[minVoterCount:] {
+			c.stopNode(n)
+			c.requireSettled()
+		}
+		c.proposeWrite()
+		c.requireSettled()
+		c.stopNode(c.nodes[0])
+		c.stopNode(c.nodes[c.random.IntN(2)])
+		c.nodes[0].disk = image
+		for _, index := range c.random.Perm(len(c.nodes)) {
+			c.startNode(c.nodes[index])
+			c.runRounds(c.random.IntN(30))
+		}
+		c.requireSettled()
+	})
+}
+
+// The cluster may need an operator here, if the fault interrupts a membership change.
 func TestOneOldOrEmptyDiskLosesNoCommitDuringMembershipChanges(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, []int{3, 4, 5, 6}, func(c *modelCluster, _ uint64) {
