@@ -1,7 +1,6 @@
 // Measures the console in Chromium against a local cluster and prints one JSON line per result.
-// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [views] [recordings] [map] [alerts] [--minutes 10]
-// --minutes is the duration of wall, and the length of the footage of recordings.
-import { readFile } from "node:fs/promises";
+// Usage: npm run benchmark -- [join] [delay] [seek] [wall] [weak] [views] [recordings] [map] [alerts] [--minutes 10]
+// --minutes is the duration of wall and weak, and the length of the footage of recordings.
 import { setTimeout } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { measureAlerts } from "./alert-benchmark.js";
@@ -12,11 +11,12 @@ import { Tile } from "./harness/tile.js";
 import { printResult } from "./harness/timing.js";
 import { measureMap } from "./map-benchmark.js";
 import { measureRecordings, measureViews } from "./view-benchmarks.js";
+import { measureWeakLinks, observeWall } from "./wall-benchmark.js";
 
 const CLICK_COUNT = 100;
 const WALL_FEED_COUNT = 9;
 const VIDEO_MEASUREMENTS = { join: measureJoin, delay: measureDelay, seek: measureSeek, wall: measureWall };
-const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
+const MEASUREMENTS = { ...VIDEO_MEASUREMENTS, weak: measureWeakLinks, views: measureViews, recordings: measureRecordings, map: measureMap, alerts: measureAlerts };
 
 /** Returns the time from the mouse release of a click to the display refresh after the next picture. */
 async function timeClick(page, click) {
@@ -27,27 +27,6 @@ async function timeClick(page, click) {
   }));
   await click();
   return timer.evaluate(({ duration }) => duration);
-}
-
-/** Returns the console's upper bound on the age of each picture that is drawn within durationMs. */
-function collectAgeBounds(page, durationMs) {
-  return page.evaluate(async (duration) => {
-    const { readClock } = await import("/lib/clock.js");
-    const ages = [];
-    const signal = AbortSignal.timeout(duration);
-    document.addEventListener("picture", ({ detail }) => ages.push(readClock() - detail.earliestCapture), { signal });
-    await new Promise((resolve) => window.setTimeout(resolve, duration));
-    return ages;
-  }, durationMs);
-}
-
-/** Returns the proportional set size of all of the browser's processes. */
-async function readMemoryMiB(browser) {
-  const session = await browser.newBrowserCDPSession();
-  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
-  await session.detach();
-  const summaries = await Promise.all(processInfo.map(({ id }) => readFile(`/proc/${id}/smaps_rollup`, "utf8")));
-  return Math.round(summaries.reduce((total, summary) => total + Number(/^Pss:\s+(\d+)/m.exec(summary)[1]), 0) / 1024);
 }
 
 async function measureJoin({ cluster, page }) {
@@ -72,7 +51,7 @@ async function measureDelay({ cluster, page, video }) {
 
   await page.goto(`${cluster.addresses[0]}/?cameras=1`);
   await new Tile(page, 1).waitForMotion();
-  printResult("upper bound on capture to draw, 360p, three emulated modems", await collectAgeBounds(page, 15_000));
+  printResult("upper bound on capture to draw, 360p, three emulated modems", (await observeWall(page, 15_000)).ages);
 }
 
 async function measureSeek({ cluster, page, cameraIds }) {
@@ -93,9 +72,8 @@ async function measureWall({ cluster, browser, page, cameraIds, minuteCount }) {
   await signInWithLink(page, cluster, `/?cameras=${cameraIds}`);
   for (const cameraId of cameraIds) await new Tile(page, cameraId).waitForMotion();
   for (let minute = 1; minute <= minuteCount; minute++) {
-    const ages = await collectAgeBounds(page, 60_000);
-    const details = { minute, pictures_per_feed_second: Math.round(ages.length / 60 / cameraIds.length), memory_mib: await readMemoryMiB(browser) };
-    printResult("upper bound on capture to draw, nine 720p feeds", ages, details);
+    const { ages, details } = await observeWall(page, 60_000);
+    printResult("upper bound on capture to draw, nine 720p feeds", ages, { minute, ...details });
   }
 }
 

@@ -52,7 +52,7 @@ func (t *loopedTrack) elapsed() time.Duration {
 	return time.Duration(float64(t.frameCount) * float64(time.Second) / t.frameRate)
 }
 
-func splitClip() ([]loopedTrack, error) {
+func splitClip(mainVideo, lowVideo []byte) ([]loopedTrack, error) {
 	var packets mpeg4audio.ADTSPackets
 	if err := packets.Unmarshal(audioStream); err != nil {
 		return nil, fmt.Errorf("read the clip's audio: %w", err)
@@ -65,8 +65,8 @@ func splitClip() ([]loopedTrack, error) {
 		audio.samples = append(audio.samples, core.Sample{Track: media.TrackAudio, Keyframe: true, Payload: payload.Append(nil)})
 	}
 	return []loopedTrack{
-		{samples: splitVideo(mainStream, media.TrackVideo), frameRate: mainFrameRate},
-		{samples: splitVideo(lowStream, media.TrackLowVideo), frameRate: lowFrameRate},
+		{samples: splitVideo(mainVideo, media.TrackVideo), frameRate: mainFrameRate},
+		{samples: splitVideo(lowVideo, media.TrackLowVideo), frameRate: lowFrameRate},
 		audio,
 	}, err
 }

@@ -71,14 +71,27 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // AddCameras registers the demo's cameras, and returns them with the emulator that runs them.
 func AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*emulator.Emulator, []*emulator.Device, error) {
-	spec, err := scenario.Parse(scenarioJSON)
+	return Fleet{NamePrefix: "Unit", Scenario: scenarioJSON, MainVideo: mainStream, LowVideo: lowStream}.AddCameras(ctx, cluster)
+}
+
+// Fleet describes emulated cameras that repeat a clip over the links of a scenario.
+type Fleet struct {
+	NamePrefix string
+	Scenario   []byte
+	// MainVideo, at 30 fps, and LowVideo, at 15 fps, are Annex B streams with access unit delimiters and 2 s GOPs.
+	MainVideo, LowVideo []byte
+}
+
+// AddCameras registers the cameras of f, and returns them with the emulator that runs them.
+func (f Fleet) AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*emulator.Emulator, []*emulator.Device, error) {
+	spec, err := scenario.Parse(f.Scenario)
 	if err != nil {
 		return nil, nil, err
 	}
 	plans, group := plan.Build(spec).Cameras, spec.Cameras[0].Group
 	registrations := make([]client.NewCamera, len(plans))
 	for index := range plans {
-		registrations[index] = client.NewCamera{Name: fmt.Sprintf("Unit %d", firstUnitNumber+index), Group: group}
+		registrations[index] = client.NewCamera{Name: fmt.Sprintf("%s %d", f.NamePrefix, firstUnitNumber+index), Group: group}
 	}
 	keys, err := cluster.Client().AddCameras(ctx, registrations...)
 	if err != nil {
@@ -88,7 +101,7 @@ func AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*emulator.E
 	for _, node := range cluster.Nodes() {
 		config.Nodes = append(config.Nodes, node.IngestAddress)
 	}
-	clip, err := splitClip()
+	clip, err := splitClip(f.MainVideo, f.LowVideo)
 	if err != nil {
 		return nil, nil, err
 	}

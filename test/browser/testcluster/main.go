@@ -11,6 +11,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -43,6 +44,7 @@ type fixture struct {
 	cluster   *localcluster.Cluster
 	cameras   *emulator.Emulator
 	devices   []*emulator.Device
+	emulators errgroup.Group
 
 	ingestAddresses []string
 }
@@ -74,11 +76,10 @@ func runCluster(binary, directory, scheme string) (err error) {
 	if f.cameras, f.devices, err = demo.AddCameras(ctx, f.cluster); err != nil {
 		return err
 	}
-	var group errgroup.Group
-	group.Go(func() error { return f.cameras.Run(ctx, media.Now()) })
+	f.emulators.Go(func() error { return f.cameras.Run(ctx, media.Now()) })
 	err = f.serveRequests(ctx)
 	cancel()
-	return errors.Join(err, group.Wait())
+	return errors.Join(err, f.emulators.Wait())
 }
 
 // configureNode names the test's uplink relay, tile server and geocoder, if it has started them.
@@ -112,6 +113,9 @@ func (f *fixture) serveRequests(ctx context.Context) error {
 }
 
 func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
+	if r.Method == "startFleet" { // The cameras outlast the request.
+		return nil, f.startFleet(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	switch r.Method {
@@ -146,6 +150,21 @@ func (f *fixture) handleRequest(ctx context.Context, r request) (any, error) {
 	default:
 		return nil, fmt.Errorf("method %q is unknown", r.Method)
 	}
+}
+
+// startFleet adds the cameras of fleet.json in the directory, which send its main.h264 and low.h264.
+func (f *fixture) startFleet(ctx context.Context) (err error) {
+	fleet := demo.Fleet{NamePrefix: "Fleet"}
+	for name, content := range map[string]*[]byte{"fleet.json": &fleet.Scenario, "main.h264": &fleet.MainVideo, "low.h264": &fleet.LowVideo} {
+		if *content, err = os.ReadFile(filepath.Join(f.directory, name)); err != nil {
+			return err
+		}
+	}
+	cameras, _, err := fleet.AddCameras(ctx, f.cluster)
+	if err == nil {
+		f.emulators.Go(func() error { return cameras.Run(ctx, media.Now()) })
+	}
+	return err
 }
 
 // generateForms returns the path of each H.264 form's clip, by name.
