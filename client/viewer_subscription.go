@@ -41,6 +41,9 @@ type LiveFrame struct {
 	// IsDisplayed is set on a video frame that becomes the picture on screen. After a change of video track,
 	// the frames that may be older than that picture are only decoded.
 	IsDisplayed bool
+	// PlayoutDelay is how long the jitter buffer holds a displayed picture or an audio frame, from the start of the callback.
+	// A caller that waits for it gets smooth playback, and one that does not gets the lowest delay. The mark holds for both.
+	PlayoutDelay time.Duration
 }
 
 // Subscription is one feed of a Viewer. It lasts across reconnections.
@@ -58,7 +61,7 @@ type Subscription struct {
 	lastSequences    media.SeriesSequences
 	isDecodable      [media.SeriesCount]bool
 	sourceDelay      media.SourceDelay
-	displayed        media.Picture
+	playout          media.Playout
 	isDecoderLimited bool
 	err              error
 }
@@ -110,13 +113,13 @@ func (s *Subscription) newRequest(requestType protocol.RequestType) protocol.Req
 		Epoch:          s.viewer.epochs[s.camera],
 		Tracks:         tracks,
 		DecoderLimited: s.isDecoderLimited,
-		OnLowRate:      s.displayed.Track == TrackLowVideo,
+		OnLowRate:      s.playout.Newest().Track == TrackLowVideo,
 	}
 }
 
-// recordFrame advances the subscription past frame and reports whether frame is displayed. It requires
+// recordFrame advances the subscription past frame and decides whether and when frame is played. It requires
 // the viewer's mutex.
-func (s *Subscription) recordFrame(frame *LiveFrame) bool {
+func (s *Subscription) recordFrame(frame *LiveFrame) {
 	series := frame.Sequence.Series()
 	s.isDecodable[series] = frame.IsKeyframe() || s.isDecodable[series] && frame.Sequence == s.lastSequences[series]+1
 	s.lastSequences.Advance(frame.Sequence)
@@ -130,11 +133,11 @@ func (s *Subscription) recordFrame(frame *LiveFrame) bool {
 		EarliestCapture: media.Instant(frame.EarliestCapture.Sub(clockOrigin)),
 		ReceivedAt:      media.Instant(time.Since(clockOrigin)),
 	}
-	if !frame.Track.IsVideo() || !s.isDecodable[series] || s.displayed != (media.Picture{}) && !picture.Replaces(s.displayed) {
-		return false
+	if frame.Track == TrackAudio {
+		frame.PlayoutDelay = s.playout.ScheduleAudio(picture.EarliestCapture, picture.ReceivedAt)
+	} else if frame.Track.IsVideo() && s.isDecodable[series] {
+		frame.PlayoutDelay, frame.IsDisplayed = s.playout.SchedulePicture(picture)
 	}
-	s.displayed = picture
-	return true
 }
 
 // Close ends the subscription. A frame that is being delivered may still reach the callback.
@@ -156,13 +159,14 @@ func (v *Viewer) deliverFrame(id uint32, frame *LiveFrame) {
 		v.mutex.Unlock()
 		return
 	}
-	frame.IsDisplayed = s.recordFrame(frame)
+	s.recordFrame(frame)
 	v.epochs[s.camera] = max(v.epochs[s.camera], frame.Epoch)
 	v.mutex.Unlock()
 
 	liveUntil := frame.EarliestCapture.Sub(clockOrigin) + maxLiveAge
 	s.onFrame(frame)
 	if frame.IsDisplayed {
+		// While frame waits in the jitter buffer, the picture on screen is live, as media.Playout guarantees.
 		s.liveUntil.Store(int64(liveUntil))
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
-const resultVersion = 1
+const resultVersion = 2
 
 // Result is what one load host has checked and measured.
 type Result struct {

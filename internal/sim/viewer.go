@@ -91,12 +91,13 @@ func (f *feed) recordDelivery(clock clock, frame *client.LiveFrame) {
 		record.Gaps = append(record.Gaps, history.Gap{DeliveryCount: len(record.Deliveries), Range: frame.Gap})
 	}
 	record.Deliveries = append(record.Deliveries, history.Delivery{
-		Time:       clock.now(),
-		Sequence:   frame.Sequence,
-		Hash:       history.HashPayload(frame.Payload),
-		Epoch:      frame.Epoch,
-		IsKeyframe: frame.IsKeyframe(),
-		IsHidden:   frame.Track.IsVideo() && !frame.IsDisplayed,
+		Time:         clock.now(),
+		Sequence:     frame.Sequence,
+		Hash:         history.HashPayload(frame.Payload),
+		Epoch:        frame.Epoch,
+		IsKeyframe:   frame.IsKeyframe(),
+		IsHidden:     frame.Track.IsVideo() && !frame.IsDisplayed,
+		PlayoutDelay: frame.PlayoutDelay,
 	})
 	f.deliveryCount.Add(1)
 }

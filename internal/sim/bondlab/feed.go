@@ -22,8 +22,10 @@ type feed struct {
 	// frames is a copy of the camera's, in which a video frame's liveAt is when this feed got it.
 	frames frameTable
 	// pictures are the displayed frames, in order.
-	pictures  []*capturedFrame
-	displayed media.Picture
+	pictures []*capturedFrame
+	// displayTimes holds the time at which each of pictures left the jitter buffer.
+	displayTimes []media.Instant
+	playout      media.Playout
 }
 
 // newFeed replays the camera's live deliveries as fan-out does: it forwards one video series at a time.
@@ -56,7 +58,7 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 	entryIndex, sourceDelay := 0, media.SourceDelay(0).Duration()
 	for index, frame := range frames {
-		if frame.IsKeyframe && frame.CaptureTime.Add(-sourceDelay) <= f.displayed.EarliestCapture {
+		if frame.IsKeyframe && frame.CaptureTime.Add(-sourceDelay) <= f.playout.Newest().EarliestCapture {
 			entryIndex = index
 		}
 	}
@@ -70,12 +72,8 @@ func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 			EarliestCapture: frame.CaptureTime.Add(-sourceDelay),
 			ReceivedAt:      now,
 		}
-		if !picture.Replaces(f.displayed) {
-			continue
-		}
-		f.displayed = picture
-		if now >= f.Start.Add(-bound.OnTimeLimit) {
-			f.pictures = append(f.pictures, frame)
+		if delay, isDisplayed := f.playout.SchedulePicture(picture); isDisplayed && now >= f.Start.Add(-bound.OnTimeLimit) {
+			f.pictures, f.displayTimes = append(f.pictures, frame), append(f.displayTimes, now.Add(delay))
 		}
 	}
 }
@@ -158,6 +156,21 @@ func (f *feed) measurePictures(r *Result) {
 	for _, fault := range f.camera.network.cluster.faults {
 		if measured.Contains(fault.Start) {
 			r.FailoverPictureAge.add(f.findPeakAge(fault.Start))
+		}
+	}
+}
+
+// measurePlayout adds the figures that follow the jitter buffer.
+func (f *feed) measurePlayout(r *Result) {
+	start := max(f.Start, f.camera.schedule.Measured.Start)
+	previous, captureTime, sampleTime := f.Start, f.Start, start
+	for index, next := range append(f.displayTimes, f.End) {
+		r.FrozenSeconds += bound.MeasureFreeze(previous, next, start, f.End).Seconds()
+		for ; sampleTime < min(next, f.End); sampleTime = sampleTime.Add(sampleInterval) {
+			r.DisplayedAge.add(sampleTime.Sub(captureTime))
+		}
+		if index < len(f.pictures) {
+			previous, captureTime = next, f.pictures[index].CaptureTime
 		}
 	}
 }

@@ -22,6 +22,9 @@ type Result struct {
 	// WatchedSeconds is the part of FeedSeconds whose frames are counted.
 	FeedSeconds, WatchedSeconds, CameraSeconds             float64
 	Delay, PictureAge, JoinDelay, ReconnectDelay, AckDelay Distribution
+	// FrozenSeconds and DisplayedAge are measured after the viewer's jitter buffer.
+	FrozenSeconds float64
+	DisplayedAge  Distribution
 	// GroupAckDelays is AckDelay by camera group.
 	GroupAckDelays map[string]*Distribution
 	// FailoverPictureAge holds each camera's peak picture age after each node fault.
@@ -49,6 +52,9 @@ func (r *Result) AudioOnTimeRatio() float64 {
 
 // SwitchesPerMinute returns the changes of the displayed track per subscription-minute.
 func (r *Result) SwitchesPerMinute() float64 { return float64(r.SwitchCount) * 60 / r.FeedSeconds }
+
+// FrozenRatio returns the share of subscription time in intervals of over 200 ms with no new picture displayed.
+func (r *Result) FrozenRatio() float64 { return r.FrozenSeconds / r.FeedSeconds }
 
 // OnTimeBound returns the on-time ratio of an ideal sender.
 func (r *Result) OnTimeBound() float64 { return float64(r.BoundCount) / float64(r.FrameCount) }
@@ -96,6 +102,7 @@ func (c *camera) addTotals() {
 		f.measureVideo(r)
 		f.measureAudio(r)
 		f.measurePictures(r)
+		f.measurePlayout(r)
 		feeds = append(feeds, f)
 	}
 	if frameCount := r.FrameCount - earlierFrameCount; frameCount > 0 {

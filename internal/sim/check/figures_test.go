@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -20,7 +21,7 @@ func TestFiguresOfCleanHistory(t *testing.T) {
 	assert.Equal(t, report.Live{
 		OnTimeRatio: new(1.0), OnTimeBound: new(1.0), CameraP5OnTimeRatio: new(1.0), DelayMs: newConstant(50),
 		PictureAgeMs: newConstant(80), OnTimeKbps: new(80.0), DegradedRatio: new(0.0), FalseDegradedRatio: new(0.0),
-		FullRateRatio: new(1.0), SwitchesPerMinute: new(0.0),
+		FullRateRatio: new(1.0), SwitchesPerMinute: new(0.0), DisplayedAgeMs: newConstant(80), FrozenRatio: new(0.0),
 	}, r.Live)
 	assert.Equal(t, map[string]report.Group{"patrol": {Live: r.Live, AckMs: newConstant(300)}}, r.Groups)
 	assert.Equal(t, report.Recording{
@@ -52,6 +53,35 @@ func TestDegradedMarkIsFalseBelowOneSecond(t *testing.T) {
 	live := f.evaluate().Live
 	assert.Equal(t, new(0.15), live.DegradedRatio)
 	assert.Equal(t, new(0.04), live.FalseDegradedRatio)
+}
+
+func TestFrozenRatioCountsLongIntervalsWithinTheMeasuredTime(t *testing.T) {
+	f := newFixture()
+	f.subscription.Deliveries = f.subscription.Deliveries[:105] // 550 ms until the end.
+	f.dropDeliveries(48, 50, [2]int{48, 50})                    // 300 ms.
+	f.dropDeliveries(29, 30, [2]int{29, 30})                    // Exactly 200 ms.
+	f.dropDeliveries(5, 10, [2]int{5, 10})                      // 50 ms of it follow the warm-up.
+	assert.InDelta(t, 0.09, *f.evaluate().Live.FrozenRatio, 1e-9)
+}
+
+func TestPlayoutDelayChangesOnlyDisplayedFigures(t *testing.T) {
+	f := newFixture()
+	for i := range f.subscription.Deliveries {
+		delivery := &f.subscription.Deliveries[i]
+		displayedAt := delivery.Time + 500*millisecond
+		if 50 <= i && i < 55 {
+			delivery.Time = 5500 * millisecond
+		}
+		delivery.PlayoutDelay = displayedAt.Sub(delivery.Time)
+	}
+	r := f.evaluate()
+	assert.Equal(t, new(0.0), r.Live.FrozenRatio)
+	assert.Equal(t, newConstant(580), r.Live.DisplayedAgeMs)
+	assert.InDelta(t, 80, r.Live.PictureAgeMs.P50, 0.1)
+	assert.Zero(t, r.CountViolations())
+
+	f.subscription.Deliveries[70].PlayoutDelay = 1500 * time.Millisecond
+	assert.Equal(t, 1, f.evaluate().Violations[report.UnmarkedDelay])
 }
 
 func TestRecoveryFigures(t *testing.T) {

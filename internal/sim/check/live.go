@@ -92,10 +92,11 @@ func (t *liveTotals) addDecodable(view *view, decodable arrival) {
 	}
 }
 
-func (l *cameraLive) addSample(age time.Duration, hasPicture, isLive bool) {
+func (l *cameraLive) addSample(age, displayedAge time.Duration, hasPicture, isLive bool) {
 	for _, totals := range l.totals {
 		totals.SampleCount++
 		totals.PictureAge.Add(age)
+		totals.DisplayedAge.Add(displayedAge)
 		if !isLive {
 			totals.DegradedCount++
 			if hasPicture && age < falseDegradedAge {

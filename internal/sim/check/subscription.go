@@ -20,14 +20,17 @@ func (c *cameraChecker) checkSubscriptions(countBound func(getWeight func(media.
 	for _, subscription := range c.camera.Subscriptions {
 		c.checkOrder(subscription)
 		view := newView(c.camera, subscription.Start, c.identifyDeliveries(subscription))
-		c.checkSamples(subscription, view, &live)
+		screen := view.applyPlayout()
+		c.checkSamples(subscription, view, screen, &live)
 		c.measureRecovery(subscription, view)
 		start, end := max(subscription.Start, c.history.WarmupEnd), min(subscription.End, c.revokeRequested)
 		if subscription.IsLimited {
 			c.SlowSwitches.addView(view, start, end)
 			continue
 		}
+		frozenTime := screen.measureFrozenTime(start, end)
 		for _, totals := range live.totals {
+			totals.FrozenSeconds += frozenTime.Seconds()
 			totals.Switches.addView(view, start, end)
 		}
 		c.measureOperation(&c.JoinFirstFrame, subscription.Start, c.completeAtClose(subscription, view.findFirstPicture()))
@@ -91,23 +94,24 @@ func (c *cameraChecker) identifyDeliveries(subscription *history.Subscription) [
 			continue
 		}
 		c.checkFencing(frame, "delivered", delivery.Epoch)
-		arrivals = append(arrivals, arrival{delivery.Time, frame, location, delivery.IsHidden})
+		arrivals = append(arrivals, arrival{delivery.Time, frame, location, delivery.IsHidden, delivery.PlayoutDelay})
 	}
 	return arrivals
 }
 
-func (c *cameraChecker) checkSamples(subscription *history.Subscription, view *view, live *cameraLive) {
+func (c *cameraChecker) checkSamples(subscription *history.Subscription, view, screen *view, live *cameraLive) {
 	for _, sample := range subscription.Samples {
 		age, hasPicture := view.getPictureAge(sample.Time)
-		if sample.IsLive && age > bound.OnTimeLimit {
-			c.addViolation(report.UnmarkedDelay, sample.Time, "viewer %d marked a picture of age %v as live", subscription.Viewer, age)
+		displayedAge, _ := screen.getPictureAge(sample.Time)
+		if sample.IsLive && displayedAge > bound.OnTimeLimit {
+			c.addViolation(report.UnmarkedDelay, sample.Time, "viewer %d marked a picture of age %v as live", subscription.Viewer, displayedAge)
 		}
 		switch {
 		case !c.isCounted(sample.Time):
 		case subscription.IsLimited:
 			c.SlowPictureAge.Add(age)
 		default:
-			live.addSample(age, hasPicture, sample.IsLive)
+			live.addSample(age, displayedAge, hasPicture, sample.IsLive)
 		}
 	}
 }

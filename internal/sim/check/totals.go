@@ -88,9 +88,9 @@ type liveTotals struct {
 	FullRateCount, AudioCount, AudioOnTimeCount    int
 	Switches                                       switchRate
 	OnTimeBytes                                    int64
-	SubscribedSeconds                              float64
+	SubscribedSeconds, FrozenSeconds               float64
 	CameraRatios                                   []float64
-	Delay, PictureAge                              report.Distribution
+	Delay, PictureAge, DisplayedAge                report.Distribution
 }
 
 func (t *liveTotals) merge(other *liveTotals) {
@@ -105,10 +105,12 @@ func (t *liveTotals) merge(other *liveTotals) {
 	t.AudioOnTimeCount += other.AudioOnTimeCount
 	t.OnTimeBytes += other.OnTimeBytes
 	t.SubscribedSeconds += other.SubscribedSeconds
+	t.FrozenSeconds += other.FrozenSeconds
 	t.CameraRatios = append(t.CameraRatios, other.CameraRatios...)
 	t.Switches.merge(other.Switches)
 	t.Delay.Merge(&other.Delay)
 	t.PictureAge.Merge(&other.PictureAge)
+	t.DisplayedAge.Merge(&other.DisplayedAge)
 }
 
 func (t *liveTotals) summarize() report.Live {
@@ -117,6 +119,8 @@ func (t *liveTotals) summarize() report.Live {
 		OnTimeBound:        report.Divide(t.BoundCount, t.FrameCount),
 		DelayMs:            t.Delay.Summarize(),
 		PictureAgeMs:       t.PictureAge.Summarize(),
+		DisplayedAgeMs:     t.DisplayedAge.Summarize(),
+		FrozenRatio:        report.Divide(t.FrozenSeconds, t.Switches.Minutes*60),
 		OnTimeKbps:         report.Divide(float64(t.OnTimeBytes)*8/1000, t.SubscribedSeconds),
 		DegradedRatio:      report.Divide(t.DegradedCount, t.SampleCount),
 		FalseDegradedRatio: report.Divide(t.FalseDegradedCount, t.SampleCount),

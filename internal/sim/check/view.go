@@ -13,10 +13,11 @@ import (
 
 // arrival is a captured frame and the instant at which it arrived, or became decodable, at a viewer.
 type arrival struct {
-	time     media.Instant
-	frame    *history.Frame
-	location history.FrameLocation
-	isHidden bool
+	time         media.Instant
+	frame        *history.Frame
+	location     history.FrameLocation
+	isHidden     bool
+	playoutDelay time.Duration
 }
 
 // view is what one subscription could show over time.
@@ -54,6 +55,27 @@ func newView(camera *history.Camera, start media.Instant, arrivals []arrival) *v
 		}
 	}
 	return v
+}
+
+// applyPlayout returns the view's pictures at the times at which they left the jitter buffer, which keeps their order.
+func (v *view) applyPlayout() *view {
+	screen := &view{start: v.start, pictures: slices.Clone(v.pictures)}
+	var displayedAt media.Instant
+	for i, picture := range screen.pictures {
+		displayedAt = max(displayedAt, picture.time.Add(picture.playoutDelay))
+		screen.pictures[i].time = displayedAt
+	}
+	return screen
+}
+
+// measureFrozenTime returns the frozen part of [start, end). The wait for the first picture is a freeze like any other.
+func (v *view) measureFrozenTime(start, end media.Instant) (total time.Duration) {
+	previous := v.start
+	for _, picture := range v.pictures {
+		total += bound.MeasureFreeze(previous, picture.time, start, end)
+		previous = picture.time
+	}
+	return total + bound.MeasureFreeze(previous, end, start, end)
 }
 
 // findPredecessor returns the previous frame of the same track and device, or nil.

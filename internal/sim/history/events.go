@@ -104,7 +104,8 @@ func (s *Subscription) writeEvents(begin func(eventType string) *lineWriter) {
 		}
 		begin("deliver").addInstant("time_ns", delivery.Time).addDecimalString("sequence", uint64(delivery.Sequence)).
 			addInteger("epoch", int64(delivery.Epoch)).addBool("keyframe", delivery.IsKeyframe).
-			addDecimalString("hash", uint64(delivery.Hash)).addBool("hidden", delivery.IsHidden).endEvent()
+			addDecimalString("hash", uint64(delivery.Hash)).addBool("hidden", delivery.IsHidden).
+			addInteger("playout_delay_ns", int64(delivery.PlayoutDelay)).endEvent()
 	}
 	for _, sample := range s.Samples {
 		begin("sample").addInstant("time_ns", sample.Time).addBool("live", sample.IsLive).endEvent()

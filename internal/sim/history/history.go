@@ -112,11 +112,13 @@ type Subscription struct {
 
 // Delivery is a frame that a viewer's socket delivered.
 type Delivery struct {
-	Time       media.Instant
-	Sequence   media.Sequence
-	Hash       Hash
-	Epoch      media.Epoch
-	IsKeyframe bool
+	Time media.Instant
+	// PlayoutDelay is the time from Time until the viewer client's jitter buffer released the frame.
+	PlayoutDelay time.Duration
+	Sequence     media.Sequence
+	Hash         Hash
+	Epoch        media.Epoch
+	IsKeyframe   bool
 	// IsHidden is set for a video frame that the viewer client chose not to display.
 	IsHidden bool
 }

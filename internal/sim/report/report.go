@@ -51,6 +51,8 @@ type Live struct {
 	CameraP5OnTimeRatio *float64     `json:"camera_p5_on_time_ratio"`
 	DelayMs             *Percentiles `json:"delay_ms"`
 	PictureAgeMs        *Percentiles `json:"picture_age_ms"`
+	DisplayedAgeMs      *Percentiles `json:"displayed_age_ms"`
+	FrozenRatio         *float64     `json:"frozen_ratio"`
 	OnTimeKbps          *float64     `json:"on_time_kbps"`
 	DegradedRatio       *float64     `json:"degraded_ratio"`
 	FalseDegradedRatio  *float64     `json:"false_degraded_ratio"`

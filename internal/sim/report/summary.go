@@ -37,8 +37,12 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if r.Live.DegradedRatio != nil {
 		table.addRow("marked degraded", "%.2f%% of samples, %.2f%% falsely", *r.Live.DegradedRatio*100, *r.Live.FalseDegradedRatio*100)
 	}
+	if r.Live.FrozenRatio != nil {
+		table.addRow("frozen", "%.2f%% of the time", *r.Live.FrozenRatio*100)
+	}
 	table.addPercentileRow("delay", r.Live.DelayMs)
 	table.addPercentileRow("picture age", r.Live.PictureAgeMs)
+	table.addPercentileRow("picture age, displayed", r.Live.DisplayedAgeMs)
 	table.addPercentileRow("picture age, slow viewers", r.SlowViewers.PictureAgeMs)
 	table.addPercentileRow("picture age, failover peak", r.Failover.PictureAgeMs)
 	table.addPercentileRow("join to first frame", r.Join.FirstFrameMs)

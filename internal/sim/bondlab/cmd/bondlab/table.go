@@ -48,6 +48,8 @@ func listCells(r *bondlab.Result) []cell {
 		{"p5", fmt.Sprintf("%.3f", r.CameraP5OnTimeRatio())},
 		{"delay_p50/p99", formatPercentiles(&r.Delay, 50, 99)},
 		{"age_p99/max", formatPercentiles(&r.PictureAge, 99, 100)},
+		{"frozen", fmt.Sprintf("%.4f", r.FrozenRatio())},
+		{"displayed_p50/p99", formatPercentiles(&r.DisplayedAge, 50, 99)},
 		{"kbps", fmt.Sprintf("%.0f", r.OnTimeKbps())},
 		{"bytes", fmt.Sprintf("%.3f", r.OverheadRatio())},
 		{"cell_use", fmt.Sprintf("%.3f", r.MinCellUtilization())},
