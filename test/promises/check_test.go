@@ -41,6 +41,14 @@ var checkCases = []struct {
 		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(2)})
 		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
 	}},
+	{"replay fails although four of five killed nodes have returned", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(11)})
+		for node := 1; node < 5; node++ {
+			h.appendLine("node", 0, object{"node": node})
+			h.appendLine("fault", 1, object{"node": node, "fault": "node_kill", "end_ns": convertSeconds(2)})
+		}
+	}},
 	{"replay fails after one of two consecutive kills has ended", []string{"replay_failed"}, func(h *testHistory) {
 		h.lines["recent"]["error"] = "unavailable"
 		h.appendLine("node", 0, object{"node": 1})

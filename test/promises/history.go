@@ -202,8 +202,12 @@ func (h *History) countFaultyNodes(start, end time.Duration) int {
 }
 
 // findRecoveryStart returns the end of fault, unless every node was down at once during it. A node that restarts
-// then answers nothing until there is a quorum, which can need the last of them.
+// then answers nothing until there is a quorum, which needs the last of three voters, but only four of five.
 func (h *History) findRecoveryStart(fault line) time.Duration {
+	const minNodesForFiveVoters = 5
+	if len(h.nodes) >= minNodesForFiveVoters {
+		return fault.End
+	}
 	for _, other := range h.faults {
 		downNodes, lastRestart := map[int]bool{}, fault.End
 		for _, kill := range h.faults {
