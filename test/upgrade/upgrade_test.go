@@ -5,11 +5,14 @@
 package upgrade
 
 import (
+	"archive/zip"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,9 +24,9 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
-var releasedCommits = []string{formatZeroCommit}
+var releasedCommits = []string{formatZeroCommit, rollingCommit}
 
-// formatZeroCommit is the release whose agents the current nodes refuse.
+// formatZeroCommit is the release whose agents record no audio, and are refused by the current nodes.
 const formatZeroCommit = "25b47ab"
 
 const clipFrameCount = 75
@@ -33,20 +36,21 @@ type upgrade struct {
 	*site
 	released, releasedViewer, current string
 	token                             string
+	hasReleasedAudio                  bool
 }
 
 // storedState is what the released cluster answered before the upgrade.
 type storedState struct {
 	footage, exportKey, holds, retention string
 	auditEvents                          []client.AuditEvent
-	// backlogCounts has the number of frames in each camera's spool.
+	// backlogCounts has the number of video frames in each camera's spool.
 	backlogCounts map[string]int
 }
 
 func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 	for _, commit := range releasedCommits {
 		t.Run(commit, func(t *testing.T) {
-			u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
+			u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t), hasReleasedAudio: commit != formatZeroCommit}
 			u.buildRelease(commit)
 			u.encodeClip("clip.mp4", "320x180")
 			u.encodeClip("low.mp4", "160x90")
@@ -58,6 +62,10 @@ func TestUpgradeKeepsStoredDataAndReleasedClients(t *testing.T) {
 			u.waitUntilReady(u.current)
 			u.checkStoredState(stored)
 			u.checkSpoolsUpload(stored)
+			if u.hasReleasedAudio {
+				u.checkExportedAudio("recorded")
+				u.checkExportedAudio("offline")
+			}
 			agentProgram := u.released
 			if commit == formatZeroCommit {
 				u.checkRefusedAgentKeepsSpooling(stored)
@@ -130,8 +138,14 @@ func (u *upgrade) writeReleasedState() (stored storedState) {
 	u.waitUntil("the looping agent has uploaded video", func() bool { return u.replayCamera(u.released, "interrupted") != "" })
 	u.stopProcesses(syscall.SIGKILL, u.nodes...)
 	offline := u.startProcess(u.released, formatAgentArguments("offline", "--source", "clip.mp4")...)
-	u.waitUntil("the offline agent has spooled its clip", func() bool { return u.readBacklogCount("offline") == clipFrameCount })
-	stored.backlogCounts = map[string]int{"offline": clipFrameCount, "interrupted": u.readBacklogCount("interrupted")}
+	spooledCount := clipFrameCount
+	if u.hasReleasedAudio {
+		spooledCount += strings.Count(u.listAudioHashes("clip.mp4"), "\n")
+	}
+	u.waitUntil("the offline agent has spooled its clip", func() bool { return u.readBacklogCount("offline") == spooledCount })
+	stored.backlogCounts = map[string]int{
+		"offline": clipFrameCount, "interrupted": u.readBacklogCount("interrupted") * clipFrameCount / spooledCount,
+	}
 	u.stopProcesses(syscall.SIGTERM, interrupted, offline)
 	return stored
 }
@@ -186,6 +200,25 @@ func (u *upgrade) checkSpoolsUpload(stored storedState) {
 			"the footage of camera %q is not the clip, whole and in order", camera)
 	}
 	assert.Len(u.t, u.replayCamera(u.current, "offline"), len(stored.footage))
+}
+
+// listAudioHashes returns a line for each audio packet of an MP4 file.
+func (u *upgrade) listAudioHashes(name string) string {
+	return u.runCommand("ffprobe", "-select_streams", "a", "-show_data_hash", "md5", "-show_entries", "packet=data_hash:packet_side_data=",
+		"-of", "default=noprint_wrappers=1", name)
+}
+
+func (u *upgrade) checkExportedAudio(camera string) {
+	u.runCommand(u.current, "export", camera, "--start", "1h", "-o", camera+".zip")
+	archive, err := zip.OpenReader(filepath.Join(u.directory, camera+".zip"))
+	require.NoError(u.t, err)
+	defer archive.Close()
+	movies := slices.DeleteFunc(slices.Clone(archive.File), func(file *zip.File) bool { return filepath.Ext(file.Name) != ".mp4" })
+	require.Len(u.t, movies, 1, camera)
+	movie, err := fs.ReadFile(archive, movies[0].Name)
+	require.NoError(u.t, err)
+	u.writeFile("exported.mp4", string(movie))
+	assert.Contains(u.t, u.listAudioHashes("exported.mp4"), u.listAudioHashes("clip.mp4"), "camera %q lacks audio packets", camera)
 }
 
 func (u *upgrade) checkRefusedAgentKeepsSpooling(stored storedState) {
