@@ -69,6 +69,18 @@ func TestStreamWhoseSlicesCannotBeParsedIsStillRecorded(t *testing.T) {
 	}
 }
 
+func TestLossInTheFirstKeyframesDoesNotEndTheCheck(t *testing.T) {
+	normalizer := Normalizer{ChecksSliceData: true}
+	intact := encodeIntraPictures(t, "64x64", "")[0]
+	truncated, last := slices.Clone(intact), len(intact)-1
+	truncated[last] = intact[last][:len(intact[last])/2]
+	for range maxInitialFailures {
+		require.False(t, normalizer.Normalize(truncated, true).IsKeyframe)
+	}
+	require.True(t, normalizer.Normalize(intact, true).IsKeyframe)
+	require.True(t, normalizer.Normalize(truncated, true).IsDamaged)
+}
+
 func FuzzCheckSliceData(f *testing.F) {
 	for _, options := range []string{"-coder cabac", "-coder cavlc"} {
 		byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(encodeIntraPictures(f, "32x32", options)[1]))

@@ -22,7 +22,7 @@ const (
 	// is taken to have none. An encoder that marks its keyframes may refer across its other intra pictures.
 	maxKeyframeInterval = 300
 	// maxInitialFailures is the number of intra pictures at the start of a stream after which, if none could be parsed, the
-	// cause is taken to be the encoder and not loss.
+	// cause is taken to be the encoder and not loss, until one can be.
 	maxInitialFailures = 3
 )
 
@@ -114,12 +114,13 @@ func (n *Normalizer) AddParameterSets(units ...[]byte) {
 
 // checkSliceData reports whether the I slices among units are whole, as far as that is known.
 func (n *Normalizer) checkSliceData(units [][]byte) bool {
-	if !n.ChecksSliceData || n.initialFailureCount == maxInitialFailures {
+	if !n.ChecksSliceData {
 		return true
 	}
 	isChecked, isComplete := n.references.parameters.checkIntraSlices(units)
 	if n.hasValidSliceData = n.hasValidSliceData || isChecked && isComplete; !isComplete && !n.hasValidSliceData {
 		n.initialFailureCount++
+		return n.initialFailureCount > maxInitialFailures
 	}
 	return isComplete
 }
