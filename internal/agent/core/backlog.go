@@ -44,6 +44,7 @@ func (c *Core) openSpool(newID media.SpoolID) error {
 		Budget:      cmp.Or(c.config.Budget, spool.NewBudget(c.config.SpoolLimit)),
 		Camera:      c.key.DescribeCamera(),
 		StreamKeyID: binary.BigEndian.Uint64(keyDigest[:]),
+		SourceDelay: c.config.SourceDelay.Duration(),
 		NewID:       newID,
 		Run:         c.run,
 		Cipher:      &spoolCipher{*cipher, *cipher},

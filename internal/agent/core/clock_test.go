@@ -40,6 +40,14 @@ func TestFramesFromBeforeTheFirstContactGetClusterTime(t *testing.T) {
 	f.requireCaptureTimes(f.frames, 50*time.Millisecond, false)
 }
 
+func TestCorrectedCaptureTimeAllowsForTheSourceDelay(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(true, 0)
+	f.isOffline = false
+	f.drainSpool()
+	require.GreaterOrEqual(t, f.frames[0].received.TimeUncertainty, f.core.config.SourceDelay.Duration())
+}
+
 func TestOfflineRunUsesTheLastMeasuredOffset(t *testing.T) {
 	f := newFixture(t)
 	f.captureRun(false, time.Minute)

@@ -64,6 +64,9 @@ func (r *run) hasOnlyWallClock() bool {
 
 // CorrectTime sets the correction of the current run, from cluster time or GPS time.
 func (s *Spool) CorrectTime(correction TimeCorrection) {
+	if correction.Uncertainty != 0 {
+		correction.Uncertainty += s.config.SourceDelay
+	}
 	s.current.Correction = &correction
 	s.stateDirty = true
 }

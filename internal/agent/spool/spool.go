@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,6 +40,8 @@ type Config struct {
 	Camera string
 	// StreamKeyID tells the camera's successive stream keys apart.
 	StreamKeyID uint64
+	// SourceDelay is the part of a frame's TimeUncertainty that no correction of the clock removes.
+	SourceDelay time.Duration
 	// NewID becomes the spool's ID if it has none.
 	NewID  media.SpoolID
 	Run    media.RunID
