@@ -32,7 +32,7 @@ import (
 // ConnectionBytes is the most memory of one connection, nearly all of it gortsplib's write queue.
 const ConnectionBytes = 512 << 10
 
-const authenticationTimeout = 30 * time.Second
+const defaultAuthenticationTimeout = 30 * time.Second
 
 var pathPattern = regexp.MustCompile(`^/cameras/(\d{1,9})(/low)?/?$`)
 
@@ -40,6 +40,8 @@ var pathPattern = regexp.MustCompile(`^/cameras/(\d{1,9})(/low)?/?$`)
 type Config struct {
 	Listener     net.Listener
 	MaxFeedCount int64
+	// AuthenticationTimeout is zero for defaultAuthenticationTimeout.
+	AuthenticationTimeout time.Duration
 	// TLS is nil for plain RTSP.
 	TLS *tls.Config
 	Hub *fanout.Hub
@@ -59,6 +61,7 @@ type server struct {
 
 // Serve serves until ctx ends, and then closes every connection.
 func Serve(ctx context.Context, config Config) error {
+	config.AuthenticationTimeout = cmp.Or(config.AuthenticationTimeout, defaultAuthenticationTimeout)
 	s := &server{Config: config, ctx: ctx, feedSlots: semaphore.NewWeighted(config.MaxFeedCount)}
 	listener := preauth.NewListener(config.Listener, preauth.MinBudgetBytes)
 	s.library = &gortsplib.Server{
@@ -81,11 +84,11 @@ func Serve(ctx context.Context, config Config) error {
 
 func (s *server) OnConnOpen(c *gortsplib.ServerHandlerOnConnOpenCtx) {
 	socket := preauth.FindConn(c.Conn.NetConn())
-	time.AfterFunc(authenticationTimeout, func() {
+	c.Conn.SetUserData(time.AfterFunc(s.AuthenticationTimeout, func() {
 		if socket.IsPending() {
 			socket.Close()
 		}
-	})
+	}))
 }
 
 // OnResponse corrects two headers that gortsplib sets.
@@ -135,10 +138,18 @@ func (s *server) OnPlay(c *gortsplib.ServerHandlerOnPlayCtx) (*base.Response, er
 }
 
 func (s *server) OnConnClose(c *gortsplib.ServerHandlerOnConnCloseCtx) {
-	if f, _ := c.Conn.UserData().(*feed); f != nil {
-		f.cancel()
-		f.stream.Close()
+	switch state := c.Conn.UserData().(type) {
+	case *feed:
+		state.cancel()
+		state.stream.Close()
 		s.feedSlots.Release(1)
+	case *time.Timer:
+		state.Stop()
+	}
+	// gortsplib leaves the two sockets of an HTTP tunnel open, and joins them into a new connection. That one
+	// authenticates only the socket from which it reads, or closes both at its own timeout.
+	if socket := preauth.FindConn(c.Conn.NetConn()); socket.IsPending() {
+		time.AfterFunc(2*s.AuthenticationTimeout, socket.LiftLimits)
 	}
 }
 

@@ -1,0 +1,64 @@
+package rtsp
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortsplib/v5"
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/media"
+)
+
+// startServer returns the URL of a camera on a server that authenticates every request and authorizes none.
+func startServer(t *testing.T) *base.URL {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := Config{Listener: listener, AuthenticationTimeout: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	config.Authenticate = func(context.Context, string, net.Addr) (live.Access, error) {
+		return live.Access{Authorize: func(media.CameraID) error { return errors.New("no such camera") }}, nil
+	}
+	var group errgroup.Group
+	group.Go(func() error { return Serve(t.Context(), config) })
+	t.Cleanup(func() { require.NoError(t, group.Wait()) })
+	return &base.URL{Scheme: "rtsp", Host: listener.Addr().String(), Path: "/cameras/1"}
+}
+
+// connectReader retries, because gortsplib refuses a tunnel whose POST request overtakes the registration of its GET request.
+func connectReader(t *testing.T, url *base.URL, tunnel gortsplib.Tunnel) (reader *gortsplib.Client) {
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		reader = &gortsplib.Client{Scheme: url.Scheme, Host: url.Host, Tunnel: tunnel}
+		require.NoError(attempt, reader.Start())
+		t.Cleanup(reader.Close)
+		_, err := reader.Options(url)
+		require.NoError(attempt, err)
+	}, time.Minute, time.Millisecond)
+	return reader
+}
+
+func TestOnlyAuthenticatedConnectionsOutlastTheTimeout(t *testing.T) {
+	for name, tunnel := range map[string]gortsplib.Tunnel{"TCP": gortsplib.TunnelNone, "HTTP tunnel": gortsplib.TunnelHTTP} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			url := startServer(t)
+			authenticated := connectReader(t, url, tunnel)
+			_, _, err := authenticated.Describe(url)
+			require.ErrorContains(t, err, "404")
+			anonymous := connectReader(t, url, tunnel)
+			require.Eventually(t, func() bool {
+				_, err := anonymous.Options(url)
+				return err != nil
+			}, 20*time.Second, 100*time.Millisecond)
+			_, err = authenticated.Options(url)
+			require.NoError(t, err)
+		})
+	}
+}
