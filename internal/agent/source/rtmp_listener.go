@@ -11,17 +11,13 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/agent/source/rtmp"
+	"example.com/fieldcam/internal/preauth"
 	"example.com/fieldcam/internal/wait"
 )
 
-const (
-	// maxPendingConnections limits the connections to one port that are not yet publishing. A further one closes the oldest,
-	// so idle connections cannot lock an encoder out.
-	maxPendingConnections = 64
-	// publishTimeout limits the time from a connection's start to its acceptance. It exceeds readTimeout, so that an encoder
-	// that reconnects outlasts its own dead connection.
-	publishTimeout = 2 * readTimeout
-)
+// publishTimeout limits the time from a connection's start to its acceptance. It exceeds readTimeout, so that an encoder
+// that reconnects outlasts its own dead connection.
+const publishTimeout = 2 * readTimeout
 
 // rtmpListeners has the process's open listeners, which the sources with the same address share.
 // Lock order: this mutex, then rtmpListener.mutex.
@@ -52,8 +48,6 @@ type rtmpListener struct {
 
 	mutex  sync.Mutex
 	routes []*rtmpRoute
-	// pending cancels the connections that no route has taken, oldest first.
-	pending []*context.CancelFunc
 }
 
 // addRTMPRoute opens a listener for policy unless one is open, and adds route to it.
@@ -77,7 +71,7 @@ func addRTMPRoute(policy listenPolicy, route *rtmpRoute) (*rtmpListener, error) 
 		return nil, fmt.Errorf("the encoder publishes to the agent, so the URL needs a free port on this device: %w", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	l.socket, l.cancel = socket, cancel
+	l.socket, l.cancel = preauth.NewListener(socket, preauth.MinBudgetBytes), cancel
 	l.goroutines.Go(func() { l.acceptConnections(ctx) })
 	rtmpListeners.open = append(rtmpListeners.open, l)
 	return l, nil
@@ -111,22 +105,13 @@ func (l *rtmpListener) acceptConnections(ctx context.Context) {
 			_ = wait.Sleep(ctx, minReopenDelay) // The loop's condition checks ctx.
 			continue
 		}
-		ctx, cancel := context.WithTimeout(ctx, publishTimeout)
-		l.mutex.Lock()
-		if l.pending = append(l.pending, &cancel); len(l.pending) > maxPendingConnections {
-			(*l.pending[0])()
-			l.pending = removeFirst(l.pending)
-		}
-		l.mutex.Unlock()
 		l.goroutines.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 			defer cancel()
 			if err := l.routeConnection(ctx, rtmpConnection{connection, rtmp.NewSession(connection)}); err != nil {
 				connection.Close()
 				l.reportRefusal(fmt.Errorf("refused the RTMP client %v: %w", connection.RemoteAddr(), err))
 			}
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.pending = removeElement(l.pending, &cancel)
 		})
 	}
 }
@@ -146,6 +131,7 @@ func (l *rtmpListener) routeConnection(ctx context.Context, connection rtmpConne
 	if !stopInterrupt() {
 		return ctx.Err()
 	}
+	preauth.FindConn(connection).LiftLimits()
 	select {
 	case route.publishers <- connection:
 		return nil
