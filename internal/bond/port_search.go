@@ -35,7 +35,7 @@ type portSearch struct {
 	searchOffset PortIndex
 	// burstProbeCount is the number of probes that are due at once.
 	burstProbeCount int
-	// trialPort replaces port if one of its probes is acked. It is zero until Sender.TryNewPort.
+	// trialPort replaces port if one of its probes is acked. It is zero until Sender.TryPort.
 	trialPort PortIndex
 	// trialProbeCount is the number of probes that trialPort has left.
 	trialProbeCount int
@@ -94,16 +94,24 @@ func (s *Sender) RebindPath(id wire.PathID) {
 	p.port, p.handshakeAt = p.port+1, estimate.DistantPast
 }
 
-// TryNewPort returns an unused source port, from which the path sends its next probes, and to which it moves if one of them
-// is acked. It starts no trial for a watched camera or a silent path, nor a second one from the same port in one session.
-func (s *Sender) TryNewPort(id wire.PathID) (port PortIndex, isStarted bool) {
+// GetDataPort returns the source port that carries the path's data, and whether the path works.
+func (s *Sender) GetDataPort(id wire.PathID) (port PortIndex, isUsable bool) {
 	p := s.pathsByID[id]
-	if !s.hasSession || s.feedback.IsWatched || p.isStalled || p.trialPort != 0 {
-		return 0, false
-	}
+	return p.port, !p.isStalled
+}
+
+// AllocatePort returns a source port outside the rotation of the path's current port and of every port allocated before.
+func (s *Sender) AllocatePort(id wire.PathID) PortIndex {
+	p := s.pathsByID[id]
 	p.lastTrialPort = max(p.lastTrialPort, p.port) + searchPortCount
-	p.trialPort, p.trialProbeCount = p.lastTrialPort, maxTrialProbes
-	return p.trialPort, true
+	return p.lastTrialPort
+}
+
+// TryPort has a working path send its next probes from port, a result of AllocatePort, and move to it if one is acked.
+func (s *Sender) TryPort(id wire.PathID, port PortIndex) {
+	if p := s.pathsByID[id]; !p.isStalled && port > p.port {
+		p.trialPort, p.trialProbeCount = port, maxTrialProbes
+	}
 }
 
 // NotePathAlive reports a handshake packet that arrived on a path's port. It ends the path's search,

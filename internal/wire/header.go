@@ -52,6 +52,8 @@ const (
 	TypeHello
 	TypeWelcome
 	TypeReset
+	TypeOwnerQuery
+	TypeOwnerReply
 )
 
 // Header is the clear start of every datagram. Integers are big-endian.
@@ -97,6 +99,8 @@ func (t Type) allowsSize(size int) bool {
 		return size <= HelloSize
 	case TypeReset:
 		return size == resetSize
+	case TypeOwnerQuery, TypeOwnerReply:
+		return size == HeaderSize
 	default:
 		return false
 	}

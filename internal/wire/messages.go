@@ -98,6 +98,8 @@ type Welcome struct {
 	FurtherLastLive []media.Sequence `cbor:"13,keyasint,omitempty"`
 	// OwnerAddress is the owner's own ingest address, as host:port.
 	OwnerAddress string `cbor:"14,keyasint,omitempty"`
+	// NodeCount bounds the agent's search for the owner. An owner that answers no TypeOwnerQuery omits it.
+	NodeCount uint8 `cbor:"15,keyasint,omitempty"`
 }
 
 // ResumeAfter returns the newest live frame of each series that the owner has.

@@ -26,8 +26,9 @@ type Owner struct {
 	Addresses []string
 	// LastLive is reported in each Welcome. While it is zero, each run gets a new incarnation.
 	LastLive media.SeriesSequences
-	// OwnerAddress is announced in each Welcome.
+	// OwnerAddress and NodeCount are announced in each Welcome.
 	OwnerAddress string
+	NodeCount    uint8
 	// Format is the newest transport format that the owner speaks.
 	Format uint8
 	// Demand is what the viewers need from each new session.
@@ -81,6 +82,8 @@ func (o *Owner) HandleDatagram(now media.Instant, datagram []byte) []byte {
 		return o.answerHello(header, datagram)
 	case o.session == nil || header.Session != o.session.ID():
 		return wire.AppendReset(nil, header, wire.ResetUnknownSession, o.token)
+	case header.Type == wire.TypeOwnerQuery:
+		return wire.AppendOwnerReply(nil, header)
 	default:
 		o.handleData(datagram)
 	}
@@ -100,7 +103,7 @@ func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
 	}
 	welcome := wire.Welcome{
 		Refusal: o.Refusal, Epoch: o.Epoch, Incarnation: handshake.Hello.Incarnation,
-		Withheld: o.Withheld, OwnerAddress: o.OwnerAddress, ClusterTime: o.ToClusterTime(o.now),
+		Withheld: o.Withheld, OwnerAddress: o.OwnerAddress, NodeCount: o.NodeCount, ClusterTime: o.ToClusterTime(o.now),
 	}
 	welcome.SetResumeAfter(o.LastLive)
 	welcome.Format = min(handshake.Hello.Format, o.Format)

@@ -35,6 +35,7 @@ type Core struct {
 	handshake handshake
 	session   *wire.Session // nil while there is none
 	info      SessionInfo   // of the latest session
+	owner     ownerLocation // of the latest session
 	// endedSessionID names the session that ended last.
 	endedSessionID wire.SessionID
 	// onlineUntil is offlineTimeout after the latest authenticated datagram.
@@ -154,6 +155,8 @@ func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, 
 		c.handleWelcome(now, path, port, datagram)
 	case wire.TypeReset:
 		c.handleReset(now, path, port, datagram)
+	case wire.TypeOwnerReply:
+		c.handleOwnerReply(now, path, port, header)
 	}
 }
 
@@ -197,7 +200,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	}
 	packet, ok := c.sender.NextPacket(now, c.plaintext[:])
 	if !ok {
-		return Datagram{}, false
+		return c.buildOwnerQuery(now, buffer)
 	}
 	payload, err := c.session.Encrypt(buffer[:0], packet)
 	if err != nil {

@@ -55,6 +55,9 @@ type fixture struct {
 	deadAddresses  []string
 	wallClockError time.Duration
 	payloadSize    int
+	// isRelayed, if set, reports whether a datagram lands on another node than the owner.
+	isRelayed       func(Datagram) bool
+	ownerQueryCount int
 
 	flights      []flight
 	replyPorts   [wire.MaxPaths]bond.PortIndex
@@ -126,6 +129,11 @@ func (f *fixture) advanceTime(duration time.Duration) {
 
 func (f *fixture) pollCore(buffer []byte) {
 	for datagram, ok := f.core.NextDatagram(f.now, buffer); ok; datagram, ok = f.core.NextDatagram(f.now, buffer) {
+		if header, _ := wire.ParseHeader(datagram.Payload); header.Type == wire.TypeOwnerQuery {
+			if f.ownerQueryCount++; f.isRelayed != nil && f.isRelayed(datagram) {
+				continue
+			}
+		}
 		if !slices.Contains(f.deadAddresses, datagram.Address) {
 			f.sendDatagram(true, datagram.Path, datagram.Port, bytes.Clone(datagram.Payload))
 		}

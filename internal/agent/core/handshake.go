@@ -222,7 +222,7 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.session, c.nextStatusAt = granted.session, now
 	c.report.statusCount = 0
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
-	c.setOwnerAddress(welcome.OwnerAddress)
+	c.startOwnerSearches(now, welcome)
 	c.sender.StartSession(now, bond.Session{
 		ResumeAfter:    welcome.ResumeAfter(),
 		Held:           media.NewSequenceSet(welcome.Held...),

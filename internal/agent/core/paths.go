@@ -22,12 +22,10 @@ type path struct {
 	// firstAddressIndex selects the ingest address of port 0. Consecutive ports get consecutive addresses.
 	firstAddressIndex int
 	addresses         bond.PortTable[string]
-	// ownerPort is the port of the latest trial of ownerAddress, or zero.
-	ownerPort      bond.PortIndex
-	ownerAddress   string
-	helloDue       bool
-	rebindAt       media.Instant
-	rebindInterval time.Duration
+	ownerSearch       ownerSearch
+	helloDue          bool
+	rebindAt          media.Instant
+	rebindInterval    time.Duration
 }
 
 func (p *path) restartRebindTimer(now media.Instant) { p.rebindAt = now.Add(p.rebindInterval) }
@@ -75,13 +73,6 @@ func (c *Core) SetPathUp(now media.Instant, path int, isUp bool) {
 	c.sender.AddPath(now, wire.PathID(path), p.modem)
 }
 
-// setOwnerAddress takes the owner's own ingest address, or "", at the start of a session.
-func (c *Core) setOwnerAddress(address string) {
-	for i := range c.paths {
-		c.paths[i].ownerAddress, c.paths[i].ownerPort = address, 0
-	}
-}
-
 func (c *Core) notePathAlive(now media.Instant, path int, port bond.PortIndex) {
 	c.paths[path].restartRebindTimer(now)
 	c.sender.NotePathAlive(now, wire.PathID(path), port)
@@ -100,22 +91,18 @@ func (c *Core) takeHelloPath() (path int, ok bool) {
 	return 0, false
 }
 
-// routeDatagram gives payload the path's source port, and the ingest address of that port.
+// routeDatagram gives payload the source port that the sender has chosen.
 func (c *Core) routeDatagram(now media.Instant, path int, payload []byte) Datagram {
-	p, port := &c.paths[path], c.sender.GetPort(wire.PathID(path))
+	return c.routeFromPort(now, path, c.sender.GetPort(wire.PathID(path)), payload)
+}
+
+// routeFromPort gives payload the ingest address of port.
+func (c *Core) routeFromPort(now media.Instant, path int, port bond.PortIndex, payload []byte) Datagram {
+	p := &c.paths[path]
 	address := p.addresses.SelectPort(now, port)
-	if *address == "" && port == p.ownerPort && port != 0 {
-		*address = p.ownerAddress
-	}
 	if *address == "" {
 		addresses := c.listAddresses(port == 0 || now < c.onlineUntil)
 		*address = addresses[(uint(p.firstAddressIndex)+uint(port))%uint(len(addresses))]
-	}
-	// Packets that land on the owner need no relay.
-	if p.ownerAddress != *address && slices.Contains(c.listAddresses(true), p.ownerAddress) {
-		if trialPort, isStarted := c.sender.TryNewPort(wire.PathID(path)); isStarted {
-			p.ownerPort = trialPort
-		}
 	}
 	return Datagram{Path: path, Port: port, Address: *address, Payload: payload}
 }

@@ -13,7 +13,8 @@ func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.owner.Addresses = append([]string{ownerAddress}, f.owner.Key.Addresses...)
-			f.owner.OwnerAddress, f.owner.Demand = ownerAddress, 0
+			f.owner.OwnerAddress, f.owner.NodeCount, f.owner.Demand = ownerAddress, 4, 0
+			f.isRelayed = func(d Datagram) bool { return d.Address != ownerAddress }
 			if !isReachable {
 				f.deadAddresses = []string{ownerAddress}
 			}
@@ -30,6 +31,36 @@ func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
 			for _, frame := range f.frames[firstIndex:] {
 				assert.Less(t, frame.liveAt.Sub(frame.capturedAt).Abs(), 150*time.Millisecond)
 			}
+		})
+	}
+}
+
+func TestPathsFindThePortsThatALoadBalancerSendsToTheOwner(t *testing.T) {
+	f := newFixture(t)
+	f.owner.NodeCount = 5
+	ownerHash := uint32(3)
+	f.isRelayed = func(d Datagram) bool { return uint32(d.Port)%5 != ownerHash }
+	f.startRun()
+	for _, duration := range []time.Duration{2 * time.Second, minOwnerSearchInterval + time.Second} {
+		f.advanceTime(duration)
+		for path := range f.delays {
+			assert.False(t, f.isRelayed(f.core.routeDatagram(f.now, path, nil)), "path %d with ownerHash %d", path, ownerHash)
+		}
+		ownerHash--
+	}
+	assert.Len(t, f.sessions, 1)
+}
+
+func TestSearchesForAnOwnerThatNoPortReachesBecomeRare(t *testing.T) {
+	for name, nodeCount := range map[string]int{"owner without queries": 0, "balancer that ignores ports": 3} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.owner.NodeCount, f.payloadSize = uint8(nodeCount), 20
+			f.isRelayed = func(Datagram) bool { return true }
+			f.startRun()
+			f.advanceTime(time.Minute)
+			const searchCount = 3 // At about 0, 10 and 30 s.
+			assert.Equal(t, searchCount*len(f.delays)*(queriesPerNode*nodeCount+min(nodeCount, 1)), f.ownerQueryCount)
 		})
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -137,6 +138,7 @@ func (c *camera) grantAttempt(a *attempt, t terms) {
 		OwnerNode:    uint16(s.self.Node),
 		OwnerProcess: uint64(s.self.Process),
 		OwnerAddress: s.config.OwnAddress,
+		NodeCount:    uint8(min(len(s.peers)+1, math.MaxUint8)),
 	}
 	welcome.SetResumeAfter(t.grant.LastLive)
 	welcome.ClusterTime, welcome.TimeUncertainty = s.config.Network.ClusterTime()

@@ -39,6 +39,10 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		kind = mesh.KindUplink
 	}
 	switch handler := s.chooseHandler(e); {
+	case header.Type == wire.TypeOwnerQuery:
+		if handler == s.self.Node && e.hasSession(header.Session) {
+			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
+		}
 	case handler == 0 || handler != s.self.Node && s.health.Degraded:
 		s.group.CountDrops(DropNoOwner, 1)
 	case handler != s.self.Node:
@@ -80,6 +84,10 @@ func (s *Shard) findHealth(member mesh.Member) *mesh.Health {
 }
 
 func (e *entry) hasOwner() bool { return e != nil && e.IsAssigned() }
+
+func (e *entry) hasSession(id wire.SessionID) bool {
+	return e != nil && e.camera != nil && e.camera.session != nil && e.camera.session.keys.ID() == id
+}
 
 // handleDatagram answers a datagram whose edge chose this node. wasDeferred says that it waited for a batch.
 func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"
@@ -165,4 +166,28 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 		c.runFor(batchInterval)
 	})
+}
+
+func TestOnlyTheNodeWithTheSessionAnswersAnOwnerQuery(t *testing.T) {
+	c := newTestCluster(t)
+	agent := c.connectAgent()
+	agent.sendKeyframe()
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		for _, session := range []wire.SessionID{agent.keys.ID(), agent.keys.ID() + 1} {
+			c.replies = nil
+			query := wire.AppendOwnerQuery(nil, testCamera, session, 0)
+			n.ReceiveDatagram(&udpsocket.Datagram{Data: query, ArrivedAt: c.now})
+			c.runFor(3 * PollInterval)
+			if n != c.owner || session != agent.keys.ID() {
+				require.Empty(t, c.replies)
+				continue
+			}
+			require.Len(t, c.replies, 1)
+			require.Len(t, c.replies[0], len(query))
+			header, err := wire.ParseHeader(c.replies[0])
+			require.NoError(t, err)
+			require.Equal(t, wire.TypeOwnerReply, header.Type)
+		}
+	}
 }

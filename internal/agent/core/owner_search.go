@@ -1,0 +1,84 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// ownerReplyTimeout is the wait for a reply on the port in use, and ownerQueryInterval that for each further port.
+	ownerReplyTimeout  = 500 * time.Millisecond
+	ownerQueryInterval = 100 * time.Millisecond
+	// queriesPerNode lets 98% of searches find the owner behind a load balancer that hashes source ports.
+	queriesPerNode = 4
+	// The interval between searches doubles after each one that fails.
+	minOwnerSearchInterval = 10 * time.Second
+	maxOwnerSearchInterval = time.Hour
+)
+
+// ownerSearch finds a source port whose datagrams land on the owner, and so need no relay. It queries the port in use
+// and then new ones. It repeats, because a NAT or a stall can move the path. See journal/owner-search.md.
+//
+// It adds nothing to Core.Deadline: a path without traffic has no relay to save.
+type ownerSearch struct {
+	nextQueryAt media.Instant
+	// queryCount is zero between searches.
+	queryCount int
+	interval   time.Duration
+}
+
+// ownerLocation is what the Welcome says about where the owner is.
+type ownerLocation struct {
+	address string
+	// nodeCount is zero if the owner answers no query.
+	nodeCount int
+}
+
+func (c *Core) startOwnerSearches(now media.Instant, welcome *wire.Welcome) {
+	c.owner = ownerLocation{welcome.OwnerAddress, int(welcome.NodeCount)}
+	for index := range c.paths {
+		c.paths[index].ownerSearch = ownerSearch{nextQueryAt: now, interval: minOwnerSearchInterval}
+	}
+}
+
+// buildOwnerQuery returns a query that is due. It requires a session.
+func (c *Core) buildOwnerQuery(now media.Instant, buffer []byte) (Datagram, bool) {
+	for index := range c.paths {
+		p, id := &c.paths[index], wire.PathID(index)
+		search := &p.ownerSearch
+		if now < search.nextQueryAt || !p.isUp || c.owner.nodeCount == 0 {
+			continue
+		}
+		port, isUsable := c.sender.GetDataPort(id)
+		switch {
+		case !isUsable:
+			continue
+		case search.queryCount == 0:
+			search.nextQueryAt = now.Add(ownerReplyTimeout)
+		case search.queryCount <= queriesPerNode*c.owner.nodeCount:
+			search.nextQueryAt, port = now.Add(ownerQueryInterval), c.sender.AllocatePort(id)
+			if slices.Contains(c.listAddresses(true), c.owner.address) {
+				*p.addresses.SelectPort(now, port) = c.owner.address
+			}
+		default:
+			*search = ownerSearch{nextQueryAt: now.Add(search.interval), interval: min(2*search.interval, maxOwnerSearchInterval)}
+			continue
+		}
+		search.queryCount++
+		return c.routeFromPort(now, index, port, wire.AppendOwnerQuery(buffer[:0], c.key.Camera, c.session.ID(), id)), true
+	}
+	return Datagram{}, false
+}
+
+// handleOwnerReply ends the path's search. The reply is only a hint: the path moves once a probe from port is acked.
+func (c *Core) handleOwnerReply(now media.Instant, path int, port bond.PortIndex, reply wire.Header) {
+	p := &c.paths[path]
+	if c.session != nil && reply.Session == c.session.ID() && p.isUp && p.ownerSearch.queryCount > 0 {
+		p.ownerSearch = ownerSearch{nextQueryAt: now.Add(minOwnerSearchInterval), interval: minOwnerSearchInterval}
+		c.sender.TryPort(wire.PathID(path), port)
+	}
+}
