@@ -110,7 +110,9 @@ func (f *fleet) acceptHello(s *ownerSession, datagram []byte) {
 	var err error
 	s.handshake, err = f.responder.ReadHello(datagram)
 	require.NoError(f, err)
-	s.session, err = s.handshake.Answer(wire.Welcome{Epoch: 1, Incarnation: media.NewIncarnation(1, 0), ClusterTime: media.NewTimestamp(time.Now())})
+	s.session, err = s.handshake.Answer(wire.Welcome{
+		Format: wire.LatestFormat, Epoch: 1, Incarnation: media.NewIncarnation(1, 0), ClusterTime: media.NewTimestamp(time.Now()),
+	})
 	require.NoError(f, err)
 	s.receiver = receiver.New(f.tick, receiver.Config{Budget: receiver.NewBudget(1 << 30), Deliver: func(delivery media.Delivery) {
 		s.received.AddSequence(delivery.Sequence)
