@@ -33,7 +33,6 @@ const swingingCapacity = `"walk":{"step_ms":100,"step_kbps":150}`
 // ListSweepCases returns cases that each take one path or encoder field far from its default.
 func ListSweepCases() []SweepCase {
 	const modem, adaptive = SwingingModem, `"min_bitrate_kbps":400`
-	const longOutage = `{"at_s":5,"type":"link_outage","duration_s":40,"recover_within_s":2}`
 	pair := func(fields string) []string { return []string{fields, fields} }
 	triple := func(fields string) []string { return []string{fields, fields, fields} }
 	change := func(fields string) string {
@@ -75,9 +74,6 @@ func ListSweepCases() []SweepCase {
 		{Name: "outage-total", Paths: triple(modem), Events: `{"at_s":1,"type":"link_outage","duration_s":10,"recover_within_s":5},
 			{"at_s":21,"type":"link_outage","duration_s":10,"recover_within_s":5},{"at_s":41,"type":"link_outage","duration_s":10,"recover_within_s":5}`},
 		{Name: "outage-long", Encoder: adaptive, Paths: pair(modem + `,"outage":{"mean_interval_s":20,"duration_s":[3,10],"new_address":false}`)},
-		{Name: "return-clean", Paths: triple(modem), Events: longOutage},
-		{Name: "return-lossy", Paths: triple(modem), Events: longOutage + `,{"at_s":20,"type":"link_change","duration_s":40,"loss":0.3}`},
-		{Name: "return-after-loss", Paths: triple(modem), Events: `{"at_s":1,"type":"link_change","duration_s":10,"loss":0.7},` + longOutage},
 		{Name: "third-lossy", Paths: append(pair(modem), modem+`,"loss":0.4`)},
 		{Name: "third-slow", Paths: append(pair(modem), swingingCapacity+`,"delay_ms":2000`)},
 		{Name: "third-narrow", Paths: append(pair(modem), `"kbps":30`)},
@@ -99,6 +95,17 @@ func ListSweepCases() []SweepCase {
 		{Name: "gop-10", Encoder: `"gop_s":10`, Paths: pair(modem)},
 		{Name: "keyframe-30", Encoder: `"keyframe_ratio":30`, Paths: pair(modem)},
 		{Name: "size-jitter-1", Encoder: `"size_jitter":1`, Paths: pair(modem)},
+	}
+}
+
+// ListLongOutageCases returns cases in which all modems return after 40 s.
+func ListLongOutageCases() []SweepCase {
+	const outage = `{"at_s":5,"type":"link_outage","duration_s":40,"recover_within_s":2}`
+	paths := slices.Repeat([]string{SwingingModem}, 3)
+	return []SweepCase{
+		{Name: "return-clean", Paths: paths, Events: outage},
+		{Name: "return-lossy", Paths: paths, Events: outage + `,{"at_s":20,"type":"link_change","duration_s":40,"loss":0.3}`},
+		{Name: "return-after-loss", Paths: paths, Events: `{"at_s":1,"type":"link_change","duration_s":10,"loss":0.7},` + outage},
 	}
 }
 

@@ -74,7 +74,7 @@ func loadScenarios(config options, paths []string) ([]row, error) {
 		}
 		cases = append(cases, row{spec: spec})
 	}
-	for _, sweepCase := range slices.Concat(bondlab.ListSweepCases(), bondlab.ListSharedLinkCases(), bondlab.ListBadModemCases()) {
+	for _, sweepCase := range slices.Concat(bondlab.ListSweepCases(), bondlab.ListLongOutageCases(), bondlab.ListSharedLinkCases(), bondlab.ListBadModemCases()) {
 		if config.sweepPattern == nil || !config.sweepPattern.MatchString(sweepCase.Name) {
 			continue
 		}
