@@ -14,22 +14,28 @@ const reportedCapacityWindow = 700 * time.Millisecond
 type UplinkStats struct {
 	// CaptureRate is the mean rate of the series that are spooled.
 	CaptureRate int
+	// LowRate is that of the low-rate video, or zero if there is none.
+	LowRate int
 	// Capacity is the recent mean of what the usable paths could carry, outages aside. It is zero until one is usable.
 	Capacity int
-	// RateLimit is the limit in force, or zero.
+	// RateLimit is the limit in force, or zero. It is zero too while the camera is watched.
 	RateLimit int
 	// IsLowRate says that the low-rate video stands in for the main video.
 	IsLowRate bool
+	// IsBacklogUrgent says that the sender takes the UrgentKbps of a limit.
+	IsBacklogUrgent bool
 }
 
 // UplinkStats returns the sender's current figures.
 func (s *Sender) UplinkStats(now media.Instant) UplinkStats {
 	stats := UplinkStats{
-		CaptureRate: int(8 * s.estimateCaptureRate(now)),
-		Capacity:    int(8 * s.reportedCapacity.value),
-		IsLowRate:   s.fallback.isActive,
+		CaptureRate:     int(8 * s.estimateCaptureRate(now)),
+		Capacity:        int(8 * s.reportedCapacity.value),
+		IsLowRate:       s.fallback.isActive,
+		LowRate:         int(8 * s.live[media.SeriesLow].stream.estimateRate(now)),
+		IsBacklogUrgent: s.isBacklogUrgent,
 	}
-	if s.isRateLimited(now) {
+	if s.isRateLimited(now) && !s.feedback.Demand.Has(media.DemandWatched) {
 		stats.RateLimit = s.limiter.rate
 	}
 	return stats

@@ -49,6 +49,12 @@ type AgentStatus struct {
 	CapacityKbps uint32 `json:"capacity_kbps" cbor:"17,keyasint,omitempty"`
 	// RateLimitKbps is the RateLimit that the agent applies, or zero.
 	RateLimitKbps uint32 `json:"rate_limit_kbps" cbor:"14,keyasint,omitempty"`
+	// LowKbps is the rate of the low-rate video, or zero if there is none.
+	LowKbps uint32 `json:"-" cbor:"20,keyasint,omitempty"`
+	// BacklogUrgent says that the agent applies RateLimit.UrgentKbps.
+	BacklogUrgent bool `json:"-" cbor:"21,keyasint,omitempty"`
+	// SpoolFreeMiB is the camera's part of the free space in its vehicle's spool, rounded up. Zero means unknown or full.
+	SpoolFreeMiB uint32 `json:"-" cbor:"22,keyasint,omitempty"`
 	// Fix is the newest GPS fix of this run, or nil.
 	Fix *Fix `json:"-" cbor:"15,keyasint,omitempty"`
 	// Details is nil in most statuses; the receiver keeps the previous ones.
@@ -102,6 +108,12 @@ type RateLimit struct {
 	// UrgentKbps replaces Kbps from a backlog of a tenth of the spool. It is an equal share of the capacity that watched
 	// low-rate video leaves. Zero in either means no limit.
 	UrgentKbps uint32 `cbor:"3,keyasint,omitempty"`
+	// CoversWatched keeps the limit on the camera's backfill while it is watched. Its live video is never limited then.
+	CoversWatched bool `cbor:"4,keyasint,omitempty"`
+	// ForcesLowRate makes a watched camera send low-rate video in place of main video, if its viewers can take that.
+	ForcesLowRate bool `cbor:"5,keyasint,omitempty"`
+	// ExemptPaths has bit i set if path i avoids the bottleneck.
+	ExemptPaths uint8 `cbor:"6,keyasint,omitempty"`
 }
 
 // Notice goes from the owner to the agent in answer to a session's first AgentStatus, and about

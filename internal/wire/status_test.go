@@ -28,6 +28,9 @@ func TestLargestStatusFitsOneDatagram(t *testing.T) {
 		ShortOfCapacity:   true,
 		LowRate:           true,
 		RateLimitKbps:     math.MaxUint32,
+		LowKbps:           math.MaxUint32,
+		BacklogUrgent:     true,
+		SpoolFreeMiB:      math.MaxUint32,
 		Fix:               &Fix{Time: 1 << 62, Position: media.Position{}.Append(nil)},
 		Details: &AgentDetails{
 			Version:        strings.Repeat("v", 32),

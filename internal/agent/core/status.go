@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -54,6 +55,9 @@ func (c *Core) Status(now media.Instant) Status {
 			ShortOfCapacity:   uplink.IsLowRate || uplink.Capacity < uplink.CaptureRate,
 			LowRate:           uplink.IsLowRate,
 			RateLimitKbps:     uint32(uplink.RateLimit / 1000),
+			LowKbps:           uint32(uplink.LowRate / 1000),
+			BacklogUrgent:     uplink.IsBacklogUrgent,
+			SpoolFreeMiB:      c.estimateSpoolFreeMiB(backlog.PendingBytes),
 			Fix:               c.buildFix(),
 			Details:           c.buildDetails(),
 		},
@@ -64,6 +68,12 @@ func (c *Core) Status(now media.Instant) Status {
 		FrameRefusal: c.frameRefusal,
 		Spool:        backlog,
 	}
+}
+
+// estimateSpoolFreeMiB divides the vehicle's free space among its cameras in proportion to their backlogs.
+func (c *Core) estimateSpoolFreeMiB(ownBacklogBytes int64) uint32 {
+	backlogBytes, freeBytes := c.spool.SumSharedUsage()
+	return uint32(math.Ceil(float64(freeBytes) / (1 << 20) * float64(ownBacklogBytes+1) / float64(backlogBytes+1)))
 }
 
 func (c *Core) listModems() []wire.ModemStatus {

@@ -34,11 +34,13 @@ func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header c
 		r.paths[packet.Path], r.hasPath = log, true
 	}
 	log.lastPacketAt = now
+	r.meters[packet.Path].addPacket(len(packet.Payload))
 	r.ackPaths = header.AckPaths
 	r.activePaths |= 1 << packet.Path
 
 	delay := header.AckDelay
 	if followsGap := log.record(packet.Number, codec.Arrival{Status: status, Time: int64(r.toSessionTime(now) / codec.TimeUnit)}); followsGap {
+		r.meters[packet.Path].GapCount++
 		delay = min(delay, log.ReorderWindow())
 	}
 	r.scheduleAck(now.Add(delay))

@@ -32,6 +32,7 @@ type Receiver struct {
 	parity   parityDecoder
 	demand   media.Demand
 	paths    [wire.MaxPaths]*arrivalLog
+	meters   [wire.MaxPaths]pathMeter
 
 	nextExpiry  media.Instant
 	ackDeadline media.Instant
@@ -103,6 +104,7 @@ func (r *Receiver) addFragments(now media.Instant, packet wire.Packet, input *co
 		if input.Failed {
 			return codec.StatusMissing, codec.NewMalformedError("fragment", packet)
 		}
+		r.meters[packet.Path].addFragment(now.Sub(r.start), &fragment, len(data))
 		isStored, err := r.frames.addFragment(now, &fragment, data)
 		if err != nil {
 			return codec.StatusMissing, err
