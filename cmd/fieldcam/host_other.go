@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	_ "time/tzdata" // Windows has no IANA zone database.
 )
 
 // Nodes, agents and the simulator run only on Linux.

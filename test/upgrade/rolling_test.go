@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
@@ -25,10 +26,16 @@ func TestNodesUpgradeOneAtATimeWhileCamerasRecord(t *testing.T) {
 		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
 		agent := u.startProcess(u.released, formatAgentArguments(camera, "--source", "clip.mp4")...)
 		u.waitUntil("the agent has uploaded video", func() bool { return u.replayCamera(u.released, camera) != "" })
+		u.runCommand(u.released, "event", "bookmark", camera, "Arrest")
+		u.runCommand(u.released, "export", camera, "--start", "1h", "-o", camera+".zip")
 		u.stopProcesses(syscall.SIGTERM, u.nodes[index])
 		u.nodes[index] = u.startProcess(u.current, "node", "--config", formatConfigName(index))
 		u.waitUntilReady(u.released)
 		require.NoError(t, agent.Wait())
 		require.Equal(t, clipFrameCount, u.countFrames(u.replayCamera(u.released, camera)), camera)
 	}
+	u.waitUntil("the incident log has the bookmarks that released nodes stored", func() bool {
+		return len(queryJSON[[]client.IncidentEvent](u.site, u.current, "event", "log", "--text", "arrest")) == nodeCount
+	})
+	u.runCommand(u.current, "verify", "camera0.zip", "--fingerprint", u.runCommand(u.current, "export-key", "--fingerprint"))
 }
