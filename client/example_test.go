@@ -55,7 +55,7 @@ func ExampleClient_NewViewer() {
 	viewer.Subscribe(4, func(frame *client.LiveFrame) {
 		// Decode every video frame, and show only these. The payload is valid until the function returns.
 		if frame.IsDisplayed {
-			fmt.Println(frame.Track, len(frame.Payload), "bytes, age at most", time.Since(frame.EarliestCapture))
+			fmt.Println(frame.Track, len(frame.Payload), "bytes, age at most", time.Since(frame.EarliestCapture), "due in", frame.PlayoutDelay)
 		}
 	})
 	time.Sleep(time.Minute)

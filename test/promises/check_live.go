@@ -71,13 +71,14 @@ func checkDeliveriesAreDecodable(h *History, report reportFunc) {
 // picture is a frame that was decodable and that the viewer displayed.
 type picture struct {
 	*frame
-	decodableAt time.Duration
+	decodableAt, displayedAt time.Duration
 }
 
 // listPictures returns the pictures of s in order of time. A frame that arrives before its
 // predecessor never counts, because the viewer's decoder does not reorder.
 func (s *subscription) listPictures() []picture {
 	var pictures []picture
+	var displayedAt time.Duration
 	isDecodable := map[*frame]bool{}
 	for _, d := range s.deliveries {
 		f := s.camera.findMatch(d.identity)
@@ -86,7 +87,8 @@ func (s *subscription) listPictures() []picture {
 		}
 		isDecodable[f] = f.isKeyframe || isDecodable[f.findPredecessor()]
 		if isDecodable[f] && !d.isHidden && (f.track == trackVideo || f.track == trackLowVideo) {
-			pictures = append(pictures, picture{f, d.time})
+			displayedAt = max(displayedAt, d.time+d.playoutDelay)
+			pictures = append(pictures, picture{f, d.time, displayedAt})
 		}
 	}
 	return pictures
@@ -109,7 +111,7 @@ func checkLiveMarks(h *History, report reportFunc) {
 	for _, s := range h.subscriptions {
 		pictures := s.listPictures()
 		for _, sampledAt := range s.liveSamples {
-			pictureCount := sort.Search(len(pictures), func(i int) bool { return pictures[i].decodableAt > sampledAt })
+			pictureCount := sort.Search(len(pictures), func(i int) bool { return pictures[i].displayedAt > sampledAt })
 			if pictureCount == 0 {
 				report("%v was marked live at %v with no picture", s, sampledAt)
 			} else if age := sampledAt - pictures[pictureCount-1].capturedAt; age > maxLivePictureAge {
@@ -126,7 +128,7 @@ func checkViewsProgress(h *History, report reportFunc) {
 	for _, s := range h.subscriptions {
 		var arrivals []time.Duration
 		for _, p := range s.listPictures() {
-			arrivals = append(arrivals, p.decodableAt)
+			arrivals = append(arrivals, p.displayedAt)
 		}
 		s.reportStalls(trackVideo, arrivals, report)
 	}

@@ -114,6 +114,10 @@ var checkCases = []struct {
 		h.removeLines(5, 6, "sample")
 	}},
 	{"delta frame first", []string{"undecodable_frame", "unmarked_delay"}, func(h *testHistory) { h.removeLines(0, 1, "deliver", "sample") }},
+	{"picture in the jitter buffer is marked live", []string{"unmarked_delay"}, func(h *testHistory) {
+		h.lines["deliver 3"]["playout_delay_ns"] = convertSeconds(0.4)
+		h.appendLine("sample", 3.501, object{"live": true})
+	}},
 	{"old picture is marked live", []string{"unmarked_delay"}, func(h *testHistory) {
 		h.skipFrames(3, 6)
 		h.appendLine("sample", 3.501, object{"live": true})

@@ -104,6 +104,8 @@ type delivery struct {
 	time     time.Duration
 	epoch    uint32
 	isHidden bool
+	// playoutDelay is the time in the jitter buffer.
+	playoutDelay time.Duration
 	// gaps were reported between the previous delivery of the series and this one.
 	gaps []sequenceRange
 }

@@ -22,6 +22,7 @@ type line struct {
 	NodeMemoryBytes int64         `json:"node_memory_bytes"`
 	Time            time.Duration `json:"time_ns"`
 	End             time.Duration `json:"end_ns"`
+	WarmupEnd       time.Duration `json:"warmup_end_ns"`
 	Success         time.Duration `json:"success_ns"`
 	Camera          int           `json:"camera"`
 	Cameras         []int         `json:"cameras"`
@@ -51,6 +52,7 @@ type line struct {
 	Error           string        `json:"error"`
 	Track           string        `json:"track"`
 	Hidden          bool          `json:"hidden"`
+	PlayoutDelay    time.Duration `json:"playout_delay_ns"`
 	Estimated       bool          `json:"estimated"`
 	UncertaintyMs   uint32        `json:"uncertainty_ms"`
 }
@@ -199,7 +201,7 @@ func (r *reader) addViewerLine(l *line) error {
 			series.pendingGaps = append(series.pendingGaps, sequenceRange{l.GapStart, l.GapEnd})
 		case l.Type == "deliver":
 			series := &s.series[findSeries(l.Sequence)]
-			d := delivery{l.getIdentity(), l.Time, l.Epoch, l.Hidden, series.pendingGaps}
+			d := delivery{l.getIdentity(), l.Time, l.Epoch, l.Hidden, l.PlayoutDelay, series.pendingGaps}
 			s.deliveries = append(s.deliveries, d)
 			series.deliveries = append(series.deliveries, d)
 			series.pendingGaps = nil

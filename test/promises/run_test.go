@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
@@ -78,6 +80,10 @@ func runScenario(t *testing.T, scenarioPath string, scale float64, directory str
 	history, err := ReadHistory(os.DirFS(historyDirectory))
 	require.NoError(t, err, "fieldcam sim: %v\n%s", runError, output)
 	assertPromises(t, history)
+	var report struct{ Live map[string]any }
+	content, err := os.ReadFile(filepath.Join(directory, "report.json"))
+	require.NoError(t, errors.Join(err, json.Unmarshal(content, &report)))
+	assert.InDelta(t, history.ComputeFrozenRatio(), report.Live["frozen_ratio"], 1e-9)
 	if command.ProcessState.ExitCode() == exitInvalidRun {
 		t.Log("the simulator lagged, so the timing figures of this run are invalid")
 	} else if runError != nil {

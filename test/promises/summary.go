@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -56,4 +57,30 @@ func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
 			summary.SteadyPeakAge, summary.SteadyPeakTime = replacedAt-capturedAt, replacedAt
 		}
 	}
+}
+
+// ComputeFrozenRatio recomputes the report's live.frozen_ratio.
+func (h *History) ComputeFrozenRatio() float64 {
+	const freezeThreshold = 200 * time.Millisecond
+	var frozenTime, countedTime time.Duration
+	for _, s := range h.subscriptions {
+		start, end := max(s.start, h.run.WarmupEnd), s.end
+		for _, revocation := range h.revocations {
+			if slices.Contains(revocation.Cameras, s.camera.id) {
+				end = min(end, revocation.Time)
+			}
+		}
+		if s.isLimited || start >= end {
+			continue
+		}
+		countedTime += end - start
+		previous := s.start
+		for _, next := range append(s.listPictures(), picture{displayedAt: end}) {
+			if next.displayedAt-previous > freezeThreshold {
+				frozenTime += max(min(next.displayedAt, end)-max(previous, start), 0)
+			}
+			previous = next.displayedAt
+		}
+	}
+	return frozenTime.Seconds() / countedTime.Seconds()
 }
