@@ -41,6 +41,12 @@ The tables are the standard's constants. Their values were taken from hi264's an
 
 A first version skipped pictures whose slices were out of order. A loss within a slice header looks just like that.
 
+The first timestamp rule marked intact streams. With B-frames, decoding times repeat a skipped picture's gap two pictures later, and
+just after an IDR picture the order count seemed to confirm it. On 200 s from x264 with three B-frames and 20% of the pictures skipped,
+it marked 430 of 3,962. Ignoring gaps up to the IDR picture's presentation time left 46. Also requiring a whole GOP at a constant rate
+after a varying one left none. With a keyframe every second by the clock and 2% skipped, 3 of 4,907 remain: a skip just before an IDR
+picture has the same headers and times as a loss there.
+
 ## Picture boundaries
 
 RTP ended a picture at a new timestamp, MPEG-TS at a first slice, and RTMP with each message. A camera that repeated every tenth

@@ -158,6 +158,7 @@ func TestIntactUnnumberedStreamHasNoDamage(t *testing.T) {
 	const variableRate = `-vf loop=19:10,setpts=N/25/TB,select=lt(mod(n\,50)\,43)*(n-31) -fps_mode vfr -c:v libx264 -g 15 -bf `
 	for _, options := range []string{
 		variableRate + "0", variableRate + "3 -x264-params b-adapt=0", slicedClipOptions + ":intra-refresh=1",
+		`-vf loop=5:10,setpts=N/25/TB,select=not(between(n\,30\,32)) -fps_mode vfr -c:v libx264 -g 15 -sc_threshold 0`,
 		slicedClipOptions + ":open-gop=1:bframes=2", slicedClipOptions + ":nal-hrd=cbr -b:v 1M -maxrate 1M -bufsize 1M",
 	} {
 		_, clip := encodeClip(t, "clip.ts", options)

@@ -7,11 +7,13 @@ import "time"
 //
 // A gap in the timestamps may also be a variable frame rate. It is a loss only if the encoder has counted the missing pictures.
 type FrameRateTracker struct {
-	decodeTime, presentationTime, frameInterval time.Duration
+	decodeTime, presentationTime, idrPresentationTime, frameInterval time.Duration
 	// position is the number of frame intervals from the latest IDR picture to the latest picture, in presentation order.
 	position int
 	// isConstant is set if every picture since that IDR picture has had the count of its position.
 	isConstant bool
+	// isVariable is set from a picture that has not, to the end of a GOP in which all have. Until then a match may be chance.
+	isVariable bool
 	// idrInterval is the position of that IDR picture after the one before it, or 0 if the rate was not constant.
 	idrInterval            int
 	hasNonReferencePicture bool
@@ -26,6 +28,8 @@ func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentati
 	} else if !hasGap {
 		t.frameInterval = interval
 	}
+	// With reordering, the decoding times after an IDR picture repeat the intervals before it, which no count confirms.
+	hasGap = hasGap && !t.isVariable && decodeTime > t.idrPresentationTime+t.frameInterval/2
 	if t.isConstant = t.isConstant && header.IsKnown && t.frameInterval > 0; t.isConstant {
 		t.position += int((presentationTime - t.presentationTime).Round(t.frameInterval) / t.frameInterval)
 	}
@@ -39,11 +43,13 @@ func (t *FrameRateTracker) AddPicture(header SliceHeader, decodeTime, presentati
 		if t.idrInterval = 0; t.isConstant && !hasGap {
 			t.idrInterval = t.position
 		}
-		t.position, t.isConstant = 0, true
+		t.isVariable = t.isVariable && !t.isConstant
+		t.position, t.isConstant, t.idrPresentationTime = 0, true, presentationTime
 		return followsLoss
 	}
 	matchesFrameNumber := t.isConstant && uint32(t.position)%header.maxFrameNumber == header.frameNumber
 	matchesOrderCount := t.isConstant && header.maxOrderCount > 0 && uint32(2*t.position)%header.maxOrderCount == header.orderCount
+	t.isVariable = t.isVariable || t.isConstant && !matchesFrameNumber && !matchesOrderCount
 	t.isConstant = matchesFrameNumber || matchesOrderCount
 	// Some encoders advance the order count for a picture that they skip, so frame_num decides if it counts every picture.
 	if t.hasNonReferencePicture {
