@@ -36,7 +36,7 @@ func newAgentLocalCommand(use, short string, run func(in invocation, socketPaths
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		paths := []string{socketPath}
 		if socketPath == "" {
-			paths, err = findSockets(spoolDirectory, cameraName)
+			paths, err = findSockets(control.FindSocketDirectory(spoolDirectory), cameraName)
 		}
 		if err != nil {
 			return err

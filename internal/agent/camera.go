@@ -150,7 +150,7 @@ func (c *camera) startDiskJob(job *spool.Job) {
 }
 
 func (c *camera) startControl(ctx context.Context) error {
-	listener, err := control.Listen(cmp.Or(c.config.ControlSocket, control.SocketPath(c.loop.config.SpoolDirectory, c.config.Name)))
+	listener, err := control.Listen(cmp.Or(c.config.ControlSocket, control.PrepareSocketPath(c.loop.config.SpoolDirectory, c.config.Name)))
 	if err != nil && c.config.ControlSocket != "" {
 		return err
 	}
