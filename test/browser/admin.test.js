@@ -148,6 +148,8 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await page.getByRole("link", { name: "Legal holds" }).click();
   await clickButton(page, "Add hold");
   await submitForm(dialog, { "Case number": "27-00431", Cameras: "214\nunit 211", Note: MARKUP_NAME }, "Add");
+  await dialog.getByText("“214” matches 2 cameras").waitFor();
+  await submitForm(dialog, { Cameras: "Unit 214\nunit 211\n999" }, "Add");
   await dialog.getByText("Unit 214 is missing video").waitFor();
   await clickButton(dialog, "Close");
   await clickButton(getRow(page, "27-00431", "Unit 214", MARKUP_NAME), "Release");
@@ -159,11 +161,13 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await page.getByLabel("To", { exact: true }).fill("7:45");
   await page.getByText(/Read as: from .* 07:00:00 .* until .* 07:45:00 .*45 min/).waitFor();
   await page.getByLabel("To", { exact: true }).fill("today");
-  await submitForm(page, { Text: "27-00431", Camera: "214" }, "Search");
+  await submitForm(page, { Text: "27-00431", Camera: "Unit 214" }, "Search");
   await getRow(page, "Set retention").first().waitFor({ state: "detached" });
   await getRow(page, "Released hold", "Unit 214").waitFor();
   assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g),
     ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
+  await submitForm(page, { Camera: "999" }, "Search");
+  await getRow(page, "Released hold", "Body camera 999").waitFor();
 });
 
 test("a form keeps what another administrator has changed in its other fields", async (t) => {

@@ -20,7 +20,6 @@ function splitName(name) {
 export function setCameraName(element, name) {
   if (element.textContent !== name) {
     element.classList.add("camera-name");
-    element.title = name;
     element.replaceChildren(...splitName(name).map((part) => createElement("span", {}, part)));
   }
   return element;
