@@ -6,11 +6,14 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -19,8 +22,13 @@ const (
 	// depend on its idempotency key. Conflicting requests that do not see each other, as in a partition,
 	// therefore add one marker each, and no confirmed text is discarded.
 	contentMask = 1<<16 - 1
-	// keyLookupTimeout bounds how long a hung peer delays an alert.
+	// keyLookupTimeout bounds how long a hung peer delays each step of an alert.
 	keyLookupTimeout = 250 * time.Millisecond
+)
+
+var (
+	keyClaimSchema = control.Schema[audit.MarkerReference]{Prefix: "api/key-claims/", Version: 1}
+	errKeyClaimed  = errors.New("another request has claimed the idempotency key")
 )
 
 func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error) {
@@ -42,16 +50,56 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 	contentBits := hashText(request.Time.String()+" "+request.Text) & contentMask
 	event.Marker = audit.MarkerReference{Number: keyBits | contentBits, Time: cmp.Or(request.Time, event.Time)}
 
-	if request.IdempotencyKey != "" {
-		ctx, cancel := context.WithTimeout(c.ctx, keyLookupTimeout)
+	if request.IdempotencyKey == "" {
+		return describeMarker(audit.Marker{Added: event}), c.commitEvents(event)
+	}
+	return s.addEventOnce(c, request, event)
+}
+
+// claimKey returns the marker of the first among the running requests with event's idempotency key. Without a
+// quorum that is event's own, so that an alert is never refused.
+func (s *Server) claimKey(ctx context.Context, event audit.Event) (first audit.MarkerReference, release func()) {
+	if !s.HasQuorum() {
+		return event.Marker, func() {}
+	}
+	name := fmt.Sprintf("%d-%x", event.Camera, event.Marker.Number&^contentMask)
+	timeout := durabilityTimeout
+	if event.Action == audit.ActionAlert {
+		timeout = keyLookupTimeout
+	}
+	claiming, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := keyClaimSchema.Modify(claiming, s.Store, name, func(claim *audit.MarkerReference, exists bool) error {
+		if first, *claim = *claim, event.Marker; exists {
+			return errKeyClaimed
+		}
+		return nil
+	})
+	if errors.Is(err, errKeyClaimed) {
+		return first, func() {}
+	}
+	return event.Marker, func() {
+		releasing, cancel := context.WithTimeout(context.WithoutCancel(ctx), keyLookupTimeout)
 		defer cancel()
-		_, _ = s.Audit.WaitUntilCaughtUp(ctx) // An incomplete copy can only miss a conflict.
+		_, _ = s.Store.Commit(releasing, keyClaimSchema.DeleteOp(name)) // A claim that remains refuses only other content.
 	}
-	stored, err := s.Audit.FindMarkers(camera.ID, keyBits, keyBits|contentMask)
-	if err != nil {
+}
+
+func (s *Server) addEventOnce(c *call, request client.NewEvent, event audit.Event) (client.Event, error) {
+	first, release := s.claimKey(c.ctx, event)
+	defer release()
+	ctx, cancel := context.WithTimeout(c.ctx, keyLookupTimeout)
+	defer cancel()
+	_, _ = s.Audit.WaitUntilCaughtUp(ctx) // An incomplete copy can only miss a conflict.
+	stored, err := s.Audit.FindMarkers(event.Camera, event.Marker.Number&^contentMask, event.Marker.Number|contentMask)
+	switch {
+	case err != nil:
 		return client.Event{}, err
-	}
-	if len(stored) == 0 {
+	case len(stored) == 0 && first.Number != event.Marker.Number:
+		return client.Event{}, apierror.Errorf(apierror.Conflict, "idempotency_key %.80q is in use by a request with another text or time",
+			request.IdempotencyKey)
+	case len(stored) == 0:
+		event.Marker = first
 		return describeMarker(audit.Marker{Added: event}), c.commitEvents(event)
 	}
 	for _, marker := range stored {

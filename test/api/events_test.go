@@ -81,6 +81,7 @@ func (f fixture) testReusedIdempotencyKey(t *testing.T) {
 		})
 	}
 	requests.Wait()
+	require.Len(t, f.listRecentEvents(t, camera), 2, "only one of the concurrent requests is stored")
 }
 
 func (f fixture) testManyAlertsOfOneCamera(t *testing.T) {

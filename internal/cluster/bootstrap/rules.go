@@ -20,6 +20,7 @@ type restoreRule struct {
 // restoreRules has the prefix of each control.Schema, except those that package cluster restores itself. No
 // rule may revive a credential, reissue an ID or shorten the life of footage.
 var restoreRules = map[string]restoreRule{
+	"api/key-claims/":      {merge: control.KeepLaterChange},
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},
 	"auth/tokens/":         {merge: control.KeepLaterChange},
