@@ -18,7 +18,7 @@ type IncompleteCamera struct {
 	Camera CameraID `json:"camera"`
 	Name   string   `json:"name"`
 	// Reason is "not_uploaded" for a backlog in the period, "no_contact" if the camera has not reported since
-	// the end of the period, or "expired".
+	// the end of the period, "expired", "lost" or "unavailable".
 	Reason string `json:"reason"`
 }
 

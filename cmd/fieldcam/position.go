@@ -82,7 +82,10 @@ func addPositionRow(table textTable, feature client.Feature) {
 
 func (in invocation) warnOfIncompletePositions(cameras []client.IncompleteCamera) {
 	const maxNameCount = 20
-	labels := map[string]string{"not_uploaded": "still uploading", "no_contact": "out of contact", "expired": "with expired positions"}
+	labels := map[string]string{
+		"not_uploaded": "still uploading", "no_contact": "out of contact", "expired": "with expired positions",
+		"lost": "with lost positions", "unavailable": "stored on nodes that do not answer",
+	}
 	namesByReason := map[string][]string{}
 	for _, camera := range cameras {
 		namesByReason[camera.Reason] = append(namesByReason[camera.Reason], camera.Name)

@@ -118,6 +118,8 @@ const (
 	PositionsNoContact   PositionGap = "no_contact"
 	PositionsNotUploaded PositionGap = "not_uploaded"
 	PositionsExpired     PositionGap = "expired"
+	PositionsLost        PositionGap = "lost"
+	PositionsUnavailable PositionGap = "unavailable"
 )
 
 // FindPositionGap returns why a search that starts after this call may lack positions of camera within times,
@@ -141,6 +143,25 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 		return PositionsNoContact
 	case slices.ContainsFunc(backlog.Pending, isOverdue):
 		return PositionsNotUploaded
+	}
+	return s.findPositionLoss(ctx, camera, times)
+}
+
+// findPositionLoss checks whether the main series, which has the positions, is lost for a part of times. A search asks this of
+// every camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames.
+func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
+	catalog := s.latest.Load().catalog
+	readable := catalog.Readable[camera]
+	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
+		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(catalog.Missing[camera], media.SeriesMain))
+	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
+		return ""
+	}
+	switch timeline, err := s.Timeline(ctx, camera, times); {
+	case err != nil || len(listTimes(timeline, StateUnavailable)) > 0:
+		return PositionsUnavailable
+	case len(listTimes(timeline, StateLost)) > 0:
+		return PositionsLost
 	}
 	return ""
 }

@@ -93,3 +93,21 @@ func TestPositionGapFollowsTheCameraReport(t *testing.T) {
 		require.Equal(t, test.expected, c.nodes[0].FindPositionGap(t.Context(), media.CameraID(index), newRange(-time.Minute, time.Minute)), index)
 	}
 }
+
+func TestPositionsLostOnTheCameraAreAGap(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	c := startCluster(t, 2, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: stream.Time(9000)} }})
+	// The sequences show the first loss. Only an event shows the one at the end of the run.
+	events := stream.WithSeries(media.SeriesEvent).Frames(0, 1)
+	events[0].CaptureTime, events[0].Payload = stream.Time(200)-1, media.Loss{Times: stream.Times(130, 200), FrameCount: 70}.Encode()
+	c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(100, 130), events), 0, 1)
+	findGap := func(start, end int) PositionGap {
+		return c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(start, end))
+	}
+	require.Eventually(t, func() bool {
+		return findGap(40, 50) == PositionsLost && findGap(150, 160) == PositionsLost
+	}, waitTimeout, 10*time.Millisecond)
+	require.Empty(t, findGap(100, 120))
+	require.Empty(t, findGap(300, 400))
+}

@@ -21,7 +21,10 @@ import { projectPosition } from "./viewport.js";
 const POLL_INTERVAL_MS = 500;
 /** Each search is an audit event, so a running replay moves the units in steps of this length. */
 const REPLAY_STEP_MS = 5000;
-const INCOMPLETE_LABELS = { not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions" };
+const INCOMPLETE_LABELS = {
+  not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions",
+  lost: "with lost positions", unavailable: "stored on nodes that do not answer",
+};
 
 /**
  * Returns each camera's last recorded position in an area and a period, by closest approach.
