@@ -34,7 +34,7 @@ type Error struct {
 	Deletion *Deletion `json:"deletion,omitempty"`
 }
 
-// Deletion estimates the stored footage that a change makes expire earlier, and within 24 hours.
+// Deletion estimates the stored footage that a change makes expire earlier, and within the time that Message states.
 type Deletion struct {
 	CameraCount int `json:"camera_count"`
 	// Bytes counts one copy of all tracks, and VideoSeconds the main video of all cameras.

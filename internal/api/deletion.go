@@ -24,8 +24,8 @@ func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deleti
 	}
 	deletion, err := change(isConfirmed)
 	if errors.Is(err, recording.ErrUnconfirmed) {
-		refusal := apierror.Errorf(apierror.Conflict, "within %.0f hours this change would permanently delete %s; nothing is changed until it is confirmed",
-			recording.DeletionHorizon.Hours(), formatDeletion(deletion))
+		refusal := apierror.Errorf(apierror.Conflict, "within %s this change would permanently delete %s; nothing is changed until it is confirmed",
+			english.Plural(int(math.Ceil(deletion.Horizon.Hours()/24)), "day", ""), formatDeletion(deletion))
 		refusal.Deletion = &apierror.Deletion{
 			CameraCount: deletion.CameraCount, Bytes: deletion.Bytes, VideoSeconds: int64(math.Ceil(deletion.VideoSeconds)), Incomplete: deletion.IsIncomplete,
 		}

@@ -14,15 +14,16 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-// DeletionHorizon is how far ahead the effect of a change is measured. A period of 90 s deletes a
+// minDeletionHorizon is how far ahead the effect of any change is measured. A period of 90 s deletes a
 // recording of the last minute before anyone notices, although none of it has expired at the change.
-const DeletionHorizon = 24 * time.Hour
+const minDeletionHorizon = 24 * time.Hour
 
 // ErrUnconfirmed is returned, with the Deletion, by a change that would delete footage and is not confirmed.
 var ErrUnconfirmed = errors.New("the change would delete footage and is not confirmed")
 
-// Deletion estimates the stored footage that a change makes expire earlier, and within DeletionHorizon.
+// Deletion estimates the stored footage that a change makes expire earlier, and within Horizon.
 type Deletion struct {
+	Horizon     time.Duration
 	CameraCount int
 	// Bytes counts one copy of all tracks, and VideoSeconds the main video of all cameras, which can exceed a time.Duration.
 	Bytes        int64
@@ -41,6 +42,8 @@ type policyChange struct {
 	before, after policyInputs
 	// mayDelete is false if after keeps all footage at least as long as before.
 	mayDelete bool
+	// maxHorizon is how far ahead to measure if nothing expires within minDeletionHorizon.
+	maxHorizon time.Duration
 }
 
 // commitChange is the only way to shorten the life of footage. It commits the change that prepare
@@ -61,7 +64,7 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 		}
 		var deletion Deletion
 		if change.mayDelete && len(change.after.periods) > 0 {
-			deletion = s.measureDeletion(ctx, s.derivePolicy(change.before), s.derivePolicy(change.after))
+			deletion = s.measureDeletion(ctx, s.derivePolicy(change.before), s.derivePolicy(change.after), change.maxHorizon)
 		}
 		if deletion != (Deletion{}) && !isConfirmed {
 			return deletion, ErrUnconfirmed
@@ -75,7 +78,7 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 	}
 }
 
-func (s *Service) measureDeletion(ctx context.Context, before, after store.Policy) (deletion Deletion) {
+func (s *Service) measureDeletion(ctx context.Context, before, after store.Policy, maxHorizon time.Duration) (deletion Deletion) {
 	known, nodes := s.latest.Load().catalog, listNodeIDs(s.listStorageNodes())
 	responses := slices.Collect(maps.Values(s.endpoints.inventory.callNodes(s.outages.includeSuspects(ctx), nodes, struct{}{})))
 	if absentCount := len(nodes) - len(responses); absentCount > 0 {
@@ -89,14 +92,21 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 			estimates[camera] = append(estimates[camera], response.Histories[camera].Estimates...)
 		}
 	}
-	for camera, spans := range stored {
-		// Measured and estimated frames can state the same time, so a time counts if either kind is deleted.
-		previous, next := before(camera), after(camera)
-		measured := listShortenedTimes(previous, next)
-		previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
-		deletion.addCamera(spans, subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next)...), nil))
+	for horizon := minDeletionHorizon; ; horizon += min(horizon, maxHorizon-horizon) {
+		for camera, spans := range stored {
+			// Measured and estimated frames can state the same time, so a time counts if either kind is deleted.
+			previous, next := before(camera), after(camera)
+			measured := listShortenedTimes(previous, next, horizon)
+			previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
+			deletion.addCamera(spans, subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil))
+		}
+		if deletion != (Deletion{}) {
+			deletion.Horizon = horizon
+		}
+		if deletion.Horizon != 0 || horizon >= maxHorizon {
+			return deletion
+		}
 	}
-	return deletion
 }
 
 // CheckNodeRemoval returns the footage that only node has among the nodes that answer, with ErrUnconfirmed if there
@@ -159,8 +169,8 @@ func estimateBytes(span store.Span, times media.TimeRange) int64 {
 	return int64(math.Ceil(float64(span.Bytes) * float64(shared.End-shared.Start) / float64(span.Time.End-span.Time.Start)))
 }
 
-// listShortenedTimes returns the capture times that after deletes earlier than before does, and within DeletionHorizon.
-func listShortenedTimes(before, after store.Expiry) (shortened []media.TimeRange) {
+// listShortenedTimes returns the capture times that after deletes earlier than before does, and within horizon.
+func listShortenedTimes(before, after store.Expiry, horizon time.Duration) (shortened []media.TimeRange) {
 	ranges := slices.Concat(before.Holds, before.Inherited, after.Holds, after.Inherited)
 	for _, estimate := range after.Estimates {
 		ranges = append(ranges, estimate.Stated)
@@ -174,7 +184,7 @@ func listShortenedTimes(before, after store.Expiry) (shortened []media.TimeRange
 	for i, end := range boundaries[1:] {
 		times := media.TimeRange{Start: boundaries[i], End: end}
 		if previous, next := findCutoff(before, times), findCutoff(after, times); next > previous {
-			shortened = append(shortened, intersectTimes(times, media.TimeRange{Start: previous, End: next.Add(DeletionHorizon)}))
+			shortened = append(shortened, intersectTimes(times, media.TimeRange{Start: previous, End: next.Add(horizon)}))
 		}
 	}
 	return shortened

@@ -63,6 +63,7 @@ func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
 	expectSeconds(20)(setPeriod("current", time.Second))
 	expectSeconds(20)(setPeriod("current", 2*time.Hour))
 	expectSeconds(0)(setPeriod("current", 72*time.Hour))
+	expectSeconds(20)(setPeriod("current", 71*time.Hour))
 	outer, inner, duplicate := addHold(150, 250), addHold(150, 180), addHold(150, 180)
 	expectSeconds(10)(setPeriod("current", 2*time.Hour))
 	require.NoError(t, c.nodes[0].SetRetention(ctx, RetentionRule{"current", 2 * time.Hour}))
@@ -88,4 +89,17 @@ func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
 	deletion, err := setPeriod("unseen", time.Second)
 	require.ErrorIs(t, err, ErrUnconfirmed)
 	require.True(t, deletion.IsIncomplete)
+}
+
+func TestFirstRuleNeedsConfirmationForFootagePastHalfOfItsPeriod(t *testing.T) {
+	t.Parallel()
+	const month = 30 * 24 * time.Hour
+	stream := storetest.NewStream(1)
+	stream.Start = media.NewTimestamp(time.Now().Add(-6 * month))
+	c := startCluster(t, 1, Config{})
+	c.storeFrames(stream.Frames(0, 30), 0)
+	_, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", 7 * month}, false)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+	_, err = c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", 7 * 12 * month}, false)
+	require.NoError(t, err)
 }

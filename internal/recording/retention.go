@@ -24,6 +24,10 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfir
 		previous, hasRule := change.before.periods[rule.Group]
 		change.op, change.mayDelete = ruleSchema.PutOp(rule.Group, rule), !hasRule || rule.Period < previous
 		change.after.periods[rule.Group] = rule.Period
+		// A first rule is routine on recent footage. If it always asked, scripts would confirm every period, also a mistyped one.
+		if change.maxHorizon = rule.Period; !hasRule {
+			change.maxHorizon /= 2
+		}
 		return nil
 	})
 }

@@ -133,7 +133,7 @@ func TestCommands(t *testing.T) {
 		w.requireFailure("hold add 214 --case 1 --start 1h --end 2h", "UTC is not after start")
 		require.Contains(t, w.runCommand("retention set patrol 7years"), "2557d")
 		w.requireFailure("retention set petrol 30d", "has no cameras")
-		w.runCommand("retention set PATROL 30d")
+		w.runCommand("retention set PATROL 30d --yes")
 		w.waitForOutput("retention list", "patrol 1 30d")
 	})
 

@@ -30,6 +30,8 @@ func TestChangeThatDeletesFootageNeedsConfirmation(t *testing.T) {
 	_, err := w.tryCommand("yes\n", "retention set patrol 90s")
 	assert.ErrorContains(t, err, "of 1 camera")
 	assert.ErrorContains(t, err, "--yes")
+	_, err = w.tryCommand("", "retention set patrol 90h")
+	assert.ErrorContains(t, err, "within 4 days this change would permanently delete")
 	response := f.sendRequest(t, token, `PUT /api/v1/groups/patrol/retention {"retention_s":1}`)
 	assert.Equal(t, http.StatusConflict, response.status)
 	assert.Contains(t, response.body, `"camera_count":1`)
