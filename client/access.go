@@ -41,6 +41,8 @@ type Session struct {
 	Token     string    `json:"token,omitempty"`
 	ExpiresAt Timestamp `json:"expires_at,omitzero"`
 	User      Identity  `json:"user"`
+	// RenewWithinSeconds is the remaining time of a single sign-on session that has no refresh token.
+	RenewWithinSeconds int64 `json:"renew_within_s,omitempty"`
 	// HasPassword means that the caller is a local user, who can call ChangePassword.
 	HasPassword bool `json:"has_password"`
 	// Addresses are the base URLs of the cluster, at each of which Token is valid.

@@ -16,14 +16,15 @@ const (
 	CameraWeakLink       CameraState = "weak_link"    // It captures video, which does not arrive in time.
 	CameraRateLimited    CameraState = "rate_limited" // It is healthy, and is live again once it is watched.
 	CameraNoVideo        CameraState = "no_video"
+	CameraUnknown        CameraState = "unknown" // Its owner node runs, but has not reported in time.
 	CameraOffline        CameraState = "offline"
 	CameraNeverConnected CameraState = "never_connected"
 	CameraRevoked        CameraState = "revoked"
 )
 
-// IsConnected reports whether a camera in state s is in contact with the cluster.
+// IsConnected reports whether a camera in state s is known to be in contact with the cluster.
 func (s CameraState) IsConnected() bool {
-	return s != CameraOffline && s != CameraNeverConnected && s != CameraRevoked
+	return s != CameraUnknown && s != CameraOffline && s != CameraNeverConnected && s != CameraRevoked
 }
 
 // Camera is a registered camera and its latest state.

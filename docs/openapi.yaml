@@ -774,6 +774,19 @@ paths:
           $ref: "#/components/responses/Error"
       security: []
       summary: Sign in with a password or the code of a sign-in link.
+  /api/v1/session/extension:
+    post:
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Session"
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Replace a session that has renew_within_s while the single sign-on provider is unreachable. Otherwise the status is 409.
+      x-role: viewer
   /api/v1/session/password:
     put:
       requestBody:
@@ -1309,7 +1322,7 @@ components:
         format: date-time
         type: string
     query.state:
-      description: live, weak_link, rate_limited, no_video, offline, never_connected or revoked.
+      description: live, weak_link, rate_limited, no_video, unknown, offline, never_connected or revoked.
       in: query
       name: state
       schema:
@@ -1531,6 +1544,7 @@ components:
             - weak_link
             - rate_limited
             - no_video
+            - unknown
             - offline
             - never_connected
             - revoked
@@ -1614,6 +1628,7 @@ components:
             - weak_link
             - rate_limited
             - no_video
+            - unknown
             - offline
             - never_connected
             - revoked
@@ -1902,6 +1917,7 @@ components:
             - weak_link
             - rate_limited
             - no_video
+            - unknown
             - offline
             - never_connected
             - revoked
@@ -2552,6 +2568,8 @@ components:
           type: string
         has_password:
           type: boolean
+        renew_within_s:
+          type: integer
         token:
           type: string
         user:

@@ -49,9 +49,9 @@ func addSummaryRows(table textTable, status client.Status) {
 	table.addRow("Version:", status.Version)
 	table.addRow("Quorum:", joinConditions([]string{"yes", "LOST"}, status.HasQuorum, !status.HasQuorum))
 	table.addRow("Cameras:", fmt.Sprintf(
-		"%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked",
+		"%d live, %d on weak links, %d slowed, %d without video, %d offline, %d never connected, %d revoked, %d unknown",
 		counts[client.CameraLive], counts[client.CameraWeakLink], counts[client.CameraRateLimited], counts[client.CameraNoVideo],
-		counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked]))
+		counts[client.CameraOffline], counts[client.CameraNeverConnected], counts[client.CameraRevoked], counts[client.CameraUnknown]))
 	table.addRow("Backlog:", fmt.Sprintf("%s on cameras, %d full spools, as last reported",
 		formatByteCount(status.BacklogBytes), status.FullSpoolCount))
 

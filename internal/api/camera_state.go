@@ -29,7 +29,7 @@ const (
 
 var cameraStates = []client.CameraState{
 	client.CameraLive, client.CameraWeakLink, client.CameraRateLimited, client.CameraNoVideo,
-	client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
+	client.CameraUnknown, client.CameraOffline, client.CameraNeverConnected, client.CameraRevoked,
 }
 
 // findCamera returns a camera of the caller's groups.
@@ -140,6 +140,8 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 		description.AwaitingKey = true
 	case status.Connected && (s.HasQuorum() || s.isRunning(record.Owner) && s.isRunning(record.Replica)):
 		description.State = classifyConnected(status)
+	case !status.Connected && s.Directory.LacksStatusesOf(record.Owner.Node):
+		description.State = client.CameraUnknown
 	case record.EnrolledSpool != 0 || status.LastContact != 0:
 		description.State = client.CameraOffline
 	}
@@ -195,7 +197,9 @@ func (s *Server) getCamera(c *call) (client.CameraDetail, error) {
 		LostFrames:        status.Agent.LostFrames,
 		RefusedFrames:     status.Agent.RefusedFrames,
 	}
-	if !status.Connected {
+	if detail.State == client.CameraUnknown {
+		detail.Modems = detail.Modems[:0]
+	} else if !status.Connected {
 		// The last report came over a modem that was up, which none is now.
 		for index, modem := range detail.Modems {
 			detail.Modems[index] = client.Modem{Name: modem.Name, State: modemDown}

@@ -2,34 +2,31 @@ package api
 
 import (
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
+	"example.com/fieldcam/internal/ownership/record"
 )
 
-func TestConnectedCameraWithoutRecentVideoTellsItsLinkFromItsSource(t *testing.T) {
-	now := media.NewTimestamp(time.Now())
-	newBacklog := func(startAge, endAge time.Duration) []media.TimeRange {
-		return []media.TimeRange{{Start: now.Add(-startAge), End: now.Add(-endAge)}}
-	}
-	for name, test := range map[string]struct {
-		agent    wire.AgentStatus
-		expected client.CameraState
-	}{
-		"capturing":                    {wire.AgentStatus{Details: &wire.AgentDetails{}}, client.CameraWeakLink},
-		"rate limit":                   {wire.AgentStatus{Details: &wire.AgentDetails{}, RateLimitKbps: 50}, client.CameraRateLimited},
-		"silent source":                {wire.AgentStatus{Details: &wire.AgentDetails{}, CaptureAgeSeconds: 4}, client.CameraNoVideo},
-		"source error":                 {wire.AgentStatus{Details: &wire.AgentDetails{SourceError: "H.265"}}, client.CameraNoVideo},
-		"older agent, growing backlog": {wire.AgentStatus{Pending: newBacklog(time.Minute, 0)}, client.CameraWeakLink},
-		"older agent, old backlog":     {wire.AgentStatus{Pending: newBacklog(time.Hour, time.Minute)}, client.CameraNoVideo},
-		"older agent, positions only":  {wire.AgentStatus{Pending: newBacklog(time.Second, 0)}, client.CameraNoVideo},
-	} {
-		status := ingest.CameraStatus{LastContact: now, LastVideo: now.Add(-time.Minute), Agent: test.agent, AgentReportedAt: now}
-		assert.Equal(t, test.expected, classifyConnected(status), name)
-	}
+// overloadedCluster has camera N on node N, and lacks the statuses of node 2.
+type overloadedCluster struct {
+	Directory
+	Ownership
+}
+
+func (overloadedCluster) LacksStatusesOf(node mesh.NodeID) bool { return node == 2 }
+
+func (overloadedCluster) Lookup(camera media.CameraID) (*record.Record, bool) {
+	return &record.Record{Pair: record.Pair{Owner: mesh.Member{Node: mesh.NodeID(camera)}}, EnrolledSpool: 1}, true
+}
+
+func TestCameraIsNotOfflineWhileItsOwnerSendsNoStatuses(t *testing.T) {
+	server := Server{Config: Config{Directory: overloadedCluster{}, Ownership: overloadedCluster{}}}
+	require.Equal(t, client.CameraOffline, server.describeCamera(&fleet.Camera{ID: 1}, ingest.CameraStatus{}).State)
+	require.Equal(t, client.CameraUnknown, server.describeCamera(&fleet.Camera{ID: 2}, ingest.CameraStatus{}).State)
 }

@@ -86,6 +86,7 @@ type Ownership interface {
 
 // Directory is the part of ingest.Directory that the API uses.
 type Directory interface {
+	LacksStatusesOf(node mesh.NodeID) bool
 	Statuses(ctx context.Context) map[media.CameraID]ingest.CameraStatus
 }
 

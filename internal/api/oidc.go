@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/config"
@@ -48,6 +49,18 @@ func (s *Server) CheckSingleSignOn(ctx context.Context, isLeader func() bool) {
 		event.Actor = userName
 		s.Audit.Record(event)
 	})
+}
+
+func (s *Server) extendSession(c *call) (client.Session, error) {
+	if s.oidc == nil || !c.principal.IsExtendable() {
+		return client.Session{}, apierror.Errorf(apierror.Invalid, "only a session with renew_within_s can be extended")
+	}
+	session, err := s.oidc.ExtendSession(c.ctx, c.principal)
+	if err != nil {
+		return client.Session{}, err
+	}
+	c.auditAccess("session.start", nil, "extended, because the single sign-on provider is unreachable")
+	return s.describeSession(session), nil
 }
 
 func (s *Server) startSingleSignOn(c *call) (location string) {

@@ -35,6 +35,7 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/oidc/callback", anonymous, serveRedirect(s.finishSingleSignOn)},
 		{"GET /api/v1/session", viewer, serveJSON(s.getSession)},
 		{"DELETE /api/v1/session", viewer, serveJSON(s.signOut)},
+		{"POST /api/v1/session/extension", viewer, serveJSON(s.extendSession)},
 		{"PUT /api/v1/session/password", viewer, exchangeJSON(s.changePassword)},
 		{"POST /api/v1/sign-in-links", viewer, exchangeJSON(s.createSignInLink)},
 		{"POST " + downloadLinksPath, viewer, exchangeJSON(s.createDownloadLink)},

@@ -89,13 +89,17 @@ func (s *Server) createDownloadLink(c *call, request client.DownloadLinkRequest)
 }
 
 func (s *Server) describeSession(session auth.Session) client.Session {
-	return client.Session{
+	description := client.Session{
 		Token:       session.Token,
 		ExpiresAt:   convertOptionalTime(session.SessionExpiry()),
 		User:        describeIdentity(session.Name, session.Grant),
 		HasPassword: session.HasPassword,
 		Addresses:   ListAddresses(s.Nodes.List()),
 	}
+	if session.IsExtendable() {
+		description.RenewWithinSeconds = int64(time.Until(session.SessionExpiry()) / time.Second)
+	}
+	return description
 }
 
 func convertOptionalTime(value time.Time) media.Timestamp {

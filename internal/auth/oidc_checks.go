@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -66,6 +67,20 @@ func (s *Service) limitSingleSignOn(ctx context.Context, subject credential) tim
 		lifetime = max(lifetime, time.Until(row.Value.ExpiresAt))
 	}
 	return min(lifetime, s.sessionLifetime)
+}
+
+// IsExtendable reports whether the principal's session ends early because the provider cannot be asked about it.
+func (p Principal) IsExtendable() bool {
+	return p.credential.ExtendableUntil.After(p.credential.ExpiresAt)
+}
+
+// ExtendSession starts a further unchecked session if the provider is unreachable, so that its outage signs nobody out.
+func (o *OIDC) ExtendSession(ctx context.Context, principal Principal) (Session, error) {
+	if _, err := oidc.NewProvider(oidc.ClientContext(ctx, o.httpClient), o.config.Issuer); err == nil || ctx.Err() != nil {
+		return Session{}, apierror.Errorf(apierror.Conflict, "single sign-on provider %s is available; sign in through it", o.config.Issuer)
+	}
+	principal.credential.SessionID = rand.Text()
+	return o.service.signSession(principal, min(uncheckedSessionLifetime, time.Until(principal.credential.ExtendableUntil))), nil
 }
 
 // RunChecks asks the provider about every signed-in user once in each CheckInterval, until ctx ends. isLeader

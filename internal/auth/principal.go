@@ -80,6 +80,8 @@ type credential struct {
 	// SessionID and ExpiresAt are zero when an API token is used directly.
 	SessionID string    `json:"session,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// ExtendableUntil is later than ExpiresAt for a session that limitSingleSignOn has shortened.
+	ExtendableUntil time.Time `json:"extendable_until,omitzero"`
 }
 
 // SessionExpiry returns when the principal's session ends, or the zero time for an API token.

@@ -77,10 +77,16 @@ func (s *Service) startSession(ctx context.Context, subject credential) (Session
 	}
 	lifetime := s.sessionLifetime
 	if !subject.IsToken && !principal.HasPassword {
-		lifetime = s.limitSingleSignOn(ctx, subject)
+		if lifetime = s.limitSingleSignOn(ctx, subject); lifetime < s.sessionLifetime {
+			principal.credential.ExtendableUntil = subject.ExpiresAt.UTC().Truncate(time.Second)
+		}
 	}
+	return s.signSession(principal, lifetime), nil
+}
+
+func (s *Service) signSession(principal Principal, lifetime time.Duration) Session {
 	principal.credential.ExpiresAt = time.Now().Add(lifetime).UTC().Truncate(time.Second)
-	return Session{Principal: principal, Token: signClaim(s, purposeSession, principal.credential, lifetime)}, nil
+	return Session{Principal: principal, Token: signClaim(s, purposeSession, principal.credential, lifetime)}
 }
 
 // ChangePassword replaces the principal's own password, which ends all of its sessions, and starts

@@ -43,6 +43,8 @@ type Directory struct {
 	// statuses is replaced, never modified.
 	statuses  map[media.CameraID]CameraStatus
 	expiresAt media.Instant
+	// unansweredNodes has the mesh.NodeID of each peer whose statuses the latest refresh lacks.
+	unansweredNodes sync.Map
 }
 
 // NewDirectory serves service's statuses to peers, and loads those that were saved in stateDirectory.
@@ -80,6 +82,13 @@ func (d *Directory) Status(ctx context.Context, camera media.CameraID) (CameraSt
 	return status, exists
 }
 
+// LacksStatusesOf reports whether node is reachable and its statuses could not be fetched. A camera that it owns
+// may then be connected although its status says otherwise.
+func (d *Directory) LacksStatusesOf(node mesh.NodeID) bool {
+	_, isUnanswered := d.unansweredNodes.Load(node)
+	return isUnanswered && d.service.config.Mesh.IsReachable(node)
+}
+
 // Run saves the statuses periodically until ctx ends.
 func (d *Directory) Run(ctx context.Context) error {
 	for wait.Sleep(ctx, statusSaveInterval) == nil {
@@ -106,13 +115,18 @@ func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
 	results := make([][]CameraStatus, len(peers))
 	var group sync.WaitGroup
 	for index, peer := range peers {
-		if peer.Reachable {
-			group.Go(func() {
-				if err := d.fetchPeerStatuses(ctx, peer.Member.Node, &results[index]); err != nil {
-					d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
-				}
-			})
+		if !peer.Reachable {
+			d.unansweredNodes.Store(peer.Member.Node, nil)
+			continue
 		}
+		group.Go(func() {
+			if err := d.fetchPeerStatuses(ctx, peer.Member.Node, &results[index]); err != nil {
+				d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
+				d.unansweredNodes.Store(peer.Member.Node, nil)
+			} else {
+				d.unansweredNodes.Delete(peer.Member.Node)
+			}
+		})
 	}
 	group.Wait()
 	return append(slices.Concat(results...), d.service.Statuses()...)

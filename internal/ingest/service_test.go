@@ -84,6 +84,18 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	require.WithinDuration(t, time.Now(), status.LastContact.Time(), 2*testTimeout)
 }
 
+func TestDirectoryReportsAReachableNodeThatSendsNoStatuses(t *testing.T) {
+	f := newFixture(t)
+	directory, owner := NewDirectory(f.services[edgeIndex], t.TempDir()), f.meshes.Meshes[ownerIndex].Self().Node
+	directory.Statuses(t.Context())
+	require.Eventually(t, func() bool { return directory.LacksStatusesOf(owner) }, testTimeout, retryInterval)
+	NewDirectory(f.services[ownerIndex], t.TempDir())
+	require.Eventually(t, func() bool {
+		directory.Statuses(t.Context())
+		return !directory.LacksStatusesOf(owner)
+	}, testTimeout, retryInterval)
+}
+
 func TestCameraGoesOfflineAfterABackwardStepOfClusterTime(t *testing.T) {
 	now := media.NewTimestamp(time.Now())
 	statuses := map[media.CameraID]CameraStatus{testCamera: {Connected: true, LastContact: now.Add(time.Hour)}}

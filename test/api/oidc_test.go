@@ -192,7 +192,18 @@ func TestSingleSignOn(t *testing.T) {
 
 	t.Run("sessions follow the provider", func(t *testing.T) { f.checkSessionsFollowProvider(t, provider) })
 
+	const extension = "POST /api/v1/session/extension"
+	unchecked, err := f.newClient(t, 1, "").SignIn(ctx, client.SignInRequest{
+		Code: f.runSingleSignOn(t, claims{"sub": "extended", "preferred_username": "extended", "no_refresh": true}).Get("code"),
+	})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusConflict, f.sendRequest(t, unchecked.Token, extension).status)
 	provider.Close()
+	var extended client.Session
+	require.NoError(t, json.Unmarshal([]byte(f.sendRequest(t, unchecked.Token, extension).body), &extended))
+	extended, err = f.newClient(t, 2, extended.Token).GetSession(ctx)
+	require.NoError(t, err)
+	require.InDelta(t, 15*60, extended.RenewWithinSeconds, 60)
 	require.Contains(t, f.runSingleSignOn(t, nil).Get("error"), "exchange the authorization code")
 	require.NotEmpty(t, f.addUser(t, "local", viewer, "*"))
 }

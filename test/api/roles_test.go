@@ -52,6 +52,7 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", "", viewer, 204, 404},
 	{"GET /api/v1/status", "", viewer, 200, 200},
 	{"GET /api/v1/session", "", viewer, 200, 200},
+	{"POST /api/v1/session/extension", "", viewer, 400, 400},
 	{"PUT /api/v1/session/password", ` {"current_password":"PASSWORD","new_password":"PASSWORD"}`, viewer, 200, 200},
 	{"DELETE /api/v1/session", "", viewer, 204, 204},
 	{"POST /api/v1/sign-in-links", ` {"lifetime_s":60}`, viewer, 400, 400}, // A session is not an API token.

@@ -28,6 +28,24 @@ async function submitSignIn(page, username, password) {
 
 const listTileNames = (page) => page.locator(".tile h3").allTextContents();
 
+test("the wall outlasts a single sign-on session without a refresh token", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  const { url } = await cluster.requestJSON("POST", "/sign-in-links", { lifetime_s: 600 });
+  const startSession = async () => ({ ...await cluster.requestJSON("POST", "/session", { code: url.split("code=")[1] }), renew_within_s: 121 });
+  // These stand for a sign-in, an extension while the provider is unreachable, and a provider that accepts the user.
+  await page.route("**/api/v1/session/extension", (route) => route.fulfill({ status: 409, json: {} }));
+  for (const path of ["session", "session/extension"]) {
+    await page.route(`**/api/v1/${path}`, async (route) => route.fulfill({ json: await startSession() }), { times: 1 });
+  }
+  await page.route("**/api/v1/oidc/start", (route) => route.fulfill({ contentType: "text/html", body: `<script>location.replace("${url}")</script>` }));
+  const signOn = page.waitForRequest("**/api/v1/oidc/start");
+  await signInWithLink(page, cluster, "/?cameras=2,1");
+  await signOn;
+  await page.waitForResponse((response) => response.url().endsWith("/session") && response.request().method() === "GET");
+  await page.locator(".tile", { hasText: "Unit 211" }).waitFor();
+  assert.deepEqual(await listTileNames(page), ["Unit 212", "Unit 211"]);
+});
+
 test("the list filters 4,000 cameras and keeps names as text", async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster);

@@ -118,7 +118,7 @@ test("every camera state of the OpenAPI document has a label and a filter, and c
   }
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Watch the nearest" }).click();
-  assert.deepEqual(await listTileNames(page), ["no_video", "rate_limited", "weak_link", "live"]);
+  assert.deepEqual(await listTileNames(page), ["unknown", "no_video", "rate_limited", "weak_link"]);
 });
 
 test("figures that are unknown are not shown as zero", async (t) => {

@@ -51,7 +51,8 @@ function createFigures(status) {
   const figures = [
     ["Nodes up", `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
     ["Cameras live", `${counts.live.toLocaleString()} of ${cameraCount.toLocaleString()}`,
-      `${counts.weak_link} on weak links, ${counts.rate_limited} slowed, ${counts.no_video} without video, ${counts.offline} offline`],
+      `${counts.weak_link} on weak links, ${counts.rate_limited} slowed, ${counts.no_video} without video, ${counts.offline} offline`
+      + (counts.unknown ? `, ${counts.unknown} unknown` : "")],
     ["Upload backlog", formatBytes(status.backlog_bytes), `${formatCount(status.full_spool_count, "full spool")}, as last reported`],
     ["Disk time left", formatDaysLeft(storage.days_left), `${formatBytes(storage.used_bytes)} used, ${formatBytes(storage.free_bytes)} free`],
     ["Under-replicated", isRedundancyKnown(storage) ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(storage)],

@@ -14,6 +14,7 @@ export const CAMERA_STATES = /** @type {const} */ ({
   weak_link: { label: "Weak link", isConnected: true, color: "warning" },
   rate_limited: { label: "Upload slowed", isConnected: true, color: "success" },
   no_video: { label: "No video", isConnected: true, color: "warning" },
+  unknown: { label: "Status unknown", isConnected: true, color: "warning" },
   offline: { label: "Offline", isConnected: false, color: "text-muted" },
   never_connected: { label: "Never connected", isConnected: false, color: "text-muted" },
   revoked: { label: "Revoked", isConnected: false, color: "danger" },

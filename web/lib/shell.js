@@ -6,7 +6,7 @@ import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
 import { learnAddresses, signOut } from "./request.js";
 import { getSavedViewUrl } from "./saved-view.js";
-import { createBrand, obtainSession, showCard } from "./sign-in.js";
+import { createBrand, obtainSession, scheduleRenewal, showCard } from "./sign-in.js";
 
 const CLOCK_INTERVAL_MS = 250;
 
@@ -23,6 +23,7 @@ export async function startShell() {
   }
   const session = await obtainSession();
   learnAddresses(session.addresses);
+  scheduleRenewal(session);
   document.body.prepend(...createAlertBanners(session.user), createHeader(session.user),
     createAlarmBanner(session.user.role), startFailoverChecks());
   document.querySelector("main")?.removeAttribute("hidden");

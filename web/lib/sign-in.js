@@ -1,13 +1,19 @@
 import { createElement } from "./dom.js";
 import { formatError } from "./format.js";
-import { API_PREFIX, getAddresses, getToken, requestJSON, requestSession } from "./request.js";
+import { API_PREFIX, getAddresses, getToken, RequestError, requestJSON, requestSession } from "./request.js";
 
 const RETURN_URL_KEY = "fieldcam.return-url";
+const RENEWAL_TIME_KEY = "fieldcam.renewal-time";
+const SINGLE_SIGN_ON_HASH = "#single-sign-on";
+/** This exceeds one minute, the interval to which browsers slow the timers of a hidden page. */
+const RENEWAL_MARGIN_MS = 120_000;
+const RENEWAL_RETRY_DELAY_MS = 15_000;
 
 /**
  * @typedef {object} Session
  * @property {{name: string, role: "viewer" | "supervisor" | "administrator", groups: string[]}} user
  * @property {string[]} addresses
+ * @property {number} [renew_within_s]
  */
 
 /**
@@ -16,7 +22,9 @@ const RETURN_URL_KEY = "fieldcam.return-url";
  */
 export async function obtainSession() {
   const { code, error: signOnError } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  if (code || signOnError) history.replaceState(null, "", location.pathname + location.search);
+  const isRedirected = location.hash === SINGLE_SIGN_ON_HASH;
+  if (code || signOnError || isRedirected) history.replaceState(null, "", location.pathname + location.search);
+  if (isRedirected) return new Promise(startSingleSignOn);
   try {
     if (code) {
       await requestJSON("GET", "/sign-in-methods"); // This finds a node that answers.
@@ -53,9 +61,34 @@ function createSession(credentials) {
   return requestSession("POST", "/session", credentials);
 }
 
+/** The sign-in ends on the origin where it starts, and only that origin can read the stored return URL. */
 function startSingleSignOn() {
+  const [address] = getAddresses();
+  if (address !== location.origin) return location.assign(address + location.pathname + location.search + SINGLE_SIGN_ON_HASH);
   sessionStorage.setItem(RETURN_URL_KEY, location.href);
-  location.assign(`${getAddresses()[0]}${API_PREFIX}/oidc/start`);
+  location.assign(`${API_PREFIX}/oidc/start`);
+}
+
+/**
+ * Before a session without a refresh token ends, passes through the provider and returns to this view. While the
+ * provider is unreachable, a node extends the session instead.
+ * @param {Session} session
+ */
+export function scheduleRenewal({ renew_within_s: seconds }) {
+  if (seconds) setTimeout(renewSession, 1000 * seconds - RENEWAL_MARGIN_MS);
+}
+
+async function renewSession() {
+  const retryTimer = setTimeout(renewSession, RENEWAL_RETRY_DELAY_MS);
+  // All windows share one sign-on cookie, and take the session of the window that renews it.
+  if (Math.abs(Date.now() - Number(localStorage.getItem(RENEWAL_TIME_KEY))) < RENEWAL_RETRY_DELAY_MS) return;
+  localStorage.setItem(RENEWAL_TIME_KEY, String(Date.now()));
+  try {
+    scheduleRenewal(await requestSession("POST", "/session/extension", {}));
+    clearTimeout(retryTimer);
+  } catch (error) {
+    if (error instanceof RequestError && error.status === 409) startSingleSignOn();
+  }
 }
 
 function restoreReturnUrl() {
