@@ -49,9 +49,8 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 	if p.isStalled || s.findOldestLiveCapture() == media.Never {
 		return 0
 	}
-	if p.mtu.SizeIndex > 0 && now.Sub(p.mtu.LastProbeAt) >= estimate.MTUProbeInterval {
-		p.mtu.LastProbeAt = now
-		return estimate.PacketSizes[p.mtu.SizeIndex-1]
+	if size := p.mtu.TakeProbeSize(now); size > 0 {
+		return size
 	}
 	if now.Sub(p.lastDataAt) >= s.tuning.CapacityProbeInterval && s.needsMoreCapacity(p) {
 		p.lastDataAt, p.pendingPaddingCount = now, capacityProbeLength

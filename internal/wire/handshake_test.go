@@ -71,6 +71,7 @@ func TestLargestWelcomeFitsAndSurvivesCorruptCopies(t *testing.T) {
 		Held:        slices.Repeat([]media.SequenceRange{{Start: 1 << 63, End: 1<<63 + 1}}, MaxRanges),
 		Withheld:    slices.Repeat([]media.TimeRange{{Start: 1 << 62, End: math.MaxInt64}}, MaxRanges),
 		ClusterTime: 1 << 62, TimeUncertainty: 1 << 62, OwnerNode: math.MaxUint16, OwnerProcess: math.MaxUint64,
+		Format: math.MaxUint8, NodeCount: math.MaxUint8, AllowsLargePackets: true,
 	}
 	expected.SetResumeAfter(media.SeriesSequences{1<<62 - 1, 2<<62 - 1, 3<<62 - 1, math.MaxUint64})
 	withAddress := expected

@@ -12,16 +12,19 @@ const (
 	Version = 1
 	// MaxPaths is the number of paths that one session can have.
 	MaxPaths = 8
-	// MaxDatagramSize is the largest UDP payload. It fits an MTU of 1,280 under IPv6.
-	MaxDatagramSize = 1232
+	// BaseDatagramSize is the largest UDP payload that needs no probe. It fits an MTU of 1,280 under IPv6.
+	BaseDatagramSize = 1232
+	// MaxDatagramSize is the largest UDP payload. It fits an MTU of 1,400 under IPv4. See Welcome.AllowsLargePackets.
+	MaxDatagramSize = 1372
 	// HeaderSize is the size of the clear header.
 	HeaderSize = 12
 	// CameraOffset is where the camera ID starts in the header.
 	CameraOffset = 4
 	// PacketOverhead is the number of bytes that Session.Encrypt adds to a payload.
 	PacketOverhead = HeaderSize + tagSize
-	// MaxPlaintextSize is the largest Packet.Payload.
-	MaxPlaintextSize = MaxDatagramSize - PacketOverhead
+	// BasePlaintextSize and MaxPlaintextSize are the sizes of Packet.Payload in those datagrams.
+	BasePlaintextSize = BaseDatagramSize - PacketOverhead
+	MaxPlaintextSize  = MaxDatagramSize - PacketOverhead
 
 	tagSize = 16
 )

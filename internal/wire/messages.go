@@ -100,6 +100,8 @@ type Welcome struct {
 	OwnerAddress string `cbor:"14,keyasint,omitempty"`
 	// NodeCount bounds the agent's search for the owner. An owner that answers no TypeOwnerQuery omits it.
 	NodeCount uint8 `cbor:"15,keyasint,omitempty"`
+	// AllowsLargePackets says that every node accepts datagrams above BaseDatagramSize.
+	AllowsLargePackets bool `cbor:"16,keyasint,omitempty"`
 }
 
 // ResumeAfter returns the newest live frame of each series that the owner has.

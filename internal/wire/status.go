@@ -8,7 +8,7 @@ import (
 )
 
 // MaxStatusSize is the largest encoded AgentStatus. It leaves room in one datagram for the transport's header.
-const MaxStatusSize = MaxPlaintextSize - 24
+const MaxStatusSize = BasePlaintextSize - 24
 
 // ModemStatus describes one path as the agent sees it.
 type ModemStatus struct {

@@ -224,9 +224,10 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.info = SessionInfo{welcome.Epoch, welcome.Incarnation, welcome.OwnerNode, welcome.OwnerProcess, welcome.Provisional}
 	c.startOwnerSearches(now, welcome)
 	c.sender.StartSession(now, bond.Session{
-		ResumeAfter:    welcome.ResumeAfter(),
-		Held:           media.NewSequenceSet(welcome.Held...),
-		Unacknowledged: c.spool.Sendable(),
+		ResumeAfter:        welcome.ResumeAfter(),
+		Held:               media.NewSequenceSet(welcome.Held...),
+		Unacknowledged:     c.spool.Sendable(),
+		AllowsLargePackets: welcome.AllowsLargePackets,
 		Stamp: func(index uint64, frame *media.Frame) {
 			// Only a frame that was captured before the first Welcome lacks its time correction.
 			if frame.Sequence == 0 {

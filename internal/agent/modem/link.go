@@ -66,9 +66,22 @@ func bindToInterface(name string) func(network, address string, raw syscall.RawC
 	}
 }
 
+// disableFragmentation makes a packet above the path's MTU vanish, which is how the sender finds that MTU. An IPv4
+// socket refuses the second option.
+func disableFragmentation(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+}
+
 // listenOnInterface opens a UDP socket, on a free port, that uses only the named interface.
 func listenOnInterface(ctx context.Context, name string) (*net.UDPConn, error) {
-	config := net.ListenConfig{Control: bindToInterface(name)}
+	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
+		err := raw.Control(disableFragmentation)
+		if err == nil && name != "" {
+			err = bindToInterface(name)(network, address, raw)
+		}
+		return err
+	}}
 	connection, err := config.ListenPacket(ctx, "udp", ":0")
 	if err != nil {
 		return nil, err

@@ -164,7 +164,11 @@ func (m *Modem) sendDatagram(ctx context.Context, next request) error {
 		}
 	}
 	addressIndex := (m.firstAddressIndex + uint(next.port) + source.addressOffset) % uint(len(candidates))
-	if err = m.writeDatagram(ctx, source.connection, next.payload, netip.AddrPortFrom(candidates[addressIndex], port)); err != nil {
+	err = m.writeDatagram(ctx, source.connection, next.payload, netip.AddrPortFrom(candidates[addressIndex], port))
+	if errors.Is(err, syscall.EMSGSIZE) {
+		return nil // The sender learns the interface's MTU from the loss.
+	}
+	if err != nil {
 		source.addressOffset++ // The carrier may lack this address's IP version.
 	}
 	return err

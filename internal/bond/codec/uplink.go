@@ -11,7 +11,7 @@ import (
 // Sizes and flags of uplink packets.
 const (
 	// MaxMessageSize is the largest message that SendMessage carries, in bytes.
-	MaxMessageSize = wire.MaxPlaintextSize - UplinkHeaderSize
+	MaxMessageSize = wire.BasePlaintextSize - UplinkHeaderSize
 
 	UplinkHeaderSize = 4
 	MessageFlag      = 0x80

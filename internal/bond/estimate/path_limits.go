@@ -11,35 +11,67 @@ import (
 // Parameters of MTUDetector and QueueLimiter.
 const (
 	// blackHoleEpisodes is how often large packets must vanish between small ones that arrive.
-	blackHoleEpisodes = 3
-	MTUProbeInterval  = 2 * time.Second
+	blackHoleEpisodes  = 3
+	mtuProbeInterval   = 2 * time.Second
+	maxMTUProbeBackoff = 8
 
 	minQueueLimit = 1500
 	// MaxQueueLimit bounds a burst on a fast path to what socket buffers hold by default.
 	MaxQueueLimit = 96 << 10
 )
 
-// PacketSizes are the plaintext sizes that a path tries in turn.
-var PacketSizes = [...]int{
-	wire.MaxPlaintextSize, 1200 - codec.LinkOverhead, 1000 - codec.LinkOverhead, 800 - codec.LinkOverhead, 576 - codec.LinkOverhead, codec.MinPacketSize,
+// packetSizes are the plaintext sizes that a path tries in turn.
+var packetSizes = [...]int{
+	wire.MaxPlaintextSize, wire.BasePlaintextSize,
+	1200 - codec.LinkOverhead, 1000 - codec.LinkOverhead, 800 - codec.LinkOverhead, 576 - codec.LinkOverhead, codec.MinPacketSize,
 }
 
 // MTUDetector gives a path that drops large packets the lowest packet size, so that video resumes at once.
 // It raises the size by one step whenever a larger probe arrives.
 type MTUDetector struct {
-	SizeIndex    int
-	hasLargeLoss bool
-	episodeCount int
-	LastProbeAt  media.Instant
+	// step is the number of sizes below wire.BasePlaintextSize, or -1 for wire.MaxPlaintextSize.
+	step               int
+	allowsLargePackets bool
+	hasLargeLoss       bool
+	episodeCount       int
+	// backoff doubles the probe interval at wire.BasePlaintextSize, from which a path has little to gain.
+	backoff     int
+	nextProbeAt media.Instant
+}
+
+func (d *MTUDetector) getSize(stepOffset int) int { return packetSizes[1+d.step+stepOffset] }
+
+func (d *MTUDetector) setStep(step int) {
+	*d = MTUDetector{step: step, allowsLargePackets: d.allowsLargePackets, nextProbeAt: DistantPast}
+}
+
+// StartSession lowers the size to wire.BasePlaintextSize unless the session allows more.
+func (d *MTUDetector) StartSession(now media.Instant, allowsLargePackets bool) {
+	if d.allowsLargePackets = allowsLargePackets; d.step < 0 && !allowsLargePackets {
+		d.setStep(0)
+	}
+	// The probe would delay the session's first frames.
+	d.nextProbeAt = max(d.nextProbeAt, now.Add(mtuProbeInterval/2))
 }
 
 // PacketSize returns the largest plaintext that the path may send.
-func (d *MTUDetector) PacketSize() int { return PacketSizes[d.SizeIndex] }
+func (d *MTUDetector) PacketSize() int { return d.getSize(0) }
+
+// TakeProbeSize returns the plaintext size of a probe that is due, or zero.
+func (d *MTUDetector) TakeProbeSize(now media.Instant) int {
+	if now < d.nextProbeAt || d.step < 0 || d.step == 0 && !d.allowsLargePackets {
+		return 0
+	}
+	if d.nextProbeAt = now.Add(mtuProbeInterval << d.backoff); d.step == 0 {
+		d.backoff = min(d.backoff+1, maxMTUProbeBackoff)
+	}
+	return d.getSize(-1)
+}
 
 // isLarge reports whether the next lower packet size would have split the packet.
 func (d *MTUDetector) isLarge(packet *Packet) bool {
 	size := int(packet.Size) - codec.LinkOverhead
-	return d.SizeIndex+1 < len(PacketSizes) && size > PacketSizes[d.SizeIndex+1] && size <= d.PacketSize()
+	return d.PacketSize() > codec.MinPacketSize && size > d.getSize(1) && size <= d.PacketSize()
 }
 
 // ObserveLoss takes a packet that a later one has overtaken.
@@ -55,13 +87,13 @@ func (d *MTUDetector) ObserveLoss(packet *Packet) {
 func (d *MTUDetector) ObserveDelivery(packet *Packet) (isLowered bool) {
 	switch {
 	case int(packet.Size)-codec.LinkOverhead > d.PacketSize():
-		*d = MTUDetector{SizeIndex: d.SizeIndex - 1, LastProbeAt: DistantPast}
+		d.setStep(d.step - 1)
 	case d.isLarge(packet):
 		d.hasLargeLoss, d.episodeCount = false, 0
 	case d.hasLargeLoss:
 		d.hasLargeLoss = false
 		if d.episodeCount++; d.episodeCount == blackHoleEpisodes {
-			*d = MTUDetector{SizeIndex: len(PacketSizes) - 1, LastProbeAt: DistantPast}
+			d.setStep(len(packetSizes) - 2)
 			return true
 		}
 	}

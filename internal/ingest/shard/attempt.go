@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -140,6 +141,7 @@ func (c *camera) grantAttempt(a *attempt, t terms) {
 		OwnerAddress: s.config.OwnAddress,
 		NodeCount:    uint8(min(len(s.peers)+1, math.MaxUint8)),
 	}
+	welcome.AllowsLargePackets = !slices.ContainsFunc(s.peers, func(peer mesh.PeerState) bool { return peer.IsOutdated })
 	welcome.SetResumeAfter(t.grant.LastLive)
 	welcome.ClusterTime, welcome.TimeUncertainty = s.config.Network.ClusterTime()
 	if keys := c.answerAttempt(a, welcome); keys != nil {
