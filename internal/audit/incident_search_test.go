@@ -130,4 +130,10 @@ func BenchmarkSearchIncidents(b *testing.B) {
 			b.ReportMetric(slowest.Seconds()*1000, "max-ms")
 		})
 	}
+	b.Run("backfill", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, log.database.pebble.DeleteRange([]byte{keyIncident}, []byte{keyIndexedCount + 1}, pebble.Sync))
+			require.NoError(b, log.backfillIncidentIndex(b.Context()))
+		}
+	})
 }

@@ -20,6 +20,8 @@ const (
 	formatVersion = 2
 	memTableSize  = 1 << 20
 	cacheSize     = 4 << 20
+	// blockSize exceeds Pebble's default, because parallel scans contend for the cache's lock once for each block.
+	blockSize = 16 << 10
 	// maxMemTables exceeds the largest batch. A write that waited for a failing flush would never return.
 	maxMemTables = 64
 )
@@ -89,6 +91,7 @@ func (d *database) open(directory string) error {
 	d.directory = directory
 	d.monitor = pebblemonitor.New(d.logger)
 	options := &pebble.Options{MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTables, CacheSize: cacheSize}
+	options.Levels[0].BlockSize = blockSize // The other levels inherit it.
 	db, err := d.monitor.OpenDatabase(d.fs, directory, options)
 	if err != nil {
 		return err
