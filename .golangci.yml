@@ -39,9 +39,9 @@ linters:
             - pkg: example.com/fieldcam
               desc: media is the lowest layer
         bond:
-          files: ["**/internal/bond/*.go", "!$test"]
+          files: ["**/internal/bond/**", "!$test"]
           list-mode: lax
-          allow: [example.com/fieldcam/internal/media, example.com/fieldcam/internal/wire]
+          allow: [example.com/fieldcam/internal/bond/, example.com/fieldcam/internal/media, example.com/fieldcam/internal/wire]
           deny:
             - pkg: example.com/fieldcam
               desc: bond depends on media and wire only

@@ -24,7 +24,8 @@ const (
 	PacketOverhead = HeaderSize + tagSize
 	// BasePlaintextSize and MaxPlaintextSize are the sizes of Packet.Payload in those datagrams.
 	BasePlaintextSize = BaseDatagramSize - PacketOverhead
-	MaxPlaintextSize  = MaxDatagramSize - PacketOverhead
+	// MaxPlaintextSize is what remains of MaxDatagramSize for the transport.
+	MaxPlaintextSize = MaxDatagramSize - PacketOverhead
 
 	tagSize = 16
 )
