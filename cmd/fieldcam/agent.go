@@ -90,6 +90,10 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 	flags.Func("spool-limit", "largest `size` of the spool, such as 32GB (default: most of the free space)", func(text string) error {
 		return f.SpoolLimit.UnmarshalText([]byte(text))
 	})
+	f.DSCP = config.DefaultDSCP
+	flags.Func("dscp", "DSCP `number` by which a router can prefer the agent's packets; 0 for none (default 34, AF41)", func(text string) error {
+		return f.DSCP.UnmarshalText([]byte(text))
+	})
 	return flags
 }
 
@@ -98,7 +102,7 @@ func (f *agentFlags) loadVehicle() (config.Vehicle, error) {
 	if f.vehicleFile != "" {
 		return config.LoadVehicle(f.vehicleFile)
 	}
-	vehicle := config.Vehicle{Cameras: []config.Camera{f.camera}, GPSDAddress: f.GPSDAddress, SpoolLimit: f.SpoolLimit}
+	vehicle := config.Vehicle{Cameras: []config.Camera{f.camera}, GPSDAddress: f.GPSDAddress, SpoolLimit: f.SpoolLimit, DSCP: f.DSCP}
 	camera := &vehicle.Cameras[0]
 	camera.Source = cmp.Or(camera.Source, os.Getenv("FIELDCAM_SOURCE"))
 	camera.LowSource = cmp.Or(camera.LowSource, os.Getenv("FIELDCAM_LOW_SOURCE"))

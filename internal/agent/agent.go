@@ -74,11 +74,11 @@ func listModems(vehicle config.Vehicle) []config.Modem {
 	return vehicle.Modems
 }
 
-// startVehicle starts the cameras of vehicle that are not running. If any is, the modems and the spool limit must be unchanged.
+// startVehicle starts the cameras of vehicle that are not running. If any is, the modems, DSCP and spool limit must be unchanged.
 func (l *eventLoop) startVehicle(ctx context.Context, vehicle config.Vehicle) error {
 	l.config.Cameras, l.config.GPSDAddress = vehicle.Cameras, vehicle.GPSDAddress
 	if len(l.cameras) == 0 {
-		l.config.Modems, l.config.SpoolLimit = listModems(vehicle), vehicle.SpoolLimit
+		l.config.Modems, l.config.SpoolLimit, l.config.DSCP = listModems(vehicle), vehicle.SpoolLimit, vehicle.DSCP
 		l.budget, l.modems = spool.NewBudget(int64(vehicle.SpoolLimit)), nil
 		for _, modem := range l.config.Modems {
 			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))

@@ -170,6 +170,7 @@ func (c *camera) startModems(ctx context.Context) {
 	for path, settings := range c.loop.config.Modems {
 		added := modem.New(modem.Config{
 			Interface:     settings.Interface,
+			DSCP:          uint8(c.loop.config.DSCP),
 			HostCacheFile: filepath.Join(c.spoolDirectory, "hosts-"+nameModem(settings)+".json"),
 			Logger:        c.logger.With("interface", nameModem(settings)),
 			OnDatagram: func(port bond.PortIndex, datagram []byte) {

@@ -46,7 +46,7 @@ func (l *eventLoop) reloadVehicle(ctx context.Context) error {
 
 // replaceVehicle restarts the cameras whose settings differ in next. The others do not lose a frame.
 func (l *eventLoop) replaceVehicle(ctx context.Context, next config.Vehicle) error {
-	isSharedUnchanged := slices.Equal(listModems(next), l.config.Modems) && next.SpoolLimit == l.config.SpoolLimit
+	isSharedUnchanged := slices.Equal(listModems(next), l.config.Modems) && next.SpoolLimit == l.config.SpoolLimit && next.DSCP == l.config.DSCP
 	changed := slices.DeleteFunc(slices.Clone(l.cameras), func(c *camera) bool {
 		return isSharedUnchanged && slices.Contains(next.Cameras, c.config)
 	})

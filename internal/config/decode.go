@@ -190,6 +190,9 @@ func describeType(target reflect.Type) string {
 	if target == reflect.TypeFor[SpoolLimit]() {
 		return spoolLimitForm
 	}
+	if target == reflect.TypeFor[DSCP]() {
+		return dscpForm
+	}
 	if target == reflect.TypeFor[media.SourceDelay]() {
 		return media.SourceDelayForm
 	}

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -30,6 +31,7 @@ const (
 	// minSpoolLimit catches a limit that was typed without its unit.
 	minSpoolLimit  = 1_000_000
 	spoolLimitForm = "a size of at least 1MB, such as 32GB"
+	dscpForm       = "a number from 0 to 63, such as 34 for AF41"
 )
 
 // A camera's name is part of the name of its socket.
@@ -46,6 +48,7 @@ type Vehicle struct {
 	// GPSDAddress is the "host:port" of gpsd, or empty to record no position.
 	GPSDAddress string     `yaml:"gpsd"`
 	SpoolLimit  SpoolLimit `yaml:"spool_limit"`
+	DSCP        DSCP       `yaml:"dscp"`
 }
 
 // Camera is one camera of a vehicle.
@@ -95,13 +98,29 @@ func (l *SpoolLimit) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// DSCP is the differentiated services code point of an agent's packets.
+type DSCP uint8
+
+// DefaultDSCP is AF41, which RFC 4594 assigns to live video that adapts its rate.
+const DefaultDSCP DSCP = 34
+
+// UnmarshalText reads a decimal code point.
+func (d *DSCP) UnmarshalText(text []byte) error {
+	value, err := strconv.ParseUint(string(text), 10, 6)
+	if err != nil {
+		return errors.New("expected " + dscpForm)
+	}
+	*d = DSCP(value)
+	return nil
+}
+
 // LoadVehicle reads the vehicle file at path, and the key files that it names.
 func LoadVehicle(path string) (Vehicle, error) {
 	text, err := readText(path)
 	if err != nil {
 		return Vehicle{}, err
 	}
-	var vehicle Vehicle
+	vehicle := Vehicle{DSCP: DefaultDSCP}
 	d := &decoder{fileName: path, locations: map[string]string{}}
 	if d.decodeFile(text, reflect.ValueOf(&vehicle).Elem()); len(d.problems) == 0 {
 		d.completeVehicle(&vehicle)

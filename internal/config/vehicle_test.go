@@ -21,6 +21,7 @@ func loadVehicleText(t *testing.T, text string) (Vehicle, error) {
 func TestVehicleFileAcceptsBothFormsOfAModem(t *testing.T) {
 	vehicle, err := loadVehicleText(t, "\ufeffspool_limit: 32 gb\r\nmodems:\r\n- wwan0\r\n- interface: wlan0\r\n  unmetered: Yes\r\n"+frontCamera)
 	require.NoError(t, err)
+	assert.Equal(t, DefaultDSCP, vehicle.DSCP)
 	assert.Equal(t, SpoolLimit(32e9), vehicle.SpoolLimit)
 	assert.Equal(t, []Modem{{Interface: "wwan0"}, {Interface: "wlan0", IsUnmetered: true}}, vehicle.Modems)
 	assert.Equal(t, "secret", vehicle.Cameras[0].Key)
@@ -53,11 +54,12 @@ func TestVehicleFileProblemsNameTheirLine(t *testing.T) {
 		frontCamera + "- key_file: missing":    ":5: cameras[1].key_file: read the stream key",
 		frontCamera + "spool_limit: 32":        ":5: spool_limit: expected a size",
 		frontCamera + "spool_limit: 1,5GB":     ":5: spool_limit: expected a size",
+		frontCamera + "dscp: 64":               ":5: dscp: expected a number from 0 to 63",
 		frontCamera + "modems: [{}]":           ":5: modems[0].interface: expected the name",
 		frontCamera + "modems:\n- a0, a1":      `:6: modems[0].interface: expected the name of one network interface`,
 		frontCamera + "modems: [/dev/ttyUSB0]": `not "/dev/ttyUSB0"`,
 		frontCamera + "modems: [name: wwan0]":  "expected one of interface, unmetered",
-		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, gpsd, modems, spool_limit",
+		frontCamera + "interfaces: [wwan0]":    "expected one of cameras, dscp, gpsd, modems, spool_limit",
 		frontCamera + "no_audio: true":         "indent it under an item of `cameras:`",
 		frontCamera + "gpsd: localhost":        ":5: gpsd: expected a host and port",
 		frontCamera + "- key: rear.key":        "for a path, use key_file",

@@ -73,10 +73,19 @@ func disableFragmentation(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
 }
 
+// setDSCP leaves the two ECN bits zero. An IPv4 socket refuses the second option.
+func setDSCP(descriptor uintptr, dscp uint8) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_TOS, int(dscp)<<2)
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_TCLASS, int(dscp)<<2)
+}
+
 // listenOnInterface opens a UDP socket, on a free port, that uses only the named interface.
-func listenOnInterface(ctx context.Context, name string) (*net.UDPConn, error) {
+func listenOnInterface(ctx context.Context, name string, dscp uint8) (*net.UDPConn, error) {
 	config := net.ListenConfig{Control: func(network, address string, raw syscall.RawConn) error {
-		err := raw.Control(disableFragmentation)
+		err := raw.Control(func(descriptor uintptr) {
+			disableFragmentation(descriptor)
+			setDSCP(descriptor, dscp)
+		})
 		if err == nil && name != "" {
 			err = bindToInterface(name)(network, address, raw)
 		}

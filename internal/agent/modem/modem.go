@@ -34,6 +34,8 @@ const (
 type Config struct {
 	// Interface is the name of the network interface, or empty to follow the routing table.
 	Interface string
+	// DSCP marks every datagram.
+	DSCP uint8
 	// HostCacheFile, if set, keeps the resolved host names across restarts. Each Modem needs its own.
 	HostCacheFile string
 	// OnDatagram receives each datagram with the port that it arrived on, and may keep it.
@@ -191,7 +193,7 @@ func (m *Modem) writeDatagram(ctx context.Context, connection *net.UDPConn, payl
 }
 
 func (m *Modem) openSocket(ctx context.Context, port bond.PortIndex) (*net.UDPConn, error) {
-	connection, err := listenOnInterface(ctx, m.config.Interface)
+	connection, err := listenOnInterface(ctx, m.config.Interface, m.config.DSCP)
 	if err != nil {
 		return nil, err
 	}

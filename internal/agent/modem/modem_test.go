@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/bond"
 )
@@ -41,4 +42,28 @@ func TestEachPortIndexKeepsItsSocketAndReceives(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return len(received) == 1 }, time.Minute, time.Millisecond)
 	assert.Equal(t, "late ack on port 1", <-received)
+}
+
+func TestDatagramsCarryTheDSCP(t *testing.T) {
+	node, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer node.Close()
+	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
+	raw, err := node.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		assert.NoError(t, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_RECVTOS, 1))
+	}))
+	modem := New(Config{DSCP: 34, OnLinkChange: func(bool) {}, Logger: slog.New(slog.DiscardHandler)})
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { modem.Run(t.Context()) })
+	t.Cleanup(goroutine.Wait)
+
+	modem.Send(0, node.LocalAddr().String(), []byte("probe"))
+	control := make([]byte, 64)
+	_, size, _, _, err := node.ReadMsgUDP(make([]byte, 16), control)
+	require.NoError(t, err)
+	_, typeOfService, _, err := unix.ParseOneSocketControlMessage(control[:size])
+	require.NoError(t, err)
+	assert.Equal(t, []byte{0x88}, typeOfService)
 }
