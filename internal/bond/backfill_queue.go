@@ -118,18 +118,18 @@ func (q *backfillQueue) applyOutcome(entry codec.Outcome) {
 }
 
 // findPending returns a frame with bytes that p may send, reading one from the spool if necessary.
-func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, mayStartFrame bool) *outgoingFrame {
+func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *outgoingFrame {
 	lacksCredit := credit == 0
 	for _, frame := range q.frames {
 		switch {
-		case frame.pending.IsEmpty(), !frame.wasSent && !mayStartFrame:
+		case frame.pending.IsEmpty():
 		case !frame.fitsCredit(credit):
 			lacksCredit = true
 		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
 			return frame
 		}
 	}
-	if lacksCredit || !mayStartFrame || len(q.frames) >= maxBackfillFrames {
+	if lacksCredit || len(q.frames) >= maxBackfillFrames {
 		return nil
 	}
 	frame := q.loadFrame()

@@ -61,8 +61,9 @@ func (s *Sender) updateHolds(now media.Instant) {
 	if !hasLow || !demand.Has(media.DemandEitherRate) {
 		f.isActive = false
 	} else {
-		// With no usable path, neither video would arrive sooner.
-		if isOnline {
+		if s.isLowRateForced(now) {
+			f.isActive = true
+		} else if isOnline { // With no usable path, neither video would arrive sooner.
 			s.updateFallback(now, goodput)
 		}
 		needsLow = needsLow || f.isActive || f.capacity.value < f.tuning.EarlyLowMargin*main.stream.estimateRate(now)
@@ -73,8 +74,9 @@ func (s *Sender) updateHolds(now media.Instant) {
 	} else {
 		low.holdFrom(now)
 	}
+	s.updateLimiter(now)
 	// Once the source has stopped, no keyframe would move held frames to backfill.
-	if main.stream.isFlowing(now) && (s.isRateLimited(now) || f.isActive && !demand.Has(media.DemandMainOnly)) {
+	if main.stream.isFlowing(now) && (s.limiter.holdsMain || f.isActive && !demand.Has(media.DemandMainOnly)) {
 		main.holdFrom(estimate.DistantPast)
 	} else {
 		main.release()

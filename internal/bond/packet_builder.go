@@ -23,10 +23,13 @@ func (s *Sender) buildDataPacket(
 	}
 	for sizeLimit := p.mtu.PacketSize(); frame != nil; frame = findNext() {
 		if !frame.wasSent {
-			s.startFrame(now, p, frame)
+			s.startFrame(frame)
 		}
 		var bytes codec.ByteRange
 		buffer, bytes = s.appendFragment(buffer, sizeLimit, frame)
+		if frame.state == frameBackfill {
+			s.chargeBackfill(now, p, bytes.Size())
+		}
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
 		if record.fragmentCount++; record.fragmentCount == maxFragmentsPerPacket || sizeLimit-len(buffer) < minFragmentSpace {
 			break
@@ -39,11 +42,8 @@ func (s *Sender) buildDataPacket(
 	return p.finishPacket(now, &record, buffer)
 }
 
-func (s *Sender) startFrame(now media.Instant, p *path, frame *outgoingFrame) {
+func (s *Sender) startFrame(frame *outgoingFrame) {
 	frame.wasSent = true
-	if frame.state == frameBackfill {
-		s.chargeBackfillFrame(now, p, frame)
-	}
 	if s.config.OnFirstSend != nil {
 		s.config.OnFirstSend(frame.Sequence)
 	}

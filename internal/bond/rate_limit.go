@@ -19,13 +19,18 @@ const (
 	minSpoolHeadroom     = time.Minute
 	// maxRateLimitBurst is the unused time that a limited sender may make up for.
 	maxRateLimitBurst = 100 * time.Millisecond
+	// trainBytes is enough to measure a path. At MinRateLimit, a train follows well within receiver.ExpiryInterval.
+	trainBytes = 4 * wire.MaxPlaintextSize
 )
 
-// rateLimiter paces whole frames, so that each is still a packet train that measures its path.
+// rateLimiter paces all backfill, resends included, in packet trains.
 type rateLimiter struct {
-	// rate is in bits per second.
-	rate                   int
-	expiresAt, nextFrameAt media.Instant
+	limit wire.RateLimit
+	// rate, in bits per second, covers live main video and backfill. backfillRate is what the first leaves.
+	rate, backfillRate     int
+	remainingTrainBytes    int
+	holdsMain              bool
+	expiresAt, nextTrainAt media.Instant
 	lastPath               *path
 }
 
@@ -36,12 +41,13 @@ func (s *Sender) SetSpoolUsage(now media.Instant, backlogBytes, freeBytes int64)
 		float64(freeBytes) <= s.estimateCaptureRate(now)*minSpoolHeadroom.Seconds()
 }
 
-// SetRateLimit replaces the sender's limit. While the camera is unwatched, it then spools its main video and uploads slowly.
+// SetRateLimit replaces the sender's limit. Below the rate of its main video, an unwatched camera spools that and uploads slowly.
 func (s *Sender) SetRateLimit(now media.Instant, limit wire.RateLimit) {
 	kbps := limit.Kbps
 	if s.isBacklogUrgent {
 		kbps = limit.UrgentKbps
 	}
+	s.limiter.limit = limit
 	s.limiter.rate = max(1000*int(min(kbps, math.MaxInt32/1000)), MinRateLimit)
 	s.limiter.expiresAt = now.Add(min(limit.Duration, MaxRateLimitDuration))
 	if kbps == 0 {
@@ -51,32 +57,64 @@ func (s *Sender) SetRateLimit(now media.Instant, limit wire.RateLimit) {
 }
 
 func (s *Sender) isRateLimited(now media.Instant) bool {
-	return now < s.limiter.expiresAt && !s.feedback.Demand.Has(media.DemandWatched)
+	return now < s.limiter.expiresAt && (s.limiter.limit.CoversWatched || !s.feedback.Demand.Has(media.DemandWatched))
+}
+
+func (s *Sender) isLowRateForced(now media.Instant) bool {
+	return now < s.limiter.expiresAt && s.limiter.limit.ForcesLowRate
+}
+
+// updateLimiter divides the limit between live main video and backfill.
+func (s *Sender) updateLimiter(now media.Instant) {
+	l, main, isLimited := &s.limiter, &s.live[media.SeriesMain], s.isRateLimited(now)
+	if !isLimited && !l.holdsMain {
+		return
+	}
+	mainRate, frames := int(8*main.stream.estimateRate(now)), main.frames.Items()
+	// A fleet whose limits end together must not send all of its held GOPs at once.
+	awaitsKeyframe := l.holdsMain && len(frames) > 0 && !frames[len(frames)-1].IsKeyframe()
+	l.holdsMain = !s.feedback.Demand.Has(media.DemandWatched) && (isLimited && l.rate < mainRate || awaitsKeyframe)
+	if l.holdsMain && len(frames) > 0 && !main.stream.isFlowing(now) {
+		// No keyframe will move them to backfill, and as live frames they would bypass the limit.
+		main.removeFrames(0, len(frames), s.backfill.adoptFrame)
+		main.isDecodable = false
+	}
+	backfillRate := l.rate
+	if !l.holdsMain && !s.fallback.isActive {
+		backfillRate = max(l.rate-mainRate, MinRateLimit)
+	}
+	if l.nextTrainAt > now {
+		l.nextTrainAt = now.Add(time.Duration(float64(l.nextTrainAt.Sub(now)) * float64(l.backfillRate) / float64(backfillRate)))
+	}
+	l.backfillRate = backfillRate
 }
 
 func (s *Sender) isPathLimited(now media.Instant, p *path) bool {
-	return s.isRateLimited(now) && !p.modem.config.IsUnmetered
+	return s.isRateLimited(now) && !p.modem.config.IsUnmetered && s.limiter.limit.ExemptPaths&(1<<p.id) == 0
 }
 
 // findBackfillFrame returns the backfill frame to send next on p, or nil.
 func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
-	dueAt := s.limiter.nextFrameAt
+	dueAt := s.limiter.nextTrainAt
 	if p == s.limiter.lastPath {
 		// Another path gets the first turn, so that every cell carries its part and every estimate stays current.
 		dueAt = dueAt.Add(maxRateLimitBurst / 2)
 	}
-	isPaced := s.isPathLimited(now, p) && now < dueAt
-	if isPaced {
+	if s.isPathLimited(now, p) && s.limiter.remainingTrainBytes <= 0 && now < dueAt {
 		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
+		return nil
 	}
-	return s.backfill.findPending(now, p, s.feedback.BackfillCredit, !isPaced)
+	return s.backfill.findPending(now, p, s.feedback.BackfillCredit)
 }
 
-// chargeBackfillFrame postpones the next backfill frame by the time that frame takes at the limit.
-func (s *Sender) chargeBackfillFrame(now media.Instant, p *path, frame *outgoingFrame) {
-	if limiter := &s.limiter; s.isPathLimited(now, p) {
-		duration := time.Duration(8*frame.EncodedSize()) * time.Second / time.Duration(limiter.rate)
-		limiter.nextFrameAt = max(limiter.nextFrameAt, now.Add(-maxRateLimitBurst)).Add(duration)
-		limiter.lastPath = p
+// chargeBackfill postpones the next train by the time that size bytes take at the limit.
+func (s *Sender) chargeBackfill(now media.Instant, p *path, size int) {
+	if l := &s.limiter; s.isPathLimited(now, p) {
+		if l.remainingTrainBytes <= 0 {
+			l.remainingTrainBytes, l.lastPath = trainBytes, p
+		}
+		l.remainingTrainBytes -= size
+		duration := time.Duration(8*size) * time.Second / time.Duration(l.backfillRate)
+		l.nextTrainAt = max(l.nextTrainAt, now.Add(-maxRateLimitBurst)).Add(duration)
 	}
 }

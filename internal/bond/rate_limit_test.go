@@ -72,3 +72,36 @@ func TestLimitedCameraGoesLiveWithinItsGOPWhenWatched(t *testing.T) {
 	p.streamTracks(time.Second, media.TrackVideo)
 	assert.Less(t, p.findLiveAge(media.SeriesMain), 300*time.Millisecond)
 }
+
+func TestLimitGoesToLiveVideoBeforeBackfill(t *testing.T) {
+	const watched = media.DemandWatched | media.DemandEitherRate
+	for name, test := range map[string]struct {
+		limit                                  wire.RateLimit
+		demand                                 media.Demand
+		liveTrack                              media.Track
+		expectedLiveKbps, expectedBackfillKbps int
+	}{
+		"above the video's rate": {wire.RateLimit{Kbps: 1400}, 0, media.TrackVideo, 1000, 400},
+		"watched":                {wire.RateLimit{Kbps: 400, CoversWatched: true}, watched, media.TrackVideo, 1000, MinRateLimit / 1000},
+		"forced to the low rate": {wire.RateLimit{Kbps: 400, CoversWatched: true, ForcesLowRate: true}, watched, media.TrackLowVideo, 0, 400},
+		"a viewer takes no low rate": {
+			wire.RateLimit{Kbps: 400, CoversWatched: true, ForcesLowRate: true}, media.DemandWatched | media.DemandMainOnly,
+			media.TrackVideo, 1000, MinRateLimit / 1000,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newUnwatchedPair(t)
+			p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: 1, Duration: MaxRateLimitDuration})
+			p.streamTracks(9*time.Second, allTracks...)
+			test.limit.Duration = MaxRateLimitDuration
+			p.sender.SetRateLimit(p.now, test.limit)
+			p.receiver.SetDemand(test.demand)
+			p.streamTracks(3*time.Second, allTracks...)
+			log := p.streamTracks(5*time.Second, allTracks...)
+			const kbpsPerFrame = 5000 * 8 / 1000 / 5
+			assert.Positive(t, log.countFrames(test.liveTrack, true))
+			assert.InDelta(t, test.expectedLiveKbps, kbpsPerFrame*log.countFrames(media.TrackVideo, true), 2*kbpsPerFrame)
+			assert.InDelta(t, test.expectedBackfillKbps, kbpsPerFrame*log.countFrames(media.TrackVideo, false), 3*kbpsPerFrame)
+		})
+	}
+}
