@@ -40,6 +40,7 @@ func TestMistypedLocationDoesNotRevealItsSecret(t *testing.T) {
 		"admin:secret@rtsp://127.0.0.1/main",
 		"127.0.0.1/user=admin&password=secret",
 		"127.0.0.1/live/secret",
+		"//127.0.0.1/live/secret",
 		"srt://127.0.0.1:1?passphrase=long-enough&secret=1",
 		"srt://127.0.0.1:1?mode=listener;password=secret",
 		"srt://127.0.0.1:1?latency=200?streamid=secret",
