@@ -9,12 +9,12 @@ import (
 const (
 	// maxPlayoutAge is 100 ms below the age at which a picture is no longer marked live.
 	maxPlayoutAge = 1300 * time.Millisecond
-	// ageTimeConstant is that of the moving averages of the ages at arrival.
-	ageTimeConstant = 3 * time.Second
+	// The time constants of the moving averages of the ages at arrival.
+	meanTimeConstant, varianceTimeConstant = time.Second, 5 * time.Second
 	// deviationCount is the distance of the target age from the mean age at arrival.
-	deviationCount = 3.5
+	deviationCount = 4
 	// The playout age changes by at most these shares of the capture time that passes.
-	maxAgeGrowth, maxAgeDecay = 0.2, 0.03
+	maxAgeGrowth, maxAgeDecay = 0.25, 0.04
 	// maxIntervalExtension spreads a gap in the capture times, as at a change of track, over several pictures.
 	maxIntervalExtension = 60 * time.Millisecond
 )
@@ -47,13 +47,12 @@ func (p *Playout) SchedulePicture(picture Picture) (delay time.Duration, isDispl
 	if !picture.Replaces(p.newest) {
 		return 0, false
 	}
-	age := picture.ReceivedAt.Sub(picture.EarliestCapture)
 	interval := max(picture.EarliestCapture.Sub(p.newest.EarliestCapture), 0)
 	// Ages fall until the cached GOP, and the frames that queued behind it, have arrived.
 	p.isJoined = p.isJoined ||
 		picture.EarliestCapture.Add(picture.SourceDelay) > p.firstArrival && picture.ReceivedAt.Sub(p.newest.ReceivedAt) >= interval
 	if p.isJoined {
-		p.updatePlayoutAge(min(age, maxPlayoutAge), float64(interval))
+		p.updatePlayoutAge(picture, float64(interval))
 	}
 	due := min(
 		picture.EarliestCapture.Add(p.playoutAge),
@@ -63,15 +62,18 @@ func (p *Playout) SchedulePicture(picture Picture) (delay time.Duration, isDispl
 	return p.displayTime.Sub(picture.ReceivedAt), true
 }
 
-func (p *Playout) updatePlayoutAge(age time.Duration, interval float64) {
-	weight := min(interval/float64(ageTimeConstant), 1)
+func (p *Playout) updatePlayoutAge(picture Picture, interval float64) {
+	age := min(picture.ReceivedAt.Sub(picture.EarliestCapture), maxPlayoutAge)
 	if p.meanAge == 0 {
-		weight = 1
+		p.meanAge = float64(age)
 	}
-	p.meanAge += (float64(age) - p.meanAge) * weight
+	p.meanAge += (float64(age) - p.meanAge) * min(interval/float64(meanTimeConstant), 1)
 	excess := max(float64(age)-p.meanAge, 0)
-	p.upperVariance += (excess*excess - p.upperVariance) * weight
+	p.upperVariance += (excess*excess - p.upperVariance) * min(interval/float64(varianceTimeConstant), 1)
 	change := p.meanAge + deviationCount*math.Sqrt(p.upperVariance) - float64(p.playoutAge)
+	if picture.Track == TrackLowVideo {
+		change += float64(picture.SourceDelay) // Picture.Replaces skips that much video on the return to the main rate.
+	}
 	change = min(max(change, -maxAgeDecay*interval), maxAgeGrowth*interval)
 	p.playoutAge = min(max(p.playoutAge+time.Duration(change), age), maxPlayoutAge)
 }

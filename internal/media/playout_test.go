@@ -54,6 +54,7 @@ func TestPlayoutAddsNothingAfterAJoinOnASteadyLink(t *testing.T) {
 }
 
 func TestPlayoutHidesSlowKeyframesAndDrainsWhenTheyEnd(t *testing.T) {
+	const maxInterval = 120 * time.Millisecond // One frame, and the 4% of a GOP by which the delay may have fallen.
 	var playout Playout
 	var arrivalMs int
 	var delay, previous time.Duration
@@ -65,7 +66,7 @@ func TestPlayoutHidesSlowKeyframesAndDrainsWhenTheyEnd(t *testing.T) {
 		delay, _ = playout.SchedulePicture(newArrival(TrackVideo, captureMs, arrivalMs, 300))
 		displayTime := time.Duration(arrivalMs)*time.Millisecond + delay
 		if interval := displayTime - previous; captureMs > 2000 {
-			require.True(t, interval > 38*time.Millisecond && interval < 100*time.Millisecond, "interval %v at %d ms", interval, captureMs)
+			require.True(t, interval > 38*time.Millisecond && interval < maxInterval, "interval %v at %d ms", interval, captureMs)
 		}
 		previous = displayTime
 	}

@@ -68,7 +68,7 @@ async function measureSeek({ cluster, page, cameraIds }) {
   printResult("seek, 720p", samples);
 }
 
-async function measureWall({ cluster, browser, page, cameraIds, minuteCount }) {
+async function measureWall({ cluster, page, cameraIds, minuteCount }) {
   await signInWithLink(page, cluster, `/?cameras=${cameraIds}`);
   for (const cameraId of cameraIds) await new Tile(page, cameraId).waitForMotion();
   for (let minute = 1; minute <= minuteCount; minute++) {

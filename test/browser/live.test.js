@@ -56,6 +56,22 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
   await pausedTile.waitForMotion(1);
 });
 
+test("a stalled link raises a feed's delay, and the dispatcher can choose the lowest", async (t) => {
+  const page = await openTestPage(t, browser);
+  const tile = await openLiveTile(page, 1);
+  await cluster.callMethod("cutLinks", 0);
+  await tile.waitForMark("degraded");
+  await cluster.callMethod("restoreLinks", 0);
+  const readBufferTimeMs = () => tile.locator.evaluate((element) => new Promise((resolve) => {
+    element.addEventListener("picture", ({ detail }) => resolve(detail.submittedAt - detail.receivedAt), { once: true });
+  }));
+  await waitUntil("pictures wait in the jitter buffer", async () => await readBufferTimeMs() > 300);
+  await page.keyboard.press("d");
+  await waitUntil("pictures do not wait", async () => await readBufferTimeMs() < 10);
+  await tile.locator.getByRole("button", { name: "Lowest delay", pressed: true }).click();
+  await waitUntil("pictures wait again", async () => await readBufferTimeMs() > 300);
+});
+
 test("steps of the browser's wall clock never keep a frozen picture live", async (t) => {
   const page = await openTestPage(t, browser);
   await page.addInitScript(() => {

@@ -243,7 +243,7 @@ test("a small tile shows its unit number, a revoked key, and that a fast replay 
   const [outer, inner] = [await tile.boundingBox(), await tile.getByText("987", { exact: true }).boundingBox()];
   assert.ok(inner.width > 15 && inner.x + inner.width <= outer.x + outer.width);
   for (const key of ["s", "j", "+"]) await page.keyboard.press(key);
-  await page.locator(".tile-sound[aria-pressed=mixed]").waitFor();
+  await page.locator(".tile-toggle[aria-pressed=mixed]").waitFor();
   await page.getByText("No sound at 2× speed").waitFor({ state: "attached" });
 });
 

@@ -1,10 +1,13 @@
 // Tests of the player's modules that need no browser.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { readClock } from "../../web/lib/clock.js";
 import { decodeG711, parseAudioPacket } from "../../web/player/audio-packet.js";
 import { DecoderBudget, DecoderLoad } from "../../web/player/decoder-load.js";
-import { replacesPicture } from "../../web/player/live-pipeline.js";
+import { LivePlayout } from "../../web/player/live-playout.js";
+import { Playout, replacesPicture } from "../../web/player/playout.js";
 import { FrameBuffer } from "../../web/stream/frame-buffer.js";
 
 const [KEYFRAME, CONTINUOUS, DAMAGED] = [{ isKeyframe: true }, { isContinuous: true }, { isDamaged: true }];
@@ -69,4 +72,39 @@ test("a live picture of the other track is shown only if it is provably not olde
   assert.ok(!isShown(300, 300, { isTimeSettled: false }));
   assert.ok(!isShown(300, 300, { run: 2n }));
   assert.ok(isShown(-5000, 2001), "captured after the displayed picture arrived");
+});
+
+const { cases: playoutCases } = JSON.parse(readFileSync(new URL("../../internal/media/testdata/playout.json", import.meta.url)));
+
+function createArrival([track, time, arrivalMs], sourceDelayMs, origin = 0) {
+  const times = { time, earliestCapture: origin + time - sourceDelayMs, receivedAt: origin + arrivalMs };
+  return { track, isVideo: true, picture: { ...times, isLowRate: track === 2, isTimeSettled: true, sourceDelayMs } };
+}
+
+test("the playout rule matches the vectors that the Go viewer shares", () => {
+  for (const { name, source_delay_ms: sourceDelayMs, pictures } of playoutCases) {
+    const playout = new Playout();
+    const delays = pictures.map((row) => Math.round((playout.schedulePicture(createArrival(row, sourceDelayMs).picture) ?? row[2] - 1) - row[2]));
+    assert.deepEqual(delays, pictures.map((row) => row[3]), name);
+  }
+});
+
+test("the jitter buffer releases each track in order: pictures when due, or on arrival with the lowest delay", (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout", "Date"] });
+  t.mock.method(performance, "now", Date.now);
+  for (const hasLowestDelay of [false, true]) {
+    const { source_delay_ms: sourceDelayMs, pictures } = playoutCases.find(({ name }) => name.includes("changes of track"));
+    const origin = readClock();
+    const frames = pictures.map((row) => createArrival(row, sourceDelayMs, origin));
+    const delays = new Map();
+    const playout = new LivePlayout((frame) => delays.set(frame, frame.picture.isHidden ? -1 : readClock() - frame.picture.receivedAt));
+    playout.setOptions({ isAudible: false, hasLowestDelay });
+    for (let elapsedMs = 0; elapsedMs < 3000; elapsedMs++, t.mock.timers.tick(1)) {
+      for (const frame of frames.filter((_, index) => pictures[index][2] === elapsedMs)) playout.addFrame(frame);
+    }
+    pictures.forEach(([, , , delayMs], index) =>
+      assert.ok(Math.abs(delays.get(frames[index]) - (hasLowestDelay ? Math.min(delayMs, 0) : delayMs)) < 1.5, `picture ${index}`));
+    const compareTracks = (first, second) => first.track - second.track;
+    assert.deepEqual([...delays.keys()].sort(compareTracks), frames.sort(compareTracks));
+  }
 });

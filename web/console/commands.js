@@ -78,6 +78,7 @@ function createWallCommands(model, { cameraPanel, wall, map, timeline, canExport
     }),
     toggleMap: defineCommand("Show or hide the map", "p", () => map.toggleVisibility()),
     toggleSound: defineCommand("Listen to the feed", "s", () => model.playback.toggleSound(layout.selectedId)),
+    toggleLowestDelay: defineCommand("Lowest delay, less smooth", "d", () => model.playback.toggleLowestDelay(layout.selectedId)),
     toggleCharts: defineCommand("Modems and backlog", "m", () => wall.getSelectedTile()?.toggleCharts()),
     toggleEnlarged: defineCommand("Enlarge the feed", "z", () => layout.update({ enlargedId: layout.enlargedId === layout.selectedId ? 0 : layout.selectedId })),
     toggleFeedFullscreen: defineCommand("Feed in full screen", "f", () => toggleFullScreen("feed")),

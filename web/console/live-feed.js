@@ -19,8 +19,7 @@ export class LiveFeed {
   #player;
   #subscription;
   #decoderLoad = new DecoderLoad(decoderBudget);
-  /** @type {LivePlayout | undefined} It exists while the feed is audible. */
-  #playout;
+  #playout = new LivePlayout((frame) => this.#submitFrame(frame));
 
   /**
    * @param {import("./console.js").Model} model
@@ -32,14 +31,11 @@ export class LiveFeed {
     this.#player = player;
     player.start();
     player.onPicture = (picture) => {
+      this.#playout.recordDrawDuration(readClock() - (picture.submittedAt ?? Infinity));
       this.#decoderLoad.recordPicture(readClock(), picture);
       viewer.setOptions(this.#subscription, { isDecoderLimited: this.#decoderLoad.isLimited });
     };
-    this.#subscription = viewer.subscribe(cameraId, (frame) => {
-      if (frame.track === "audio") this.#playout?.addFrame(frame);
-      else if (frame.isVideo && this.#playout) this.#playout.addFrame(frame);
-      else if (frame.isVideo) this.#submitFrame(frame);
-    });
+    this.#subscription = viewer.subscribe(cameraId, (frame) => this.#playout.addFrame(frame));
   }
 
   /** Whether the node has refused or ended the subscription. */
@@ -47,11 +43,12 @@ export class LiveFeed {
     return this.#subscription.endReason !== "";
   }
 
-  /** @param {boolean} isAudible */
-  followPlayback(isAudible) {
-    if (isAudible === (this.#playout !== undefined)) return;
-    this.#playout?.close();
-    this.#playout = isAudible ? new LivePlayout((frame) => this.#submitFrame(frame)) : undefined;
+  /**
+   * @param {boolean} isAudible
+   * @param {boolean} hasLowestDelay
+   */
+  followPlayback(isAudible, hasLowestDelay) {
+    this.#playout.setOptions({ isAudible, hasLowestDelay });
     this.#viewer.setOptions(this.#subscription, { hasAudio: isAudible });
   }
 
@@ -64,7 +61,7 @@ export class LiveFeed {
     const { isOffline, endReason, gapCount } = this.#subscription;
     const earliestCapture = this.#player.picture?.earliestCapture ?? -Infinity;
     const age = Math.max(0, readClock() - earliestCapture);
-    const sound = describeSound(this.#playout?.audio);
+    const sound = describeSound(this.#playout.audio);
     const gaps = formatCount(gapCount, "gap");
     if (age <= MAX_LIVE_AGE_MS && !document.hidden) {
       const detail = `${sound}Delay ${(Math.ceil(age / 100) / 10).toFixed(1)} s · ${gaps}`;
@@ -78,7 +75,7 @@ export class LiveFeed {
 
   close() {
     this.#player.onPicture = undefined;
-    this.#playout?.close();
+    this.#playout.close();
     this.#viewer.unsubscribe(this.#subscription);
   }
 

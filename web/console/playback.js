@@ -17,6 +17,8 @@ export class Playback extends Observable {
   seekCount = 0;
   /** The one camera whose sound plays, or 0. */
   audibleId = 0;
+  /** @type {Set<number>} The cameras whose live pictures skip the jitter buffer. */
+  lowestDelayIds = new Set();
   #animationFrame = 0;
 
   /** Returns the time that the wall shows. */
@@ -65,6 +67,12 @@ export class Playback extends Observable {
   /** @param {number} cameraId */
   toggleSound(cameraId) {
     this.audibleId = this.audibleId === cameraId ? 0 : cameraId;
+    this.notifyObservers();
+  }
+
+  /** @param {number} cameraId */
+  toggleLowestDelay(cameraId) {
+    if (!this.lowestDelayIds.delete(cameraId)) this.lowestDelayIds.add(cameraId);
     this.notifyObservers();
   }
 

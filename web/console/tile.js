@@ -11,7 +11,7 @@ import { MarkExpiry } from "./mark-expiry.js";
 import { ReplayFeed } from "./replay-feed.js";
 
 /**
- * @typedef {"toggleSound" | "addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed"} TileCommandName
+ * @typedef {"toggleSound" | "toggleLowestDelay" | "addNearest" | "toggleCharts" | "toggleEnlarged" | "toggleFeedFullscreen" | "removeFeed"} TileCommandName
  * @typedef {Record<TileCommandName, import("./commands.js").Command>} TileCommands
  */
 
@@ -45,6 +45,7 @@ export class Tile {
   #quality = createElement("span", { className: "quality", hidden: true }, "low quality");
   #alertBadge = createElement("span", { className: "alert-badge", hidden: true }, "Alert");
   #soundButton;
+  #delayButton;
   #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
   #name = createElement("h3");
   #warning = createElement("p", { className: "tile-warning" });
@@ -65,7 +66,8 @@ export class Tile {
     this.#feed = this.#openFeed();
     this.#seekCount = model.playback.seekCount;
     this.#soundButton = createCommandButton("sound", commands.toggleSound);
-    this.#soundButton.classList.add("tile-sound");
+    this.#delayButton = createCommandButton("lightning", commands.toggleLowestDelay);
+    for (const button of [this.#soundButton, this.#delayButton]) button.classList.add("tile-toggle");
     const buttons = createElement("div", { className: "tile-buttons" },
       createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
@@ -73,7 +75,7 @@ export class Tile {
     this.element = createElement("article", { className: "tile", "data-camera": String(cameraId) },
       createElement("header", {}, this.#mark, this.#markExpiry.element, this.#quality, this.#name, buttons),
       createElement("div", { className: "tile-picture", ondblclick: commands.toggleFeedFullscreen.run }, canvas, this.#warning, this.#alertBadge),
-      createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#soundButton));
+      createElement("footer", {}, this.#time, this.#provisional, this.#detail, this.#delayButton, this.#soundButton));
     // Capturing selects the tile before a button runs its command on the selected camera.
     this.element.addEventListener("click", () => model.layout.update({ selectedId: cameraId }), { capture: true });
     ignoreRevealingTap(this.element, buttons);
@@ -87,7 +89,7 @@ export class Tile {
   }
 
   followPlayback() {
-    const { seekCount, audibleId, speed } = this.#model.playback;
+    const { seekCount, audibleId, lowestDelayIds, speed } = this.#model.playback;
     if (this.#seekCount !== seekCount) {
       this.#seekCount = seekCount;
       this.#reopenFeed();
@@ -95,7 +97,9 @@ export class Tile {
     const isAudible = audibleId === this.#cameraId;
     const pressedState = isAudible && speed !== 1 ? "mixed" : String(isAudible);
     if (this.#soundButton.ariaPressed !== pressedState) this.#soundButton.ariaPressed = pressedState;
-    this.#feed.followPlayback(isAudible);
+    const hasLowestDelay = lowestDelayIds.has(this.#cameraId);
+    if (this.#delayButton.ariaPressed !== String(hasLowestDelay)) this.#delayButton.ariaPressed = String(hasLowestDelay);
+    this.#feed.followPlayback(isAudible, hasLowestDelay);
   }
 
   renderStatus() {

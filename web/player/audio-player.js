@@ -9,7 +9,8 @@ const SCHEDULE_AHEAD_MS = 120;
 /** An error against the clock above this is removed by resampling, and one above MAX_ERROR_MS by a skip or a silence. */
 const TOLERATED_ERROR_MS = 20;
 const MAX_ERROR_MS = 70;
-const RESAMPLING_STEP = 0.03;
+/** Exceeds the rate at which a live feed's delay shrinks, so that no sound is skipped. */
+const RESAMPLING_STEP = 0.05;
 
 /** Plays one feed's audio in step with the clock by which its pictures are shown. */
 export class AudioPlayer {

@@ -1,4 +1,5 @@
 import { Decoder } from "./decoder.js";
+import { replacesPicture } from "./playout.js";
 
 /** @import { Frame, Picture } from "../stream/records.js" */
 
@@ -10,18 +11,6 @@ const BACKLOG_DRAW_INTERVAL_MS = 250;
 const SKIP_FRAME_COUNT = 15;
 /** A queue that is longer than this is discarded even without a keyframe. */
 const MAX_QUEUE_SIZE = 2000;
-
-/**
- * The display rule of docs/viewer-protocol.md: a picture of the other track that may be older than the screen is not shown.
- * @param {Picture} picture
- * @param {Picture | undefined} displayed
- */
-export function replacesPicture(picture, displayed) {
-  const { earliestCapture = 0, sourceDelayMs = 0 } = picture;
-  if (!displayed || picture.isLowRate === displayed.isLowRate || earliestCapture > (displayed.receivedAt ?? Infinity)) return true;
-  const leadMs = Math.min(picture.time - displayed.time, earliestCapture - (displayed.earliestCapture ?? 0));
-  return picture.run === displayed.run && picture.isTimeSettled && displayed.isTimeSettled && leadMs >= sourceDelayMs;
-}
 
 /** Shows each live frame as soon as it is decoded. Each video track has a decoder, since it may resume in mid-GOP. */
 export class LivePipeline {
