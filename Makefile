@@ -7,7 +7,7 @@ CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluste
 SIMULATION_PACKAGES := ./internal/sim/bondlab ./internal/sim/deterministic
 UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 # Each package or file of tests that starts clusters gets at least three cores, or the whole machine.
-CLUSTER_JOBS := $(shell [ "$$(nproc)" -ge 6 ] && echo 2 || echo 1)
+CLUSTER_JOBS := $(shell cores=$$(nproc); echo $$((cores >= 16 ? 4 : cores >= 6 ? 2 : 1)))
 
 .PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
