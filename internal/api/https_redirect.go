@@ -8,8 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-
-	"example.com/fieldcam/internal/bufconn"
 )
 
 const (
@@ -27,8 +25,7 @@ func (l redirectingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The live handler batches its writes in the outer layer.
-	return &bufconn.Conn{Conn: &redirectingConnection{Conn: connection}}, nil
+	return &redirectingConnection{Conn: connection}, nil
 }
 
 type redirectingConnection struct {

@@ -16,6 +16,7 @@ import (
 
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/basemap"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/preauth"
 )
@@ -147,7 +148,7 @@ func (s *Server) shutDownHTTP() {
 
 // serveHTTP returns at shutDownHTTP, which is an error unless ctx has ended.
 func (s *Server) serveHTTP(ctx context.Context) error {
-	listener := netutil.LimitListener(s.Listener, connectionsPerMiB*s.Settings.MemoryMiB)
+	listener := netutil.LimitListener(eventloop.Listener{Listener: s.Listener}, connectionsPerMiB*s.Settings.MemoryMiB)
 	listener = preauth.NewListener(listener, preauthBytesPerMiB*s.Settings.MemoryMiB)
 	var err error
 	if s.Settings.API.PlainHTTP {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wait"
 )
 
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
@@ -21,7 +20,7 @@ const (
 	priorityCount
 )
 
-// cursor is one subscription's progress in one stream. Only the viewer's goroutine changes it, with
+// cursor is one subscription's progress in one stream. Only its Viewer changes it, with
 // the stream's mutex.
 type cursor struct {
 	id      SubscriptionID
@@ -35,12 +34,12 @@ type cursor struct {
 	video     videoChoice
 	// pending is set when the stream may have a frame for this cursor. It saves locking idle streams.
 	pending atomic.Bool
-	ready   chan<- struct{}
+	onReady func()
 }
 
 func (c *cursor) markPending() {
 	if !c.pending.Swap(true) {
-		wait.Notify(c.ready)
+		c.onReady()
 	}
 }
 

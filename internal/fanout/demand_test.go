@@ -24,7 +24,7 @@ func TestOwnerLearnsDemandAtOnce(t *testing.T) {
 		assertDemand(media.DemandWatched)
 		c.Hubs[3].SetAlerted([]media.CameraID{2})
 		assertDemand(0)
-		viewer := c.Hubs[1].NewViewer()
+		viewer := c.Hubs[1].NewViewer(func() {})
 		viewer.AddSubscription(media.Now(), 1, fanout.Subscription{Camera: 1})
 		assertDemand(media.DemandWatched | media.DemandMainOnly)
 		viewer.SetOptions(media.Now(), 1, fanout.Options{FurtherSeries: media.AllSeries, IsDecoderLimited: true})
@@ -48,7 +48,7 @@ func TestDeletedCameraIsForgotten(t *testing.T) {
 
 func TestDamagedPicturesAreReportedAsGap(t *testing.T) {
 	fanouttest.Run(t, 1<<24, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := c.Hubs[3].NewViewer()
+		viewer := c.Hubs[3].NewViewer(func() {})
 		viewer.AddSubscription(media.Now(), 1, fanout.Subscription{Camera: 1})
 		var gapLengths []uint64
 		for index := range fanouttest.GOPLength + 1 {

@@ -3,6 +3,6 @@
 // per viewer and camera, each viewer's choice of video rate, and the policy for slow viewers.
 //
 // It imports media and mesh, and knows no viewer transport. Publishers and mesh readers append to
-// the caches, each Viewer's own goroutine reads them, and Hub.Run renews and expires subscriptions.
+// the caches, Viewers read them, and Hub.Run renews and expires subscriptions.
 // Nothing is queued per viewer, so a slow viewer costs no memory and delays no other.
 package fanout

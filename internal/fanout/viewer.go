@@ -43,10 +43,10 @@ type Item struct {
 	SourceDelay     media.SourceDelay
 }
 
-// Viewer is the set of subscriptions that share one connection. One goroutine uses it.
+// Viewer is the set of subscriptions that share one connection. One goroutine at a time uses it.
 type Viewer struct {
 	hub     *Hub
-	ready   chan struct{}
+	onReady func()
 	cursors []*cursor
 	// nextIndex is where the round-robin search of cursors starts.
 	nextIndex int
@@ -55,18 +55,16 @@ type Viewer struct {
 	upgradeBackoff time.Duration
 }
 
-// NewViewer returns a viewer with no subscription. The caller must close it.
-func (h *Hub) NewViewer() *Viewer { return &Viewer{hub: h, ready: make(chan struct{}, 1)} }
-
-// Ready receives a value when TakeItem, having returned false, may have an item again.
-func (v *Viewer) Ready() <-chan struct{} { return v.ready }
+// NewViewer returns a viewer with no subscription. The caller must close it. onReady is called when TakeItem, having
+// returned false, may have an item again. It must not block or call the hub.
+func (h *Hub) NewViewer(onReady func()) *Viewer { return &Viewer{hub: h, onReady: onReady} }
 
 // AddSubscription starts delivering frames. It replaces a subscription with that id.
 func (v *Viewer) AddSubscription(now media.Instant, id SubscriptionID, request Subscription) {
 	v.Unsubscribe(id)
 	s := v.hub.lockStream(request.Camera)
 	defer s.mutex.Unlock()
-	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, ready: v.ready}
+	c := &cursor{id: id, stream: s, options: request.Options, epoch: request.Epoch, lastSent: request.After, enteredAt: now, onReady: v.onReady}
 	if request.IsOnLowRate && c.acceptsSeries(media.SeriesLow) {
 		c.video = videoChoice{current: media.SeriesLow, isDownlinkLimited: true, limitedAt: now}
 	}

@@ -20,7 +20,7 @@ const (
 )
 
 func openViewer(hub *fanout.Hub, request fanout.Subscription) *fanout.Viewer {
-	viewer := hub.NewViewer()
+	viewer := hub.NewViewer(func() {})
 	request.Camera = camera
 	viewer.AddSubscription(media.Now(), 1, request)
 	synctest.Wait()
@@ -124,7 +124,7 @@ func TestLaggingViewerSkipsOnlyWhenKeyframeIsAhead(t *testing.T) {
 
 func TestKeyframesOfAllFeedsComeFirst(t *testing.T) {
 	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
-		viewer := c.Hubs[1].NewViewer()
+		viewer := c.Hubs[1].NewViewer(func() {})
 		for id, after := range []media.Sequence{first, first, 0} {
 			c.PublishFrames(media.CameraID(id), 1, 1, 0, 3)
 			viewer.AddSubscription(media.Now(), uint32(id), fanout.Subscription{Camera: media.CameraID(id), After: media.SeriesSequences{after}})

@@ -1,6 +1,6 @@
 // Package ingest runs a node's data plane, the state machines of package shard, on the UDP port and the mesh. It
 // also merges the camera statuses of all nodes.
 //
-// It imports shard, udpsocket, media, mesh and wire. Run owns one timer and the goroutines that poll the shards.
+// It imports shard, udpsocket, eventloop, media, mesh and wire. The event loop polls the shards.
 // Other goroutines reach a shard through its inbox, and take its mutex only to read statuses and metrics.
 package ingest

@@ -1,16 +1,13 @@
 package ingest
 
 import (
-	"context"
 	"crypto/rand"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
@@ -58,7 +55,13 @@ func (fakeFanout) SetConnected(media.CameraID, bool)                 {}
 
 func newFixture(t *testing.T) *fixture {
 	clusterKey := wire.NewPrivateKey()
-	f := &fixture{t: t, key: wire.NewStreamKey(testCamera, clusterKey.Public(), nil), meshes: meshtest.New(t, 3)}
+	f := &fixture{t: t, key: wire.NewStreamKey(testCamera, clusterKey.Public(), nil)}
+	t.Cleanup(func() { // The loop has stopped by then.
+		for _, service := range f.services {
+			service.Close()
+		}
+	})
+	f.meshes = meshtest.New(t, 3)
 	f.record.Store(&ownership.Record{Camera: testCamera, PublicKey: f.key.Private.Public(), EnrolledSpool: enrolledSpool})
 	for index, m := range f.meshes.Meshes {
 		service, err := New(Config{
@@ -73,17 +76,10 @@ func newFixture(t *testing.T) *fixture {
 			},
 			Outputs:       shard.Outputs{Fanout: fakeFanout{}, HandleReport: func(coordinator.Report) {}},
 			ListenAddress: "127.0.0.1:0",
+			Loop:          f.meshes.Loop,
 			Mesh:          m,
 		})
 		require.NoError(t, err)
-		ctx, cancel := context.WithCancel(context.Background())
-		var group sync.WaitGroup
-		group.Go(func() { assert.NoError(t, service.Run(ctx)) })
-		t.Cleanup(func() {
-			cancel()
-			group.Wait()
-			service.Close()
-		})
 		f.services = append(f.services, service)
 	}
 	f.assignPair(ownerIndex, replicaIndex)

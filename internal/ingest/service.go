@@ -2,12 +2,12 @@ package ingest
 
 import (
 	"crypto/rand"
-	"errors"
 	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -24,6 +24,7 @@ type Config struct {
 	// New sets SendDatagram and SendMessage.
 	Outputs       shard.Outputs
 	ListenAddress string
+	Loop          *eventloop.Loop
 	Mesh          *mesh.Mesh
 	Registerer    prometheus.Registerer
 }
@@ -31,17 +32,12 @@ type Config struct {
 // Service is one node's data plane.
 type Service struct {
 	*shard.Group
-	config     Config
-	pollers    []*poller
-	meshPoller *mesh.ReadPoller
+	config  Config
+	pollers []*poller
 }
 
-// New binds the ingest port, with one socket per shard. Close releases it.
+// New binds the ingest port, with one socket per shard, and schedules the shards on config.Loop. Close releases it.
 func New(config Config) (*Service, error) {
-	meshPoller, err := config.Mesh.StartPolling()
-	if err != nil {
-		return nil, err
-	}
 	sockets, err := udpsocket.Listen(udpsocket.Config{
 		Network:         "udp",
 		Address:         config.ListenAddress,
@@ -50,14 +46,17 @@ func New(config Config) (*Service, error) {
 		MaxDatagramSize: wire.MaxDatagramSize,
 	})
 	if err != nil {
-		return nil, errors.Join(err, meshPoller.Close())
+		return nil, err
 	}
 	config.Network, config.Random = config.Mesh, rand.Reader
-	s := &Service{Group: shard.NewGroup(config.Config), config: config, meshPoller: meshPoller}
+	s := &Service{Group: shard.NewGroup(config.Config), config: config}
 	for index, socket := range sockets {
 		outputs := config.Outputs
 		outputs.SendDatagram, outputs.SendMessage = socket.Send, config.Mesh.Send
-		s.pollers = append(s.pollers, &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs})
+		p := &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs}
+		p.task = config.Loop.NewTask(eventloop.PhaseShard, p.pollShard)
+		p.task.Schedule()
+		s.pollers = append(s.pollers, p)
 	}
 	for _, kind := range shard.MessageKinds {
 		config.Mesh.Handle(kind, func(from mesh.Member, message []byte) { s.HandleMessage(from, kind, message) })
@@ -86,9 +85,8 @@ func (s *Service) readShards(read func(*shard.Shard)) {
 	}
 }
 
-// Close releases the ingest port. Run, and the mesh's, must have returned.
+// Close releases the ingest port. The loop must have stopped.
 func (s *Service) Close() {
-	s.meshPoller.Close()
 	for _, p := range s.pollers {
 		p.socket.Close()
 	}

@@ -45,6 +45,8 @@ func (n *node) buildAPI() error {
 		Registry:           n.registry,
 		Live: live.NewHandler(live.Config{
 			Hub:            n.hub,
+			Loop:           n.loop,
+			AttachSocket:   live.AttachSocket,
 			Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
 			MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
 			Logger:         n.logger,

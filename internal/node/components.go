@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/ingest/shard"
@@ -29,13 +32,22 @@ func (n *node) getClusterKey() wire.PrivateKey { return n.cluster.Secrets().Nois
 
 func (n *node) getIngestAddresses() []string { return *n.ingestAddresses.Load() }
 
+func (n *node) buildEventLoop() (err error) {
+	if n.loop, err = eventloop.New(); err != nil {
+		return err
+	}
+	n.addCloser(n.loop.Close)
+	n.addComponent("event loop", func(ctx context.Context) error { return n.loop.Run(ctx, time.Sleep) })
+	return nil
+}
+
 func (n *node) buildMesh() error {
 	listener, err := n.listenTCP("mesh.listen", n.settings.Mesh.Listen)
 	if err != nil {
 		return err
 	}
 	n.mesh = mesh.New(mesh.Config{
-		Self: mesh.Member{Node: n.cluster.Self().ID, Process: mesh.NewProcessID()}, Listener: listener,
+		Self: mesh.Member{Node: n.cluster.Self().ID, Process: mesh.NewProcessID()}, Listener: listener, Loop: n.loop,
 		ServerTLS: n.cluster.ServerTLS(), ClientTLS: n.cluster.ClientTLS(), QueueBytes: n.budget.mesh,
 		GetHealth: n.getHealth, Logger: n.logger, Registerer: n.registry,
 	})
@@ -98,6 +110,7 @@ func (n *node) buildIngest() (err error) {
 			HandleReport: func(report coordinator.Report) { n.ownership.HandleReport(report) },
 		},
 		ListenAddress: n.settings.Ingest.Listen,
+		Loop:          n.loop,
 		Mesh:          n.mesh,
 		Registerer:    n.registry,
 	})
@@ -106,7 +119,6 @@ func (n *node) buildIngest() (err error) {
 	}
 	n.directory = ingest.NewDirectory(n.ingest, n.settings.StateDirectory)
 	n.addCleanup(n.ingest.Close)
-	n.addComponent("ingest", n.ingest.Run)
 	n.addComponent("camera directory", n.directory.Run)
 	return nil
 }

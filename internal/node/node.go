@@ -21,6 +21,7 @@ import (
 	"example.com/fieldcam/internal/cluster/bootstrap"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/ingest"
@@ -49,6 +50,7 @@ type node struct {
 	ingestAddresses atomic.Pointer[[]string]
 
 	cluster   *cluster.Cluster
+	loop      *eventloop.Loop
 	mesh      *mesh.Mesh
 	store     *store.Store
 	hub       *fanout.Hub
@@ -82,8 +84,8 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	builders := []func() error{
-		n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing, n.buildRecording,
-		n.buildAPI, n.buildRTSP,
+		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing,
+		n.buildRecording, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

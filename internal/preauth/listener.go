@@ -62,6 +62,8 @@ type localAddress struct {
 	conn *Conn
 }
 
+func (a localAddress) Unwrap() net.Addr { return a.Addr }
+
 // LocalAddr implements net.Conn.
 func (c *Conn) LocalAddr() net.Addr { return localAddress{c.Conn.LocalAddr(), c} }
 

@@ -2,9 +2,6 @@ package live_test
 
 import (
 	"fmt"
-	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,9 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/internal/api/live"
-	"example.com/fieldcam/internal/cluster/mesh/meshtest"
-	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/fanout/fanouttest"
 	"example.com/fieldcam/internal/media"
 )
@@ -26,10 +20,10 @@ func BenchmarkDelivery(b *testing.B) {
 	const viewerCount, cameraCount = 200, 8
 	for _, feedCount := range []int{1, 4} {
 		b.Run(fmt.Sprint("feeds=", feedCount), func(b *testing.B) {
-			hub, viewerClient := startTLSNode(b)
+			node := startTLSNode(b)
 			var frameCount atomic.Int64
 			for viewerIndex := range viewerCount {
-				viewer := viewerClient.NewViewer(client.ViewerConfig{})
+				viewer := node.client.NewViewer(client.ViewerConfig{})
 				b.Cleanup(viewer.Close)
 				for feedIndex := range feedCount {
 					viewer.Subscribe(media.CameraID((viewerIndex+3*feedIndex)%cameraCount), func(*client.LiveFrame) { frameCount.Add(1) })
@@ -41,7 +35,7 @@ func BenchmarkDelivery(b *testing.B) {
 			publishFrames := func() {
 				for camera := range media.CameraID(cameraCount) {
 					<-ticker.C
-					hub.Publish(1, fanouttest.NewDelivery(camera, nextIndex))
+					node.hub.Publish(1, fanouttest.NewDelivery(camera, nextIndex))
 				}
 				nextIndex++
 			}
@@ -57,23 +51,6 @@ func BenchmarkDelivery(b *testing.B) {
 			b.ReportMetric(float64((readCPUTime(b)-startCPUTime).Microseconds())/float64(frameCount.Load()-startCount), "cpu-µs/frame")
 		})
 	}
-}
-
-func startTLSNode(b *testing.B) (*fanout.Hub, *client.Client) {
-	logger := slog.New(slog.DiscardHandler)
-	hub, err := fanout.New(fanout.Config{Mesh: meshtest.New(b, 1).Meshes[0], CacheBytes: 64 << 20, Logger: logger})
-	require.NoError(b, err)
-	handler := live.NewHandler(live.Config{Hub: hub, Addresses: func() []string { return nil }, Logger: logger})
-	access := live.Access{
-		Authorize: func(media.CameraID) error { return nil },
-		OnView:    func(media.CameraID) {},
-		OnViewEnd: func(media.CameraID) {},
-	}
-	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.Serve(w, r, access) }))
-	b.Cleanup(server.Close)
-	viewerClient, err := client.New(client.Config{Addresses: []string{server.URL}, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
-	require.NoError(b, err)
-	return hub, viewerClient
 }
 
 func readCPUTime(b *testing.B) time.Duration {

@@ -18,6 +18,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/eventloop/eventlooptest"
 	"example.com/fieldcam/internal/fanout/fanouttest"
 	"example.com/fieldcam/internal/media"
 )
@@ -44,9 +45,11 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 			OnView:    func(media.CameraID) { f.viewCount.Add(1) },
 			OnViewEnd: func(media.CameraID) { f.endedViewCount.Add(1) },
 		}
+		loop := eventlooptest.StartLoop(t)
 		for node, hub := range cluster.Hubs {
 			handler := live.NewHandler(live.Config{
-				Hub: hub, Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
+				Hub: hub, Loop: loop, AttachSocket: attachMemorySocket,
+				Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
 			})
 			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.Serve(w, r, access) })}
 			listener := newMemoryListener(t.Context())

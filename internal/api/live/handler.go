@@ -1,8 +1,8 @@
 // Package live serves live frames to viewers over WebSocket. It owns the connections, their flow
 // control, and the mapping of capture times onto each viewer's clock.
 //
-// It imports fanout and live/protocol; the caller authenticates. Each connection has the HTTP
-// server's goroutine, which holds all of its state and writes, and one goroutine that reads.
+// It imports eventloop, fanout and live/protocol; the caller authenticates. The event loop reads and writes each
+// connection, while the HTTP server's goroutine waits for its end.
 package live
 
 import (
@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 
@@ -18,19 +19,23 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 )
 
 const (
 	// ConnectionBytes is the memory of one connection: its buffers, TLS state and goroutine stacks.
-	ConnectionBytes       = 80<<10 + socketBufferSize
+	ConnectionBytes       = 76<<10 + maxBacklogBytes
 	defaultMaxConnections = 4096
 )
 
 // Config configures a Handler.
 type Config struct {
-	Hub *fanout.Hub
+	Hub  *fanout.Hub
+	Loop *eventloop.Loop
+	// AttachSocket hands a hijacked connection to Loop, as the function of that name does for TCP.
+	AttachSocket func(*eventloop.Loop, net.Conn) (Socket, error)
 	// Addresses returns the base URLs at which viewers reach the cluster's nodes.
 	Addresses func() []string
 	// MaxConnections limits the open connections. Zero means 4,096.
@@ -90,7 +95,7 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
 		h.refuseConnection(w, err.Error())
 		return
 	}
-	hijacker := &bufferedHijacker{ResponseWriter: w}
+	hijacker := &bufferedHijacker{ResponseWriter: w, config: &h.config}
 	conn, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: protocol.SupportedNames(), InsecureSkipVerify: true})
 	if err != nil {
 		h.invalidRequests.Inc()

@@ -6,6 +6,9 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"example.com/fieldcam/internal/api/live"
+	"example.com/fieldcam/internal/eventloop"
 )
 
 const (
@@ -22,6 +25,20 @@ type packet struct {
 	data   []byte
 	sentAt time.Time
 }
+
+// memorySocket is a live.Socket whose buffer, in relayPackets, exceeds the largest window.
+type memorySocket struct{ net.Conn }
+
+func attachMemorySocket(_ *eventloop.Loop, conn net.Conn) (live.Socket, error) {
+	return memorySocket{conn}, nil
+}
+
+func (s memorySocket) RunReader(_ eventloop.Phase, readLoop func() error) error {
+	defer s.Close()
+	return readLoop()
+}
+
+func (memorySocket) WriteBatch(write func() error) (isBlocked bool, err error) { return false, write() }
 
 // memoryListener is one node's listener. Closing it also breaks its connections, as a crash does.
 type memoryListener struct {

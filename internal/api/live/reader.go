@@ -3,7 +3,8 @@ package live
 import (
 	"context"
 	"encoding/json"
-	"time"
+	"errors"
+	"strings"
 
 	"github.com/coder/websocket"
 
@@ -11,43 +12,49 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// ackTimeout closes a connection whose viewer has answered no ack request for that long.
-const ackTimeout = 20 * time.Second
-
 // invalidRequestError is a violation of the protocol. Its text, of at most 123 bytes, is the reason
 // in the close frame.
 type invalidRequestError string
 
 func (e invalidRequestError) Error() string { return string(e) }
 
-// receivedRequest is a request, or the error that ended reading.
 type receivedRequest struct {
 	protocol.Request
 	receivedAt media.Instant
-	err        error
 }
 
-// readRequests sends conn's requests, and last the error that ended them, to requests.
-func readRequests(ctx context.Context, conn *websocket.Conn, requests chan<- receivedRequest) {
-	conn.SetReadLimit(protocol.MaxRequestSize)
-	ackTimer := time.AfterFunc(ackTimeout, func() { _ = conn.CloseNow() })
-	defer ackTimer.Stop()
-	for {
-		_, message, err := conn.Read(context.Background())
-		request := receivedRequest{receivedAt: media.Now(), err: err}
-		if err == nil && json.Unmarshal(message, &request.Request) != nil {
-			request.err = invalidRequestError("request is not a JSON object with the documented field types")
-		}
-		if request.Type == protocol.RequestAck {
-			ackTimer.Reset(ackTimeout)
-		}
-		select {
-		case requests <- request:
-		case <-ctx.Done():
-			return
-		}
-		if request.err != nil {
-			return
-		}
+// readRequests handles requests until the connection fails, or an invalid one closes it.
+func (s *session) readRequests() error {
+	s.conn.SetReadLimit(protocol.MaxRequestSize)
+	var err error
+	if s.conn.Subprotocol() == "" {
+		err = invalidRequestError("unsupported protocol version: this node supports " + strings.Join(protocol.SupportedNames(), ", "))
+	} else {
+		s.startWrites()
 	}
+	for err == nil {
+		err = s.readRequest()
+	}
+	s.stopWrites()
+	if invalid, ok := errors.AsType[invalidRequestError](err); ok {
+		s.handler.invalidRequests.Inc()
+		_ = s.conn.Close(websocket.StatusPolicyViolation, invalid.Error())
+	}
+	return err
+}
+
+func (s *session) readRequest() error {
+	_, message, err := s.conn.Read(context.Background())
+	if err != nil {
+		return err
+	}
+	request := receivedRequest{receivedAt: media.Now()}
+	if json.Unmarshal(message, &request.Request) != nil {
+		return invalidRequestError("request is not a JSON object with the documented field types")
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The reply follows all requests of this poll, which puts every new feed's keyframe ahead of any backlog.
+	s.replyTask.Schedule()
+	return s.handleRequest(request)
 }

@@ -1,11 +1,10 @@
 package live
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/api/live/protocol"
-	"example.com/fieldcam/internal/bufconn"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/media"
 )
@@ -25,9 +24,10 @@ const (
 	// dead owner up to two heartbeats apart, and moving would not help then.
 	redirectDelay = 200 * time.Millisecond
 	// Subscribe requests per second, and their burst. Each one writes an audit entry.
-	subscribeRate    = 100
-	subscribeBurst   = 4 * protocol.MaxSubscriptions
-	requestQueueSize = 16
+	subscribeRate  = 100
+	subscribeBurst = 4 * protocol.MaxSubscriptions
+	// stallTimeout closes a connection whose viewer has answered no ack request, or read nothing, for that long.
+	stallTimeout = 20 * time.Second
 )
 
 // feed is one subscription, with the state that the viewer was last told.
@@ -42,98 +42,123 @@ type session struct {
 	handler *Handler
 	access  Access
 	conn    *websocket.Conn
-	socket  *bufconn.Conn
-	writer  recordWriter
-	meter   capacityMeter
-	clock   viewerClock
+	socket  Socket
+	// frameTask sends new frames. replyTask does the same in the tick of a request or of timerTask.
+	frameTask, replyTask, timerTask *eventloop.Task
+
+	mutex     sync.Mutex // Guards the remaining fields, and is taken before the locks of the hub.
+	isStopped bool
+	writeErr  error
+	writer    recordWriter
+	meter     capacityMeter
+	clock     viewerClock
 
 	viewer           *fanout.Viewer
 	feeds            map[fanout.SubscriptionID]*feed
 	subscribeLimiter *rate.Limiter
 
-	addresses   []string
-	refreshedAt media.Instant
+	addresses                              []string
+	refreshedAt, noticesDueAt, ackDeadline media.Instant
 	// redirectAt is media.Never while this node can serve every feed.
 	redirectAt media.Instant
 }
 
-func newSession(handler *Handler, conn *websocket.Conn, socket *bufconn.Conn, access Access) *session {
-	return &session{
+func newSession(handler *Handler, conn *websocket.Conn, socket Socket, access Access) *session {
+	s := &session{
 		handler:          handler,
 		access:           access,
 		conn:             conn,
 		socket:           socket,
 		writer:           recordWriter{conn: conn, window: newWindow()},
-		viewer:           handler.config.Hub.NewViewer(),
 		feeds:            map[fanout.SubscriptionID]*feed{},
 		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst),
 		redirectAt:       media.Never,
 	}
+	loop := handler.config.Loop
+	s.frameTask = loop.NewTask(eventloop.PhaseViewerWrite, s.pollFrames)
+	s.replyTask = loop.NewTask(eventloop.PhaseUrgentWrite, s.pollFrames)
+	s.timerTask = loop.NewTask(eventloop.PhaseViewerTimer, s.pollTimers)
+	s.viewer = handler.config.Hub.NewViewer(s.frameTask.Schedule)
+	return s
 }
 
 // run serves the connection, closes it, and returns why it ended.
 func (s *session) run(ctx context.Context) error {
-	var group sync.WaitGroup
-	defer group.Wait()
-	defer func() {
-		for id := range s.feeds {
-			s.closeFeed(id)
-		}
-	}()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// Closing the connection is what interrupts a blocked read or write.
-	context.AfterFunc(ctx, func() { _, _ = s.socket.Close(), s.conn.CloseNow() })
-
-	requests := make(chan receivedRequest, requestQueueSize)
-	group.Go(func() { readRequests(ctx, s.conn, requests) })
-	err := s.serveRequests(ctx, requests)
-	if invalid, ok := errors.AsType[invalidRequestError](err); ok {
-		s.handler.invalidRequests.Inc()
-		_ = s.conn.Close(websocket.StatusPolicyViolation, invalid.Error())
-	}
-	return err
+	stop := context.AfterFunc(ctx, func() { s.socket.Close() })
+	defer stop()
+	readErr := s.socket.RunReader(eventloop.PhaseViewerRead, s.readRequests)
+	_ = s.conn.CloseNow()
+	return cmp.Or(s.writeErr, readErr)
 }
 
-func (s *session) serveRequests(ctx context.Context, requests <-chan receivedRequest) error {
-	if s.conn.Subprotocol() == "" {
-		return invalidRequestError("unsupported protocol version: this node supports " + strings.Join(protocol.SupportedNames(), ", "))
-	}
-	s.refreshAccess(media.Now())
+func (s *session) startWrites() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := media.Now()
+	s.refreshAccess(now)
 	// This request measures the round trip before any frame is queued.
-	s.writer.writeAckRequest(media.Now())
-	timer := time.NewTimer(protocol.HeartbeatInterval)
-	defer timer.Stop()
-	for noticesDueAt := media.Now().Add(protocol.HeartbeatInterval); ; {
-		now := media.Now()
-		if now >= noticesDueAt {
-			noticesDueAt = now.Add(s.writeNotices(now))
-		}
-		if err := s.socket.WriteBatch(socketBuffers, func() error { return s.sendFrames(now) }); err != nil {
-			return err
-		}
-		timer.Reset(noticesDueAt.Sub(media.Now()))
-		select {
-		case <-s.viewer.Ready():
-		case <-timer.C:
-		case request := <-requests:
-			// Taking all queued requests first puts every new feed's keyframe ahead of any backlog.
-			err := s.handleRequest(request)
-			for err == nil && len(requests) > 0 {
-				err = s.handleRequest(<-requests)
-			}
-			if err != nil {
-				return err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	s.writer.writeAckRequest(now)
+	s.writer.lastWriteAt, s.noticesDueAt, s.ackDeadline = now, now.Add(protocol.HeartbeatInterval), now.Add(stallTimeout)
+	s.replyTask.Schedule()
+	s.timerTask.Schedule()
+}
+
+func (s *session) stopWrites() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = true
+	for id := range s.feeds {
+		s.closeFeed(id)
 	}
 }
 
-// sendFrames writes as many frames as the window allows, and flushes.
-func (s *session) sendFrames(now media.Instant) error {
-	for s.writer.window.isOpen(now) {
+// failConnection makes run return err.
+func (s *session) failConnection(err error) {
+	s.isStopped, s.writeErr = true, err
+	s.socket.Close()
+}
+
+func (s *session) pollTimers() (hasBacklog bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopped {
+		return false
+	}
+	s.timerTask.Schedule()
+	if now := media.Now(); now >= min(s.ackDeadline, s.writer.lastWriteAt.Add(stallTimeout)) {
+		s.failConnection(fmt.Errorf("the viewer has acknowledged or read nothing for %s", stallTimeout))
+	} else if now.Add(eventloop.PhaseViewerTimer.Interval()) >= s.noticesDueAt {
+		s.noticesDueAt = now.Add(s.writeNotices(now))
+		s.replyTask.Schedule()
+	}
+	return false
+}
+
+// pollFrames makes at most one system call, so that the GOP of a joining viewer does not delay the others.
+func (s *session) pollFrames() (hasBacklog bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopped {
+		return false
+	}
+	now := media.Now()
+	isBlocked, err := s.socket.WriteBatch(func() error {
+		s.queueFrames(now)
+		hasBacklog = s.writer.isFull()
+		return s.writer.sendMessages(now)
+	})
+	switch {
+	case err != nil:
+		s.failConnection(err)
+	case isBlocked:
+		s.frameTask.Schedule()
+	}
+	return hasBacklog && !isBlocked
+}
+
+// queueFrames takes as many frames as the window and one write allow.
+func (s *session) queueFrames(now media.Instant) {
+	for s.writer.window.isOpen(now) && !s.writer.isFull() {
 		item, found := s.viewer.TakeItem(now)
 		if !found {
 			s.probeCapacity(now)
@@ -151,7 +176,6 @@ func (s *session) sendFrames(now media.Instant) error {
 			EarliestCapture: s.clock.earliestReading(item.EarliestCapture.Add(-sourceDelay)),
 		})
 	}
-	return s.writer.flush()
 }
 
 // probeCapacity fills a connection that has no frame to send with padding, if a probe is in progress or due.
@@ -162,15 +186,15 @@ func (s *session) probeCapacity(now media.Instant) {
 			s.meter.startProbe(now, w, capacity)
 		}
 	}
-	for s.meter.needsPadding(now, w) {
+	for s.meter.needsPadding(now, w) && !s.writer.isFull() {
 		s.writer.writePadding(now)
 	}
 	w.wasIdle = w.wasIdle || !s.meter.isProbing(w)
 }
 
 func (s *session) handleRequest(request receivedRequest) error {
-	if request.err != nil {
-		return request.err
+	if len(s.writer.parts) > maxUnsentParts {
+		return invalidRequestError("too many requests whose answers were not read")
 	}
 	s.clock.addSample(request.receivedAt, request.Clock)
 	switch request.Type {
@@ -179,6 +203,7 @@ func (s *session) handleRequest(request receivedRequest) error {
 		if !wasRequested {
 			return invalidRequestError("ack without an ack request")
 		}
+		s.ackDeadline = request.receivedAt.Add(stallTimeout)
 		if s.meter.addTransfer(request.receivedAt, read, s.writer.window.ackedBytes) {
 			s.viewer.SetCapacity(request.receivedAt, s.meter.capacity)
 		}

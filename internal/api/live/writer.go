@@ -3,19 +3,24 @@ package live
 import (
 	"context"
 	"encoding/json"
+	"net"
+	"slices"
 	"sync"
 
 	"github.com/coder/websocket"
 
 	"example.com/fieldcam/internal/api/live/protocol"
-	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/media"
 )
 
-// socketBufferSize is the most that one system call writes. It holds a typical keyframe.
-const socketBufferSize = 48 << 10
-
-var socketBuffers = bufconn.NewPool(socketBufferSize)
+const (
+	// maxWriteSize is the most record bytes that one system call writes. It holds a typical keyframe.
+	maxWriteSize = 3 * protocol.MaxMessageSize
+	// maxBacklogBytes holds one write with the headers of WebSocket and TLS, and a few control frames.
+	maxBacklogBytes = 52 << 10
+	// maxUnsentParts is above one write of the smallest frames plus the notices for a burst of requests.
+	maxUnsentParts = 4096
+)
 
 var paddingRecord = protocol.AppendRecord(nil, protocol.RecordPadding, make([]byte, paddingSize))
 
@@ -23,21 +28,18 @@ type messageBuffer [protocol.MaxMessageSize]byte
 
 var messageBuffers = sync.Pool{New: func() any { return new(messageBuffer) }}
 
-// recordWriter packs records into messages and counts them against the window. After a failed write
-// it discards everything, and flush returns the error.
+// recordWriter queues records, counts them against the window, and packs them into messages.
 type recordWriter struct {
 	conn   *websocket.Conn
 	window window
-	// buffer is nil between flushes, so that connections share a few buffers that stay in the CPU cache.
-	buffer        *messageBuffer
-	bufferedBytes int
-	lastWriteAt   media.Instant
-	err           error
+	// parts refers to the unsent bytes, so a viewer that stalls in a large frame holds no copy of it.
+	parts       [][]byte
+	unsentBytes int
+	lastWriteAt media.Instant
 }
 
 func (w *recordWriter) writeFrame(now media.Instant, frame *protocol.Frame) {
-	var prefix [protocol.FramePrefixSize]byte
-	w.writeBytes(frame.AppendPrefix(prefix[:0]))
+	w.writeBytes(frame.AppendPrefix(make([]byte, 0, protocol.FramePrefixSize)))
 	w.writeBytes(frame.Payload)
 	if w.window.needsAckRequest(now) {
 		w.writeAckRequest(now)
@@ -67,31 +69,27 @@ func (w *recordWriter) writeHeartbeat(now media.Instant) {
 	}
 }
 
+// writeBytes keeps data until it is sent.
 func (w *recordWriter) writeBytes(data []byte) {
 	w.window.sentBytes += int64(len(data))
-	messageSize := w.window.messageSize()
-	for len(data) > 0 {
-		if w.bufferedBytes >= messageSize && w.flush() != nil {
-			return
-		}
-		if w.buffer == nil {
-			w.buffer = messageBuffers.Get().(*messageBuffer)
-		}
-		copiedBytes := copy(w.buffer[w.bufferedBytes:messageSize], data)
-		w.bufferedBytes += copiedBytes
-		data = data[copiedBytes:]
-	}
+	w.unsentBytes += len(data)
+	w.parts = append(w.parts, data)
 }
 
-// flush sends the buffered bytes as one message. The write has no timer of its own: the reader's
-// timeout closes the connection of a viewer that has stopped reading.
-func (w *recordWriter) flush() error {
-	if w.buffer != nil {
-		if w.err == nil {
-			w.err = w.conn.Write(context.Background(), websocket.MessageBinary, w.buffer[:w.bufferedBytes])
+func (w *recordWriter) isFull() bool { return w.unsentBytes >= maxWriteSize }
+
+// sendMessages sends up to maxWriteSize of the unsent bytes.
+func (w *recordWriter) sendMessages(now media.Instant) error {
+	buffer := messageBuffers.Get().(*messageBuffer)
+	defer messageBuffers.Put(buffer)
+	unsent := net.Buffers(w.parts)
+	for remaining := min(w.unsentBytes, maxWriteSize); remaining > 0; {
+		size, _ := unsent.Read(buffer[:min(remaining, w.window.messageSize())]) // The only error is io.EOF.
+		if err := w.conn.Write(context.Background(), websocket.MessageBinary, buffer[:size]); err != nil {
+			return err
 		}
-		messageBuffers.Put(w.buffer)
-		w.buffer, w.bufferedBytes, w.lastWriteAt = nil, 0, media.Now()
+		remaining, w.unsentBytes, w.lastWriteAt = remaining-size, w.unsentBytes-size, now
 	}
-	return w.err
+	w.parts = slices.Delete(w.parts, 0, len(w.parts)-len(unsent))
+	return nil
 }

@@ -44,7 +44,8 @@ type feed struct {
 
 // followFrames passes the feed's video and audio to handleFrame until that fails or ctx ends.
 func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) error) error {
-	viewer := f.hub.NewViewer()
+	ready := make(chan struct{}, 1)
+	viewer := f.hub.NewViewer(func() { wait.Notify(ready) })
 	defer viewer.Close()
 	isLow := f.track == media.TrackLowVideo
 	viewer.AddSubscription(media.Now(), 0, fanout.Subscription{
@@ -64,7 +65,7 @@ func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) 
 		}
 		if item, found := viewer.TakeItem(now); !found {
 			select {
-			case <-viewer.Ready():
+			case <-ready:
 			case <-ticker.C:
 			case <-ctx.Done():
 			}

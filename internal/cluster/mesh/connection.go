@@ -5,12 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// connectTimeout limits dialing, the TLS handshake and the preface.
-	connectTimeout = 2 * time.Second
-	// socketBufferSize is the most that one system call reads or writes.
-	socketBufferSize = 256 << 10
-)
+// connectTimeout limits dialing, the TLS handshake and the preface.
+const connectTimeout = 2 * time.Second
 
 // preface opens a message connection, in big-endian. The acceptor answers with one byte. From then
 // on only the dialer writes.
@@ -28,11 +24,4 @@ func newDialer(listener net.Listener) *net.Dialer {
 		dialer.LocalAddr = &net.TCPAddr{IP: address.IP}
 	}
 	return dialer
-}
-
-func (l lane) getReadBufferSize() int {
-	if l == laneControl {
-		return 4 << 10
-	}
-	return socketBufferSize
 }

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/fieldcam/internal/bufconn"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/preauth"
 )
 
@@ -123,7 +123,7 @@ func (m *Mesh) serve(ctx context.Context) error {
 	}
 	stop := context.AfterFunc(ctx, func() { m.config.Listener.Close() })
 	defer stop()
-	err := server.Serve(tls.NewListener(bufconn.Listener{Listener: preauth.NewListener(m.config.Listener, preauth.MinBudgetBytes)}, config))
+	err := server.Serve(tls.NewListener(preauth.NewListener(eventloop.Listener{Listener: m.config.Listener}, preauth.MinBudgetBytes), config))
 	server.Close()
 	connections.Wait()
 	if ctx.Err() != nil {

@@ -1,19 +1,20 @@
 package mesh
 
-import "time"
+import "example.com/fieldcam/internal/eventloop"
 
 // Kind selects a message's handler and its lane.
 type Kind uint8
 
 // Message kinds. Kinds that share a lane are delivered in the order in which they were sent.
 const (
-	// The control lane is written at once. It is not for per-frame messages.
+	// The control lane is written and read at once, so that failure detection does not wait for the event loop.
+	// It is not for per-frame messages.
 	kindHeartbeat Kind = iota
 	KindOwnership
 	KindFanoutControl
 	KindCellReport
 
-	// The urgent lane carries what a viewer waits for. It is written at each Flush.
+	// The urgent lane carries what a viewer waits for. It is written in each tick.
 	KindUrgentReplication
 	KindUrgentUplink
 	KindDownlink
@@ -46,20 +47,16 @@ const (
 // LaneCount is the number of connections to each peer.
 const LaneCount = int(laneCount)
 
-// batchDelay trades delay against system calls, whose cost hardly depends on their size.
-const batchDelay = 20 * time.Millisecond
-
 var lanes = [laneCount]struct {
-	name string
-	// maxDelay is how long a message waits for others to share its write.
-	maxDelay time.Duration
+	name                  string
+	readPhase, writePhase eventloop.Phase
 	// budgetShare is the queue's limit, as a share of the free bytes of the queueBudget.
 	budgetShare float64
 }{
-	laneControl: {name: "control"},
-	laneUrgent:  {name: "urgent", maxDelay: batchDelay / 2, budgetShare: 1},
-	laneBatched: {name: "batched", maxDelay: batchDelay, budgetShare: 0.5},
-	laneBulk:    {name: "bulk", maxDelay: batchDelay, budgetShare: 0.25},
+	laneControl: {name: "control", writePhase: eventloop.PhaseUrgentWrite},
+	laneUrgent:  {name: "urgent", readPhase: eventloop.PhaseUrgentRead, writePhase: eventloop.PhaseUrgentWrite, budgetShare: 1},
+	laneBatched: {name: "batched", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.5},
+	laneBulk:    {name: "bulk", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.25},
 }
 
 func (l lane) String() string { return lanes[l].name }

@@ -3,7 +3,7 @@ package mesh
 import (
 	"syscall"
 
-	"example.com/fieldcam/internal/rawsocket"
+	"example.com/fieldcam/internal/eventloop"
 	"golang.org/x/sys/unix"
 )
 
@@ -12,7 +12,7 @@ import (
 const laneTimeout = reconnectAfterTicks * heartbeatInterval
 
 func setLaneTimeout(_, _ string, conn syscall.RawConn) error {
-	return rawsocket.CallWithDescriptor(conn, func(descriptor int) error {
+	return eventloop.CallWithDescriptor(conn, func(descriptor int) error {
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(laneTimeout.Milliseconds()))
 	})
 }

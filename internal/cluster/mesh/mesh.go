@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -22,6 +23,7 @@ const MaxMessageSize = 5 << 20
 // Config configures a Mesh.
 type Config struct {
 	Self Member
+	Loop *eventloop.Loop
 	// Listener accepts plain TCP connections on the peer port. Run closes it.
 	Listener net.Listener
 	// ServerTLS and ClientTLS authenticate both ends as nodes of this cluster.
@@ -47,9 +49,8 @@ type Mesh struct {
 	slowPeers, degradedNodes []NodeID
 	handlers                 [kindCount]atomic.Pointer[Handler]
 	// peers and states are immutable snapshots that the heartbeat goroutine replaces.
-	peers      atomic.Pointer[map[NodeID]*peer]
-	states     atomic.Pointer[[]PeerState]
-	readPoller atomic.Pointer[ReadPoller]
+	peers  atomic.Pointer[map[NodeID]*peer]
+	states atomic.Pointer[[]PeerState]
 	// changed wakes the heartbeat goroutine before its next tick.
 	changed chan struct{}
 
@@ -131,14 +132,6 @@ func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
 	}
 	m.metrics.refusedMessages[kind.LaneIndex()].Inc()
 	return false
-}
-
-// Flush starts the writes of the urgent lanes. Ingest calls it after its polls, so that their messages share
-// one write and one wake-up.
-func (m *Mesh) Flush() {
-	for _, p := range *m.peers.Load() {
-		p.queues[laneUrgent].flush()
-	}
 }
 
 // QueueUsage returns the filled share, from 0 to 1, of the queue that Send would use. Senders of

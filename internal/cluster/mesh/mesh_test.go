@@ -2,9 +2,11 @@ package mesh_test
 
 import (
 	"bytes"
+	"context"
 	"io"
+	"net"
 	"net/http"
-	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,11 +44,31 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	}
 }
 
+// startStallingProxy returns an address that forwards only the first limitBytes of each connection to target.
+func startStallingProxy(t *testing.T, target string, limitBytes int64) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	context.AfterFunc(t.Context(), func() { listener.Close() })
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() {
+		for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { source.Close() })
+			if destination, err := net.Dial("tcp", target); err == nil {
+				context.AfterFunc(t.Context(), func() { destination.Close() })
+				group.Go(func() { _, _ = io.CopyN(destination, source, limitBytes) })
+				group.Go(func() { _, _ = io.Copy(source, destination) })
+			}
+		}
+	})
+	return listener.Addr().String()
+}
+
 func TestBlockedBulkLaneIsBoundedAndDoesNotDelayLiveMessages(t *testing.T) {
-	meshes := meshtest.New(t, 2).Meshes
-	unblock, received := make(chan struct{}), make(chan struct{})
-	defer close(unblock)
-	meshes[1].Handle(mesh.KindBackfill, func(mesh.Member, []byte) { <-unblock })
+	cluster := meshtest.New(t, 2)
+	cluster.Addresses[2] = startStallingProxy(t, cluster.Addresses[2], 2<<20)
+	cluster.Restart(0)
+	meshes, received := cluster.Meshes, make(chan struct{})
 	meshes[1].Handle(mesh.KindFanout, func(mesh.Member, []byte) { close(received) })
 	message := make([]byte, 1<<20)
 	require.Eventually(t, func() bool { return !meshes[0].Send(2, mesh.KindBackfill, message) }, timeout, pollInterval)
@@ -132,35 +154,10 @@ func TestEarliestLocalIsALowerBound(t *testing.T) {
 	require.Greater(t, earliest, now.Add(-timeout))
 }
 
-func TestPolledLanesDeliverOnlyInPollsAndEndWithTheirConnection(t *testing.T) {
+func TestEveryLaneEndsWithItsConnection(t *testing.T) {
 	cluster := meshtest.New(t, 2)
-	receiver := cluster.Meshes[0]
-	poller, err := receiver.StartPolling()
-	require.NoError(t, err)
-	defer poller.Close()
-	defer cluster.Stop(0)
-	cluster.Restart(1)
-	pollUntil := func(condition func() bool) {
-		require.Eventually(t, func() bool {
-			for reader := range poller.TakeReady {
-				for hasBacklog := true; hasBacklog; {
-					hasBacklog = reader.Poll()
-				}
-			}
-			return condition()
-		}, timeout, pollInterval)
-	}
-
-	var received [][]byte
-	receiver.Handle(mesh.KindFanout, func(_ mesh.Member, message []byte) { received = append(received, bytes.Clone(message)) })
-	sent := [][]byte{{1}, bytes.Repeat([]byte{2}, media.MaxPayloadSize), {3}}
-	for _, message := range sent {
-		require.True(t, cluster.Meshes[1].Send(1, mesh.KindFanout, message))
-	}
-	pollUntil(func() bool { return len(received) == len(sent) })
-	require.True(t, slices.EqualFunc(sent, received, bytes.Equal))
-
-	before := receiver.Peers()[0].Disconnects
+	countDisconnects := func() uint64 { return cluster.Meshes[0].Peers()[0].Disconnects }
+	before := countDisconnects()
 	cluster.Stop(1)
-	pollUntil(func() bool { return receiver.Peers()[0].Disconnects >= before+2*uint64(mesh.LaneCount) })
+	require.Eventually(t, func() bool { return countDisconnects() >= before+2*uint64(mesh.LaneCount) }, timeout, pollInterval)
 }

@@ -58,11 +58,12 @@ func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
 	return p
 }
 
-func (p *peer) setOutbound(l lane, closeConnection context.CancelFunc) {
+// setOutbound takes nil for both functions when the lane has disconnected.
+func (p *peer) setOutbound(l lane, closeConnection context.CancelFunc, startWrite func()) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.outbound[l] = closeConnection
-	p.queues[l].setOpen(closeConnection != nil)
+	p.queues[l].setWriter(startWrite)
 	if closeConnection == nil {
 		p.disconnects++
 	}

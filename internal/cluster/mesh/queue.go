@@ -2,13 +2,10 @@ package mesh
 
 import (
 	"encoding/binary"
-	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"example.com/fieldcam/internal/chunkqueue"
-	"example.com/fieldcam/internal/wait"
 )
 
 // A message on a connection is:
@@ -28,21 +25,17 @@ type queueBudget struct {
 type sendQueue struct {
 	lane   lane
 	budget *queueBudget
-	// ready wakes the writer, and timer signals it when the lane's delay has passed.
-	ready chan struct{}
-	timer *time.Timer
 
 	mutex  sync.Mutex // A leaf lock.
 	buffer chunkqueue.Queue
 	// usedBytes includes the bytes that the writer has taken and not released.
 	usedBytes int
-	isOpen    bool
+	// startWrite is called, without the mutex, when buffer stops being empty. It is nil while disconnected.
+	startWrite func()
 }
 
 func newSendQueue(l lane, budget *queueBudget) *sendQueue {
-	q := &sendQueue{lane: l, budget: budget, ready: make(chan struct{}, 1)}
-	q.timer = time.AfterFunc(math.MaxInt64, func() { wait.Notify(q.ready) })
-	return q
+	return &sendQueue{lane: l, budget: budget}
 }
 
 func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
@@ -51,20 +44,20 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 		size += len(part)
 	}
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if size > MaxMessageSize || q.computeUsage() >= 1 {
+		q.mutex.Unlock()
 		return false
 	}
-	if delay := lanes[q.lane].maxDelay; delay == 0 {
-		wait.Notify(q.ready)
-	} else if q.buffer.Len() == 0 {
-		q.timer.Reset(delay)
-	}
+	wasEmpty, startWrite := q.buffer.Len() == 0, q.startWrite
 	q.buffer.Append(binary.BigEndian.AppendUint32(make([]byte, 0, messageHeaderSize), uint32(kind)<<24|uint32(size)))
 	for _, part := range parts {
 		q.buffer.Append(part)
 	}
 	q.addUsedBytes(messageHeaderSize + size)
+	q.mutex.Unlock()
+	if wasEmpty {
+		startWrite()
+	}
 	return true
 }
 
@@ -73,20 +66,16 @@ func (q *sendQueue) addUsedBytes(count int) {
 	q.budget.usedBytes.Add(int64(count))
 }
 
-// flush wakes the writer if messages are queued.
-func (q *sendQueue) flush() {
+func (q *sendQueue) countQueuedBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.buffer.Len() > 0 {
-		wait.Notify(q.ready)
-	}
+	return q.buffer.Len()
 }
 
 // swap exchanges the queued bytes with buffer, which is empty. The caller must release them.
 func (q *sendQueue) swap(buffer *chunkqueue.Queue) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.timer.Stop()
 	q.buffer, *buffer = *buffer, q.buffer
 }
 
@@ -98,14 +87,13 @@ func (q *sendQueue) release(buffer *chunkqueue.Queue) {
 	buffer.Reset()
 }
 
-// setOpen discards the queued bytes and sets whether push accepts more.
-func (q *sendQueue) setOpen(isOpen bool) {
+// setWriter discards the queued bytes. push accepts more unless startWrite is nil.
+func (q *sendQueue) setWriter(startWrite func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.timer.Stop()
 	q.addUsedBytes(-q.buffer.Len())
 	q.buffer.Reset()
-	q.isOpen = isOpen
+	q.startWrite = startWrite
 }
 
 func (q *sendQueue) readUsage() float64 {
@@ -119,7 +107,7 @@ func (q *sendQueue) computeUsage() float64 {
 	if q.lane == laneControl {
 		limit = MaxMessageSize
 	}
-	if !q.isOpen || float64(q.usedBytes) >= limit {
+	if q.startWrite == nil || float64(q.usedBytes) >= limit {
 		return 1
 	}
 	return float64(q.usedBytes) / limit

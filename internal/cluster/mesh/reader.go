@@ -9,8 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/fieldcam/internal/bufconn"
-	"example.com/fieldcam/internal/preauth"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -27,7 +26,7 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if p == nil || opening.To != m.config.Self.Node || opening.Lane >= laneCount {
 		return fmt.Errorf("preface %+v names an unknown node or lane", opening)
 	}
-	socket := conn.NetConn().(*bufconn.Conn)
+	socket := eventloop.FindConn(conn)
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { socket.Close() })
@@ -45,14 +44,16 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	readLoop := func(source io.Reader) error {
-		socket.BufferReads(source, opening.Lane.getReadBufferSize())
+	readLoop := func() error {
 		return readMessages(conn, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
 	}
-	if poller := m.readPoller.Load(); poller != nil && opening.Lane != laneControl {
-		return poller.runReader(ctx, opening.Lane, preauth.FindConn(socket).Conn, readLoop)
+	if opening.Lane == laneControl {
+		return readLoop()
 	}
-	return readLoop(socket.Conn)
+	if err := socket.Attach(m.config.Loop, eventloop.BufferSize); err != nil {
+		return err
+	}
+	return socket.RunReader(lanes[opening.Lane].readPhase, readLoop)
 }
 
 func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) {

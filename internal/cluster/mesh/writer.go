@@ -1,115 +1,103 @@
 package mesh
 
 import (
-	"context"
 	"crypto/tls"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"io"
-	"net"
 	"sync"
-	"time"
 
-	"golang.org/x/time/rate"
-
-	"example.com/fieldcam/internal/bufconn"
 	"example.com/fieldcam/internal/chunkqueue"
-	"example.com/fieldcam/internal/wait"
+	"example.com/fieldcam/internal/eventloop"
 )
 
-const redialInterval = 100 * time.Millisecond
+const (
+	// A lane of eventloop.PhaseBatchWrite waits for minBatchBytes, for at most maxBatchTicks. A system call costs
+	// as much as many kilobytes.
+	minBatchBytes = 128 << 10
+	maxBatchTicks = 5
+	// chunksPerWrite leaves room in the socket's buffer for the headers of TLS.
+	chunksPerWrite = (eventloop.BufferSize - 1) / chunkqueue.ChunkSize
+)
 
-var writeBuffers = bufconn.NewPool(socketBufferSize)
+// laneWriter moves the messages of a sendQueue to one connection. It never blocks: the messages for a peer that has
+// stopped reading stay in the queue until the failure detector closes the connection.
+type laneWriter struct {
+	queue          *sendQueue
+	conn           *tls.Conn
+	socket         *eventloop.Conn
+	task           *eventloop.Task
+	countSentBytes func(int)
 
-// runWriter keeps one lane to p connected until p is removed.
-func (m *Mesh) runWriter(p *peer, l lane) {
-	incompatibility := rate.Sometimes{Interval: time.Minute}
-	for p.ctx.Err() == nil {
-		err := m.writeConnection(p, l)
-		if l == laneControl && errors.Is(err, errNoCommonProtocol) {
-			incompatibility.Do(func() { m.config.Logger.Error("peer runs an incompatible release", "peer", p.node, "error", err) })
-		}
-		m.config.Logger.Debug("peer connection ended", "peer", p.node, "lane", l.String(), "error", err)
-		_ = wait.Sleep(p.ctx, redialInterval)
+	mutex sync.Mutex // Taken before the queue's.
+	// taken holds the bytes from the last swap with the queue, and unsent its chunks that are not yet encrypted.
+	taken       chunkqueue.Queue
+	unsent      [][]byte
+	waitedTicks int
+	isClosed    bool
+}
+
+func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, conn *tls.Conn, countSentBytes func(int)) *laneWriter {
+	w := &laneWriter{queue: queue, conn: conn, socket: eventloop.FindConn(conn), countSentBytes: countSentBytes}
+	w.task = loop.NewTask(lanes[queue.lane].writePhase, w.pollQueue)
+	return w
+}
+
+func (w *laneWriter) startWrite() {
+	if w.queue.lane == laneControl {
+		w.pollQueue()
+	} else {
+		w.task.Schedule()
 	}
 }
 
-// writeConnection dials p and writes the lane's queue until the connection fails.
-func (m *Mesh) writeConnection(p *peer, l lane) error {
-	var group sync.WaitGroup
-	defer group.Wait()
-	ctx, cancel := context.WithCancel(p.ctx)
-	defer cancel()
-
-	address := m.getAddresses()[p.node]
-	dialer := newDialer(m.config.Listener)
-	dialer.Control = setLaneTimeout
-	tcpConn, err := dialer.DialContext(ctx, "tcp", address)
+// pollQueue makes one system call on a batched lane. On the others it writes all that the kernel accepts.
+func (w *laneWriter) pollQueue() (hasBacklog bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isClosed {
+		return false
+	}
+	isBatched := lanes[w.queue.lane].writePhase == eventloop.PhaseBatchWrite
+	if w.waitedTicks++; isBatched && len(w.unsent) == 0 && w.waitedTicks <= maxBatchTicks && w.queue.countQueuedBytes() < minBatchBytes {
+		w.task.Schedule()
+		return false
+	}
+	w.waitedTicks = 0
+	isBlocked, err := w.socket.WriteBatch(w.writeChunks)
+	for err == nil && !isBlocked && !isBatched && len(w.unsent) > 0 {
+		isBlocked, err = w.socket.WriteBatch(w.writeChunks)
+	}
 	if err != nil {
-		return err
+		w.isClosed = true
+		w.socket.Close()
+		return false
 	}
-	context.AfterFunc(ctx, func() { tcpConn.Close() })
-	socket := &bufconn.Conn{Conn: tcpConn}
-	conn, err := m.openLane(socket, address, preface{m.config.Self, p.node, l})
-	if err != nil {
-		return err
+	if isBlocked || w.queue.countQueuedBytes() > 0 {
+		w.task.Schedule()
 	}
-	group.Go(func() {
-		// The acceptor sends nothing more, so Read returns when the connection ends.
-		_, _ = conn.Read(make([]byte, 1))
-		cancel()
-	})
+	return !isBlocked && len(w.unsent) > 0
+}
 
-	p.setOutbound(l, cancel)
-	wait.Notify(m.changed)
-	defer wait.Notify(m.changed)
-	defer p.setOutbound(l, nil)
-
-	var buffer chunkqueue.Queue
-	defer p.queues[l].release(&buffer)
-	writeBuffer := func() error {
-		for _, chunk := range buffer.Chunks() {
-			if _, err := conn.Write(chunk); err != nil {
-				return err
-			}
-		}
-		return nil
+func (w *laneWriter) writeChunks() error {
+	if len(w.unsent) == 0 {
+		w.queue.swap(&w.taken)
+		w.unsent = w.taken.Chunks()
 	}
-	for {
-		select {
-		case <-ctx.Done():
-			return net.ErrClosed
-		case <-p.queues[l].ready:
-		}
-		p.queues[l].swap(&buffer)
-		// The failure detector closes the connection of a peer that stops reading.
-		if err := socket.WriteBatch(writeBuffers, writeBuffer); err != nil {
+	for range min(len(w.unsent), chunksPerWrite) {
+		if _, err := w.conn.Write(w.unsent[0]); err != nil {
 			return err
 		}
-		m.metrics.sentBytes[l].Add(float64(buffer.Len()))
-		p.recentSentBytes.Add(int64(buffer.Len()))
-		p.queues[l].release(&buffer)
+		w.countSentBytes(len(w.unsent[0]))
+		w.unsent = w.unsent[1:]
 	}
+	if len(w.unsent) == 0 {
+		w.queue.release(&w.taken)
+	}
+	return nil
 }
 
-// openLane runs the TLS handshake and exchanges the preface.
-func (m *Mesh) openLane(socket net.Conn, address string, opening preface) (*tls.Conn, error) {
-	config := m.config.ClientTLS.Clone()
-	config.NextProtos = supportedProtocols
-	config.DynamicRecordSizingDisabled = true
-	if config.ServerName == "" {
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	conn := tls.Client(socket, config)
-	if err := conn.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
-		return nil, err
-	}
-	if err := binary.Write(conn, binary.BigEndian, opening); err != nil {
-		return nil, fmt.Errorf("write preface to %s: %w", address, explainHandshakeError(err))
-	}
-	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
-		return nil, fmt.Errorf("read answer to preface from %s: %w", address, err)
-	}
-	return conn, conn.SetDeadline(time.Time{})
+// close leaves the queue to the lane's next connection.
+func (w *laneWriter) close() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isClosed = true
+	w.queue.release(&w.taken)
 }

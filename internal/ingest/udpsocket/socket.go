@@ -2,7 +2,7 @@
 //
 // The sockets are kept out of Go's network poller, which would wake a thread for every arriving
 // datagram. The kernel stamps arrival times, so polling does not blur them. The package imports only
-// media and rawsocket, and starts no goroutine. One goroutine at a time may use a Socket.
+// media and eventloop, and starts no goroutine. One goroutine at a time may use a Socket.
 package udpsocket
 
 import (
@@ -13,7 +13,7 @@ import (
 	"net/netip"
 	"syscall"
 
-	"example.com/fieldcam/internal/rawsocket"
+	"example.com/fieldcam/internal/eventloop"
 	"golang.org/x/sys/unix"
 )
 
@@ -82,7 +82,7 @@ func Listen(config Config) ([]*Socket, error) {
 // bindDescriptor returns a bound, non-blocking socket.
 func bindDescriptor(network string, address netip.AddrPort) (descriptor int, err error) {
 	listenConfig := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return rawsocket.CallWithDescriptor(raw, func(original int) error {
+		return eventloop.CallWithDescriptor(raw, func(original int) error {
 			return unix.SetsockoptInt(original, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 		})
 	}}
@@ -90,7 +90,7 @@ func bindDescriptor(network string, address netip.AddrPort) (descriptor int, err
 	if err != nil {
 		return 0, err
 	}
-	return rawsocket.Detach(conn.(*net.UDPConn))
+	return eventloop.DetachDescriptor(conn.(*net.UDPConn))
 }
 
 func (s *Socket) setOptions(config Config) error {

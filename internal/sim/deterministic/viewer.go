@@ -74,6 +74,6 @@ func (v *viewer) connectToNode(n *node) {
 	if v.process != nil {
 		v.process.deliverInput(v.connection.Close)
 	}
-	v.process, v.connection, v.lastHeardAt = n.process, n.process.hub.NewViewer(), n.sim.now
+	v.process, v.connection, v.lastHeardAt = n.process, n.process.hub.NewViewer(func() {}), n.sim.now
 	v.connection.AddSubscription(n.process.getNow(), 0, v.subscription)
 }

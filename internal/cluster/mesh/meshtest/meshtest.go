@@ -18,11 +18,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/eventloop/eventlooptest"
 )
 
 // Cluster is a set of running meshes. The mesh at index i has NodeID i+1.
 type Cluster struct {
 	Meshes []*mesh.Mesh
+	// Loop serves all of them.
+	Loop *eventloop.Loop
 	// Addresses are the meshes' listen addresses.
 	Addresses map[mesh.NodeID]string
 
@@ -37,7 +41,7 @@ type Cluster struct {
 func New(t testing.TB, nodeCount int) *Cluster {
 	t.Helper()
 	c := &Cluster{
-		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
+		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{}, Loop: eventlooptest.StartLoop(t),
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
 		heartbeatDelays: make([]atomic.Int64, nodeCount),
 	}
@@ -83,7 +87,7 @@ func (c *Cluster) start(index int) {
 	self := mesh.Member{Node: mesh.NodeID(index + 1), Process: mesh.NewProcessID()}
 	c.SetHealth(index, mesh.Health{})
 	m := mesh.New(mesh.Config{
-		Self: self, Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
+		Self: self, Loop: c.Loop, Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
 		GetHealth: func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -1,0 +1,74 @@
+package eventloop
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.loop.Load() == nil {
+		return c.Conn.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.batch != nil {
+		c.batch = append(c.batch, data...)
+	} else if err := c.sendOrQueue(data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// WriteBatch sends the backlog of an attached Conn. If none remains, it calls write, and sends what that writes in
+// one system call. While isBlocked is true, call it again in a later tick. One goroutine at a time may call it.
+func (c *Conn) WriteBatch(write func() error) (isBlocked bool, err error) {
+	buffer := buffers.Get().(*[BufferSize]byte)
+	defer buffers.Put(buffer)
+	if isBlocked, err := c.startBatch(buffer[:0]); isBlocked {
+		return true, err
+	}
+	err = write()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	err = cmp.Or(err, c.sendOrQueue(c.batch))
+	c.batch = nil
+	return len(c.backlog) > 0, err
+}
+
+func (c *Conn) startBatch(buffer []byte) (isBlocked bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.backlog, err = c.sendBytes(c.backlog); len(c.backlog) > 0 {
+		return true, err
+	}
+	c.batch, c.backlog = buffer, nil
+	return false, nil
+}
+
+// sendOrQueue appends to the backlog the part of data that cannot be sent now.
+func (c *Conn) sendOrQueue(data []byte) (err error) {
+	if len(c.backlog) == 0 {
+		if data, err = c.sendBytes(data); err != nil {
+			return err
+		}
+	}
+	if size := len(c.backlog) + len(data); size > c.maxBacklogBytes {
+		return fmt.Errorf("write to %s: backlog of %d bytes exceeds the limit of %d", c.RemoteAddr(), size, c.maxBacklogBytes)
+	}
+	c.backlog = append(c.backlog, data...)
+	return nil
+}
+
+func (c *Conn) sendBytes(data []byte) (unsent []byte, err error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	count, err := transferBytes(unix.SYS_SENDTO, c.descriptor, data)
+	if errors.Is(err, unix.EAGAIN) {
+		err = nil
+	}
+	return data[count:], err
+}

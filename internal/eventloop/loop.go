@@ -1,0 +1,128 @@
+package eventloop
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Loop polls the scheduled tasks in each tick.
+type Loop struct {
+	extraWorkers errgroup.Group
+
+	mutex      sync.Mutex // A leaf lock.
+	readiness  readiness
+	phases     [phaseCount]phaseState
+	runQueue   []*Task
+	nextTickAt media.Instant
+	// tickedDuration is TickInterval times the number of ticks.
+	tickedDuration time.Duration
+}
+
+type phaseState struct {
+	// marker is replaced by scheduled when it reaches the front of the run queue.
+	marker    Task
+	scheduled []*Task
+}
+
+// New returns a Loop with no task. Close releases it.
+func New() (*Loop, error) {
+	l := &Loop{}
+	for phase := range phaseCount {
+		l.phases[phase].marker.phase = phase
+	}
+	return l, l.readiness.open()
+}
+
+// Close releases the loop. Run, and RunReader of every attached Conn, must have returned.
+func (l *Loop) Close() error { return unix.Close(l.readiness.descriptor) }
+
+// Run polls tasks until ctx ends, and calls sleep between ticks. Each tick that finds earlier work unfinished starts
+// another worker, which ends when the run queue is empty, so the number of threads follows the load.
+func (l *Loop) Run(ctx context.Context, sleep func(time.Duration)) error {
+	l.extraWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
+	l.nextTickAt = media.Now()
+	for ctx.Err() == nil {
+		nextTickAt := l.runWorker(ctx)
+		sleep(nextTickAt.Sub(media.Now()))
+	}
+	return l.extraWorkers.Wait()
+}
+
+// SleepOnThread is a sleep function for Run that does not enter the Go scheduler, which would wake several threads
+// per tick. It occupies one of GOMAXPROCS. The runtime's preemption signal ends it early.
+func SleepOnThread(duration time.Duration) {
+	timeout := unix.NsecToTimespec(max(duration, 0).Nanoseconds())
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+}
+
+// runWorker polls tasks until none is due.
+func (l *Loop) runWorker(ctx context.Context) (nextTickAt media.Instant) {
+	l.mutex.Lock()
+	for ctx.Err() == nil {
+		if now := media.Now(); now >= l.nextTickAt {
+			l.startTick(ctx, now)
+		}
+		task := l.popTask()
+		if task == nil {
+			break
+		}
+		l.mutex.Unlock()
+		hasBacklog := task.poll()
+		l.mutex.Lock()
+		task.finishPoll(hasBacklog)
+	}
+	defer l.mutex.Unlock()
+	return l.nextTickAt
+}
+
+func (l *Loop) startTick(ctx context.Context, now media.Instant) {
+	overrunCount := now.Sub(l.nextTickAt) / TickInterval
+	l.nextTickAt = l.nextTickAt.Add((overrunCount + 1) * TickInterval)
+	l.tickedDuration += TickInterval
+	if len(l.runQueue) > 0 {
+		overrunCount++
+	}
+	for overrunCount > 0 && l.startWorker(ctx) {
+		overrunCount--
+	}
+	l.readiness.scheduleReaders()
+	for phase := range phaseCount {
+		if marker := &l.phases[phase].marker; l.tickedDuration%phase.Interval() == 0 && !marker.isScheduled {
+			marker.isScheduled = true
+			l.runQueue = append(l.runQueue, marker)
+		}
+	}
+}
+
+func (l *Loop) startWorker(ctx context.Context) (hasStarted bool) {
+	return l.extraWorkers.TryGo(func() error {
+		l.runWorker(ctx)
+		return nil
+	})
+}
+
+// popTask returns nil if the run queue is empty.
+func (l *Loop) popTask() *Task {
+	for len(l.runQueue) > 0 {
+		task := l.runQueue[0]
+		task.isScheduled = false
+		if task.poll != nil {
+			l.runQueue, task.isRunning = slices.Delete(l.runQueue, 0, 1), true
+			return task
+		}
+		state := &l.phases[task.phase]
+		l.runQueue = slices.Replace(l.runQueue, 0, 1, state.scheduled...)
+		clear(state.scheduled)
+		state.scheduled = state.scheduled[:0]
+	}
+	return nil
+}

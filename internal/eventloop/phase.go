@@ -1,0 +1,34 @@
+package eventloop
+
+import "time"
+
+// TickInterval is the time between ticks.
+const TickInterval = 4 * time.Millisecond
+
+// Phase is a task's position in a tick. A task that an earlier phase schedules runs in the same tick.
+type Phase int
+
+// The phases, in their order.
+const (
+	PhaseUrgentRead Phase = iota
+	PhaseViewerRead
+	PhaseShard
+	PhaseViewerTimer
+	PhaseUrgentWrite
+	PhaseViewerWrite
+	PhaseBatchWrite
+	PhaseBatchRead
+	phaseCount
+)
+
+// Interval returns the time between the ticks that include p.
+func (p Phase) Interval() time.Duration {
+	switch p {
+	case PhaseViewerTimer:
+		return 6 * TickInterval
+	case PhaseViewerWrite:
+		return 2 * TickInterval
+	default:
+		return TickInterval
+	}
+}
