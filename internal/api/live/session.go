@@ -189,6 +189,10 @@ func (s *session) probeCapacity(now media.Instant) {
 	for s.meter.needsPadding(now, w) && !s.writer.isFull() {
 		s.writer.writePadding(now)
 	}
+	// If a frame completed the probe, a later request would include idle time and discard the sample.
+	if !s.meter.isProbing(w) && w.lastRequest.offset < s.meter.probeEnd {
+		s.writer.writeAckRequest(now)
+	}
 	w.wasIdle = w.wasIdle || !s.meter.isProbing(w)
 }
 
