@@ -8,6 +8,7 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -31,7 +32,7 @@ type Camera struct {
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp `json:"former_groups,omitempty"`
 
-	sortKey string
+	sortKey, storedNameKey string
 }
 
 var cameraSchema = control.Schema[Camera]{Prefix: "fleet/cameras/", Version: 1}
@@ -71,6 +72,7 @@ type Registry struct {
 	mutex        sync.RWMutex
 	byID         map[media.CameraID]*Camera
 	byName       map[string]*Camera
+	rowsByName   map[string][]*Camera
 	countByGroup map[string]int
 
 	// sortMutex is taken before mutex. It is separate so that a sort delays no viewer's lookup.
@@ -86,6 +88,7 @@ func New(config Config) *Registry {
 		config.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
 	}
 	r := &Registry{config: config, byID: map[media.CameraID]*Camera{}, byName: map[string]*Camera{}, countByGroup: map[string]int{}}
+	r.rowsByName = map[string][]*Camera{}
 	r.stopWatch = config.Store.Watch(cameraSchema.Prefix, r.applyUpdate)
 	return r
 }
@@ -103,31 +106,54 @@ func (r *Registry) applyUpdate(update control.Update) {
 		var camera *Camera
 		if row.Exists() {
 			camera = new(row.Value)
-			camera.sortKey = computeSortKey(camera.Name)
+			camera.sortKey, camera.storedNameKey = computeSortKey(camera.Name), foldName(camera.Name)
 		}
 		r.replaceCamera(media.CameraID(id), camera)
 	}
 }
 
-// replaceCamera updates both indexes. A nil camera deletes the row.
+// replaceCamera updates the indexes. A nil camera deletes the row.
 func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if old := r.byID[id]; old != nil {
-		delete(r.byID, id)
-		// An update that merges several commits may have given the old name to another camera already.
-		if r.byName[foldName(old.Name)] == old {
-			delete(r.byName, foldName(old.Name))
-		}
+		r.unindexCamera(id)
+		r.indexRows(old.storedNameKey, slices.DeleteFunc(r.rowsByName[old.storedNameKey], func(row *Camera) bool { return row.ID == id }))
 		if r.countByGroup[old.Group]--; r.countByGroup[old.Group] == 0 {
 			delete(r.countByGroup, old.Group)
 		}
 	}
 	if camera != nil {
-		r.byID[id], r.byName[foldName(camera.Name)] = camera, camera
+		r.indexRows(camera.storedNameKey, append(r.rowsByName[camera.storedNameKey], camera))
 		r.countByGroup[camera.Group]++
 	}
 	r.hasChanged.Store(true)
+}
+
+// indexRows indexes the rows whose folded name is nameKey. Only the merge after a restore stores several.
+// The highest ID then has the name, and each other camera has its ID as a suffix.
+func (r *Registry) indexRows(nameKey string, rows []*Camera) {
+	if r.rowsByName[nameKey] = rows; len(rows) == 0 {
+		delete(r.rowsByName, nameKey)
+	}
+	slices.SortFunc(rows, func(a, b *Camera) int { return cmp.Compare(b.ID, a.ID) })
+	for index, camera := range rows {
+		if index > 0 {
+			camera = new(*camera)
+			camera.Name = normalizeText(fmt.Sprintf("%.*s (camera %d)", maxNameLength-len(" (camera 4294967295)"), camera.Name, camera.ID))
+			camera.sortKey = computeSortKey(camera.Name)
+		}
+		r.unindexCamera(camera.ID)
+		r.byID[camera.ID], r.byName[foldName(camera.Name)] = camera, camera
+	}
+}
+
+func (r *Registry) unindexCamera(id media.CameraID) {
+	// Another camera may have the name already.
+	if old := r.byID[id]; old != nil && r.byName[foldName(old.Name)] == old {
+		delete(r.byName, foldName(old.Name))
+	}
+	delete(r.byID, id)
 }
 
 // GetCamera returns the camera with the given ID, or nil.

@@ -189,3 +189,23 @@ func TestRestoreSkipsIDsThatMayHaveBeenIssued(t *testing.T) {
 		previousID = id
 	}
 }
+
+func TestNameAddedBeforeAndAfterARestoreIdentifiesOneCamera(t *testing.T) {
+	store := controltest.NewStore()
+	running := newRegistry(t, store)
+	for _, camera := range []Camera{{ID: 20_000, Name: "unit 7", Group: "fire"}, {ID: 9, Name: "Unit 7", Group: "patrol"}} {
+		_, err := store.Commit(t.Context(), camera.newPutOp())
+		require.NoError(t, err)
+	}
+	require.NoError(t, store.Sync(t.Context()))
+	for _, registry := range []*Registry{running, newRegistry(t, store)} {
+		require.Equal(t, []string{"unit 7/fire", "Unit 7 (camera 9)/patrol"}, listRows(registry))
+		require.EqualValues(t, 20_000, registry.FindCamera("Unit 7").ID)
+		require.EqualValues(t, 9, registry.FindCamera("Unit 7 (camera 9)").ID)
+	}
+	_, err := store.Commit(t.Context(), cameraSchema.DeleteOp("20000"))
+	require.NoError(t, err)
+	require.NoError(t, store.Sync(t.Context()))
+	require.EqualValues(t, 9, running.FindCamera("Unit 7").ID)
+	require.Nil(t, running.FindCamera("Unit 7 (camera 9)"))
+}

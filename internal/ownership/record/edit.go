@@ -48,7 +48,7 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 		if r.Revoked {
 			r.addWithheld(media.TimeRange{Start: r.RevokedAt, End: now})
 		}
-		r.PublicKey, r.Revoked, r.RevokedAt = publicKey, false, 0
+		r.PublicKey, r.Revoked, r.RevokedAt, r.RotatedAt = publicKey, false, 0, now
 		r.KeyGeneration++
 		r.KeyRevision = r.Revision
 		r.EnrolledSpool, r.ProvisionalSpools = 0, nil

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
 
 // MergeSurviving returns the value of a record that changed after a restored state was saved. The later
@@ -52,6 +54,14 @@ func resolveConflict(present, earlier *Record) *Record {
 			if !slices.Contains(merged.Withheld, withheld) {
 				merged.addWithheld(withheld)
 			}
+		}
+		startsAtRevocation := func(withheld media.TimeRange) bool { return withheld.Start == earlier.RevokedAt }
+		if earlier.Revoked && !slices.ContainsFunc(merged.Withheld, startsAtRevocation) {
+			end := present.RotatedAt
+			if end <= earlier.RevokedAt { // The end of the revocation is unknown, so the range extends to the merge.
+				end = max(media.NewTimestamp(time.Now()), earlier.RevokedAt)
+			}
+			merged.addWithheld(media.TimeRange{Start: earlier.RevokedAt, End: end})
 		}
 		return merged
 	}

@@ -2,6 +2,7 @@ package record
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -35,7 +36,9 @@ func TestMergeAfterARestoreKeepsTheLaterKeyAndAnyRevocation(t *testing.T) {
 		merged, err := Decode(control.Entry{Key: FormatKey(0), Value: value, Revision: 1})
 		require.NoError(t, err, name)
 		require.Equal(t, test.expected, keyState{merged.PublicKey[0], merged.KeyGeneration, merged.Revoked}, name)
-		require.Equal(t, test.expected != test.current, merged.Epoch > running.Epoch && merged.IsUnsealed(running.Epoch), name)
+		isWithheld := test.surviving.isRevoked && !test.expected.isRevoked
+		require.Equal(t, isWithheld, len(merged.Withheld) == 1, name)
+		require.Equal(t, test.expected != test.current || isWithheld, merged.Epoch > running.Epoch && merged.IsUnsealed(running.Epoch), name)
 	}
 }
 
@@ -60,6 +63,7 @@ func TestMergeAfterARestoreAppliesEditsInTheirOrder(t *testing.T) {
 		"rotated twice before, once after":     {[]Edit{rotateTo(2), rotateTo(3)}, []Edit{rotateTo(4)}, 4, 0, 0},
 		"revoked and rotated before":           {[]Edit{Revoke(10), rotateTo(2)}, nil, 2, 0, 1},
 		"withheld before, rotated after":       {[]Edit{Revoke(10), rotateTo(2)}, []Edit{rotateTo(4)}, 4, 0, 1},
+		"revoked before, rotated after":        {[]Edit{Revoke(10)}, []Edit{rotateTo(4)}, 4, 0, 1},
 		"spool approved before":                {[]Edit{ApproveSpool(2)}, nil, 1, 2, 0},
 		"spools approved before and after":     {[]Edit{ApproveSpool(2)}, []Edit{ApproveSpool(3)}, 1, 3, 0},
 		"rotated before, spool approved after": {[]Edit{rotateTo(2)}, []Edit{ApproveSpool(3)}, 2, 0, 0},
@@ -75,4 +79,15 @@ func TestMergeAfterARestoreAppliesEditsInTheirOrder(t *testing.T) {
 		assert.Equal(t, []any{test.key, test.spool, test.withheldCount, false},
 			[]any{merged.PublicKey[0], merged.EnrolledSpool, len(merged.Withheld), merged.Revoked}, name)
 	}
+}
+
+func TestMergeAfterARestoreWithholdsFromTheRevocationToTheRotation(t *testing.T) {
+	earlier := &Record{PublicKey: wire.PublicKey{1}, Revoked: true, RevokedAt: 10}
+	merged := resolveConflict(&Record{PublicKey: wire.PublicKey{2}, RotatedAt: 20}, earlier)
+	assert.Equal(t, []media.TimeRange{{Start: 10, End: 20}}, resolveConflict(merged, earlier).Withheld)
+
+	start := media.NewTimestamp(time.Now())
+	merged = resolveConflict(resolveConflict(&Record{PublicKey: wire.PublicKey{2}}, earlier), earlier)
+	require.Len(t, merged.Withheld, 1)
+	assert.GreaterOrEqual(t, merged.Withheld[0].End, start, "without RotatedAt the range ends at the merge")
 }

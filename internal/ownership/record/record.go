@@ -57,6 +57,8 @@ type Record struct {
 	// Revoked refuses PublicKey. The revocation is pending while Unsealed is not empty.
 	Revoked   bool            `json:"revoked,omitempty"`
 	RevokedAt media.Timestamp `json:"revoked_at,omitzero"`
+	// RotatedAt is the cluster time of the last RotateKey, or zero if it is unknown.
+	RotatedAt media.Timestamp `json:"rotated_at,omitzero"`
 	// Withheld lists the capture times between a revocation and the next key. Frames from these
 	// times stay on the camera until a supervisor approves them.
 	Withheld []media.TimeRange `json:"withheld,omitempty"`
