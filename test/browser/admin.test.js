@@ -126,12 +126,18 @@ test("a token works until it is revoked", async (t) => {
 });
 
 test("retention and holds are set, and the audit log finds them", async (t) => {
+  const setRetentionDays = (days) => cluster.requestJSON("PUT", "/groups/patrol/retention", { retention_s: days * 86_400 });
+  await waitUntil("the nodes' inventories have footage that a shorter period would delete", async () => {
+    await setRetentionDays(30);
+    return setRetentionDays(29).then(() => false, (error) => error.message.includes("permanently delete"));
+  });
+  await setRetentionDays(0);
   const page = await openAdministration(t, "Retention");
   const dialog = page.getByRole("dialog");
   await clickButton(getRow(page, "patrol"), "Change");
   await submitForm(dialog, { Days: "2w" }, "Apply");
   await clickButton(getRow(page, "patrol", "After 14 days"), "Change");
-  await cluster.requestJSON("PUT", "/groups/patrol/retention", { retention_s: 30 * 86_400 });
+  await setRetentionDays(30);
   await clickButton(dialog, "Apply");
   await getRow(page, "patrol", "After 30 days").waitFor();
   await clickButton(getRow(page, "patrol"), "Change");
@@ -145,11 +151,13 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await submitForm(dialog, { Days: "never" }, "Apply");
   await getRow(page, "patrol", "Never").waitFor();
 
+  const cameras = ["Gate 9001", "Tower 9001", "Tower 9002"].map((name) => ({ name, group: "jail" }));
+  await cluster.requestJSON("POST", "/cameras", { cameras });
   await page.getByRole("link", { name: "Legal holds" }).click();
   await clickButton(page, "Add hold");
-  await submitForm(dialog, { "Case number": "27-00431", Cameras: "214\nunit 211", Note: MARKUP_NAME }, "Add");
-  await dialog.getByText("“214” matches 2 cameras").waitFor();
-  await submitForm(dialog, { Cameras: "Unit 214\nunit 211\n999" }, "Add");
+  await submitForm(dialog, { "Case number": "27-00431", Cameras: "9001\nunit 211", Note: MARKUP_NAME }, "Add");
+  await dialog.getByText("“9001” matches 2 cameras").waitFor();
+  await submitForm(dialog, { Cameras: "Unit 214\nunit 211\n9002" }, "Add");
   await dialog.getByText("Unit 214 is missing video").waitFor();
   await clickButton(dialog, "Close");
   await clickButton(getRow(page, "27-00431", "Unit 214", MARKUP_NAME), "Release");
@@ -166,8 +174,8 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await getRow(page, "Released hold", "Unit 214").waitFor();
   assert.deepEqual((await readDownload(page, "Export CSV")).match(/hold\.\w+,4,Unit \d+/g),
     ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
-  await submitForm(page, { Camera: "999" }, "Search");
-  await getRow(page, "Released hold", "Body camera 999").waitFor();
+  await submitForm(page, { Camera: "9002" }, "Search");
+  await getRow(page, "Released hold", "Tower 9002").waitFor();
 });
 
 test("a form keeps what another administrator has changed in its other fields", async (t) => {
