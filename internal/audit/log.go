@@ -114,7 +114,7 @@ func Open(config Config) (*Log, error) {
 		current, _ := l.getProgress()
 		return float64(current.queued - current.replicated)
 	})
-	config.Mesh.Mux().HandleFunc("POST "+pushPath, l.handlePush)
+	pushMethod.Handle(config.Mesh.Mux(), l.handlePush)
 	return l, nil
 }
 

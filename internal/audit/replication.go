@@ -1,16 +1,13 @@
 package audit
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -125,32 +122,21 @@ func findMissingOrigin(preferred originID, localCounts, peerCounts map[originID]
 	return 0, false
 }
 
+var pushMethod = rpc.Method[eventBatch, pushResponse]{Path: pushPath, MaxRequestBytes: maxPushSize, UsesJSON: true}
+
 func (l *Log) pushBatch(ctx context.Context, peer mesh.NodeID, batch eventBatch) (map[originID]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
-	body, err := json.Marshal(batch)
-	if err != nil {
-		return nil, err
+	response, err := pushMethod.Send(ctx, rpc.BindNode(l.config.Mesh.SendRequest, peer), batch)
+	if response.Counts == nil {
+		response.Counts = map[originID]uint64{}
 	}
-	decoded := pushResponse{Counts: map[originID]uint64{}}
-	err = l.config.Mesh.SendRequest(ctx, peer, http.MethodPost, pushPath, bytes.NewReader(body), func(response io.Reader) error {
-		return json.NewDecoder(response).Decode(&decoded)
-	})
-	return decoded.Counts, err
+	return response.Counts, err
 }
 
-func (l *Log) handlePush(w http.ResponseWriter, r *http.Request) {
-	var batch eventBatch
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPushSize)).Decode(&batch); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
+func (l *Log) handlePush(_ context.Context, batch eventBatch) (pushResponse, error) {
 	counts, err := l.acceptBatch(batch)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	_ = json.NewEncoder(w).Encode(pushResponse{counts}) // The sender retries if the response is lost.
+	return pushResponse{counts}, err
 }
 
 func (l *Log) acceptBatch(batch eventBatch) (map[originID]uint64, error) {

@@ -3,10 +3,8 @@ package ingest
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
@@ -31,6 +30,8 @@ const (
 	statusFetchTimeout = 500 * time.Millisecond
 	statusSaveInterval = 15 * time.Second
 )
+
+var statusMethod = rpc.Method[struct{}, []CameraStatus]{Path: statusPath}
 
 // Directory merges the camera statuses of all nodes. It keeps the last status of a camera whose
 // owner has gone, also across restarts, so that an offline camera still shows its last contact and
@@ -57,9 +58,7 @@ func NewDirectory(service *Service, stateDirectory string) *Directory {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		service.config.Logger.Warn("ignored the saved camera statuses", "file", d.filePath, "error", err)
 	}
-	service.config.Mesh.Mux().HandleFunc("GET "+statusPath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = cbor.NewEncoder(w).Encode(service.Statuses()) // The peer detects a truncated response.
-	})
+	statusMethod.Handle(service.config.Mesh.Mux(), func(context.Context, struct{}) ([]CameraStatus, error) { return service.Statuses(), nil })
 	return d
 }
 
@@ -120,7 +119,8 @@ func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
 			continue
 		}
 		group.Go(func() {
-			if err := d.fetchPeerStatuses(ctx, peer.Member.Node, &results[index]); err != nil {
+			statuses, err := statusMethod.Send(ctx, rpc.BindNode(d.service.config.Mesh.SendRequest, peer.Member.Node), struct{}{})
+			if results[index] = statuses; err != nil {
 				d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
 				d.unansweredNodes.Store(peer.Member.Node, nil)
 			} else {
@@ -130,12 +130,6 @@ func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
 	}
 	group.Wait()
 	return append(slices.Concat(results...), d.service.Statuses()...)
-}
-
-func (d *Directory) fetchPeerStatuses(ctx context.Context, node mesh.NodeID, statuses *[]CameraStatus) error {
-	return d.service.config.Mesh.SendRequest(ctx, node, http.MethodGet, statusPath, nil, func(body io.Reader) error {
-		return cbor.NewDecoder(body).Decode(statuses)
-	})
 }
 
 // mergeStatuses returns known updated with reported, in which former owners may repeat a camera.

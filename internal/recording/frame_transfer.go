@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -73,8 +74,8 @@ func readFrame(reader *bufio.Reader) (media.Frame, error) {
 }
 
 func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
-	var request readRequest
-	if !decodeRequest(w, r, &request) {
+	request, ok := rpc.Method[readRequest, struct{}]{Path: pathPrefix + readFramesName, MaxRequestBytes: maxRequestBytes}.ReadRequest(w, r)
+	if !ok {
 		return
 	}
 	writer := bufio.NewWriterSize(w, transferBufferSize)
@@ -118,7 +119,7 @@ func (s *Service) readFromHolder(
 	}
 	idleTimer := time.AfterFunc(diskQueryTimeout, cancel)
 	defer idleTimer.Stop()
-	return postToNode(ctx, s.config.Mesh, send, holder, readFramesName, encodeRequest(sent), func(body io.Reader) error {
+	return postToNode(ctx, s.config.Mesh, send, holder, pathPrefix+readFramesName, encodeRequest(sent), func(body io.Reader) error {
 		reader := bufio.NewReaderSize(body, transferBufferSize)
 		for request.Sequences.Start < min(request.Sequences.End, sent.Sequences.End) {
 			frame, err := readFrame(reader)
@@ -185,7 +186,8 @@ func (s *Service) copyToNode(ctx context.Context, target mesh.NodeID, produce fu
 	body, pipe := io.Pipe()
 	result := make(chan error, 1)
 	go func() {
-		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target, copyFramesName, body, func(io.Reader) error { return nil })
+		err := postToNode(ctx, s.config.Mesh, s.config.Mesh.SendStream, target, pathPrefix+copyFramesName, body,
+			func(io.Reader) error { return nil })
 		_ = body.Close()
 		result <- err
 	}()

@@ -13,6 +13,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -30,7 +31,7 @@ var errUnreachable = errors.New("node is unreachable")
 // endpoint is a CBOR request and response that every node serves.
 type endpoint[Request, Response any] struct {
 	mesh    *mesh.Mesh
-	name    string
+	method  rpc.Method[Request, Response]
 	timeout time.Duration
 	handle  func(context.Context, Request) (Response, error)
 }
@@ -38,36 +39,9 @@ type endpoint[Request, Response any] struct {
 func registerEndpoint[Request, Response any](
 	m *mesh.Mesh, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
 ) endpoint[Request, Response] {
-	m.Mux().HandleFunc("POST "+pathPrefix+name, func(w http.ResponseWriter, r *http.Request) {
-		var request Request
-		if !decodeRequest(w, r, &request) {
-			return
-		}
-		response, err := handle(r.Context(), request)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		_ = cbor.NewEncoder(w).Encode(response) // the caller detects a truncated response
-	})
-	return endpoint[Request, Response]{m, name, timeout, handle}
-}
-
-func decodeRequest(w http.ResponseWriter, r *http.Request, request any) bool {
-	err := decodeBody(r.Body, maxRequestBytes, request)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-	}
-	return err == nil
-}
-
-// decodeBody reads body to its end, which lets the connection be reused.
-func decodeBody(body io.Reader, limitBytes int64, value any) error {
-	data, err := io.ReadAll(io.LimitReader(body, limitBytes))
-	if err != nil {
-		return err
-	}
-	return cbor.Unmarshal(data, value)
+	method := rpc.Method[Request, Response]{Path: pathPrefix + name, MaxRequestBytes: maxRequestBytes, MaxResponseBytes: maxResponseBytes}
+	method.Handle(m.Mux(), handle)
+	return endpoint[Request, Response]{m, method, timeout, handle}
 }
 
 func encodeRequest(request any) io.Reader {
@@ -81,10 +55,9 @@ func (e endpoint[Request, Response]) callNode(ctx context.Context, node mesh.Nod
 	if node == e.mesh.Self().Node {
 		return e.handle(ctx, request)
 	}
-	err = postToNode(ctx, e.mesh, e.mesh.SendRequest, node, e.name, encodeRequest(request), func(body io.Reader) error {
-		return decodeBody(body, maxResponseBytes, &response)
-	})
-	return response, err
+	return e.method.Send(ctx, func(ctx context.Context, _, path string, body io.Reader, readBody func(io.Reader) error) error {
+		return postToNode(ctx, e.mesh, e.mesh.SendRequest, node, path, body, readBody)
+	}, request)
 }
 
 // callNodes calls nodes concurrently and returns the responses of those that answered.
@@ -111,10 +84,10 @@ type sendFunc func(ctx context.Context, node mesh.NodeID, method, path string, b
 // postToNode sends body and passes the response to readBody. The request ends as soon as the failure
 // detector suspects node, so a paused node does not hold a caller for a whole timeout. See also includeSuspects.
 func postToNode(
-	ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, name string, body io.Reader, readBody func(io.Reader) error,
+	ctx context.Context, m *mesh.Mesh, send sendFunc, node mesh.NodeID, path string, body io.Reader, readBody func(io.Reader) error,
 ) error {
 	if !mayAnswer(ctx, m, node) {
-		return fmt.Errorf("request %s from node %d: %w", name, node, errUnreachable)
+		return fmt.Errorf("request %s from node %d: %w", path, node, errUnreachable)
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -128,5 +101,5 @@ func postToNode(
 		}
 		cancel(errUnreachable)
 	})
-	return send(ctx, node, http.MethodPost, pathPrefix+name, body, readBody)
+	return send(ctx, node, http.MethodPost, path, body, readBody)
 }
