@@ -73,7 +73,7 @@ and sign-in, so a signing service would have protected little, and renewal would
 
 - Adding two learners together made both fail to start: etcd compares the member list that it is given with
   the one it fetches. They now join one at a time.
-- A disk copied in the founder's first second knew no other voter, resumed alone and hit the raft panic.
+- A disk copied in the first node's first second knew no other voter, resumed alone and hit the raft panic.
   Such a node waits 2 s for a probe. If it starts first it still elects itself. The others then deleted their members on
   its word; later they read its revision and believed themselves ahead of etcd. They now ignore it, and it stops.
 - A stopping node ended its member before its port, looked restarted, and lost its vote just before it became

@@ -53,7 +53,7 @@ func newInitCommand() *cobra.Command {
 	return runWithConfig(&cobra.Command{
 		Use: "init", Short: "Found a cluster on this host, and print its join token and first password", Args: cobra.NoArgs,
 	}, func(command *cobra.Command, node config.Node, _ []string) error {
-		founded, err := bootstrap.Init(command.Context(), node, node.Log.NewLogger(command.ErrOrStderr()))
+		initResult, err := bootstrap.Init(command.Context(), node, node.Log.NewLogger(command.ErrOrStderr()))
 		if err != nil {
 			return err
 		}
@@ -67,12 +67,12 @@ Sign in at %s (the password is shown only now):
   user:     %s
   password: %s
 
-`, node.Name, startHint, founded.JoinToken, node.API.PublicURL, founded.Administrator.Username, founded.Administrator.Password)
+`, node.Name, startHint, initResult.JoinToken, node.API.PublicURL, initResult.Administrator.Username, initResult.Administrator.Password)
 		path, err := saveProfile(profile{
 			Addresses:            []string{node.API.PublicURL},
 			AnnouncedAddresses:   []string{node.API.PublicURL},
-			Token:                founded.Administrator.APIToken,
-			CertificateAuthority: string(founded.AuthorityPEM),
+			Token:                initResult.Administrator.APIToken,
+			CertificateAuthority: string(initResult.AuthorityPEM),
 			ControlDirectory:     node.ControlDirectory(),
 		})
 		if err != nil {

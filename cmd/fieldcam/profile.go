@@ -36,7 +36,7 @@ type profile struct {
 	CertificateAuthority string `json:"certificate_authority,omitempty"`
 	// AnnouncedAddresses are those of Addresses that the cluster last announced.
 	AnnouncedAddresses []string `json:"announced_addresses,omitempty"`
-	// ControlDirectory belongs to the node on this host that founded the cluster.
+	// ControlDirectory belongs to the node on this host that bootstrapped the cluster.
 	ControlDirectory string `json:"control_directory,omitempty"`
 }
 

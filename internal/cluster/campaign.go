@@ -9,32 +9,32 @@ import (
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
-// ReplaceUnfitLeader starts an election if etcd's leader is unfit, the fit voters are a majority, and this node is
+// ReplaceUnhealthyLeader starts an election if etcd's leader is unhealthy, the healthy voters are a majority, and this node is
 // the first of them. A leader that is slow but answers would otherwise stay, and delay every takeover.
-func (c *Cluster) ReplaceUnfitLeader(ctx context.Context, isUnfit func(control.NodeID) bool) error {
+func (c *Cluster) ReplaceUnhealthyLeader(ctx context.Context, isUnhealthy func(control.NodeID) bool) error {
 	running := c.store.endpoints.local.Load()
 	if running == nil {
 		return nil
 	}
-	var fit []voters.Member
-	var isLeaderUnfit bool
+	var healthy []voters.Member
+	var isLeaderUnhealthy bool
 	leader, voterCount := running.LeaderID(), 0
 	for _, voter := range running.View().Members {
 		if voter.Learner {
 			continue
 		}
-		if voterCount++; isUnfit(voter.Node()) {
-			isLeaderUnfit = isLeaderUnfit || voter.ID == leader
+		if voterCount++; isUnhealthy(voter.Node()) {
+			isLeaderUnhealthy = isLeaderUnhealthy || voter.ID == leader
 		} else {
-			fit = append(fit, voter)
+			healthy = append(healthy, voter)
 		}
 	}
-	if !isLeaderUnfit || slices.ContainsFunc(fit, func(voter voters.Member) bool { return voter.Node() < c.Self().ID }) {
+	if !isLeaderUnhealthy || slices.ContainsFunc(healthy, func(voter voters.Member) bool { return voter.Node() < c.Self().ID }) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	address, found := c.findCandidate(ctx, fit, voterCount/2+1)
+	address, found := c.findCandidate(ctx, healthy, voterCount/2+1)
 	if !found {
 		return nil
 	}
@@ -43,16 +43,16 @@ func (c *Cluster) ReplaceUnfitLeader(ctx context.Context, isUnfit func(control.N
 	return err
 }
 
-// findCandidate returns the address of the newest log among the first quorumSize of fit that answer. They all vote
+// findCandidate returns the address of the newest log among the first quorumSize of healthy that answer. They all vote
 // for it. A candidate with an older log would depose the leader and lose.
-func (c *Cluster) findCandidate(ctx context.Context, fit []voters.Member, quorumSize int) (address string, found bool) {
+func (c *Cluster) findCandidate(ctx context.Context, healthy []voters.Member, quorumSize int) (address string, found bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	var newest voters.LogPosition
 	answerCount := 0
-	for _, voter := range fit {
+	for _, voter := range healthy {
 		group.Go(func() {
 			log, err := logMethod.Call(ctx, c.store.endpoints.client, voter.Address, struct{}{})
 			if err != nil || log.MemberName != voter.Name {
@@ -79,8 +79,8 @@ func (c *Cluster) serveLog(ctx context.Context, _ struct{}) (voters.Log, error) 
 	return voters.Log{}, errNoMember
 }
 
-func (c *Cluster) serveCampaign(ctx context.Context, unfitLeader uint64) (_ struct{}, err error) {
-	if running := c.store.endpoints.local.Load(); running != nil && running.LeaderID() == unfitLeader {
+func (c *Cluster) serveCampaign(ctx context.Context, unhealthyLeader uint64) (_ struct{}, err error) {
+	if running := c.store.endpoints.local.Load(); running != nil && running.LeaderID() == unhealthyLeader {
 		err = running.StartElection(ctx)
 	}
 	return struct{}{}, err

@@ -14,13 +14,13 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-func TestUnfitLeaderIsReplacedWithoutItsHelp(t *testing.T) {
+func TestUnhealthyLeaderIsReplacedWithoutItsHelp(t *testing.T) {
 	t.Parallel()
 	leader, followers := startTestCluster(t, 3).findLeader()
 	leader.putValue("key", "before")
 	require.Eventually(t, func() bool {
 		for _, follower := range followers {
-			assert.NoError(t, follower.ReplaceUnfitLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }))
+			assert.NoError(t, follower.ReplaceUnhealthyLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }))
 		}
 		return followers[0].IsLeader() || followers[1].IsLeader()
 	}, time.Minute, 200*time.Millisecond)
@@ -75,7 +75,7 @@ func TestForcedElectionPicksACandidateThatCanWin(t *testing.T) {
 		term := current.getStatus().Committed.Term
 		require.Eventually(t, func() bool {
 			return current.getStatus().Committed.Term > term ||
-				lagging.ReplaceUnfitLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }) != nil
+				lagging.ReplaceUnhealthyLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }) != nil
 		}, testTimeout, 200*time.Millisecond)
 		if status := current.getStatus(); status.View.IsLeader && status.Committed.Term == term+1 {
 			return

@@ -1,4 +1,4 @@
-// Package cluster makes a node part of a cluster. It founds and joins clusters, serves the control
+// Package cluster makes a node part of a cluster. It bootstraps and joins clusters, serves the control
 // port, keeps the node's copy of the control state, and runs an etcd member when the node is chosen
 // as a voter. Other components use it through control.Store.
 //

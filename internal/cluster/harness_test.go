@@ -52,13 +52,13 @@ type testNode struct {
 	logger     *slog.Logger
 }
 
-// newTestCluster founds a cluster whose first node is not yet started.
+// newTestCluster bootstraps a cluster whose first node is not yet started.
 func newTestCluster(t testing.TB, extraConfig string) *testCluster {
 	c := &testCluster{t: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256))}
 	first := c.configureNode(extraConfig)
-	founded, err := Init(t.Context(), first.config, []control.Op{control.Put("seed", []byte("seeded"))}, first.logger)
+	initResult, err := Init(t.Context(), first.config, []control.Op{control.Put("seed", []byte("seeded"))}, first.logger)
 	require.NoError(t, err)
-	c.token = founded.JoinToken
+	c.token = initResult.JoinToken
 	return c
 }
 

@@ -111,15 +111,15 @@ func TestChangedConfigurationReachesOtherNodes(t *testing.T) {
 	assert.Equal(t, moved.Self(), row)
 }
 
-func TestFounderWithAMistypedHostCanCorrectIt(t *testing.T) {
+func TestFirstNodeWithAMistypedHostCanCorrectIt(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, "")
-	founder := c.nodes[0]
-	founder.config.Cluster.Listen = c.subnet + "200:17401"
-	founder.config.Cluster.Advertise = founder.config.Cluster.Listen
-	founder.start()
+	firstNode := c.nodes[0]
+	firstNode.config.Cluster.Listen = c.subnet + "200:17401"
+	firstNode.config.Cluster.Advertise = firstNode.config.Cluster.Listen
+	firstNode.start()
 	var err error
-	c.token, err = GetJoinToken(t.Context(), founder.config, false)
+	c.token, err = GetJoinToken(t.Context(), firstNode.config, false)
 	require.NoError(t, err)
 	startTogether(c.joinNode(""), c.joinNode(""))
 	c.waitUntilSettled()

@@ -153,7 +153,7 @@ func (l *localMember) createMember(name string, leader voters.View) error {
 	return l.startMember(leader.Members)
 }
 
-// resumeMember starts the stored member. Generation 0 thus marks a founder that has never run.
+// resumeMember starts the stored member. Generation 0 thus marks a first node that has never run.
 func (l *localMember) resumeMember(term uint64) error {
 	if err := member.RaiseTerm(l.getConfig(), term); err != nil {
 		return err

@@ -240,14 +240,14 @@ func TestMirrorAheadOfEtcdPausesDeletionAndSurvivesForARestore(t *testing.T) {
 	}
 }
 
-func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
+func TestDiskFromBeforeTheOthersJoinedDoesNotBootstrapASecondCluster(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	first := c.nodes[0]
 	first.stop()
 	rollBack := first.copyDisk()
 	first.start()
-	foundingName := first.getStatus().MemberName
+	initialName := first.getStatus().MemberName
 	startTogether(c.joinNode(""), c.joinNode(""))
 	c.waitUntilSettled()
 	first.crash()
@@ -255,7 +255,7 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotFoundASecondCluster(t *testing.T) {
 
 	rollBack()
 	first.start()
-	assert.NotEqual(t, foundingName, first.getStatus().MemberName)
+	assert.NotEqual(t, initialName, first.getStatus().MemberName)
 	assert.Equal(t, "acknowledged", first.getValue("key"))
 }
 

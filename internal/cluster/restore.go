@@ -61,21 +61,21 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
-	f := founder{
+	b := bootstrapper{
 		directory: directory, node: node, logger: options.Logger,
 		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.readNewestRevision())).Next(time.Now()),
 	}
-	ops, err := f.adoptNodes(restored)
+	ops, err := b.adoptNodes(restored)
 	if err != nil {
 		return time.Time{}, err
 	}
-	seed, err := buildSeed(state, f.lineage, options)
+	seed, err := buildSeed(state, b.lineage, options)
 	if err != nil {
 		return time.Time{}, err
 	}
 	detail := cmp.Or(options.BackupFile, "the node's own state") + ", saved at " + state.SavedAt.UTC().Format(time.RFC3339)
 	ops = append(ops, newCommandEventOp(node, ActionRestore, detail))
-	_, err = f.bootstrapEtcd(ctx, append(ops, seed...))
+	_, err = b.bootstrapEtcd(ctx, append(ops, seed...))
 	return state.SavedAt, err
 }
 
@@ -156,25 +156,25 @@ func findNewestRevision(ctx context.Context, restored *store, options RestoreOpt
 	return newest, ctx.Err()
 }
 
-// adoptNodes sets the founder's cluster record and row, and returns the rows of the other nodes.
-func (f *founder) adoptNodes(restored *store) ([]control.Op, error) {
+// adoptNodes sets the bootstrapper's cluster record and row, and returns the rows of the other nodes.
+func (b *bootstrapper) adoptNodes(restored *store) ([]control.Op, error) {
 	record, err := readClusterRecord(restored.mirror)
 	if err != nil {
 		return nil, err
 	}
-	f.record = record.Value
-	f.record.JoinSecret = newSecret() // The saved one may have been rotated since.
-	if f.record.LastNodeID > math.MaxUint16-maxNodeCount {
-		return nil, fmt.Errorf("the cluster has issued %d of its %d node IDs", f.record.LastNodeID, math.MaxUint16)
+	b.record = record.Value
+	b.record.JoinSecret = newSecret() // The saved one may have been rotated since.
+	if b.record.LastNodeID > math.MaxUint16-maxNodeCount {
+		return nil, fmt.Errorf("the cluster has issued %d of its %d node IDs", b.record.LastNodeID, math.MaxUint16)
 	}
 	// Nodes that joined after the state was saved hold IDs above LastNodeID.
-	f.record.LastNodeID += maxNodeCount
-	f.self = applyConfig(control.NodeInfo{ID: f.record.LastNodeID, Voter: true}, f.node)
-	f.self.JoinRevision = control.Revision(f.lineage.FirstIndex())
+	b.record.LastNodeID += maxNodeCount
+	b.self = applyConfig(control.NodeInfo{ID: b.record.LastNodeID, Voter: true}, b.node)
+	b.self.JoinRevision = control.Revision(b.lineage.FirstIndex())
 	var ops []control.Op
 	for _, row := range restored.nodes.List() {
-		if strings.EqualFold(row.Name, f.node.Name) {
-			f.self.ID = row.ID
+		if strings.EqualFold(row.Name, b.node.Name) {
+			b.self.ID = row.ID
 			continue
 		}
 		row.Voter = false

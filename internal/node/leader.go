@@ -8,7 +8,7 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-// runLeaderCheck passes the mesh's verdicts on the peers to etcd, whose own failure detector is slower and sees
+// runLeaderCheck passes the mesh's classification of the peers to etcd, whose own failure detector is slower and sees
 // no degradation.
 func (n *node) runLeaderCheck(ctx context.Context) error {
 	changed := make(chan struct{}, 1)
@@ -20,7 +20,7 @@ func (n *node) runLeaderCheck(ctx context.Context) error {
 		case <-changed:
 		}
 		peers := n.mesh.Peers()
-		err := n.cluster.ReplaceUnfitLeader(ctx, func(node mesh.NodeID) bool {
+		err := n.cluster.ReplaceUnhealthyLeader(ctx, func(node mesh.NodeID) bool {
 			return slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
 				isLost := peer.Member.Process != 0 && !peer.Reachable && !mesh.IsReachedByPeer(peers, node)
 				return peer.Member.Node == node && (isLost || peer.Health.Degraded)

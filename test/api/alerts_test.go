@@ -68,7 +68,7 @@ func TestAlertReachesItsGroupsAndSurvivesItsNode(t *testing.T) {
 	require.NoError(t, desk.AcknowledgeAlert(ctx, camera.ID, alert.ID))
 	require.Equal(t, []client.Event{alert}, receiveUpdate(t, updates).Closed)
 
-	w := f.newFoundersWorkstation(t, filepath.Join(f.Nodes()[1].DiskDirectory, "control"))
+	w := f.newFirstNodeWorkstation(t, filepath.Join(f.Nodes()[1].DiskDirectory, "control"))
 	w.runCommand("event bookmark id:1 Arrest --time 10m")
 	require.Regexp(t, `(?s)bookmark +token:admin +- +Arrest.*alert +token:admin +desk1 +Shots fired`,
 		w.runCommand("event list id:1 --start 1h"))

@@ -19,8 +19,8 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
-// newFoundersWorkstation has the profile that `cluster init` saves, which names only the first node.
-func (f fixture) newFoundersWorkstation(t *testing.T, controlDirectory string) workstation {
+// newFirstNodeWorkstation has the profile that `cluster init` saves, which names only the first node.
+func (f fixture) newFirstNodeWorkstation(t *testing.T, controlDirectory string) workstation {
 	w := workstation{t, t.TempDir()}
 	profile, err := json.Marshal(map[string]any{
 		"version":               1,
@@ -45,7 +45,7 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 	}})
 	camera := f.addPatrolCamera(t, "214")
 	startAgent(t, camera.StreamKey, t.TempDir())
-	remote, local := f.newFoundersWorkstation(t, ""), f.newFoundersWorkstation(t, settings[0].ControlDirectory())
+	remote, local := f.newFirstNodeWorkstation(t, ""), f.newFirstNodeWorkstation(t, settings[0].ControlDirectory())
 	remote.runCommand("status")
 	watchCamera(t, f.newClient(t, 0, f.addUser(t, "stays", viewer, "*")), camera.ID)
 	leavingViewer, _ := watchCamera(t, f.newClient(t, 1, f.addUser(t, "leaves", viewer, "*")), camera.ID)
@@ -64,7 +64,7 @@ func TestAdministrationThroughTheLossOfNodes(t *testing.T) {
 	})
 
 	require.NoError(t, f.Kill(0))
-	t.Run("the founder's profile works without its node", func(t *testing.T) {
+	t.Run("the first node's profile works without its node", func(t *testing.T) {
 		workstation{t, remote.directory}.runCommand("camera list")
 		workstation{t, local.directory}.runCommand("camera list")
 	})

@@ -7,7 +7,7 @@ import (
 
 const (
 	rateWindow = 400 * time.Millisecond
-	// The rate is judged on between minRateWindows and maxRateWindows of the latest windows.
+	// The rate is estimated from between minRateWindows and maxRateWindows of the latest windows.
 	minRateWindows, maxRateWindows = 3, 63
 	// rateTolerance is the error of a clock's rate that the timeline's slew corrects by itself.
 	rateTolerance = 0.5 / slewDivisor

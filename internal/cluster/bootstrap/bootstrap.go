@@ -1,4 +1,4 @@
-// Package bootstrap founds and restores a cluster together with the records of the components that
+// Package bootstrap bootstraps and restores a cluster together with the records of the components that
 // keep control state, which package cluster does not know.
 package bootstrap
 
@@ -12,15 +12,15 @@ import (
 	"example.com/fieldcam/internal/fleet"
 )
 
-// Founded describes a new cluster and its first administrator.
-type Founded struct {
-	cluster.Founded
+// InitResult describes a new cluster and its first administrator.
+type InitResult struct {
+	cluster.InitResult
 	Administrator auth.Credentials
 }
 
 // Init makes node the first node of a new cluster with one administrator and no cameras.
-func Init(ctx context.Context, node config.Node, logger *slog.Logger) (Founded, error) {
+func Init(ctx context.Context, node config.Node, logger *slog.Logger) (InitResult, error) {
 	seed, administrator := auth.NewFirstAdministrator()
-	founded, err := cluster.Init(ctx, node, append(seed, fleet.NewSeedOp()), logger)
-	return Founded{Founded: founded, Administrator: administrator}, err
+	initResult, err := cluster.Init(ctx, node, append(seed, fleet.NewSeedOp()), logger)
+	return InitResult{InitResult: initResult, Administrator: administrator}, err
 }

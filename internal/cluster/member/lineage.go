@@ -21,7 +21,7 @@ func GetLineage[T control.Revision | uint64](position T) Lineage {
 	return Lineage(position >> lineageShift)
 }
 
-// Next returns the lineage for a cluster founded at now. It counts minutes, so that it also exceeds
+// Next returns the lineage for a cluster bootstrapped at now. It counts minutes, so that it also exceeds
 // that of an earlier restore from the same backup.
 func (l Lineage) Next(now time.Time) Lineage {
 	return max(l+1, Lineage(now.Sub(firstLineageTime)/time.Minute))

@@ -63,7 +63,7 @@ type Config struct {
 	// SourceIP, if set, is the source address of connections to other members.
 	SourceIP net.IP
 	// Peers lists all members, this one included, when it joins with an empty Directory. With an
-	// empty Directory and no Peers, the member founds a new etcd cluster.
+	// empty Directory and no Peers, the member bootstraps a new etcd cluster.
 	Peers   []voters.Member
 	Lineage Lineage
 	// MaxDatabaseBytes is etcd's quota for its database file. The default is 4 GiB.
@@ -85,7 +85,7 @@ type Member struct {
 // Exists reports whether directory holds a member that Start can resume.
 func Exists(directory string) bool { return wal.Exist(datadir.ToWALDir(directory)) }
 
-// Start resumes, joins or founds a member. It does not wait for a leader.
+// Start resumes, joins or bootstraps a member. It does not wait for a leader.
 func Start(c Config) (*Member, error) {
 	serverConfig := newServerConfig(c)
 	server, err := etcdserver.NewServer(serverConfig)

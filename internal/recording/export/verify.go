@@ -26,7 +26,7 @@ var fileManagerNames = []string{".DS_Store", "Thumbs.db", "desktop.ini"}
 
 // Verify checks the export at path, which is an archive or the directory it was extracted to: the
 // manifest's signature, each listed file's size and SHA-256, and that no other file is present. With a
-// nil trustedKey it accepts any signer, so the caller must then judge Manifest.PublicKey.
+// nil trustedKey it accepts any signer, so the caller must then authenticate Manifest.PublicKey.
 func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
 	info, err := os.Stat(path)
 	if err != nil {

@@ -72,7 +72,7 @@ type Cluster struct {
 	exits     []Exit
 }
 
-// Start founds a cluster and returns when all its nodes are ready. ctx limits only the start.
+// Start bootstraps a cluster and returns when all its nodes are ready. ctx limits only the start.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	options.NodeCount = cmp.Or(options.NodeCount, defaultNodeCount)
 	options.MemoryMiB = cmp.Or(options.MemoryMiB, defaultMemoryMiB)
@@ -121,22 +121,22 @@ func (c *Cluster) resolvePaths() (err error) {
 // startNodes joins the nodes in order, so that node index i has ID i+1.
 func (c *Cluster) startNodes(ctx context.Context) error {
 	logger := slog.New(slog.DiscardHandler)
-	founded, err := bootstrap.Init(ctx, c.hosts[0].config, logger)
+	initResult, err := bootstrap.Init(ctx, c.hosts[0].config, logger)
 	if err != nil {
 		return err
 	}
-	c.Administrator, c.AuthorityPEM = founded.Administrator, founded.AuthorityPEM
+	c.Administrator, c.AuthorityPEM = initResult.Administrator, initResult.AuthorityPEM
 	if c.client, err = client.New(c.ClientConfig()); err != nil {
 		return err
 	}
 	for index, h := range c.hosts {
-		h.config.Cluster.JoinToken = founded.JoinToken // With it, a node whose disk was emptied joins again.
+		h.config.Cluster.JoinToken = initResult.JoinToken // With it, a node whose disk was emptied joins again.
 		if err := h.writeConfig(); err != nil {
 			return err
 		}
 		if index > 0 {
 			joining, cancel := c.hosts[0].limitToProcess(ctx)
-			err := cluster.Join(joining, h.config, founded.JoinToken, logger)
+			err := cluster.Join(joining, h.config, initResult.JoinToken, logger)
 			cancel()
 			if err != nil {
 				return fmt.Errorf("%w\n%s", err, c.hosts[0].ReadLogTail())

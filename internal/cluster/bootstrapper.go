@@ -16,39 +16,39 @@ import (
 	"example.com/fieldcam/internal/config"
 )
 
-// Founded describes a new cluster.
-type Founded struct {
+// InitResult describes a new cluster.
+type InitResult struct {
 	JoinToken string
 	// AuthorityPEM is the certificate with which clients verify the nodes' default HTTPS certificates.
 	AuthorityPEM []byte
 }
 
 // Init makes node the first node of a new cluster whose control state holds seed. It opens no port.
-func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog.Logger) (founded Founded, err error) {
+func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog.Logger) (initResult InitResult, err error) {
 	directory, err := statedir.Open(node.ControlDirectory())
 	if err != nil {
-		return Founded{}, err
+		return InitResult{}, err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	if err := checkUnused(directory); err != nil {
-		return Founded{}, err
+		return InitResult{}, err
 	}
 	record, err := newClusterRecord()
 	if err != nil {
-		return Founded{}, err
+		return InitResult{}, err
 	}
 	record.LastNodeID = 1
 	self := applyConfig(control.NodeInfo{ID: record.LastNodeID, Voter: true}, node)
-	f := founder{directory: directory, node: node, logger: logger, record: record, self: self, lineage: member.Lineage(0).Next(time.Now())}
-	if founded.AuthorityPEM, err = f.bootstrapEtcd(ctx, seed); err != nil {
-		return Founded{}, err
+	b := bootstrapper{directory: directory, node: node, logger: logger, record: record, self: self, lineage: member.Lineage(0).Next(time.Now())}
+	if initResult.AuthorityPEM, err = b.bootstrapEtcd(ctx, seed); err != nil {
+		return InitResult{}, err
 	}
-	founded.JoinToken, err = formatJoinToken(record, []control.NodeInfo{self})
-	return founded, err
+	initResult.JoinToken, err = formatJoinToken(record, []control.NodeInfo{self})
+	return initResult, err
 }
 
-// founder creates an etcd cluster whose only member is on this node.
-type founder struct {
+// bootstrapper creates an etcd cluster whose only member is on this node.
+type bootstrapper struct {
 	directory *statedir.Directory
 	node      config.Node
 	logger    *slog.Logger
@@ -59,8 +59,8 @@ type founder struct {
 
 // bootstrapEtcd replaces the node's member and state with new ones that hold ops, the cluster record
 // and the node's row. It returns the authority's certificate.
-func (f founder) bootstrapEtcd(ctx context.Context, ops []control.Op) ([]byte, error) {
-	credentials, err := issueCredentials(f.record, f.self.ID, f.node)
+func (b bootstrapper) bootstrapEtcd(ctx context.Context, ops []control.Op) ([]byte, error) {
+	credentials, err := issueCredentials(b.record, b.self.ID, b.node)
 	if err != nil {
 		return nil, err
 	}
@@ -70,25 +70,25 @@ func (f founder) bootstrapEtcd(ctx context.Context, ops []control.Op) ([]byte, e
 	}
 	authorityPEM := credentials.Authority().CertificatePEM()
 	// The record names the new member last, so that a partly filled one is never resumed.
-	if err := errors.Join(f.directory.WriteMembership(statedir.Membership{}), f.directory.WriteCertificates(keyPair, authorityPEM)); err != nil {
+	if err := errors.Join(b.directory.WriteMembership(statedir.Membership{}), b.directory.WriteCertificates(keyPair, authorityPEM)); err != nil {
 		return nil, err
 	}
-	name := newMemberName(f.self.ID)
-	own := []control.Op{clusterSchema.PutOp(clusterRecordName, f.record), control.NodeSchema.PutOp(f.self.ID.String(), f.self)}
-	snapshot, err := f.seedMember(ctx, name, append(own, ops...))
+	name := newMemberName(b.self.ID)
+	own := []control.Op{clusterSchema.PutOp(clusterRecordName, b.record), control.NodeSchema.PutOp(b.self.ID.String(), b.self)}
+	snapshot, err := b.seedMember(ctx, name, append(own, ops...))
 	if err != nil {
 		return nil, fmt.Errorf("create the control state: %w", err)
 	}
-	if err := f.directory.WriteState(statedir.State{Node: f.self.ID, SavedAt: time.Now(), Snapshot: snapshot}); err != nil {
+	if err := b.directory.WriteState(statedir.State{Node: b.self.ID, SavedAt: time.Now(), Snapshot: snapshot}); err != nil {
 		return nil, err
 	}
-	position := voters.DiskPosition{JoinIndex: f.lineage.FirstIndex()}
-	return authorityPEM, f.directory.WriteMembership(statedir.Membership{MemberName: name, Position: position})
+	position := voters.DiskPosition{JoinIndex: b.lineage.FirstIndex()}
+	return authorityPEM, b.directory.WriteMembership(statedir.Membership{MemberName: name, Position: position})
 }
 
-func (f founder) seedMember(ctx context.Context, name string, ops []control.Op) (control.Update, error) {
-	memberConfig := newMemberConfig(f.directory, f.node, f.logger)
-	memberConfig.Name, memberConfig.Lineage = name, f.lineage
+func (b bootstrapper) seedMember(ctx context.Context, name string, ops []control.Op) (control.Update, error) {
+	memberConfig := newMemberConfig(b.directory, b.node, b.logger)
+	memberConfig.Name, memberConfig.Lineage = name, b.lineage
 	if err := errors.Join(control.ValidateKeys(ops), os.RemoveAll(memberConfig.Directory)); err != nil {
 		return control.Update{}, err
 	}
