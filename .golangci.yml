@@ -49,6 +49,12 @@ linters:
               desc: bond does no I/O
             - pkg: os$
               desc: bond does no I/O
+        cluster:
+          files: ["**/internal/cluster/**"]
+          deny:
+            - { pkg: example.com/fieldcam/internal/auth, desc: auth depends on cluster }
+            - { pkg: example.com/fieldcam/internal/fleet, desc: fleet depends on cluster }
+            - { pkg: example.com/fieldcam/internal/ownership, desc: ownership depends on cluster }
         etcd:
           files: ["!**/internal/cluster/**"]
           deny:

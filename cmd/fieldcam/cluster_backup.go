@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
-	"example.com/fieldcam/internal/cluster/bootstrap"
 	"example.com/fieldcam/internal/config"
 )
 

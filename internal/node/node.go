@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
-	"example.com/fieldcam/internal/cluster/bootstrap"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/eventloop"

@@ -20,8 +20,8 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
-	"example.com/fieldcam/internal/cluster/bootstrap"
 	"example.com/fieldcam/internal/config"
 )
 

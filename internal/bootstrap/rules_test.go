@@ -17,7 +17,7 @@ var schemaLiteral = regexp.MustCompile(`\bSchema\[\S+\]\{\s*(?:Prefix:\s*)?([^,}
 
 // listSchemaPrefixes returns the prefix of each control.Schema in the product's source.
 func listSchemaPrefixes(t *testing.T) (prefixes []string) {
-	sources := os.DirFS("../..")
+	sources := os.DirFS("..")
 	require.NoError(t, fs.WalkDir(sources, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err

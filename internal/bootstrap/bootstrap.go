@@ -1,4 +1,4 @@
-// Package bootstrap bootstraps and restores a cluster together with the records of the components that
+// Package bootstrap creates and restores a cluster together with the records of the components that
 // keep control state, which package cluster does not know.
 package bootstrap
 
