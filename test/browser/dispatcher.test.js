@@ -176,8 +176,8 @@ test("the incident log finds an alert, replays, holds and exports it, and a reci
   assert.match(await verifyInBrowser(recipient, directory, "0".repeat(64)), /^Failed.*not signed by/);
   await writeFile(join(directory, "extra.mp4"), "video");
   assert.match(await verifyInBrowser(recipient, directory, fingerprint), /^Failed.*extra.mp4” was added/);
-  for (const name of ["report.html", "manifest.json"]) {
-    await appendFile(join(directory, name), " ");
+  for (const [name, suffix] of [["report.html", " "], ["manifest.json", " "], ["manifest.json", "invalid JSON"]]) {
+    await appendFile(join(directory, name), suffix);
     assert.match(await verifyInBrowser(recipient, directory, fingerprint), new RegExp(`^Failed.*${name}” was altered`));
   }
 });
@@ -188,7 +188,10 @@ test("the time field takes keys, a reload keeps a replay's position, and a page 
   await page.goto(`${cluster.addresses[0]}/?cameras=1`);
   await submitSignIn(page, "trainee", PASSWORD);
   await new Tile(page, 1).waitForMark("live");
-  for (const key of ["t", "x", "Escape", "t"]) await page.keyboard.press(key);
+  const timeInput = page.getByLabel("Local date and time");
+  await timeInput.click();
+  assert.ok(await timeInput.evaluate((input) => input.selectionStart === 0 && input.selectionEnd === input.value.length));
+  for (const key of ["Escape", "t", "x", "Escape", "t"]) await page.keyboard.press(key);
   await page.keyboard.type("2020-01-01T00:00:00Z\n");
   await page.waitForFunction(() => /cameras=1&time=2020-01-01T00:00:(?!00)/.test(location.search));
   await cluster.requestJSON("PATCH", "/users/trainee", { role: "supervisor" });

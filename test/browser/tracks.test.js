@@ -135,7 +135,7 @@ test("picture and sound stay live on a narrow link, and every main frame is expo
 });
 
 describe("with other cameras", () => {
-  for (const [codec, sampleRate] of [["libopus", 48_000], ["pcm_mulaw", 8000]]) {
+  for (const [codec, sampleRate] of [["libopus", 48_000], ["pcm_mulaw", 8000], ["pcm_alaw", 8000]]) {
     test(`${codec} plays in step with the picture`, async (t) => {
       const { urls: [url] } = publishClips(t, codec, [lowClip], ["-c:a", codec, "-ar", sampleRate]);
       const { cameraId, takeSignals } = await listenToCamera(t, codec, "--source", url);

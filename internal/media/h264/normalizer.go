@@ -133,12 +133,14 @@ func (n *Normalizer) collectUnits(units [][]byte) [][]byte {
 	})
 }
 
+func isIDRSlice(unit []byte) bool { return getUnitType(unit) == codec.NALUTypeIDR }
+
 // classifyPicture reports whether decoding can start at a picture: an IDR picture, a recovery point, or an intra
 // picture of a stream that has neither. It returns a recovery point to add where the picture has none, or where
 // the pictures before it are missing.
 func (n *Normalizer) classifyPicture(units [][]byte) (isKeyframe bool, added [][]byte) {
 	point, hasPoint := findRecoveryPoint(units)
-	isIDR := slices.ContainsFunc(units, func(unit []byte) bool { return getUnitType(unit) == codec.NALUTypeIDR })
+	isIDR := slices.ContainsFunc(units, isIDRSlice)
 	if isIDR || hasPoint {
 		n.intraHoldoff = maxKeyframeInterval
 	} else if n.intraHoldoff = max(0, n.intraHoldoff-1); n.intraHoldoff > 0 || !isIntraReference(units) {

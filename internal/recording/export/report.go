@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"html/template"
+	"regexp"
 	"strings"
 	"time"
 
@@ -22,11 +23,12 @@ const reportName = "report.html"
 var reportSource string
 
 var reportTemplate = template.Must(template.New(reportName).Funcs(template.FuncMap{
-	"describeGap":       describeGap,
-	"describeTrack":     func(track media.Track) string { return trackDescriptions[track] },
-	"formatDuration":    formatDuration,
-	"formatFingerprint": FormatFingerprint,
-	"formatInteger":     humanize.Comma,
+	"describeGap":        describeGap,
+	"describeTrack":      func(track media.Track) string { return trackDescriptions[track] },
+	"escapeBidiControls": escapeBidiControls,
+	"formatDuration":     formatDuration,
+	"formatFingerprint":  FormatFingerprint,
+	"formatInteger":      humanize.Comma,
 }).Parse(reportSource))
 
 var trackDescriptions = map[media.Track]string{
@@ -50,6 +52,13 @@ var gapDescriptions = map[string]string{
 }
 
 func describeGap(gap Gap) string { return cmp.Or(gapDescriptions[gap.State], gap.State) }
+
+// bidiControlPattern matches the invisible characters that override the order of text or end a bdi element's isolation.
+var bidiControlPattern = regexp.MustCompile(`[\x{202A}-\x{202E}\x{2066}-\x{2069}]`)
+
+func escapeBidiControls(text string) string {
+	return bidiControlPattern.ReplaceAllStringFunc(text, func(match string) string { return fmt.Sprintf("%U", []rune(match)) })
+}
 
 // formatDuration writes the length of times, as in "1 h 5 min 2.5 s".
 func formatDuration(times media.TimeRange) string {

@@ -152,11 +152,15 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 	if keyframe.Track.IsVideo() && h264.ReadOrientation(keyframe.Payload) != movie.video.orientation {
 		return true
 	}
+	// A file that starts at any other keyframe would lack its leading pictures, or start with an incomplete one.
+	if movie.size >= maxFileBytes && (!keyframe.Track.IsVideo() || h264.IsIDR(keyframe.Payload)) {
+		return true
+	}
 	if len(movie.audio) > 0 {
 		maxGap = maxSilence
 	}
 	// Players play only the first audio track unless told otherwise.
-	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries || movie.size >= maxFileBytes ||
+	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries ||
 		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1
 	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
 		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep
