@@ -72,6 +72,15 @@ test("an address opens the nearest cameras", async (t) => {
   assert.deepEqual(await listTileNames(page), ["Unit 211", "Unit 212", "Unit 213", "Unit 214"]);
 });
 
+test("an address search uses another node when the page's node stops answering", async (t) => {
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster);
+  await page.getByPlaceholder("Address or coordinates").waitFor();
+  await page.route((url) => url.href.startsWith(`${cluster.addresses[0]}/api/v1/map`), (route) => route.abort());
+  await findPlace(page, "Main");
+  assert.equal(await page.locator(".map-results :is(button, .error)").first().textContent(), MARKUP_ADDRESS);
+});
+
 test("in replay the map shows recorded positions and finds who was at a point", async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster, `/?cameras=5&time=${new Date(positionTime).toISOString()}&paused`);
@@ -245,6 +254,21 @@ test("a small tile shows its unit number, a revoked key, and that a fast replay 
   for (const key of ["s", "j", "+"]) await page.keyboard.press(key);
   await page.locator(".tile-toggle[aria-pressed=mixed]").waitFor();
   await page.getByText("No sound at 2× speed").waitFor({ state: "attached" });
+});
+
+test("a phone shows a whole alert, the wall, the map and the controls together", async (t) => {
+  for (const cameraId of [1, 2, 3]) {
+    const { id } = await cluster.requestJSON("POST", `/cameras/${cameraId}/events`, { kind: "alert", text: "Officer needs help" });
+    t.after(() => cluster.requestJSON("POST", `/cameras/${cameraId}/events/${id}/acknowledge`));
+  }
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
+  await signInWithLink(page, cluster, "/?cameras=1");
+  await page.getByText("3 open alerts").waitFor();
+  await page.getByRole("button", { name: "Show or hide the map" }).click();
+  const [banner, row, wall, map, controls] = await Promise.all(
+    [".alerts", ".alert-rows p", ".wall", ".map", ".controls"].map((selector) => page.locator(selector).first().boundingBox()));
+  assert.ok(Math.min(wall.height, map.height) >= 180, `the wall has ${wall.height} px and the map ${map.height} px`);
+  assert.ok(row.y + row.height <= banner.height && controls.y + controls.height <= 664);
 });
 
 test("a link that is copied after the page's node has died opens the view", async (t) => {

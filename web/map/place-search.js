@@ -1,6 +1,6 @@
 import { createElement } from "../lib/dom.js";
 import { formatError } from "../lib/format.js";
-import { sendRequest } from "../lib/request.js";
+import { requestJSON, sendRequest } from "../lib/request.js";
 
 /** @typedef {import("../console/camera-search.js").Position & {name?: string}} Place */
 
@@ -71,7 +71,9 @@ export class PlaceSearch {
     if (position) return [position];
     if (!this.#hasGeocoder) throw new Error("Address search is not set up. Type coordinates, such as 39.83, -98.58, or click the map.");
     this.#results.replaceChildren(createElement("p", {}, "Searching…"));
-    // All nodes query the same geocoder, so a second node would only repeat a slow query.
+    // All nodes query the same geocoder, so a second node would only repeat a slow query. The first request
+    // selects a node that answers, and the second goes to that node alone.
+    await requestJSON("GET", "/map", undefined, signal);
     const { places } = await sendRequest("GET", `/map/places?${new URLSearchParams({ address: text })}`, undefined, signal, { isIdempotent: false })
       .then((response) => response.json()).catch((cause) => {
         throw cause.status >= 500 ? new Error("The address service did not answer. Try again, type coordinates, or click the map.") : cause;
