@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"slices"
-	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -37,7 +36,7 @@ func (n *node) buildEventLoop() (err error) {
 		return err
 	}
 	n.addCloser(n.loop.Close)
-	n.addComponent("event loop", func(ctx context.Context) error { return n.loop.Run(ctx, time.Sleep) })
+	n.addComponent("event loop", func(ctx context.Context) error { return n.loop.Run(ctx, eventloop.SleepOnThread) })
 	return nil
 }
 

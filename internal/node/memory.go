@@ -22,6 +22,8 @@ const (
 	minShardBytes = 16 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
+	// sleepingThreadCount is the part of GOMAXPROCS that eventloop.SleepOnThread occupies.
+	sleepingThreadCount = 1
 )
 
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
@@ -44,11 +46,12 @@ func divideMemory(settings config.Node) memoryBudget {
 
 // chooseShardCount returns one shard per core, as far as memory allows.
 func (b memoryBudget) chooseShardCount() int {
-	return max(1, min(runtime.GOMAXPROCS(0), int(b.replication/minShardBytes)))
+	return max(1, min(runtime.GOMAXPROCS(0)-sleepingThreadCount, int(b.replication/minShardBytes)))
 }
 
 func (b memoryBudget) configureRuntime() {
 	hugepage.AdviseHeap(int(min(max(b.heap-smallPageBytes, 0), maxHugePageBytes)))
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + sleepingThreadCount)
 	debug.SetMemoryLimit(b.heap)
 	debug.SetGCPercent(gcPercent)
 }
