@@ -19,7 +19,7 @@ const (
 	loadProbeTicks = 20
 )
 
-// slownessReport is this node's judgement of one peer.
+// slownessReport is this node's classification of one peer.
 type slownessReport struct {
 	slowTicks, remainingTicks int
 }
@@ -50,8 +50,8 @@ func isSlowRoundTrip(roundTrips []time.Duration, index int) bool {
 	return roundTrips[index] > slowMargin+slowFactor*others[(len(others)-1)/2]
 }
 
-// judgePeers advances the report on each reachable peer by one tick, and returns the reported ones.
-func (m *Mesh) judgePeers(reachable []*peer) (slow []NodeID) {
+// classifyPeers advances the report on each reachable peer by one tick, and returns the reported ones.
+func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 	roundTrips := make([]time.Duration, len(reachable))
 	var normalBytes int64
 	for index, p := range reachable {

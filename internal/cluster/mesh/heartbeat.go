@@ -67,7 +67,7 @@ func (m *Mesh) sendHeartbeats() {
 			reachable = append(reachable, m.getPeer(state.Member.Node))
 		}
 	}
-	m.slowPeers = m.judgePeers(reachable)
+	m.slowPeers = m.classifyPeers(reachable)
 	next.SlowPeers = m.slowPeers
 	m.metrics.reachablePeers.Set(float64(len(next.Reaches)))
 	for _, p := range *m.peers.Load() {
