@@ -4,8 +4,8 @@ import (
 	"sync"
 
 	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/ingest/shard"
-	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/ingest/shard"
-	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.com/fieldcam/internal/chunkqueue"
+	"example.com/fieldcam/internal/eventloop"
 )
 
 // A message on a connection is:
@@ -27,7 +27,7 @@ type sendQueue struct {
 	budget *queueBudget
 
 	mutex  sync.Mutex // A leaf lock.
-	buffer chunkqueue.Queue
+	buffer eventloop.ChunkQueue
 	// usedBytes includes the bytes that the writer has taken and not released.
 	usedBytes int
 	// startWrite is called, without the mutex, when buffer stops being empty. It is nil while disconnected.
@@ -73,14 +73,14 @@ func (q *sendQueue) countQueuedBytes() int {
 }
 
 // swap exchanges the queued bytes with buffer, which is empty. The caller must release them.
-func (q *sendQueue) swap(buffer *chunkqueue.Queue) {
+func (q *sendQueue) swap(buffer *eventloop.ChunkQueue) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.buffer, *buffer = *buffer, q.buffer
 }
 
 // release empties buffer and returns its bytes to the budget.
-func (q *sendQueue) release(buffer *chunkqueue.Queue) {
+func (q *sendQueue) release(buffer *eventloop.ChunkQueue) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.addUsedBytes(-buffer.Len())

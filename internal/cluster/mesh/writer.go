@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"sync"
 
-	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/eventloop"
 )
 
@@ -14,7 +13,7 @@ const (
 	minBatchBytes = 128 << 10
 	maxBatchTicks = 5
 	// chunksPerWrite leaves room in the socket's buffer for the headers of TLS.
-	chunksPerWrite = (eventloop.BufferSize - 1) / chunkqueue.ChunkSize
+	chunksPerWrite = (eventloop.BufferSize - 1) / eventloop.ChunkSize
 )
 
 // laneWriter moves the messages of a sendQueue to one connection. It never blocks: the messages for a peer that has
@@ -28,7 +27,7 @@ type laneWriter struct {
 
 	mutex sync.Mutex // Taken before the queue's.
 	// taken holds the bytes from the last swap with the queue, and unsent its chunks that are not yet encrypted.
-	taken       chunkqueue.Queue
+	taken       eventloop.ChunkQueue
 	unsent      [][]byte
 	waitedTicks int
 	isClosed    bool

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/replication"
@@ -18,7 +18,7 @@ type Effects struct {
 	hints    []outgoingHint
 	// replies are datagrams for this node's socket. replyData backs them.
 	replies   []reply
-	replyData chunkqueue.Queue
+	replyData eventloop.ChunkQueue
 	// routes and connections are changes for fan-out.
 	routes      []coordinator.Update
 	connections []connection

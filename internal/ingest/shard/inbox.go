@@ -4,8 +4,8 @@ import (
 	"sync"
 	"unsafe"
 
-	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/store"
@@ -30,7 +30,7 @@ type replicationMessage struct {
 // datagramList holds copies of datagrams.
 type datagramList struct {
 	datagrams []datagram
-	data      chunkqueue.Queue
+	data      eventloop.ChunkQueue
 }
 
 func (l *datagramList) appendCopy(d datagram) {
@@ -62,7 +62,7 @@ type input struct {
 
 	messages []replicationMessage
 	// messageData backs the messages that have no frame.
-	messageData  chunkqueue.Queue
+	messageData  eventloop.ChunkQueue
 	messageBytes int
 	// urgent holds datagrams from cameras, and replies those that their owners send through this edge.
 	urgent, replies datagramList
@@ -110,7 +110,7 @@ func (i *inbox) pushMessage(from mesh.Member, kind mesh.Kind, data []byte, isOwn
 	if kind != mesh.KindUrgentReplication {
 		limitBytes /= 2
 	}
-	if i.next.countBytes() > limitBytes || !isOwned && len(data) > chunkqueue.ChunkSize {
+	if i.next.countBytes() > limitBytes || !isOwned && len(data) > eventloop.ChunkSize {
 		return false
 	}
 	if !isOwned {

@@ -3,9 +3,9 @@ package shard
 import (
 	"encoding/binary"
 
-	"example.com/fieldcam/internal/chunkqueue"
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -31,7 +31,7 @@ type outbox struct {
 
 // reset empties o, and keeps no memory from a burst.
 func (o *outbox) reset() {
-	if o.message, o.entryCount = o.message[:0], 0; cap(o.message) > chunkqueue.ChunkSize {
+	if o.message, o.entryCount = o.message[:0], 0; cap(o.message) > eventloop.ChunkSize {
 		o.message = nil
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/mesh"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"

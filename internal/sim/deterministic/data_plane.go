@@ -8,9 +8,9 @@ import (
 
 	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/fanout"
 	"example.com/fieldcam/internal/ingest/shard"
-	"example.com/fieldcam/internal/ingest/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/wire"

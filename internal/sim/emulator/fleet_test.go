@@ -14,7 +14,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/bond/receiver"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/core"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/wire"

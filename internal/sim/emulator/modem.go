@@ -7,7 +7,7 @@ import (
 
 	"example.com/fieldcam/internal/agent/core"
 	"example.com/fieldcam/internal/bond"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
 )

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/agent/core"
-	"example.com/fieldcam/internal/ingest/udpsocket"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 )
 

@@ -1,28 +1,27 @@
-// Package chunkqueue queues bytes in pooled chunks. Unlike a slice, a queue copies nothing when it grows,
-// and keeps no memory after a burst. It imports no other package of this module.
-package chunkqueue
+package eventloop
 
 import "sync"
 
-// ChunkSize is the largest piece that a Queue holds contiguously.
+// ChunkSize is the largest piece that a ChunkQueue holds contiguously.
 const ChunkSize = 80 << 10
 
-var pool = sync.Pool{New: func() any { return new([ChunkSize]byte) }}
+var chunkPool = sync.Pool{New: func() any { return new([ChunkSize]byte) }}
 
-// Queue is a sequence of bytes. The zero value is empty.
-type Queue struct {
+// ChunkQueue is a sequence of bytes in pooled chunks. Unlike a slice, it copies nothing when it grows, and keeps no
+// memory after a burst. The zero value is empty.
+type ChunkQueue struct {
 	chunks [][]byte
 	size   int
 }
 
 // Len returns the number of queued bytes.
-func (q *Queue) Len() int { return q.size }
+func (q *ChunkQueue) Len() int { return q.size }
 
 // Chunks returns the queued bytes, which are valid until Reset.
-func (q *Queue) Chunks() [][]byte { return q.chunks }
+func (q *ChunkQueue) Chunks() [][]byte { return q.chunks }
 
 // Append copies data to the end of the queue.
-func (q *Queue) Append(data []byte) {
+func (q *ChunkQueue) Append(data []byte) {
 	for len(data) > 0 {
 		count := q.getFreeBytes()
 		if count == 0 {
@@ -33,16 +32,16 @@ func (q *Queue) Append(data []byte) {
 }
 
 // AppendContiguous copies data, of 1 to ChunkSize bytes, into one chunk, and returns the copy.
-func (q *Queue) AppendContiguous(data []byte) []byte {
+func (q *ChunkQueue) AppendContiguous(data []byte) []byte {
 	if len(data) > q.getFreeBytes() {
-		q.chunks = append(q.chunks, pool.Get().(*[ChunkSize]byte)[:0])
+		q.chunks = append(q.chunks, chunkPool.Get().(*[ChunkSize]byte)[:0])
 	}
 	last := &q.chunks[len(q.chunks)-1]
 	*last, q.size = append(*last, data...), q.size+len(data)
 	return (*last)[len(*last)-len(data):]
 }
 
-func (q *Queue) getFreeBytes() int {
+func (q *ChunkQueue) getFreeBytes() int {
 	if len(q.chunks) == 0 {
 		return 0
 	}
@@ -50,10 +49,10 @@ func (q *Queue) getFreeBytes() int {
 }
 
 // Reset empties the queue and returns its chunks to the pool.
-func (q *Queue) Reset() {
+func (q *ChunkQueue) Reset() {
 	for _, chunk := range q.chunks {
-		pool.Put((*[ChunkSize]byte)(chunk[:ChunkSize]))
+		chunkPool.Put((*[ChunkSize]byte)(chunk[:ChunkSize]))
 	}
 	clear(q.chunks)
-	*q = Queue{chunks: q.chunks[:0]}
+	*q = ChunkQueue{chunks: q.chunks[:0]}
 }

@@ -1,4 +1,4 @@
-package chunkqueue
+package eventloop
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 func TestQueueKeepsItsBytesInOrder(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{1})
 	random := rand.New(source)
-	var queue Queue
+	var queue ChunkQueue
 	for range 20 {
 		var expected []byte
 		for range 30 {
