@@ -12,7 +12,7 @@ CLUSTER_JOBS := $(shell cores=$$(nproc); echo $$((cores >= 16 ? 4 : cores >= 6 ?
 .PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
 build:
-	CGO_ENABLED=0 go build -o bin/fieldcam ./cmd/fieldcam
+	CGO_ENABLED=0 go build -buildvcs=auto -o bin/fieldcam ./cmd/fieldcam
 
 test: lint test-go test-browser
 

@@ -10,7 +10,7 @@ trap 'rm -rf "$staging"' EXIT
 export CGO_ENABLED=0
 
 build_binary() {
-	GOOS=${3:-linux} GOARCH=$1 GOARM=7 go build -trimpath -ldflags "-s -w" -o "$2" ./cmd/fieldcam
+	GOOS=${3:-linux} GOARCH=$1 GOARM=7 go build -buildvcs=auto -trimpath -ldflags "-s -w" -o "$2" ./cmd/fieldcam
 }
 
 build_package() {
