@@ -22,7 +22,7 @@ const (
 	CameraOffset = 4
 	// PacketOverhead is the number of bytes that Session.Encrypt adds to a payload.
 	PacketOverhead = HeaderSize + tagSize
-	// BasePlaintextSize and MaxPlaintextSize are the sizes of Packet.Payload in those datagrams.
+	// BasePlaintextSize is the largest Packet.Payload that needs no probe.
 	BasePlaintextSize = BaseDatagramSize - PacketOverhead
 	// MaxPlaintextSize is what remains of MaxDatagramSize for the transport.
 	MaxPlaintextSize = MaxDatagramSize - PacketOverhead

@@ -32,7 +32,7 @@ type peerClock struct {
 // addSample returns c, which may be nil, updated with a completed round trip. The echoed heartbeat
 // was sent before the peer received it, which bounds the offset from below. This one was sent before
 // now, which bounds it from above.
-func (c *peerClock) addSample(now media.Instant, process ProcessID, received heartbeat) *peerClock {
+func (c *peerClock) addSample(now media.Instant, process ProcessID, received Heartbeat) *peerClock {
 	least, greatest := received.EchoSentAt.Sub(received.EchoReceivedAt), now.Sub(received.SentAt)
 	if c != nil {
 		drift := now.Sub(c.sampledAt) / maxDriftDivisor
@@ -50,6 +50,14 @@ func (c *peerClock) addSample(now media.Instant, process ProcessID, received hea
 // isPrecise is false while every round trip so far was slow, as when a node is paused at its start.
 func (c *peerClock) isPrecise() bool { return c.greatestOffset-c.leastOffset <= maxPeerClockError }
 
+// toEarliestLocal returns false if c is nil or belongs to another process.
+func (c *peerClock) toEarliestLocal(process ProcessID, instant media.Instant) (media.Instant, bool) {
+	if c == nil || c.process != process {
+		return 0, false
+	}
+	return instant.Add(c.leastOffset), true
+}
+
 // EarliestLocal returns a lower bound, on this process's clock, for an instant on the clock of
 // member. It returns false before the first round trip with member, and once its node has restarted.
 func (m *Mesh) EarliestLocal(member Member, instant media.Instant) (media.Instant, bool) {
@@ -57,9 +65,7 @@ func (m *Mesh) EarliestLocal(member Member, instant media.Instant) (media.Instan
 		return instant, true
 	}
 	if p := m.getPeer(member.Node); p != nil {
-		if clock := p.clock.Load(); clock != nil && clock.process == member.Process {
-			return instant.Add(clock.leastOffset), true
-		}
+		return p.clock.Load().toEarliestLocal(member.Process, instant)
 	}
 	return 0, false
 }

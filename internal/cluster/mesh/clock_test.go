@@ -16,7 +16,7 @@ func TestPeerClockIsPreciseOnlyAfterAFastRoundTrip(t *testing.T) {
 	addRoundTrip := func(outboundDelay time.Duration) {
 		sentAt := now
 		now = now.Add(outboundDelay)
-		clock = clock.addSample(now, 1, heartbeat{EchoSentAt: sentAt, EchoReceivedAt: now, SentAt: now})
+		clock = clock.addSample(now, 1, Heartbeat{EchoSentAt: sentAt, EchoReceivedAt: now, SentAt: now})
 	}
 	addRoundTrip(2 * time.Second)
 	require.Equal(t, 2*time.Second, clock.wallOffset)

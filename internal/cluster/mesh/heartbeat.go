@@ -19,9 +19,9 @@ const (
 	currentRelease = 3
 )
 
-// heartbeat goes to every peer on every tick, in CBOR. Its echo of the latest heartbeat from that
+// Heartbeat goes to every peer on every tick, in CBOR. Its echo of the latest heartbeat from that
 // peer completes a round trip.
-type heartbeat struct {
+type Heartbeat struct {
 	SentAt         media.Instant `cbor:"1,keyasint"`
 	WallOffset     wallOffset    `cbor:"2,keyasint"`
 	EchoProcess    ProcessID     `cbor:"3,keyasint"`
@@ -31,6 +31,11 @@ type heartbeat struct {
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
 	Release        int           `cbor:"9,keyasint"`
+}
+
+// NewHeartbeat returns a heartbeat of this release. offset is Unix time minus the sender's monotonic time.
+func NewHeartbeat(offset time.Duration) Heartbeat {
+	return Heartbeat{WallOffset: offset, Release: currentRelease}
 }
 
 func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
@@ -56,7 +61,7 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 }
 
 func (m *Mesh) sendHeartbeats() {
-	next := heartbeat{WallOffset: readWallOffset(), Release: currentRelease}
+	next := NewHeartbeat(readWallOffset())
 	if m.config.GetHealth != nil {
 		next.Health = m.config.GetHealth()
 	}
@@ -79,7 +84,7 @@ func (m *Mesh) sendHeartbeats() {
 }
 
 func (m *Mesh) handleHeartbeat(p *peer, process ProcessID, message []byte) {
-	var received heartbeat
+	var received Heartbeat
 	if err := cbor.Unmarshal(message, &received); err != nil {
 		m.config.Logger.Warn("dropped a malformed heartbeat", "peer", p.node, "error", err)
 	} else if p.receiveHeartbeat(media.Now(), m.config.Self.Process, process, received) {
@@ -104,9 +109,10 @@ func (m *Mesh) publishStates() {
 			}
 		}
 	}
+	m.isPartitioned.Store(DetectPartition(m.IsPartitioned(), states))
 	m.markDegraded(states)
 	previous := m.Peers()
-	if slices.EqualFunc(previous, states, PeerState.equals) {
+	if slices.EqualFunc(previous, states, PeerState.Equals) {
 		return
 	}
 	m.states.Store(&states)
@@ -116,7 +122,7 @@ func (m *Mesh) publishStates() {
 		}
 	}
 	for _, state := range states {
-		if !slices.ContainsFunc(previous, state.equals) {
+		if !slices.ContainsFunc(previous, state.Equals) {
 			m.notifyObservers(state)
 		}
 	}
@@ -131,7 +137,8 @@ func (m *Mesh) notifyObservers(state PeerState) {
 	}
 }
 
-func (s PeerState) equals(other PeerState) bool {
+// Equals reports whether observers need not be told of a change from s to other.
+func (s PeerState) Equals(other PeerState) bool {
 	return s.Member == other.Member && s.Reachable == other.Reachable && s.Health == other.Health &&
 		s.Disconnects == other.Disconnects && slices.Equal(s.Reaches, other.Reaches)
 }

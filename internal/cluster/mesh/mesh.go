@@ -44,7 +44,7 @@ type Mesh struct {
 	requestClient, streamClient *http.Client
 	clock                       clusterClock
 	budget                      queueBudget
-	isDegraded                  atomic.Bool
+	isDegraded, isPartitioned   atomic.Bool
 	// Only the heartbeat goroutine uses slowPeers, this node's report, and degradedNodes.
 	slowPeers, degradedNodes []NodeID
 	handlers                 [kindCount]atomic.Pointer[Handler]
@@ -104,11 +104,8 @@ func (m *Mesh) OnPeerChange(observer func(PeerState)) {
 // Peers returns the state of every other node, by rising NodeID. The caller must not modify it.
 func (m *Mesh) Peers() []PeerState { return *m.states.Load() }
 
-// IsLate reports whether node has missed its latest heartbeats. It is set before the node is suspected.
-func (m *Mesh) IsLate(node NodeID) bool {
-	p := m.getPeer(node)
-	return p != nil && p.isLate.Load()
-}
+// IsPartitioned returns the latest result of DetectPartition.
+func (m *Mesh) IsPartitioned() bool { return m.isPartitioned.Load() }
 
 // RoundTrip returns the duration of the latest heartbeat round trip with node.
 func (m *Mesh) RoundTrip(node NodeID) time.Duration {

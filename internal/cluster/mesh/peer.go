@@ -10,16 +10,6 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// Silence is counted in heartbeat ticks, not in elapsed time, so that a node that was itself paused
-// does not suspect its peers when it resumes.
-const (
-	lateAfterTicks    = 2
-	suspectAfterTicks = 5
-	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
-	// backoff would delay recovery from a partition by as long as the partition lasted.
-	reconnectAfterTicks = 40
-)
-
 // peer holds the connections to one other node and the failure detector's state for it.
 type peer struct {
 	node NodeID
@@ -29,8 +19,8 @@ type peer struct {
 	queues        [laneCount]*sendQueue
 	readerMutexes [laneCount]sync.Mutex
 	reachable     atomic.Bool
-	isLate        atomic.Bool
-	clock         atomic.Pointer[peerClock]
+	// clock repeats that of detector, for readers that take no lock.
+	clock atomic.Pointer[peerClock]
 	// recentSentBytes counts the bytes written since the last heartbeat tick.
 	recentSentBytes atomic.Int64
 	// Only the heartbeat goroutine uses slowness.
@@ -40,17 +30,11 @@ type peer struct {
 	// outbound and inbound close the current connections. An outbound entry is nil while disconnected.
 	outbound, inbound [laneCount]context.CancelFunc
 	disconnects       uint64
-	process           ProcessID
-	latest            heartbeat
-	receivedAt        media.Instant
-	// silentTicks counts ticks since the last completed round trip.
-	silentTicks int
-	// roundTrip is the duration of that round trip, without the wait for the peer's tick.
-	roundTrip time.Duration
+	detector          Detector
 }
 
 func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
-	p := &peer{node: node, silentTicks: suspectAfterTicks + 1}
+	p := &peer{node: node, detector: NewDetector(node)}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	for l := range laneCount {
 		p.queues[l] = newSendQueue(l, budget)
@@ -84,40 +68,24 @@ func (p *peer) countDisconnect() {
 	p.disconnects++
 }
 
-// receiveHeartbeat records a heartbeat from process and reports whether the PeerState may have changed.
-func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, received heartbeat) bool {
+func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if process != p.process {
-		p.process, p.latest, p.silentTicks = process, heartbeat{}, suspectAfterTicks+1
-		p.clock.Store(nil)
-	}
-	hasChanged := p.silentTicks > suspectAfterTicks || received.Health != p.latest.Health ||
-		!slices.Equal(received.Reaches, p.latest.Reaches) || !slices.Equal(received.SlowPeers, p.latest.SlowPeers)
-	if received.EchoProcess == self && received.EchoSentAt != p.latest.EchoSentAt {
-		p.silentTicks = 0
-		p.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
-		p.isLate.Store(false)
-		p.clock.Store(p.clock.Load().addSample(now, process, received))
-	}
-	p.latest, p.receivedAt = received, now
+	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received)
+	p.clock.Store(p.detector.clock)
 	return hasChanged
 }
 
-// fillEcho sets the echo fields of the next heartbeat to p.
-func (p *peer) fillEcho(next *heartbeat) {
+func (p *peer) fillEcho(next *Heartbeat) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	next.EchoProcess, next.EchoSentAt, next.EchoReceivedAt = p.process, p.latest.SentAt, p.receivedAt
+	p.detector.FillEcho(next)
 }
 
-// advanceTick counts one tick of silence.
 func (p *peer) advanceTick() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.silentTicks++
-	p.isLate.Store(p.silentTicks > lateAfterTicks)
-	if p.silentTicks%reconnectAfterTicks != 0 {
+	if shouldReconnect := p.detector.AdvanceTick(); !shouldReconnect {
 		return
 	}
 	for _, closeConnection := range p.outbound {
@@ -127,20 +95,17 @@ func (p *peer) advanceTick() {
 	}
 }
 
-// estimateRoundTrip returns the last round trip, or the least that the outstanding one can take.
 func (p *peer) estimateRoundTrip() time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return max(p.roundTrip, time.Duration(p.silentTicks-lateAfterTicks)*heartbeatInterval)
+	return p.detector.EstimateRoundTrip()
 }
 
 func (p *peer) getState() PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isConnected := !slices.ContainsFunc(p.outbound[:], func(closeConnection context.CancelFunc) bool { return closeConnection == nil })
-	return PeerState{
-		Member: Member{p.node, p.process}, Reachable: isConnected && p.silentTicks <= suspectAfterTicks,
-		Health: p.latest.Health, Reaches: p.latest.Reaches, Disconnects: p.disconnects, slowPeers: p.latest.SlowPeers,
-		IsOutdated: p.latest.Release < currentRelease,
-	}
+	state := p.detector.GetState(isConnected)
+	state.Disconnects = p.disconnects
+	return state
 }

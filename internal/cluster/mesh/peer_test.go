@@ -18,13 +18,13 @@ func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
 		p.setOutbound(l, func() { closeCount++ }, func() {})
 	}
 	for tick := range reconnectAfterTicks {
-		p.receiveHeartbeat(0, self, remote, heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
+		p.receiveHeartbeat(0, self, remote, Heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
 		require.Equal(t, tick <= suspectAfterTicks, p.getState().Reachable, "tick %d", tick)
 		require.Zero(t, closeCount)
 		p.advanceTick()
 	}
 	require.Equal(t, int(laneCount), closeCount)
-	p.receiveHeartbeat(0, self, remote, heartbeat{EchoProcess: self, EchoSentAt: 101})
+	p.receiveHeartbeat(0, self, remote, Heartbeat{EchoProcess: self, EchoSentAt: 101})
 	require.True(t, p.getState().Reachable)
 }
 

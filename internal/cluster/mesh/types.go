@@ -55,6 +55,8 @@ type PeerState struct {
 
 	// slowPeers lists the nodes that the peer reports as slow.
 	slowPeers []NodeID
+	// isLate is set once the peer has missed its latest heartbeats, before it is suspected. Mesh.Peers does not follow it.
+	isLate bool
 }
 
 // Handler receives a message in its connection's read loop. It must not block, and message

@@ -55,7 +55,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 // chooseHandler returns the node that answers the camera of e, which may be nil. It returns zero if this node
 // should stay silent, so that the agent moves the path to another edge.
 func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
-	if s.isPartitioned || mesh.IsIsolated(s.peers) {
+	if s.isPartitioned {
 		return 0
 	}
 	if !e.hasOwner() {

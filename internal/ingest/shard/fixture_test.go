@@ -81,7 +81,7 @@ func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 }
 
 func (n *testNode) Self() mesh.Member                               { return n.member }
-func (*testNode) IsLate(mesh.NodeID) bool                           { return false }
+func (*testNode) IsPartitioned() bool                               { return false }
 func (*testNode) RoundTrip(mesh.NodeID) time.Duration               { return 0 }
 func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64         { return 0 }
 func (*testNode) ClusterTime() (media.Timestamp, time.Duration)     { return 0, 0 }

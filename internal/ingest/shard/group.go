@@ -27,7 +27,7 @@ type Network interface {
 	replication.Network
 	Self() mesh.Member
 	Peers() []mesh.PeerState
-	IsLate(mesh.NodeID) bool
+	IsPartitioned() bool
 	RoundTrip(mesh.NodeID) time.Duration
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }

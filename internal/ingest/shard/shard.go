@@ -93,7 +93,7 @@ func newShard(g *Group, index int) *Shard {
 // to ApplyEffects. Call it every PollInterval, and again at once while HasBacklog is true.
 func (s *Shard) Poll(now media.Instant) *Effects {
 	s.now, s.peers = now, s.config.Network.Peers()
-	s.isPartitioned = detectPartition(s.isPartitioned, s.peers, s.config.Network.IsLate)
+	s.isPartitioned = s.config.Network.IsPartitioned()
 
 	// One swap takes the updates and the frames, and the updates go first: no frame overtakes a seal.
 	s.closeBatch()

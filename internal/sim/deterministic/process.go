@@ -43,7 +43,7 @@ type process struct {
 	outputs     shard.Outputs
 	reports     []coordinator.Report
 	handlers    map[mesh.Kind]mesh.Handler
-	detector
+	peerView
 	watchRevision      control.Revision
 	losesAnnouncements bool
 
@@ -62,7 +62,7 @@ func newProcess(n *node) *process {
 		self:        mesh.Member{Node: n.info.ID, Process: mesh.ProcessID(s.eventCount + 1)},
 		startedAt:   s.now,
 		committedAt: s.now,
-		handlers:    map[mesh.Kind]mesh.Handler{}, detector: newDetector(n),
+		handlers:    map[mesh.Kind]mesh.Handler{}, peerView: newPeerView(n),
 		tickCount: s.random.IntN(ticksPerCommit), isViewStale: true,
 	}
 	var storeErr, hubErr error
@@ -138,7 +138,7 @@ func (p *process) runTick() {
 	}
 	if p.tickCount%ticksPerHeartbeat == 0 {
 		p.updateHealth()
-		p.isViewStale = p.exchangeHeartbeats() || p.isViewStale
+		p.sendHeartbeats()
 	}
 	if p.tickCount%ticksPerHubTick == 0 {
 		p.hub.Tick(p.getNow())

@@ -1,30 +1,28 @@
-package shard
+package mesh
 
 import (
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"example.com/fieldcam/internal/cluster/mesh"
 )
 
 func TestNodeIsPartitionedOnlyIfSeveralPeersAreAllLate(t *testing.T) {
-	one, both := []mesh.NodeID{2}, []mesh.NodeID{2, 3}
+	one, both := []NodeID{2}, []NodeID{2, 3}
 	for name, test := range map[string]struct {
-		reachable, late          []mesh.NodeID
+		reachable, late          []NodeID
 		wasPartitioned, expected bool
 	}{
 		"both are late":               {both, both, false, true},
 		"one is suspected first":      {one, both, true, true},
+		"both are suspected":          {nil, both, false, true},
 		"one is on time again":        {both, one, true, false},
 		"one is down and one is late": {one, both, false, false},
 	} {
-		var peers []mesh.PeerState
+		var peers []PeerState
 		for _, node := range both {
-			peers = append(peers, mesh.PeerState{Member: mesh.Member{Node: node}, Reachable: slices.Contains(test.reachable, node)})
+			peers = append(peers, PeerState{Reachable: slices.Contains(test.reachable, node), isLate: slices.Contains(test.late, node)})
 		}
-		isLate := func(node mesh.NodeID) bool { return slices.Contains(test.late, node) }
-		assert.Equal(t, test.expected, detectPartition(test.wasPartitioned, peers, isLate), name)
+		assert.Equal(t, test.expected, DetectPartition(test.wasPartitioned, peers), name)
 	}
 }

@@ -1,0 +1,97 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// Silence is counted in heartbeat ticks, not in elapsed time, so that a node that was itself paused
+// does not suspect its peers when it resumes.
+const (
+	lateAfterTicks    = 2
+	suspectAfterTicks = 5
+	// reconnectAfterTicks replaces the connections to a silent peer, because TCP's retransmission
+	// backoff would delay recovery from a partition by as long as the partition lasted.
+	reconnectAfterTicks = 40
+)
+
+// Detector is the failure detector for one peer. It is a state machine, which the deterministic simulation runs too.
+type Detector struct {
+	member     Member
+	latest     Heartbeat
+	receivedAt media.Instant
+	// silentTicks counts ticks since the last completed round trip.
+	silentTicks int
+	// roundTrip is the duration of that round trip, without the wait for the peer's tick.
+	roundTrip time.Duration
+	clock     *peerClock
+}
+
+// NewDetector returns a Detector that suspects node.
+func NewDetector(node NodeID) Detector {
+	return Detector{member: Member{Node: node}, silentTicks: suspectAfterTicks + 1}
+}
+
+// ReceiveHeartbeat records a heartbeat from process and reports whether the PeerState may have changed.
+func (d *Detector) ReceiveHeartbeat(now media.Instant, self, process ProcessID, received Heartbeat) bool {
+	if process != d.member.Process {
+		*d = NewDetector(d.member.Node)
+		d.member.Process = process
+	}
+	hasChanged := d.silentTicks > lateAfterTicks || received.Health != d.latest.Health ||
+		!slices.Equal(received.Reaches, d.latest.Reaches) || !slices.Equal(received.SlowPeers, d.latest.SlowPeers)
+	if received.EchoProcess == self && received.EchoSentAt != d.latest.EchoSentAt {
+		d.silentTicks = 0
+		d.roundTrip = now.Sub(received.EchoSentAt) - received.SentAt.Sub(received.EchoReceivedAt)
+		d.clock = d.clock.addSample(now, process, received)
+	}
+	d.latest, d.receivedAt = received, now
+	return hasChanged
+}
+
+// FillEcho sets the echo fields of the next heartbeat to the peer.
+func (d *Detector) FillEcho(next *Heartbeat) {
+	next.EchoProcess, next.EchoSentAt, next.EchoReceivedAt = d.member.Process, d.latest.SentAt, d.receivedAt
+}
+
+// AdvanceTick counts one tick of silence.
+func (d *Detector) AdvanceTick() (shouldReconnect bool) {
+	d.silentTicks++
+	return d.silentTicks%reconnectAfterTicks == 0
+}
+
+// EstimateRoundTrip returns the last round trip, or the least that the outstanding one can take.
+func (d *Detector) EstimateRoundTrip() time.Duration {
+	return max(d.roundTrip, time.Duration(d.silentTicks-lateAfterTicks)*heartbeatInterval)
+}
+
+// EarliestLocal is Mesh.EarliestLocal for a process of the peer.
+func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (media.Instant, bool) {
+	return d.clock.toEarliestLocal(process, instant)
+}
+
+// GetState returns the peer's state, without Disconnects. isConnected says that every lane is connected.
+func (d *Detector) GetState(isConnected bool) PeerState {
+	return PeerState{
+		Member: d.member, Reachable: isConnected && d.silentTicks <= suspectAfterTicks, Health: d.latest.Health, Reaches: d.latest.Reaches,
+		IsOutdated: d.latest.Release < currentRelease, slowPeers: d.latest.SlowPeers, isLate: d.silentTicks > lateAfterTicks,
+	}
+}
+
+// DetectPartition reports whether this node is probably partitioned, given the current results of GetState. It
+// is true about 200 ms before IsIsolated. It starts only with several late peers, since one says nothing about this
+// node, and lasts until any peer is on time.
+func DetectPartition(wasPartitioned bool, peers []PeerState) bool {
+	lateCount := 0
+	for _, peer := range peers {
+		if peer.Reachable {
+			if !peer.isLate {
+				return false
+			}
+			lateCount++
+		}
+	}
+	return lateCount >= 2 || wasPartitioned && lateCount > 0 || IsIsolated(peers)
+}
