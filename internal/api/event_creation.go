@@ -45,7 +45,7 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 	if err != nil {
 		return client.Event{}, err
 	}
-	event := c.newEvent(actionByKind[request.Kind], camera, request.Text)
+	event := c.newEvent(audit.ActionByMarkerKind[request.Kind], camera, request.Text)
 	keyBits := hashText(event.Actor+" "+event.Action+" "+cmp.Or(request.IdempotencyKey, rand.Text())) &^ contentMask
 	contentBits := hashText(request.Time.String()+" "+request.Text) & contentMask
 	event.Marker = audit.MarkerReference{Number: keyBits | contentBits, Time: cmp.Or(request.Time, event.Time)}

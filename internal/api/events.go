@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -14,28 +13,6 @@ import (
 )
 
 const maxListedEvents = 10_000
-
-var actionByKind = map[media.MarkerKind]string{media.MarkerAlert: audit.ActionAlert, media.MarkerBookmark: audit.ActionBookmark}
-
-// RecordEventFrame records the alert or bookmark in a frame of media.TrackEvent that this node has
-// accepted as the camera's owner or replica. It does not block.
-func (s *Server) RecordEventFrame(frame *media.Frame) {
-	marker, err := media.ParseMarker(frame.Payload)
-	if err != nil {
-		return // The track also carries other records.
-	}
-	camera := cmp.Or(s.Fleet.GetCamera(frame.Camera), &fleet.Camera{ID: frame.Camera})
-	event := s.newEvent(actionByKind[marker.Kind], camera, marker.Text)
-	event.Marker = audit.MarkerReference{Number: uint64(frame.Sequence), Time: frame.CaptureTime, Press: marker.PressID}
-	s.Audit.Record(event)
-}
-
-// CommitEventFrames returns nil once the events of all earlier calls of RecordEventFrame are on a disk.
-func (s *Server) CommitEventFrames() error {
-	ctx, cancel := context.WithTimeout(context.Background(), durabilityTimeout)
-	defer cancel()
-	return s.Audit.CommitEvents(ctx)
-}
 
 // commitEvents fails unless events, and all that this node recorded before them, reach a disk.
 func (c *call) commitEvents(events ...audit.Event) error {

@@ -19,7 +19,7 @@ func (s *Server) readIncidentQuery(c *call) (audit.IncidentQuery, error) {
 	query := audit.IncidentQuery{
 		Cameras: map[media.CameraID]bool{},
 		Period:  c.query.readOpenPeriod(),
-		Action:  actionByKind[readChoice(&c.query, "kind", []media.MarkerKind{media.MarkerAlert, media.MarkerBookmark})],
+		Action:  audit.ActionByMarkerKind[readChoice(&c.query, "kind", []media.MarkerKind{media.MarkerAlert, media.MarkerBookmark})],
 		Text:    c.query.readString("text"),
 		Before:  c.query.readCursor(),
 	}

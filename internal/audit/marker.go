@@ -18,6 +18,9 @@ const (
 	ActionBookmark    = "bookmark.add"
 )
 
+// ActionByMarkerKind holds the action that adds a marker.
+var ActionByMarkerKind = map[media.MarkerKind]string{media.MarkerAlert: ActionAlert, media.MarkerBookmark: ActionBookmark}
+
 // MarkerReference names an alert or a bookmark of the event's camera.
 type MarkerReference struct {
 	// Number is unique for the camera. Events that repeat it, as after a failover, add no further marker.

@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster"
+	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/web"
 )
@@ -21,6 +22,7 @@ func (n *node) buildAPI() error {
 	if err != nil {
 		return err
 	}
+	n.events = ingest.EventRecorder{Log: auditLog, Fleet: n.fleet, NodeName: n.settings.Name, Now: n.readClusterTime}
 	n.api, err = api.New(api.Config{
 		Settings:           n.settings,
 		Version:            n.version,

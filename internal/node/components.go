@@ -86,7 +86,7 @@ func (n *node) buildFanout() (err error) {
 // appendFrame takes each accepted frame on both members, so an event outlives the crash of either.
 func (n *node) appendFrame(frame media.Frame, epoch media.Epoch) error {
 	if frame.Track == media.TrackEvent {
-		n.api.RecordEventFrame(new(frame))
+		n.events.RecordFrame(new(frame))
 	}
 	return n.store.Append(frame, epoch)
 }

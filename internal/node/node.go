@@ -57,6 +57,7 @@ type node struct {
 	ownership *ownership.Service
 	ingest    *ingest.Service
 	directory *ingest.Directory
+	events    ingest.EventRecorder
 	fleet     *fleet.Registry
 	recording *recording.Service
 	api       *api.Server

@@ -15,7 +15,7 @@ import (
 
 func (n *node) buildStore() (err error) {
 	barrier := &ingest.EventCommitBarrier{
-		CommitLog: func() error { return n.api.CommitEventFrames() },
+		CommitLog: n.events.CommitFrames,
 		Report:    func(commits []store.Commit, err error) { n.ingest.HandleCommit(commits, err) },
 	}
 	n.addCloser(barrier.Close)
