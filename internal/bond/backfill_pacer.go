@@ -51,8 +51,7 @@ func (s *Sender) selectMinBackfillShare(p *path) float64 {
 	}
 }
 
-// addPacket carries over at most one packet of debt. A packet that completes a train does not wait for the pacer,
-// and with one after each live packet, an unlimited debt would outlast the cross traffic.
+// addPacket carries over at most one packet of debt.
 func (b *backfillPacer) addPacket(now media.Instant, serviceTime time.Duration) {
 	remaining := max(b.findSendTime().Sub(now), -claimSlack)
 	b.sentAt, b.debt = now, min(time.Duration(float64(remaining)*b.share), serviceTime)+serviceTime

@@ -9,9 +9,6 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-// ackPathTolerance is how much slower than the fastest path an ack path may be.
-const ackPathTolerance = 40 * time.Millisecond
-
 // maxAckDelay returns the longest ack delay that the sender currently requests.
 func (s *Sender) maxAckDelay() time.Duration {
 	if s.feedback.IsWatched {
@@ -25,12 +22,12 @@ func (s *Sender) buildHeader(p *path) codec.UplinkHeader {
 	if !p.isStalled {
 		header.AckDelay = s.maxAckDelay()
 	}
-	if fastest := s.findFastestPath(); fastest != nil {
-		delayLimit := fastest.delay + fastest.Jitter + fastest.lossPenalty + ackPathTolerance
-		for _, candidate := range s.paths {
-			if !candidate.isStalled && candidate.delay+candidate.Jitter+candidate.lossPenalty <= delayLimit {
-				header.AckPaths |= 1 << candidate.id
+	for _, candidate := range s.paths {
+		if !candidate.isStalled && !s.isIneligibleForLive(candidate) {
+			if candidate.isLossy() {
+				header.AckDelay = min(header.AckDelay, s.tuning.LossyAckDelay)
 			}
+			header.AckPaths |= 1 << candidate.id
 		}
 	}
 	return header

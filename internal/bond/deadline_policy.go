@@ -80,15 +80,13 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 		return keyframeIndex
 	}
 	spareBytes := s.computeSpareBytes(now, q, frames[keyframeIndex])
-	// A low-rate backlog on paths that carry that rate is the GOP with which a switch began, not a lasting shortage.
-	isEntryGOP := q.series == media.SeriesLow && s.fallback.capacity.value > 2*q.stream.estimateRate(now)
 	pendingBytes, onTimeBytes := 0.0, 0.0
 	for _, frame := range frames[start:keyframeIndex] {
 		if pendingBytes += float64(frame.pending.Size()); pendingBytes > s.forecastBytes(now, q, frame.CapturedAt.Add(codec.LiveDeadline)) {
 			continue
 		}
 		// Frames that are mostly sent are cheaper to finish than any frame of the next GOP.
-		if onTimeBytes += float64(frame.EncodedSize()); isEntryGOP || pendingBytes <= max(spareBytes, onTimeBytes/2) {
+		if onTimeBytes += float64(frame.EncodedSize()); pendingBytes <= max(spareBytes, onTimeBytes/2) {
 			return keyframeIndex
 		}
 	}
@@ -133,7 +131,7 @@ func (s *Sender) forecastBytes(now media.Instant, q *liveQueue, deadline media.I
 	total := 0.0
 	for _, p := range s.paths {
 		if !hasUsablePath || !p.isDown && !s.isIneligibleForLive(p) {
-			total += p.forecastBytes(now, deadline)
+			total += p.forecastBytes(now, deadline.Add(-p.lossPenalty))
 		}
 	}
 	return max(total-s.sumHigherRates(now, q)*max(deadline.Sub(now), 0).Seconds(), 0)

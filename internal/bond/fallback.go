@@ -23,10 +23,6 @@ type FallbackTuning struct {
 	FlapMemory  time.Duration
 	// CapacityWindow is the time constant of the capacity that is compared with ReturnMargin.
 	CapacityWindow time.Duration
-	// EarlyLowMargin is the capacity, over the rate of the main video, below which the low-rate video is sent
-	// beside it. That shortens the freeze when capacity collapses, but costs bytes and 5 to 20 points of
-	// full-rate time, so it is zero. It pays only where a freeze matters more than both (journal/tracks-switching.md).
-	EarlyLowMargin float64
 }
 
 func newFallbackTuning() FallbackTuning {
@@ -34,7 +30,7 @@ func newFallbackTuning() FallbackTuning {
 		FallbackDelay:     1300 * time.Millisecond,
 		PredictionHorizon: 200 * time.Millisecond,
 		ReturnDelay:       400 * time.Millisecond,
-		ReturnMargin:      0.9,
+		ReturnMargin:      0.85,
 		FlapPenalty:       0.1,
 		FlapMemory:        time.Minute,
 		CapacityWindow:    200 * time.Millisecond,
@@ -66,9 +62,10 @@ func (s *Sender) updateHolds(now media.Instant) {
 		} else if isOnline { // With no usable path, neither video would arrive sooner.
 			s.updateFallback(now, goodput)
 		}
-		needsLow = needsLow || f.isActive || f.capacity.value < f.tuning.EarlyLowMargin*main.stream.estimateRate(now)
+		needsLow = needsLow || f.isActive
 	}
 
+	s.updateStandby(now, hasLow && !needsLow && isOnline && demand.Has(media.DemandEitherRate), goodput)
 	if needsLow {
 		low.release()
 	} else {

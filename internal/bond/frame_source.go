@@ -16,8 +16,7 @@ const maxFillDelay = 80 * time.Millisecond
 // pendingQuery selects the live frame from which a path sends.
 type pendingQuery struct {
 	// skipBytes is the number of pending bytes to leave to other paths.
-	skipBytes     int
-	capturedAfter media.Instant
+	skipBytes int
 	// credit does not apply to the first frame of a series, since that one releases memory at the receiver.
 	credit int
 }
@@ -36,7 +35,7 @@ func (s *Sender) findLiveFrame(query pendingQuery) *outgoingFrame {
 				break
 			}
 			query.skipBytes -= frame.pending.Size()
-			if (query.skipBytes < 0 || isTied && series != media.SeriesMain) && frame.CapturedAt > query.capturedAfter {
+			if query.skipBytes < 0 || isTied && series != media.SeriesMain {
 				return frame
 			}
 		}

@@ -34,6 +34,8 @@ type outgoingFrame struct {
 	// isDecodable is false for a live frame whose GOP has a gap before it.
 	isDecodable bool
 	wasSent     bool
+	// sentEnd is the offset below which every byte has been sent.
+	sentEnd int32
 	// pending are the bytes to send, for the first time or again.
 	pending, acked codec.ByteSet
 	// A backfill frame stays on one path until pinnedUntil, so that skew costs the receiver no memory.

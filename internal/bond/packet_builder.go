@@ -16,7 +16,7 @@ func (s *Sender) buildDataPacket(
 	now media.Instant, p *path, buffer []byte, frame *outgoingFrame, findNext func() *outgoingFrame,
 ) wire.Packet {
 	header := s.buildHeader(p)
-	record := sentPacket{isLive: frame.state == frameLive}
+	record := sentPacket{isLive: frame.state == frameLive && frame.CapturedAt < s.live[frame.Sequence.Series()].heldFrom}
 	header.IsSymbol = record.isLive && s.needsParity(now, p)
 	if buffer = header.Append(buffer[:0]); header.IsSymbol {
 		buffer = s.parity.appendDataHeader(buffer)
@@ -30,6 +30,8 @@ func (s *Sender) buildDataPacket(
 		if frame.state == frameBackfill {
 			s.chargeBackfill(now, p, bytes.Size())
 		}
+		record.isResend = record.isResend || bytes.Start < frame.sentEnd
+		frame.sentEnd = max(frame.sentEnd, bytes.End)
 		record.fragments[record.fragmentCount] = sentFragment{frame, bytes}
 		if record.fragmentCount++; record.fragmentCount == maxFragmentsPerPacket || sizeLimit-len(buffer) < minFragmentSpace {
 			break

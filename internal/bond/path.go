@@ -29,11 +29,11 @@ type sentPacket struct {
 	// departure is when the packet is predicted to leave the modem queue.
 	departure media.Instant
 	// overtakenAt is the session time at which a later packet arrived before this one.
-	overtakenAt   time.Duration
-	fragments     [maxFragmentsPerPacket]sentFragment
-	port          PortIndex
-	fragmentCount uint8
-	isLive        bool
+	overtakenAt      time.Duration
+	fragments        [maxFragmentsPerPacket]sentFragment
+	port             PortIndex
+	fragmentCount    uint8
+	isLive, isResend bool
 	// isPortProbe marks a probe that tests its source port, in a stall or a trial.
 	isPortProbe bool
 	// isRedundant says that another packet or the send queue is responsible for the fragments.
@@ -115,8 +115,6 @@ type path struct {
 	hasMissedHandshake bool
 
 	lastPacketAt, lastProbeAt, lastDataAt media.Instant
-	// trainLength is the number of packets that were sent at lastPacketAt.
-	trainLength int
 	// pendingPaddingCount is the rest of a capacity probe.
 	pendingPaddingCount int
 }
@@ -175,8 +173,10 @@ func (p *path) updateCosts() {
 	p.modemGoodput = p.capacity() * (1 - p.lossRatio) * float64(size-typicalHeaderSize) / float64(size+codec.LinkOverhead)
 	p.goodput = p.modemGoodput * p.share
 	p.packetTime = p.PredictServiceTime(size + codec.LinkOverhead)
-	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * max(p.lossRatio-estimate.BackgroundLoss, 0) / max(1-p.lossRatio, 0.1))
-	p.worstDelay = p.delay + 2*(p.Jitter+p.packetTime+p.lossPenalty)
+	lossOdds := max(p.lossRatio-estimate.BackgroundLoss, 0) / max(1-p.lossRatio, 0.1)
+	p.lossPenalty = time.Duration(float64(p.tuning.LossPenalty) * lossOdds)
+	attemptDelay := p.delay + 2*(p.Jitter+p.packetTime)
+	p.worstDelay = attemptDelay + time.Duration(float64(attemptDelay+p.lateAllowance)*lossBurstLength*lossOdds)
 }
 
 // forecastBytes returns the frame bytes beyond those in flight that can arrive by deadline.
@@ -200,25 +200,25 @@ func (p *path) computeLoadPenalty() time.Duration {
 	return time.Duration(weight * float64(len(p.packetsInFlight())) * float64(packetTime))
 }
 
-// FindSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
+// selectLiveQueueTarget allows a longer queue where the predicted one is imprecise, so that the modem is not left idle.
+func (p *path) selectLiveQueueTarget() time.Duration {
+	return min(max(p.Jitter, p.CrossDelay/3, p.tuning.QueueTarget), 2*p.tuning.QueueTarget)
+}
+
+// findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the
 // queue has room for several packets, so that one wake-up sends them all. A policer's bucket
 // counts as a queue of Tuning.QueueTarget, so a lower queueTarget leaves tokens for more urgent data.
 func (p *path) findSendTime(now media.Instant, queueTarget time.Duration) media.Instant {
 	if p.isStalled || len(p.packetsInFlight()) >= maxPacketsInFlight {
 		return media.Never
 	}
-	usableShare := p.tuning.BucketShare * float64(queueTarget) / float64(p.tuning.QueueTarget)
+	usableShare := p.tuning.BucketShare * min(float64(queueTarget)/float64(p.tuning.QueueTarget), 1)
 	sendTime := max(now, p.modem.policer.FindSendTime(p.mtu.PacketSize()+codec.LinkOverhead, 1-usableShare))
 	queueTarget = min(queueTarget, p.PredictServiceTime(p.queueLimit.Limit))
-	if p.busyUntil.Sub(now) <= queueTarget || p.needsFollower(now) {
+	if p.busyUntil.Sub(now) <= queueTarget {
 		return sendTime
 	}
 	return max(sendTime, p.busyUntil.Add(-queueTarget*2/3))
-}
-
-// needsFollower reports whether the packet just sent would not measure the link unless another follows it.
-func (p *path) needsFollower(now media.Instant) bool {
-	return p.HasCrossTraffic && p.trainLength == 1 && now == p.lastDataAt
 }
 
 func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
@@ -233,9 +233,6 @@ func (p *path) recordPacket(now media.Instant, packet *sentPacket) {
 	p.addServedBytes(packet)
 	if packet.fragmentCount > 0 && !packet.isLive {
 		p.backfillPacer.addPacket(now, p.TrainRate.PredictDuration(int(packet.Size)))
-	}
-	if p.trainLength++; now != p.lastPacketAt {
-		p.trainLength = 1
 	}
 	p.lastPacketAt, p.hasLivePackets = now, p.hasLivePackets || packet.isLive
 	p.meter.addBytes(now, int(packet.Size))

@@ -11,7 +11,7 @@ const (
 	// maxLiveDelay is the worst-case delay above which a path cannot be trusted with live frames.
 	maxLiveDelay = codec.LiveDeadline * 4 / 5
 	// A path is negligible below 1/negligibleRateDivisor of the fastest path's goodput.
-	negligibleRateDivisor = 5
+	negligibleRateDivisor = 4
 	// lowBandwidthThreshold is the rate, in bytes per second, below which one lost packet takes long to detect.
 	lowBandwidthThreshold = 20_000
 	// maxBackfillLoss is the loss ratio above which backfill wastes too many bytes.
@@ -30,7 +30,7 @@ func (s *Sender) isIneligibleForLive(p *path) bool {
 }
 
 func (s *Sender) isIneligibleForBackfill(now media.Instant, p *path) bool {
-	return s.isTooLossy(p) || !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
+	return !p.modem.config.IsUnmetered && now < s.meteredBackfillAt ||
 		p.HasCrossTraffic && !s.isBacklogUrgent && s.findOldestLiveCapture() < now.Add(-s.tuning.BackfillLiveAge-p.predictionError*2)
 }
 
@@ -56,16 +56,6 @@ func (s *Sender) updateCostPenalties(now media.Instant) {
 
 func (s *Sender) isTooLossy(p *path) bool {
 	return p.lossRatio > maxBackfillLoss && p.lossRatio > 2*s.findFastestPath().lossRatio
-}
-
-// computeSafetyMargin returns how long before the live deadline p must deliver. A path that is much
-// worse than the fastest gets only frames that the fastest could still repair.
-func (s *Sender) computeSafetyMargin(p *path) time.Duration {
-	fastest := s.findFastestPath()
-	if fastest == nil || p.worstDelay < fastest.worstDelay+s.tuning.QueueTarget {
-		return 0
-	}
-	return p.worstDelay - p.delay + fastest.delay + s.tuning.QueueTarget
 }
 
 // findFastestPath returns the usable path with the lowest delay, or nil.

@@ -164,8 +164,7 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 			s.RebindPath(p.id)
 		}
 		if now.Sub(p.stalledAt) > staleEstimateAge {
-			p.RestartRate(min(estimate.InitialRate, p.MeanRate))
-			p.updateCosts()
+			p.lossRatio, p.lossSampleCount = 0, 0
 		}
 		p.isDown, p.isSearching = true, true
 		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), estimate.DistantPast

@@ -14,7 +14,7 @@ const (
 	fastProbeDuration = time.Second
 	// probeShareDivisor keeps fast probes to that fraction of a narrow link.
 	probeShareDivisor = 8
-	// outageProbeInterval applies until a stall has lasted outageProbeDuration.
+	// outageProbeInterval applies until a stall has lasted outageProbeDuration, and for a watched camera until it ends.
 	outageProbeInterval = 55 * time.Millisecond
 	outageProbeDuration = 30 * time.Second
 	// probeTimerSlack lets a probe wait for a poll that a frame or an ack causes anyway.
@@ -27,7 +27,7 @@ func (p *path) selectProbeInterval(now media.Instant) time.Duration {
 	switch stallDuration := now.Sub(p.stalledAt); {
 	case p.isStalled && stallDuration < fastProbeDuration, !p.isStalled && p.SuspectsDelayStep():
 		return min(max(fastProbeInterval, p.PredictServiceTime(probeShareDivisor*codec.ProbeSize)), outageProbeInterval)
-	case p.isStalled && stallDuration < outageProbeDuration && !p.holdsProbes:
+	case p.isStalled && (stallDuration < outageProbeDuration || !p.isUnwatched) && !p.holdsProbes:
 		return outageProbeInterval
 	}
 	return codec.ProbeInterval

@@ -12,15 +12,14 @@ import (
 const (
 	// ackLossAllowance is how long the absence of all acks is attributed to lost acks.
 	ackLossAllowance = 80 * time.Millisecond
-	// lossBurstSize is the length of an ordinary loss burst, in link bytes.
-	lossBurstSize             = 4 * (wire.MaxPlaintextSize + codec.LinkOverhead)
+	// lossBurstLength is the packets of an ordinary loss burst, and lossBurstSize their link bytes.
+	lossBurstLength           = 4
+	lossBurstSize             = lossBurstLength * (wire.MaxPlaintextSize + codec.LinkOverhead)
 	maxLateAllowance          = 800 * time.Millisecond
 	lateAllowanceDecayPackets = 200
 	// unwatchedLateAllowance keeps most of a fleet from resending when a node is briefly slow.
 	unwatchedLateAllowance = 250 * time.Millisecond
-	// maxQueueDelay is the measured queue delay that stalls a path whatever was predicted.
-	maxQueueDelay = time.Second
-	// staleEstimateAge is the silence after which the old capacity says little about the new.
+	// staleEstimateAge is the silence after which the old estimates say little about the link.
 	staleEstimateAge = 2 * time.Second
 	// maxStalledPackets bounds the records of a silent path's probes to those whose ack could still arrive.
 	maxStalledPackets = int(OldPortLifetime / outageProbeInterval)
@@ -56,7 +55,7 @@ func (p *path) detectLosses(ackTime time.Duration) {
 	p.dropRecords(resolvedCount)
 }
 
-// ObserveLoss ignores the losses of an outage, of a dead edge and of MTU probes. An outage's losses can be
+// observeLoss ignores the losses of an outage, of a dead edge and of MTU probes. An outage's losses can be
 // detected after its end, since the first ack may only repeat the arrivals from before it.
 func (p *path) observeLoss(packet *sentPacket) {
 	outcome := estimate.OutcomeIgnored
@@ -129,7 +128,7 @@ func (s *Sender) reinjectSlowPackets(now media.Instant, slow *path) {
 // that at once. Without acks the sender also waits out the ack delay and a lost ack.
 func (s *Sender) findStallTime(p *path) media.Instant {
 	// Probes that trickle out of a long queue are each on schedule, but data behind them is not.
-	if p.HasBase && p.LastDeparture().Sub(p.LastSentAt) > maxQueueDelay+p.Jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
+	if p.HasBase && p.LastDeparture().Sub(p.LastSentAt) > codec.LiveDeadline+p.Jitter+p.predictionError && len(p.packetsInFlight()) > 0 {
 		return estimate.DistantPast
 	}
 	if p.oldestDeparture == media.Never {
@@ -138,10 +137,6 @@ func (s *Sender) findStallTime(p *path) media.Instant {
 	// The packets queued behind a loss burst expose it by arriving, with no need for a stall.
 	burstTime := min(p.busyUntil.Sub(p.oldestDeparture), p.PredictServiceTime(lossBurstSize))
 	overdueAt := p.oldestDeparture.Add(p.delay + p.Jitter + s.tuning.OverdueThreshold + burstTime + p.getLateAllowance())
-	if p.HasCrossTraffic {
-		// Another flow's burst can double the queue within one round trip.
-		overdueAt = overdueAt.Add(p.CrossDelay + s.tuning.Estimator.CrossQueueTarget)
-	}
 	if overdueAt <= s.clock.reportedUntil {
 		return overdueAt
 	}

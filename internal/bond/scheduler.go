@@ -1,10 +1,7 @@
 package bond
 
 import (
-	"time"
-
 	"example.com/fieldcam/internal/bond/codec"
-	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -37,9 +34,9 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	if p, symbol := s.scheduleParity(now); p != nil {
 		return s.buildParityPacket(now, p, buffer, symbol), true
 	}
-	if p, frame := s.scheduleBackfill(now); frame != nil {
+	if p, frame := s.scheduleBackground(now); frame != nil {
 		return s.buildDataPacket(now, p, buffer, frame, func() *outgoingFrame {
-			return s.findBackfillFrame(now, p)
+			return s.findBackgroundFrame(now, p)
 		}), true
 	}
 	for _, p := range s.paths {
@@ -54,17 +51,21 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 // queue. That path skips the bytes that the other paths will deliver sooner once they have room, so
 // a slow path takes only the tail of a long backlog and all bytes arrive nearly in order.
 func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
-	query = pendingQuery{credit: s.feedback.LiveCredit, capturedAfter: estimate.DistantPast}
-	if first := s.findLiveFrame(query); first == nil || s.isWaitingToFillPacket(now, first) {
+	query = pendingQuery{credit: s.feedback.LiveCredit}
+	first := s.findLiveFrame(query)
+	if first == nil && s.duplicateResend(now) {
+		first = s.findLiveFrame(query)
+	}
+	if first == nil || s.isWaitingToFillPacket(now, first) {
 		return nil, nil, query
 	}
-	earliestArrival, queueTarget := media.Never, s.selectQueueTarget(now)
+	earliestArrival := media.Never
 	var fullPaths codec.PathMask
 	for _, p := range s.paths {
 		if p.isStalled || s.isIneligibleForLive(p) {
 			continue
 		}
-		if sendTime := p.claimSendTime(now, s.liveClass(), queueTarget); sendTime == media.Never {
+		if sendTime := p.claimSendTime(now, s.liveClass(), p.selectLiveQueueTarget()); sendTime == media.Never {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id
@@ -78,28 +79,17 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 	}
 	for _, p := range s.paths {
 		if fullPaths.Contains(p.id) {
-			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty-p.costPenalty)), maxLiveQueueSize))
+			// A lossy path leaves no bytes to the others, since its repairs need the time.
+			query.skipBytes += int(min(p.forecastBytes(now, earliestArrival.Add(-p.lossPenalty-selected.lossPenalty-p.costPenalty)), maxLiveQueueSize))
 		}
-	}
-	if margin := s.computeSafetyMargin(selected); margin > 0 && fullPaths != 0 {
-		query.capturedAfter = min(max(now, selected.busyUntil).Add(selected.delay+margin-codec.LiveDeadline), now.Add(-minSkipAge))
 	}
 	return selected, s.findLiveFrame(query), query
 }
 
-// selectQueueTarget shortens the modem queues while a watched camera sends the backlog of a failover.
-// Its picture is old already, and the resend of a lost packet waits in the queue once more.
-func (s *Sender) selectQueueTarget(now media.Instant) time.Duration {
-	if now < s.catchUpUntil && s.feedback.IsWatched && now.Sub(s.findOldestLiveCapture()) > minSkipAge {
-		return s.tuning.CatchUpQueueTarget
-	}
-	return s.tuning.QueueTarget
-}
-
-// scheduleBackfill fills paths that live data leaves idle, up to a queue that barely delays the
+// scheduleBackground fills paths that live data leaves idle, up to a queue that barely delays the
 // next live frame.
-func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
-	if s.backfill.isEmpty() {
+func (s *Sender) scheduleBackground(now media.Instant) (*path, *outgoingFrame) {
+	if s.backfill.isEmpty() && s.findStandbyFrame() == nil {
 		return nil, nil
 	}
 	for _, p := range s.paths {
@@ -107,14 +97,25 @@ func (s *Sender) scheduleBackfill(now media.Instant) (*path, *outgoingFrame) {
 			continue
 		}
 		sendTime := p.backfillPacer.findSendTime()
-		if sendTime <= now || p.needsFollower(now) {
+		if sendTime <= now {
 			sendTime = p.claimSendTime(now, classBackfill, s.tuning.BackfillQueueTarget)
 		}
 		if sendTime > now {
 			s.lowerDeadline(sendTime)
-		} else if frame := s.findBackfillFrame(now, p); frame != nil {
+		} else if frame := s.findBackgroundFrame(now, p); frame != nil {
 			return p, frame
 		}
 	}
 	return nil, nil
+}
+
+// findBackgroundFrame returns the frame to send in the capacity of p that live data leaves idle, or nil.
+func (s *Sender) findBackgroundFrame(now media.Instant, p *path) *outgoingFrame {
+	if frame := s.findStandbyFrame(); frame != nil && !s.isIneligibleForLive(p) {
+		return frame
+	}
+	if s.isTooLossy(p) {
+		return nil
+	}
+	return s.findBackfillFrame(now, p)
 }

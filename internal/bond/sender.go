@@ -46,12 +46,13 @@ type Sender struct {
 	backfill         backfillQueue
 	bitrate          bitrateController
 	parity           parityEncoder
+	// hasStandby says that held low-rate frames are sent in idle capacity.
+	hasStandby bool
 	// isBacklogUrgent says that the recording outranks picture quality and other programs' traffic.
 	isBacklogUrgent bool
 
-	hasSession   bool
-	clock        sessionClock
-	catchUpUntil media.Instant
+	hasSession bool
+	clock      sessionClock
 	// feedback is the header of the newest ack.
 	feedback            codec.AckHeader
 	appliedOutcomeCount uint16

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond/codec"
-	"example.com/fieldcam/internal/bond/estimate"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -12,8 +11,6 @@ const (
 	// clockDriftDivisor bounds the drift between the two monotonic clocks to 500 ppm, which is the
 	// largest frequency correction that Linux applies.
 	clockDriftDivisor = 2000
-	// maxCatchUpDuration is how long after the start of a session a live backlog is attributed to a failover.
-	maxCatchUpDuration = time.Second
 )
 
 // Session is the result of a handshake.
@@ -35,10 +32,7 @@ type Session struct {
 // Packet numbers restart at zero. Each series resumes after ResumeAfter if the sender still has that
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
-	s.hasSession, s.catchUpUntil = true, estimate.DistantPast
-	if session.ResumeAfter != (media.SeriesSequences{}) {
-		s.catchUpUntil = now.Add(maxCatchUpDuration)
-	}
+	s.hasSession = true
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
 	s.feedback = codec.AckHeader{Demand: s.feedback.Demand, IsWatched: true, LiveCredit: codec.MaxCredit}
 	s.appliedOutcomeCount = 0

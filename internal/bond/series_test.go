@@ -77,7 +77,7 @@ func newShapedPair(t *testing.T) (p *testPair, kbps *int) {
 
 func TestLowRateReplacesMainVideoOnlyWhileCapacityIsShort(t *testing.T) {
 	p, kbps := newShapedPair(t)
-	assert.Zero(t, p.lastLive[media.SeriesLow])
+	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
 
 	*kbps = scarceKbps
 	p.streamTracks(4*time.Second, allTracks...)
@@ -90,7 +90,7 @@ func TestLowRateReplacesMainVideoOnlyWhileCapacityIsShort(t *testing.T) {
 	*kbps = ampleKbps
 	p.streamTracks(3*time.Second, allTracks...)
 	log = p.streamTracks(2*time.Second, allTracks...)
-	assert.Zero(t, log.countFrames(media.TrackLowVideo, true))
+	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
 	assert.Less(t, p.findLiveAge(media.SeriesMain), 200*time.Millisecond)
 
 	p.advanceUntilDurable(5 * time.Second)
@@ -152,11 +152,13 @@ func TestLowRateStandsInForAMainSourceThatStops(t *testing.T) {
 
 func TestLongLowRateGOPCausesNoFallbackOnAnAmpleLink(t *testing.T) {
 	p, _ := newShapedPair(t)
+	// An urgent backlog suspends the standby, so the GOP stays queued.
+	p.sender.SetSpoolUsage(p.now, 1, 0)
 	for range 500 {
 		p.submitTrack(media.TrackLowVideo, 2500, 0)
 		p.streamTracks(frameInterval, media.TrackVideo)
 	}
-	assert.Zero(t, p.lastLive[media.SeriesLow])
+	assert.Greater(t, p.findLiveAge(media.SeriesLow), 499*frameInterval)
 }
 
 func TestEventsStayLiveWhileTheOwnerShedsLoad(t *testing.T) {

@@ -11,10 +11,11 @@ import (
 type Tuning struct {
 	FallbackTuning `yaml:",inline"`
 	Estimator      estimate.Tuning `yaml:",inline"`
+	// PromotionDelay is the delay of the main video, plus the time to send the held low-rate frames, above which
+	// those older than PromotionAge get priority over it.
+	PromotionDelay, PromotionAge time.Duration
 	// QueueTarget is the modem queue delay up to which a path accepts live data.
 	QueueTarget time.Duration
-	// CatchUpQueueTarget replaces QueueTarget while a watched camera catches up after a failover.
-	CatchUpQueueTarget time.Duration
 	// BackfillQueueTarget is the modem queue delay up to which a path accepts backfill.
 	BackfillQueueTarget time.Duration
 	// CrossLoadPenalty is the share of the service time in flight that the scheduler adds to a path with cross traffic.
@@ -42,6 +43,8 @@ type Tuning struct {
 	ParityRatio float64
 	// AckDelay is how long the receiver may hold back an ack.
 	AckDelay time.Duration
+	// LossyAckDelay replaces AckDelay while a path is lossy, since its acks are lost too.
+	LossyAckDelay time.Duration
 	// UnwatchedAckDelay replaces AckDelay while the camera has no viewer.
 	UnwatchedAckDelay time.Duration
 	// CapacityProbeInterval is how long a path may be idle before duplicates measure its capacity.
@@ -65,8 +68,9 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		FallbackTuning:        newFallbackTuning(),
 		Estimator:             estimate.DefaultTuning(),
-		QueueTarget:           100 * time.Millisecond,
-		CatchUpQueueTarget:    40 * time.Millisecond,
+		PromotionDelay:        1050 * time.Millisecond,
+		PromotionAge:          450 * time.Millisecond,
+		QueueTarget:           60 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,
 		CrossLoadPenalty:      0.5,
 		BackfillLiveAge:       800 * time.Millisecond,
@@ -80,9 +84,10 @@ func DefaultTuning() Tuning {
 		ParityMargin:          200 * time.Millisecond,
 		ParityRatio:           0.2,
 		AckDelay:              30 * time.Millisecond,
+		LossyAckDelay:         14 * time.Millisecond,
 		UnwatchedAckDelay:     120 * time.Millisecond,
 		CapacityProbeInterval: time.Second,
-		LossPenalty:           600 * time.Millisecond,
+		LossPenalty:           400 * time.Millisecond,
 		DeadlineMargin:        50 * time.Millisecond,
 		SkipCapacityFactor:    0.85,
 		RepeatedSkipDiscount:  0.3,

@@ -5,7 +5,7 @@ import "time"
 // Limits on how far the newest picture of a viewer's preferred series is behind that of the other video series.
 const (
 	// maxMainLag is the lag at which the low rate replaces the main video.
-	maxMainLag = 500 * time.Millisecond
+	maxMainLag = maxMainAge
 	// maxLowLag is the lag at which the main video replaces the low rate. The low rate is sent first, so it is
 	// that late only if its source has failed, even at one picture a second.
 	maxLowLag = 1100 * time.Millisecond

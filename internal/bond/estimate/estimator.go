@@ -12,10 +12,6 @@ const (
 	// toleratedJitter is the jitter above which the rate averages over proportionally more samples.
 	toleratedJitter = 15 * time.Millisecond
 	maxJitter       = 400 * time.Millisecond
-	// maxCrossJitter replaces maxJitter with cross traffic, where CrossDelay follows most changes in delay.
-	maxCrossJitter = 100 * time.Millisecond
-	// maxTrainWindowScale limits that averaging for the rate within trains, which a varying queue does not disturb.
-	maxTrainWindowScale = 3
 	// MinIdleGap is the arrival gap before a probe which shows that it did not wait in the queue.
 	MinIdleGap = 10 * time.Millisecond
 	// baseProbeCount is the number of such probes after which the base delay may rise.
@@ -78,13 +74,6 @@ func NewEstimator(tuning *Tuning) Estimator {
 // PredictServiceTime returns how long the link takes to send size bytes.
 func (e *Estimator) PredictServiceTime(size int) time.Duration {
 	return time.Duration(float64(size) * float64(time.Second) / e.Rate)
-}
-
-// RestartRate replaces the estimate, and lets the next sample replace it in turn.
-func (e *Estimator) RestartRate(rate float64) {
-	e.Rate = rate
-	e.serviceRate.restart(rate)
-	e.TrainRate.restart(rate)
 }
 
 // LastDeparture returns when the newest sampled packet left the queue, or DistantPast.
@@ -164,9 +153,6 @@ func (e *Estimator) findBusyPeriod(origin media.Instant, packet *Packet, between
 func (e *Estimator) sampleJitter(origin media.Instant) {
 	difference := min(origin.Sub(e.lastProbeOrigin).Abs(), e.Jitter+initialJitter)
 	e.Jitter = min(e.Jitter+(3*difference+codec.TimeUnit-e.Jitter)/8, maxJitter)
-	if e.HasCrossTraffic {
-		e.Jitter = min(e.Jitter, maxCrossJitter)
-	}
 	e.lastProbeOrigin = origin
 }
 
@@ -184,10 +170,6 @@ func (e *Estimator) observeIdleProbe(origin media.Instant) {
 	}
 	if e.idleProbeCount++; e.idleProbeCount < baseProbeCount {
 		return
-	}
-	if e.SuspectsDelayStep() {
-		// The samples since the step mistook the extra delay for service time.
-		e.RestartRate(max(e.Rate, e.MeanRate))
 	}
 	e.DepartureOrigin, e.idleProbeCount = e.candidateOrigin, 0
 }
@@ -218,7 +200,7 @@ func (e *Estimator) sampleServiceTime(packet *Packet, departure media.Instant, b
 	isFollower := packet.SentAt.Sub(e.LastSentAt) < codec.TimeUnit
 	e.observeService(sample.duration, e.TrainRate.PredictDuration(size), departure.Sub(packet.SentAt), isFollower, e.tuning.CrossThreshold)
 	if isFollower {
-		e.TrainRate.addSample(sample, e.tuning, min(windowScale, maxTrainWindowScale))
+		e.TrainRate.addSample(sample, e.tuning, windowScale)
 	} else if packet.SentAt.Add(e.Jitter) > previousDeparture {
 		// Jitter does not cancel out for a packet that found the queue empty, which only bounds the rate.
 		predicted := e.serviceRate.PredictDuration(size)

@@ -33,7 +33,7 @@ type serviceSample struct {
 
 // rateFilter averages service samples.
 type rateFilter struct {
-	// mean is a slow average of current, from which current restarts after a step in delay.
+	// mean is a slow average of current.
 	current, mean float64
 	// sampledBytes and busySeconds are the decaying sums whose ratio is current.
 	sampledBytes, busySeconds float64
@@ -43,9 +43,6 @@ type rateFilter struct {
 func newRateFilter() rateFilter {
 	return rateFilter{current: InitialRate, mean: InitialRate, sampledAt: DistantPast}
 }
-
-// restart replaces the estimate, and lets the next sample replace it in turn.
-func (f *rateFilter) restart(rate float64) { f.current, f.sampledBytes, f.busySeconds = rate, 0, 0 }
 
 func (f *rateFilter) PredictDuration(size int) time.Duration {
 	return toDuration(float64(size) / f.current)

@@ -13,6 +13,8 @@ import (
 const (
 	// ackRepeatCount is the number of consecutive acks that report each arrival.
 	ackRepeatCount = 5
+	// An ack within minRepeatInterval of the last counted one does not count, so faster acks survive longer loss bursts.
+	minRepeatInterval = 30 * time.Millisecond
 	// maxLoggedGap is the longest run of missing packets that is reported one by one. The sender
 	// treats every packet before a block as lost.
 	maxLoggedGap = 128
@@ -26,7 +28,8 @@ type arrivalLog struct {
 	arrivals fifo.Queue[codec.Arrival]
 	first    int64
 	// reportedEnds holds the packet number at which each of the latest acks ended, newest first.
-	reportedEnds [ackRepeatCount]int64
+	reportedEnds   [ackRepeatCount]int64
+	countedAckTime int64
 	estimate.ReorderTracker
 	lastPacketAt    media.Instant
 	nextReplyNumber wire.PacketNumber
@@ -80,7 +83,10 @@ func (l *arrivalLog) appendBlock(buffer []byte, sizeLimit int, path wire.PathID,
 	block := codec.BlockHeader{Path: path, First: wire.PacketNumber(start)}
 	buffer, count := codec.AppendArrivalBlock(buffer, len(buffer)+sizeLimit, block, ackTime, l.arrivals.Items()[start-l.first:])
 
-	copy(l.reportedEnds[1:], l.reportedEnds[:])
+	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval {
+		copy(l.reportedEnds[1:], l.reportedEnds[:])
+		l.countedAckTime = ackTime
+	}
 	l.reportedEnds[0] = max(l.reportedEnds[0], start+int64(count))
 	if expiredCount := l.reportedEnds[ackRepeatCount-1] - l.first; expiredCount > 0 {
 		l.arrivals.DropFirst(int(expiredCount))

@@ -28,7 +28,8 @@ func TestLowRateKeepsTheViewLiveThroughCongestion(t *testing.T) {
 			assert.Equal(t, result.AudioFrameCount, result.AudioOnTimeCount)
 			assert.Greater(t, result.FullRateRatio(), 0.58)
 			assert.InDelta(t, 4, result.SwitchesPerMinute(), 0.5)
-			assert.Less(t, result.OverheadRatio(), 1.18)
+			// The low rate, sent throughout, is 0.17 of that.
+			assert.Less(t, result.OverheadRatio(), 1.28)
 		})
 	}
 }
