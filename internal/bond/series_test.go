@@ -89,7 +89,7 @@ func TestLowRateReplacesMainVideoOnlyWhileCapacityIsShort(t *testing.T) {
 
 	*kbps = ampleKbps
 	p.streamTracks(3*time.Second, allTracks...)
-	log = p.streamTracks(2*time.Second, allTracks...)
+	p.streamTracks(2*time.Second, allTracks...)
 	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
 	assert.Less(t, p.findLiveAge(media.SeriesMain), 200*time.Millisecond)
 

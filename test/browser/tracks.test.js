@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { readdir, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { createInterface } from "node:readline";
 import { after, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { launchBrowser, launchFirefox, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
@@ -26,26 +25,15 @@ const [browser, mainClip, lowClip] = await Promise.all([
 ]);
 after(() => Promise.all([browser.close(), cluster.stop(), uplink.close()]));
 
-/** Publishes each clip under its own URL. getClipTime returns the seconds that have been published. */
+/** Publishes each clip under its own URL. */
 function publishClips(t, name, clips, audioFlags) {
   const urls = clips.map((_, index) => `${relayUrl}/${name}-${index}`);
   const ffmpeg = spawn("ffmpeg", [
-    "-v", "error", "-progress", "pipe:1", "-stats_period", 0.05, ...clips.flatMap((clip) => ["-re", "-stream_loop", -1, "-i", clip]),
+    "-v", "error", ...clips.flatMap((clip) => ["-re", "-stream_loop", -1, "-i", clip]),
     ...urls.flatMap((url, index) => ["-map", index, ...audioFlags, ...RTSP_FLAGS, url]),
-  ], { stdio: ["ignore", "pipe", "inherit"] });
+  ], { stdio: ["ignore", "ignore", "inherit"] });
   t.after(() => ffmpeg.kill("SIGKILL"));
-  let clipTime = 0;
-  createInterface({ input: ffmpeg.stdout }).on("line", (line) => (clipTime = line.match(/^out_time_us=(\d+)/)?.[1] / 1e6 || clipTime));
-  return { urls, getClipTime: () => clipTime };
-}
-
-/**
- * After a sudden loss of capacity, a newer picture must wait for the low-rate GOP so far, and for a main keyframe that is
- * already in the link's queue. At 500 kbit/s, each can take a second. This holds at the clip times at which neither does.
- */
-function canSwitchInTime(clipTime) {
-  const [mainGopAge, lowGopAge] = [clipTime % 2, clipTime % 1.6];
-  return lowGopAge > 0.1 && lowGopAge < 0.3 && mainGopAge > 0.1 && mainGopAge < 1.5;
+  return urls;
 }
 
 async function listenToCamera(t, name, ...flags) {
@@ -86,7 +74,7 @@ function assertInStep(t, description, signals) {
 }
 
 test("picture and sound stay live on a narrow link, and every main frame is exported", async (t) => {
-  const { urls: [mainUrl, lowUrl], getClipTime } = publishClips(t, "aac", [mainClip, lowClip], ["-c:a", "aac", "-ar", 16_000, "-b:a", "32k"]);
+  const [mainUrl, lowUrl] = publishClips(t, "aac", [mainClip, lowClip], ["-c:a", "aac", "-ar", 16_000, "-b:a", "32k"]);
   // The clips are encoded already, so these sources have no delay.
   const flags = ["--source", mainUrl, "--low-source", lowUrl, "--source-delay", "0s"];
   const { cameraId, page, tile, takeSignals } = await listenToCamera(t, "Dashcam", ...flags);
@@ -94,7 +82,6 @@ test("picture and sound stay live on a narrow link, and every main frame is expo
   await tile.startRecording();
   assertInStep(t, "main video", await takeSignals(5));
 
-  await waitUntil("both GOPs allow a switch in time", () => canSwitchInTime(getClipTime()));
   const start = new Date();
   uplink.kbps = 500;
   const narrowPeriod = setTimeout(NARROW_DURATION_S * 1000);
@@ -137,7 +124,7 @@ test("picture and sound stay live on a narrow link, and every main frame is expo
 describe("with other cameras", () => {
   for (const [codec, sampleRate] of [["libopus", 48_000], ["pcm_mulaw", 8000], ["pcm_alaw", 8000]]) {
     test(`${codec} plays in step with the picture`, async (t) => {
-      const { urls: [url] } = publishClips(t, codec, [lowClip], ["-c:a", codec, "-ar", sampleRate]);
+      const [url] = publishClips(t, codec, [lowClip], ["-c:a", codec, "-ar", sampleRate]);
       const { cameraId, takeSignals } = await listenToCamera(t, codec, "--source", url);
       assertInStep(t, codec, await takeSignals(5));
       await exportAndPlay(t, cameraId, `start=${new Date(Date.now() - 3000).toISOString()}&end=${new Date().toISOString()}`);
@@ -145,7 +132,7 @@ describe("with other cameras", () => {
   }
 
   test("a slow decoder gets the low rate", async (t) => {
-    const { urls: [mainUrl, lowUrl] } = publishClips(t, "slow", [mainClip, lowClip], ["-an"]);
+    const [mainUrl, lowUrl] = publishClips(t, "slow", [mainClip, lowClip], ["-an"]);
     const { page, tile } = await listenToCamera(t, "Drone", "--source", mainUrl, "--low-source", lowUrl);
     await tile.locator.getByText("No sound").waitFor();
     await Promise.all(page.workers().map((worker) => worker.evaluate(() => {
