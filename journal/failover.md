@@ -141,3 +141,33 @@ cached keyframe.
 - A hint from a cut-off edge that starts the search. Its acks delay that by 100-150 ms, which makes partitions the
   slowest fault.
 - Listing a suspicion in the heartbeat of the same tick. Takeovers could start 50 ms sooner, and so could false ones.
+
+## The slowest feeds of the county
+
+`county-failover` cut to 9 s, with 4,000 cameras on 32 cores, gave a peak picture age of 450 / 1,274 ms (p50 / p99).
+By camera, for viewers who kept their node:
+
+| the hung node was the camera's | p50 | p90 | p99 | next session, p50 / p90 |
+| --- | --- | --- | --- | --- |
+| neither member | 353 | 550 | 897 | |
+| replica | 517 | 796 | 1,796 | 446 / 507 |
+| owner | 712 | 1,021 | 1,703 | 464 / 573 |
+
+Of the 16 slowest cameras, 14 had a new session by 650 ms and two needed none. Most peaked 1-3.5 s after the fault,
+and in ten the late frame had waited 370-1,130 ms in the agent before its first packet. They wait for their
+links, which must carry the outage's backlog while their capacity falls. `bondlab`, whose nodes cost no time, gives a p99
+of 1,279 ms for the scenario at half scale.
+
+In `bondlab`, with 1,200 watched body cameras, no change in the agent moved that tail by more than 90 ms:
+
+| change | p99 without, with, ms |
+| --- | --- |
+| 100 ms modem queues during the catch-up, instead of 40 | 1,349, 1,417 |
+| the bitrate target drains a backlog in 350 ms, instead of 700 | 1,349, 1,381 |
+| backfill only into an empty modem queue | 1,349, 1,349 |
+| a bitrate target of 80% of capacity, instead of 88% | 1,349, 1,303 |
+| a stall 60-100 ms sooner when all acks stop | 1,388, 1,391 |
+| that, and no timer slack for a stalled path's probes | 1,388, 1,339 |
+| the lowest bitrate target as soon as all acks stop | 1,388, 1,427 |
+
+Skipping to a new keyframe at an age of 1 s would cut the peak, but would lose frames that now arrive on time.

@@ -15,3 +15,22 @@ owner replies. No edge relays a query, so the edges need no state and the reply 
 - The reply is not authenticated. It only starts the existing trial, in which an acked probe moves the path.
 - The search repeats every 10 s instead of reacting to rebinds, since the agent cannot see a NAT change its port.
 - Watched cameras move too. The earlier trial spared them because the owner's address might be unreachable.
+
+## Measurements
+
+[extents.md](extents.md) has the gain in CPU: 170 µs per camera-second on 3 nodes, and 2 ms of median delay. We had
+expected the 490. Extents had already removed some of the same wake-ups.
+
+All paths of a camera now fail with its owner, and must find another port before they can hear a Reset. In exchange, a
+failed node no longer carries paths of other cameras. `bondlab`, with 1,200 watched body cameras whose owner hangs:
+
+| paths land | peak picture age, p50 / p99, ms |
+| --- | --- |
+| on any of 8 nodes | 645 / 1,418 |
+| all on the owner | 656 / 1,388 |
+
+With 4,000 cameras on real nodes, the next session began 464 / 573 ms (p50 / p90) after the owner hung, and 446 / 507 ms
+after the replica did, which needs no new port.
+
+The cost is source ports: about one per node for each path and session. Each stays open for 20 s on the agent, and for
+as long as the carrier's NAT and the balancer keep a flow.
