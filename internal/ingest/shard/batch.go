@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
 )
 
 // A camera gets less than one datagram per poll, so its state has always left the CPU cache. The datagrams of
@@ -52,14 +51,9 @@ func (s *Shard) advanceBatch() (isFinished bool) {
 	if !b.isRunning {
 		return false
 	}
-	step := b.order[b.handledCount:min(b.handledCount+maxBatchStep, len(b.order))]
-	for _, key := range step {
-		wire.Prefetch(b.datagrams[uint32(key)].data)
+	for end := min(b.handledCount+maxBatchStep, len(b.order)); b.handledCount < end; b.handledCount++ {
+		s.handleDatagram(&b.datagrams[uint32(b.order[b.handledCount])], true)
 	}
-	for _, key := range step {
-		s.handleDatagram(&b.datagrams[uint32(key)], true)
-	}
-	b.handledCount += len(step)
 	if b.handledCount < len(b.order) {
 		return false
 	}

@@ -13,7 +13,6 @@ import (
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/link"
-	"example.com/fieldcam/internal/wire"
 )
 
 // Each path index stands for one carrier, and has its own /12 of source addresses, from 127.16.0.0 on.
@@ -21,6 +20,8 @@ const (
 	sourceAddressCount = 1 << 20
 	firstSourceAddress = 127<<24 | sourceAddressCount
 )
+
+const cacheLineSize = 64
 
 // sourceAddress is the IPv4 address of a camera's end of a path.
 type sourceAddress [4]byte
@@ -54,6 +55,7 @@ type loop struct {
 
 	modems       map[sourceAddress]*modem
 	addressCount int
+	prefetchSum  byte // Keeps the compiler from removing the loads.
 
 	uplink      timingWheel[uplinkPacket]
 	wakeups     timingWheel[*vehicle]
@@ -162,9 +164,14 @@ func (l *loop) receiveFromNodes(tick media.Instant) {
 func (l *loop) sendToNodes(tick media.Instant) error {
 	l.duePackets = l.uplink.expire(tick, l.duePackets[:0])
 	l.duePackets = slices.DeleteFunc(l.duePackets, func(p uplinkPacket) bool { return !l.passBottlenecks(tick, p) })
+	// The packets left the CPU cache during their delay. Loading them in one pass overlaps the misses.
+	var sum byte
 	for _, p := range l.duePackets {
-		wire.Prefetch(p.data[:p.size]) // It left the CPU cache during its delay.
+		for offset := 0; offset < p.size; offset += cacheLineSize {
+			sum += p.data[offset]
+		}
 	}
+	l.prefetchSum = sum
 	for _, p := range l.duePackets {
 		for range p.copies {
 			l.network.Send(&p.route, p.data[:p.size])
