@@ -154,7 +154,7 @@ By camera, for viewers who kept their node:
 | owner | 712 | 1,021 | 1,703 | 464 / 573 |
 
 Of the 16 slowest cameras, 14 had a new session by 650 ms and two needed none. Most peaked 1-3.5 s after the fault,
-and in ten the late frame had waited 370-1,130 ms in the agent before its first packet. They wait for their
+and in eleven the late frame had waited 370-1,130 ms in the agent before its first packet. They wait for their
 links, which must carry the outage's backlog while their capacity falls. `bondlab`, whose nodes cost no time, gives a p99
 of 1,279 ms for the scenario at half scale.
 
