@@ -46,6 +46,7 @@ type stream struct {
 	lingerUntil          media.Instant
 	cursors              []*cursor
 	downstreams          []downstream
+	meter                feedMeter
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
 }
@@ -110,6 +111,7 @@ func (s *stream) appendEntry(added entry) {
 		return
 	}
 	cached.appendEntry(added)
+	s.meter.observeEntry(&added)
 	s.hub.cachedBytes.Add(added.size())
 	s.serveDownstreams()
 	s.trimCache(added.arrivedAt, cached)

@@ -28,6 +28,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/shortage"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -56,6 +57,7 @@ type node struct {
 	hub       *fanout.Hub
 	ownership *ownership.Service
 	ingest    *ingest.Service
+	shortage  *shortage.Service
 	directory *ingest.Directory
 	events    ingest.EventRecorder
 	fleet     *fleet.Registry
@@ -85,7 +87,7 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	builders := []func() error{
-		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildCellSharing,
+		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildShortage,
 		n.buildRecording, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {

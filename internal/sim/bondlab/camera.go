@@ -117,7 +117,6 @@ func (c *camera) runUntil(end media.Instant) error {
 				hasInput = true
 			}
 		})
-		c.network.cluster.limitRates(c.now)
 		c.owner.poll()
 		if c.now >= c.getNextCapture() {
 			c.captureFrame()

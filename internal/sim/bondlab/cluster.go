@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/bond/receiver"
-	"example.com/fieldcam/internal/cellshare"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/controller"
+	"example.com/fieldcam/internal/sim/link"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/scenario"
 )
@@ -32,9 +33,9 @@ type cluster struct {
 	faults                   []nodeFault
 	hostPause, pauseInterval time.Duration
 	cameras                  []*camera
-	controller               *cellshare.Controller
+	controllers              []*controller.Controller
+	site                     site
 	spoolBytes               int64
-	nextRateLimits           media.Instant
 }
 
 func newCluster(schedule *plan.Plan) (*cluster, error) {
@@ -44,8 +45,9 @@ func newCluster(schedule *plan.Plan) (*cluster, error) {
 			return nil, fmt.Errorf("scenario %q: event type %q is not modeled in virtual time", spec.Name, event.Type)
 		}
 	}
-	c := &cluster{controller: cellshare.NewController()}
-	for range spec.Nodes {
+	c := &cluster{site: site{link: link.NewSite(spec)}}
+	for node := range spec.Nodes {
+		c.controllers = append(c.controllers, controller.New(0, toNodeID(node)))
 		c.budgets = append(c.budgets, receiver.NewBudget(int64(cmp.Or(spec.ReorderBudgetMiB, defaultBudgetMiB))<<20))
 	}
 	for _, action := range schedule.Actions {

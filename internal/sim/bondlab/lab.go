@@ -32,6 +32,8 @@ type Options struct {
 	UnmeteredPaths []int
 	// SpoolBytes is the spool size that the senders are told, or zero for 16 GiB. No frame is lost beyond it.
 	SpoolBytes int64
+	// DisablesLimits runs no shortage controller, as a baseline for its effects.
+	DisablesLimits bool
 	// OnSample gets the state of each camera every 100 ms of the measured time.
 	OnSample func(Sample)
 }
@@ -46,17 +48,21 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	}
 	cluster.hostPause, cluster.pauseInterval = options.HostPause, options.PauseInterval
 	cluster.spoolBytes = cmp.Or(options.SpoolBytes, 16<<30)
+	if options.DisablesLimits {
+		cluster.controllers = nil
+	}
 	cameras := make([]*camera, len(schedule.Cameras))
 	for index := range cameras {
 		cameras[index] = newCamera(schedule, index, cluster, options.Tuning, result)
 	}
 	groups := connectCameras(schedule, cameras, options)
-	if err := runSteps(schedule, cameras, groups, options.OnSample); err != nil {
+	if err := runSteps(schedule, cluster, groups, options.OnSample); err != nil {
 		return fmt.Errorf("seed %d, %w", spec.Seed, err)
 	}
 	for _, group := range groups {
 		group.addTotals(schedule, &result.LinkResult)
 	}
+	cluster.site.addTotals(&result.SiteUsage)
 	for _, c := range cameras {
 		c.addTotals()
 	}
@@ -66,10 +72,15 @@ func Run(spec *scenario.Scenario, options Options, result *Result) error {
 	return nil
 }
 
-func runSteps(schedule *plan.Plan, cameras []*camera, groups []*linkGroup, onSample func(Sample)) error {
+func runSteps(schedule *plan.Plan, cluster *cluster, groups []*linkGroup, onSample func(Sample)) error {
+	cameras := cluster.cameras
 	isRunning := func(c *camera) bool { return !c.isDrained() }
 	for now := media.Instant(0); now < schedule.DrainEnd && slices.ContainsFunc(cameras, isRunning); {
+		if err := cluster.updateControllers(now); err != nil {
+			return err
+		}
 		now = now.Add(stepDuration)
+		cluster.site.passDatagrams(now)
 		for _, group := range groups {
 			if err := group.runUntil(now); err != nil {
 				return err

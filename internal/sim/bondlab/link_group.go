@@ -27,6 +27,10 @@ type CrossTraffic struct {
 type LinkResult struct {
 	// CellUtilizations has one entry for each cell of each run.
 	CellUtilizations []float64
+	// SiteUsage covers the site_limit events.
+	SiteUsage link.Usage
+	// LimitedSeconds is the time that cameras had a rate limit, summed over cameras.
+	LimitedSeconds float64
 	// UploadedBytes is what the TCP uploads delivered in UploadSeconds, both summed over uploads.
 	UploadedBytes int
 	UploadSeconds float64

@@ -38,7 +38,8 @@ type datagram struct {
 	address   address
 	arrivesAt media.Instant
 	// order keeps datagrams with the same arrival time in the order of their sending.
-	order int
+	order   int
+	network *network
 }
 
 type modem struct {
@@ -106,10 +107,7 @@ func (n *network) send(now media.Instant, message datagram) (linkSize int) {
 	clone := n.cloneDatagram(&message)
 	if path := n.modems[message.Path].link; message.kind.isUplink() {
 		clone.address = n.getAddress(now, message.Path, message.address.port)
-		path.EnqueueUplink(now, size, func(transit link.Transit) {
-			transit.Arrival = n.cluster.findReadTime(transit.Arrival, clone.address.edge)
-			n.scheduleArrival(clone, transit)
-		})
+		path.EnqueueUplink(now, size, func(transit link.Transit) { n.scheduleArrival(clone, transit) })
 	} else {
 		n.scheduleArrival(clone, path.SendDownlink(n.modems[message.Path].passDownlinkQueue(now), size))
 	}
@@ -141,8 +139,20 @@ func (n *network) scheduleArrival(message *datagram, transit link.Transit) {
 		}
 		n.sentCount++
 		message.arrivesAt, message.order = transit.Arrival, n.sentCount
-		heap.Push(&n.inTransit, message)
+		if site := &n.cluster.site; message.kind.isUplink() && len(site.link) > 0 {
+			message.network = n
+			heap.Push(&site.arriving, message)
+		} else {
+			n.scheduleRead(message)
+		}
 	}
+}
+
+func (n *network) scheduleRead(message *datagram) {
+	if message.kind.isUplink() {
+		message.arrivesAt = n.cluster.findReadTime(message.arrivesAt, message.address.edge)
+	}
+	heap.Push(&n.inTransit, message)
 }
 
 func (n *network) getNextArrival() media.Instant {

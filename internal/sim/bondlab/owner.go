@@ -17,12 +17,12 @@ const (
 
 // owner is the cluster's side of one camera, across epochs.
 type owner struct {
-	camera    *camera
-	receiver  *receiver.Receiver
-	session   int
-	status    wire.AgentStatus
-	epochEnd  media.Instant
-	addresses [wire.MaxPaths]address
+	camera        *camera
+	receiver      *receiver.Receiver
+	session, node int
+	status        wire.AgentStatus
+	epochEnd      media.Instant
+	addresses     [wire.MaxPaths]address
 
 	uncommitted, stored media.SequenceSet
 	nextCommit          media.Instant
@@ -59,7 +59,7 @@ func (o *owner) startSession(session int) {
 		o.receiver.Close()
 	}
 	node := c.network.cluster.drawNode(c.now, 0, c.network.random)
-	o.session, o.epochEnd = session, c.network.cluster.findEpochEnd(c.now, node)
+	o.session, o.node, o.epochEnd = session, node, c.network.cluster.findEpochEnd(c.now, node)
 	o.receiver = receiver.New(c.now+ownerClockOffset, receiver.Config{
 		Budget:      c.network.cluster.budgets[node],
 		ResumeAfter: c.viewer.lastLive,

@@ -3,7 +3,6 @@ package bondlab
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -23,6 +22,7 @@ type viewer struct {
 	lastCapture media.Instant
 	// liveSequences is in order of arrival.
 	liveSequences []media.Sequence
+	delay         media.DelayMeter
 }
 
 // listFeeds returns a camera's subscriptions. Those that open in the warm-up count as open from its start.
@@ -41,8 +41,17 @@ func listFeeds(schedule *plan.Plan, cameraIndex int) (feeds []plan.Interval) {
 	return feeds
 }
 
+func (v *viewer) countFeeds(now media.Instant) (count int) {
+	for _, feed := range v.feeds {
+		if feed.Contains(now) {
+			count++
+		}
+	}
+	return count
+}
+
 func (v *viewer) findDemand(now media.Instant) media.Demand {
-	if slices.ContainsFunc(v.feeds, func(feed plan.Interval) bool { return feed.Contains(now) }) {
+	if v.countFeeds(now) > 0 {
 		return media.DemandWatched | media.DemandEitherRate
 	}
 	return 0
@@ -66,6 +75,7 @@ func (v *viewer) observeDelivery(delivery *media.Delivery) error {
 	v.lastLive.Advance(sequence)
 	v.liveSequences = append(v.liveSequences, sequence)
 	if frame.Track.IsVideo() {
+		v.delay.ObserveAge(frame.liveAt.Sub(delivery.EarliestCapture))
 		v.lastCapture = max(v.lastCapture, frame.CaptureTime)
 	}
 	return nil

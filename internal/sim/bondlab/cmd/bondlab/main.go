@@ -28,6 +28,7 @@ type options struct {
 	seedCount, firstSeed     int
 	plotCamera               int
 	hostPause, pauseInterval time.Duration
+	disablesLimits           bool
 	scale                    float64
 	tunings                  []string
 	sweepPattern             *regexp.Regexp
@@ -48,6 +49,7 @@ func main() {
 	flag.Float64Var(&config.scale, "scale", 1, "factor for every count")
 	flag.DurationVar(&config.hostPause, "host-pause", 0, "how long every node freezes, once per -pause-interval")
 	flag.DurationVar(&config.pauseInterval, "pause-interval", 10*time.Second, "period of -host-pause")
+	flag.BoolVar(&config.disablesLimits, "no-limits", false, "run no shortage controller")
 	flag.Func("tuning", "changes to bond.Tuning for one row, as ackdelay=10ms,flappenalty=0; repeatable", func(value string) error {
 		config.tunings = append(config.tunings, value)
 		return nil
@@ -131,10 +133,11 @@ func (r *row) runSeeds(config options) error {
 		return fmt.Errorf("parse tuning %q: %w", r.override, err)
 	}
 	labOptions := bondlab.Options{
-		Tuning:        &tuning,
-		HostPause:     config.hostPause,
-		PauseInterval: config.pauseInterval,
-		CrossTraffic:  r.traffic,
+		Tuning:         &tuning,
+		HostPause:      config.hostPause,
+		PauseInterval:  config.pauseInterval,
+		CrossTraffic:   r.traffic,
+		DisablesLimits: config.disablesLimits,
 	}
 	for index := range config.seedCount {
 		spec := *r.spec

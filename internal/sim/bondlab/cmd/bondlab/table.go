@@ -53,6 +53,8 @@ func listCells(r *bondlab.Result) []cell {
 		{"kbps", fmt.Sprintf("%.0f", r.OnTimeKbps())},
 		{"bytes", fmt.Sprintf("%.3f", r.OverheadRatio())},
 		{"cell_use", fmt.Sprintf("%.3f", r.MinCellUtilization())},
+		{"site_use", fmt.Sprintf("%.3f", r.SiteUsage.Utilization())},
+		{"limited", fmt.Sprintf("%.3f", r.LimitedSeconds/r.CameraSeconds)},
 		{"tcp", fmt.Sprintf("%.0f", r.UploadKbps())},
 		{"ack_p50/p99", formatPercentiles(&r.AckDelay, 50, 99)},
 		{"group_ack_p99", strings.Join(groupAckDelays, ",")},

@@ -1,10 +1,10 @@
-package cellshare
+package controller
 
 import "example.com/fieldcam/internal/media"
 
 // member is a camera of a zone that has been watched, or has lacked capacity.
 type member struct {
-	Report
+	cellReport
 	joinedAt media.Instant
 	// baseline is the capacity before limits had an effect, and ceiling the highest since the last trial.
 	baseline, ceiling float64
@@ -13,11 +13,11 @@ type member struct {
 	hasLackedCapacity bool
 }
 
-func (m *member) update(now media.Instant, report Report) {
-	m.Report = report
+func (m *member) update(now media.Instant, report cellReport) {
+	m.cellReport = report
 	m.hasLackedCapacity = m.hasLackedCapacity || report.lacksCapacity
 	m.ceiling = max(m.ceiling, m.capacity())
-	if now.Sub(m.joinedAt) < reportDelay-Interval {
+	if now.Sub(m.joinedAt) < reportDelay-cellInterval {
 		m.baseline = m.capacity()
 	}
 }

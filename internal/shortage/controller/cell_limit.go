@@ -1,4 +1,4 @@
-package cellshare
+package controller
 
 import "example.com/fieldcam/internal/bond"
 

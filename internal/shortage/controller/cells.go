@@ -1,6 +1,7 @@
-package cellshare
+package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,10 +11,10 @@ import (
 )
 
 const (
-	// Interval is the time between two calls of Controller.Update. Agents send their status as often.
-	Interval = time.Second
-	// LimitDuration is how long a sender keeps a limit. It covers three lost renewals.
-	LimitDuration = 4*Interval + Interval/2
+	// cellInterval is the time between two calls of cells.updateLimits. Agents send their status as often.
+	cellInterval = time.Second
+	// cellReportLifetime keeps a camera in its zone through one lost message or a change of owner.
+	cellReportLifetime = 2*cellInterval + cellInterval/2
 
 	// zoneRadius is the distance in meters within which cameras may share a cell.
 	zoneRadius    = 1500
@@ -30,28 +31,26 @@ type backoff struct {
 	capacityKbps float64
 }
 
-// Controller decides the rate limits. The zero value is not usable.
-type Controller struct {
+type datedReport struct {
+	cellReport
+	addedAt media.Instant
+}
+
+// cells finds and limits the scopes of KindCell. A cell queues each modem separately, and a sender keeps its own
+// queue short, so a crowded cell shows in the senders' capacity estimates and not as a common delay.
+type cells struct {
 	reports  map[media.CameraID]datedReport
 	zones    []*zone
 	backoffs map[media.CameraID]backoff
 	limits   map[media.CameraID]wire.RateLimit
 }
 
-// NewController returns a controller that limits no camera.
-func NewController() *Controller {
-	return &Controller{reports: map[media.CameraID]datedReport{}, backoffs: map[media.CameraID]backoff{}}
+func newCells() *cells {
+	return &cells{reports: map[media.CameraID]datedReport{}, backoffs: map[media.CameraID]backoff{}}
 }
 
-// Update returns the limits to send now, which the caller must not modify. A zero limit lifts the previous one.
-func (c *Controller) Update(now media.Instant) map[media.CameraID]wire.RateLimit {
-	limits := map[media.CameraID]wire.RateLimit{}
-	for camera, previous := range c.limits {
-		if previous.Kbps > 0 {
-			limits[camera] = wire.RateLimit{}
-		}
-	}
-	c.limits = limits
+func (c *cells) updateLimits(now media.Instant) {
+	c.limits = map[media.CameraID]wire.RateLimit{}
 	maps.DeleteFunc(c.backoffs, func(_ media.CameraID, b backoff) bool { return now > b.until.Add(maxBackoff) })
 
 	unassigned := c.listCurrentReports(now)
@@ -64,13 +63,12 @@ func (c *Controller) Update(now media.Instant) map[media.CameraID]wire.RateLimit
 			}
 		}
 	}
-	return limits
 }
 
 // updateZone removes the cameras of z from unassigned, and reports whether z goes on.
-func (c *Controller) updateZone(now media.Instant, z *zone, unassigned *[]Report) bool {
-	var nearby []Report
-	*unassigned = slices.DeleteFunc(*unassigned, func(report Report) bool {
+func (c *cells) updateZone(now media.Instant, z *zone, unassigned *[]cellReport) bool {
+	var nearby []cellReport
+	*unassigned = slices.DeleteFunc(*unassigned, func(report cellReport) bool {
 		isInside := report.isNear(z.center)
 		if isInside {
 			nearby = append(nearby, report)
@@ -80,7 +78,7 @@ func (c *Controller) updateZone(now media.Instant, z *zone, unassigned *[]Report
 	if z.update(now, nearby) {
 		urgentKbps := max(z.limit.kbps, z.computeEqualShare())
 		for _, m := range z.listMembers((*member).isLimited) {
-			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limit.kbps), UrgentKbps: uint32(urgentKbps), Duration: LimitDuration}
+			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limit.kbps), UrgentKbps: uint32(urgentKbps)}
 		}
 		return true
 	}
@@ -91,14 +89,14 @@ func (c *Controller) updateZone(now media.Instant, z *zone, unassigned *[]Report
 	return false
 }
 
-func (c *Controller) isBackingOff(now media.Instant, report Report) bool {
+func (c *cells) isBackingOff(now media.Instant, report cellReport) bool {
 	b, exists := c.backoffs[report.Camera]
 	return exists && now < b.until && report.capacity() > b.capacityKbps/2
 }
 
 // allowsTrial reports whether watched is a watched camera outside any zone that lacks capacity, and most of the
 // cameras that a trial around it would limit are not backing off.
-func (c *Controller) allowsTrial(now media.Instant, watched Report, unassigned []Report) bool {
+func (c *cells) allowsTrial(now media.Instant, watched cellReport, unassigned []cellReport) bool {
 	if !watched.IsWatched || !watched.lacksCapacity || c.isBackingOff(now, watched) ||
 		slices.ContainsFunc(c.zones, func(z *zone) bool { return watched.isNear(z.center) }) {
 		return false
@@ -114,4 +112,24 @@ func (c *Controller) allowsTrial(now media.Instant, watched Report, unassigned [
 		}
 	}
 	return balance > 0
+}
+
+// addReports replaces the earlier reports of the same cameras, whichever node they came from.
+func (c *cells) addReports(now media.Instant, reports []cellReport) {
+	for _, report := range reports {
+		previous := c.reports[report.Camera]
+		report.lacksCapacity = report.isBelowCaptureRate() && (previous.isBelowCaptureRate() || report.CapacityKbps < report.CaptureKbps/2)
+		c.reports[report.Camera] = datedReport{report, now}
+	}
+}
+
+// listCurrentReports sorts by camera, so that all nodes form the same zones.
+func (c *cells) listCurrentReports(now media.Instant) []cellReport {
+	maps.DeleteFunc(c.reports, func(_ media.CameraID, r datedReport) bool { return now.Sub(r.addedAt) > cellReportLifetime })
+	reports := make([]cellReport, 0, len(c.reports))
+	for _, r := range c.reports {
+		reports = append(reports, r.cellReport)
+	}
+	slices.SortFunc(reports, func(a, b cellReport) int { return cmp.Compare(a.Camera, b.Camera) })
+	return reports
 }

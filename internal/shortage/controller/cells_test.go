@@ -1,4 +1,4 @@
-package cellshare
+package controller
 
 import (
 	"math"
@@ -19,7 +19,7 @@ const (
 )
 
 type modelCamera struct {
-	Report
+	cellReport
 	modemKbps float64
 	isInCell  bool
 }
@@ -27,7 +27,7 @@ type modelCamera struct {
 // cellModel is a fluid model of one max-min fair cell, with cameras that always have a backlog.
 type cellModel struct {
 	now        media.Instant
-	controller *Controller
+	controller *cells
 	cellKbps   float64
 	cameras    []*modelCamera
 	limits     map[media.CameraID]wire.RateLimit
@@ -35,10 +35,10 @@ type cellModel struct {
 
 // newCellModel returns cameraCount cameras in a cell of 10 Mbit/s. The first two are watched.
 func newCellModel() *cellModel {
-	m := &cellModel{controller: NewController(), cellKbps: 10_000}
+	m := &cellModel{controller: newCells(), cellKbps: 10_000}
 	for index := range cameraCount {
-		report := Report{Camera: media.CameraID(index), IsWatched: index < 2, HasBacklog: true, CaptureKbps: captureKbps}
-		m.cameras = append(m.cameras, &modelCamera{Report: report, modemKbps: 4000, isInCell: true})
+		report := cellReport{Camera: media.CameraID(index), IsWatched: index < 2, HasBacklog: true, CaptureKbps: captureKbps}
+		m.cameras = append(m.cameras, &modelCamera{cellReport: report, modemKbps: 4000, isInCell: true})
 	}
 	return m
 }
@@ -71,14 +71,15 @@ func (m *cellModel) computeCapacity(camera *modelCamera) float64 {
 // run returns the share of duration for which each camera was limited.
 func (m *cellModel) run(duration time.Duration) (limitedShares []float64) {
 	limitedShares = make([]float64, len(m.cameras))
-	for range duration / Interval {
-		m.now = m.now.Add(Interval)
-		limits := m.controller.Update(m.now)
+	for range duration / cellInterval {
+		m.now = m.now.Add(cellInterval)
+		m.controller.updateLimits(m.now)
+		limits := m.controller.limits
 		for index, camera := range m.cameras {
 			camera.CapacityKbps = uint32(m.computeCapacity(camera))
-			m.controller.AddReports(m.now, []Report{camera.Report})
+			m.controller.addReports(m.now, []cellReport{camera.cellReport})
 			if limits[camera.Camera].Kbps > 0 {
-				limitedShares[index] += float64(Interval) / float64(duration)
+				limitedShares[index] += float64(cellInterval) / float64(duration)
 			}
 		}
 		m.limits = limits
@@ -90,7 +91,7 @@ func TestLimitSettlesNearWhatTheWatchedCamerasLeave(t *testing.T) {
 	m := newCellModel()
 	m.run(30 * time.Second)
 	for range 300 {
-		m.run(Interval)
+		m.run(cellInterval)
 		require.Greater(t, m.cameras[0].CapacityKbps, uint32(captureKbps*2/3))
 		require.Greater(t, m.limits[2].Kbps, uint32(100))
 		require.Zero(t, m.limits[0])
@@ -104,7 +105,7 @@ func TestOnlyNeighborsThatHelpAreLimited(t *testing.T) {
 	}{
 		"two kilometers away":         {func(c *modelCamera) { c.Longitude = 0.018 }, 0},
 		"on a carrier with capacity":  {func(c *modelCamera) { c.isInCell = false }, 0},
-		"on a weak link of their own": {func(c *modelCamera) { *c = modelCamera{Report: c.Report, modemKbps: 800} }, 0.1},
+		"on a weak link of their own": {func(c *modelCamera) { *c = modelCamera{cellReport: c.cellReport, modemKbps: 800} }, 0.1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newCellModel()
@@ -121,12 +122,12 @@ func TestTrialsBecomeRareWhenTheyDoNotHelp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newCellModel()
 			for _, camera := range m.cameras[:outsideCount] {
-				*camera = modelCamera{Report: camera.Report, modemKbps: 1000}
+				*camera = modelCamera{cellReport: camera.cellReport, modemKbps: 1000}
 			}
 			assert.Less(t, slices.Max(m.run(time.Hour)), 0.02)
 
 			for _, camera := range m.cameras {
-				*camera = modelCamera{Report: camera.Report, modemKbps: 4000, isInCell: true}
+				*camera = modelCamera{cellReport: camera.cellReport, modemKbps: 4000, isInCell: true}
 			}
 			assert.Greater(t, m.run(30 * time.Second)[2], 0.9, "a cell that becomes crowded ends the backoff")
 		})
@@ -163,7 +164,7 @@ func TestZoneOutlastsAChangeOfWatchedCameras(t *testing.T) {
 		camera.IsWatched = index == 5
 	}
 	for range 5 {
-		m.run(Interval)
+		m.run(cellInterval)
 		assert.Greater(t, m.cameras[5].CapacityKbps, uint32(captureKbps))
 	}
 	assert.Zero(t, m.limits[5])
@@ -179,7 +180,7 @@ func TestCameraOnAnotherCarrierIsNotLimitedAfterItWasWatched(t *testing.T) {
 }
 
 func TestPassingDipOnAnotherCarrierCausesNoLastingLimit(t *testing.T) {
-	for dipDuration, timeout := range map[time.Duration]time.Duration{Interval: 0, 5 * Interval: time.Minute} {
+	for dipDuration, timeout := range map[time.Duration]time.Duration{cellInterval: 0, 5 * cellInterval: time.Minute} {
 		m := newCellModel()
 		m.cameras[5].isInCell = false
 		m.run(20 * time.Second)
@@ -200,31 +201,11 @@ func TestCamerasThatCannotTakePartAreNotReported(t *testing.T) {
 		"capacity far in excess": func(s *wire.AgentStatus) { s.CapacityKbps = 5000 },
 	} {
 		status := wire.AgentStatus{CaptureKbps: captureKbps, CapacityKbps: 500, Fix: &wire.Fix{Position: media.Position{}.Append(nil)}}
-		_, wasReported := NewReport(0, 1, &status, 0)
+		_, wasReported := newCellReport(0, 1, &status, 0)
 		change(&status)
-		_, isReported := NewReport(0, 1, &status, 0)
+		_, isReported := newCellReport(0, 1, &status, 0)
 		assert.True(t, wasReported && !isReported, name)
 	}
-}
-
-func FuzzReports(f *testing.F) {
-	seed, err := EncodeReports([]Report{
-		{Camera: 1, IsWatched: true, HasBacklog: true, CaptureKbps: captureKbps},
-		{Camera: 2, HasBacklog: true, CaptureKbps: captureKbps, CapacityKbps: 500},
-	})
-	require.NoError(f, err)
-	f.Add(seed, seed)
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		controller := NewController()
-		for index, message := range [][]byte{first, first, second, second, second, second, second, first} {
-			now := media.Instant(time.Duration(index) * Interval)
-			reports, _ := ParseReports(message)
-			controller.AddReports(now, reports)
-			for _, limit := range controller.Update(now) {
-				require.True(t, limit == wire.RateLimit{} || limit.Kbps >= minLimitKbps, "limit %v", limit)
-			}
-		}
-	})
 }
 
 func TestUrgentLimitIsAnEqualShareOfWhatWatchedLowRateVideoLeaves(t *testing.T) {

@@ -1,4 +1,4 @@
-package cellshare
+package controller
 
 import (
 	"cmp"
@@ -11,9 +11,9 @@ import (
 
 const (
 	// reportDelay is the least time that a limit takes to show in the reports.
-	reportDelay = 2*Interval + Interval/2
+	reportDelay = 2*cellInterval + cellInterval/2
 	// trialTimeout is how long the lowest limit may take to drain the modem queues of a cell.
-	trialTimeout = reportDelay + 3*Interval
+	trialTimeout = reportDelay + 3*cellInterval
 	// evidenceTimeout ends a zone whose total gain stays below clearGain, and so may be due to chance. If the
 	// cell is crowded after all, a new trial follows at once.
 	evidenceTimeout = 30 * time.Second
@@ -40,6 +40,7 @@ const (
 // another trial.
 type zone struct {
 	center        media.Position
+	startedAt     media.Instant
 	members       []*member
 	limit         limit
 	totalCapacity float64
@@ -52,7 +53,7 @@ type zone struct {
 }
 
 func newZone(now media.Instant, center media.Position) *zone {
-	return &zone{center: center, limit: limit{kbps: minLimitKbps}, trialStart: now, lastWatchedAt: now, lastClearGainAt: now}
+	return &zone{center: center, startedAt: now, limit: limit{kbps: minLimitKbps}, trialStart: now, lastWatchedAt: now, lastClearGainAt: now}
 }
 
 func (z *zone) listMembers(matches func(*member) bool) []*member {
@@ -60,7 +61,7 @@ func (z *zone) listMembers(matches func(*member) bool) []*member {
 }
 
 // update takes the reports of the cameras within zoneRadius, and reports whether the zone goes on.
-func (z *zone) update(now media.Instant, reports []Report) bool {
+func (z *zone) update(now media.Instant, reports []cellReport) bool {
 	z.updateMembers(now, reports)
 	if z.trialStart != media.Never && !z.updateTrial(now) {
 		return false
@@ -87,7 +88,7 @@ func (z *zone) update(now media.Instant, reports []Report) bool {
 	return true
 }
 
-func (z *zone) updateMembers(now media.Instant, reports []Report) {
+func (z *zone) updateMembers(now media.Instant, reports []cellReport) {
 	previous := make(map[media.CameraID]*member, len(z.members))
 	for _, m := range z.members {
 		previous[m.Camera] = m

@@ -1,4 +1,4 @@
-package cellshare
+package controller
 
 import (
 	"math"
@@ -19,8 +19,8 @@ const (
 	maxFixAge = 10 * time.Minute
 )
 
-// Report is what the controller knows of one connected camera with a current GPS fix.
-type Report struct {
+// cellReport is what the controller knows of one connected camera with a current GPS fix.
+type cellReport struct {
 	_                   struct{} `cbor:",toarray"`
 	Camera              media.CameraID
 	Latitude, Longitude float32
@@ -32,14 +32,14 @@ type Report struct {
 	lacksCapacity bool
 }
 
-// NewReport returns false for a camera that has no part in any zone: one with no current GPS fix, with an
+// newCellReport returns false for a camera that has no part in any zone: one with no current GPS fix, with an
 // agent that takes no limit, or with ample capacity and neither a viewer nor a limit.
-func NewReport(now media.Timestamp, camera media.CameraID, status *wire.AgentStatus, demand media.Demand) (Report, bool) {
+func newCellReport(now media.Timestamp, camera media.CameraID, status *wire.AgentStatus, demand media.Demand) (cellReport, bool) {
 	if status.Fix == nil || now.Sub(status.Fix.Time) > maxFixAge || status.CaptureKbps == 0 || status.CapacityKbps == 0 {
-		return Report{}, false
+		return cellReport{}, false
 	}
 	position, err := media.ParsePosition(status.Fix.Position)
-	report := Report{
+	report := cellReport{
 		Camera:       camera,
 		Latitude:     float32(position.Latitude),
 		Longitude:    float32(position.Longitude),
@@ -52,18 +52,18 @@ func NewReport(now media.Timestamp, camera media.CameraID, status *wire.AgentSta
 	return report, err == nil && (report.IsWatched || status.RateLimitKbps > 0 || !hasAmpleCapacity)
 }
 
-func (r *Report) position() media.Position {
+func (r *cellReport) position() media.Position {
 	return media.Position{Latitude: float64(r.Latitude), Longitude: float64(r.Longitude)}
 }
 
-func (r *Report) capacity() float64 { return float64(r.CapacityKbps) }
+func (r *cellReport) capacity() float64 { return float64(r.CapacityKbps) }
 
-func (r *Report) requiredCapacity() float64 { return capacityMargin * float64(r.CaptureKbps) }
+func (r *cellReport) requiredCapacity() float64 { return capacityMargin * float64(r.CaptureKbps) }
 
-func (r *Report) isBelowCaptureRate() bool { return r.HasBacklog && r.CapacityKbps < r.CaptureKbps }
+func (r *cellReport) isBelowCaptureRate() bool { return r.HasBacklog && r.CapacityKbps < r.CaptureKbps }
 
 // isNear compares latitudes first, which rules out most of a fleet without trigonometry.
-func (r *Report) isNear(center media.Position) bool {
+func (r *cellReport) isNear(center media.Position) bool {
 	position := r.position()
 	return math.Abs(position.Latitude-center.Latitude)*media.MetersPerDegree <= zoneRadius && center.DistanceTo(position) <= zoneRadius
 }

@@ -1,0 +1,29 @@
+package shard
+
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/shortage/controller"
+)
+
+// TakeObservations appends what each camera's paths have carried since the previous call. It reuses the Paths of the
+// elements beyond the length of cameras.
+func (s *Shard) TakeObservations(cameras []controller.Camera) []controller.Camera {
+	for _, c := range s.cameras {
+		if c.session == nil {
+			continue
+		}
+		cameras = slices.Grow(cameras, 1)
+		paths := cameras[:len(cameras)+1][len(cameras)].Paths[:0]
+		for m := range c.session.receiver.TakeMeasurements(s.now) {
+			route := &c.session.routes[m.ID]
+			paths = append(paths, controller.Path{Measurement: m, Edge: controller.NodeID(route.edge), Source: route.endpoint.RemoteAddress()})
+		}
+		if c.isConnected {
+			cameras = append(cameras, controller.Camera{
+				ID: c.id, Replica: controller.NodeID(c.entry.Replica.Node), Demand: s.config.Demand(c.id), Status: c.status.Agent, Paths: paths,
+			})
+		}
+	}
+	return cameras
+}

@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Interval is the time between two calls of Controller.Update: about two round trips of a cellular link.
+const Interval = 200 * time.Millisecond
+
+// Controller decides the rate limits of one node's cameras.
+type Controller struct {
+	self        NodeID
+	scopes      map[Scope]*scopeState
+	cells       *cells
+	reports     map[NodeID]*report
+	sentLimits  map[media.CameraID]wire.RateLimit
+	updatedAt   media.Instant
+	updateCount int
+}
+
+// Effects is the result of an update.
+type Effects struct {
+	// Messages go to HandleMessage on every other node.
+	Messages [][]byte
+	// Limits go to the cameras. A zero limit lifts the previous one.
+	Limits map[media.CameraID]wire.RateLimit
+}
+
+// Shortage describes a scope whose cameras are limited.
+type Shortage struct {
+	Scope
+	// Position is the center of a KindCell.
+	Position media.Position
+	// IsInCluster says that video reaches the nodes in time, and waits there.
+	IsInCluster bool
+	// ReducesQuality says that some watched cameras are held at their low rate.
+	ReducesQuality bool
+	Since          media.Instant
+}
+
+// New returns the controller of node self, which limits no camera.
+func New(now media.Instant, self NodeID) *Controller {
+	return &Controller{self: self, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now}
+}
+
+// Update takes this node's measurements since the previous call, and keeps no reference to them.
+func (c *Controller) Update(now media.Instant, clusterTime media.Timestamp, cameras []Camera, feeds []Feed) (effects Effects) {
+	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
+	own := c.buildReport(now, cameras, feeds)
+	if c.reports[c.self] = own; len(own.Summaries) > 0 {
+		effects.addMessage(own)
+	}
+	c.updateScopes(now)
+	if c.updateCount++; c.updateCount%int(cellInterval/Interval) == 0 {
+		c.updateCells(now, clusterTime, cameras, &effects)
+	}
+	effects.Limits, c.updatedAt = c.selectDueLimits(cameras), now
+	return effects
+}
+
+func (e *Effects) addMessage(value any) {
+	message, _ := cbor.Marshal(value) // Every field has an encoding.
+	e.Messages = append(e.Messages, message)
+}
+
+// updateScopes gives a congestion to the widest scope that shows it, since it also shows in all narrower ones.
+func (c *Controller) updateScopes(now media.Instant) {
+	everything := c.getScope(Scope{})
+	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
+		state, merged := c.scopes[scope], c.mergeReports(scope)
+		switch isExplained := state != everything && everything.congestedCount > 0; {
+		case isExplained && everything.isLimiting:
+			state.regulator = regulator{tolerated: state.tolerated}
+		case state.isLimiting:
+			state.adjustLimits(now, merged)
+		case state.detectShortage(scope, merged, &state.own) && !isExplained:
+			state.startLimits(now, merged)
+		}
+		for index, value := range everything.tolerated {
+			state.tolerated[index] = max(state.tolerated[index], value)
+		}
+	}
+}
+
+func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp, cameras []Camera, effects *Effects) {
+	var reports []cellReport
+	for index := range cameras {
+		if r, isRelevant := newCellReport(clusterTime, cameras[index].ID, &cameras[index].Status, cameras[index].Demand); isRelevant {
+			reports = append(reports, r)
+		}
+	}
+	if len(reports) > 0 {
+		effects.addMessage(reports)
+	}
+	c.cells.addReports(now, reports)
+	c.cells.updateLimits(now)
+}
+
+// ListShortages returns the scopes that have limits, on any node, widest first.
+func (c *Controller) ListShortages() (shortages []Shortage) {
+	for scope, s := range c.scopes {
+		if s.isLimiting {
+			shortages = append(shortages, Shortage{Scope: scope, IsInCluster: s.isInCluster, ReducesQuality: s.lowRateShare > 0, Since: s.startedAt})
+		}
+	}
+	slices.SortFunc(shortages, func(a, b Shortage) int { return compareScopes(a.Scope, b.Scope) })
+	for _, z := range c.cells.zones {
+		if z.isConfirmed {
+			shortages = append(shortages, Shortage{Scope: Scope{Kind: KindCell}, Position: z.center, Since: z.startedAt})
+		}
+	}
+	return shortages
+}
+
+// CountLimitedCameras returns the number of this node's cameras that have a limit.
+func (c *Controller) CountLimitedCameras() int { return len(c.sentLimits) }

@@ -1,0 +1,153 @@
+package controller
+
+import (
+	"maps"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/bond/receiver"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const nodeCount, camerasPerNode = 6, 30
+
+// testCluster gives its controllers fixed measurements, whatever they limit.
+type testCluster struct {
+	now         media.Instant
+	controllers []*Controller
+	limits      map[media.CameraID]wire.RateLimit
+	messages    [][]byte
+}
+
+func newTestCluster(t testing.TB) *testCluster {
+	c := &testCluster{limits: map[media.CameraID]wire.RateLimit{}}
+	for index := range NodeID(nodeCount) {
+		c.controllers = append(c.controllers, New(0, index+1))
+	}
+	c.run(t, 5*time.Second, func(NodeID, *Path, *Feed) {})
+	return c
+}
+
+// buildCamera returns a camera with a path on each of two carriers, through one edge. Every third is watched.
+func buildCamera(id media.CameraID) Camera {
+	owner := NodeID(id/camerasPerNode + 1)
+	camera := Camera{ID: id, Replica: owner%nodeCount + 1, Status: wire.AgentStatus{CaptureKbps: 1600, LowKbps: 250}}
+	if id%camerasPerNode < camerasPerNode/3 {
+		camera.Demand = media.DemandWatched | media.DemandEitherRate
+	}
+	for index := range wire.PathID(2) {
+		camera.Paths = append(camera.Paths, Path{
+			Measurement: receiver.Measurement{ID: index, PacketCount: 17, LinkBytes: 21_000, LiveMainBytes: 20_000, HasDelay: true},
+			Edge:        NodeID(id%nodeCount + 1),
+			Source:      netip.AddrFrom4([4]byte{10, byte(index) << 4, 0, byte(id)}),
+		})
+	}
+	return camera
+}
+
+func (c *testCluster) run(t testing.TB, duration time.Duration, change func(owner NodeID, path *Path, feed *Feed)) {
+	for range duration / Interval {
+		c.now = c.now.Add(Interval)
+		for index, own := range c.controllers {
+			var cameras []Camera
+			var feeds []Feed
+			for offset := range camerasPerNode {
+				camera := buildCamera(media.CameraID(index*camerasPerNode + offset))
+				feed := Feed{Camera: camera.ID, IsWatched: camera.Demand != 0, HasDelay: true}
+				for pathIndex := range camera.Paths {
+					change(own.self, &camera.Paths[pathIndex], &feed)
+				}
+				cameras, feeds = append(cameras, camera), append(feeds, feed)
+			}
+			effects := own.Update(c.now, 0, cameras, feeds)
+			maps.Copy(c.limits, effects.Limits)
+			c.messages = append(c.messages, effects.Messages...)
+			for _, message := range effects.Messages {
+				for _, peer := range c.controllers {
+					require.NoError(t, peer.HandleMessage(c.now, own.self, message))
+				}
+			}
+		}
+	}
+}
+
+func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testing.T) {
+	node, carrier := Scope{Kind: KindNode, Node: 3}, Scope{Kind: KindCarrier, Addresses: netip.MustParsePrefix("10.16.0.0/12")}
+	addLoss := func(path *Path, _ *Feed) { path.GapCount = 6 }
+	addUplinkDelay := func(path *Path, _ *Feed) { path.Delay = 200 * time.Millisecond }
+	addFeedDelay := func(_ *Path, feed *Feed) { feed.Delay = 200 * time.Millisecond }
+	addUnwatchedDelay := func(_ *Path, feed *Feed) { feed.IsWatched, feed.Delay = false, time.Second }
+	isAny := func(NodeID, *Path) bool { return true }
+	for name, test := range map[string]struct {
+		isAffected func(owner NodeID, path *Path) bool
+		change     func(*Path, *Feed)
+		expected   Shortage
+	}{
+		"loss everywhere":         {isAny, addLoss, Shortage{}},
+		"delay everywhere":        {isAny, addUplinkDelay, Shortage{}},
+		"delay within all nodes":  {isAny, addFeedDelay, Shortage{IsInCluster: true}},
+		"delay with no viewer":    {isAny, addUnwatchedDelay, Shortage{IsInCluster: true}},
+		"delay within one node":   {func(owner NodeID, _ *Path) bool { return owner == 3 }, addFeedDelay, Shortage{Scope: node, IsInCluster: true}},
+		"loss at one node's port": {func(_ NodeID, path *Path) bool { return path.Edge == 3 }, addLoss, Shortage{Scope: node}},
+		"loss on one carrier":     {func(_ NodeID, path *Path) bool { return path.ID == 1 }, addLoss, Shortage{Scope: carrier}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// A tenth of the cameras have only the second carrier.
+			moveCarrier := func(id media.CameraID, path *Path) {
+				if id%10 == 0 {
+					path.ID, path.Source = 1, carrier.Addresses.Addr()
+				}
+			}
+			c := newTestCluster(t)
+			assert.Empty(t, c.messages)
+			c.run(t, 4*Interval, func(owner NodeID, path *Path, feed *Feed) {
+				if moveCarrier(feed.Camera, path); test.isAffected(owner, path) {
+					test.change(path, feed)
+				}
+			})
+			for _, own := range c.controllers {
+				shortages := own.ListShortages()
+				require.Len(t, shortages, 1)
+				shortages[0].Since = 0
+				assert.Equal(t, test.expected, shortages[0])
+			}
+			const cameraAtNode, distantCamera = 2, 1
+			assert.Positive(t, c.limits[cameraAtNode].Kbps)
+			assert.Equal(t, test.expected.Scope != node, c.limits[distantCamera].Kbps > 0)
+			assert.Equal(t, test.expected.Scope == carrier, c.limits[cameraAtNode].ExemptPaths == 1)
+
+			c.run(t, 10*time.Second, func(_ NodeID, path *Path, feed *Feed) { moveCarrier(feed.Camera, path) })
+			for _, limit := range c.limits {
+				require.Zero(t, limit)
+			}
+		})
+	}
+}
+
+func FuzzHandleMessage(f *testing.F) {
+	c := newTestCluster(f)
+	c.run(f, 3*Interval, func(_ NodeID, path *Path, feed *Feed) { path.GapCount, feed.ViewerCount = 6, 1 })
+	seeds := Effects{Messages: c.messages[len(c.messages)-1:]}
+	seeds.addMessage([]cellReport{
+		{Camera: 1, IsWatched: true, HasBacklog: true, CaptureKbps: captureKbps},
+		{Camera: 2, HasBacklog: true, CaptureKbps: captureKbps, CapacityKbps: 500},
+	})
+	for _, seed := range seeds.Messages {
+		f.Add(seed, seed)
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		own := New(0, 1)
+		for index := range 40 {
+			now := media.Instant(time.Duration(index) * Interval)
+			_ = own.HandleMessage(now, 2, [][]byte{first, second, second, first}[index/10])
+			for _, limit := range own.Update(now, 0, []Camera{buildCamera(2)}, nil).Limits {
+				require.True(t, limit == wire.RateLimit{} || min(limit.Kbps, limit.UrgentKbps) >= minLimitKbps, "limit %v", limit)
+			}
+		}
+	})
+}

@@ -1,0 +1,105 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	renewalInterval = time.Second
+	// limitDuration is how long a sender keeps a limit. It covers three lost renewals.
+	limitDuration = 4*renewalInterval + renewalInterval/2
+	// A rate that changes by less than 1/minChangeDivisor waits for the next renewal.
+	minChangeDivisor = 8
+	// maxLimitKbps exceeds what any camera sends.
+	maxLimitKbps = 1_000_000
+)
+
+// selectDueLimits returns the limits that have changed, and those whose turn it is to be renewed.
+func (c *Controller) selectDueLimits(cameras []Camera) map[media.CameraID]wire.RateLimit {
+	scopes := slices.DeleteFunc(slices.Collect(maps.Keys(c.scopes)), func(scope Scope) bool { return !c.scopes[scope].isLimiting })
+	if len(scopes)+len(c.cells.limits)+len(c.sentLimits) == 0 {
+		return nil
+	}
+	ranks, previous := c.rankWatchedCameras(), c.sentLimits
+	due := map[media.CameraID]wire.RateLimit{}
+	c.sentLimits = make(map[media.CameraID]wire.RateLimit, len(previous))
+	for index := range cameras {
+		camera := &cameras[index]
+		limit, sent := c.computeLimit(camera, scopes, ranks), previous[camera.ID]
+		isRenewed := limit.Kbps > 0 && (int(camera.ID)+c.updateCount)%int(renewalInterval/Interval) == 0
+		if isRenewed || differsMuch(limit, sent) {
+			due[camera.ID], sent = limit, limit
+		}
+		if sent.Kbps > 0 {
+			c.sentLimits[camera.ID] = sent
+		}
+	}
+	return due
+}
+
+// computeLimit combines the limits of the camera's scopes into the strictest.
+func (c *Controller) computeLimit(camera *Camera, scopes []Scope, ranks map[media.CameraID]float64) wire.RateLimit {
+	limit, isLimited := c.cells.limits[camera.ID]
+	if !isLimited {
+		limit = wire.RateLimit{Kbps: maxLimitKbps, UrgentKbps: maxLimitKbps, ExemptPaths: math.MaxUint8}
+	}
+	rank, hasViewers := ranks[camera.ID]
+	for _, scope := range scopes {
+		if !scope.includes(c.self, camera) {
+			continue
+		}
+		state := c.scopes[scope]
+		isLimited, limit.CoversWatched = true, true
+		limit.Kbps = uint32(min(float64(limit.Kbps), state.limitKbps))
+		limit.UrgentKbps = uint32(min(float64(limit.UrgentKbps), state.urgentKbps))
+		limit.ForcesLowRate = limit.ForcesLowRate || hasViewers && rank < state.lowRateShare && camera.computeLowRateSaving() > 0
+		limit.ExemptPaths &= c.findExemptPaths(scope, camera)
+	}
+	if !isLimited {
+		return wire.RateLimit{}
+	}
+	limit.Duration = limitDuration
+	return limit
+}
+
+// findExemptPaths returns the paths of other carriers. A path's edge changes too often for it to be exempt from a node's limit.
+func (c *Controller) findExemptPaths(scope Scope, camera *Camera) (mask uint8) {
+	for index := range camera.Paths {
+		if path := &camera.Paths[index]; scope.Kind == KindCarrier && !scope.carries(c.self, camera, path) {
+			mask |= 1 << path.ID
+		}
+	}
+	return mask
+}
+
+// rankWatchedCameras gives each camera with a viewer a rank in [0, 1), the least watched first.
+func (c *Controller) rankWatchedCameras() map[media.CameraID]float64 {
+	counts := map[media.CameraID]int{}
+	for _, r := range c.reports {
+		for camera, count := range r.ViewerCounts {
+			counts[camera] += int(count)
+		}
+	}
+	ranks := make(map[media.CameraID]float64, len(counts))
+	compareCounts := func(a, b media.CameraID) int { return cmp.Or(counts[a]-counts[b], cmp.Compare(a, b)) }
+	for index, camera := range slices.SortedFunc(maps.Keys(counts), compareCounts) {
+		ranks[camera] = float64(index) / float64(len(counts))
+	}
+	return ranks
+}
+
+func differsMuch(a, b wire.RateLimit) bool {
+	differs := func(x, y uint32) bool { return max(x, y)-min(x, y) > max(x, y)/minChangeDivisor }
+	if differs(a.Kbps, b.Kbps) || differs(a.UrgentKbps, b.UrgentKbps) {
+		return true
+	}
+	a.Kbps, a.UrgentKbps = b.Kbps, b.UrgentKbps
+	return a != b
+}

@@ -1,0 +1,98 @@
+package controller
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"example.com/fieldcam/internal/bond/receiver"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// Carriers take their cameras' public addresses from blocks of about these prefix lengths.
+const carrierBitsIPv4, carrierBitsIPv6 = 12, 32
+
+// NodeID is a mesh.NodeID.
+type NodeID uint32
+
+// Camera is what an owner measured of one connected camera since the previous update.
+type Camera struct {
+	ID      media.CameraID
+	Replica NodeID
+	Demand  media.Demand
+	Status  wire.AgentStatus
+	Paths   []Path
+}
+
+// Path is one path that has recently carried packets.
+type Path struct {
+	receiver.Measurement
+	Edge   NodeID
+	Source netip.Addr
+}
+
+// Feed is what a node's fan-out measured of one camera's live video since the previous update.
+type Feed struct {
+	Camera media.CameraID
+	// ViewerCount covers this node only, and IsWatched the whole cluster.
+	ViewerCount int
+	IsWatched   bool
+	// Delay is the standing delay from capture to this node. It is valid if HasDelay is set.
+	Delay    time.Duration
+	HasDelay bool
+}
+
+// Kind says what the cameras of a Scope have in common.
+type Kind uint8
+
+// The kinds of scope, widest first.
+const (
+	KindEverything Kind = iota
+	// KindNode is the cameras whose owner, replica or edge is one node.
+	KindNode
+	// KindCarrier is the paths from one block of addresses.
+	KindCarrier
+	// KindCell is the cameras near one position.
+	KindCell
+)
+
+// Scope is a set of cameras that may share a bottleneck.
+type Scope struct {
+	Kind      Kind         `cbor:"1,keyasint,omitempty"`
+	Node      NodeID       `cbor:"2,keyasint,omitempty"`
+	Addresses netip.Prefix `cbor:"3,keyasint,omitzero"`
+}
+
+func compareScopes(a, b Scope) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Node, b.Node), a.Addresses.Compare(b.Addresses))
+}
+
+func (p *Path) findCarrier() Scope {
+	source, bitCount := p.Source.Unmap(), carrierBitsIPv6
+	if source.Is4() {
+		bitCount = carrierBitsIPv4
+	}
+	return Scope{Kind: KindCarrier, Addresses: netip.PrefixFrom(source, bitCount).Masked()}
+}
+
+// carries reports whether the bytes of one of camera's paths load the scope. self is the camera's owner.
+func (s Scope) carries(self NodeID, camera *Camera, path *Path) bool {
+	switch s.Kind {
+	case KindNode:
+		return s.Node == self || s.Node == camera.Replica || s.Node == path.Edge
+	case KindCarrier:
+		return s.Addresses.Contains(path.Source.Unmap())
+	default:
+		return true
+	}
+}
+
+func (s Scope) includes(self NodeID, camera *Camera) bool {
+	for index := range camera.Paths {
+		if s.carries(self, camera, &camera.Paths[index]) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,199 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/media"
+)
+
+const (
+	// reportLifetime covers a report that waits in a congested port's queue.
+	reportLifetime = 5 * Interval
+	// reportingDuration is how long all nodes report a scope after one has found it congested or has limited it.
+	reportingDuration = 2 * time.Second
+	// lossMemory is the time constant of a scope's usual loss.
+	lossMemory = 30 * time.Second
+	// A scope with under 1/unaffectedDivisor of the cluster's excess loss has no part in its cause.
+	unaffectedDivisor = 4
+	// batchingAllowance covers the deliberate waits of unwatched video in the cluster.
+	batchingAllowance = 350 * time.Millisecond
+	// maxScopeCount bounds the work that cameras with scattered addresses cause.
+	maxScopeCount = 256
+)
+
+// summary is the state of one scope during one Interval, on one node or on all.
+type summary struct {
+	evidence
+	load
+	Scope Scope `cbor:"21,keyasint"`
+	// NeedsReports asks every node to report this scope.
+	NeedsReports bool `cbor:"22,keyasint,omitempty"`
+}
+
+// report is the message of a node about the scopes that may be short. It is a CBOR map. The only other message is
+// a CBOR array of cellReport.
+type report struct {
+	Summaries    []summary                 `cbor:"1,keyasint"`
+	ViewerCounts map[media.CameraID]uint16 `cbor:"2,keyasint,omitempty"`
+	receivedAt   media.Instant
+}
+
+// scopeState is what a node keeps of one scope.
+type scopeState struct {
+	regulator
+	own evidence
+	// gapRatio, in gaps per packet, and usualDelays are moving averages over gapSampleCount intervals with no limits.
+	gapRatio       float64
+	usualDelays    signal
+	gapSampleCount int
+	reportUntil    media.Instant
+}
+
+// HandleMessage takes a message that the Update of another node returned.
+func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byte) error {
+	var cellReports []cellReport
+	if cbor.Unmarshal(message, &cellReports) == nil {
+		c.cells.addReports(now, cellReports)
+		return nil
+	}
+	received := &report{receivedAt: now}
+	if err := cbor.Unmarshal(message, received); err != nil {
+		return fmt.Errorf("parse shortage report of %d bytes: %w", len(message), err)
+	}
+	c.reports[from] = received
+	for _, s := range received.Summaries {
+		if s.NeedsReports {
+			c.getScope(s.Scope).reportUntil = now.Add(reportingDuration)
+		}
+	}
+	return nil
+}
+
+// getScope returns a state that is not kept for a carrier beyond maxScopeCount.
+func (c *Controller) getScope(scope Scope) *scopeState {
+	state := c.scopes[scope]
+	if state == nil {
+		if state = new(scopeState); len(c.scopes) < maxScopeCount || scope.Kind != KindCarrier {
+			c.scopes[scope] = state
+		}
+	}
+	return state
+}
+
+// collectEvidence sorts this node's measurements into their scopes.
+func (c *Controller) collectEvidence(cameras []Camera, feeds []Feed) {
+	for _, state := range c.scopes {
+		state.own = evidence{UplinkDelays: state.own.UplinkDelays[:0]}
+	}
+	everything := &c.getScope(Scope{}).own
+	for cameraIndex := range cameras {
+		for index := range cameras[cameraIndex].Paths {
+			path := &cameras[cameraIndex].Paths[index]
+			everything.addPath(path)
+			c.getScope(Scope{Kind: KindNode, Node: path.Edge}).own.addPath(path)
+			c.getScope(path.findCarrier()).own.addPath(path)
+		}
+	}
+	for _, feed := range feeds {
+		if feed.HasDelay && feed.IsWatched {
+			everything.FeedDelays.addDelay(feed.Delay)
+		}
+	}
+	if len(everything.FeedDelays) < minSampleCount {
+		for _, feed := range feeds {
+			if feed.HasDelay && !feed.IsWatched {
+				everything.FeedDelays.addDelay(feed.Delay - batchingAllowance)
+			}
+		}
+	}
+	c.getScope(Scope{Kind: KindNode, Node: c.self}).own.FeedDelays = everything.FeedDelays
+}
+
+func (s *scopeState) updateBaselines() {
+	packetCount := float64(s.own.PacketCount)
+	if !s.isLimiting && packetCount > 0 {
+		s.gapSampleCount = min(s.gapSampleCount+1, int(lossMemory/Interval))
+		s.gapRatio += (float64(s.own.GapCount)/packetCount - s.gapRatio) / float64(s.gapSampleCount)
+		// A fleet on weak radio links has long queues of its own. Only a rise beyond them is evidence.
+		for index, value := range (signal{
+			uplinkDelayIndex: float64(s.own.UplinkDelays.findHighDelay()) / float64(uplinkDelayThreshold),
+			feedDelayIndex:   float64(s.own.FeedDelays.findHighDelay()) / float64(feedDelayThreshold),
+		}) {
+			s.usualDelays[index] += (value - s.usualDelays[index]) / float64(s.gapSampleCount)
+			s.tolerated[index] = max(s.tolerated[index], steadyFactor*(s.usualDelays[index]-1))
+		}
+	}
+	s.own.ExpectedGapCount = uint32(s.gapRatio*packetCount + 0.5)
+}
+
+// attributeLoss leaves a loss that only some carriers, or only some nodes, show to the scopes of that kind.
+func (c *Controller) attributeLoss() {
+	for _, state := range c.scopes {
+		state.updateBaselines()
+	}
+	everything := c.getScope(Scope{}).own
+	var unaffectedPathCounts [KindCell]uint32
+	for scope, state := range c.scopes {
+		if state.own.PathCount > 0 && unaffectedDivisor*state.own.computeExcessLoss() < everything.computeExcessLoss() {
+			unaffectedPathCounts[scope.Kind] += state.own.PathCount
+		}
+	}
+	for _, kind := range []Kind{KindCarrier, KindNode} {
+		if delayRankDivisor*unaffectedPathCounts[kind] < everything.PathCount {
+			continue
+		}
+		for scope, state := range c.scopes {
+			if scope.Kind != kind && !state.isLimiting {
+				state.own.GapCount = state.own.ExpectedGapCount
+			}
+		}
+		return
+	}
+}
+
+// buildReport has no summary while no node sees congestion, and then needs no message.
+func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Feed) *report {
+	c.collectEvidence(cameras, feeds)
+	c.attributeLoss()
+	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint16{}}
+	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
+		state := c.scopes[scope]
+		s := summary{Scope: scope, evidence: state.own}
+		if s.NeedsReports = state.isLimiting || state.own.isSuspect(state.tolerated); s.NeedsReports {
+			state.reportUntil = now.Add(reportingDuration)
+		}
+		if now < state.reportUntil {
+			for index := range cameras {
+				s.addCamera(scope, c.self, &cameras[index], max(now.Sub(c.updatedAt), Interval/2))
+			}
+			own.Summaries = append(own.Summaries, s)
+		} else if state.own.PathCount == 0 {
+			delete(c.scopes, scope)
+		}
+	}
+	for _, feed := range feeds {
+		if feed.ViewerCount > 0 && len(own.Summaries) > 0 {
+			own.ViewerCounts[feed.Camera] = uint16(feed.ViewerCount)
+		}
+	}
+	return own
+}
+
+// mergeReports returns the state of scope on all nodes.
+func (c *Controller) mergeReports(scope Scope) *summary {
+	var merged summary
+	for _, r := range c.reports {
+		for index := range r.Summaries {
+			if part := &r.Summaries[index]; part.Scope == scope {
+				merged.addEvidence(&part.evidence)
+				merged.addLoad(&part.load)
+			}
+		}
+	}
+	return &merged
+}

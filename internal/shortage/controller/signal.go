@@ -1,0 +1,123 @@
+package controller
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Each of these shows a shortage. They exceed what backfill causes in a camera's own modem queues.
+	uplinkDelayThreshold = 30 * time.Millisecond
+	feedDelayThreshold   = 80 * time.Millisecond
+	lossThreshold        = 0.02
+	// A shared queue delays every frame, and a weak radio link only its own. The delay of a scope is
+	// therefore the one that all but 1/delayRankDivisor of its samples reach.
+	delayRankDivisor = 5
+	// minSampleCount keeps a few cameras on weak links from looking like a shared queue.
+	minSampleCount = 8
+	// minDelayCameraCount is the smallest scope in which delay with no loss starts the limits.
+	minDelayCameraCount = 16
+	// maxSampleCount limits the delays of each kind that one node reports for one scope.
+	maxSampleCount = 128
+)
+
+// delaySamples holds standing delays in milliseconds.
+type delaySamples []uint16
+
+func (d *delaySamples) addDelay(delay time.Duration) {
+	if len(*d) < maxSampleCount {
+		*d = append(*d, uint16(min(max(delay.Milliseconds(), 0), math.MaxUint16)))
+	}
+}
+
+func (d delaySamples) findSharedDelay(minCount int) time.Duration {
+	if len(d) < minCount {
+		return 0
+	}
+	slices.Sort(d)
+	return time.Duration(d[len(d)/delayRankDivisor]) * time.Millisecond
+}
+
+// findHighDelay returns the delay that 1/delayRankDivisor of the samples reach.
+func (d delaySamples) findHighDelay() time.Duration {
+	if len(d) == 0 {
+		return 0
+	}
+	slices.Sort(d)
+	return time.Duration(d[len(d)-1-len(d)/delayRankDivisor]) * time.Millisecond
+}
+
+// evidence is the delay and loss in one scope during one Interval.
+type evidence struct {
+	// UplinkDelays has a sample for each path up to its edge, and FeedDelays one for each feed up to a node's fan-out.
+	UplinkDelays delaySamples `cbor:"1,keyasint,omitempty"`
+	FeedDelays   delaySamples `cbor:"2,keyasint,omitempty"`
+	PathCount    uint32       `cbor:"3,keyasint,omitempty"`
+	// LossyPathCount is the number of paths with a gap.
+	LossyPathCount uint32 `cbor:"4,keyasint,omitempty"`
+	PacketCount    uint32 `cbor:"5,keyasint,omitempty"`
+	// GapCount counts runs of lost packets, so an outage counts once. ExpectedGapCount is the radio links' usual part.
+	GapCount         uint32 `cbor:"6,keyasint,omitempty"`
+	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
+}
+
+func (e *evidence) addPath(path *Path) {
+	e.PathCount++
+	e.LossyPathCount += uint32(min(path.GapCount, 1))
+	e.PacketCount += uint32(path.PacketCount)
+	e.GapCount += uint32(path.GapCount)
+	if path.HasDelay {
+		e.UplinkDelays.addDelay(path.Delay)
+	}
+}
+
+func (e *evidence) addEvidence(other *evidence) {
+	e.UplinkDelays = append(e.UplinkDelays, other.UplinkDelays...)
+	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
+	e.PathCount += other.PathCount
+	e.LossyPathCount += other.LossyPathCount
+	e.PacketCount += other.PacketCount
+	e.GapCount += other.GapCount
+	e.ExpectedGapCount += other.ExpectedGapCount
+}
+
+func (e *evidence) computeExcessLoss() float64 {
+	return (float64(e.GapCount) - float64(e.ExpectedGapCount)) / float64(max(e.PacketCount, 1))
+}
+
+// signal holds a scope's uplink delay, loss and feed delay, each as a multiple of its threshold.
+type signal [3]float64
+
+// The indexes of a signal.
+const (
+	uplinkDelayIndex = iota
+	lossIndex
+	feedDelayIndex
+)
+
+// computeSignal leaves out each part that has fewer than minCount samples.
+func (e *evidence) computeSignal(minCount int) (s signal) {
+	s[uplinkDelayIndex] = float64(e.UplinkDelays.findSharedDelay(minCount)) / float64(uplinkDelayThreshold)
+	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
+	if int(e.LossyPathCount) >= minCount {
+		// Independent gaps are a Poisson process, whose variance equals its mean.
+		expected := float64(e.ExpectedGapCount)
+		excess := float64(e.GapCount) - expected - 3*math.Sqrt(expected)
+		s[lossIndex] = max(excess, 0) / float64(max(e.PacketCount, 1)) / lossThreshold
+	}
+	return s
+}
+
+// isSuspect reports whether one node's part of the evidence, however small, shows congestion.
+func (e *evidence) isSuspect(tolerated signal) bool {
+	return e.computeSignal(1).computeLevel(tolerated) > 1
+}
+
+// computeLevel returns the largest excess over tolerated. A scope is congested above 1.
+func (s signal) computeLevel(tolerated signal) (level float64) {
+	for index := range s {
+		level = max(level, s[index]-tolerated[index])
+	}
+	return level
+}

@@ -1,0 +1,119 @@
+// Package shortage runs a node's controller.Controller: it gives it the measurements of ingest and fan-out, exchanges
+// its reports over the mesh, and sends its limits to the cameras.
+//
+// Run is the package's only goroutine. It imports media, wire, mesh and controller.
+package shortage
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/controller"
+	"example.com/fieldcam/internal/wait"
+	"example.com/fieldcam/internal/wire"
+)
+
+// maxQueuedBytes limits the reports that wait for the next update. One that exceeds it is replaced by the next.
+const maxQueuedBytes = 4 << 20
+
+// Config configures a Service. Every field is required.
+type Config struct {
+	Mesh *mesh.Mesh
+	// TakeCameras and TakeFeeds append the measurements since their previous call.
+	TakeCameras func([]controller.Camera) []controller.Camera
+	TakeFeeds   func([]controller.Feed) []controller.Feed
+	SendNotice  func(media.CameraID, wire.Notice)
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+type queuedMessage struct {
+	from mesh.NodeID
+	data []byte
+}
+
+// Service is one node's part in the control of shortages.
+type Service struct {
+	config         Config
+	limitedCameras prometheus.Gauge
+	shortages      atomic.Pointer[[]controller.Shortage]
+
+	// Only Run touches these.
+	controller *controller.Controller
+	cameras    []controller.Camera
+	feeds      []controller.Feed
+
+	mutex       sync.Mutex // A leaf lock.
+	queued      []queuedMessage
+	queuedBytes int
+}
+
+// New returns a Service and registers its handler with config.Mesh.
+func New(config Config) *Service {
+	s := &Service{config: config, controller: controller.New(media.Now(), controller.NodeID(config.Mesh.Self().Node))}
+	s.limitedCameras = promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "fieldcam_ingest_rate_limited_cameras",
+		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
+	})
+	s.shortages.Store(new([]controller.Shortage))
+	config.Mesh.Handle(mesh.KindCellReport, s.queueMessage)
+	return s
+}
+
+// ListShortages returns the cluster's current shortages, which the caller must not modify.
+func (s *Service) ListShortages() []controller.Shortage { return *s.shortages.Load() }
+
+// Run updates the limits until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for wait.Sleep(ctx, controller.Interval) == nil {
+		s.handleMessages()
+		s.updateLimits()
+	}
+	return nil
+}
+
+func (s *Service) queueMessage(from mesh.Member, message []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.queuedBytes += len(message); s.queuedBytes <= maxQueuedBytes {
+		s.queued = append(s.queued, queuedMessage{from.Node, append([]byte(nil), message...)})
+	}
+}
+
+func (s *Service) handleMessages() {
+	s.mutex.Lock()
+	queued := s.queued
+	s.queued, s.queuedBytes = nil, 0
+	s.mutex.Unlock()
+	for _, message := range queued {
+		if err := s.controller.HandleMessage(media.Now(), controller.NodeID(message.from), message.data); err != nil {
+			s.config.Logger.Warn("dropped a malformed message", "node", message.from, "error", err)
+		}
+	}
+}
+
+func (s *Service) updateLimits() {
+	s.cameras, s.feeds = s.config.TakeCameras(s.cameras[:0]), s.config.TakeFeeds(s.feeds[:0])
+	clusterTime, _ := s.config.Mesh.ClusterTime()
+	effects := s.controller.Update(media.Now(), clusterTime, s.cameras, s.feeds)
+	for camera, limit := range effects.Limits {
+		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
+	}
+	for _, message := range effects.Messages {
+		for _, peer := range s.config.Mesh.Peers() {
+			s.config.Mesh.Send(peer.Member.Node, mesh.KindCellReport, message)
+		}
+	}
+	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))
+	shortages := s.controller.ListShortages()
+	if previous := s.shortages.Swap(&shortages); len(*previous) != len(shortages) {
+		s.config.Logger.Info("the set of shortages changed", "shortages", shortages)
+	}
+}
