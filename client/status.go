@@ -21,6 +21,7 @@ const (
 	AlarmDiskFilling    AlarmKind = "disk_filling"    // Only administrators get it.
 	AlarmDeletionPaused AlarmKind = "deletion_paused" // Only administrators get it.
 	AlarmNodeDegraded   AlarmKind = "node_degraded"
+	AlarmShortage       AlarmKind = "shortage"
 	AlarmClock          AlarmKind = "clock"
 )
 

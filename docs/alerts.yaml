@@ -53,10 +53,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Some footage has had one copy for an hour."}
       - alert: FieldcamOverloaded
-        expr: fieldcam_ingest_shed_cameras > 0
+        expr: fieldcam_ingest_rate_limited_cameras > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Node {{ $labels.instance }} is shedding load."}
+        annotations: {summary: "Node {{ $labels.instance }} limits uploads because of a shortage."}
       - alert: FieldcamSpoolFull
         expr: max(fieldcam_api_full_spools) > 0
         for: 5m

@@ -1409,6 +1409,7 @@ components:
             - disk_filling
             - clock
             - deletion_paused
+            - shortage
           type: string
         message:
           type: string

@@ -21,7 +21,7 @@ const (
 )
 
 var alarmKinds = []client.AlarmKind{
-	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving,
+	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
 }
 
@@ -41,7 +41,7 @@ func (s *Server) getAlarms(c *call) (client.AlarmList, error) {
 
 // listAlarms returns the alarms for a user of role.
 func (s *Server) listAlarms(role auth.Role) []client.Alarm {
-	return s.computeAlarms(role, s.Recording.Status(), s.Recording.ListRetention())
+	return append(s.computeAlarms(role, s.Recording.Status(), s.Recording.ListRetention()), s.listShortageAlarms(role)...)
 }
 
 func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules []recording.RetentionRule) []client.Alarm {

@@ -28,6 +28,7 @@ import (
 	"example.com/fieldcam/internal/modemhistory"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/recording"
+	"example.com/fieldcam/internal/shortage/controller"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -58,7 +59,9 @@ type Config struct {
 	Ownership Ownership
 	Recording *recording.Service
 	Directory Directory
-	Live      LiveHandler
+	// ListShortages returns the scopes in which uploads are limited.
+	ListShortages func() []controller.Shortage
+	Live          LiveHandler
 	// Console holds the files that are served outside the API's paths.
 	Console fs.FS
 

@@ -42,6 +42,7 @@ func (n *node) buildAPI() error {
 		Ownership:          n.ownership,
 		Recording:          n.recording,
 		Directory:          n.directory,
+		ListShortages:      n.shortage.ListShortages,
 		Console:            web.Files,
 		Logger:             n.logger,
 		Registry:           n.registry,

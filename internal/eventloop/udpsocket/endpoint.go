@@ -29,6 +29,11 @@ func NewEndpoint(remote netip.AddrPort, local netip.Addr) (e Endpoint) {
 	return e
 }
 
+// RemoteAddress returns the address of the other end.
+func (e *Endpoint) RemoteAddress() netip.Addr {
+	return netip.AddrFrom16([16]byte(e.remoteAddress())).Unmap()
+}
+
 // LocalAddress returns the address to which a datagram for a wildcard socket was sent.
 func (e *Endpoint) LocalAddress() netip.Addr {
 	return netip.AddrFrom16([16]byte(e.localAddress())).Unmap()

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/ingest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/controller"
+)
+
+// minShortageDuration exceeds the time in which the controller lifts limits that do not help.
+const minShortageDuration = 3 * time.Second
+
+// listShortageAlarms returns at most one alarm, which names every bottleneck.
+func (s *Server) listShortageAlarms(role auth.Role) (alarms alarmList) {
+	var names []string
+	effect := "Unwatched cameras upload slowly"
+	for _, shortage := range s.ListShortages() {
+		if media.Now().Sub(shortage.Since) < minShortageDuration {
+			continue
+		}
+		if names = append(names, s.describeBottleneck(shortage, role)); shortage.ReducesQuality {
+			effect = "The least watched feeds are at their low rate, and unwatched cameras upload slowly"
+		}
+	}
+	if len(names) > 0 {
+		alarms.add(true, client.AlarmShortage, "Capacity is short: %s. %s.%s",
+			strings.Join(slices.Compact(names), "; "), effect, describeSpoolTime(s.Directory.Statuses(context.Background())))
+	}
+	return alarms
+}
+
+// describeBottleneck gives a cell's position only to administrators, since it is that of a camera.
+func (s *Server) describeBottleneck(shortage controller.Shortage, role auth.Role) string {
+	switch {
+	case shortage.Kind == controller.KindCell && role == administrator:
+		return fmt.Sprintf("the cell near %.2f, %.2f", shortage.Position.Latitude, shortage.Position.Longitude)
+	case shortage.Kind == controller.KindCell:
+		return "a crowded cell"
+	case shortage.Kind == controller.KindCarrier:
+		return fmt.Sprintf("the link from the carrier with addresses %s", shortage.Addresses)
+	case shortage.Kind == controller.KindNode:
+		name := fmt.Sprint(shortage.Node)
+		for _, node := range s.Nodes.List() {
+			if controller.NodeID(node.ID) == shortage.Node {
+				name = node.Name
+			}
+		}
+		return "the CPU or network port of node " + name
+	case shortage.IsInCluster:
+		return "the CPUs or network ports of all nodes"
+	default:
+		return "the site's internet link, or the network from it to the nodes"
+	}
+}
+
+// describeSpoolTime gives the time in which the first limited camera's spool would fill with no upload, if any reports it.
+func describeSpoolTime(statuses map[media.CameraID]ingest.CameraStatus) string {
+	minutes := math.Inf(1)
+	for _, status := range statuses {
+		if agent := &status.Agent; status.Connected && agent.RateLimitKbps > 0 && agent.CaptureKbps > 0 && (agent.SpoolFreeMiB > 0 || agent.SpoolFull) {
+			minutes = min(minutes, float64(agent.SpoolFreeMiB)*(8<<20)/1000/float64(agent.CaptureKbps)/60)
+		}
+	}
+	switch {
+	case math.IsInf(minutes, 1):
+		return ""
+	case minutes < 120:
+		return fmt.Sprintf(" Their spools last at least %d min.", int(minutes))
+	default:
+		return fmt.Sprintf(" Their spools last at least %d h.", int(minutes/60))
+	}
+}
