@@ -1404,12 +1404,12 @@ components:
             - node_degraded
             - quorum_lost
             - not_saving
+            - shortage
             - disk_fault
             - disk_low
             - disk_filling
             - clock
             - deletion_paused
-            - shortage
           type: string
         message:
           type: string
