@@ -30,6 +30,8 @@ const (
 	idleShare    = 0.6
 	// toleranceMemory is the time constant with which such a verdict is forgotten once its cause has gone.
 	toleranceMemory = 30 * time.Second
+	// catchUpFactor is the multiple of its rate that watched video needs to make up for the time before the limits.
+	catchUpFactor = 1.5
 	// lowRateDelay is how long the lowest limit may take to end a congestion, before feeds fall to the low rate.
 	lowRateDelay  = 800 * time.Millisecond
 	lateFeedDelay = 400 * time.Millisecond
@@ -98,7 +100,7 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.cutBudget(r.capacityKbps)
 	if s.computeSignal(minSampleCount)[lossIndex] > 1 {
 		// A queue that overflows is full, so the throughput is its capacity.
-		r.shiftLowRateShare(float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
+		r.shiftLowRateShare(catchUpFactor*float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
 	}
 	r.divideBudget(&s.load)
 }
