@@ -94,7 +94,7 @@ func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testi
 		"delay with no viewer":    {isAny, addUnwatchedDelay, Shortage{IsInCluster: true}},
 		"delay within one node":   {func(owner NodeID, _ *Path) bool { return owner == 3 }, addFeedDelay, Shortage{Scope: node, IsInCluster: true}},
 		"loss at one node's port": {func(_ NodeID, path *Path) bool { return path.Edge == 3 }, addLoss, Shortage{Scope: node}},
-		"loss on one carrier":     {func(_ NodeID, path *Path) bool { return path.ID == 1 }, addLoss, Shortage{Scope: carrier}},
+		"delay on one carrier":    {func(_ NodeID, path *Path) bool { return path.ID == 1 }, addUplinkDelay, Shortage{Scope: carrier}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			// A tenth of the cameras have only the second carrier.

@@ -19,7 +19,7 @@ type load struct {
 	ReducibleKbps uint32 `cbor:"16,keyasint,omitempty"`
 	ReducedKbps   uint32 `cbor:"17,keyasint,omitempty"`
 	CameraCount   uint32 `cbor:"18,keyasint,omitempty"`
-	// WatchedKbps is what the watched cameras capture.
+	// WatchedKbps is what the watched cameras with no path outside the scope capture.
 	WatchedKbps uint32 `cbor:"20,keyasint,omitempty"`
 	// ShortCount is the number of cameras whose paths carry less than their live video, or that have none outside the scope.
 	ShortCount uint32 `cbor:"19,keyasint,omitempty"`
@@ -51,7 +51,7 @@ func (l *load) addCamera(scope Scope, self NodeID, camera *Camera, elapsed time.
 	if !isWatched || status.LowRate {
 		*governedCount++
 	}
-	if isWatched {
+	if isWatched && pathCount == len(camera.Paths) {
 		l.WatchedKbps += status.CaptureKbps
 	}
 	if status.ShortOfCapacity || pathCount == len(camera.Paths) {

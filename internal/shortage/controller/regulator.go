@@ -30,6 +30,10 @@ const (
 	idleShare    = 0.6
 	// toleranceMemory is the time constant with which such a verdict is forgotten once its cause has gone.
 	toleranceMemory = 30 * time.Second
+	// minQueueLevel is the uplink delay, as a multiple of its threshold, that shows a queue behind a loss.
+	minQueueLevel = 0.5
+	// Limits have little effect on under 1/minGovernedDivisor of the traffic.
+	minGovernedDivisor = 4
 	// catchUpFactor is the multiple of its rate that watched video needs to make up for the time before the limits.
 	catchUpFactor = 1.5
 	// lowRateDelay is how long the lowest limit may take to end a congestion, before feeds fall to the low rate.
@@ -66,8 +70,8 @@ type regulator struct {
 // detectShortage takes a scope that has no limits, and reports whether it has been congested for long enough.
 func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool {
 	current := s.computeSignal(minSampleCount)
-	if scope.Kind == KindCarrier && 20*s.ShortCount < s.CameraCount {
-		// Senders avoid a slow carrier by themselves, for as long as their other paths suffice.
+	if scope.Kind == KindCarrier && (20*s.ShortCount < s.CameraCount || current[uplinkDelayIndex] < minQueueLevel) {
+		// Senders avoid a slow carrier by themselves, for as long as their other paths suffice. Its loss with no queue is radio loss.
 		current = signal{}
 	}
 	if s.CameraCount < minDelayCameraCount {
@@ -79,7 +83,13 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 		r.congestedCount = 0
 	}
 	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1
-	return r.congestedCount >= startIntervalCount
+	// With little to limit, only the low rate can help. Senders choose that by themselves if their uplink is slow.
+	canHelp := minGovernedDivisor*(s.LimitedKbps+s.UrgentKbps) >= s.TotalKbps || current[lossIndex] > 1 || r.isInCluster && s.hasLateFeeds()
+	return canHelp && r.congestedCount >= startIntervalCount
+}
+
+func (e *evidence) hasLateFeeds() bool {
+	return e.FeedDelays.findSharedDelay(minSampleCount) > lateFeedDelay
 }
 
 func (r *regulator) updateLevel(current signal) (isDraining bool) {
@@ -98,7 +108,7 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.isLimiting, r.startedAt, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now, now
 	r.capacityKbps = float64(s.TotalKbps)
 	r.cutBudget(r.capacityKbps)
-	if s.computeSignal(minSampleCount)[lossIndex] > 1 {
+	if current := s.computeSignal(minSampleCount); current[lossIndex] > 1 && current[uplinkDelayIndex] >= minQueueLevel {
 		// A queue that overflows is full, so the throughput is its capacity.
 		r.shiftLowRateShare(catchUpFactor*float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
 	}
@@ -133,7 +143,8 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	}
 	surplusKbps := r.divideBudget(&s.load)
 	// Below the capacity the limits have had their effect, unless the bottleneck is not a link and feeds are late.
-	isShort := throughput > cutFactor*r.capacityKbps || s.FeedDelays.findSharedDelay(minSampleCount) > lateFeedDelay && r.isInCluster
+	isFull := throughput > cutFactor*r.capacityKbps
+	isShort := isFull && (current[lossIndex] > 1 || r.lowRateShare > 0) || s.hasLateFeeds() && (isFull || r.isInCluster)
 	if surplusKbps >= 0 || r.congestedCount == 1 {
 		r.deficitSince = now
 	}
@@ -147,6 +158,10 @@ func (r *regulator) cutBudget(throughputKbps float64) {
 }
 
 func (r *regulator) raiseBudget(now media.Instant, l *load) {
+	if throughput := float64(l.TotalKbps); throughput > steadyFactor*max(r.capacityKbps, r.budgetKbps) {
+		// Watched video alone has shown that the capacity is back.
+		r.capacityKbps, r.lowRateShare = throughput, 0
+	}
 	if r.lowRateShare > 0 && float64(l.TotalKbps) < cutFactor*r.capacityKbps {
 		// The budget does not outgrow the capacity while feeds are still returning to their full rate.
 		r.congestedAt = max(r.congestedAt, now.Add(-returnTime))
