@@ -94,6 +94,8 @@ before the mesh was polled, `county-failover` was 99.94% on time, with a median 
 864 / 1,648 ms (p50 / p99). `county` gave 298 cameras per core. In a shortened `county-failover` on one host, the released
 version was 87.2% on time and the shards 99.4%. We got no quiet host for these scenarios.
 
+[event-loop.md](event-loop.md) continues this.
+
 ## Size
 
 Ingest, replication and the mesh went from 4,915 lines to 5,922, with series, degradation and version negotiation added,
@@ -101,6 +103,4 @@ and from 40 duration constants to 32.
 
 ## Not tried
 
-- One goroutine that writes to many viewers without blocking. Each viewer's write is a wake-up now.
-- A thread count that follows the load. It gains up to 20%, but only while cores are idle.
 - One inbox lock per relay message instead of per datagram. It is among the most contended under starvation.
