@@ -1,0 +1,41 @@
+# One controller for every shortage
+
+## Problem
+
+Dispatchers watch a fifth of the cameras, yet a site link at half the fleet's rate left 45% of their frames on time, and so did
+narrow ports on the nodes. The cell controller saw only cameras near each other, and the shard's shedder only its own CPU.
+
+## Decision
+
+Measure at the receiver, so that released agents give the signal too. A congested scope's throughput is its capacity, so the
+controller sets a rate in one step, and every cut brings the nodes' copies back into agreement with no leader.
+docs/shortage.md has the rules. Cells keep their trial (crowded-cell.md), behind the same reports, limits and alarm: a cell
+queues each modem separately, so it shows no common delay.
+
+## What failed
+
+Figures are from `bondlab`, one seed unless stated. "A third" is 100 cameras behind 55 Mbit/s.
+
+| first version | result | change | result |
+| --- | --- | --- | --- |
+| Always cut to 85% | site-congestion 90.3% on time: under heavy loss, the watched bytes that arrive understate their need | Cut deeper with more loss or delay | a third: 99.3% |
+| The sender paced only new frames | a third: 99.3%, 92.7% at full rate; partly sent frames kept the link full for 2 s | Pace resends too, with a later fall to the low rate | 100%, 99.9% |
+| The low rate only after the lowest limit had failed | 96.7% where watched video does not fit | Compute the share at the start | 99.5% |
+| That share left watched video only its own rate | 99.28% over a 12 s onset, three seeds | 1.5 times; 2 gave 99.78% | 99.85%, for 4 points of full rate |
+| Loss on one carrier counted for everything | p99 ack 14.7 s, though the other paths sufficed | Give loss to the carriers or nodes that show it | 0.7 s, as with no controller |
+| Fixed delay thresholds | 12 cameras on weak private links limited 51% of the time | Thresholds rise with the usual delay; delay alone needs 16 cameras | under 8%, also with 24 |
+| Any loss on a carrier | cell-edge at 0.3 scale: 70% at full rate, against 92% with no controller | It needs a queue too | never limited |
+| Limits with nothing to limit | deep-drop at 0.3 scale: p99 ack 37 s against 13 | A quarter of the traffic must be limitable | never limited |
+| A 2 s verdict, then gradual growth | 200 ms more on every path: p99 ack 7.0 s | 1 s, then no limit | 3.2 s; 1.5 s with no controller |
+
+With no controller, the case in which watched video does not fit had 39% on time and sent 1.99 times the recording. It has 99.9% and 1.20.
+
+## Remaining harm
+
+A change on all paths of all cameras at once looks like a queue until a trial shows otherwise. 15% loss raised the p99 ack
+delay from 1.2 s to 3.8, and an outage of 0.8 s from 1.2 s to 2.4. Skew, a tower outage and one bad link start no limit.
+
+## On real nodes
+
+One run each. narrow-ports, before all but the first change above: 99.98% on time, 98.9% at full rate, port 95% used. site-congestion
+before the factor 1.5: 99.5% on time with two rates. With it, on another seed: 99.88%, 100% with main video only, link 95% used.
