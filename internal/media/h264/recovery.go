@@ -3,7 +3,6 @@ package h264
 import (
 	"math"
 	"math/bits"
-	"slices"
 )
 
 // recoveryPoint is an SEI message that marks a keyframe which is not an IDR picture (H.264 section D.2.8).
@@ -32,9 +31,6 @@ func (p recoveryPoint) buildUnit() []byte {
 	}
 	return buildMessageUnit(seiRecoveryPoint, fields, 2*bits.Len32(p.frameCount+1)-1+flagBitCount)
 }
-
-// IsIDR reports whether payload is an IDR picture, after which no picture refers to an earlier one.
-func IsIDR(payload []byte) bool { return slices.ContainsFunc(splitPayload(payload), isIDRSlice) }
 
 // IsBrokenLink reports whether decoding must start anew at a keyframe, because pictures are missing before it.
 func IsBrokenLink(keyframe []byte) bool {

@@ -40,9 +40,10 @@ type picture struct {
 	digest string
 }
 
-func decodePictures(t *testing.T, path string) (pictures []picture) {
+func decodePictures(t *testing.T, path string, options ...string) (pictures []picture) {
 	t.Helper()
-	output := runTool(t, "ffmpeg", "-threads 1 -i", append([]string{path}, strings.Fields("-autoscale 0 -fps_mode passthrough -enc_time_base 1/1000 -f framemd5 -")...)...)
+	output := runTool(t, "ffmpeg", "-threads 1 -i", slices.Concat([]string{path}, options,
+		strings.Fields("-autoscale 0 -fps_mode passthrough -enc_time_base 1/1000 -f framemd5 -"))...)
 	for line := range strings.Lines(string(output)) {
 		if fields := strings.Split(strings.ReplaceAll(line, " ", ""), ","); line[0] != '#' {
 			timeMs, err := strconv.Atoi(fields[2])

@@ -25,7 +25,7 @@ var reportSource string
 var reportTemplate = template.Must(template.New(reportName).Funcs(template.FuncMap{
 	"describeGap":        describeGap,
 	"describeTrack":      func(track media.Track) string { return trackDescriptions[track] },
-	"escapeBidiControls": escapeBidiControls,
+	"escapeBidiControls": EscapeBidiControls,
 	"formatDuration":     formatDuration,
 	"formatFingerprint":  FormatFingerprint,
 	"formatInteger":      humanize.Comma,
@@ -56,7 +56,8 @@ func describeGap(gap Gap) string { return cmp.Or(gapDescriptions[gap.State], gap
 // bidiControlPattern matches the invisible characters that override the order of text or end a bdi element's isolation.
 var bidiControlPattern = regexp.MustCompile(`[\x{202A}-\x{202E}\x{2066}-\x{2069}]`)
 
-func escapeBidiControls(text string) string {
+// EscapeBidiControls writes each character that would reorder the displayed text as its code point.
+func EscapeBidiControls(text string) string {
 	return bidiControlPattern.ReplaceAllStringFunc(text, func(match string) string { return fmt.Sprintf("%U", []rune(match)) })
 }
 

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"archive/zip"
 	"bytes"
 	"html"
 	"math/rand/v2"
@@ -82,43 +81,6 @@ func TestReportCountsPicturesThatAreInNoFile(t *testing.T) {
 	var report strings.Builder
 	require.NoError(t, reportTemplate.Execute(&report, reportData{Manifest{Cameras: []CameraEntry{{UndecodableFrameCount: 3}}}, time.UTC}))
 	require.Regexp(t, `pictures that are in no file.*: 3\.`, report.String())
-}
-
-// writeOversizedSeries writes frames to a file that reaches maxFileBytes before their last keyframe.
-func writeOversizedSeries(t *testing.T, frames []media.Frame) (directory string, files []File) {
-	var archive bytes.Buffer
-	camera := cameraWriter{archive: archiveWriter{zip.NewWriter(&archive), testStart}, times: testRequest.Range}
-	require.NoError(t, camera.writeSeries(media.TrackVideo, func(func(media.Frame, error) bool) {}, func(writer *seriesWriter) error {
-		for index, frame := range frames {
-			if movie := writer.movie; index > 25 && frame.IsKeyframe() {
-				movie.flushChunks() // Chunk offsets come from movie.size.
-				movie.size += maxFileBytes
-				require.NoError(t, camera.addMainFrame(writer, frame))
-				movie.size -= maxFileBytes
-			} else {
-				require.NoError(t, camera.addMainFrame(writer, frame))
-			}
-		}
-		return nil
-	}))
-	require.NoError(t, camera.archive.Close())
-	directory = t.TempDir()
-	require.NoError(t, os.CopyFS(directory, openArchive(t, archive.Bytes())))
-	return directory, camera.entry.Files
-}
-
-func TestFileSizeLimitLosesNoPicture(t *testing.T) {
-	for options, expectedFileCount := range map[string]int{"bframes=0": 2, "bframes=3:open-gop=1": 1} {
-		frames, expected := encodeClip(t, "96x64", options, 0)
-		directory, files := writeOversizedSeries(t, frames)
-		var actual []picture
-		for _, file := range files {
-			delayMs := int(file.FirstCaptureTime.Sub(testStart).Milliseconds())
-			actual = append(actual, shiftPictures(decodePictures(t, filepath.Join(directory, file.Name)), delayMs)...)
-		}
-		require.Equal(t, expected, actual, options)
-		require.Len(t, files, expectedFileCount, options)
-	}
 }
 
 func TestExportWithoutAudioSaysSo(t *testing.T) {

@@ -35,6 +35,8 @@ type seriesWriter struct {
 	// file and movie are nil before the first frame.
 	file  *fileWriter
 	movie *movieWriter
+	// pending is empty except during a split of continuous video.
+	pending pendingGOP
 
 	pullAudio func() (media.Frame, error, bool)
 	// nextAudio is the first audio frame that is not written, or nil if it has not been read.
@@ -51,6 +53,9 @@ func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Fram
 	if err := read(w); err != nil {
 		return err
 	}
+	if err := w.finishSplit(); err != nil {
+		return err
+	}
 	w.filter.Restart()
 	if track == media.TrackVideo {
 		if err := w.writeAudioWhile(func(*media.Frame) bool { return true }); err != nil {
@@ -60,33 +65,53 @@ func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Fram
 	return w.finishFile()
 }
 
-// addFrame takes the series' frames in sequence order, and reports whether frame was written.
+// addFrame takes the series' frames in sequence order, and reports whether frame is exported.
 func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) {
+	if frame.Track.IsVideo() && frame.IsKeyframe() || w.pending.byteCount >= maxPendingBytes {
+		if err := w.finishSplit(); err != nil {
+			return false, err
+		}
+	}
 	if frame.IsKeyframe() && !w.parameters.updateFromKeyframe(frame.Payload) {
 		frame.Flags |= media.FlagDamaged
 	}
 	if !w.filter.AcceptFrame(frame) {
 		return false, nil
 	}
+	if len(w.pending.frames) > 0 {
+		w.pending.addFrame(frame)
+		return true, nil
+	}
 	if frame.IsKeyframe() {
 		if err := w.writeAudioUntil(frame, -maxAudioLead); err != nil {
 			return false, err
 		}
 		if w.needsNewFile(frame) {
+			if isContinuous := frame.Sequence != w.filter.firstKeyframe.Sequence; isContinuous {
+				w.pending.addFrame(frame)
+				return true, nil
+			}
 			if err := w.startFile(frame); err != nil {
 				return false, err
 			}
-			w.filter.restartAt(frame)
 		}
 	}
+	return true, w.writeAudioAndPicture(frame)
+}
+
+func (w *seriesWriter) writeAudioAndPicture(frame *media.Frame) error {
 	if err := w.writeAudioUntil(frame, 0); err != nil {
-		return false, err
+		return err
 	}
+	return w.writePicture(frame)
+}
+
+func (w *seriesWriter) writePicture(frame *media.Frame) error {
 	w.file.addFrame(frame)
 	if !w.filter.refresh.AddPicture(frame.Payload) {
 		w.file.IncompleteFrameCount++
 	}
-	return true, w.movie.writePicture(frame, &w.parameters)
+	return w.movie.writePicture(frame, &w.parameters)
 }
 
 // writeAudioUntil writes the audio of earlier agent runs, and that of the picture's run up to offset after it.
@@ -152,15 +177,11 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 	if keyframe.Track.IsVideo() && h264.ReadOrientation(keyframe.Payload) != movie.video.orientation {
 		return true
 	}
-	// A file that starts at any other keyframe would lack its leading pictures, or start with an incomplete one.
-	if movie.size >= maxFileBytes && (!keyframe.Track.IsVideo() || h264.IsIDR(keyframe.Payload)) {
-		return true
-	}
 	if len(movie.audio) > 0 {
 		maxGap = maxSilence
 	}
 	// Players play only the first audio track unless told otherwise.
-	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries ||
+	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries || movie.size >= maxFileBytes ||
 		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1
 	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
 		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep

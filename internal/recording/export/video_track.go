@@ -31,8 +31,10 @@ type videoTrack struct {
 // writePicture appends the payload of frame unchanged. The first frame must be a keyframe captured at m.start.
 func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets) error {
 	t := &m.video
-	if frame.IsKeyframe() {
+	if t.sizes.SampleCount == 0 {
 		t.orientation = h264.ReadOrientation(frame.Payload)
+	}
+	if frame.IsKeyframe() {
 		index := slices.IndexFunc(t.descriptions, parameters.equals)
 		if index < 0 {
 			index = len(t.descriptions)
