@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 
 // catchUpTimeout bounds the wait for the peers' event counts, and then the wait for their events.
 const catchUpTimeout = time.Second
+
+const catchUpPollInterval = coalescingInterval / 4
 
 // WaitUntilCaughtUp precedes a search. It waits until this node's copy has every event that any peer had at
 // the call, and fails if that takes too long, as it does while an empty or old disk is refilled. It returns
@@ -34,7 +37,7 @@ func (l *Log) WaitUntilCaughtUp(ctx context.Context) (unreachable []mesh.NodeID,
 		if missingCount == 0 && hasMergedCopies {
 			return unreachable, nil
 		}
-		if wait.Sleep(ctx, coalescingInterval/4) != nil {
+		if wait.Sleep(ctx, catchUpPollInterval) != nil {
 			if !hasMergedCopies {
 				return nil, errors.New("search the audit log: this node is still moving its copy to a data directory")
 			}
@@ -52,7 +55,7 @@ func (l *Log) fetchPeerCounts(ctx context.Context) (highestCounts map[originID]u
 	var requests sync.WaitGroup
 	for index, peer := range peers {
 		if peer.Reachable {
-			requests.Go(func() { countsByPeer[index], errs[index] = l.pushBatch(ctx, peer.Member.Node, eventBatch{}) })
+			requests.Go(func() { countsByPeer[index], errs[index] = l.fetchCountsWhileReachable(ctx, peer.Member) })
 		}
 	}
 	requests.Wait()
@@ -66,4 +69,20 @@ func (l *Log) fetchPeerCounts(ctx context.Context) (highestCounts map[originID]u
 		}
 	}
 	return highestCounts, unreachable
+}
+
+// fetchCountsWhileReachable cancels its request when the failure detector suspects peer.
+func (l *Log) fetchCountsWhileReachable(ctx context.Context, peer mesh.Member) (map[originID]uint64, error) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watcher.Go(func() {
+		for wait.Sleep(ctx, catchUpPollInterval) == nil {
+			if !slices.Contains(l.listReachablePeers(), peer) {
+				cancel()
+			}
+		}
+	})
+	return l.pushBatch(ctx, peer.Node, eventBatch{})
 }

@@ -1,8 +1,14 @@
 package audit
 
 import (
+	"context"
 	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -50,4 +56,30 @@ func TestSearchFailsIfTheCopyIsReplacedMidway(t *testing.T) {
 		}
 	}
 	require.Equal(t, keysPerScan+1, eventCount)
+}
+
+// hangingPeers has one peer, which never answers and is unreachable after its first request.
+type hangingPeers struct {
+	hasRequest atomic.Bool
+}
+
+func (p *hangingPeers) Peers() []mesh.PeerState {
+	return []mesh.PeerState{{Member: mesh.Member{Node: 2}, Reachable: !p.hasRequest.Load()}}
+}
+
+func (*hangingPeers) Mux() *http.ServeMux { return http.NewServeMux() }
+
+func (p *hangingPeers) SendRequest(ctx context.Context, _ mesh.NodeID, _, _ string, _ io.Reader, _ func(io.Reader) error) error {
+	p.hasRequest.Store(true)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestSearchStopsWaitingForAPeerThatBecomesUnreachable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, start := &Log{config: Config{Mesh: &hangingPeers{}}}, time.Now()
+		_, unreachable := log.fetchPeerCounts(t.Context())
+		require.Equal(t, []mesh.NodeID{2}, unreachable)
+		require.Less(t, time.Since(start), 20*time.Millisecond)
+	})
 }
