@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/recording/export"
 )
 
 // textTable aligns rows in columns. An empty row starts a new table.
@@ -21,7 +22,7 @@ type textTable struct{ writer *tabwriter.Writer }
 func (t textTable) addRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for index, cell := range cells {
-		texts[index] = cmp.Or(strings.Map(replaceControlCharacter, fmt.Sprint(cell)), "-")
+		texts[index] = cmp.Or(strings.Map(replaceControlCharacter, export.EscapeBidiControls(fmt.Sprint(cell))), "-")
 	}
 	fmt.Fprintln(t.writer, strings.Join(texts, "\t"))
 }

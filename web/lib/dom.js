@@ -1,6 +1,14 @@
 /** @typedef {Node | string | false | null | undefined} Child */
 
 /**
+ * Writes each character that would reorder the displayed text as its code point.
+ * @param {string} text
+ */
+function escapeBidiControls(text) {
+  return text.replace(/[\u202a-\u202e\u2066-\u2069]/g, (control) => `[U+${control.charCodeAt(0).toString(16).toUpperCase()}]`);
+}
+
+/**
  * Creates an element. A property whose name has a hyphen, such as "aria-label", is set as an
  * attribute. String children become text nodes, never markup; empty children are left out.
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -11,10 +19,10 @@
  */
 export function createElement(tag, properties, ...children) {
   const element = document.createElement(tag);
-  for (const child of children) if (child) element.append(child);
+  for (const child of children) if (child) element.append(typeof child === "string" ? escapeBidiControls(child) : child);
   for (const [name, value] of Object.entries(properties ?? {})) {
     if (name.includes("-")) element.setAttribute(name, String(value));
-    else Reflect.set(element, name, value);
+    else Reflect.set(element, name, name === "title" && value ? escapeBidiControls(String(value)) : value);
   }
   return element;
 }
@@ -37,7 +45,8 @@ export function createSvgElement(tag, attributes, ...children) {
  * @param {string} text
  */
 export function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
+  const escaped = escapeBidiControls(text);
+  if (element.textContent !== escaped) element.textContent = escaped;
 }
 
 /**
