@@ -157,10 +157,13 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   await clickButton(page, "Add hold");
   await submitForm(dialog, { "Case number": "27-00431", Cameras: "9001\nunit 211", Note: MARKUP_NAME }, "Add");
   await dialog.getByText("“9001” matches 2 cameras").waitFor();
-  await submitForm(dialog, { Cameras: "Unit 214\nunit 211\n9002" }, "Add");
+  await dialog.getByLabel(/^Cameras/).fill("9002\nunit 211\nunit 21");
+  await clickButton(dialog, "Unit 214");
+  await clickButton(dialog, "Add");
   await dialog.getByText("Unit 214 is missing video").waitFor();
   await clickButton(dialog, "Close");
   await clickButton(getRow(page, "27-00431", "Unit 214", MARKUP_NAME), "Release");
+  assert.match(await dialog.textContent(), /case 27-00431.*Unit 214.*, from .* C[SD]T until .* C[SD]T\.Added by .*Drone/);
   await clickButton(dialog, "Release hold");
   await page.getByText("No legal holds.").waitFor();
 
@@ -176,6 +179,9 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
     ["hold.release,4,Unit 214", "hold.add,4,Unit 214"]);
   await submitForm(page, { Camera: "9002" }, "Search");
   await getRow(page, "Released hold", "Tower 9002").waitFor();
+  await page.getByLabel(/^Camera/).fill("gate");
+  await clickButton(page, "Gate 9001");
+  assert.equal(await page.getByLabel(/^Camera/).inputValue(), "Gate 9001");
 });
 
 test("a form keeps what another administrator has changed in its other fields", async (t) => {

@@ -191,9 +191,23 @@ test("the time field takes keys, a reload keeps a replay's position, and a page 
   const timeInput = page.getByLabel("Local date and time");
   await timeInput.click();
   assert.ok(await timeInput.evaluate((input) => input.selectionStart === 0 && input.selectionEnd === input.value.length));
-  for (const key of ["Escape", "t", "x", "Escape", "t"]) await page.keyboard.press(key);
+  for (const key of ["Escape", "t", "x", "Escape", "Space"]) await page.keyboard.press(key);
+  for (const [text, expected] of [["yesterday 0744", "07:44:00"], ["midnight", "00:00:00"], ["yesterday 744am", "07:44:00"]]) {
+    await page.keyboard.type(`t${text}\n`);
+    await waitUntil(`"${text}" is read as ${expected}`, async () => (await timeInput.inputValue()).endsWith(expected));
+  }
+  for (const key of ["Space", "t"]) await page.keyboard.press(key);
   await page.keyboard.type("2020-01-01T00:00:00Z\n");
   await page.waitForFunction(() => /cameras=1&time=2020-01-01T00:00:(?!00)/.test(location.search));
+  const getUrlTime = () => Date.parse(new URL(page.url()).searchParams.get("time"));
+  const replayTime = getUrlTime();
+  await page.reload();
+  await new Tile(page, 1).locator.waitFor();
+  assert.ok(getUrlTime() >= replayTime);
+  await page.getByRole("link", { name: "Modem use" }).click();
+  await page.getByRole("heading", { name: "Modems" }).waitFor();
+  await page.getByRole("link", { name: "Video wall" }).click();
+  await new Tile(page, 1).locator.waitFor();
   await cluster.requestJSON("PATCH", "/users/trainee", { role: "supervisor" });
   await page.getByRole("link", { name: "Administration" }).waitFor();
 });

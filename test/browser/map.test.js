@@ -7,6 +7,8 @@ import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harnes
 import { Cluster, runCommand } from "./harness/cluster.js";
 
 const MAX_TILE_ZOOM = 12;
+/** Exceeds the delay after which the console repeats a read on another node. */
+const GEOCODER_DELAY_MS = 1000;
 const MARKUP_ADDRESS = "<b>1 Main Street</b>";
 const { stdout: redTile } = await runCommand("ffmpeg",
   ["-f", "lavfi", "-i", "color=0xff0000:256x256,format=rgb24", "-frames:v", "1", "-c:v", "png", "-f", "image2", "-"], { encoding: "buffer" });
@@ -14,7 +16,7 @@ let failedQueryCount = 0;
 const mapServer = createServer((request, response) => {
   const { pathname, searchParams } = new URL(request.url, "http://localhost");
   const places = [MARKUP_ADDRESS, "2 Main Street"].map((name) => ({ display_name: name, lat: "39.83", lon: "-98.58" }));
-  if (searchParams.get("q") === "Outage") response.writeHead(500).end(String(++failedQueryCount));
+  if (searchParams.get("q") === "Outage") setTimeout((body) => response.writeHead(500).end(body), GEOCODER_DELAY_MS, String(++failedQueryCount));
   else if (pathname === "/search") response.end(JSON.stringify(places.filter((place) => place.display_name.includes(searchParams.get("q")))));
   else response.writeHead(Number(pathname.split("/")[1]) > MAX_TILE_ZOOM ? 404 : 200).end(redTile);
 });
@@ -161,6 +163,42 @@ test("a connected unit with an old fix is shown as last known, with its age", as
   assert.equal(await findPixel(page, [0x3e, 0xcf, 0x8e]), undefined);
   await page.keyboard.press("n");
   await page.getByRole("option", { name: "Tunnel" }).getByText("500 m, last known 11 min ago").waitFor();
+});
+
+test("units at one point show their count, and a long label and the wall's ring stay visible on a phone", async (t) => {
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
+  await page.addInitScript(() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    window.isInsideByLabel = {};
+    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      window.isInsideByLabel[text] = x >= 0 && x + this.measureText(text).width <= this.canvas.clientWidth;
+      fillText.call(this, text, x, y);
+    };
+  });
+  await routeCameras(page, Array.from({ length: 36 }, (_, index) => ({ name: `Northeast County Sheriff Unit ${300 + index} dashboard`, meters: 0 })));
+  await signInWithLink(page, cluster, "/?cameras=1");
+  await page.getByRole("button", { name: "Show or hide the map" }).click();
+  const findLabel = async (pattern) => Object.entries(await page.evaluate(() => window.isInsideByLabel)).find(([text]) => pattern.test(text));
+  for (const pattern of [/^North.*300/, /^36 cameras$/]) {
+    const [text, isInside] = await waitUntil(`a label matches ${pattern}`, () => findLabel(pattern));
+    assert.ok(isInside, `label "${text}" crosses the map's edge`);
+  }
+  await waitUntil("tiles are drawn", () => findPixel(page, [255, 0, 0]));
+  const redLevels = await page.locator(".map canvas").evaluate((canvas) =>
+    [...canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2 + 11, 1, 10).data].filter((_, index) => index % 4 === 0));
+  assert.ok(Math.min(...redLevels) < 64, `the ring has no dark outline: ${redLevels}`);
+});
+
+test("a note's characters that would reorder text are shown as code points", async (t) => {
+  const expected = "plate [U+2069][U+202E]123";
+  const { id } = await cluster.requestJSON("POST", "/cameras/5/events", { kind: "alert", text: "plate \u2069\u202e123" });
+  t.after(() => cluster.requestJSON("POST", `/cameras/5/events/${id}/acknowledge`));
+  const page = await openTestPage(t, browser);
+  await signInWithLink(page, cluster, "/?cameras=5");
+  assert.equal(await page.locator(".alert-rows").getByText("plate").textContent(), expected);
+  await page.getByTitle(expected).waitFor();
+  await page.getByRole("link", { name: "Incident log" }).click();
+  await page.getByRole("row").filter({ hasText: expected }).waitFor();
 });
 
 test("a search with more matches than the wall holds lists them all", async (t) => {

@@ -1,5 +1,6 @@
 import { hasOpenAlert } from "../lib/alerts.js";
 import { shortenName } from "../lib/camera-name.js";
+import { formatCount } from "../lib/format.js";
 import { measureDistance } from "./gestures.js";
 
 /**
@@ -11,11 +12,13 @@ import { measureDistance } from "./gestures.js";
 /** With more units in view, only those on the wall or with an alert are named, and dots replace arrows. */
 const MAX_DETAILED_UNITS = 300;
 const MAX_LABEL_LENGTH = 24;
+const MIN_LABEL_LENGTH = 8;
 const MIN_MOVING_SPEED_MPS = 1;
 /** Theme colors from the bottom layer to the top. */
 const COLOR_ORDER = /** @type {const} */ (["text-muted", "danger", "warning", "success", "accent"]);
 
 /** @typedef {typeof COLOR_ORDER[number]} UnitColor */
+/** @typedef {{text: string, left: number, y: number, width: number, background: string, color: string}} Label */
 
 /**
  * @param {CanvasRenderingContext2D} context
@@ -32,7 +35,10 @@ export function drawUnits(context, viewport, theme, units, watchedIds) {
   const radius = fontSize * (isDetailed ? 0.45 : 0.2);
   const watched = visible.filter((unit) => watchedIds.includes(unit.id));
   const alerted = visible.filter((unit) => hasOpenAlert(unit.id));
-  drawLabels(context, viewport, theme, new Set([...alerted, ...watched, ...isDetailed ? visible : []]));
+  const labels = [...new Set([...alerted, ...watched, ...isDetailed ? visible : []])]
+    .map((unit) => createNameLabel(context, viewport, fontSize, unit));
+  labels.splice(alerted.length, 0, ...createCountLabels(context, viewport, fontSize, visible));
+  drawLabels(context, viewport, theme, labels);
   context.fillStyle = getColor("alert");
   for (const { x, y } of alerted.map((unit) => viewport.toScreen(unit))) {
     context.beginPath();
@@ -82,30 +88,77 @@ function drawMarker(context, { x, y }, radius, { position, fixAge }) {
 }
 
 /**
- * Names each unit whose label overlaps no earlier one.
+ * @param {CanvasRenderingContext2D} context
+ * @param {number} fontSize
+ * @param {string} text
+ */
+const measureLabel = (context, fontSize, text) => context.measureText(text).width + 2 * fontSize / 3;
+
+/**
+ * Returns the label beside a unit's marker, shortened until it fits on one side.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Viewport} viewport
+ * @param {number} fontSize
+ * @param {Unit} unit
+ * @returns {Label}
+ */
+function createNameLabel(context, viewport, fontSize, unit) {
+  const { x, y } = viewport.toScreen(unit);
+  const offset = 4 * fontSize / 3;
+  for (let length = MAX_LABEL_LENGTH; ; length--) {
+    const text = [shortenName(unit.name, length), unit.fixAge].filter(Boolean).join(", ");
+    const width = measureLabel(context, fontSize, text);
+    const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
+    if (left < 0 && length > MIN_LABEL_LENGTH) continue;
+    return { text, left, y, width, background: hasOpenAlert(unit.id) ? "alert" : "background", color: unit.fixAge ? "text-muted" : "text" };
+  }
+}
+
+/**
+ * Returns a count above each group of overlapping markers, largest first, or none for over MAX_DETAILED_UNITS groups.
+ * @param {CanvasRenderingContext2D} context
+ * @param {Viewport} viewport
+ * @param {number} fontSize
+ * @param {Unit[]} units
+ * @returns {Label[]}
+ */
+function createCountLabels(context, viewport, fontSize, units) {
+  /** @type {(Point & {count: number})[]} */
+  const groups = [];
+  for (const unit of units) {
+    const { x, y } = viewport.toScreen(unit);
+    const group = groups.find((other) => Math.abs(other.x - x) < fontSize / 2 && Math.abs(other.y - y) < fontSize / 2);
+    if (group) group.count++;
+    else if (groups.push({ x, y, count: 1 }) > MAX_DETAILED_UNITS) return [];
+  }
+  return groups.filter(({ count }) => count > 1).sort((first, second) => second.count - first.count).map(({ x, y, count }) => {
+    const text = formatCount(count, "camera");
+    const width = measureLabel(context, fontSize, text);
+    return { text, left: x - width / 2, y: y - 2.1 * fontSize, width, background: "text", color: "background" };
+  });
+}
+
+/**
+ * Draws each label that overlaps no earlier one, within the viewport.
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {Theme} theme
- * @param {Iterable<Unit>} units
+ * @param {Label[]} labels
  */
-function drawLabels(context, viewport, { fontSize, getColor }, units) {
+function drawLabels(context, viewport, { fontSize, getColor }, labels) {
   const height = fontSize * 1.5;
-  const padding = fontSize / 3;
   /** @type {{left: number, right: number, y: number}[]} */
   const boxes = [];
-  for (const unit of units) {
-    const { x, y } = viewport.toScreen(unit);
-    const name = shortenName(unit.name, MAX_LABEL_LENGTH);
-    const text = unit.fixAge ? `${name}, ${unit.fixAge}` : name;
-    const width = context.measureText(text).width + 2 * padding;
-    const offset = fontSize + padding;
-    const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
-    if (boxes.some((box) => Math.abs(box.y - y) < height && box.left < left + width && left < box.right)) continue;
-    boxes.push({ left, right: left + width, y });
-    context.fillStyle = getColor(hasOpenAlert(unit.id) ? "alert" : "background");
-    context.fillRect(left, y - height / 2, width, height);
-    context.fillStyle = getColor(unit.fixAge ? "text-muted" : "text");
-    context.fillText(text, left + padding, y);
+  for (const label of labels) {
+    const left = Math.max(0, Math.min(label.left, viewport.width - label.width));
+    const y = Math.max(height / 2, Math.min(label.y, viewport.height - height / 2));
+    const right = left + label.width;
+    if (boxes.some((box) => Math.abs(box.y - y) < height && box.left < right && left < box.right)) continue;
+    boxes.push({ left, right, y });
+    context.fillStyle = getColor(label.background);
+    context.fillRect(left, y - height / 2, label.width, height);
+    context.fillStyle = getColor(label.color);
+    context.fillText(label.text, left + fontSize / 3, y);
   }
 }
 
