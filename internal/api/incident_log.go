@@ -17,7 +17,7 @@ const (
 
 func (s *Server) readIncidentQuery(c *call) (audit.IncidentQuery, error) {
 	query := audit.IncidentQuery{
-		Cameras: map[media.CameraID]bool{},
+		Cameras: map[media.CameraID]string{},
 		Period:  c.query.readOpenPeriod(),
 		Action:  audit.ActionByMarkerKind[readChoice(&c.query, "kind", []media.MarkerKind{media.MarkerAlert, media.MarkerBookmark})],
 		Text:    c.query.readString("text"),
@@ -32,7 +32,7 @@ func (s *Server) readIncidentQuery(c *call) (audit.IncidentQuery, error) {
 	}
 	for _, camera := range cameras {
 		if c.principal.CoversGroup(camera.Group) {
-			query.Cameras[camera.ID] = true
+			query.Cameras[camera.ID] = camera.Name
 		}
 	}
 	return query, err

@@ -16,13 +16,13 @@ import (
 
 // IncidentQuery selects alerts and bookmarks.
 type IncidentQuery struct {
-	// Cameras is the set of cameras to search. An empty set matches nothing.
-	Cameras map[media.CameraID]bool
+	// Cameras has the current name of each camera to search. An empty map matches nothing.
+	Cameras map[media.CameraID]string
 	// Period selects by the marked time. A zero End means no upper bound.
 	Period media.TimeRange
 	// Action is ActionAlert, ActionBookmark, or empty for both.
 	Action string
-	// Each word of Text must be a part of the marker's text, camera name or actor, under textmatch.Fold.
+	// Each word of Text must be a part of the marker's text, actor, or camera name at the event or now, under textmatch.Fold.
 	Text string
 	// Before is the IncidentPage.Next of an earlier search.
 	Before []byte
@@ -118,11 +118,18 @@ func (d *database) scanIncidentPartition(ctx context.Context, query IncidentQuer
 		return nil, nil
 	}
 	words := bytes.Fields([]byte(textmatch.Fold(query.Text)))
+	foldedNames := map[media.CameraID][]byte{}
+	for camera, name := range query.Cameras {
+		if getIncidentPartition(camera) == partition {
+			foldedNames[camera] = []byte(textmatch.Fold(name))
+		}
+	}
 	err = d.scanRange(lower, upper, func(_ *pebble.DB, iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid() && len(cursors) < limit && ctx.Err() == nil; iterator.Next() {
 			cursor, value := iterator.Key()[incidentPrefixSize:], iterator.Value()
 			camera, _ := decodeMarkerSuffix(cursor[8:])
-			if (query.Action == "" || query.Action[0] == value[0]) && containsAll(value[1:], words) && query.Cameras[camera] {
+			name, isSelected := foldedNames[camera]
+			if isSelected && (query.Action == "" || query.Action[0] == value[0]) && containsAll(value[1:], name, words) {
 				cursors = append(cursors, slices.Clone(cursor))
 			}
 		}
@@ -131,6 +138,6 @@ func (d *database) scanIncidentPartition(ctx context.Context, query IncidentQuer
 	return cursors, err
 }
 
-func containsAll(text []byte, words [][]byte) bool {
-	return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
+func containsAll(text, name []byte, words [][]byte) bool {
+	return !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) && !bytes.Contains(name, word) })
 }

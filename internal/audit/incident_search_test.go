@@ -15,10 +15,10 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func newCameraSet(first, last media.CameraID) map[media.CameraID]bool {
-	cameras := map[media.CameraID]bool{}
+func newCameraSet(first, last media.CameraID) map[media.CameraID]string {
+	cameras := map[media.CameraID]string{}
 	for camera := first; camera <= last; camera++ {
-		cameras[camera] = true
+		cameras[camera] = fmt.Sprint("Engine ", 700+camera)
 	}
 	return cameras
 }
@@ -61,6 +61,7 @@ func TestIncidentSearchListsEachMatchOnceByMarkedTime(t *testing.T) {
 		"alerts":                    {IncidentQuery{Cameras: all, Action: ActionAlert}, []media.Timestamp{30}},
 		"folded words in any order": {IncidentQuery{Cameras: all, Text: "o'neil  CAFE"}, []media.Timestamp{10}},
 		"text and camera name":      {IncidentQuery{Cameras: all, Text: "214 rest"}, []media.Timestamp{40}},
+		"text and current name":     {IncidentQuery{Cameras: all, Text: "engine 709 rest"}, []media.Timestamp{40}},
 		"actor":                     {IncidentQuery{Cameras: all, Text: "desk1"}, []media.Timestamp{30}},
 		"half-open period":          {IncidentQuery{Cameras: all, Period: media.TimeRange{Start: 30, End: 40}}, []media.Timestamp{30, 30}},
 		"cursor before the period":  {IncidentQuery{Cameras: all, Period: media.TimeRange{Start: 30}, Before: encodeDescendingTime(nil, 5)}, nil},

@@ -35,8 +35,10 @@ func (f fixture) testIncidentLog(t *testing.T) {
 	expected[2].HoldCases = []string{"27-1"}
 	require.Equal(t, expected, searchLog(f.admin, client.IncidentFilter{Text: "engine smoke"}).Events)
 
-	_, err = f.newClient(t, 0, f.Administrator.APIToken).UpdateCamera(ctx, keys[0].ID, client.CameraUpdate{Group: "patrol"})
+	admin := f.newClient(t, 0, f.Administrator.APIToken)
+	_, err = admin.UpdateCamera(ctx, keys[0].ID, client.CameraUpdate{Name: "Ladder 9", Group: "patrol"})
 	require.NoError(t, err)
+	require.Len(t, searchLog(admin, client.IncidentFilter{Text: "ladder smoke"}).Events, 2)
 	require.NoError(t, f.Kill(2))
 	page := searchLog(desk, client.IncidentFilter{})
 	require.Equal(t, expected[1:2], page.Events)
