@@ -13,6 +13,8 @@ import { measureDistance } from "./gestures.js";
 const MAX_DETAILED_UNITS = 300;
 const MAX_LABEL_LENGTH = 24;
 const MIN_LABEL_LENGTH = 8;
+/** The map's buttons cover this width at its right edge. */
+const BUTTON_COLUMN_EMS = 4;
 const MIN_MOVING_SPEED_MPS = 1;
 /** Theme colors from the bottom layer to the top. */
 const COLOR_ORDER = /** @type {const} */ (["text-muted", "danger", "warning", "success", "accent"]);
@@ -108,7 +110,7 @@ function createNameLabel(context, viewport, fontSize, unit) {
   for (let length = MAX_LABEL_LENGTH; ; length--) {
     const text = [shortenName(unit.name, length), unit.fixAge].filter(Boolean).join(", ");
     const width = measureLabel(context, fontSize, text);
-    const left = x + offset + width < viewport.width ? x + offset : x - offset - width;
+    const left = x + offset + width < viewport.width - BUTTON_COLUMN_EMS * fontSize ? x + offset : x - offset - width;
     if (left < 0 && length > MIN_LABEL_LENGTH) continue;
     return { text, left, y, width, background: hasOpenAlert(unit.id) ? "alert" : "background", color: unit.fixAge ? "text-muted" : "text" };
   }
