@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -68,4 +69,21 @@ func TestFleetOnWeakLinksOfItsOwnLosesLittleUploadTime(t *testing.T) {
 	spec.Viewers[0].Count = 4
 	result := runToDrain(t, spec, Options{})
 	assert.Less(t, result.LimitedSeconds/result.CameraSeconds, 0.08)
+}
+
+func TestSiteLimitEasesToAnEqualShareFromATenthOfTheSpool(t *testing.T) {
+	const start, end = 25 * time.Second, 44 * time.Second
+	spec := buildFleet(t, lowRateAndAudio, `{"at_s":1,"type":"site_limit","duration_s":44,"mbit_s":16}`, 8)
+	spec.Duration = 45
+	uploadKbps := make([]float64, spec.Cameras[0].Count)
+	result := runToDrain(t, spec, Options{SpoolBytes: 15 << 20, OnSample: func(sample Sample) {
+		if sample.Time == start || sample.Time == end {
+			uploadKbps[sample.Camera] = float64(sample.DurableBytes)*8/1000/(end-start).Seconds() - uploadKbps[sample.Camera]
+		}
+	}})
+	slices.Sort(uploadKbps)
+	t.Logf("kbit/s by camera: %.0f", uploadKbps)
+	const equalShareKbps = (16_000 - 8*300) / 24
+	assert.Greater(t, uploadKbps[len(uploadKbps)/2], 0.7*equalShareKbps)
+	assert.Greater(t, result.OnTimeRatio(), 0.99)
 }
