@@ -27,7 +27,7 @@ type FallbackTuning struct {
 
 func newFallbackTuning() FallbackTuning {
 	return FallbackTuning{
-		FallbackDelay:     1300 * time.Millisecond,
+		FallbackDelay:     1200 * time.Millisecond,
 		PredictionHorizon: 200 * time.Millisecond,
 		ReturnDelay:       400 * time.Millisecond,
 		ReturnMargin:      0.85,

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// duplicateInterval separates the copies of a resend, and is the longest modem queue that they join.
-	duplicateInterval = 30 * time.Millisecond
+	// duplicateInterval separates the copies of a resend.
+	duplicateInterval = 15 * time.Millisecond
 	// minDuplicateAge spares the frames that have time for many resends.
-	minDuplicateAge = 300 * time.Millisecond
+	minDuplicateAge = 200 * time.Millisecond
 )
 
 // isLossy reports whether a watched camera spends extra packets on the losses of p.
@@ -20,14 +20,16 @@ func (p *path) isLossy() bool { return p.lossRatio >= unreliableLoss && !p.isUnw
 // Waiting for each of several losses in turn would take more round trips than the live deadline has.
 func (s *Sender) duplicateResend(now media.Instant) bool {
 	for _, p := range s.paths {
-		if p.isStalled || !p.isLossy() || p.busyUntil.Sub(now) > duplicateInterval {
+		if p.isStalled || !p.isLossy() || p.busyUntil.Sub(now) > s.tuning.QueueTarget/2 {
 			continue
 		}
 		packets := p.packetsInFlight()
 		for index := range packets {
 			packet := &packets[index]
-			if packet.isLive && packet.isResend && !packet.isRedundant &&
-				now.Sub(packet.SentAt) >= duplicateInterval && now.Sub(packet.fragments[0].frame.CapturedAt) > minDuplicateAge {
+			if !packet.isLive || !packet.isResend || packet.isRedundant || now.Sub(packet.SentAt) < duplicateInterval {
+				continue
+			}
+			if age := now.Sub(packet.fragments[0].frame.CapturedAt); age > minDuplicateAge && age < maxCatchUpAge {
 				packet.requeueFragments()
 				return true
 			}

@@ -52,7 +52,7 @@ func (s *Sender) takePaddingSize(now media.Instant, p *path) int {
 	if size := p.mtu.TakeProbeSize(now); size > 0 {
 		return size
 	}
-	if now.Sub(p.lastDataAt) >= s.tuning.CapacityProbeInterval && s.needsMoreCapacity(p) {
+	if now.Sub(p.lastDataAt) >= s.tuning.CapacityProbeInterval && p.busyUntil <= now && s.needsMoreCapacity(p) {
 		p.lastDataAt, p.pendingPaddingCount = now, capacityProbeLength
 	}
 	if p.pendingPaddingCount == 0 {

@@ -114,7 +114,7 @@ func (s *Sender) findBackgroundFrame(now media.Instant, p *path) *outgoingFrame 
 	if frame := s.findStandbyFrame(); frame != nil && !s.isIneligibleForLive(p) {
 		return frame
 	}
-	if s.isTooLossy(p) {
+	if s.isTooLossy(p) || s.isBackfillWindowFull(p) {
 		return nil
 	}
 	return s.findBackfillFrame(now, p)

@@ -2,6 +2,10 @@ package bond
 
 import "example.com/fieldcam/internal/media"
 
+// standbyBackfillWindow limits the link bytes of backfill in flight beside a standby. After a collapse of
+// capacity, the low rate waits behind all of them.
+const standbyBackfillWindow = 8000
+
 // updateStandby decides how much of a held low-rate video is sent in case the main video is late.
 func (s *Sender) updateStandby(now media.Instant, isUseful bool, goodput float64) {
 	s.hasStandby = isUseful && !s.isBacklogUrgent && now >= s.limiter.expiresAt
@@ -26,4 +30,20 @@ func (s *Sender) findStandbyFrame() *outgoingFrame {
 		}
 	}
 	return nil
+}
+
+func (s *Sender) isBackfillWindowFull(p *path) bool {
+	if !s.hasStandby || p.modem.config.IsUnmetered || s.backfill.isEmpty() {
+		return false
+	}
+	var total int32
+	for _, other := range s.paths {
+		packets := other.packetsInFlight()
+		for index := range packets {
+			if packet := &packets[index]; packet.fragmentCount > 0 && !packet.isRedundant && packet.fragments[0].frame.state == frameBackfill {
+				total += packet.Size
+			}
+		}
+	}
+	return total > standbyBackfillWindow
 }

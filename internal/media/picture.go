@@ -14,7 +14,7 @@ const (
 )
 
 // maxMainAge is the age of the main picture from which any clearly newer low-rate picture replaces it.
-const maxMainAge = 800 * time.Millisecond
+const maxMainAge = 950 * time.Millisecond
 
 // ChooseVideoSeries returns the series to send to a viewer who now gets current. Both current and preferred
 // are SeriesMain or SeriesLow. mainLag is the capture time of the newest low-rate picture minus that of the

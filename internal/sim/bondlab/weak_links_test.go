@@ -33,3 +33,13 @@ func TestViewIsLiveSoonAfterALongOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestBackfillDoesNotDelayTheLowRateInASecondCollapse(t *testing.T) {
+	const collapse = `"type":"link_change","duration_s":8,"capacity_factor":0.1}`
+	result := runToDrain(t, buildCase(t, SweepCase{
+		Encoder: lowRateAndAudio,
+		Paths:   []string{`"kbps":2000`, `"kbps":2000`},
+		Events:  `{"at_s":2,` + collapse + `,{"at_s":14,` + collapse,
+	}, 16, 24), Options{})
+	assert.Greater(t, result.OnTimeRatio(), 0.96)
+}
