@@ -86,3 +86,5 @@ Sending the low rate ahead while the capacity is over twice the main rate gave 8
 `bondlab`, on one seed, it raised two-modems-low's bytes from 1.108 to 1.200, and deep-drop from 96.7% to 97.7% on time. At four
 times the main rate it changed neither. Even so, one collapse reached 1,692 ms: a main frame captured 27 ms after it, probably a
 keyframe, took 1.4 s to arrive. It was not adopted. The test now cuts the link at a phase in which the mark can stay live.
+
+[tracks-standby.md](tracks-standby.md) later replaced the early policy, and the test cuts the link at any phase again.

@@ -64,7 +64,7 @@ func TestLinksWithLittleHeadroomCarryEveryFrameOnTime(t *testing.T) {
 
 func TestBadModemIsNoWorseThanLeavingItOut(t *testing.T) {
 	runBoth := func(t *testing.T, third ...string) (shortage, headroom *Result) {
-		spec := buildCase(t, SweepCase{Paths: append([]string{`"kbps":900`, `"kbps":600`}, third...)}, 4, 30)
+		spec := buildCase(t, SweepCase{Paths: append([]string{`"kbps":900`, `"kbps":600`}, third...)}, 10, 30)
 		// The backlog must be at its steady size, or its growth counts as capacity.
 		spec.Warmup = 20
 		ample := buildCase(t, SweepCase{Paths: append([]string{`"kbps":1500`, `"kbps":1500`}, third...)}, 1, 15)
