@@ -114,6 +114,15 @@ func (s *Sender) TryPort(id wire.PathID, port PortIndex) {
 	}
 }
 
+// AbandonPort stalls a path that uses port and starts its search, without waiting for its packets to be overdue.
+func (s *Sender) AbandonPort(now media.Instant, id wire.PathID, port PortIndex) {
+	if p := s.pathsByID[id]; p != nil && p.port == port && !p.isStalled {
+		p.markStalled(now, now)
+		p.reinjectPackets()
+		p.isSearching = true
+	}
+}
+
 // NotePathAlive reports a handshake packet that arrived on a path's port. It ends the path's search,
 // and lets a session that starts soon after, or has just started, use the path without probing it first.
 func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex) {

@@ -15,6 +15,8 @@ const (
 	ResetStaleToken
 	// ResetUnknownKey answers a Hello that was not encrypted to this cluster's key.
 	ResetUnknownKey
+	// ResetPartitioned answers a data packet on a node that reaches no peer. The agent looks for another node.
+	ResetPartitioned
 )
 
 // Reset is an unauthenticated hint. An agent acts on it only if Session is that of its current

@@ -146,6 +146,12 @@ func (c *Core) postponeHandshake(now media.Instant, reason error) {
 func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
 	h := &c.handshake
 	reset, err := wire.ParseReset(datagram)
+	if reset.Reason == wire.ResetPartitioned {
+		if c.session != nil && reset.Session == c.session.ID() {
+			c.sender.AbandonPort(now, wire.PathID(path), port)
+		}
+		return
+	}
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
 	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
 	answersData := c.session != nil && reset.Session == c.session.ID() && reset.Reason == wire.ResetUnknownSession

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"example.com/fieldcam/internal/wire"
 )
 
 func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
@@ -63,4 +65,23 @@ func TestSearchesForAnOwnerThatNoPortReachesBecomeRare(t *testing.T) {
 			assert.Equal(t, searchCount*len(f.delays)*(queriesPerNode*nodeCount+min(nodeCount, 1)), f.ownerQueryCount)
 		})
 	}
+}
+
+func TestResetOfAPartitionedNodeStallsThePathUntilAProbeIsAcked(t *testing.T) {
+	f := newFixture(t)
+	f.startRun()
+	f.advanceTime(time.Second)
+	isPathUsable := func() bool {
+		_, isUsable := f.core.sender.GetDataPort(0)
+		return isUsable
+	}
+	port, _ := f.core.sender.GetDataPort(0)
+	for _, session := range []wire.SessionID{f.core.session.ID() + 1, f.core.session.ID()} {
+		answered := wire.Header{Session: session, Camera: f.owner.Key.Camera}
+		f.core.HandleDatagram(f.now, 0, port, wire.AppendReset(nil, answered, wire.ResetPartitioned, 0))
+		assert.Equal(t, session != f.core.session.ID(), isPathUsable())
+	}
+	f.advanceTime(time.Second)
+	assert.True(t, isPathUsable())
+	assert.Len(t, f.sessions, 1)
 }

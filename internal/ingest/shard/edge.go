@@ -43,6 +43,10 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
 		}
+	case s.isPartitioned && header.Type == wire.TypeData && kind == mesh.KindUrgentUplink:
+		// This node's acks since the partition have postponed the agent's timeout.
+		s.group.CountDrops(DropNoOwner, 1)
+		s.sendReset(&d, wire.ResetPartitioned, 0)
 	case handler == 0 || handler != s.self.Node && s.health.Degraded:
 		s.group.CountDrops(DropNoOwner, 1)
 	case handler != s.self.Node:

@@ -34,6 +34,7 @@ type testCluster struct {
 	demand               media.Demand
 	nodes                []*testNode
 	owner, replica, edge *testNode
+	partitioned          *testNode
 
 	// The remaining fields record effects.
 	replies   [][]byte
@@ -81,7 +82,7 @@ func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 }
 
 func (n *testNode) Self() mesh.Member                               { return n.member }
-func (*testNode) IsPartitioned() bool                               { return false }
+func (n *testNode) IsPartitioned() bool                             { return n == n.cluster.partitioned }
 func (*testNode) RoundTrip(mesh.NodeID) time.Duration               { return 0 }
 func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64         { return 0 }
 func (*testNode) ClusterTime() (media.Timestamp, time.Duration)     { return 0, 0 }

@@ -191,3 +191,16 @@ func TestOnlyTheNodeWithTheSessionAnswersAnOwnerQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestPartitionedNodeSendsAWatchedCameraElsewhere(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand = media.DemandWatched
+	_, keys := c.completeHandshake(enrolledHello)
+	c.partitioned = c.edge
+	c.runFor(PollInterval)
+	data, err := keys.Encrypt(nil, wire.Packet{})
+	require.NoError(t, err)
+	reset, err := wire.ParseReset(c.exchangeDatagram(data))
+	require.NoError(t, err)
+	assert.Equal(t, wire.ResetPartitioned, reset.Reason)
+}
