@@ -138,8 +138,6 @@ cached keyframe.
 
 - Keeping the session, and its partly received frames, when only the replica changes.
 - Spreading paths over the nodes again after a node returns.
-- A hint from a cut-off edge that starts the search. Its acks delay that by 100-150 ms, which makes partitions the
-  slowest fault.
 - Listing a suspicion in the heartbeat of the same tick. Takeovers could start 50 ms sooner, and so could false ones.
 
 ## The slowest feeds of the county
@@ -171,3 +169,14 @@ In `bondlab`, with 1,200 watched body cameras, no change in the agent moved that
 | the lowest bitrate target as soon as all acks stop | 1,388, 1,427 |
 
 Skipping to a new keyframe at an age of 1 s would cut the peak, but would lose frames that now arrive on time.
+
+## A partitioned owner
+
+Once all paths [land on the owner](owner-search.md), 13 of the 16 slowest cameras in `node-faults` belonged to its partition.
+A partitioned owner acks for 100-150 ms more, and the agent's timeout started only then. The node now answers watched
+cameras with a Reset that starts their port search. One partition under 200 cameras, one run each:
+
+| the partitioned node | next session of its cameras, p50 / p90 | peak picture age, p50 / p99 / max |
+| --- | --- | --- |
+| is silent | 586 / 617 | 470 / 928 / 947 |
+| sends the Reset | 423 / 462 | 392 / 738 / 1,037 |
