@@ -14,6 +14,10 @@ if (isSecureContext && !await isBrowserSupported()) {
   showCard("This browser cannot show the video", createElement("p", {},
     "The console needs WebCodecs with an H.264 decoder. Open this address in a current version of Chrome or Edge."));
 } else {
-  const [session, { startConsole }] = await Promise.all([startShell(), import("./console.js")]);
+  const consoleImport = import("./console.js");
+  // A sign-in that leaves the page aborts the import, so its failure is an error only once startShell has resolved.
+  consoleImport.catch(() => {});
+  const session = await startShell();
+  const { startConsole } = await consoleImport;
   startConsole(/** @type {HTMLElement} */ (document.querySelector("main")), session);
 }

@@ -29,7 +29,7 @@ export async function obtainSession() {
     if (code) {
       await requestJSON("GET", "/sign-in-methods"); // This finds a node that answers.
       const session = await createSession({ code });
-      restoreReturnUrl();
+      await restoreReturnUrl();
       return session;
     }
     return getToken() ? await requestJSON("GET", "/session") : showSignInForm(signOnError ?? "");
@@ -91,10 +91,14 @@ async function renewSession() {
   }
 }
 
-function restoreReturnUrl() {
+/** Never resolves if it loads another document. */
+async function restoreReturnUrl() {
   const returnUrl = sessionStorage.getItem(RETURN_URL_KEY);
   sessionStorage.removeItem(RETURN_URL_KEY);
-  if (returnUrl && returnUrl !== location.href) location.replace(returnUrl);
+  if (!returnUrl || returnUrl === location.href) return;
+  const isSameDocument = returnUrl.startsWith(`${location.href}#`);
+  location.replace(returnUrl);
+  if (!isSameDocument) await new Promise(() => {});
 }
 
 /**
