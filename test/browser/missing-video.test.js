@@ -17,6 +17,19 @@ async function submitExport(page, startHoursAgo, endHoursAgo) {
   await dialog.getByRole("button", { name: "Download anyway" }).waitFor();
 }
 
+test("the export form has its final layout when it is first painted", async (t) => {
+  const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
+  await signInWithLink(page, cluster);
+  const initialHeight = await page.evaluate(async () => {
+    const { openExportDialog } = await import("/console/export-dialog.js");
+    openExportDialog([{ id: 1, name: "Unit 211" }], { start: Date.now() - 60_000, end: Date.now() });
+    await new Promise(requestAnimationFrame);
+    return document.querySelector("dialog[open]").scrollHeight;
+  });
+  await page.getByRole("dialog").getByText("Read as").waitFor();
+  assert.equal(await page.getByRole("dialog").evaluate((dialog) => dialog.scrollHeight), initialHeight);
+});
+
 test("the export form moves on from a busy node, and warns of a period without video and of video on nodes that are down", async (t) => {
   await waitUntil("video is saved", async () => {
     const { ranges } = await cluster.requestJSON("GET", `/cameras/4/timeline?start=${formatHoursAgo(1)}&end=${formatHoursAgo(0)}`);

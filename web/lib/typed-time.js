@@ -77,16 +77,18 @@ export function createTimePreview(input) {
 function createPreview(inputs, describeInputs) {
   const preview = createElement("p", { className: "muted", ariaLive: "polite" });
   let timer = 0;
+  const updatePreview = async () => {
+    const ownTimer = timer;
+    const text = await describeInputs().then((reading) => reading && `Read as: ${reading}`, formatError);
+    if (timer === ownTimer) preview.textContent = text;
+  };
   const scheduleUpdate = () => {
     clearTimeout(timer);
-    const ownTimer = setTimeout(async () => {
-      const text = await describeInputs().then((reading) => reading && `Read as: ${reading}`, formatError);
-      if (timer === ownTimer) preview.textContent = text;
-    }, PREVIEW_DELAY_MS);
-    timer = ownTimer;
+    timer = setTimeout(updatePreview, PREVIEW_DELAY_MS);
   };
   for (const input of inputs) input.addEventListener("input", scheduleUpdate);
-  scheduleUpdate();
+  // Default values need no request, so their text precedes the first paint and causes no layout shift.
+  queueMicrotask(updatePreview);
   return preview;
 }
 
