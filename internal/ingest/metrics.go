@@ -37,7 +37,6 @@ func listShardSamples(s shard.Statistics) []sample {
 		newSample("ingest_refused_frames_total", s.RefusedFrames, "Complete frames that the agent was asked to send again later."),
 		newSample("ingest_invalid_frames_total", s.InvalidFrames, "Frames refused permanently, such as undecryptable ones."),
 		newSample("ingest_connected_cameras", s.ConnectedCameras, "Cameras that are connected to this node as their owner."),
-		newSample("ingest_shed_cameras", s.ShedCameras, "Connected cameras whose backfill is paused for lack of CPU."),
 		newSample("replication_malformed_messages_total", r.MalformedMessages, "Replication messages that could not be decoded."),
 		newSample("ownership_stale_messages_total", r.StaleMessages, "Replication messages whose epoch is not running here."),
 		newSample("ownership_accepted_frames_total", r.AcceptedFrames, "Frames of this owner that the replica accepted."),

@@ -65,9 +65,6 @@ func (s *Shard) advanceBatch() (isFinished bool) {
 // reviewCameras does each camera's periodic work. It runs between batches, when the deferred cameras' acks are complete.
 func (s *Shard) reviewCameras() {
 	s.health = s.config.Health()
-	if s.shedder.adjustShare(); s.shedder.isSheddingLive() {
-		s.markOverloaded()
-	}
 	for _, c := range slices.Backward(s.cameras) {
 		c.updateConnected()
 		c.applyPolicy()

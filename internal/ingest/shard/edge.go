@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/media"
@@ -21,8 +19,6 @@ type datagram struct {
 	header    wire.Header
 	route     route
 	arrivedAt media.Instant
-	// networkDelay is the part of its age that no shedding would remove.
-	networkDelay time.Duration
 }
 
 // ReceiveDatagram takes a datagram from this node's socket. The next Poll handles or relays a copy.
@@ -97,7 +93,6 @@ func (e *entry) hasSession(id wire.SessionID) bool {
 func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	d.arrivedAt = min(d.arrivedAt, s.now)
 	delay := s.now.Sub(d.arrivedAt)
-	s.shedder.observeDelay(delay - d.networkDelay)
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
 	switch e := s.entries[d.header.Camera]; {

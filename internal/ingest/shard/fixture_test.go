@@ -83,7 +83,6 @@ func (c *testCluster) applyEpoch(camera media.CameraID, epoch media.Epoch) {
 
 func (n *testNode) Self() mesh.Member                               { return n.member }
 func (n *testNode) IsPartitioned() bool                             { return n == n.cluster.partitioned }
-func (*testNode) RoundTrip(mesh.NodeID) time.Duration               { return 0 }
 func (*testNode) QueueUsage(mesh.NodeID, mesh.Kind) float64         { return 0 }
 func (*testNode) ClusterTime() (media.Timestamp, time.Duration)     { return 0, 0 }
 func (*testNode) SetRoute(media.CameraID, media.Epoch, mesh.NodeID) {}

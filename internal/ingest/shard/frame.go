@@ -2,10 +2,14 @@ package shard
 
 import (
 	"errors"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/replication"
 )
+
+// overloadDuration is how long a node counts as overloaded after it has refused live video.
+const overloadDuration = 2 * time.Second
 
 // submitFrame passes a complete frame to replication, or tells the agent what became of it.
 func (s *session) submitFrame(delivery *media.Delivery) {
@@ -22,7 +26,7 @@ func (s *session) submitFrame(delivery *media.Delivery) {
 		s.refuseFrame(delivery.Sequence, media.RefusedMalformed)
 	default:
 		if delivery.Live && errors.Is(err, replication.ErrOverloaded) {
-			sh.markOverloaded()
+			sh.group.overloadedUntil.Store(int64(sh.now.Add(overloadDuration)))
 		}
 		sh.statistics.RefusedFrames++
 		s.receiver.MarkDropped(sh.now, delivery.Sequence.ToRange())

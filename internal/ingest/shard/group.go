@@ -28,7 +28,6 @@ type Network interface {
 	Self() mesh.Member
 	Peers() []mesh.PeerState
 	IsPartitioned() bool
-	RoundTrip(mesh.NodeID) time.Duration
 	ClusterTime() (now media.Timestamp, uncertainty time.Duration)
 }
 

@@ -67,9 +67,7 @@ func (c *camera) applyPolicy() {
 	s.replicator.SetDemand(s.now, c.id, demand)
 
 	isWatched := demand.Has(media.DemandWatched)
-	pausesBackfill, pausesLive := s.shedder.selectPauses(s.now, c.id)
-	receiver.SetLivePaused(pausesLive && !isWatched)
-	receiver.SetBackfillPaused(pausesBackfill || !s.acceptsBackfill(c.entry))
+	receiver.SetBackfillPaused(!s.acceptsBackfill(c.entry))
 
 	// An agent expects prompt acks until the first one tells it that nobody watches.
 	if isDeferred := !isWatched && c.session.hasSentPacket; isDeferred != c.isDeferred {

@@ -77,7 +77,7 @@ func (s *Shard) relayDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
 // receiveRelayed passes each entry to the shard of its camera, so nodes may differ in their shard count.
 func (g *Group) receiveRelayed(from mesh.Member, kind mesh.Kind, entries []byte) {
 	clockOffset, hasClockOffset := g.config.Network.EarliestLocal(from, 0)
-	d := datagram{route: route{edge: from.Node}, networkDelay: g.config.Network.RoundTrip(from.Node)}
+	d := datagram{route: route{edge: from.Node}}
 	for len(entries) > 0 {
 		var ok bool
 		entries, ok = parseEntry(entries, &d)

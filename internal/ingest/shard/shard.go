@@ -37,7 +37,6 @@ type Shard struct {
 	replicator *replication.Replicator
 	input      input
 	batch      batch
-	shedder    shedder
 	statistics Statistics
 
 	tokenKey        [32]byte

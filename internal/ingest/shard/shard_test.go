@@ -121,33 +121,6 @@ func TestUnauthenticatedHelloAllocatesNoCamera(t *testing.T) {
 	assert.Empty(t, c.owner.cameras)
 }
 
-func TestShedderPausesBackfillFirstRotatesAndRecovers(t *testing.T) {
-	var s shedder
-	runBatches := func(count int, delay time.Duration) (backfillCount, liveCount int) {
-		for range count {
-			s.observeDelay(delay)
-			s.adjustShare()
-		}
-		for step := range time.Duration(100) {
-			pausesBackfill, pausesLive := s.selectPauses(media.Instant(rotationPeriod*step/100), testCamera)
-			if pausesBackfill {
-				backfillCount++
-			}
-			if pausesLive {
-				liveCount++
-			}
-		}
-		return backfillCount, liveCount
-	}
-	backfillCount, liveCount := runBatches(3, time.Second)
-	assert.InDelta(t, 100*3*shedShareRise, backfillCount, 1)
-	assert.Zero(t, liveCount)
-	_, liveCount = runBatches(100, time.Second)
-	assert.Equal(t, 100, liveCount)
-	backfillCount, _ = runBatches(500, batchInterval)
-	assert.Zero(t, backfillCount)
-}
-
 func FuzzHandleMessage(f *testing.F) {
 	reset := wire.AppendReset(nil, wire.Header{Camera: testCamera}, wire.ResetUnknownSession, 0)
 	f.Add(appendEntry(nil, &datagram{data: reset, arrivedAt: 5}))

@@ -53,8 +53,7 @@ type Statistics struct {
 	StartedSessions, RefusedHandshakes uint64
 	// The agent sends RefusedFrames again, and not InvalidFrames.
 	RefusedFrames, InvalidFrames uint64
-	// ShedCameras counts the connected cameras whose backfill, and perhaps live video, is paused for lack of CPU.
-	ConnectedCameras, ShedCameras int
+	ConnectedCameras             int
 }
 
 // Statistics returns the current counters.
@@ -64,9 +63,6 @@ func (s *Shard) Statistics() Statistics {
 	for _, c := range s.cameras {
 		if c.isConnected {
 			statistics.ConnectedCameras++
-			if isShed, _ := s.shedder.selectPauses(s.now, c.id); isShed {
-				statistics.ShedCameras++
-			}
 		}
 	}
 	return statistics
