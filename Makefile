@@ -24,9 +24,11 @@ lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
 
 test-go: test-unit test-simulation test-cluster
 
+# By default, Go runs one package per core and one test per core in each. On a large machine that starves the
+# tests' meshes for longer than their failure detector allows.
 test-unit:
 	.ci/install-packages
-	@go test -race $(UNIT_PACKAGES)
+	@go test -race -p $$((2 * $(CLUSTER_JOBS))) -parallel $$((1 + $(CLUSTER_JOBS))) $(UNIT_PACKAGES)
 
 test-simulation:
 	go test $(SIMULATION_PACKAGES)
