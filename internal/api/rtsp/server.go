@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -163,7 +164,12 @@ func (s *server) openStream(
 		if code == base.StatusUnauthorized {
 			header["WWW-Authenticate"] = base.HeaderValue{`Basic realm="fieldcam"`}
 		}
-		return &base.Response{StatusCode: code, Header: header, Body: []byte(message)}, nil, nil
+		response := &base.Response{StatusCode: code, Header: header, Body: []byte(message)}
+		if _, hasFeed := conn.UserData().(*feed); !hasFeed && !preauth.FindConn(conn.NetConn()).IsPending() {
+			// Neither preauth nor feedSlots counts this connection. On an error, gortsplib responds and closes it.
+			return response, nil, errors.New(message)
+		}
+		return response, nil, nil
 	}
 	match := pathPattern.FindStringSubmatch(path)
 	if match == nil {

@@ -19,12 +19,16 @@ import (
 )
 
 // startServer returns the URL of a camera on a server that authenticates every request and authorizes none.
-func startServer(t *testing.T) *base.URL {
+// Each authorization lasts until ctx ends.
+func startServer(ctx context.Context, t *testing.T) *base.URL {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	config := Config{Listener: listener, AuthenticationTimeout: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
 	config.Authenticate = func(context.Context, string, net.Addr) (live.Access, error) {
-		return live.Access{Authorize: func(media.CameraID) error { return errors.New("no such camera") }}, nil
+		return live.Access{Authorize: func(media.CameraID) error {
+			<-ctx.Done()
+			return errors.New("no such camera")
+		}}, nil
 	}
 	var group errgroup.Group
 	group.Go(func() error { return Serve(t.Context(), config) })
@@ -35,7 +39,7 @@ func startServer(t *testing.T) *base.URL {
 // connectReader retries, because gortsplib refuses a tunnel whose POST request overtakes the registration of its GET request.
 func connectReader(t *testing.T, url *base.URL, tunnel gortsplib.Tunnel) (reader *gortsplib.Client) {
 	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		reader = &gortsplib.Client{Scheme: url.Scheme, Host: url.Host, Tunnel: tunnel}
+		reader = &gortsplib.Client{Scheme: url.Scheme, Host: url.Host, Tunnel: tunnel, ReadTimeout: time.Minute}
 		require.NoError(attempt, reader.Start())
 		t.Cleanup(reader.Close)
 		_, err := reader.Options(url)
@@ -44,21 +48,28 @@ func connectReader(t *testing.T, url *base.URL, tunnel gortsplib.Tunnel) (reader
 	return reader
 }
 
-func TestOnlyAuthenticatedConnectionsOutlastTheTimeout(t *testing.T) {
+func TestOnlyAuthenticatedConnectionsOutlastTheTimeoutUntilRefused(t *testing.T) {
 	for name, tunnel := range map[string]gortsplib.Tunnel{"TCP": gortsplib.TunnelNone, "HTTP tunnel": gortsplib.TunnelHTTP} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			url := startServer(t)
+			ctx, endAuthorization := context.WithCancel(t.Context())
+			defer endAuthorization()
+			url := startServer(ctx, t)
 			authenticated := connectReader(t, url, tunnel)
-			_, _, err := authenticated.Describe(url)
-			require.ErrorContains(t, err, "404")
+			var request errgroup.Group
+			request.Go(func() error {
+				_, _, err := authenticated.Describe(url)
+				return err
+			})
 			anonymous := connectReader(t, url, tunnel)
 			require.Eventually(t, func() bool {
 				_, err := anonymous.Options(url)
 				return err != nil
 			}, 20*time.Second, 100*time.Millisecond)
-			_, err = authenticated.Options(url)
-			require.NoError(t, err)
+			endAuthorization()
+			require.ErrorContains(t, request.Wait(), "404")
+			_, err := authenticated.Options(url)
+			require.Error(t, err, "a connection that was refused a feed is still open")
 		})
 	}
 }
