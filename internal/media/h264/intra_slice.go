@@ -120,7 +120,7 @@ func (p *parsedParameters) parseIntraSlice(unit []byte, macroblockCount int) boo
 	}
 	s.entropy.restart()
 	width := int(s.header.sps.PicWidthInMbsMinus1) + 1
-	recent := make([]macroblock, width+1)
+	recent := make([]macroblock, min(width, max(macroblockCount, 0))+1)
 	for index := 0; index < macroblockCount && r.err == nil; index++ {
 		s.current, s.left, s.top = &recent[index%len(recent)], &unavailableMacroblock, &unavailableMacroblock
 		if index > 0 && (int(s.header.firstMacroblock)+index)%width > 0 {
