@@ -45,8 +45,8 @@ func findOrphanedSpools(root string, cameras []*camera) (orphans []control.Orpha
 		if slices.ContainsFunc(cameras, func(c *camera) bool { return filepath.Clean(c.spoolDirectory) == directory }) {
 			continue
 		}
-		if description, byteCount := spool.ReadBacklog(vfs.Default, directory); byteCount > 0 {
-			orphans = append(orphans, control.OrphanedSpool{Directory: directory, Camera: description, BacklogBytes: byteCount})
+		if description, id, byteCount := spool.ReadBacklog(vfs.Default, directory); byteCount > 0 {
+			orphans = append(orphans, control.OrphanedSpool{ID: id, Directory: directory, Camera: description, BacklogBytes: byteCount})
 		}
 	}
 	return orphans
@@ -57,7 +57,7 @@ func (c *camera) setOrphanedSpools(orphans []control.OrphanedSpool) {
 	var backlogs []wire.OrphanedBacklog
 	for _, orphan := range orphans {
 		if id, ok := c.key.ParseCameraOfCluster(orphan.Camera); ok {
-			backlogs = append(backlogs, wire.OrphanedBacklog{Camera: id, Bytes: orphan.BacklogBytes})
+			backlogs = append(backlogs, wire.OrphanedBacklog{Camera: id, Bytes: orphan.BacklogBytes, Spool: orphan.ID})
 		}
 	}
 	c.orphanedSpools = orphans

@@ -154,7 +154,9 @@ func attributeOrphanedBacklogs(statuses map[media.CameraID]CameraStatus) {
 			continue
 		}
 		for _, backlog := range status.Agent.Details.OrphanedBacklogs {
-			if orphan := statuses[backlog.Camera]; orphan.OrphanedOn == 0 || reporter < orphan.OrphanedOn {
+			orphan := statuses[backlog.Camera]
+			isOutdated := orphan.Spool == backlog.Spool && orphan.AgentReportedAt > status.AgentReportedAt
+			if !isOutdated && (orphan.OrphanedOn == 0 || reporter < orphan.OrphanedOn) {
 				orphan.Camera, orphan.OrphanedBytes, orphan.OrphanedOn = backlog.Camera, backlog.Bytes, reporter
 				statuses[backlog.Camera] = orphan
 			}

@@ -90,6 +90,7 @@ type OrphanedBacklog struct {
 	_      struct{} `cbor:",toarray"`
 	Camera media.CameraID
 	Bytes  int64
+	Spool  media.SpoolID
 }
 
 // ModemUsage counts one camera's bytes on one modem since the start of its run, with IP and UDP headers.

@@ -54,9 +54,10 @@ type Status struct {
 
 // OrphanedSpool has the backlog of a camera that is no longer configured on this device.
 type OrphanedSpool struct {
-	Directory    string `json:"directory"`
-	Camera       string `json:"camera"`
-	BacklogBytes int64  `json:"backlog_bytes"`
+	ID           media.SpoolID `json:"-"`
+	Directory    string        `json:"directory"`
+	Camera       string        `json:"camera"`
+	BacklogBytes int64         `json:"backlog_bytes"`
 }
 
 // EncoderCommand is one line of the JSON Lines stream at EncoderPath.

@@ -1,6 +1,10 @@
 package spool
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.com/fieldcam/internal/media"
+)
 
 // ReadCamera returns the Config.Camera of the spool in directory, or "" if there is no readable one.
 func ReadCamera(fileSystem vfs.FS, directory string) string {
@@ -11,14 +15,14 @@ func ReadCamera(fileSystem vfs.FS, directory string) string {
 	return s.state.Camera
 }
 
-// ReadBacklog returns the Config.Camera and the pending bytes of the spool in directory, which it does not modify.
-func ReadBacklog(fileSystem vfs.FS, directory string) (camera string, byteCount int64) {
+// ReadBacklog returns the Config.Camera, the ID and the pending bytes of the spool in directory, which it does not modify.
+func ReadBacklog(fileSystem vfs.FS, directory string) (camera string, id media.SpoolID, byteCount int64) {
 	s := Spool{config: Config{FS: fileSystem, Directory: directory}}
 	if s.job.disk = (&disk{fs: fileSystem, path: directory}); s.recoverState() != nil || s.recoverSegments() != nil {
-		return "", 0
+		return "", 0, 0
 	}
 	for l := range s.state.allLogs {
 		byteCount += l.estimatePendingBytes()
 	}
-	return s.state.Camera, byteCount
+	return s.state.Camera, s.state.ID, byteCount
 }
