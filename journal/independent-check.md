@@ -26,6 +26,8 @@ Checks in bold have no counterpart in the simulator's checker.
 | Capture times are right to 1 s, whatever the camera's clock says. | simulator | `capture_time_error` |
 | One epoch at a time. Stale epochs are refused. | guarantees 2 | `epoch_conflict`, `stale_epoch_frame` |
 | A revocation succeeds, and nothing sent after it is accepted. | guarantees 2 | `revoked_frame`, **`revoked_session`**, **`revocation_incomplete`** |
+| A node that has not caught up calls no valid key revoked. | design | **`false_revocation`** |
+| The jitter buffer starts at zero and holds at most 1 s. The mark allows 300 ms for the source. | viewer protocol | **`playout_delay`**, `unmarked_delay` |
 | A clone is refused while the enrolled spool is connected. | guarantees 2 | **`clone_admitted`** |
 | Sequences rise. Each jump is reported and is followed by a keyframe. | guarantees 3 | `order`, `unreported_gap`, **`undecodable_frame`** |
 | The view is live or marked, and moves to a working node. | guarantees 4 | `unmarked_delay`, **`stalled_view`** |
@@ -208,3 +210,18 @@ Of seeds 80101-80132, on commit 33c8466, 28 passed. Three seeds were then run fi
 | 80121, one of six runs | `false_absence` | With two nodes down, a replay with audio reports only the main video's gaps. | Open |
 | 80131 | `false_loss` | A lost range is extended to a saved one 80 ms away, over two frames that are still to be uploaded. | Fixed: [gap-proof.md](gap-proof.md) |
 | 80132 | `replay_incomplete` | Footage is `unavailable` 0.3 s after the last node of a killed cluster restarts. Not traced. | Open |
+
+## With the restart rule and the jitter buffer
+
+Each ran once at a441550, five at a time on a shared 32-core machine. No acknowledged frame was lost.
+
+| run | passed |
+| --- | --- |
+| Seeds 70207, 80104, 80121, 80131 and 80132, at scale 0.25 | 5 of 5 |
+| Seeds 91401-91430, at scale 0.25 | 29 of 30 |
+| `power-failure`, seeds 91501-91520, with both checkers | 20 of 20 |
+
+Seed 91427 failed `replay_incomplete`. Of three nodes, one returned with an empty disk at 14.5 s, one was down from 23.4 to 31.0 s,
+and one restarted at 24.5 s. Replays at 27.8 s reported 1,858 frames as `unavailable`, where the checker counts only one faulty node.
+Repair had ended at 19.2 s. The restarted node waited for the absent voter, as the restart rule requires, and served no footage until 31.8 s.
+Every frame had two copies at the end. The checker is unchanged, so the seed still fails.

@@ -46,6 +46,7 @@ var checks = []struct {
 	{"stale_epoch_frame", checkStaleEpochsAreRefused},
 	{"revoked_frame", checkRevokedFramesAreRefused},
 	{"revoked_session", checkRevokedHandshakesAreRefused},
+	{"false_revocation", checkOnlyRevokedKeysAreCalledRevoked},
 	{"revocation_incomplete", checkRevocationsSucceed},
 	{"clone_admitted", checkClonesAreRefused},
 
@@ -54,6 +55,7 @@ var checks = []struct {
 	{"undecodable_frame", checkDeliveriesAreDecodable},
 	{"picture_order", checkPicturesMoveForward},
 	{"unmarked_delay", checkLiveMarks},
+	{"playout_delay", checkPlayoutDelays},
 	{"stalled_view", checkViewsProgress},
 	{"stalled_audio", checkAudioProgresses},
 	{"keyframe_request", checkNoKeyframeRequests},

@@ -130,6 +130,20 @@ func checkRevokedHandshakesAreRefused(h *History, report reportFunc) {
 	}
 }
 
+// checkOnlyRevokedKeysAreCalledRevoked finds a node that answers a handshake before it has caught up.
+func checkOnlyRevokedKeysAreCalledRevoked(h *History, report reportFunc) {
+	for d := range h.iterateDevices {
+		for _, refusedAt := range d.revokedRefusals {
+			isEarlierRequest := func(revocation line) bool {
+				return revocation.Time <= refusedAt && slices.Contains(revocation.Cameras, d.camera.id)
+			}
+			if !slices.ContainsFunc(h.revocations, isEarlierRequest) {
+				report("%v was refused as revoked at %v, before any revoke request", d, refusedAt)
+			}
+		}
+	}
+}
+
 // checkRevocationsSucceed allows a revocation to stay pending only if two nodes never return.
 func checkRevocationsSucceed(h *History, report reportFunc) {
 	for _, revocation := range h.revocations {

@@ -9,6 +9,9 @@ import (
 
 const (
 	maxLivePictureAge = 1500 * time.Millisecond
+	// sourceDelayAllowance is what the mark and the jitter buffer add to the age of a simulated picture.
+	sourceDelayAllowance = 300 * time.Millisecond
+	maxPlayoutDelay      = 1300*time.Millisecond - sourceDelayAllowance
 	// maxStallDuration is well above every documented failover time.
 	maxStallDuration = 5 * time.Second
 )
@@ -114,9 +117,22 @@ func checkLiveMarks(h *History, report reportFunc) {
 			pictureCount := sort.Search(len(pictures), func(i int) bool { return pictures[i].displayedAt > sampledAt })
 			if pictureCount == 0 {
 				report("%v was marked live at %v with no picture", s, sampledAt)
-			} else if age := sampledAt - pictures[pictureCount-1].capturedAt; age > maxLivePictureAge {
+			} else if age := sampledAt - pictures[pictureCount-1].capturedAt; age+sourceDelayAllowance > maxLivePictureAge {
 				report("%v was marked live at %v with a picture age of %v", s, sampledAt, age)
 			}
+		}
+	}
+}
+
+func checkPlayoutDelays(h *History, report reportFunc) {
+	for _, s := range h.subscriptions {
+		for _, d := range s.deliveries {
+			if d.playoutDelay < 0 || d.playoutDelay > maxPlayoutDelay {
+				report("%v buffered sequence %d for %v, expected 0 to %v", s, d.sequence, d.playoutDelay, maxPlayoutDelay)
+			}
+		}
+		if pictures := s.listPictures(); len(pictures) > 0 && pictures[0].displayedAt > pictures[0].decodableAt {
+			report("%v buffered its first picture for %v, expected 0", s, pictures[0].displayedAt-pictures[0].decodableAt)
 		}
 	}
 }

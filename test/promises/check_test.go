@@ -93,6 +93,13 @@ var checkCases = []struct {
 		h.addRevocation(20)
 		h.appendLine("session", 24, object{"epoch": 3, "owner": "8"})
 	}},
+	{"valid key is called revoked", []string{"false_revocation"}, func(h *testHistory) {
+		h.appendLine("refusal", 5, object{"reason": "the stream key is revoked"})
+	}},
+	{"revoked key is called revoked", nil, func(h *testHistory) {
+		h.addRevocation(20)
+		h.appendLine("refusal", 20, object{"reason": "the stream key is revoked"})
+	}},
 	{"revocation never succeeds", []string{"revocation_incomplete"}, func(h *testHistory) {
 		h.appendLine("revoke", 5, object{"cameras": []int{1}, "success_ns": nil})
 	}},
@@ -117,6 +124,15 @@ var checkCases = []struct {
 	{"picture in the jitter buffer is marked live", []string{"unmarked_delay"}, func(h *testHistory) {
 		h.lines["deliver 3"]["playout_delay_ns"] = convertSeconds(0.4)
 		h.appendLine("sample", 3.501, object{"live": true})
+	}},
+	{"mark omits the source delay", []string{"unmarked_delay"}, func(h *testHistory) {
+		h.skipFrames(3, 6)
+		h.appendLine("sample", 3.201, object{"live": true})
+	}},
+	{"first picture is buffered", []string{"playout_delay"}, func(h *testHistory) { h.lines["deliver 0"]["playout_delay_ns"] = 1 }},
+	{"picture is buffered for over 1 s", []string{"playout_delay"}, func(h *testHistory) {
+		h.lines["deliver 19"]["playout_delay_ns"] = convertSeconds(1.001)
+		h.removeLines(19, 20, "sample")
 	}},
 	{"old picture is marked live", []string{"unmarked_delay"}, func(h *testHistory) {
 		h.skipFrames(3, 6)

@@ -22,7 +22,7 @@ const testFrameCount = 20
 
 var fileNames = map[string]string{
 	"run": "run", "camera": "run", "revoke": "run", "node": "run", "fault": "run", "crash": "run",
-	"capture": "cameras", "send": "cameras", "ack": "cameras", "session": "cameras", "keyframe_request": "cameras",
+	"capture": "cameras", "send": "cameras", "ack": "cameras", "session": "cameras", "refusal": "cameras", "keyframe_request": "cameras",
 	"subscribe": "viewers", "gap": "viewers", "deliver": "viewers", "sample": "viewers",
 	"replay": "replays", "replay_frame": "replays", "replay_gap": "replays",
 }
@@ -46,8 +46,8 @@ func newTestHistory() *testHistory {
 		addFrameLine("capture", "capture", 0, object{})
 		addFrameLine("send", "send", 0.1, object{})
 		addFrameLine("ack", "ack", 0.5, object{"epoch": 2, "copies": 2})
-		addFrameLine("deliver", "deliver", 0.2, object{"epoch": 2})
-		addFrameLine("sample", "sample", 0.3, object{"live": true})
+		addFrameLine("deliver", "deliver", 0.15, object{"epoch": 2})
+		addFrameLine("sample", "sample", 0.19, object{"live": true})
 		addFrameLine("final", "replay_frame", 0, object{"replay": 0, "capture_utc_us": i * 1e6})
 		if i >= 4 && i < 10 {
 			addFrameLine("recent", "replay_frame", 0, object{"replay": 1, "capture_utc_us": i * 1e6})

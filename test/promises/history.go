@@ -51,6 +51,8 @@ type device struct {
 	frames           []*frame
 	sessions         []session
 	keyframeRequests []time.Duration
+	// revokedRefusals has the times at which a handshake was refused for a revoked key.
+	revokedRefusals []time.Duration
 }
 
 type session struct {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 )
 
@@ -180,6 +181,10 @@ func (r *reader) addCameraLine(l *line) error {
 		}
 	case "session":
 		d.sessions = append(d.sessions, session{l.Time, l.Epoch, l.Owner})
+	case "refusal":
+		if strings.Contains(l.Reason, "revoked") {
+			d.revokedRefusals = append(d.revokedRefusals, l.Time)
+		}
 	case "keyframe_request":
 		d.keyframeRequests = append(d.keyframeRequests, l.Time)
 	}
