@@ -44,6 +44,19 @@ Three seeds. Percent on time, and for two rates also percent at full rate.
 Promoting all low-rate frames, not only old ones, cost 3 points of full rate for no more on time. Sending twice-lost bytes into a full clean path paid only until
 the queue target fell from 100 to 60 ms.
 
+## Limits on the copies of a resend
+
+One copy every 15 ms until an ack is 80 copies on a round trip of 1.2 s. A full site link also looks like a lossy, idle modem, and the copies kept it full.
+Two seeds; percent on time, and bytes. The site link carries 31 Mbit/s for 16 watched cameras, which return from a 1 s outage.
+
+| copies | 600 ms each way, 15% loss | 250 ms, 20% loss | site link | cell-edge |
+| --- | --- | --- | --- | --- |
+| None | 95.5, 2.13 | 69.1, 1.41 | 91.2, 1.28 | 98.9, 1.32 |
+| Every 15 ms | 80.1, 8.02 | 99.9, 4.48 | 52.8, 3.40 | 98.9, 1.36 |
+| At most 4 in flight on a path | 96.5, 2.21 | 71.9, 1.54 | 86.2, 2.32 | 98.9, 1.35 |
+| At most 8 per round trip | 96.2, 3.16 | 99.6, 2.44 | 51.8, 3.45 | 99.0, 1.37 |
+| and none beside parity or in a shortage (chosen) | 95.5, 2.13 | 99.6, 2.44 | 91.3, 1.28 | 98.9, 1.37 |
+
 ## After a 40 s outage
 
 Median time to a live picture, in ms. Probes had slowed to one in 300 ms, and a loss burst took several of them.

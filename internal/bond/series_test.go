@@ -78,6 +78,7 @@ func newShapedPair(t *testing.T) (p *testPair, kbps *int) {
 func TestLowRateReplacesMainVideoOnlyWhileCapacityIsShort(t *testing.T) {
 	p, kbps := newShapedPair(t)
 	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
+	assert.Zero(t, p.sender.fallback.flapPenalty.value, "a fallback has ended")
 
 	*kbps = scarceKbps
 	p.streamTracks(4*time.Second, allTracks...)
@@ -89,8 +90,10 @@ func TestLowRateReplacesMainVideoOnlyWhileCapacityIsShort(t *testing.T) {
 
 	*kbps = ampleKbps
 	p.streamTracks(3*time.Second, allTracks...)
-	p.streamTracks(2*time.Second, allTracks...)
-	assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
+	for range 2 * time.Second / frameInterval {
+		p.streamTracks(frameInterval, allTracks...)
+		assert.False(t, p.sender.UplinkStats(p.now).IsLowRate)
+	}
 	assert.Less(t, p.findLiveAge(media.SeriesMain), 200*time.Millisecond)
 
 	p.advanceUntilDurable(5 * time.Second)
@@ -121,6 +124,24 @@ func TestDemandSelectsTheLiveVideos(t *testing.T) {
 			assert.Equal(t, test.expectsMain, log.countFrames(media.TrackVideo, true) > 0)
 			assert.Equal(t, test.expectsLow, log.countFrames(media.TrackLowVideo, true) > 0)
 			assert.Less(t, p.findLiveAge(media.SeriesAudio), 300*time.Millisecond)
+		})
+	}
+}
+
+func TestStandbyIsSentOnlyToAViewerWithCapacityToSpare(t *testing.T) {
+	for name, suspendStandby := range map[string]func(*testPair){
+		"no viewer":                  func(p *testPair) { p.receiver.SetDemand(0) },
+		"only viewers of main video": func(p *testPair) { p.receiver.SetDemand(media.DemandWatched | media.DemandMainOnly) },
+		"urgent backlog":             func(p *testPair) { p.sender.SetSpoolUsage(p.now, 1, 0) },
+		"rate limit":                 func(p *testPair) { p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: 9000, Duration: time.Hour}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, _ := newShapedPair(t)
+			assert.Less(t, p.findLiveAge(media.SeriesLow), 200*time.Millisecond)
+			suspendStandby(p)
+			p.streamTracks(200*time.Millisecond, allTracks...)
+			log := p.streamTracks(3*time.Second, allTracks...)
+			assert.Zero(t, log.countFrames(media.TrackLowVideo, true)+log.countFrames(media.TrackLowVideo, false))
 		})
 	}
 }

@@ -6,9 +6,12 @@ import "example.com/fieldcam/internal/media"
 // capacity, the low rate waits behind all of them.
 const standbyBackfillWindow = 8000
 
+// isInShortage reports whether the owner has set a rate limit, also one that does not apply to a watched camera.
+func (s *Sender) isInShortage(now media.Instant) bool { return now < s.limiter.expiresAt }
+
 // updateStandby decides how much of a held low-rate video is sent in case the main video is late.
 func (s *Sender) updateStandby(now media.Instant, isUseful bool, goodput float64) {
-	s.hasStandby = isUseful && !s.isBacklogUrgent && now >= s.limiter.expiresAt
+	s.hasStandby = isUseful && !s.isBacklogUrgent && !s.isInShortage(now)
 	mainFrames, low := s.live[media.SeriesMain].frames.Items(), &s.live[media.SeriesLow]
 	if !isUseful || len(mainFrames) == 0 {
 		return

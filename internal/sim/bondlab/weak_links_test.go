@@ -43,3 +43,25 @@ func TestBackfillDoesNotDelayTheLowRateInASecondCollapse(t *testing.T) {
 	}, 16, 24), Options{})
 	assert.Greater(t, result.OnTimeRatio(), 0.96)
 }
+
+func TestResendCopiesAreBoundedOnALongLossyRoundTrip(t *testing.T) {
+	for name, paths := range map[string][]string{
+		"resends are on time": {`"kbps":20000,"loss":0.2,"delay_ms":250`},
+		"parity is needed":    {`"kbps":10000,"loss":0.15,"delay_ms":600`, `"kbps":10000,"loss":0.15,"delay_ms":600`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := runToDrain(t, buildCase(t, SweepCase{Paths: paths}, 6, 20), Options{})
+			assert.Greater(t, result.OnTimeRatio(), 0.85)
+			assert.Less(t, result.OverheadRatio(), 2.8)
+		})
+	}
+}
+
+func TestResendCopiesDoNotSustainTheLossesOfAFullSiteLink(t *testing.T) {
+	result := runToDrain(t, buildCase(t, SweepCase{
+		Paths:  []string{`"kbps":3000`, `"kbps":3000`, `"kbps":3000`},
+		Events: `{"at_s":1,"type":"site_limit","duration_s":28,"mbit_s":31},{"at_s":4,"type":"link_outage","duration_s":1}`,
+	}, 16, 30), Options{})
+	assert.Greater(t, result.OnTimeRatio(), 0.8)
+	assert.Less(t, result.OverheadRatio(), 1.6)
+}
