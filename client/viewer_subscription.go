@@ -43,6 +43,7 @@ type LiveFrame struct {
 	IsDisplayed bool
 	// PlayoutDelay is how long the jitter buffer holds a displayed picture or an audio frame, from the start of the callback.
 	// A caller that waits for it gets smooth playback, and one that does not gets the lowest delay. The mark holds for both.
+	// Wait outside the callback, with a copy of the payload: a callback that blocks delays every feed of the Viewer.
 	PlayoutDelay time.Duration
 }
 

@@ -47,6 +47,25 @@ was not tried: display times would then change after arrival.
 
 The parameters were searched on that history and on each scenario's own seed. The optimum is flat.
 
+## Delay on a steady link
+
+The rule of that table added delay without jitter in two cases.
+
+- **After an outage**, the cached GOP counted as jitter and added up to 880 ms, which takes over 20 s to drain. A feed now joins again
+  after 5 s without a picture. In bondlab's `shared-vehicle` that changes 34.08, 608 to 34.17, 560.
+- **The reserve on the low rate** was always the whole source delay. It is now limited by the jitter. From bondlab, three seeds at half scale:
+
+| reserve | two-modems-low | weak-coverage | sudden-congestion |
+| --- | --- | --- | --- |
+| Always the source delay | 1.03, 307 | 1.58, 738 | 1.88, 511 |
+| None | 1.09, 299 | 2.40, 652 | 1.98, 372 |
+| For 20 s after the last main picture | 1.04, 306 | 2.00, 733 | 1.88, 511 |
+| At most 4 deviations | 1.03, 306 | 1.93, 729 | 1.89, 499 |
+| **At most 8 deviations** | 1.03, 306 | 1.73, 735 | 1.88, 511 |
+| At most 16 deviations | 1.03, 306 | 1.63, 735 | 1.88, 511 |
+
+With 16, a deviation of only 19 ms would already hold the whole 300 ms.
+
 ## What remains
 
 Most of the remaining frozen time is the change to the low rate: 75% in sudden congestion, and 55% in the other two scenarios

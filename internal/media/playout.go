@@ -13,6 +13,8 @@ const (
 	meanTimeConstant, varianceTimeConstant = time.Second, 5 * time.Second
 	// deviationCount is the distance of the target age from the mean age at arrival.
 	deviationCount = 4
+	// reserveDeviationCount is the further distance on the low rate.
+	reserveDeviationCount = 8
 	// The playout age changes by at most these shares of the capture time that passes.
 	maxAgeGrowth, maxAgeDecay = 0.25, 0.04
 	// maxIntervalExtension spreads a gap in the capture times, as at a change of track, over several pictures.
@@ -40,12 +42,13 @@ func (p *Playout) Newest() Picture { return p.newest }
 // SchedulePicture returns whether picture is displayed, and how long after its arrival. A picture never waits while the one
 // on screen is older than maxPlayoutAge, so the buffer turns no live view into a degraded one.
 func (p *Playout) SchedulePicture(picture Picture) (delay time.Duration, isDisplayed bool) {
-	if !p.hasPicture {
+	if p.hasPicture && !picture.Replaces(p.newest) {
+		return 0, false
+	}
+	// After an outage that outlasts the averages, the feed resumes with a cached GOP, as at a join.
+	if !p.hasPicture || picture.ReceivedAt.Sub(p.newest.ReceivedAt) > varianceTimeConstant {
 		*p = Playout{newest: picture, hasPicture: true, firstArrival: picture.ReceivedAt, displayTime: picture.ReceivedAt}
 		return 0, true
-	}
-	if !picture.Replaces(p.newest) {
-		return 0, false
 	}
 	interval := max(picture.EarliestCapture.Sub(p.newest.EarliestCapture), 0)
 	// Ages fall until the cached GOP, and the frames that queued behind it, have arrived.
@@ -70,9 +73,11 @@ func (p *Playout) updatePlayoutAge(picture Picture, interval float64) {
 	p.meanAge += (float64(age) - p.meanAge) * min(interval/float64(meanTimeConstant), 1)
 	excess := max(float64(age)-p.meanAge, 0)
 	p.upperVariance += (excess*excess - p.upperVariance) * min(interval/float64(varianceTimeConstant), 1)
-	change := p.meanAge + deviationCount*math.Sqrt(p.upperVariance) - float64(p.playoutAge)
+	deviation := math.Sqrt(p.upperVariance)
+	change := p.meanAge + deviationCount*deviation - float64(p.playoutAge)
 	if picture.Track == TrackLowVideo {
-		change += float64(picture.SourceDelay) // Picture.Replaces skips that much video on the return to the main rate.
+		// Picture.Replaces skips SourceDelay of video on the return to the main rate.
+		change += min(reserveDeviationCount*deviation, float64(picture.SourceDelay))
 	}
 	change = min(max(change, -maxAgeDecay*interval), maxAgeGrowth*interval)
 	p.playoutAge = min(max(p.playoutAge+time.Duration(change), age), maxPlayoutAge)

@@ -42,13 +42,19 @@ func TestPlayoutMatchesTheVectorsThatTheConsoleShares(t *testing.T) {
 	}
 }
 
-func TestPlayoutAddsNothingAfterAJoinOnASteadyLink(t *testing.T) {
-	for _, transferMs := range []int{0, 5, 30} {
-		var playout Playout
-		for index := range 500 {
-			captureMs := 40 * index
-			delay, _ := playout.SchedulePicture(newArrival(TrackVideo, captureMs, max(captureMs+80, 1900+transferMs*index), 300))
-			require.Zero(t, delay, "picture %d, at %d ms per cached frame", index, transferMs)
+func TestPlayoutAddsNothingAfterAJoinOrALongOutageOnASteadyLink(t *testing.T) {
+	for _, track := range []Track{TrackVideo, TrackLowVideo} {
+		for _, transferMs := range []int{0, 5, 30} {
+			var playout Playout
+			for _, startMs := range []int{0, 60_000} {
+				var maxDelay time.Duration
+				for index := range 500 {
+					captureMs := startMs + 40*index
+					delay, _ := playout.SchedulePicture(newArrival(track, captureMs, max(captureMs+80, startMs+1900+transferMs*index), 300))
+					maxDelay = max(maxDelay, delay)
+				}
+				assert.Zero(t, maxDelay, "track %v from %d ms, at %d ms per cached frame", track, startMs, transferMs)
+			}
 		}
 	}
 }

@@ -9,6 +9,8 @@ const MEAN_TIME_CONSTANT_MS = 1000;
 const VARIANCE_TIME_CONSTANT_MS = 5000;
 /** The distance of the target age from the mean age at arrival. */
 const DEVIATION_COUNT = 4;
+/** The further distance on the low rate. */
+const RESERVE_DEVIATION_COUNT = 8;
 /** The playout age changes by at most these shares of the capture time that passes. */
 const MAX_AGE_GROWTH = 0.25;
 export const MAX_AGE_DECAY = 0.04;
@@ -53,8 +55,13 @@ export class Playout {
     if (!replacesPicture(picture, previous)) return undefined;
     this.#newest = picture;
     const { earliestCapture = 0, receivedAt = 0, sourceDelayMs = 0 } = picture;
-    if (!previous) return (this.#firstArrival = this.#displayTime = receivedAt);
-    const { earliestCapture: previousCapture = 0, receivedAt: previousArrival = 0 } = previous;
+    const { earliestCapture: previousCapture = 0, receivedAt: previousArrival = -Infinity } = previous ?? {};
+    // After an outage that outlasts the averages, the feed resumes with a cached GOP, as at a join.
+    if (receivedAt - previousArrival > VARIANCE_TIME_CONSTANT_MS) {
+      this.#isJoined = false;
+      this.ageMs = this.#captureIntervalMs = this.#meanAgeMs = this.#upperVariance = 0;
+      return (this.#firstArrival = this.#displayTime = receivedAt);
+    }
     const intervalMs = Math.max(earliestCapture - previousCapture, 0);
     // Ages fall until the cached GOP, and the frames that queued behind it, have arrived.
     this.#isJoined ||= earliestCapture + sourceDelayMs > this.#firstArrival && receivedAt - previousArrival >= intervalMs;
@@ -83,9 +90,10 @@ export class Playout {
     this.#meanAgeMs += (arrivalAgeMs - this.#meanAgeMs) * Math.min(intervalMs / MEAN_TIME_CONSTANT_MS, 1);
     const excessMs = Math.max(arrivalAgeMs - this.#meanAgeMs, 0);
     this.#upperVariance += (excessMs ** 2 - this.#upperVariance) * Math.min(intervalMs / VARIANCE_TIME_CONSTANT_MS, 1);
-    // replacesPicture skips this much video on the return to the main rate.
-    const reserveMs = isLowRate ? sourceDelayMs : 0;
-    const changeMs = this.#meanAgeMs + DEVIATION_COUNT * Math.sqrt(this.#upperVariance) + reserveMs - this.ageMs;
+    const deviationMs = Math.sqrt(this.#upperVariance);
+    // replacesPicture skips sourceDelayMs of video on the return to the main rate.
+    const reserveMs = isLowRate ? Math.min(RESERVE_DEVIATION_COUNT * deviationMs, sourceDelayMs) : 0;
+    const changeMs = this.#meanAgeMs + DEVIATION_COUNT * deviationMs + reserveMs - this.ageMs;
     this.ageMs += Math.min(Math.max(changeMs, -MAX_AGE_DECAY * intervalMs), MAX_AGE_GROWTH * intervalMs);
     this.raiseAge(arrivalAgeMs);
   }
