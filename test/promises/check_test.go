@@ -41,6 +41,13 @@ var checkCases = []struct {
 		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(2)})
 		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
 	}},
+	{"replay fails while a restarted node waits for the third voter", nil, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("node", 0, object{"node": 1})
+		h.appendLine("node", 0, object{"node": 2})
+		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
+		h.appendLine("fault", 2, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(3)})
+	}},
 	{"replay fails although four of five killed nodes have returned", []string{"replay_failed"}, func(h *testHistory) {
 		h.lines["recent"]["error"] = "unavailable"
 		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(11)})

@@ -205,22 +205,22 @@ func (h *History) countFaultyNodes(start, end time.Duration) int {
 	return len(faultyNodes)
 }
 
-// findRecoveryStart returns the end of fault, unless every node was down at once during it. A node that restarts
-// then answers nothing until there is a quorum, which needs the last of three voters, but only four of five.
+// findRecoveryStart returns the end of fault, unless it is a kill during which a majority of the nodes was absent at once.
+// The restarted node then finds no leader, and answers nothing until the last of three voters is back, or four of five.
 func (h *History) findRecoveryStart(fault line) time.Duration {
 	const minNodesForFiveVoters = 5
-	if len(h.nodes) >= minNodesForFiveVoters {
+	if len(h.nodes) >= minNodesForFiveVoters || fault.Fault != "node_kill" {
 		return fault.End
 	}
 	for _, other := range h.faults {
-		downNodes, lastRestart := map[int]bool{}, fault.End
-		for _, kill := range h.faults {
-			if kill.Fault == "node_kill" && kill.Time <= other.Time && other.Time < kill.End && kill.End != never {
-				downNodes[kill.Node], lastRestart = true, max(lastRestart, kill.End)
+		absentNodes, lastReturn := map[int]bool{}, fault.End
+		for _, absence := range h.faults {
+			if absence.Fault != "node_degrade" && absence.Time <= other.Time && other.Time < absence.End && absence.End != never {
+				absentNodes[absence.Node], lastReturn = true, max(lastReturn, absence.End)
 			}
 		}
-		if fault.Time <= other.Time && other.Time < fault.End && len(downNodes) == len(h.nodes) {
-			return lastRestart
+		if fault.Time <= other.Time && other.Time < fault.End && 2*len(absentNodes) > len(h.nodes) {
+			return lastReturn
 		}
 	}
 	return fault.End
