@@ -117,12 +117,12 @@ func (q *backfillQueue) applyOutcome(entry codec.Outcome) {
 	}
 }
 
-// findPending returns a frame with bytes that p may send, reading one from the spool if necessary.
-func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *outgoingFrame {
+// findPending returns a frame of allowedSeries with bytes that p may send, reading one from the spool if necessary.
+func (q *backfillQueue) findPending(now media.Instant, p *path, credit int, allowedSeries []media.Series) *outgoingFrame {
 	lacksCredit := credit == 0
 	for _, frame := range q.frames {
 		switch {
-		case frame.pending.IsEmpty():
+		case frame.pending.IsEmpty(), !slices.Contains(allowedSeries, frame.Sequence.Series()):
 		case !frame.fitsCredit(credit):
 			lacksCredit = true
 		case frame.pinnedPath == nil || frame.pinnedPath == p || now >= frame.pinnedUntil:
@@ -132,7 +132,7 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *out
 	if lacksCredit || len(q.frames) >= maxBackfillFrames {
 		return nil
 	}
-	frame := q.loadFrame()
+	frame := q.loadFrame(allowedSeries)
 	if frame == nil || !frame.fitsCredit(credit) {
 		return nil
 	}
@@ -140,9 +140,9 @@ func (q *backfillQueue) findPending(now media.Instant, p *path, credit int) *out
 	return frame
 }
 
-// loadFrame moves a frame of the backlog into memory, from the series with the highest priority that has one ready.
-func (q *backfillQueue) loadFrame() *outgoingFrame {
-	for _, series := range media.SeriesByPriority {
+// loadFrame moves a frame of the backlog into memory, from the first of allowedSeries that has one ready.
+func (q *backfillQueue) loadFrame(allowedSeries []media.Series) *outgoingFrame {
+	for _, series := range allowedSeries {
 		if frame := q.loadLowestFrame(series); frame != nil {
 			return frame
 		}

@@ -23,7 +23,7 @@ const (
 	trainBytes = 4 * wire.MaxPlaintextSize
 )
 
-// rateLimiter paces all backfill, resends included, in packet trains.
+// rateLimiter paces all backfill but events, resends included, in packet trains.
 type rateLimiter struct {
 	limit wire.RateLimit
 	// rate, in bits per second, covers live main video and backfill. backfillRate is what the first leaves.
@@ -102,9 +102,9 @@ func (s *Sender) findBackfillFrame(now media.Instant, p *path) *outgoingFrame {
 	}
 	if s.isPathLimited(now, p) && s.limiter.remainingTrainBytes <= 0 && now < dueAt {
 		s.lowerDeadline(min(dueAt, s.limiter.expiresAt))
-		return nil
+		return s.backfill.findPending(now, p, s.feedback.BackfillCredit, []media.Series{media.SeriesEvent})
 	}
-	return s.backfill.findPending(now, p, s.feedback.BackfillCredit)
+	return s.backfill.findPending(now, p, s.feedback.BackfillCredit, media.SeriesByPriority[:])
 }
 
 // chargeBackfill postpones the next train by the time that size bytes take at the limit.

@@ -105,3 +105,16 @@ func TestLimitGoesToLiveVideoBeforeBackfill(t *testing.T) {
 		})
 	}
 }
+
+func TestRateLimitDoesNotDelayASpooledEvent(t *testing.T) {
+	p := newUnwatchedPair(t)
+	p.sender.SetRateLimit(p.now, wire.RateLimit{Kbps: MinRateLimit / 1000, Duration: MaxRateLimitDuration, CoversWatched: true})
+	p.streamTracks(3*time.Second, allTracks...)
+	const eventCount = 100
+	for range eventCount {
+		p.captureFrame(media.TrackEvent, 200, media.FlagKeyframe)
+	}
+	p.startSession(Session{})
+	log := p.streamTracks(time.Second, allTracks...)
+	assert.Equal(t, eventCount, log.countFrames(media.TrackEvent, false))
+}
