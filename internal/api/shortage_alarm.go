@@ -15,7 +15,7 @@ import (
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
-// minShortageDuration exceeds the time in which the controller lifts limits that do not help.
+// minShortageDuration exceeds the time in which the controller usually lifts limits that do not help.
 const minShortageDuration = 3 * time.Second
 
 // listShortageAlarms returns at most one alarm, which names every bottleneck.
@@ -23,7 +23,7 @@ func (s *Server) listShortageAlarms(role auth.Role) (alarms alarmList) {
 	var names []string
 	effect := "Unwatched cameras upload slowly"
 	for _, shortage := range s.ListShortages() {
-		if media.Now().Sub(shortage.Since) < minShortageDuration {
+		if shortage.Duration < minShortageDuration {
 			continue
 		}
 		if names = append(names, s.describeBottleneck(shortage, role)); shortage.ReducesQuality {

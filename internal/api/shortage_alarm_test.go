@@ -24,12 +24,11 @@ func (limitedFleet) Statuses(context.Context) map[media.CameraID]ingest.CameraSt
 }
 
 func TestShortageAlarmNamesLastingBottlenecksAndTheSpoolTime(t *testing.T) {
-	start := media.Now().Add(-time.Minute)
 	server := &Server{Config: Config{Directory: limitedFleet{}, ListShortages: func() []controller.Shortage {
 		return []controller.Shortage{
-			{IsInCluster: true, Since: start},
-			{Scope: controller.Scope{Kind: controller.KindCarrier}, Since: media.Now()},
-			{Scope: controller.Scope{Kind: controller.KindCell}, Position: media.Position{Latitude: 40, Longitude: -100}, Since: start},
+			{IsInCluster: true, Duration: time.Minute},
+			{Scope: controller.Scope{Kind: controller.KindCarrier}, Duration: time.Second},
+			{Scope: controller.Scope{Kind: controller.KindCell}, Position: media.Position{Latitude: 40, Longitude: -100}, Duration: time.Minute},
 		}
 	}}}
 	require.Equal(t, "Capacity is short: the CPUs or network ports of all nodes; a crowded cell. "+

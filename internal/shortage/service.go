@@ -108,7 +108,9 @@ func (s *Service) updateLimits() {
 	}
 	for _, message := range effects.Messages {
 		for _, peer := range s.config.Mesh.Peers() {
-			s.config.Mesh.Send(peer.Member.Node, mesh.KindCellReport, message)
+			if !peer.IsOutdated || controller.IsCellMessage(message) {
+				s.config.Mesh.Send(peer.Member.Node, mesh.KindCellReport, message)
+			}
 		}
 	}
 	s.limitedCameras.Set(float64(s.controller.CountLimitedCameras()))

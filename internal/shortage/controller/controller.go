@@ -42,7 +42,8 @@ type Shortage struct {
 	IsInCluster bool
 	// ReducesQuality says that some watched cameras are held at their low rate.
 	ReducesQuality bool
-	Since          media.Instant
+	// Duration is the time from the start of the limits to the latest sign of the bottleneck.
+	Duration time.Duration
 }
 
 // New returns the controller of node self, which limits no camera.
@@ -107,13 +108,15 @@ func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp,
 func (c *Controller) ListShortages() (shortages []Shortage) {
 	for scope, s := range c.scopes {
 		if s.isLimiting {
-			shortages = append(shortages, Shortage{Scope: scope, IsInCluster: s.isInCluster, ReducesQuality: s.lowRateShare > 0, Since: s.startedAt})
+			shortages = append(shortages, Shortage{
+				Scope: scope, IsInCluster: s.isInCluster, ReducesQuality: s.lowRateShare > 0, Duration: s.congestedAt.Sub(s.startedAt),
+			})
 		}
 	}
 	slices.SortFunc(shortages, func(a, b Shortage) int { return compareScopes(a.Scope, b.Scope) })
 	for _, z := range c.cells.zones {
 		if z.isConfirmed {
-			shortages = append(shortages, Shortage{Scope: Scope{Kind: KindCell}, Position: z.center, Since: z.startedAt})
+			shortages = append(shortages, Shortage{Scope: Scope{Kind: KindCell}, Position: z.center, Duration: c.updatedAt.Sub(z.startedAt)})
 		}
 	}
 	return shortages

@@ -22,6 +22,8 @@ type testCluster struct {
 	controllers []*Controller
 	limits      map[media.CameraID]wire.RateLimit
 	messages    [][]byte
+	// changeFirstCamera, if set, edits the observation of camera 0.
+	changeFirstCamera func(*Camera)
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -61,6 +63,9 @@ func (c *testCluster) run(t testing.TB, duration time.Duration, change func(owne
 				feed := Feed{Camera: camera.ID, IsWatched: camera.Demand != 0, HasDelay: true}
 				for pathIndex := range camera.Paths {
 					change(own.self, &camera.Paths[pathIndex], &feed)
+				}
+				if camera.ID == 0 && c.changeFirstCamera != nil {
+					c.changeFirstCamera(&camera)
 				}
 				cameras, feeds = append(cameras, camera), append(feeds, feed)
 			}
@@ -113,7 +118,7 @@ func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testi
 			for _, own := range c.controllers {
 				shortages := own.ListShortages()
 				require.Len(t, shortages, 1)
-				shortages[0].Since = 0
+				shortages[0].Duration = 0
 				assert.Equal(t, test.expected, shortages[0])
 			}
 			const cameraAtNode, distantCamera = 2, 1
@@ -126,6 +131,93 @@ func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testi
 				require.Zero(t, limit)
 			}
 		})
+	}
+}
+
+func TestDurationOfABriefCongestionLeavesOutTheRecovery(t *testing.T) {
+	c := newTestCluster(t)
+	c.run(t, 4*Interval, func(_ NodeID, path *Path, _ *Feed) { path.GapCount = 6 })
+	c.run(t, 4*time.Second, func(NodeID, *Path, *Feed) {})
+	shortages := c.controllers[0].ListShortages()
+	require.Len(t, shortages, 1)
+	assert.Less(t, shortages[0].Duration, time.Second)
+}
+
+func TestLossOfOneCameraStartsNoLimit(t *testing.T) {
+	c := newTestCluster(t)
+	addRadioLoss := func(_ NodeID, path *Path, feed *Feed) {
+		if feed.Camera%5 == 0 {
+			path.GapCount = 1
+		}
+	}
+	c.run(t, 10*time.Second, addRadioLoss)
+	c.changeFirstCamera = func(camera *Camera) {
+		for index := range camera.Paths {
+			camera.Paths[index].PacketCount, camera.Paths[index].GapCount = 300, 300
+		}
+	}
+	c.run(t, 2*time.Second, addRadioLoss)
+	assert.Empty(t, c.limits)
+}
+
+func TestFalseCaptureRateOfOneCameraDoesNotProlongTheLimits(t *testing.T) {
+	c := newTestCluster(t)
+	c.changeFirstCamera = func(camera *Camera) { camera.Status.CaptureKbps = 1 << 31 }
+	c.run(t, 4*Interval, func(_ NodeID, path *Path, _ *Feed) { path.GapCount, path.Delay = 6, 50*time.Millisecond })
+	require.NotEmpty(t, c.controllers[0].ListShortages())
+	c.run(t, 10*time.Second, func(NodeID, *Path, *Feed) {})
+	assert.Empty(t, c.controllers[0].ListShortages())
+}
+
+// The throughput of a testCluster ignores limits, like that of a fleet that is mostly watched.
+func TestLimitsWithNoEffectEndUnlessAQueueOverflowsOrFeedsAreLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		gapCount      int
+		delay         time.Duration
+		expectedCount int
+	}{
+		"longer route":      {0, 100 * time.Millisecond, 0},
+		"radio loss":        {2, 0, 0},
+		"overflowing queue": {2, 100 * time.Millisecond, 1},
+		"late feeds":        {0, time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.run(t, 15*time.Second, func(_ NodeID, path *Path, feed *Feed) {
+				path.GapCount, path.Delay, feed.Delay = test.gapCount, test.delay, test.delay
+			})
+			for _, own := range c.controllers {
+				require.Len(t, own.ListShortages(), test.expectedCount)
+			}
+		})
+	}
+}
+
+func TestOnlyCellReportsAreCellMessages(t *testing.T) {
+	var effects Effects
+	effects.addMessage(make([]cellReport, 300))
+	effects.addMessage(&report{})
+	assert.True(t, IsCellMessage(effects.Messages[0]))
+	assert.False(t, IsCellMessage(effects.Messages[1]))
+}
+
+// BenchmarkUpdate is one node of three with 10,000 cameras, whose scattered addresses are all congested.
+func BenchmarkUpdate(b *testing.B) {
+	cameras := make([]Camera, 10_000/3)
+	for index := range cameras {
+		cameras[index] = buildCamera(media.CameraID(index))
+		cameras[index].Paths[0].Source = netip.AddrFrom4([4]byte{byte(index)})
+	}
+	own, now := New(0, 1), media.Instant(0)
+	for b.Loop() {
+		now = now.Add(Interval)
+		for index := range cameras {
+			cameras[index].Paths[0].GapCount = 6 * (own.updateCount / 5 % 2)
+		}
+		for _, message := range own.Update(now, 0, cameras, nil).Messages {
+			require.NoError(b, own.HandleMessage(now, 2, message))
+			require.NoError(b, own.HandleMessage(now, 3, message))
+		}
 	}
 }
 

@@ -6,6 +6,9 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+// maxCaptureKbps bounds the weight of a camera that reports a false capture rate.
+const maxCaptureKbps = 20_000
+
 // load is the traffic of one scope during one Interval.
 type load struct {
 	TotalKbps uint32 `cbor:"11,keyasint,omitempty"`
@@ -52,7 +55,7 @@ func (l *load) addCamera(scope Scope, self NodeID, camera *Camera, elapsed time.
 		*governedCount++
 	}
 	if isWatched && pathCount == len(camera.Paths) {
-		l.WatchedKbps += status.CaptureKbps
+		l.WatchedKbps += min(status.CaptureKbps, maxCaptureKbps)
 	}
 	if status.ShortOfCapacity || pathCount == len(camera.Paths) {
 		l.ShortCount++
@@ -69,7 +72,8 @@ func (c *Camera) computeLowRateSaving() (kbps uint32) {
 	if c.Status.LowKbps == 0 || !c.Demand.Has(media.DemandEitherRate) || c.Demand.Has(media.DemandMainOnly) {
 		return 0
 	}
-	return c.Status.CaptureKbps - min(c.Status.LowKbps, c.Status.CaptureKbps)
+	captureKbps := min(c.Status.CaptureKbps, maxCaptureKbps)
+	return captureKbps - min(c.Status.LowKbps, captureKbps)
 }
 
 func (l *load) addLoad(other *load) {

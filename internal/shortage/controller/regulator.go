@@ -28,6 +28,9 @@ const (
 	steadyFactor = 1.5
 	verdictTime  = time.Second
 	idleShare    = 0.6
+	// Where limits cannot lower the throughput that far, the same holds for a congestion that they have not ended
+	// within drainTimeout, unless a queue overflows or feeds are late.
+	drainTimeout = 8 * time.Second
 	// toleranceMemory is the time constant with which such a verdict is forgotten once its cause has gone.
 	toleranceMemory = 30 * time.Second
 	// minQueueLevel is the uplink delay, as a multiple of its threshold, that shows a queue behind a loss.
@@ -108,7 +111,7 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.isLimiting, r.startedAt, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now, now
 	r.capacityKbps = float64(s.TotalKbps)
 	r.cutBudget(r.capacityKbps)
-	if current := s.computeSignal(minSampleCount); current[lossIndex] > 1 && current[uplinkDelayIndex] >= minQueueLevel {
+	if s.computeSignal(minSampleCount).showsOverflow() {
 		// A queue that overflows is full, so the throughput is its capacity.
 		r.shiftLowRateShare(catchUpFactor*float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
 	}
@@ -131,7 +134,9 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	isIdle := throughput < idleShare*r.capacityKbps
 	if r.congestedCount == 1 || !isIdle || r.level > steadyFactor*r.steadyLevel || steadyFactor*r.level < r.steadyLevel {
 		r.steadyLevel, r.steadySince = r.level, now
-	} else if now.Sub(r.steadySince) >= verdictTime {
+	}
+	hasTimedOut := r.congestedCount >= int(drainTimeout/Interval) && !current.showsOverflow() && !s.hasLateFeeds()
+	if hasTimedOut || now.Sub(r.steadySince) >= verdictTime {
 		for index, value := range current {
 			r.tolerated[index] = steadyFactor * value
 		}

@@ -74,6 +74,12 @@ func (c *Controller) HandleMessage(now media.Instant, from NodeID, message []byt
 	return nil
 }
 
+// IsCellMessage reports whether message is a CBOR array, the only form that nodes of commit 8e56d09 can parse.
+func IsCellMessage(message []byte) bool {
+	const majorTypeShift, majorTypeArray = 5, 4
+	return len(message) > 0 && message[0]>>majorTypeShift == majorTypeArray
+}
+
 // getScope returns a state that is not kept for a carrier beyond maxScopeCount.
 func (c *Controller) getScope(scope Scope) *scopeState {
 	state := c.scopes[scope]
@@ -85,18 +91,32 @@ func (c *Controller) getScope(scope Scope) *scopeState {
 	return state
 }
 
+// findSharedGapCount returns the highest GapCount that paths of two cameras reach, and at least 1. No path
+// counts for more, so that one faulty camera cannot start limits.
+func findSharedGapCount(cameras []Camera) int {
+	highest, secondHighest := 1, 1
+	for cameraIndex := range cameras {
+		gapCount := 0
+		for index := range cameras[cameraIndex].Paths {
+			gapCount = max(gapCount, cameras[cameraIndex].Paths[index].GapCount)
+		}
+		highest, secondHighest = max(highest, gapCount), max(secondHighest, min(highest, gapCount))
+	}
+	return secondHighest
+}
+
 // collectEvidence sorts this node's measurements into their scopes.
 func (c *Controller) collectEvidence(cameras []Camera, feeds []Feed) {
 	for _, state := range c.scopes {
 		state.own = evidence{UplinkDelays: state.own.UplinkDelays[:0]}
 	}
-	everything := &c.getScope(Scope{}).own
+	everything, maxGapCount := &c.getScope(Scope{}).own, findSharedGapCount(cameras)
 	for cameraIndex := range cameras {
 		for index := range cameras[cameraIndex].Paths {
 			path := &cameras[cameraIndex].Paths[index]
-			everything.addPath(path)
-			c.getScope(Scope{Kind: KindNode, Node: path.Edge}).own.addPath(path)
-			c.getScope(path.findCarrier()).own.addPath(path)
+			everything.addPath(path, maxGapCount)
+			c.getScope(Scope{Kind: KindNode, Node: path.Edge}).own.addPath(path, maxGapCount)
+			c.getScope(path.findCarrier()).own.addPath(path, maxGapCount)
 		}
 	}
 	for _, feed := range feeds {

@@ -62,11 +62,11 @@ type evidence struct {
 	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
 }
 
-func (e *evidence) addPath(path *Path) {
+func (e *evidence) addPath(path *Path, maxGapCount int) {
 	e.PathCount++
 	e.LossyPathCount += uint32(min(path.GapCount, 1))
 	e.PacketCount += uint32(path.PacketCount)
-	e.GapCount += uint32(path.GapCount)
+	e.GapCount += uint32(min(path.GapCount, maxGapCount))
 	if path.HasDelay {
 		e.UplinkDelays.addDelay(path.Delay)
 	}
@@ -121,3 +121,6 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 	}
 	return level
 }
+
+// showsOverflow reports whether there is both loss and a queue.
+func (s signal) showsOverflow() bool { return s[lossIndex] > 1 && s[uplinkDelayIndex] >= minQueueLevel }
