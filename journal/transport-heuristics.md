@@ -54,6 +54,11 @@ ineligible path broke the tests of a bad third modem or a 10 s round trip. The o
 (unmetered interfaces) and its tie rule (audio), no backfill on a very lossy path (bytes), the idle period for a starved sender, the timers of unwatched
 cameras, and the burst of port probes.
 
+## What became worse
+
+Of the 150 built-in cases, `bbr-one-modem` fell from 93.6% on time to 83.7% (3 seeds), while `bbr-shallow` rose from 82.2% to 96.9% at 1.89 times the bytes, not 1.50.
+Restoring the four cross-traffic rules does not bring the first back (81.4%). The former 100 ms queue target gives 88.6%, but fails `deep-drop`.
+
 ## A wrong guess
 
 Without the first removed rule, a 100 kbit/s modem with 300 ms of jitter and 30% loss cost 0.75 point in a shortage, up from 0.2. The worst-case delay now

@@ -164,3 +164,26 @@ func TestParityRecoversALossBurst(t *testing.T) {
 	p.advance(time.Second)
 	assert.Equal(t, listRange(0, 5), p.listCounters(true))
 }
+
+func TestEveryArrivalOfAFastPathIsAcknowledged(t *testing.T) {
+	// Full packets at this interval are about 400 Mbit/s.
+	const packetCount, batchSize, packetInterval = 10_000, 25, 25 * time.Microsecond
+	owner := receiver.New(0, receiver.Config{Budget: receiver.NewBudget(1 << 20)})
+	probe := codec.UplinkHeader{AckDelay: DefaultTuning().AckDelay}.Append(nil)
+	var ackedEnd wire.PacketNumber
+	for number := range wire.PacketNumber(packetCount) {
+		now := media.Instant(time.Duration(number) * packetInterval)
+		require.NoError(t, owner.HandlePacket(now, wire.Packet{Number: number, Payload: probe}))
+		if number%batchSize != 0 {
+			continue
+		}
+		if ack, isDue := owner.NextPacket(now, nil); isDue {
+			input := codec.Decoder{Data: ack.Payload}
+			input.ReadAckHeader()
+			block, count := input.ReadBlockHeader()
+			require.LessOrEqual(t, block.First, ackedEnd)
+			ackedEnd = block.First + wire.PacketNumber(count)
+		}
+	}
+	assert.InDelta(t, packetCount, int(ackedEnd), 100)
+}

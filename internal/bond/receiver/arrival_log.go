@@ -83,7 +83,8 @@ func (l *arrivalLog) appendBlock(buffer []byte, sizeLimit int, path wire.PathID,
 	block := codec.BlockHeader{Path: path, First: wire.PacketNumber(start)}
 	buffer, count := codec.AppendArrivalBlock(buffer, len(buffer)+sizeLimit, block, ackTime, l.arrivals.Items()[start-l.first:])
 
-	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval {
+	// On a fast path every ack counts, since a log that overflows loses its unreported arrivals.
+	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval || l.arrivals.Len() > maxLoggedArrivals/2 {
 		copy(l.reportedEnds[1:], l.reportedEnds[:])
 		l.countedAckTime = ackTime
 	}
