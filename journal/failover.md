@@ -170,6 +170,19 @@ In `bondlab`, with 1,200 watched body cameras, no change in the agent moved that
 
 Skipping to a new keyframe at an age of 1 s would cut the peak, but would lose frames that now arrive on time.
 
+With the event loop, the whole scenario gave these, on one machine and one seed:
+
+| run | peak picture age, p50 / p99 | median delay | join, p99 | on time, % | simulator lag, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 1, on a starved host | 716 / 1,871 | 129 | 117 | 99.90 | 127 |
+| 2 | 457 / 1,025 | 95 | 47 | 99.99 | 7 |
+| 3 | 486 / 1,254 | 97 | 32 | 99.98 | 7 |
+| 4 | 529 / 1,652 | 102 | 47 | 99.98 | 8 |
+
+One camera with 32 of the 2,700 feeds set the p99 of runs 3 and 4. Its next session began after 680 and 833 ms, far later
+than the median, and its peaks were 1,260 and 1,655. So a late session does matter on a weak link. We did not find why it
+was late. We suspect the port search, and a stall timeout that `lateAllowance` had raised on loaded nodes.
+
 ## A partitioned owner
 
 Once all paths [land on the owner](owner-search.md), 13 of the 16 slowest cameras in `node-faults` belonged to its partition.
