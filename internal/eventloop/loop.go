@@ -57,6 +57,13 @@ func (l *Loop) Run(ctx context.Context, sleep func(time.Duration)) error {
 	return l.extraWorkers.Wait()
 }
 
+// CountTicks returns the number of ticks that have started.
+func (l *Loop) CountTicks() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int64(l.tickedDuration / TickInterval)
+}
+
 // SleepOnThread is a sleep function for Run that does not enter the Go scheduler, which would wake several threads
 // per tick. It occupies one of GOMAXPROCS. The runtime's preemption signal ends it early.
 func SleepOnThread(duration time.Duration) {

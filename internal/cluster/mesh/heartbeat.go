@@ -15,6 +15,9 @@ import (
 
 const (
 	heartbeatInterval = 50 * time.Millisecond
+	// loopStallTicks heartbeat ticks with no tick of the event loop suspend the heartbeats, so that the peers take
+	// over from a node whose data plane is blocked.
+	loopStallTicks = 10
 	// currentRelease numbers this release. The first two send no number.
 	currentRelease = 3
 )
@@ -41,6 +44,7 @@ func NewHeartbeat(offset time.Duration) Heartbeat {
 func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
+	var loopTickCount, stalledTicks int64
 	for {
 		m.publishStates()
 		select {
@@ -54,7 +58,13 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 			}
 			// Takeovers wait for every node's suspicion, so it goes out in the same tick.
 			m.publishStates()
-			m.sendHeartbeats()
+			stalledTicks++
+			if count := m.config.Loop.CountTicks(); count != loopTickCount {
+				loopTickCount, stalledTicks = count, 0
+			}
+			if stalledTicks < loopStallTicks {
+				m.sendHeartbeats()
+			}
 		}
 		m.updateClock()
 	}

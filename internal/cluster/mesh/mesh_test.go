@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -160,4 +162,20 @@ func TestEveryLaneEndsWithItsConnection(t *testing.T) {
 	before := countDisconnects()
 	cluster.Stop(1)
 	require.Eventually(t, func() bool { return countDisconnects() >= before+2*uint64(mesh.LaneCount) }, timeout, pollInterval)
+}
+
+func TestNodeIsSuspectedWhileItsEventLoopIsBlocked(t *testing.T) {
+	cluster := meshtest.New(t, 2)
+	ctx, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	// The loop has at most GOMAXPROCS workers.
+	for range runtime.GOMAXPROCS(0) {
+		cluster.Loop.NewTask(eventloop.PhaseShard, func() bool {
+			<-ctx.Done()
+			return false
+		}).Schedule()
+	}
+	require.Eventually(t, func() bool { return !cluster.Meshes[0].IsReachable(2) }, timeout, pollInterval)
+	unblock()
+	require.Eventually(t, func() bool { return cluster.Meshes[0].IsReachable(2) }, timeout, pollInterval)
 }

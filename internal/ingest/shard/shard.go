@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
 	"example.com/fieldcam/internal/ownership/record"
@@ -16,7 +17,7 @@ import (
 
 // PollInterval is the time between the polls of a shard. A watched frame waits for at most four polls on its way
 // through the cluster.
-const PollInterval = 4 * time.Millisecond
+const PollInterval = eventloop.TickInterval
 
 // Shard serves the cameras whose ID modulo the shard count is its index.
 type Shard struct {
