@@ -18,7 +18,8 @@ docs/architecture.md has the order of a tick. These decisions are not obvious fr
 - **The control lane is read outside the loop,** and its sender writes it at once. Its handlers take the coordinator's
   lock, and a heartbeat must not wait behind video.
 - **Any worker starts a tick that is due,** between two tasks, so no timer goroutine exists. The price is that a task
-  which blocks the only worker stops the loop.
+  which blocks the only worker stops the loop. The mesh then suspends its heartbeats: with one of three loops blocked for
+  10 s, the picture age of 12 feeds peaked at 1.1 s.
 - **The idle loop sleeps in `nanosleep` and keeps its scheduler slot,** for which the node adds one to `GOMAXPROCS`.
 
 ## Measurements
