@@ -142,9 +142,13 @@ type rawResponse struct {
 
 // sendRequest sends "METHOD PATH [BODY]" to the first node. headers are names and values in turn.
 func (f fixture) sendRequest(t testing.TB, token, line string, headers ...string) rawResponse {
+	return f.sendNodeRequest(t, 0, token, line, headers...)
+}
+
+func (f fixture) sendNodeRequest(t testing.TB, nodeIndex int, token, line string, headers ...string) rawResponse {
 	method, rest, _ := strings.Cut(line, " ")
 	path, body, _ := strings.Cut(rest, " ")
-	request, err := http.NewRequestWithContext(t.Context(), method, f.Nodes()[0].BaseURL+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, f.Nodes()[nodeIndex].BaseURL+path, strings.NewReader(body))
 	require.NoError(t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
