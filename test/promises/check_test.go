@@ -48,6 +48,20 @@ var checkCases = []struct {
 		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
 		h.appendLine("fault", 2, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(3)})
 	}},
+	{"replay fails although a resumed node has restored the quorum", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("node", 0, object{"node": 1})
+		h.appendLine("node", 0, object{"node": 2})
+		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
+		h.appendLine("fault", 2, object{"node": 0, "fault": "node_pause", "end_ns": convertSeconds(3)})
+	}},
+	{"replay fails after a restart beside a degraded voter", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.appendLine("node", 0, object{"node": 1})
+		h.appendLine("node", 0, object{"node": 2})
+		h.appendLine("fault", 1, object{"node": 1, "fault": "node_degrade", "end_ns": convertSeconds(11)})
+		h.appendLine("fault", 2, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(3)})
+	}},
 	{"replay fails although four of five killed nodes have returned", []string{"replay_failed"}, func(h *testHistory) {
 		h.lines["recent"]["error"] = "unavailable"
 		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(11)})
