@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluenviron/gortsplib/v5"
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
+	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -18,12 +19,14 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+const authenticationTimeout = 2 * time.Second
+
 // startServer returns the URL of a camera on a server that authenticates every request and authorizes none.
 // Each authorization lasts until ctx ends.
 func startServer(ctx context.Context, t *testing.T) *base.URL {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	config := Config{Listener: listener, AuthenticationTimeout: 2 * time.Second, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Listener: listener, AuthenticationTimeout: authenticationTimeout, Logger: slog.New(slog.DiscardHandler)}
 	config.Authenticate = func(context.Context, string, net.Addr) (live.Access, error) {
 		return live.Access{Authorize: func(media.CameraID) error {
 			<-ctx.Done()
@@ -61,11 +64,14 @@ func TestOnlyAuthenticatedConnectionsOutlastTheTimeoutUntilRefused(t *testing.T)
 				_, _, err := authenticated.Describe(url)
 				return err
 			})
+			start := time.Now()
 			anonymous := connectReader(t, url, tunnel)
 			require.Eventually(t, func() bool {
-				_, err := anonymous.Options(url)
-				return err != nil
+				// An invalid path is refused before authentication.
+				_, _, err := anonymous.Describe(&base.URL{Scheme: url.Scheme, Host: url.Host, Path: "/invalid"})
+				return !errors.As(err, new(liberrors.ErrClientBadStatusCode))
 			}, 20*time.Second, 100*time.Millisecond)
+			require.GreaterOrEqual(t, time.Since(start), authenticationTimeout, "an anonymous connection was closed before the timeout")
 			endAuthorization()
 			require.ErrorContains(t, request.Wait(), "404")
 			_, err := authenticated.Options(url)
