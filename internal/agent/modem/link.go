@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -71,6 +72,23 @@ func bindToInterface(name string) func(network, address string, raw syscall.RawC
 func disableFragmentation(descriptor uintptr) {
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+}
+
+func enableFragmentation(descriptor uintptr) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT)
+}
+
+// writeFragmented sends one IPv4 datagram that exceeds the interface's MTU.
+func writeFragmented(connection *net.UDPConn, payload []byte, target netip.AddrPort) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if err := raw.Control(enableFragmentation); err != nil {
+		return err
+	}
+	_, err = connection.WriteToUDPAddrPort(payload, target)
+	return errors.Join(err, raw.Control(disableFragmentation))
 }
 
 // setDSCP leaves the two ECN bits zero. An IPv4 socket refuses the second option.

@@ -181,6 +181,9 @@ func (m *Modem) writeDatagram(ctx context.Context, connection *net.UDPConn, payl
 	// Linux reports no error for IPv4 on an interface without an IPv4 address: it assumes that the target is on the link.
 	if target.Addr().Is6() || !m.link.isIPv6Only {
 		_, err := connection.WriteToUDPAddrPort(payload, target)
+		if errors.Is(err, syscall.EMSGSIZE) && len(payload) <= wire.BaseDatagramSize {
+			return writeFragmented(connection, payload, target) // The sender cannot split a Hello or a status.
+		}
 		if target.Addr().Is6() || !errors.Is(err, syscall.ENETUNREACH) {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/wire"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -66,4 +68,35 @@ func TestDatagramsCarryTheDSCP(t *testing.T) {
 	_, typeOfService, _, err := unix.ParseOneSocketControlMessage(control[:size])
 	require.NoError(t, err)
 	assert.Equal(t, []byte{0x88}, typeOfService)
+}
+
+func TestOnlyDatagramsThatNeedNoProbeAreFragmented(t *testing.T) {
+	runtime.LockOSThread() // The thread ends with the test.
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skipf("create a network namespace: %v", err)
+	}
+	control, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM, 0)
+	require.NoError(t, err)
+	defer unix.Close(control)
+	loopback, err := unix.NewIfreq("lo")
+	require.NoError(t, err)
+	loopback.SetUint32(500)
+	require.NoError(t, unix.IoctlIfreq(control, unix.SIOCSIFMTU, loopback))
+	loopback.SetUint16(unix.IFF_UP)
+	require.NoError(t, unix.IoctlIfreq(control, unix.SIOCSIFFLAGS, loopback))
+	node, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer node.Close()
+	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
+
+	modem := New(Config{OnLinkChange: func(bool) {}, Logger: slog.New(slog.DiscardHandler)})
+	t.Cleanup(modem.goroutines.Wait)
+	for _, size := range []int{wire.BaseDatagramSize + 1, wire.BaseDatagramSize, wire.MaxDatagramSize, 1} {
+		require.NoError(t, modem.sendDatagram(t.Context(), request{0, node.LocalAddr().String(), make([]byte, size)}))
+	}
+	for _, expectedSize := range []int{wire.BaseDatagramSize, 1} {
+		size, _, err := node.ReadFrom(make([]byte, wire.MaxDatagramSize))
+		require.NoError(t, err)
+		require.Equal(t, expectedSize, size)
+	}
 }
