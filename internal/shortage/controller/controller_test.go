@@ -193,6 +193,20 @@ func TestLimitsWithNoEffectEndUnlessAQueueOverflowsOrFeedsAreLate(t *testing.T) 
 	}
 }
 
+func TestLimitsEndUnderIntermittentRadioLoss(t *testing.T) {
+	c := newTestCluster(t)
+	c.run(t, lossMemory, func(NodeID, *Path, *Feed) {})
+	addLoss := func(_ NodeID, path *Path, _ *Feed) {
+		if time.Duration(c.now)%(2*time.Second) != 0 {
+			path.GapCount = 1
+		}
+	}
+	c.run(t, time.Second, addLoss)
+	require.NotEmpty(t, c.controllers[0].ListShortages())
+	c.run(t, 25*time.Second, addLoss)
+	assert.Empty(t, c.controllers[0].ListShortages())
+}
+
 func TestOnlyCellReportsAreCellMessages(t *testing.T) {
 	var effects Effects
 	effects.addMessage(make([]cellReport, 300))

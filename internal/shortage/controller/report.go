@@ -147,6 +147,9 @@ func (s *scopeState) updateBaselines() {
 			s.usualDelays[index] += (value - s.usualDelays[index]) / float64(s.gapSampleCount)
 			s.tolerated[index] = max(s.tolerated[index], steadyFactor*(s.usualDelays[index]-1))
 		}
+	} else if packetCount > 0 && s.own.computeSignal(1)[uplinkDelayIndex] < minQueueLevel {
+		// Loss that lasts under limits with no queue is radio loss. The bound keeps out the heavy loss of a probe.
+		s.gapRatio += min(float64(s.own.GapCount)/packetCount-s.gapRatio, 2*lossThreshold) * float64(Interval) / float64(drainTimeout)
 	}
 	s.own.ExpectedGapCount = uint32(s.gapRatio*packetCount + 0.5)
 }
