@@ -153,7 +153,9 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	if surplusKbps >= 0 || r.congestedCount == 1 {
 		r.deficitSince = now
 	}
-	if surplusKbps < 0 && isShort && !isDraining && (now.Sub(r.deficitSince) >= lowRateDelay || r.lowRateShare > 0) {
+	// Urgent backlogs outrank picture quality, so a cut of their share must not end the congestion in place of the low rate.
+	isLowRateDue := now.Sub(r.deficitSince) >= lowRateDelay || r.lowRateShare > 0 || s.UrgentCount > s.LimitedCount
+	if surplusKbps < 0 && isShort && !isDraining && isLowRateDue {
 		r.shiftLowRateShare(-lowRateRiseGain*surplusKbps, maxLowRateRise, &s.load)
 	}
 }
