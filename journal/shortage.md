@@ -27,6 +27,9 @@ Figures are from `bondlab`, one seed unless stated. "A third" is 100 cameras beh
 | Any loss on a carrier | cell-edge at 0.3 scale: 70% at full rate, against 92% with no controller | It needs a queue too | never limited |
 | Limits with nothing to limit | deep-drop at 0.3 scale: p99 ack 37 s against 13 | A quarter of the traffic must be limitable | never limited |
 | A 2 s verdict, then gradual growth | 200 ms more on every path: p99 ack 7.0 s | 1 s, then no limit | 3.2 s; 1.5 s with no controller |
+| A verdict only under 60% of the capacity | 100 ms more that outlasts a site limit, 8 of 24 cameras watched: limited to the end, p99 ack 68 s | Also after 8 s with no overflow or late feeds | 12 s |
+| The usual loss was fixed under limits | 8% loss, 75 of 100 watched: p99 ack 48 s, also with that timeout | It follows loss with no queue | 11 s |
+| The low rate waited 800 ms beside urgent backlogs too | One seed in ten gave them 242 kbit/s; treating them like loss changed nothing | No wait if most are urgent | At least 436 on 20 seeds |
 
 With no controller, the case in which watched video does not fit had 39% on time and sent 1.99 times the recording. It has 99.9% and 1.20.
 
@@ -34,6 +37,7 @@ With no controller, the case in which watched video does not fit had 39% on time
 
 A change on all paths of all cameras at once looks like a queue until a trial shows otherwise. 15% loss raised the p99 ack
 delay from 1.2 s to 3.8, and an outage of 0.8 s from 1.2 s to 2.4. Skew, a tower outage and one bad link start no limit.
+Over 400 ms more on every route of a mostly watched fleet gets no verdict until the base delay, which rises by 0.5 ms a second, has closed in.
 
 ## On real nodes
 
