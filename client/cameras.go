@@ -39,7 +39,7 @@ type Camera struct {
 	SourceError    string `json:"source_error,omitempty"`
 	LowSourceError string `json:"low_source_error,omitempty"`
 	AgentVersion   string `json:"agent_version,omitempty"`
-	// RateLimitKbps is set while the cluster slows this camera's upload for a watched camera nearby.
+	// RateLimitKbps is set while the cluster slows this camera's upload for watched cameras.
 	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
 	// LowRate means that the camera is live on its low-rate video, and uploads the main video later.
 	LowRate bool `json:"low_rate,omitempty"`

@@ -89,7 +89,7 @@ func formatCameraNotes(camera client.Camera) string {
 	addNote(len(camera.ProvisionalDevices) > 0, "provisional device")
 	addNote(len(camera.Withheld) > 0, "withheld footage")
 	addNote(camera.AwaitingKey, "waiting for its new key")
-	addNote(camera.RateLimitKbps != 0, fmt.Sprintf("upload slowed to %d kbit/s for a watched camera nearby", camera.RateLimitKbps))
+	addNote(camera.RateLimitKbps != 0, fmt.Sprintf("upload slowed to %d kbit/s for watched cameras", camera.RateLimitKbps))
 	addNote(camera.LowRate, "live at low quality")
 	addNote(camera.SourceError != "", "source: "+camera.SourceError)
 	addNote(camera.LowSourceError != "", "low-rate source: "+camera.LowSourceError)

@@ -54,7 +54,7 @@ export const CAMERA_COLUMNS = {
     createStateBadge(camera), camera.spool_full && createBadge("Spool full", "danger"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
     Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
-      `Limited to ${camera.rate_limit_kbps} kbit/s: a watched camera nearby needs the cell. Footage is kept on the camera.`),
+      `Limited to ${camera.rate_limit_kbps} kbit/s: watched cameras need the capacity. Footage is kept on the camera.`),
     camera.low_rate && createElement("small", { className: "muted" }, "Live at low quality; full quality uploads later."),
     Boolean(camera.backlog_orphaned_on) && createElement("small", { className: "error" },
       `Backlog left on the device of camera ${camera.backlog_orphaned_on}, which no longer has this camera's key.`),

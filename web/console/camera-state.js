@@ -71,6 +71,6 @@ export function describeCause(camera) {
   if (camera?.awaiting_key) return "Waiting for its new key";
   if (!camera || !isConnected(camera)) return "";
   if (camera.source_error) return `${camera.source_error} (agent ${camera.agent_version})`;
-  if (camera.rate_limit_kbps) return "Upload waits: a watched camera nearby needs the cell";
+  if (camera.rate_limit_kbps) return "Upload waits: watched cameras need the capacity";
   return camera.state === "weak_link" ? CAMERA_STATES.weak_link.label : "";
 }
