@@ -57,7 +57,11 @@ func applyRandomAction(p *testPair, random *rand.Rand) {
 	case 4:
 		p.receiver.SetDemand(media.Demand(random.IntN(int(media.AllDemands) + 1)))
 		p.receiver.SetBackfillPaused(random.IntN(2) == 0)
-		p.receiver.SetLivePaused(random.IntN(2) == 0)
+		if random.IntN(2) == 0 {
+			releaseMemory := p.exhaustLiveCredit()
+			p.streamGOP(10)
+			releaseMemory()
+		}
 	case 5, 6:
 		p.route = drawRoute(random)
 	case 7:

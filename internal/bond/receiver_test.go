@@ -54,10 +54,28 @@ func TestPausedBackfillLeavesLiveFramesAlone(t *testing.T) {
 	p.advanceUntilDurable(time.Second)
 }
 
+// exhaustLiveCredit makes other receivers take all but a tenth of the memory that unwatched cameras may use.
+func (p *testPair) exhaustLiveCredit() (releaseMemory func()) {
+	var others []*receiver.Receiver
+	fragment := encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: 10_000}, []byte{0})
+	for refusalCount := p.budget.Refusals(); p.budget.Refusals() == refusalCount; {
+		other := receiver.New(0, receiver.Config{Budget: p.budget})
+		require.NoError(p.t, other.HandlePacket(0, wire.Packet{Payload: fragment}))
+		others = append(others, other)
+	}
+	closeReceivers := func(receivers []*receiver.Receiver) {
+		for _, other := range receivers {
+			other.Close()
+		}
+	}
+	closeReceivers(others[:len(others)/10])
+	return func() { closeReceivers(others) }
+}
+
 func TestShedCameraSendsNoVideoAndLaterUploadsAll(t *testing.T) {
 	p := newConnectedPair(t)
 	p.receiver.SetDemand(0)
-	p.receiver.SetLivePaused(true)
+	releaseMemory := p.exhaustLiveCredit()
 	p.receiver.SetBackfillPaused(true)
 	p.advance(time.Second)
 	p.streamGOP(25)
@@ -69,6 +87,7 @@ func TestShedCameraSendsNoVideoAndLaterUploadsAll(t *testing.T) {
 	p.advance(time.Second)
 	p.streamGOP(25)
 	assert.Equal(t, listRange(25, 50), p.listCounters(true))
+	releaseMemory()
 	p.receiver.SetBackfillPaused(false)
 	p.advanceUntilDurable(5 * time.Second)
 }

@@ -184,7 +184,7 @@ func TestLongLowRateGOPCausesNoFallbackOnAnAmpleLink(t *testing.T) {
 
 func TestEventsStayLiveWhileTheOwnerShedsLoad(t *testing.T) {
 	p := newUnwatchedPair(t)
-	p.receiver.SetLivePaused(true)
+	p.exhaustLiveCredit()
 	p.receiver.SetBackfillPaused(true)
 	p.advance(time.Second)
 	p.submitTrack(media.TrackEvent, 100, media.FlagKeyframe)

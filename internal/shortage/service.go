@@ -63,7 +63,7 @@ func New(config Config) *Service {
 		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
 	})
 	s.shortages.Store(new([]controller.Shortage))
-	config.Mesh.Handle(mesh.KindCellReport, s.queueMessage)
+	config.Mesh.Handle(mesh.KindShortageReport, s.queueMessage)
 	return s
 }
 
@@ -109,7 +109,7 @@ func (s *Service) updateLimits() {
 	for _, message := range effects.Messages {
 		for _, peer := range s.config.Mesh.Peers() {
 			if !peer.IsOutdated || controller.IsCellMessage(message) {
-				s.config.Mesh.Send(peer.Member.Node, mesh.KindCellReport, message)
+				s.config.Mesh.Send(peer.Member.Node, mesh.KindShortageReport, message)
 			}
 		}
 	}

@@ -58,8 +58,8 @@ type reassembler struct {
 	reservedBytes int
 	cursors       [media.SeriesCount]liveCursor
 	// delivered has the deliveries of the current and the previous expiry period.
-	delivered                                 [2]media.SequenceSet
-	isWatched, isLivePaused, isBackfillPaused bool
+	delivered                   [2]media.SequenceSet
+	isWatched, isBackfillPaused bool
 }
 
 func newReassembler(now media.Instant, config Config, outcomes *outcomeLog) reassembler {

@@ -23,7 +23,7 @@ func (r *reassembler) computeCredits() (live, backfill int) {
 	}
 	if r.isWatched {
 		live = budget.computeCredit(shareWatchedLive, used)
-	} else if !r.isLivePaused {
+	} else {
 		live = budget.computeCredit(shareLiveCredit, used)
 	}
 	return live, backfill

@@ -188,10 +188,6 @@ func (r *Receiver) SetDemand(demand media.Demand) {
 // SetBackfillPaused withdraws or restores the sender's credit for backfill.
 func (r *Receiver) SetBackfillPaused(isPaused bool) { r.frames.isBackfillPaused = isPaused }
 
-// SetLivePaused withdraws or restores an unwatched sender's credit for live frames, which it then
-// leaves to backfill.
-func (r *Receiver) SetLivePaused(isPaused bool) { r.frames.isLivePaused = isPaused }
-
 // Close returns the receiver's memory to the budget. A closed receiver ignores packets.
 func (r *Receiver) Close() {
 	r.frames.discardAll()

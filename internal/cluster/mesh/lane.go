@@ -12,7 +12,7 @@ const (
 	kindHeartbeat Kind = iota
 	KindOwnership
 	KindFanoutControl
-	KindCellReport
+	KindShortageReport
 
 	// The urgent lane carries what a viewer waits for. It is written in each tick.
 	KindUrgentReplication

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -106,14 +105,6 @@ func (m *Mesh) Peers() []PeerState { return *m.states.Load() }
 
 // IsPartitioned returns the latest result of DetectPartition.
 func (m *Mesh) IsPartitioned() bool { return m.isPartitioned.Load() }
-
-// RoundTrip returns the duration of the latest heartbeat round trip with node.
-func (m *Mesh) RoundTrip(node NodeID) time.Duration {
-	if p := m.getPeer(node); p != nil {
-		return p.estimateRoundTrip()
-	}
-	return 0
-}
 
 // IsReachable reports whether node is this node or a reachable peer.
 func (m *Mesh) IsReachable(node NodeID) bool {

@@ -73,9 +73,6 @@ func (p *process) findPeer(node mesh.NodeID) int {
 // IsPartitioned models mesh.Mesh.IsPartitioned.
 func (p *process) IsPartitioned() bool { return p.isPartitioned }
 
-// RoundTrip models mesh.Mesh.RoundTrip.
-func (p *process) RoundTrip(mesh.NodeID) time.Duration { return laneDelays[0] }
-
 // ClusterTime models mesh.Mesh.ClusterTime.
 func (p *process) ClusterTime() (media.Timestamp, time.Duration) { return p.sim.getClusterTime(), 0 }
 
