@@ -102,18 +102,23 @@ func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) 
 	addresses := v.addresses
 	v.mutex.Unlock()
 	results := make(chan *viewerConnection)
-	timer := time.NewTimer(0)
+	attemptCount, delay := 0, attemptDelay
+	timer := time.NewTimer(delay)
 	defer timer.Stop()
-	for attemptCount, delay := 0, attemptDelay; !hasRecovered(); {
-		select {
-		case <-timer.C:
+	// Timers of zero duration would abort the race detector under synctest: https://go.dev/issue/78156.
+	for isAttemptDue := true; !hasRecovered(); {
+		if isAttemptDue {
 			index := attemptCount % len(addresses)
 			v.group.Go(func() { v.attemptConnection(ctx, addresses[index], results) })
 			if index == 0 && attemptCount > 0 {
 				delay = min(2*delay, maxAttemptDelay)
 			}
-			attemptCount++
+			attemptCount, isAttemptDue = attemptCount+1, false
 			timer.Reset(delay)
+		}
+		select {
+		case <-timer.C:
+			isAttemptDue = true
 		case connection := <-results:
 			switch {
 			case connection != nil && hasRecovered():
@@ -121,7 +126,7 @@ func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) 
 			case connection != nil:
 				return connection
 			case attemptCount < len(addresses):
-				timer.Reset(0)
+				isAttemptDue = true
 			}
 		case <-ctx.Done():
 			return nil
