@@ -43,3 +43,18 @@ Over 400 ms more on every route of a mostly watched fleet gets no verdict until 
 
 One run each. narrow-ports, before all but the first change above: 99.98% on time, 98.9% at full rate, port 95% used. site-congestion
 before the factor 1.5: 99.5% on time with two rates. With it, on another seed: 99.88%, 100% with main video only, link 95% used.
+
+With no shared bottleneck: 401 cameras on three modems for 45 s. The only watched one has 15% of its capacity and 20% loss.
+40 have 600 ms of skew. 320 lose their tower for 10 s, and later have that skew for 10 s. One run each; ack delay, p50 / p99 ms:
+
+| build | seed | 40 undisturbed | 40 skewed | 320 behind the tower |
+| --- | --- | --- | --- | --- |
+| 8e56d09 | 8101 | 643 / 1,004 | 680 / 1,673 | 767 / 19,628 |
+| 26e0471 | 8101 | 777 / 1,207 | 851 / 2,024 | 925 / 19,710 |
+| 8e56d09 | 8102 | 655 / 991 | 681 / 1,534 | 762 / 18,809 |
+| 8ddc592 | 8102 | 773 / 1,193 | 844 / 1,836 | 927 / 18,743 |
+| 8ddc592 without the controller | 8102 | 785 / 1,183 | 852 / 1,824 | 925 / 18,727 |
+
+The controller sets no limit during capture. The median frame is still saved 120 to 170 ms later than in 8e56d09, with or
+without it, which is about the wait for a 240 ms extent. On both seeds it reported a false shortage for about 3 s once all
+cameras had stopped capturing; the cause is not traced. On seed 8102 the slowest skewed frame took 9.4 s, against 3.1 without it.
