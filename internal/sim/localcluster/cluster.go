@@ -66,6 +66,7 @@ type Cluster struct {
 	directory string
 	hosts     []*host
 	network   *network
+	ports     portAllocator
 	client    *client.Client
 
 	exitMutex sync.Mutex // A leaf lock.
@@ -162,6 +163,7 @@ func (c *Cluster) Close() error {
 	if c.client != nil {
 		c.client.Close()
 	}
+	c.ports.releasePorts()
 	return os.RemoveAll(c.directory)
 }
 

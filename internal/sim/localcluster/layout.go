@@ -45,13 +45,12 @@ func (c *Cluster) createHosts() error {
 	if c.options.Partitionable || c.options.Degradable {
 		c.network = newNetwork()
 	}
-	ports := portAllocator{drawn: map[uint16]bool{}}
 	address := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 0})
 	var controlAddresses []string
 	for index := range c.options.NodeCount {
 		address = address.Next()
-		h, err := c.createHost(index, address, &ports)
-		if err = errors.Join(ports.err, err); err != nil {
+		h, err := c.createHost(index, address, &c.ports)
+		if err = errors.Join(c.ports.err, err); err != nil {
 			return err
 		}
 		c.hosts = append(c.hosts, h)
@@ -120,21 +119,36 @@ func (h *host) writeConfig() error {
 
 // portAllocator draws distinct ports that are free for TCP and UDP.
 type portAllocator struct {
-	drawn map[uint16]bool
-	err   error
+	reservations []net.Listener
+	err          error
 }
 
 func (a *portAllocator) drawPort(address netip.Addr) netip.AddrPort {
 	var err error
 	for range maxDrawAttempts {
 		candidate := netip.AddrPortFrom(address, uint16(minPort+rand.IntN(maxPort-minPort)))
-		if err = checkPortFree(candidate); err == nil && !a.drawn[candidate.Port()] {
-			a.drawn[candidate.Port()] = true
+		if err = a.reservePort(candidate); err == nil {
 			return candidate
 		}
 	}
 	a.err = fmt.Errorf("find a free port on %s: %w", address, err)
 	return netip.AddrPortFrom(address, 0)
+}
+
+// reservePort keeps the machine's other clusters from drawing address before its node binds it, or while that node is down.
+func (a *portAllocator) reservePort(address netip.AddrPort) error {
+	reservation, err := net.Listen("unix", "@fieldcam-port-"+address.String())
+	if err != nil {
+		return err
+	}
+	a.reservations = append(a.reservations, reservation)
+	return checkPortFree(address)
+}
+
+func (a *portAllocator) releasePorts() {
+	for _, reservation := range a.reservations {
+		reservation.Close()
+	}
 }
 
 func checkPortFree(address netip.AddrPort) error {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
@@ -24,12 +26,17 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			active = append(active, h)
 		}
 	}
+	// The waits are concurrent, so that the error names a node that has exited rather than one that waits for it.
+	group, ctx := errgroup.WithContext(ctx)
 	for _, h := range active {
-		if err := c.waitForNode(ctx, h, active); err != nil {
-			return fmt.Errorf("%s is not ready: %w\n%s", h.Name, err, h.ReadLogTail())
-		}
+		group.Go(func() error {
+			if err := c.waitForNode(ctx, h, active); err != nil {
+				return fmt.Errorf("%s is not ready: %w\n%s", h.Name, err, h.ReadLogTail())
+			}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 func (c *Cluster) waitForNode(ctx context.Context, h *host, active []*host) error {
