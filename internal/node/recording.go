@@ -74,10 +74,11 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	}
 	record, hasRecord := n.ownership.Lookup(id)
 	return recording.Camera{
-		Group:        camera.Group,
-		FormerGroups: camera.FormerGroups,
-		CreatedAt:    camera.CreatedAt,
-		HasUnusedKey: hasRecord && record.EnrolledSpool == 0,
+		Group:             camera.Group,
+		FormerGroups:      camera.FormerGroups,
+		CreatedAt:         camera.CreatedAt,
+		HasUnusedKey:      hasRecord && record.EnrolledSpool == 0,
+		HasSeveralDevices: len(record.ProvisionalSpools) > 0,
 	}, true
 }
 

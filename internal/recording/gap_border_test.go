@@ -54,3 +54,14 @@ func TestMissingSequencesAloneProveNoLoss(t *testing.T) {
 		assert.Equal(t, []Interval{{video.Times(20, 100), StateUnknown}}, c.buildTimeline(video.Times(20, 100), series))
 	}
 }
+
+func TestPauseOfOneDeviceProvesNothingAboutAnother(t *testing.T) {
+	stream := storetest.NewStream(1)
+	resumed := stream
+	resumed.Start = stream.Time(80)
+	for hasSeveralDevices, expected := range map[bool]State{false: StateNeverCaptured, true: StateNotUploaded} {
+		c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(stream.Frames(0, 20), resumed.Frames(20, 40))}
+		c.registration.HasSeveralDevices = hasSeveralDevices
+		assert.Equal(t, []Interval{{stream.Times(30, 90), expected}}, c.buildTimeline(stream.Times(30, 90)))
+	}
+}

@@ -77,6 +77,8 @@ type Camera struct {
 	CreatedAt media.Timestamp
 	// HasUnusedKey is set while no device has connected with the current stream key.
 	HasUnusedKey bool
+	// HasSeveralDevices is set while a provisional device awaits approval. One device's pause then proves nothing.
+	HasSeveralDevices bool
 }
 
 // Backlog is what a camera last said about the frames that it has not uploaded.
