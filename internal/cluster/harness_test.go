@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,9 +52,12 @@ type testNode struct {
 	logger     *slog.Logger
 }
 
+// clusterCount gives concurrent clusters distinct subnets, since all use one port.
+var clusterCount atomic.Uint32
+
 // newTestCluster bootstraps a cluster whose first node is not yet started.
 func newTestCluster(t testing.TB, extraConfig string) *testCluster {
-	c := &testCluster{t: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(256))}
+	c := &testCluster{t: t, subnet: fmt.Sprintf("127.%d.%d.", 1+os.Getpid()%250, clusterCount.Add(1)%256)}
 	first := c.configureNode(extraConfig)
 	initResult, err := Init(t.Context(), first.config, []control.Op{control.Put("seed", []byte("seeded"))}, first.logger)
 	require.NoError(t, err)
