@@ -58,3 +58,10 @@ With no shared bottleneck: 401 cameras on three modems for 45 s. The only watche
 The controller sets no limit during capture. The median frame is still saved 120 to 170 ms later than in 8e56d09, with or
 without it, which is about the wait for a 240 ms extent. On both seeds it reported a false shortage for about 3 s once all
 cameras had stopped capturing; the cause is not traced. On seed 8102 the slowest skewed frame took 9.4 s, against 3.1 without it.
+
+## Open: a false node shortage in a crowded cell
+
+At 3633533, `crowded-cell` on real processes was 100% on time but only 31.8% at full rate, where an earlier build gave 96%. A copy cut to
+25 s gave 60%. `bondlab` gives 98% on each of the last ten commits, so it does not show the fault. The shortened run's log has a shortage
+of one node for its first 5 s, and the cell's only 3 s after that. Our untested guess is that the node's limits distort the baselines of
+the cell's trial.
