@@ -87,3 +87,15 @@ A viewer stayed on the low rate after its link had recovered. When a frame, and 
 the next ack request followed idle time and the sample was discarded. The tick made one test hit this in every probe.
 
 A cut of `node-faults` has the same peak picture age at p99: 819, 922 and 849 ms before, and 816, 834 and 907 after.
+
+## Alternating with 8e56d09, unshortened
+
+| figure | 8e56d09 | with the event loop, extents and the shortage controller |
+| --- | --- | --- |
+| `quarter-county`, cameras per core; only the third pair had a quiet host | 226, 256, 314 | 406, 400, 436 |
+| `county-failover`, peak picture age p99, ms | 1,550, 1,700, 1,536 | 1,303, 1,469, 1,328 |
+| its median delay, ms | 139, 125, 154 | 96, 161, 185 |
+| its median durable ack, ms | 883, 842, 997 | 830, 3,305, 2,994 |
+| `overload.sh`, on time, % | 88.8, 86.0, 92.8 | 99.93, 99.84, 99.87 |
+
+In the two worse `county-failover` runs the simulator took 15 cores instead of 12, and lagged by 56-73 ms. The cause is not known.
