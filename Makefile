@@ -1,5 +1,8 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
+# The S3 server of the archive's tests and of the simulator, which also finds it beside bin/fieldcam.
+VERSITYGW_VERSION := v1.12.0
+export PATH := $(abspath bin):$(PATH)
 
 # The tests of these packages start whole clusters.
 CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluster ./test/...
@@ -26,7 +29,7 @@ test-go: test-unit test-simulation test-cluster
 
 # By default, Go runs one package per core and one test per core in each. On a large machine that starves the
 # tests' meshes for longer than their failure detector allows.
-test-unit:
+test-unit: bin/versitygw
 	.ci/install-packages
 	@go test -race -p $$((2 * $(CLUSTER_JOBS))) -parallel $$((1 + $(CLUSTER_JOBS))) $(UNIT_PACKAGES)
 
@@ -34,11 +37,11 @@ test-simulation:
 	go test $(SIMULATION_PACKAGES)
 
 # Results are not cached, because the cache does not track the sources of the binary that the tests start.
-test-cluster:
+test-cluster: bin/versitygw
 	.ci/install-packages
 	go test -race -p $(CLUSTER_JOBS) -count 1 $(CLUSTER_PACKAGES)
 
-test-browser: node_modules/.package-lock.json
+test-browser: bin/versitygw node_modules/.package-lock.json
 	go build -buildvcs=false -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster
 	TEST_JOBS=$(CLUSTER_JOBS) npm test
 
@@ -51,6 +54,9 @@ release-check: dist node_modules/.package-lock.json
 
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+bin/versitygw:
+	GOBIN=$(abspath $(@D)) go install github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
 
 node_modules/.package-lock.json: package-lock.json
 	.ci/install-packages

@@ -23,6 +23,7 @@ import (
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/sim/loopback"
 )
 
 const (
@@ -66,7 +67,7 @@ type Cluster struct {
 	directory string
 	hosts     []*host
 	network   *network
-	ports     portAllocator
+	ports     loopback.PortAllocator
 	client    *client.Client
 
 	exitMutex sync.Mutex // A leaf lock.
@@ -163,7 +164,7 @@ func (c *Cluster) Close() error {
 	if c.client != nil {
 		c.client.Close()
 	}
-	c.ports.releasePorts()
+	c.ports.ReleasePorts()
 	return os.RemoveAll(c.directory)
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,14 +13,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/config"
-)
-
-// Ports lie below Linux's ephemeral range, so that no connection takes one while its node is down.
-// Some hosts start that range at 16384.
-const (
-	minPort         = 10240
-	maxPort         = 16384
-	maxDrawAttempts = 100
+	"example.com/fieldcam/internal/sim/loopback"
 )
 
 var apiAddress = netip.AddrFrom4([4]byte{127, 0, 0, 1})
@@ -50,7 +42,7 @@ func (c *Cluster) createHosts() error {
 	for index := range c.options.NodeCount {
 		address = address.Next()
 		h, err := c.createHost(index, address, &c.ports)
-		if err = errors.Join(c.ports.err, err); err != nil {
+		if err = errors.Join(c.ports.Err, err); err != nil {
 			return err
 		}
 		c.hosts = append(c.hosts, h)
@@ -77,10 +69,10 @@ func (c *Cluster) addProxies(h *host) (err error) {
 	return err
 }
 
-func (c *Cluster) createHost(index int, address netip.Addr, ports *portAllocator) (*host, error) {
+func (c *Cluster) createHost(index int, address netip.Addr, ports *loopback.PortAllocator) (*host, error) {
 	name := fmt.Sprintf("node%d", index+1)
 	h := &host{address: address, Node: Node{
-		ID: control.NodeID(index + 1), Name: name, IngestAddress: ports.drawPort(address),
+		ID: control.NodeID(index + 1), Name: name, IngestAddress: ports.DrawPort(address),
 		DiskDirectory: filepath.Join(c.directory, name),
 		ConfigFile:    filepath.Join(c.directory, name+".yaml"),
 		LogFile:       filepath.Join(c.options.LogDirectory, name+".log"),
@@ -88,14 +80,14 @@ func (c *Cluster) createHost(index int, address netip.Addr, ports *portAllocator
 	node := config.NewDefault()
 	node.Name, node.StateDirectory, node.MemoryMiB = name, h.DiskDirectory, c.options.MemoryMiB
 	node.Ingest.Listen, node.Ingest.ReorderBudgetMiB = h.IngestAddress.String(), c.options.ReorderBudgetMiB
-	node.Cluster.Listen, node.Mesh.Listen = ports.drawPort(address).String(), ports.drawPort(address).String()
-	node.API.Listen, node.API.PlainHTTP = ports.drawPort(apiAddress).String(), c.options.PlainHTTP
+	node.Cluster.Listen, node.Mesh.Listen = ports.DrawPort(address).String(), ports.DrawPort(address).String()
+	node.API.Listen, node.API.PlainHTTP = ports.DrawPort(apiAddress).String(), c.options.PlainHTTP
 	if c.network != nil {
-		node.Cluster.Advertise, node.Mesh.Advertise = ports.drawPort(address).String(), ports.drawPort(address).String()
+		node.Cluster.Advertise, node.Mesh.Advertise = ports.DrawPort(address).String(), ports.DrawPort(address).String()
 	}
 	if c.options.Degradable {
 		scheme := map[bool]string{false: "https://", true: "http://"}[c.options.PlainHTTP]
-		node.API.PublicURL = scheme + ports.drawPort(apiAddress).String()
+		node.API.PublicURL = scheme + ports.DrawPort(apiAddress).String()
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(index, &node)
@@ -115,51 +107,4 @@ func (h *host) writeConfig() error {
 		return err
 	}
 	return os.WriteFile(h.ConfigFile, text, 0o600)
-}
-
-// portAllocator draws distinct ports that are free for TCP and UDP.
-type portAllocator struct {
-	reservations []net.Listener
-	err          error
-}
-
-func (a *portAllocator) drawPort(address netip.Addr) netip.AddrPort {
-	var err error
-	for range maxDrawAttempts {
-		candidate := netip.AddrPortFrom(address, uint16(minPort+rand.IntN(maxPort-minPort)))
-		if err = a.reservePort(candidate); err == nil {
-			return candidate
-		}
-	}
-	a.err = fmt.Errorf("find a free port on %s: %w", address, err)
-	return netip.AddrPortFrom(address, 0)
-}
-
-// reservePort keeps the machine's other clusters from drawing address before its node binds it, or while that node is down.
-func (a *portAllocator) reservePort(address netip.AddrPort) error {
-	reservation, err := net.Listen("unix", "@fieldcam-port-"+address.String())
-	if err != nil {
-		return err
-	}
-	a.reservations = append(a.reservations, reservation)
-	return checkPortFree(address)
-}
-
-func (a *portAllocator) releasePorts() {
-	for _, reservation := range a.reservations {
-		reservation.Close()
-	}
-}
-
-func checkPortFree(address netip.AddrPort) error {
-	listener, err := net.Listen("tcp", address.String())
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	socket, err := net.ListenPacket("udp", address.String())
-	if err != nil {
-		return err
-	}
-	return socket.Close()
 }

@@ -1,0 +1,189 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	defaultRequestTimeout = 30 * time.Second
+	// maxAttempts is how often a request is sent if it times out or fails transiently.
+	maxAttempts        = 3
+	maxIdleConnections = 64
+)
+
+// Options are the only source of the server's address and the credentials: the environment is not read.
+type Options struct {
+	// Endpoint is the server's URL, without a path.
+	Endpoint        string
+	Bucket          string
+	Region          string
+	AccessKeyID     string
+	SecretAccessKey string
+	// RootCAs verify the server's certificate; nil selects the system's.
+	RootCAs *x509.CertPool
+	// RequestTimeout limits each HTTP request with both its bodies; zero selects 30 s.
+	RequestTimeout time.Duration
+}
+
+// S3 is a Bucket on an S3-compatible server.
+type S3 struct {
+	client     *minio.Core
+	httpClient *http.Client
+	name       string
+	region     string
+	// isChecked reports whether the last conclusive Check succeeded.
+	isChecked atomic.Bool
+}
+
+var _ Bucket = (*S3)(nil)
+
+// New validates options. It sends no request; Check does.
+func New(options Options) (*S3, error) {
+	endpoint, err := ParseEndpoint(options.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	if err := s3utils.CheckValidBucketName(options.Bucket); err != nil {
+		return nil, fmt.Errorf("bucket %q: %w", options.Bucket, err)
+	}
+	if options.Region == "" || options.AccessKeyID == "" || options.SecretAccessKey == "" {
+		return nil, errors.New("the region, the access key ID and the secret access key are required")
+	}
+	httpClient := &http.Client{
+		Timeout:       cmp.Or(options.RequestTimeout, defaultRequestTimeout),
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs},
+			MaxIdleConnsPerHost: maxIdleConnections,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		},
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:      credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""),
+		Secure:     endpoint.Scheme == "https",
+		Region:     options.Region,
+		Transport:  clientTransport{httpClient},
+		MaxRetries: maxAttempts,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("endpoint %q: %w", endpoint, err)
+	}
+	// Otherwise the library replaces a configured Amazon host with its dual-stack one.
+	client.SetS3EnableDualstack(false)
+	return &S3{client: client, httpClient: httpClient, name: options.Bucket, region: options.Region}, nil
+}
+
+// ParseEndpoint parses a server's URL. Its error omits the text, which may contain a password.
+func ParseEndpoint(text string) (*url.URL, error) {
+	endpoint, err := url.Parse(strings.TrimSuffix(text, "/"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Hostname() == "" ||
+		*endpoint != (url.URL{Scheme: endpoint.Scheme, Host: endpoint.Host}) {
+		return nil, errors.New("endpoint must be https://HOST[:PORT] or http://HOST[:PORT], without user, path or query")
+	}
+	return endpoint, nil
+}
+
+// clientTransport applies http.Client.Timeout, for which the library has no option.
+type clientTransport struct{ client *http.Client }
+
+func (t clientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	return t.client.Do(request)
+}
+
+// Close closes the idle connections.
+func (s *S3) Close() { s.httpClient.CloseIdleConnections() }
+
+// Get implements Bucket.
+func (s *S3) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	switch {
+	case offset < 0 || length < ToEnd:
+		return nil, fmt.Errorf("get %q: invalid offset %d or length %d", key, offset, length)
+	case length == 0:
+		return nil, nil
+	case length > 0:
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	case offset > 0:
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	body, info, header, err := s.client.GetObject(ctx, s.name, key, options)
+	if err != nil {
+		return nil, s.wrapError("get", key, err)
+	}
+	defer body.Close()
+	contentRange := header.Get("Content-Range")
+	if info.Size < 0 || length > 0 && info.Size != length ||
+		offset > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return nil, s.wrapError("get", key, fmt.Errorf("the response to offset %d and length %d has %d bytes and range %q",
+			offset, length, info.Size, contentRange))
+	}
+	data := make([]byte, info.Size)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, s.wrapError("get", key, err)
+	}
+	return data, nil
+}
+
+// Stat implements Bucket. It reads the first byte, because the response to HEAD does not distinguish a missing
+// object from a missing bucket, and a server may answer HEAD from metadata whose data is lost.
+func (s *S3) Stat(ctx context.Context, key string) (int64, error) {
+	var options minio.GetObjectOptions
+	options.Set("Range", "bytes=0-0")
+	body, info, header, err := s.client.GetObject(ctx, s.name, key, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, s.wrapError("stat", key, err)
+	}
+	defer body.Close()
+	_, err = io.CopyN(io.Discard, body, min(info.Size, 1))
+	if _, total, isRange := strings.Cut(header.Get("Content-Range"), "/"); isRange && err == nil {
+		info.Size, err = strconv.ParseInt(total, 10, 64)
+	}
+	return info.Size, s.wrapError("stat", key, err)
+}
+
+// List implements Bucket.
+func (s *S3) List(ctx context.Context, query Query) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		options := minio.ListObjectsOptions{Prefix: query.Prefix, StartAfter: query.StartAfter, Recursive: !query.IsDelimited}
+		for object := range s.client.ListObjectsIter(ctx, s.name, options) {
+			entry := Entry{Key: object.Key, Size: object.Size, ModifiedAt: object.LastModified}
+			if !yield(entry, s.wrapError("list", query.Prefix, object.Err)) || object.Err != nil {
+				return
+			}
+		}
+		// The library ends a canceled listing without an error.
+		if ctx.Err() != nil {
+			yield(Entry{}, s.wrapError("list", query.Prefix, ctx.Err()))
+		}
+	}
+}
+
+// Delete implements Bucket.
+func (s *S3) Delete(ctx context.Context, key string) error {
+	err := s.wrapError("delete", key, s.client.RemoveObject(ctx, s.name, key, minio.RemoveObjectOptions{}))
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
