@@ -23,6 +23,20 @@ host:
 #  repair_mib_per_s: 64
 #  commit_interval: 500ms
 
+# An S3-compatible store for footage. See docs/archive.md.
+#archive:
+#  endpoint:
+#  bucket:
+#  region: us-east-1
+#  access_key_id:
+#  # Set one of these two.
+#  secret_access_key:
+#  secret_access_key_file:
+#  ca_file:
+#  # With 0s, archived footage stays on the node until its space is needed.
+#  local_retention: 0s
+#  object_duration: 5m
+
 #api:
 #  listen: ":8443"
 #  # The URL that browsers use. The default is https://HOST:8443.

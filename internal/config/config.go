@@ -33,6 +33,7 @@ type Node struct {
 	Mesh    Mesh    `yaml:"mesh"`
 	Ingest  Ingest  `yaml:"ingest"`
 	Storage Storage `yaml:"storage"`
+	Archive Archive `yaml:"archive"`
 	API     API     `yaml:"api"`
 	OIDC    OIDC    `yaml:"oidc"`
 	Map     Map     `yaml:"map"`
@@ -133,6 +134,7 @@ func NewDefault() Node {
 		Cluster:        Cluster{Listen: ":7401"},
 		Mesh:           Mesh{Listen: ":7402"},
 		Storage:        Storage{RepairDelay: 30 * time.Second, RepairMiBPerSecond: 64, CommitInterval: 500 * time.Millisecond},
+		Archive:        Archive{Region: "us-east-1", ObjectDuration: 5 * time.Minute},
 		API:            API{Listen: ":8443", SessionLifetime: 16 * time.Hour},
 		OIDC:           OIDC{GroupsClaim: "groups", CheckInterval: 5 * time.Minute},
 	}

@@ -111,6 +111,10 @@ func (d *decoder) applyEnvironment(environment []string, root reflect.Value) {
 			continue
 		}
 		d.locations[path] = "environment variable " + name
+		if slices.Contains(fileOnlySettings, path) {
+			d.reportProblem(path, "can be set only in the file")
+			continue
+		}
 		d.assignText(path, text, settings[path])
 	}
 }

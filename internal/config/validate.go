@@ -35,6 +35,7 @@ func (d *decoder) validate(n *Node) {
 		d.reportProblem("ingest.reorder_budget_mib", "%v is out of range; use 0 to memory_mib (%d)", budget, n.MemoryMiB)
 	}
 	d.validateStorage(n.Storage)
+	d.validateArchive(&n.Archive)
 	n.FailureDomain = strings.ToLower(n.FailureDomain)
 	d.validateChoice("log.level", &n.Log.Level, "debug", "info", "warn", "error")
 	d.validateChoice("log.format", &n.Log.Format, "text", "json")

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/config"
+)
+
+// OpenBucket reads the files that settings name. It sends no request. The caller closes the result.
+func OpenBucket(settings config.Archive) (*bucket.S3, error) {
+	options := bucket.Options{Endpoint: settings.Endpoint, Bucket: settings.Bucket, Region: settings.Region,
+		AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey}
+	if settings.SecretAccessKeyFile != "" {
+		text, err := os.ReadFile(settings.SecretAccessKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("archive.secret_access_key_file: %w", err)
+		}
+		options.SecretAccessKey = strings.TrimSpace(string(text))
+	}
+	if settings.CAFile != "" {
+		text, err := os.ReadFile(settings.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("archive.ca_file: %w", err)
+		}
+		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("archive.ca_file: %q has no certificate in PEM", settings.CAFile)
+		}
+	}
+	opened, err := bucket.New(options)
+	if err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
+	}
+	return opened, nil
+}
