@@ -119,6 +119,8 @@ type Status struct {
 	Nodes    []NodeStatus `json:"nodes"`
 	// DeletionPause is a sentence that says why expired footage is kept until ResumeDeletion, or "".
 	DeletionPause string `json:"deletion_pause,omitempty"`
+	// Archive is nil if no node has an archive and the cluster never had one.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 }
 
 // NodeStatus is the storage state of one node. For an unreachable node it is the last known one.
