@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/sim/loopback"
 	"example.com/fieldcam/internal/wait"
 )
@@ -162,4 +163,10 @@ func generateHex(byteCount int) string {
 	data := make([]byte, byteCount)
 	rand.Read(data)
 	return hex.EncodeToString(data)
+}
+
+// ConfigureArchive sets the address and the credentials of the bucket in settings.
+func (s *Server) ConfigureArchive(settings *config.Archive) {
+	settings.Endpoint, settings.Bucket, settings.Region = s.Options.Endpoint, s.Options.Bucket, s.Options.Region
+	settings.AccessKeyID, settings.SecretAccessKey = s.Options.AccessKeyID, s.Options.SecretAccessKey
 }
