@@ -23,6 +23,12 @@ const (
 	AlarmNodeDegraded   AlarmKind = "node_degraded"
 	AlarmShortage       AlarmKind = "shortage"
 	AlarmClock          AlarmKind = "clock"
+
+	AlarmArchiveError    AlarmKind = "archive_error"
+	AlarmArchiveStalled  AlarmKind = "archive_stalled"
+	AlarmArchiveMissing  AlarmKind = "archive_missing"
+	AlarmArchiveNoBackup AlarmKind = "archive_no_backup" // Only administrators get it.
+	AlarmArchiveTakeOver AlarmKind = "archive_take_over" // Only administrators get it.
 )
 
 // Alarm is one active condition that needs an operator.
@@ -71,13 +77,13 @@ type StorageStatus struct {
 	FreeBytes int64 `json:"free_bytes"`
 	// DaysLeft is the time until the disks are full. It is nil when usage is not growing.
 	DaysLeft *float64 `json:"days_left,omitempty"`
-	// UnderReplicatedBytes is the footage that has fewer than two copies.
+	// UnderReplicatedBytes is the footage that has fewer than two copies and is not archived.
 	UnderReplicatedBytes int64 `json:"under_replicated_bytes"`
 	// UnavailableBytes is the footage that is on no running node.
 	UnavailableBytes int64 `json:"unavailable_bytes"`
 	// RepairProgress is the repaired share of the peak of UnderReplicatedBytes, from 0 to 1.
 	RepairProgress float64 `json:"repair_progress"`
-	// RepairComplete means that all footage stored before CheckedAt has two copies on running nodes.
+	// RepairComplete means that all footage stored before CheckedAt has two copies on running nodes or is archived.
 	RepairComplete bool `json:"repair_complete"`
 	// CheckedAt is the time up to which the copies were compared. Until it is set, the figures on
 	// replication are unknown.
@@ -102,6 +108,8 @@ type Status struct {
 	Nodes     []NodeStatus `json:"nodes"`
 	CameraTotals
 	Storage StorageStatus `json:"storage"`
+	// Archive is nil if the cluster has none.
+	Archive *ArchiveStatus `json:"archive,omitempty"`
 }
 
 // GetStatus returns the state of the nodes, the cameras and the storage.

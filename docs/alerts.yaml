@@ -52,6 +52,30 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "Some footage has had one copy for an hour."}
+      - alert: FieldcamArchiveError
+        expr: max(fieldcam_api_alarm{kind="archive_error"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A node cannot use the archive. `fieldcam status` shows why."}
+      - alert: FieldcamArchiveStalled
+        expr: max(fieldcam_api_alarm{kind="archive_stalled"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Uploads to the archive have stalled, so the nodes' disks are filling."}
+      - alert: FieldcamArchiveFallingBehind
+        expr: max(fieldcam_recording_archive_lag_seconds) > 3600 and max(delta(fieldcam_recording_archive_pending_bytes[1h])) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "Footage arrives faster than it is archived."}
+      - alert: FieldcamArchiveObjectsMissing
+        expr: max(fieldcam_recording_archive_missing_objects) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Missing or damaged objects in the archive: {{ $value }}."}
+      - alert: FieldcamArchiveKeyNotInBackup
+        expr: max(fieldcam_api_alarm{kind="archive_no_backup"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The archive's key is in no backup."}
       - alert: FieldcamOverloaded
         expr: fieldcam_ingest_rate_limited_cameras > 0
         for: 5m

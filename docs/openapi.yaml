@@ -1410,6 +1410,11 @@ components:
             - disk_filling
             - clock
             - deletion_paused
+            - archive_error
+            - archive_stalled
+            - archive_missing
+            - archive_no_backup
+            - archive_take_over
           type: string
         message:
           type: string
@@ -1440,6 +1445,34 @@ components:
         - alarms
         - addresses
         - time
+      type: object
+    ArchiveStatus:
+      properties:
+        awaits_take_over:
+          type: boolean
+        bytes:
+          type: integer
+        compared_at:
+          format: date-time
+          type: string
+        key_in_backup:
+          type: boolean
+        lag_s:
+          type: number
+        missing_object_count:
+          type: integer
+        object_count:
+          type: integer
+        pending_bytes:
+          type: integer
+      required:
+        - bytes
+        - object_count
+        - pending_bytes
+        - lag_s
+        - missing_object_count
+        - key_in_backup
+        - awaits_take_over
       type: object
     AuditEvent:
       properties:
@@ -2609,6 +2642,8 @@ components:
           items:
             $ref: "#/components/schemas/Alarm"
           type: array
+        archive:
+          $ref: "#/components/schemas/ArchiveStatus"
         backlog_bytes:
           type: integer
         camera_counts:

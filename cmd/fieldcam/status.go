@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	rootCommand.AddCommand(newClientCommand("status", "Show alarms, nodes, storage, repair and the largest camera backlogs", cobra.NoArgs,
+	rootCommand.AddCommand(newClientCommand("status", "Show alarms, nodes, storage, the archive, repair and the largest camera backlogs", cobra.NoArgs,
 		showStatus))
 }
 
@@ -61,6 +61,9 @@ func addSummaryRows(table textTable, status client.Status) {
 	}
 	table.addRow("Storage:", fmt.Sprintf("%s used, %s free, %s",
 		formatByteCount(storage.UsedBytes), formatByteCount(storage.FreeBytes), timeLeft))
+	if status.Archive != nil {
+		table.addRow("Archive:", formatArchiveStatus(status.Archive))
+	}
 	if storage.CheckedAt == 0 {
 		table.addRow("Replication:", "not checked yet")
 		return

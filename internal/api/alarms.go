@@ -23,6 +23,7 @@ const (
 var alarmKinds = []client.AlarmKind{
 	client.AlarmNodeDown, client.AlarmNodeDegraded, client.AlarmQuorumLost, client.AlarmNotSaving, client.AlarmShortage,
 	client.AlarmDiskFault, client.AlarmDiskLow, client.AlarmDiskFilling, client.AlarmClock, client.AlarmDeletionPaused,
+	client.AlarmArchiveError, client.AlarmArchiveStalled, client.AlarmArchiveMissing, client.AlarmArchiveNoBackup, client.AlarmArchiveTakeOver,
 }
 
 type alarmList []client.Alarm
@@ -49,6 +50,7 @@ func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules [
 	alarms := alarmList{}
 	alarms.addOutages(nodes, s.HasQuorum(), s.DescribeRecovery())
 	alarms.addNodeFaults(nodes)
+	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
 		days := *storage.DaysLeft

@@ -43,6 +43,7 @@ func (s *Server) getStatus(c *call) (client.Status, error) {
 		Alarms:       s.listAlarms(c.principal.Role),
 		Nodes:        s.describeNodes(storage),
 		CameraTotals: summarizeCameras(s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup)),
+		Archive:      describeArchive(storage.Archive),
 		Storage: client.StorageStatus{
 			DaysLeft: storage.DaysLeft, CheckedAt: storage.CheckedAt, RepairComplete: storage.RepairComplete,
 			RepairProgress:       storage.RepairProgress,

@@ -82,6 +82,42 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 	}
 }
 
+func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing.T) {
+	nodes := []client.NodeStatus{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}}
+	const stalled, unusable = "Uploads to the archive have stalled on: b.", "The archive cannot be used by: b."
+	for _, test := range []struct {
+		change                func(*recording.ArchiveStatus)
+		kind                  client.AlarmKind
+		viewerMessage, detail string
+	}{
+		{change: func(s *recording.ArchiveStatus) { s.LagSeconds, s.Nodes[1].UploadError = 1e6, "timeout" }},
+		{func(s *recording.ArchiveStatus) { s.Nodes[1].Stalled, s.Nodes[1].UploadError = true, "timeout" },
+			client.AlarmArchiveStalled, stalled, "On b: timeout."},
+		{func(s *recording.ArchiveStatus) { s.Nodes[1].Error = "no bucket" }, client.AlarmArchiveError, unusable, "On b: no bucket."},
+		{func(s *recording.ArchiveStatus) { s.Nodes[1].Configured = false }, client.AlarmArchiveError, unusable, "no archive section"},
+		{func(s *recording.ArchiveStatus) { s.MissingObjectCount = 2 },
+			client.AlarmArchiveMissing, "The archive has 2 missing or damaged objects.", "2 missing"},
+		{func(s *recording.ArchiveStatus) { s.KeyInBackup = false }, client.AlarmArchiveNoBackup, "", "fieldcam cluster backup"},
+		{func(s *recording.ArchiveStatus) { s.AwaitsTakeOver = true }, client.AlarmArchiveTakeOver, "", "fieldcam archive take-over"},
+	} {
+		status := &recording.ArchiveStatus{KeyInBackup: true,
+			Nodes: []recording.ArchiveNodeStatus{{Node: 1, Configured: true}, {Node: 2, Configured: true}}}
+		test.change(status)
+		var viewerAlarms, administratorAlarms, expected alarmList
+		viewerAlarms.addArchiveFaults(status, nodes, false)
+		expected.add(test.viewerMessage != "", test.kind, "%s", test.viewerMessage)
+		require.Equal(t, expected, viewerAlarms)
+		if administratorAlarms.addArchiveFaults(status, nodes, true); test.kind == "" {
+			require.Empty(t, administratorAlarms)
+			continue
+		}
+		require.Len(t, administratorAlarms, 1)
+		require.Equal(t, test.kind, administratorAlarms[0].Kind)
+		require.Contains(t, administratorAlarms[0].Message, test.detail)
+		require.Contains(t, alarmKinds, test.kind)
+	}
+}
+
 func TestSummaryKeepsTheLargestBacklogsInOrder(t *testing.T) {
 	var cameras []client.Camera
 	for index := range int64(23) {

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,17 @@ func newMetrics(s *Service) *metrics {
 		}
 		return *status.DaysLeft * day.Seconds()
 	})
+	addArchiveGauge := func(name, help string, getValue func(*ArchiveStatus) float64) {
+		addGauge("archive_"+name, help, func(status *Status) float64 { return getValue(cmp.Or(status.Archive, &ArchiveStatus{})) })
+	}
+	addArchiveGauge("bytes", "Size of the archive's objects.", func(a *ArchiveStatus) float64 { return float64(a.Bytes) })
+	addArchiveGauge("objects", "Objects in the archive.", func(a *ArchiveStatus) float64 { return float64(a.ObjectCount) })
+	addArchiveGauge("pending_bytes", "Footage of the cluster that is not archived yet.",
+		func(a *ArchiveStatus) float64 { return float64(a.PendingBytes) })
+	addArchiveGauge("lag_seconds", "Age of the oldest footage on the nodes that is not archived yet.",
+		func(a *ArchiveStatus) float64 { return a.LagSeconds })
+	addArchiveGauge("missing_objects", "Objects of the archive that are missing or damaged.",
+		func(a *ArchiveStatus) float64 { return float64(a.MissingObjectCount) })
 	return &metrics{
 		repairedBytes: newCounter("repaired_bytes_total", "Bytes that this node has copied to others for repair."),
 		repairErrors:  newCounter("repair_errors_total", "Repair transfers that failed."),

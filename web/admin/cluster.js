@@ -12,6 +12,7 @@ import { createBadge, createErrorText, createHeading, createTable } from "./elem
  *   & Partial<Record<"disk_full" | "disk_stalled", boolean>>} NodeStatus
  * @typedef {{days_left?: number, checked_at?: string, repair_complete: boolean}
  *   & Record<"used_bytes" | "free_bytes" | "under_replicated_bytes" | "unavailable_bytes" | "repair_progress", number>} StorageStatus
+ * @typedef {Record<"bytes" | "object_count" | "pending_bytes" | "lag_s" | "missing_object_count", number>} ArchiveStatus
  */
 
 /**
@@ -24,6 +25,7 @@ import { createBadge, createErrorText, createHeading, createTable } from "./elem
  * @property {number} full_spool_count
  * @property {import("./cameras.js").Camera[]} largest_backlogs
  * @property {StorageStatus} storage
+ * @property {ArchiveStatus} [archive]
  */
 
 const POLL_INTERVAL_MS = 2000;
@@ -46,7 +48,7 @@ export function createClusterPage({ signal }) {
 
 /** @param {Status} status */
 function createFigures(status) {
-  const { nodes, storage, camera_counts: counts } = status;
+  const { nodes, storage, archive, camera_counts: counts } = status;
   const cameraCount = Object.values(counts).reduce((sum, count) => sum + count);
   const figures = [
     ["Nodes up", `${nodes.filter((node) => node.reachable).length} of ${nodes.length}`, status.has_quorum ? "Quorum is available" : "Quorum is lost"],
@@ -55,8 +57,14 @@ function createFigures(status) {
       + (counts.unknown ? `, ${counts.unknown} unknown` : "")],
     ["Upload backlog", formatBytes(status.backlog_bytes), `${formatCount(status.full_spool_count, "full spool")}, as last reported`],
     ["Disk time left", formatDaysLeft(storage.days_left), `${formatBytes(storage.used_bytes)} used, ${formatBytes(storage.free_bytes)} free`],
-    ["Under-replicated", isRedundancyKnown(storage) ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(storage)],
+    ["Under-replicated", isRedundancyKnown(storage) ? formatBytes(storage.under_replicated_bytes) : "Unknown", formatRepair(status)],
   ];
+  if (archive) {
+    figures.push(
+      ["Archive size", formatBytes(archive.bytes), formatCount(archive.object_count, "object")
+      + (archive.missing_object_count ? `, ${archive.missing_object_count.toLocaleString()} missing or damaged` : "")],
+      ["Archive lag", formatDuration(archive.lag_s * 1000), `${formatBytes(archive.pending_bytes)} not archived yet`]);
+  }
   return createElement("div", { className: "figures" }, ...figures.map(([label, value, detail]) => createElement("div", { className: "panel" },
     createElement("span", { className: "muted" }, label), createElement("strong", {}, value), createElement("small", { className: "muted" }, detail))));
 }
@@ -75,11 +83,12 @@ function isRedundancyKnown(storage) {
   return Boolean(storage.checked_at) && (storage.repair_complete || storage.under_replicated_bytes + storage.unavailable_bytes > 0);
 }
 
-/** @param {StorageStatus} storage */
-function formatRepair(storage) {
+/** @param {Status} status */
+function formatRepair({ storage, archive }) {
   if (!isRedundancyKnown(storage)) return "Copies are being compared";
   if (storage.unavailable_bytes > 0) return `${formatBytes(storage.unavailable_bytes)} is on no running node`;
-  return storage.repair_complete ? "All footage has two copies" : `Repair is at ${Math.floor(100 * storage.repair_progress)}%`;
+  if (!storage.repair_complete) return `Repair is at ${Math.floor(100 * storage.repair_progress)}%`;
+  return archive ? "All footage has two copies or is archived" : "All footage has two copies";
 }
 
 /** @param {NodeStatus} node */

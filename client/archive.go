@@ -1,0 +1,19 @@
+package client
+
+// ArchiveStatus describes the footage in the cluster's S3-compatible store.
+type ArchiveStatus struct {
+	Bytes       int64 `json:"bytes"`
+	ObjectCount int64 `json:"object_count"`
+	// PendingBytes estimates the footage that is on nodes and not archived yet.
+	PendingBytes int64 `json:"pending_bytes"`
+	// LagSeconds is the age of that footage's oldest capture time.
+	LagSeconds float64 `json:"lag_s"`
+	// MissingObjectCount counts the objects that are missing or damaged.
+	MissingObjectCount int64 `json:"missing_object_count"`
+	// KeyInBackup means that a backup has the archive's key. Until then, no object replaces a copy on a node.
+	KeyInBackup bool `json:"key_in_backup"`
+	// AwaitsTakeOver means that this restored cluster only reads the objects of the old one, until TakeOverArchive.
+	AwaitsTakeOver bool `json:"awaits_take_over"`
+	// ComparedAt is the start of the last complete comparison with the bucket. It is zero while one is requested.
+	ComparedAt Timestamp `json:"compared_at,omitzero"`
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/recording"
+)
+
+func describeArchive(status *recording.ArchiveStatus) *client.ArchiveStatus {
+	if status == nil {
+		return nil
+	}
+	return &client.ArchiveStatus{
+		Bytes: status.Bytes, ObjectCount: status.ObjectCount, PendingBytes: status.PendingBytes, LagSeconds: status.LagSeconds,
+		MissingObjectCount: status.MissingObjectCount, KeyInBackup: status.KeyInBackup, AwaitsTakeOver: status.AwaitsTakeOver,
+		ComparedAt: status.ComparedAt,
+	}
+}
+
+// addArchiveFaults gives the server's errors, which name the endpoint and the bucket, only to administrators.
+func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []client.NodeStatus, isAdministrator bool) {
+	if status == nil {
+		return
+	}
+	addFault := func(kind client.AlarmKind, summary string, getCause func(recording.ArchiveNodeStatus) string) {
+		var names []string
+		var detail string
+		for _, node := range nodes {
+			index := slices.IndexFunc(status.Nodes, func(other recording.ArchiveNodeStatus) bool { return int(other.Node) == node.ID })
+			if index < 0 || getCause(status.Nodes[index]) == "" {
+				continue
+			}
+			if names = append(names, node.Name); isAdministrator && detail == "" {
+				detail = " On " + node.Name + ": " + strings.TrimSuffix(getCause(status.Nodes[index]), ".") + "."
+			}
+		}
+		l.add(len(names) > 0, kind, "%s: %s.%s", summary, strings.Join(names, ", "), detail)
+	}
+	addFault(client.AlarmArchiveError, "The archive cannot be used by", func(node recording.ArchiveNodeStatus) string {
+		if !node.Configured {
+			return "its configuration has no archive section"
+		}
+		return node.Error
+	})
+	addFault(client.AlarmArchiveStalled, "Uploads to the archive have stalled on", func(node recording.ArchiveNodeStatus) string {
+		if !node.Stalled {
+			return ""
+		}
+		return cmp.Or(node.UploadError, "no upload has finished")
+	})
+	l.add(status.MissingObjectCount > 0, client.AlarmArchiveMissing, "The archive has %s.",
+		english.Plural(int(status.MissingObjectCount), "missing or damaged object", ""))
+	l.add(isAdministrator && !status.KeyInBackup, client.AlarmArchiveNoBackup,
+		`The archive's key is in no backup, so all footage also stays on the nodes. Run "fieldcam cluster backup".`)
+	l.add(isAdministrator && status.AwaitsTakeOver, client.AlarmArchiveTakeOver,
+		`This restored cluster deletes nothing that the old one archived. If that one is gone, run "fieldcam archive take-over".`)
+}
