@@ -39,6 +39,9 @@ func (r *run) estimateSizes() (bytesPerSecond, dataBytes float64) {
 // prepareCapacity checks that the recordings fit in the data directory, and prepares the memory.
 func (r *localRun) prepareCapacity(filesystemType string) error {
 	bytesPerSecond, dataBytes := r.estimateSizes()
+	if r.archive != nil {
+		dataBytes *= 1.5 // The bucket has a third copy.
+	}
 	if err := checkFreeSpace(r.options.DataDirectory, dataBytes); err != nil {
 		return err
 	}

@@ -21,6 +21,9 @@ const (
 
 // runFault treats a fault that would outlast the drain as permanent.
 func (r *localRun) runFault(ctx context.Context, action plan.Action) error {
+	if action.Type == scenario.ArchiveOutage {
+		return r.runArchiveOutage(ctx, action)
+	}
 	n := r.selectNode(ctx, action)
 	if n == nil {
 		return nil

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -46,6 +47,9 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	if options.Share.Count > 1 && spec.HasEvent(scenario.SiteLimit) {
 		return nil, fmt.Errorf("the queue of a %s event needs one load host, and the run has %d", scenario.SiteLimit, options.Share.Count)
 	}
+	if spec.Archive != nil {
+		return nil, errors.New("a scenario with archive needs a local cluster; an installed cluster uses its own archive settings")
+	}
 	api, err := client.New(options.Client)
 	if err != nil {
 		return nil, err
@@ -83,6 +87,7 @@ func RunInstalled(ctx context.Context, spec *scenario.Scenario, options Installe
 	r.recordNodeUsage()
 	totals := r.evaluateHistory()
 	totals.Counts.Run.LoadHostCount = options.Share.Count
+	totals.AcknowledgedCount, totals.ArchiveOnlyCount = 0, 0 // The data directories were not read.
 	totals.Counts.MarkUnchecked(report.UnderReplicated, report.MemoryBudget, report.NodeCrash)
 	return newResult(spec, options, totals)
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 	"example.com/fieldcam/internal/sim/plan"
 	"example.com/fieldcam/internal/sim/report"
+	"example.com/fieldcam/internal/sim/s3server"
 	"example.com/fieldcam/internal/sim/scenario"
 )
 
@@ -30,6 +31,8 @@ type Options struct {
 	DataDirectory string
 	// HistoryDirectory, LogDirectory and CPUProfilePath name optional outputs.
 	HistoryDirectory, LogDirectory, CPUProfilePath string
+	// ArchiveObjectDuration replaces the nodes' default archive.object_duration, unless it is 0.
+	ArchiveObjectDuration time.Duration
 	// Progress receives lines of text from several goroutines.
 	Progress io.Writer
 }
@@ -39,6 +42,7 @@ type localRun struct {
 	*run
 	options           Options
 	cluster           *localcluster.Cluster
+	archive           *localArchive // nil if the scenario has none
 	processes         []*localNode
 	snapshotDisksOnce func() error
 }
@@ -61,10 +65,22 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 
 	r := &localRun{run: newRun(plan.Build(spec), options.Progress), options: options}
 	r.target, r.snapshotDisksOnce = r, sync.OnceValue(r.snapshotDisks)
+	if spec.Archive != nil {
+		r.archive = &localArchive{}
+		if r.archive.Server, err = s3server.Start(ctx, s3server.VersityGW, options.DataDirectory); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.archive.Close()) }()
+	}
 	if err := r.startCluster(ctx); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	if r.archive != nil { // Nothing is evicted before the archive's key is in a backup.
+		if _, err := r.cluster.WriteBackup(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.addCameras(ctx, "camera", ""); err != nil {
 		return nil, err
 	}
@@ -94,6 +110,7 @@ func (r *localRun) startCluster(ctx context.Context) (err error) {
 		ReorderBudgetMiB: spec.ReorderBudgetMiB,
 		Partitionable:    spec.HasEvent(scenario.NodePartition),
 		Degradable:       spec.HasEvent(scenario.NodeDegrade),
+		Configure:        r.configureArchive,
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,20 @@ func newConstant(milliseconds float64) *report.Percentiles {
 	return &report.Percentiles{P50: milliseconds, P99: milliseconds, Max: milliseconds}
 }
 
+func TestArchiveOnlyFramesHaveNoLocalCopyAndAreReplayed(t *testing.T) {
+	f := newFixture()
+	frames := f.device.Series[media.SeriesMain]
+	for i := range 56 {
+		frames[i].CopyCount, frames[i].IsArchived = 0, true
+	}
+	frames[54].IsArchived, frames[56].CopyCount, frames[56].IsArchived = false, 1, true
+	f.camera.FinalReplay.Frames = f.camera.FinalReplay.Frames[1:]
+	r := f.evaluate()
+	assert.Equal(t, new(0.5), r.Recording.ArchiveOnlyRatio)
+	assert.Equal(t, 1, r.Violations[report.UnderReplicated])
+	assert.Equal(t, 1, r.Violations[report.AcknowledgedLost])
+}
+
 func TestFiguresOfCleanHistory(t *testing.T) {
 	r := newFixture().evaluate()
 	assert.Equal(t, report.Live{
@@ -27,7 +41,7 @@ func TestFiguresOfCleanHistory(t *testing.T) {
 	assert.Equal(t, report.Recording{
 		FrameCounts: report.FrameCounts{Captured: 100, Acknowledged: 100, Replayed: 100},
 		WholeRun:    report.FrameCounts{Captured: 110, Acknowledged: 110, Replayed: 110},
-		AckMs:       newConstant(300), DrainS: 0.2,
+		AckMs:       newConstant(300), DrainS: 0.2, ArchiveOnlyRatio: new(0.0),
 	}, r.Recording)
 	assert.Equal(t, new(1.1), r.Uplink.OverheadRatio)
 	assert.Equal(t, report.Cost{NodeCores: 0.2, CamerasPerCore: new(5.0), NodePeakRSSMiB: 100}, r.Cost)

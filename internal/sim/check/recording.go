@@ -71,6 +71,9 @@ func (c *cameraChecker) checkAcknowledgedFrame(frame *history.Frame, isReplayed 
 		c.addViolation(report.AcknowledgedLost, frame.Captured, "sequence %d was acknowledged under epoch %d and is not in the replay (error %q)",
 			frame.Sequence, frame.AckEpoch, c.camera.FinalReplay.Error)
 	}
+	if c.AcknowledgedCount++; isReplayed && frame.CopyCount == 0 {
+		c.ArchiveOnlyCount++
+	}
 	if frame.IsUnderReplicated() {
 		c.addViolation(report.UnderReplicated, frame.Captured, "sequence %d was acknowledged under epoch %d and is on %d running nodes",
 			frame.Sequence, frame.AckEpoch, frame.CopyCount)

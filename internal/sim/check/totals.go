@@ -22,6 +22,8 @@ type Totals struct {
 	ReconnectResume, ReconnectLive         report.Distribution
 	AckDelay, ReplayFirstFrame, RevokeCall report.Distribution
 	UplinkBytes, RecordedBytes             int64
+	// These count the frames of all tracks, in the whole run.
+	AcknowledgedCount, ArchiveOnlyCount int
 }
 
 // NewTotals returns the totals of no camera.
@@ -48,6 +50,8 @@ func (t *Totals) Merge(other *Totals) {
 	t.RevokeCall.Merge(&other.RevokeCall)
 	t.UplinkBytes += other.UplinkBytes
 	t.RecordedBytes += other.RecordedBytes
+	t.AcknowledgedCount += other.AcknowledgedCount
+	t.ArchiveOnlyCount += other.ArchiveOnlyCount
 }
 
 func (t *Totals) ensureGroup(name string) *groupTotals {
@@ -69,6 +73,7 @@ func (t *Totals) Summarize() *report.Report {
 	r.Join.FirstFrameMs, r.Join.LiveMs = t.JoinFirstFrame.Summarize(), t.JoinLive.Summarize()
 	r.Reconnect.ResumeMs, r.Reconnect.LiveMs = t.ReconnectResume.Summarize(), t.ReconnectLive.Summarize()
 	r.Recording.AckMs, r.Replay.FirstFrameMs = t.AckDelay.Summarize(), t.ReplayFirstFrame.Summarize()
+	r.Recording.ArchiveOnlyRatio = report.Divide(t.ArchiveOnlyCount, t.AcknowledgedCount)
 	r.Revoke.CallMs = t.RevokeCall.Summarize()
 	r.Uplink.OverheadRatio = report.Divide(t.UplinkBytes, t.RecordedBytes)
 	r.Cost.CamerasPerCore = report.Divide(float64(t.CameraCount), r.Cost.NodeCores)

@@ -77,8 +77,12 @@ func (f *Frame) writeEvents(begin func(eventType string) *lineWriter) {
 		begin("send").addInstant("time_ns", f.FirstSent).addDecimalString("sequence", uint64(f.Sequence)).endEvent()
 	}
 	if f.Acknowledged != media.Never {
-		begin("ack").addInstant("time_ns", f.Acknowledged).addDecimalString("sequence", uint64(f.Sequence)).
-			addInteger("epoch", int64(f.AckEpoch)).addInteger("copies", int64(f.CopyCount)).endEvent()
+		ack := begin("ack").addInstant("time_ns", f.Acknowledged).addDecimalString("sequence", uint64(f.Sequence)).
+			addInteger("epoch", int64(f.AckEpoch)).addInteger("copies", int64(f.CopyCount))
+		if f.IsArchived {
+			ack.addValue("archived", true)
+		}
+		ack.endEvent()
 	}
 }
 

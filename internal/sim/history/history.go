@@ -78,10 +78,14 @@ type Frame struct {
 	IsKeyframe bool
 	// CopyCount is the number of running nodes whose data directories hold the frame after the drain.
 	CopyCount uint8
+	// IsArchived reports whether an object in the bucket holds the frame after the drain.
+	IsArchived bool
 }
 
-// IsUnderReplicated reports whether f was acknowledged and has fewer than two copies.
-func (f *Frame) IsUnderReplicated() bool { return f.Acknowledged != media.Never && f.CopyCount < 2 }
+// IsUnderReplicated reports whether f was acknowledged, has fewer than two copies and is not archived.
+func (f *Frame) IsUnderReplicated() bool {
+	return f.Acknowledged != media.Never && f.CopyCount < 2 && !f.IsArchived
+}
 
 // Session is a handshake that an agent accepted.
 type Session struct {

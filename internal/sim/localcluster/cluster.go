@@ -168,6 +168,12 @@ func (c *Cluster) Close() error {
 	return os.RemoveAll(c.directory)
 }
 
+// WriteBackup saves the control state, unencrypted, through the first node. Close removes the file.
+func (c *Cluster) WriteBackup(ctx context.Context) (path string, err error) {
+	path = filepath.Join(c.directory, "control.backup")
+	return path, cluster.Backup(ctx, c.hosts[0].config, path)
+}
+
 // Nodes returns the fixed properties of each node, by index.
 func (c *Cluster) Nodes() []Node {
 	nodes := make([]Node, len(c.hosts))

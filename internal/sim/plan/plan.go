@@ -67,7 +67,7 @@ func (p *Plan) addEvent(event scenario.Event, random *rand.Rand) {
 	action := Action{Event: event, Start: p.Measured.Start.Add(event.At.Duration())}
 	candidates := p.shuffleCameras(event.Group, random)
 	switch event.Type {
-	case scenario.NodeKill, scenario.NodePause, scenario.NodePartition, scenario.NodeDegrade:
+	case scenario.NodeKill, scenario.NodePause, scenario.NodePartition, scenario.NodeDegrade, scenario.ArchiveOutage:
 		p.Actions = append(p.Actions, action)
 	case scenario.Replay:
 		for range event.Count {

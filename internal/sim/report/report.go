@@ -121,6 +121,8 @@ type Recording struct {
 	WholeRun FrameCounts  `json:"whole_run"`
 	AckMs    *Percentiles `json:"ack_ms"`
 	DrainS   float64      `json:"drain_s"`
+	// ArchiveOnlyRatio is the share of acknowledged frames that were replayed although no running node has them.
+	ArchiveOnlyRatio *float64 `json:"archive_only_ratio"`
 }
 
 // Replay holds the figures of replay events.

@@ -57,6 +57,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	table.addPercentileRow("capture to durable ack", r.Recording.AckMs)
 	table.addRow("frames", "%d captured, %d acknowledged, %d replayed; drained in %.1f s",
 		r.Recording.Captured, r.Recording.Acknowledged, r.Recording.Replayed, r.Recording.DrainS)
+	if ratio := r.Recording.ArchiveOnlyRatio; ratio != nil && *ratio > 0 {
+		table.addRow("only in the archive", "%.2f%% of acknowledged frames", 100**ratio)
+	}
 	table.addRow("epoch changes", "%d", r.Reconnect.EpochChanges)
 	if r.Uplink.OverheadRatio != nil {
 		table.addRow("uplink bytes", "%.3f times the recording", *r.Uplink.OverheadRatio)

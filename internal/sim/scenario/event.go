@@ -24,6 +24,7 @@ const (
 	NodePartition EventType = "node_partition"
 	NodeDegrade   EventType = "node_degrade"
 	SiteLimit     EventType = "site_limit"
+	ArchiveOutage EventType = "archive_outage"
 )
 
 // IsNodeFault reports whether events of type t act on a node.
@@ -50,6 +51,7 @@ var eventFields = map[EventType]struct{ required, optional []string }{
 	NodePartition: {[]string{"node", "duration_s"}, nil},
 	NodeDegrade:   {[]string{"node", "duration_s"}, []string{"extra_delay_ms", "jitter_ms", "mbit_s"}},
 	SiteLimit:     {[]string{"duration_s", "mbit_s"}, []string{"queue_ms", "paths"}},
+	ArchiveOutage: {[]string{"duration_s"}, nil},
 }
 
 // Event is one scheduled fault or burst of load. Its Type decides which fields apply.

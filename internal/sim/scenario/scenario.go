@@ -29,11 +29,18 @@ type Scenario struct {
 	Warmup           Seconds `json:"warmup_s"`
 	Duration         Seconds `json:"duration_s"`
 	Drain            Seconds `json:"drain_s"`
+	// Archive is nil for nodes with no archive.
+	Archive *Archive `json:"archive,omitempty"`
 	// Cells are the uplinks that modems share, by name.
 	Cells   map[string]Capacity `json:"cells"`
 	Cameras []CameraGroup       `json:"cameras"`
 	Viewers []ViewerGroup       `json:"viewers"`
 	Events  []Event             `json:"events"`
+}
+
+// Archive makes the nodes upload to an S3 server that the simulator starts.
+type Archive struct {
+	LocalRetention Seconds `json:"local_retention_s"`
 }
 
 // CameraGroup describes cameras that draw their parameters from the same ranges.

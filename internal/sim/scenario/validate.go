@@ -74,6 +74,9 @@ func (s *Scenario) validate() error {
 	v.checkBetween("warmup_s", float64(s.Warmup), 0, maxSeconds)
 	v.checkPositive("duration_s", float64(s.Duration), maxSeconds)
 	v.checkBetween("drain_s", float64(s.Drain), 0, maxSeconds)
+	if s.Archive != nil {
+		v.checkBetween("archive.local_retention_s", float64(s.Archive.LocalRetention), 0, maxSeconds)
+	}
 	cellNames := slices.Sorted(maps.Keys(s.Cells))
 	for _, name := range cellNames {
 		v.checkCapacity(fmt.Sprintf("cells.%s.", name), s.Cells[name])
@@ -241,6 +244,9 @@ func (v *validator) checkEvent(prefix string, event Event, s *Scenario) {
 	v.checkBetween(prefix+"within_s", float64(event.Within), 0, maxSeconds)
 	if event.Type == Replay {
 		v.checkPositive(prefix+"length_s", float64(event.Length), maxSeconds)
+	}
+	if event.Type == ArchiveOutage && s.Archive == nil {
+		v.addFault("%stype is %s, and the scenario has no archive", prefix, event.Type)
 	}
 	if event.Node != BusiestNode {
 		v.checkBetween(prefix+"node", float64(event.Node), 0, float64(s.Nodes-1))
