@@ -20,11 +20,14 @@ func TestQueueKeepsItsBytesInOrder(t *testing.T) {
 			if expected = append(expected, data...); len(data) <= ChunkSize && random.IntN(2) == 0 {
 				require.Equal(t, data, queue.AppendContiguous(data))
 			} else {
-				queue.Append(data)
+				_, _ = queue.Write(data)
 			}
+			discarded := random.IntN(len(expected)/4 + 1)
+			queue.discardBytes(discarded)
+			expected = expected[discarded:]
 		}
 		require.Equal(t, len(expected), queue.Len())
-		require.True(t, bytes.Equal(expected, bytes.Join(queue.Chunks(), nil)))
+		require.True(t, bytes.Equal(expected, bytes.Join(queue.chunks, nil)[queue.start:]))
 		queue.Reset()
 	}
 }

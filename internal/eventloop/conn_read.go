@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"net"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -20,10 +21,12 @@ type reader struct {
 	resume  func() (struct{}, bool)
 	suspend func(struct{}) bool
 	input   []byte
-	err     error
+	// assembly holds a result of ReadInPlace that spans several inputs.
+	assembly []byte
+	err      error
 }
 
-// RunReader runs readLoop, which may block only in c.Read, in the polls of phase. It closes c when readLoop has
+// RunReader runs readLoop, which may block only in the reads of c, in the polls of phase. It closes c when readLoop has
 // returned, and returns its result. Call it once, after Attach.
 func (c *Conn) RunReader(phase Phase, readLoop func() error) (err error) {
 	defer c.Close()
@@ -89,13 +92,36 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return c.Conn.Read(buffer)
 	}
 	r := &c.reader
-	for len(r.input) == 0 {
-		if r.err != nil {
-			return 0, r.err
-		}
-		r.suspend(struct{}{})
+	if err := r.waitForInput(); err != nil {
+		return 0, err
 	}
 	count := copy(buffer, r.input)
 	r.input = r.input[count:]
 	return count, nil
+}
+
+// ReadInPlace returns the next size bytes to the readLoop of RunReader, which owns them until its next read. It
+// copies only bytes that take several system calls to arrive.
+func (c *Conn) ReadInPlace(size int) (data []byte, err error) {
+	r := &c.reader
+	if err := r.waitForInput(); err != nil {
+		return nil, err
+	}
+	if size <= len(r.input) {
+		data, r.input = r.input[:size], r.input[size:]
+		return data, nil
+	}
+	r.assembly = slices.Grow(r.assembly[:0], size)[:size]
+	_, err = io.ReadFull(c, r.assembly)
+	return r.assembly, err
+}
+
+func (r *reader) waitForInput() error {
+	for len(r.input) == 0 {
+		if r.err != nil {
+			return r.err
+		}
+		r.suspend(struct{}{})
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,6 +37,33 @@ func (c *Conn) WriteBatch(write func() error) (isBlocked bool, err error) {
 	err = cmp.Or(err, c.sendOrQueue(c.batch))
 	c.batch = nil
 	return len(c.backlog) > 0, err
+}
+
+// WriteChunks makes one system call for up to BufferSize bytes of queue, and removes those that the kernel accepts.
+// Do not combine it with Write on an attached Conn.
+func (c *Conn) WriteChunks(queue *ChunkQueue) (count int, isBlocked bool, err error) {
+	var vectors [BufferSize / ChunkSize]unix.Iovec
+	offered, offeredBytes := queue.chunks[:min(len(queue.chunks), len(vectors))], 0
+	for index, chunk := range offered {
+		if index == 0 {
+			chunk = chunk[queue.start:]
+		}
+		vectors[index].Base = &chunk[0]
+		vectors[index].SetLen(len(chunk))
+		offeredBytes += len(chunk)
+	}
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(len(offered))
+	c.mutex.Lock()
+	result, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+	c.mutex.Unlock()
+	if errno == unix.EAGAIN {
+		return 0, true, nil
+	} else if errno != 0 {
+		return 0, false, errno
+	}
+	queue.discardBytes(int(result))
+	return int(result), int(result) < offeredBytes, nil
 }
 
 func (c *Conn) startBatch(buffer []byte) (isBlocked bool, err error) {

@@ -76,7 +76,7 @@ func newFixture(t *testing.T) *fixture {
 			},
 			Outputs:       shard.Outputs{Fanout: fakeFanout{}, HandleReport: func(coordinator.Report) {}},
 			ListenAddress: "127.0.0.1:0",
-			Loop:          f.meshes.Loop,
+			Loop:          f.meshes.Loops[index],
 			Mesh:          m,
 		})
 		require.NoError(t, err)

@@ -34,6 +34,8 @@ type Service struct {
 
 	reportMutex sync.Mutex // A leaf lock.
 	reports     []coordinator.Report
+	// messages wait for Run, because the event loop must not wait for mutex.
+	messages chan queuedMessage
 
 	// mutex is taken after the control store's watch lock, and before the locks of the mesh queues and the shards'
 	// inboxes.
@@ -44,15 +46,28 @@ type Service struct {
 	queuedRequests []*coordinator.Request
 }
 
+// maxQueuedMessages limits Service.messages. The coordinator tolerates the loss of further ones.
+const maxQueuedMessages = 16 << 10
+
+type queuedMessage struct {
+	from mesh.Member
+	data []byte
+}
+
 // New returns a Service that holds the last known records and handles its mesh messages.
 func New(config Config) *Service {
 	s := &Service{config: config, wakeup: make(chan struct{}, 1), coordinator: coordinator.New(media.Now(), config.Mesh.Self())}
+	s.messages = make(chan queuedMessage, maxQueuedMessages)
 	s.registerMetrics()
 	s.nodes = control.NewNodeTable(config.Control, config.Logger, func([]control.NodeInfo) { s.invalidateView() })
 	s.stopWatch = config.Control.Watch(record.KeyPrefix, s.applyUpdate)
 	config.Mesh.OnPeerChange(func(mesh.PeerState) { s.invalidateView() })
 	config.Mesh.Handle(mesh.KindOwnership, func(from mesh.Member, message []byte) {
-		s.runStep(func(now media.Instant) { s.coordinator.HandleMessage(now, from, message) })
+		select {
+		case s.messages <- queuedMessage{from, message}:
+			wait.Notify(s.wakeup)
+		default:
+		}
 	})
 	return s
 }
@@ -112,6 +127,10 @@ func (s *Service) runTick() {
 		if s.isViewStale.Swap(false) || health != s.health || now.Sub(s.observedAt) > observationInterval {
 			s.health, s.observedAt = health, now
 			s.coordinator.ApplyObservation(now, placement.Observation{Nodes: s.nodes.List(), Peers: s.config.Mesh.Peers(), Health: health})
+		}
+		for range len(s.messages) {
+			message := <-s.messages
+			s.coordinator.HandleMessage(now, message.from, message.data)
 		}
 		for _, report := range reports {
 			s.coordinator.HandleReport(now, report)

@@ -47,7 +47,7 @@ func startTLSNode(t testing.TB) tlsNode {
 	hub, err := fanout.New(fanout.Config{Mesh: cluster.Meshes[0], CacheBytes: 64 << 20, Logger: logger})
 	require.NoError(t, err)
 	handler := live.NewHandler(live.Config{
-		Hub: hub, Loop: cluster.Loop, AttachSocket: live.AttachSocket, Addresses: func() []string { return nil }, Logger: logger,
+		Hub: hub, Loop: cluster.Loops[0], AttachSocket: live.AttachSocket, Addresses: func() []string { return nil }, Logger: logger,
 	})
 	access := live.Access{
 		Authorize: func(media.CameraID) error { return nil },

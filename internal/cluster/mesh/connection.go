@@ -8,8 +8,8 @@ import (
 // connectTimeout limits dialing, the TLS handshake and the preface.
 const connectTimeout = 2 * time.Second
 
-// preface opens a message connection, in big-endian. The acceptor answers with one byte. From then
-// on only the dialer writes.
+// preface opens a message connection, in big-endian. The Noise handshake follows, or in protocolTLS one byte from the
+// acceptor. From then on only the dialer writes.
 type preface struct {
 	From Member
 	To   NodeID

@@ -45,47 +45,64 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	}
 	socket := eventloop.NewConn(tcpConn)
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn, err := m.openLane(socket, address, preface{m.config.Self, p.node, l})
+	encryptor, err := m.openLane(socket, address, preface{m.config.Self, p.node, l}, &p.queues[l].buffer)
 	if err != nil {
 		return err
 	}
 	if err := socket.Attach(m.config.Loop, eventloop.BufferSize); err != nil {
 		return err
 	}
-	writer := newLaneWriter(m.config.Loop, p.queues[l], conn, func(byteCount int) {
+	writer := newLaneWriter(m.config.Loop, p.queues[l], socket, func(byteCount int) {
 		m.metrics.sentBytes[l].Add(float64(byteCount))
 		p.recentSentBytes.Add(int64(byteCount))
 	})
 	defer writer.close()
 
-	p.setOutbound(l, cancel, writer.startWrite)
+	p.setOutbound(l, &queueOutput{encryptor, writer.startWrite, cancel})
 	wait.Notify(m.changed)
 	defer wait.Notify(m.changed)
-	defer p.setOutbound(l, nil, nil)
+	defer p.setOutbound(l, nil)
 	return socket.RunReader(eventloop.PhaseUrgentRead, func() error {
 		// The acceptor sends nothing more, so Read returns when the connection ends.
-		_, err := conn.Read(make([]byte, 1))
+		_, err := socket.Read(make([]byte, 1))
 		return err
 	})
 }
 
-// openLane runs the TLS handshake and exchanges the preface.
-func (m *Mesh) openLane(socket net.Conn, address string, opening preface) (*tls.Conn, error) {
+// divertedConn sends its writes to output.
+type divertedConn struct {
+	net.Conn
+	output io.Writer
+}
+
+func (c *divertedConn) Write(data []byte) (int, error) { return c.output.Write(data) }
+
+// openLane runs the handshakes, and returns a writer that appends the lane's ciphertext to output.
+func (m *Mesh) openLane(socket net.Conn, address string, opening preface, output *eventloop.ChunkQueue) (encryptor io.Writer, err error) {
 	config := m.config.ClientTLS.Clone()
 	config.NextProtos = supportedProtocols
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
-	conn := tls.Client(socket, config)
+	transport := &divertedConn{socket, socket}
+	conn := tls.Client(transport, config)
 	if err := conn.SetDeadline(time.Now().Add(connectTimeout)); err != nil {
 		return nil, err
 	}
 	if err := binary.Write(conn, binary.BigEndian, opening); err != nil {
 		return nil, fmt.Errorf("write preface to %s: %w", address, explainHandshakeError(err))
 	}
-	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
+	if conn.ConnectionState().NegotiatedProtocol == protocolTLS {
+		_, err = io.ReadFull(conn, make([]byte, 1))
+		encryptor, transport.output = conn, output
+	} else {
+		writer := &recordWriter{extendOutput: output.Extend}
+		writer.cipher, err = runHandshake(conn, true)
+		encryptor = writer
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read answer to preface from %s: %w", address, err)
 	}
-	return conn, conn.SetDeadline(time.Time{})
+	return encryptor, conn.SetDeadline(time.Time{})
 }

@@ -15,9 +15,6 @@ import (
 
 const (
 	heartbeatInterval = 50 * time.Millisecond
-	// loopStallTicks heartbeat ticks with no tick of the event loop suspend the heartbeats, so that the peers take
-	// over from a node whose data plane is blocked.
-	loopStallTicks = 10
 	// currentRelease numbers this release. The first two send no number.
 	currentRelease = 3
 )
@@ -44,7 +41,7 @@ func NewHeartbeat(offset time.Duration) Heartbeat {
 func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	var loopTickCount, stalledTicks int64
+	var loopTickCount int64
 	for {
 		m.publishStates()
 		select {
@@ -53,18 +50,17 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 		case <-m.changed:
 			m.reconcilePeers(ctx, writers)
 		case <-ticker.C:
+			// The event loop reads the heartbeats. While it is blocked this node acts as if paused, and its peers take over.
+			previousCount := loopTickCount
+			if loopTickCount = m.config.Loop.CountTicks(); loopTickCount == previousCount {
+				continue
+			}
 			for _, p := range *m.peers.Load() {
 				p.advanceTick()
 			}
 			// Takeovers wait for every node's suspicion, so it goes out in the same tick.
 			m.publishStates()
-			stalledTicks++
-			if count := m.config.Loop.CountTicks(); count != loopTickCount {
-				loopTickCount, stalledTicks = count, 0
-			}
-			if stalledTicks < loopStallTicks {
-				m.sendHeartbeats()
-			}
+			m.sendHeartbeats()
 		}
 		m.updateClock()
 	}

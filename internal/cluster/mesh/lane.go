@@ -7,8 +7,7 @@ type Kind uint8
 
 // Message kinds. Kinds that share a lane are delivered in the order in which they were sent.
 const (
-	// The control lane is written and read at once, so that failure detection does not wait for the event loop.
-	// It is not for per-frame messages.
+	// The control lane is written at once, and never waits behind video. It is not for per-frame messages.
 	kindHeartbeat Kind = iota
 	KindOwnership
 	KindFanoutControl
@@ -32,6 +31,10 @@ const (
 	kindCount
 )
 
+func (k Kind) carriesDatagrams() bool {
+	return k == KindUrgentUplink || k == KindUplink || k == KindDownlink
+}
+
 // lane is one TCP connection to a peer. Separate lanes keep a backlog of lower priority from
 // delaying messages of higher priority.
 type lane uint8
@@ -53,7 +56,7 @@ var lanes = [laneCount]struct {
 	// budgetShare is the queue's limit, as a share of the free bytes of the queueBudget.
 	budgetShare float64
 }{
-	laneControl: {name: "control", writePhase: eventloop.PhaseUrgentWrite},
+	laneControl: {name: "control", readPhase: eventloop.PhaseUrgentRead, writePhase: eventloop.PhaseUrgentWrite},
 	laneUrgent:  {name: "urgent", readPhase: eventloop.PhaseUrgentRead, writePhase: eventloop.PhaseUrgentWrite, budgetShare: 1},
 	laneBatched: {name: "batched", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.5},
 	laneBulk:    {name: "bulk", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.25},

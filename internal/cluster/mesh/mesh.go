@@ -112,7 +112,7 @@ func (m *Mesh) IsReachable(node NodeID) bool {
 	return node == m.config.Self.Node || p != nil && p.reachable.Load()
 }
 
-// Send copies the concatenation of parts into the queue for another node. It never blocks. It
+// Send encrypts the concatenation of parts into the queue for another node. It never blocks. It
 // returns false, and sends nothing, if the lane is disconnected or its queue is full.
 func (m *Mesh) Send(to NodeID, kind Kind, parts ...[]byte) bool {
 	if p := m.getPeer(to); p != nil && p.queues[kind.LaneIndex()].push(kind, parts...) {

@@ -29,13 +29,17 @@ const (
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 func TestMessagesArriveIntactAndInOrder(t *testing.T) {
+	mesh.RunWithEachProtocol(t, checkMessageDelivery)
+}
+
+func checkMessageDelivery(t *testing.T) {
 	meshes := meshtest.New(t, 2).Meshes
 	for _, kind := range []mesh.Kind{mesh.KindOwnership, mesh.KindFanout, mesh.KindReplication, mesh.KindBackfill} {
 		sizes := []int{0, 1, 70_000, 3, media.MaxPayloadSize, 1200}
 		received := make(chan []byte, len(sizes))
 		meshes[1].Handle(kind, func(from mesh.Member, message []byte) {
 			assert.Equal(t, meshes[0].Self(), from)
-			received <- bytes.Clone(message)
+			received <- message
 		})
 		for index, size := range sizes {
 			require.True(t, meshes[0].Send(2, kind, []byte{byte(index)}, bytes.Repeat([]byte{byte(index)}, size)))
@@ -170,12 +174,13 @@ func TestNodeIsSuspectedWhileItsEventLoopIsBlocked(t *testing.T) {
 	defer unblock()
 	// The loop has at most GOMAXPROCS workers.
 	for range runtime.GOMAXPROCS(0) {
-		cluster.Loop.NewTask(eventloop.PhaseShard, func() bool {
+		cluster.Loops[1].NewTask(eventloop.PhaseShard, func() bool {
 			<-ctx.Done()
 			return false
 		}).Schedule()
 	}
 	require.Eventually(t, func() bool { return !cluster.Meshes[0].IsReachable(2) }, timeout, pollInterval)
+	require.True(t, cluster.Meshes[1].IsReachable(1), "the blocked node suspects no peer")
 	unblock()
 	require.Eventually(t, func() bool { return cluster.Meshes[0].IsReachable(2) }, timeout, pollInterval)
 }

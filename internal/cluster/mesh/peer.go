@@ -27,10 +27,12 @@ type peer struct {
 	slowness slownessReport
 
 	mutex sync.Mutex // Taken after a reader mutex and before a queue's.
-	// outbound and inbound close the current connections. An outbound entry is nil while disconnected.
-	outbound, inbound [laneCount]context.CancelFunc
-	disconnects       uint64
-	detector          Detector
+	// An entry of outbound is nil while its lane is disconnected.
+	outbound [laneCount]*queueOutput
+	// inbound closes the current connections.
+	inbound     [laneCount]context.CancelFunc
+	disconnects uint64
+	detector    Detector
 }
 
 func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
@@ -42,13 +44,13 @@ func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
 	return p
 }
 
-// setOutbound takes nil for both functions when the lane has disconnected.
-func (p *peer) setOutbound(l lane, closeConnection context.CancelFunc, startWrite func()) {
+// setOutbound takes nil when the lane has disconnected.
+func (p *peer) setOutbound(l lane, output *queueOutput) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outbound[l] = closeConnection
-	p.queues[l].setWriter(startWrite)
-	if closeConnection == nil {
+	p.outbound[l] = output
+	p.queues[l].setOutput(output)
+	if output == nil {
 		p.disconnects++
 	}
 }
@@ -88,9 +90,9 @@ func (p *peer) advanceTick() {
 	if shouldReconnect := p.detector.AdvanceTick(); !shouldReconnect {
 		return
 	}
-	for _, closeConnection := range p.outbound {
-		if closeConnection != nil {
-			closeConnection()
+	for _, output := range p.outbound {
+		if output != nil {
+			output.closeConnection()
 		}
 	}
 }
@@ -104,8 +106,7 @@ func (p *peer) estimateRoundTrip() time.Duration {
 func (p *peer) getState() PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	isConnected := !slices.ContainsFunc(p.outbound[:], func(closeConnection context.CancelFunc) bool { return closeConnection == nil })
-	state := p.detector.GetState(isConnected)
+	state := p.detector.GetState(!slices.Contains(p.outbound[:], nil))
 	state.Disconnects = p.disconnects
 	return state
 }

@@ -15,7 +15,7 @@ func TestOneWayHeartbeatsDoNotKeepAPeerReachable(t *testing.T) {
 	p := newPeer(t.Context(), 2, &queueBudget{})
 	closeCount := 0
 	for l := range laneCount {
-		p.setOutbound(l, func() { closeCount++ }, func() {})
+		p.setOutbound(l, &queueOutput{closeConnection: func() { closeCount++ }})
 	}
 	for tick := range reconnectAfterTicks {
 		p.receiveHeartbeat(0, self, remote, Heartbeat{SentAt: media.Instant(tick), EchoProcess: self, EchoSentAt: 100})
@@ -50,8 +50,8 @@ func TestQueuesOfManyBlockedPeersStayWithinOneBudget(t *testing.T) {
 	message := make([]byte, 64<<10)
 	openQueue := func(l lane) *sendQueue {
 		q := newSendQueue(l, budget)
-		q.setWriter(func() {})
-		t.Cleanup(func() { q.setWriter(nil) })
+		q.setOutput(&queueOutput{encryptor: &q.buffer, startWrite: func() {}})
+		t.Cleanup(func() { q.setOutput(nil) })
 		return q
 	}
 	t.Cleanup(func() { require.Zero(t, budget.usedBytes.Load()) })

@@ -12,9 +12,15 @@ import (
 // protocolHeader carries supportedProtocols in HTTP requests between nodes.
 const protocolHeader = "Fieldcam-Mesh-Protocol"
 
+const (
+	protocolNoise = "fieldcam-mesh/3"
+	// protocolTLS, of the previous release, carries the same messages in TLS records.
+	protocolTLS = "fieldcam-mesh/2"
+)
+
 // supportedProtocols lists, newest first, the versions of everything that nodes send to each other. Message
 // connections negotiate one by ALPN.
-var supportedProtocols = []string{"fieldcam-mesh/2"}
+var supportedProtocols = []string{protocolNoise, protocolTLS}
 
 var errNoCommonProtocol = fmt.Errorf(
 	"the nodes have no protocol version in common: one supports only %q; restart every node with the same release", supportedProtocols)

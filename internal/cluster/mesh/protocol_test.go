@@ -20,6 +20,6 @@ func TestPeerWithAnotherProtocolVersionIsRefusedWithTheReason(t *testing.T) {
 	defer socket.Close()
 
 	m := &Mesh{config: Config{ClientTLS: &tls.Config{}}}
-	_, err = m.openLane(socket, address, preface{})
+	_, err = m.openLane(socket, address, preface{}, nil)
 	require.ErrorIs(t, err, errNoCommonProtocol)
 }

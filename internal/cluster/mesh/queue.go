@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"encoding/binary"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -14,13 +15,16 @@ import (
 //	| kind | size, big-endian | body |
 const messageHeaderSize = 4
 
+// minRecordBytes is the size from which a part's own record costs less than its copy into a shared one.
+const minRecordBytes = 1 << 10
+
 // queueBudget is the memory that the send queues to all peers share.
 type queueBudget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
 }
 
-// sendQueue holds the encoded messages of one lane until its writer has written them. It is full at a share
+// sendQueue holds the encrypted messages of one lane until its writer has written them. It is full at a share
 // of the budget's free bytes, so a slow peer cannot take the memory of the others, whatever their number.
 type sendQueue struct {
 	lane   lane
@@ -28,10 +32,21 @@ type sendQueue struct {
 
 	mutex  sync.Mutex // A leaf lock.
 	buffer eventloop.ChunkQueue
+	// plaintext collects small parts, which follow the bytes of buffer.
+	plaintext []byte
 	// usedBytes includes the bytes that the writer has taken and not released.
 	usedBytes int
-	// startWrite is called, without the mutex, when buffer stops being empty. It is nil while disconnected.
-	startWrite func()
+	// output is nil while disconnected.
+	output *queueOutput
+}
+
+// queueOutput is the connection of a sendQueue.
+type queueOutput struct {
+	// encryptor writes to the queue's buffer.
+	encryptor io.Writer
+	// startWrite is called, without the queue's mutex, when the queue stops being empty.
+	startWrite      func()
+	closeConnection func()
 }
 
 func newSendQueue(l lane, budget *queueBudget) *sendQueue {
@@ -48,17 +63,39 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 		q.mutex.Unlock()
 		return false
 	}
-	wasEmpty, startWrite := q.buffer.Len() == 0, q.startWrite
-	q.buffer.Append(binary.BigEndian.AppendUint32(make([]byte, 0, messageHeaderSize), uint32(kind)<<24|uint32(size)))
+	previousBytes, startWrite := q.countQueuedBytesLocked(), q.output.startWrite
+	q.plaintext = binary.BigEndian.AppendUint32(q.plaintext, uint32(kind)<<24|uint32(size))
 	for _, part := range parts {
-		q.buffer.Append(part)
+		q.appendPart(part)
 	}
-	q.addUsedBytes(messageHeaderSize + size)
+	q.addUsedBytes(q.countQueuedBytesLocked() - previousBytes)
 	q.mutex.Unlock()
-	if wasEmpty {
+	if previousBytes == 0 {
 		startWrite()
 	}
 	return true
+}
+
+func (q *sendQueue) appendPart(part []byte) {
+	if len(part) >= minRecordBytes {
+		q.flushPlaintext()
+		q.encryptBytes(part)
+	} else if q.plaintext = append(q.plaintext, part...); len(q.plaintext) >= minRecordBytes {
+		q.flushPlaintext()
+	}
+}
+
+func (q *sendQueue) flushPlaintext() {
+	if len(q.plaintext) > 0 {
+		q.encryptBytes(q.plaintext)
+		q.plaintext = q.plaintext[:0]
+	}
+}
+
+func (q *sendQueue) encryptBytes(plaintext []byte) {
+	if _, err := q.output.encryptor.Write(plaintext); err != nil {
+		q.output.closeConnection()
+	}
 }
 
 func (q *sendQueue) addUsedBytes(count int) {
@@ -69,31 +106,35 @@ func (q *sendQueue) addUsedBytes(count int) {
 func (q *sendQueue) countQueuedBytes() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.buffer.Len()
+	return q.countQueuedBytesLocked()
 }
+
+func (q *sendQueue) countQueuedBytesLocked() int { return q.buffer.Len() + len(q.plaintext) }
 
 // swap exchanges the queued bytes with buffer, which is empty. The caller must release them.
 func (q *sendQueue) swap(buffer *eventloop.ChunkQueue) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	previousBytes := q.countQueuedBytesLocked()
+	q.flushPlaintext()
+	q.addUsedBytes(q.buffer.Len() - previousBytes)
 	q.buffer, *buffer = *buffer, q.buffer
 }
 
-// release empties buffer and returns its bytes to the budget.
-func (q *sendQueue) release(buffer *eventloop.ChunkQueue) {
+// releaseBytes returns count of the swapped bytes to the budget.
+func (q *sendQueue) releaseBytes(count int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addUsedBytes(-buffer.Len())
-	buffer.Reset()
+	q.addUsedBytes(-count)
 }
 
-// setWriter discards the queued bytes. push accepts more unless startWrite is nil.
-func (q *sendQueue) setWriter(startWrite func()) {
+// setOutput discards the queued bytes. push accepts more unless output is nil.
+func (q *sendQueue) setOutput(output *queueOutput) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.addUsedBytes(-q.buffer.Len())
+	q.addUsedBytes(-q.countQueuedBytesLocked())
 	q.buffer.Reset()
-	q.startWrite = startWrite
+	q.plaintext, q.output = nil, output
 }
 
 func (q *sendQueue) readUsage() float64 {
@@ -107,7 +148,7 @@ func (q *sendQueue) computeUsage() float64 {
 	if q.lane == laneControl {
 		limit = MaxMessageSize
 	}
-	if q.startWrite == nil || float64(q.usedBytes) >= limit {
+	if q.output == nil || float64(q.usedBytes) >= limit {
 		return 1
 	}
 	return float64(q.usedBytes) / limit

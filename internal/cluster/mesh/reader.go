@@ -38,22 +38,29 @@ func (m *Mesh) readConnection(conn *tls.Conn) error {
 	defer wait.Notify(m.changed)
 	defer p.countDisconnect()
 
-	if _, err := conn.Write([]byte{0}); err != nil {
-		return err
+	decryptor, err := answerPreface(conn)
+	if err != nil {
+		return fmt.Errorf("answer preface: %w", err)
 	}
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	readLoop := func() error {
-		return readMessages(conn, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
-	}
-	if opening.Lane == laneControl {
-		return readLoop()
-	}
 	if err := socket.Attach(m.config.Loop, eventloop.BufferSize); err != nil {
 		return err
 	}
-	return socket.RunReader(lanes[opening.Lane].readPhase, readLoop)
+	return socket.RunReader(lanes[opening.Lane].readPhase, func() error {
+		return readMessages(decryptor, func(kind Kind, message []byte) { m.dispatchMessage(p, opening.From, kind, message) })
+	})
+}
+
+// answerPreface returns the reader of the lane's plaintext.
+func answerPreface(conn *tls.Conn) (io.Reader, error) {
+	if conn.ConnectionState().NegotiatedProtocol == protocolTLS {
+		_, err := conn.Write([]byte{0})
+		return conn, err
+	}
+	cipher, err := runHandshake(conn, false)
+	return &recordReader{cipher: cipher, readInPlace: eventloop.FindConn(conn).ReadInPlace}, err
 }
 
 func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) {
@@ -70,7 +77,7 @@ func (m *Mesh) dispatchMessage(p *peer, from Member, kind Kind, message []byte) 
 // readMessages calls dispatch for each message of a known kind until reader fails.
 func readMessages(reader io.Reader, dispatch func(Kind, []byte)) error {
 	header := make([]byte, messageHeaderSize)
-	var message []byte
+	var reused []byte
 	for {
 		if _, err := io.ReadFull(reader, header); err != nil {
 			return err
@@ -79,7 +86,13 @@ func readMessages(reader io.Reader, dispatch func(Kind, []byte)) error {
 		if size > MaxMessageSize {
 			return fmt.Errorf("message size %d exceeds the limit of %d", size, MaxMessageSize)
 		}
-		message = slices.Grow(message[:0], size)[:size]
+		var message []byte
+		if kind.carriesDatagrams() {
+			reused = slices.Grow(reused[:0], size)
+			message = reused[:size]
+		} else {
+			message = make([]byte, size)
+		}
 		if _, err := io.ReadFull(reader, message); err != nil {
 			return err
 		}

@@ -59,6 +59,6 @@ type PeerState struct {
 	isLate bool
 }
 
-// Handler receives a message in its connection's read loop. It must not block, and message
-// is valid only during the call.
+// Handler receives a message in the event loop, and must not block. It owns message, except that relayed datagrams
+// are valid only during the call.
 type Handler = func(from Member, message []byte)

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"crypto/tls"
 	"sync"
 
 	"example.com/fieldcam/internal/eventloop"
@@ -12,29 +11,25 @@ const (
 	// as much as many kilobytes.
 	minBatchBytes = 128 << 10
 	maxBatchTicks = 5
-	// chunksPerWrite leaves room in the socket's buffer for the headers of TLS.
-	chunksPerWrite = (eventloop.BufferSize - 1) / eventloop.ChunkSize
 )
 
 // laneWriter moves the messages of a sendQueue to one connection. It never blocks: the messages for a peer that has
 // stopped reading stay in the queue until the failure detector closes the connection.
 type laneWriter struct {
 	queue          *sendQueue
-	conn           *tls.Conn
 	socket         *eventloop.Conn
 	task           *eventloop.Task
 	countSentBytes func(int)
 
 	mutex sync.Mutex // Taken before the queue's.
-	// taken holds the bytes from the last swap with the queue, and unsent its chunks that are not yet encrypted.
+	// taken holds the unsent bytes from the last swap with the queue.
 	taken       eventloop.ChunkQueue
-	unsent      [][]byte
 	waitedTicks int
 	isClosed    bool
 }
 
-func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, conn *tls.Conn, countSentBytes func(int)) *laneWriter {
-	w := &laneWriter{queue: queue, conn: conn, socket: eventloop.FindConn(conn), countSentBytes: countSentBytes}
+func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, socket *eventloop.Conn, countSentBytes func(int)) *laneWriter {
+	w := &laneWriter{queue: queue, socket: socket, countSentBytes: countSentBytes}
 	w.task = loop.NewTask(lanes[queue.lane].writePhase, w.pollQueue)
 	return w
 }
@@ -55,14 +50,14 @@ func (w *laneWriter) pollQueue() (hasBacklog bool) {
 		return false
 	}
 	isBatched := lanes[w.queue.lane].writePhase == eventloop.PhaseBatchWrite
-	if w.waitedTicks++; isBatched && len(w.unsent) == 0 && w.waitedTicks <= maxBatchTicks && w.queue.countQueuedBytes() < minBatchBytes {
+	if w.waitedTicks++; isBatched && w.taken.Len() == 0 && w.waitedTicks <= maxBatchTicks && w.queue.countQueuedBytes() < minBatchBytes {
 		w.task.Schedule()
 		return false
 	}
 	w.waitedTicks = 0
-	isBlocked, err := w.socket.WriteBatch(w.writeChunks)
-	for err == nil && !isBlocked && !isBatched && len(w.unsent) > 0 {
-		isBlocked, err = w.socket.WriteBatch(w.writeChunks)
+	isBlocked, err := w.writeChunks()
+	for err == nil && !isBlocked && !isBatched && w.taken.Len() > 0 {
+		isBlocked, err = w.writeChunks()
 	}
 	if err != nil {
 		w.isClosed = true
@@ -72,25 +67,19 @@ func (w *laneWriter) pollQueue() (hasBacklog bool) {
 	if isBlocked || w.queue.countQueuedBytes() > 0 {
 		w.task.Schedule()
 	}
-	return !isBlocked && len(w.unsent) > 0
+	return !isBlocked && w.taken.Len() > 0
 }
 
-func (w *laneWriter) writeChunks() error {
-	if len(w.unsent) == 0 {
-		w.queue.swap(&w.taken)
-		w.unsent = w.taken.Chunks()
-	}
-	for range min(len(w.unsent), chunksPerWrite) {
-		if _, err := w.conn.Write(w.unsent[0]); err != nil {
-			return err
+func (w *laneWriter) writeChunks() (isBlocked bool, err error) {
+	if w.taken.Len() == 0 {
+		if w.queue.swap(&w.taken); w.taken.Len() == 0 {
+			return false, nil
 		}
-		w.countSentBytes(len(w.unsent[0]))
-		w.unsent = w.unsent[1:]
 	}
-	if len(w.unsent) == 0 {
-		w.queue.release(&w.taken)
-	}
-	return nil
+	byteCount, isBlocked, err := w.socket.WriteChunks(&w.taken)
+	w.countSentBytes(byteCount)
+	w.queue.releaseBytes(byteCount)
+	return isBlocked, err
 }
 
 // close leaves the queue to the lane's next connection.
@@ -98,5 +87,6 @@ func (w *laneWriter) close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isClosed = true
-	w.queue.release(&w.taken)
+	w.queue.releaseBytes(w.taken.Len())
+	w.taken.Reset()
 }

@@ -25,8 +25,8 @@ import (
 // Cluster is a set of running meshes. The mesh at index i has NodeID i+1.
 type Cluster struct {
 	Meshes []*mesh.Mesh
-	// Loop serves all of them.
-	Loop *eventloop.Loop
+	// Loops has the event loop of each, which outlives a restart.
+	Loops []*eventloop.Loop
 	// Addresses are the meshes' listen addresses.
 	Addresses map[mesh.NodeID]string
 
@@ -41,11 +41,12 @@ type Cluster struct {
 func New(t testing.TB, nodeCount int) *Cluster {
 	t.Helper()
 	c := &Cluster{
-		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{}, Loop: eventlooptest.StartLoop(t),
+		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
 		heartbeatDelays: make([]atomic.Int64, nodeCount),
 	}
 	for index := range nodeCount {
+		c.Loops = append(c.Loops, eventlooptest.StartLoop(t))
 		c.start(index)
 	}
 	c.waitUntilConnected()
@@ -87,7 +88,7 @@ func (c *Cluster) start(index int) {
 	self := mesh.Member{Node: mesh.NodeID(index + 1), Process: mesh.NewProcessID()}
 	c.SetHealth(index, mesh.Health{})
 	m := mesh.New(mesh.Config{
-		Self: self, Loop: c.Loop, Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
+		Self: self, Loop: c.Loops[index], Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
 		GetHealth: func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
