@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/history"
 )
 
@@ -44,7 +45,7 @@ func (r *run) runWorkload(parent context.Context) error {
 
 	r.ownCPUTime = r.measureCPUTime(ctx, func() (time.Duration, int64) { return r.ownUsage.update(os.Getpid()) })
 	r.clock.pollUntil(ctx, r.plan.DrainEnd, drainPollInterval, r.isDrained)
-	r.clock.waitUntil(ctx, r.clock.now().Add(r.idleTime))
+	r.clock.waitUntil(ctx, r.clock.now().Add(emulator.MaxBatchDelay+r.idleTime))
 	stop()
 	if err := errors.Join(group.Wait(), context.Cause(parent)); err != nil {
 		return err

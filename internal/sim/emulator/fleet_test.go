@@ -41,6 +41,20 @@ type ownerSession struct {
 	received  media.SequenceSet
 }
 
+// lockStepNetwork stamps each datagram with the fleet's tick, so that no result depends on real time.
+type lockStepNetwork struct {
+	network
+	fleet *fleet
+}
+
+func (n lockStepNetwork) Receive() []udpsocket.Datagram {
+	datagrams := n.network.Receive()
+	for i := range datagrams {
+		datagrams[i].ArrivedAt = n.fleet.loop.origin + n.fleet.tick
+	}
+	return datagrams
+}
+
 func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *fleet {
 	spec, err := scenario.Parse(fmt.Appendf(nil, `{"warmup_s": 2, "duration_s": 1, "cameras": [{"group": "g", "count": %d, "paths": [%s]}]}`, cameraCount, paths))
 	require.NoError(t, err)
@@ -51,6 +65,7 @@ func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *f
 	emulator := New(Config{Nodes: []netip.AddrPort{f.socket.Address()}})
 	f.loop, err = newLoop(emulator, 0)
 	require.NoError(t, err)
+	f.loop.network = lockStepNetwork{f.loop.network, f}
 	t.Cleanup(func() {
 		f.socket.Close()
 		f.loop.network.Close()
@@ -154,6 +169,23 @@ func TestAgentsAreLimitedByLinkCapacity(t *testing.T) {
 	assert.Less(t, kbpsPerCamera, 800)
 	assert.Greater(t, kbpsPerCamera, 400)
 	assert.Positive(t, durableCount)
+}
+
+func TestBatchingChangesNoDeliveryOrAckTime(t *testing.T) {
+	listEventTimes := func(batchDelay time.Duration) (deliveries, acks []media.Instant) {
+		onDurable := func(now media.Instant, _ core.FrameID, _ media.Sequence, _ media.Epoch) { acks = append(acks, now) }
+		f := newFleet(t, 1, `{"kbps": 1200, "delay_ms": 20.5, "jitter_ms": 0}, {"kbps": 900, "delay_ms": 45}`, Observer{Observer: core.Observer{OnDurable: onDurable}})
+		f.onFrame = func(media.Delivery) { deliveries = append(deliveries, f.tick) }
+		vehicle := f.loop.emulator.vehicles[0]
+		vehicle.batchDelay = min(vehicle.batchDelay, batchDelay)
+		f.runFor(5 * time.Second)
+		return deliveries, acks
+	}
+	expectedDeliveries, expectedAcks := listEventTimes(0)
+	require.Greater(t, len(expectedAcks), 50)
+	deliveries, acks := listEventTimes(time.Hour)
+	assert.Equal(t, expectedDeliveries, deliveries)
+	assert.Equal(t, expectedAcks, acks)
 }
 
 func BenchmarkLoop(b *testing.B) {

@@ -115,7 +115,7 @@ func (l *loop) runTick(tick media.Instant) error {
 			continue // An earlier wakeup replaced this one.
 		}
 		vehicle.wakeup = media.Never
-		if err := vehicle.runUntil(tick); err != nil {
+		if err := vehicle.runUntil(roundDownToTick(tick.Add(vehicle.batchDelay))); err != nil {
 			return err
 		}
 		l.scheduleWakeup(vehicle, vehicle.findNextEvent(), tick+tickInterval)
@@ -172,7 +172,8 @@ func (l *loop) sendToNodes(tick media.Instant) error {
 		}
 	}
 	l.prefetchSum = sum
-	for _, p := range l.duePackets {
+	for i := range l.duePackets {
+		p := &l.duePackets[i] // A copy would escape to the heap through Send.
 		for range p.copies {
 			l.network.Send(&p.route, p.data[:p.size])
 		}

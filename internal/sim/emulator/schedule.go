@@ -7,15 +7,15 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// maxBatchDelay bounds how late an Observer hears of an event.
-const maxBatchDelay = 50 * time.Millisecond
+// MaxBatchDelay bounds how long before or after an event's time an Observer is called.
+const MaxBatchDelay = 50 * time.Millisecond
 
 // schedule is the part of a vehicle that orders its events.
 //
-// Nothing that an agent does reaches a node before the lowest delay of its paths has passed. The
-// loop therefore lets events accumulate for that long and then runs them in order, each at its own
-// tick. Agents and nodes see the same times as without batching, and a vehicle's state is loaded into
-// the CPU cache once for each batch.
+// No packet passes between an agent and a node in less than batchDelay, the lowest delay of its paths.
+// A wakeup can therefore run the events from that long before it to that long after it, in order, each
+// at its own tick. Agents and nodes see the same times as without batching, and a vehicle's state is
+// loaded into the CPU cache once for each batch.
 type schedule struct {
 	batchDelay time.Duration
 	wakeup     media.Instant    // The tick at which the loop will call runUntil.

@@ -21,7 +21,7 @@ type vehicle struct {
 }
 
 func newVehicle(settings *plan.Vehicle, cells link.Cells) *vehicle {
-	v := &vehicle{schedule: schedule{wakeup: media.Never, batchDelay: maxBatchDelay}, runs: settings.Runs}
+	v := &vehicle{schedule: schedule{wakeup: media.Never, batchDelay: MaxBatchDelay}, runs: settings.Runs}
 	for _, profile := range settings.Paths {
 		path := cells.NewPath(profile)
 		v.paths = append(v.paths, path)

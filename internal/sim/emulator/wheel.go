@@ -15,6 +15,8 @@ const (
 // roundUpToTick returns the first tick at or after instant.
 func roundUpToTick(instant media.Instant) media.Instant { return roundUp(instant, tickInterval) }
 
+func roundDownToTick(instant media.Instant) media.Instant { return instant - instant%tickInterval }
+
 func roundUp(instant, interval media.Instant) media.Instant {
 	return (instant + interval - 1) / interval * interval
 }
