@@ -1,6 +1,11 @@
 package controller
 
-import "example.com/fieldcam/internal/media"
+import (
+	"cmp"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+)
 
 // member is a camera of a zone that has been watched, or has lacked capacity.
 type member struct {
@@ -8,7 +13,7 @@ type member struct {
 	joinedAt media.Instant
 	// baseline is the capacity before limits had an effect, and ceiling the highest since the last trial.
 	baseline, ceiling float64
-	// isIndependent says that the last trial showed the camera to be outside the crowded cell.
+	// isIndependent says that the camera has gained nothing from the limits, and has less than those that did.
 	isIndependent     bool
 	hasLackedCapacity bool
 }
@@ -42,6 +47,15 @@ func hasGained(factor float64, members ...*member) bool {
 		excess += m.capacity() - factor*m.baseline
 	}
 	return excess > 0
+}
+
+// findMedianCapacity sorts members, and returns zero if there are none.
+func findMedianCapacity(members []*member) float64 {
+	if len(members) == 0 {
+		return 0
+	}
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.CapacityKbps, b.CapacityKbps) })
+	return members[len(members)/2].capacity()
 }
 
 func sumCapacity(members []*member) (total float64) {

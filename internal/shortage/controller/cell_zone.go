@@ -71,6 +71,7 @@ func (z *zone) update(now media.Instant, reports []cellReport) bool {
 	} else if now.Sub(z.lastClearGainAt) > evidenceTimeout {
 		return false
 	}
+	z.markIndependentMembers()
 	protected, limited := z.listMembers((*member).isProtected), z.listMembers((*member).isLimited)
 	if !slices.ContainsFunc(limited, func(m *member) bool { return m.capacity() > z.limit.kbps }) {
 		return false
@@ -126,11 +127,17 @@ func (z *zone) updateTrial(now media.Instant) bool {
 func (z *zone) confirmTrial() {
 	z.trialStart = media.Never
 	z.isConfirmed = true
-	// Where the watched cameras take all that is freed, no neighbor gains, in the cell or outside.
-	haveNeighborsGained := hasGained(clearGain, z.listMembers((*member).isLimited)...)
 	for _, m := range z.members {
 		m.ceiling = m.capacity()
-		m.isIndependent = !hasGained(minGain, m) && (m.IsWatched || haveNeighborsGained)
+	}
+}
+
+// markIndependentMembers finds the cameras on weak links of their own. The result holds for one update, because
+// the estimate of a limited camera can be far too low, and one that is released by mistake takes a full share of the cell.
+func (z *zone) markIndependentMembers() {
+	shareKbps := findMedianCapacity(z.listMembers(func(m *member) bool { return hasGained(minGain, m) }))
+	for _, m := range z.members {
+		m.isIndependent = z.isConfirmed && !hasGained(minGain, m) && minGain*m.capacity() < shareKbps
 	}
 }
 

@@ -117,6 +117,21 @@ func TestOnlyNeighborsThatHelpAreLimited(t *testing.T) {
 	}
 }
 
+// A limited camera sends too little to find a higher capacity soon.
+func TestNeighborsWhoseEstimatesRiseLateAreLimitedAgain(t *testing.T) {
+	m := newCellModel()
+	setModems := func(kbps float64) {
+		for _, camera := range m.cameras[2:8] {
+			camera.modemKbps = kbps
+		}
+	}
+	setModems(500)
+	m.run(10 * time.Second)
+	setModems(4000)
+	assert.Greater(t, m.run(20 * time.Second)[2], 0.85)
+	assert.Greater(t, m.cameras[0].CapacityKbps, uint32(captureKbps))
+}
+
 func TestTrialsBecomeRareWhenTheyDoNotHelp(t *testing.T) {
 	for name, outsideCount := range map[string]int{"no shared cell": cameraCount, "watched cameras outside the cell": 2} {
 		t.Run(name, func(t *testing.T) {

@@ -34,8 +34,10 @@ type cluster struct {
 	hostPause, pauseInterval time.Duration
 	cameras                  []*camera
 	controllers              []*controller.Controller
-	site                     site
-	spoolBytes               int64
+	// updateTimes holds the time of each controller's next update.
+	updateTimes []media.Instant
+	site        site
+	spoolBytes  int64
 }
 
 func newCluster(schedule *plan.Plan) (*cluster, error) {
@@ -46,7 +48,10 @@ func newCluster(schedule *plan.Plan) (*cluster, error) {
 		}
 	}
 	c := &cluster{site: site{link: link.NewSite(spec)}}
+	random := spec.Seed.NewRandom("controller phases")
 	for node := range spec.Nodes {
+		// Real nodes start at different times, so one limits a cell up to a second before another takes its baselines.
+		c.updateTimes = append(c.updateTimes, media.Instant(random.Int64N(int64(time.Second))))
 		c.controllers = append(c.controllers, controller.New(0, toNodeID(node)))
 		c.budgets = append(c.budgets, receiver.NewBudget(int64(cmp.Or(spec.ReorderBudgetMiB, defaultBudgetMiB))<<20))
 	}

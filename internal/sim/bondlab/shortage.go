@@ -4,7 +4,6 @@ import (
 	"container/heap"
 	"errors"
 	"net/netip"
-	"time"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/shortage/controller"
@@ -41,9 +40,10 @@ func toNodeID(index int) controller.NodeID { return controller.NodeID(index + 1)
 // updateControllers runs the controllers that are due. As on real nodes, each has its own phase.
 func (c *cluster) updateControllers(now media.Instant) (err error) {
 	for node, own := range c.controllers {
-		if (time.Duration(now)+time.Duration(3*node)*stepDuration)%controller.Interval != 0 {
+		if now < c.updateTimes[node] {
 			continue
 		}
+		c.updateTimes[node] = c.updateTimes[node].Add(controller.Interval)
 		cameras, feeds := c.observeCameras(now, node)
 		effects := own.Update(now, 0, cameras, feeds)
 		for index, limit := range effects.Limits {
