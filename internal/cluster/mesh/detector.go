@@ -76,7 +76,7 @@ func (d *Detector) EarliestLocal(process ProcessID, instant media.Instant) (medi
 func (d *Detector) GetState(isConnected bool) PeerState {
 	return PeerState{
 		Member: d.member, Reachable: isConnected && d.silentTicks <= suspectAfterTicks, Health: d.latest.Health, Reaches: d.latest.Reaches,
-		IsOutdated: d.latest.Release < currentRelease, slowPeers: d.latest.SlowPeers, isLate: d.silentTicks > lateAfterTicks,
+		IsOutdated: d.latest.Release < currentRelease, slowPeers: d.latest.SlowPeers, IsLate: d.silentTicks > lateAfterTicks,
 	}
 }
 
@@ -87,7 +87,7 @@ func DetectPartition(wasPartitioned bool, peers []PeerState) bool {
 	lateCount := 0
 	for _, peer := range peers {
 		if peer.Reachable {
-			if !peer.isLate {
+			if !peer.IsLate {
 				return false
 			}
 			lateCount++

@@ -21,7 +21,7 @@ func TestNodeIsPartitionedOnlyIfSeveralPeersAreAllLate(t *testing.T) {
 	} {
 		var peers []PeerState
 		for _, node := range both {
-			peers = append(peers, PeerState{Reachable: slices.Contains(test.reachable, node), isLate: slices.Contains(test.late, node)})
+			peers = append(peers, PeerState{Reachable: slices.Contains(test.reachable, node), IsLate: slices.Contains(test.late, node)})
 		}
 		assert.Equal(t, test.expected, DetectPartition(test.wasPartitioned, peers), name)
 	}

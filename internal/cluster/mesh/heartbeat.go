@@ -117,11 +117,10 @@ func (m *Mesh) publishStates() {
 	}
 	m.isPartitioned.Store(DetectPartition(m.IsPartitioned(), states))
 	m.markDegraded(states)
-	previous := m.Peers()
+	previous := *m.states.Swap(&states)
 	if slices.EqualFunc(previous, states, PeerState.Equals) {
 		return
 	}
-	m.states.Store(&states)
 	for _, state := range previous {
 		if peers[state.Member.Node] == nil {
 			m.notifyObservers(PeerState{Member: state.Member, Disconnects: state.Disconnects + 1})

@@ -52,11 +52,11 @@ type PeerState struct {
 	Disconnects uint64
 	// IsOutdated is set unless the peer's latest heartbeat shows that it knows this release's control records.
 	IsOutdated bool
+	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Observers get no call for it.
+	IsLate bool
 
 	// slowPeers lists the nodes that the peer reports as slow.
 	slowPeers []NodeID
-	// isLate is set once the peer has missed its latest heartbeats, before it is suspected. Mesh.Peers does not follow it.
-	isLate bool
 }
 
 // Handler receives a message in the event loop, and must not block. It owns message, except that relayed datagrams
