@@ -72,14 +72,11 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	if camera == nil {
 		return recording.Camera{}, false
 	}
-	record, hasRecord := n.ownership.Lookup(id)
-	return recording.Camera{
-		Group:             camera.Group,
-		FormerGroups:      camera.FormerGroups,
-		CreatedAt:         camera.CreatedAt,
-		HasUnusedKey:      hasRecord && record.EnrolledSpool == 0,
-		HasSeveralDevices: len(record.ProvisionalSpools) > 0,
-	}, true
+	registration := recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
+	if record, hasRecord := n.ownership.Lookup(id); hasRecord {
+		registration.HasUnusedKey, registration.SharedKeyEnd = record.EnrolledSpool == 0, record.GetSharedKeyEnd()
+	}
+	return registration, true
 }
 
 func (n *node) getBacklog(ctx context.Context, camera media.CameraID) recording.Backlog {

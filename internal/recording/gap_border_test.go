@@ -59,9 +59,9 @@ func TestPauseOfOneDeviceProvesNothingAboutAnother(t *testing.T) {
 	stream := storetest.NewStream(1)
 	resumed := stream
 	resumed.Start = stream.Time(80)
-	for hasSeveralDevices, expected := range map[bool]State{false: StateNeverCaptured, true: StateNotUploaded} {
-		c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(stream.Frames(0, 20), resumed.Frames(20, 40))}
-		c.registration.HasSeveralDevices = hasSeveralDevices
-		assert.Equal(t, []Interval{{stream.Times(30, 90), expected}}, c.buildTimeline(stream.Times(30, 90)))
-	}
+	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(stream.Frames(0, 20), resumed.Frames(20, 40))}
+	assert.Equal(t, []Interval{{stream.Times(30, 90), StateNeverCaptured}}, c.buildTimeline(stream.Times(30, 90)))
+	c.registration.SharedKeyEnd = stream.Time(50)
+	expected := []Interval{{stream.Times(30, 50), StateNotUploaded}, {stream.Times(50, 90), StateNeverCaptured}}
+	assert.Equal(t, expected, c.buildTimeline(stream.Times(30, 90)))
 }

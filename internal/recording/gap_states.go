@@ -83,7 +83,9 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
-	hasOneDevice := !c.registration.HasSeveralDevices
+	sharedKeyTimes := listTimesBefore(c.registration.SharedKeyEnd)
+	paused := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))), sharedKeyTimes)
+	idle := subtractRanges(times, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}, sharedKeyTimes)
 	lost := c.records.lost[series]
 	if c.isExhaustive {
 		lost = slices.Concat(lost, classifySpans(unreadable, nil).saved)
@@ -92,7 +94,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
-		{StateNeverCaptured, isBackfilled && hasOneDevice, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series)))},
+		{StateNeverCaptured, isBackfilled, paused},
 		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
 		{StateUnavailable, !c.isComplete, always},
 		// A report can be old or coarse, and list frames that have been uploaded and have expired.
@@ -100,7 +102,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateLost, isBackfilled, lost},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
 		{StateNeverConnected, !hasConnected, always},
-		{StateNeverCaptured, isMain && hasOneDevice && c.backlog.IdleSince != 0, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}},
+		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, idle},
 		{StateExpired, true, expired},
 		{StateLost, isMain && c.isExhaustive, abandoned},
 		{StateNotUploaded, isBackfilled, pendingHoles},

@@ -77,8 +77,8 @@ type Camera struct {
 	CreatedAt media.Timestamp
 	// HasUnusedKey is set while no device has connected with the current stream key.
 	HasUnusedKey bool
-	// HasSeveralDevices is set while a provisional device awaits approval. One device's pause then proves nothing.
-	HasSeveralDevices bool
+	// SharedKeyEnd is the time before which several devices may have captured, so that one's pause proves nothing.
+	SharedKeyEnd media.Timestamp
 }
 
 // Backlog is what a camera last said about the frames that it has not uploaded.

@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/fieldcam/internal/media"
@@ -51,7 +52,8 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 		r.PublicKey, r.Revoked, r.RevokedAt, r.RotatedAt = publicKey, false, 0, now
 		r.KeyGeneration++
 		r.KeyRevision = r.Revision
-		r.EnrolledSpool, r.ProvisionalSpools = 0, nil
+		r.SharedKeyRotatedAt = min(r.GetSharedKeyEnd(), now)
+		r.EnrolledSpool, r.ProvisionalSpools, r.HasReplacedSpool = 0, nil, false
 		r.clearMembers()
 		return true, nil
 	}
@@ -68,7 +70,7 @@ func ApproveSpool(spool media.SpoolID) Edit {
 			return false, fmt.Errorf("approve spool %d of camera %d: %w", spool, r.Camera, ErrUnknownSpool)
 		}
 		r.EnrolledSpool, r.ProvisionalSpools = spool, slices.Delete(r.ProvisionalSpools, index, index+1)
-		r.ApprovalRevision = r.Revision
+		r.ApprovalRevision, r.HasReplacedSpool = r.Revision, true
 		r.Epoch++
 		return true, nil
 	}
@@ -87,6 +89,14 @@ func ApproveWithheld(r *Record) (bool, error) {
 // KnowsSpool reports whether spool is enrolled or provisional.
 func (r *Record) KnowsSpool(spool media.SpoolID) bool {
 	return r.EnrolledSpool == spool || slices.Contains(r.ProvisionalSpools, spool)
+}
+
+// GetSharedKeyEnd returns the time before which several devices may have captured with a valid key.
+func (r *Record) GetSharedKeyEnd() media.Timestamp {
+	if len(r.ProvisionalSpools) > 0 || r.HasReplacedSpool {
+		return math.MaxInt64
+	}
+	return r.SharedKeyRotatedAt
 }
 
 // AddSpool enrolls spool if it is the first to use the key, and lists it as provisional otherwise.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 	if isConflict {
 		merged = resolveConflict(present, earlier)
 	}
+	merged.inheritSharedKeyEnd(present)
+	merged.inheritSharedKeyEnd(earlier)
 	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
 	if reflect.DeepEqual(merged, present) {
 		return current.Value, nil
@@ -39,6 +42,21 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 	merged.clearMembers()
 	merged.Epoch = max(merged.Epoch, earlier.Epoch)
 	return NewSwapOp(merged).Value, nil
+}
+
+// inheritSharedKeyEnd makes r account for the spools of other, which the merge may have dropped.
+func (r *Record) inheritSharedKeyEnd(other *Record) {
+	end := other.GetSharedKeyEnd()
+	if other.PublicKey != r.PublicKey && r.RotatedAt != 0 {
+		end = min(end, r.RotatedAt)
+	}
+	switch {
+	case end <= r.GetSharedKeyEnd():
+	case end == math.MaxInt64:
+		r.HasReplacedSpool = true
+	default:
+		r.SharedKeyRotatedAt = end
+	}
 }
 
 // resolveConflict returns a record with the operators' edits of both.

@@ -81,6 +81,18 @@ func TestMergeAfterARestoreAppliesEditsInTheirOrder(t *testing.T) {
 	}
 }
 
+func TestMergeAfterARestoreKeepsTheEndOfASharedKey(t *testing.T) {
+	rotated := &Record{Camera: 1, Revision: 1000, PublicKey: wire.PublicKey{2}, RotatedAt: 20}
+	shared := &Record{Camera: 1, Revision: 1, PublicKey: wire.PublicKey{1}, EnrolledSpool: 1, ProvisionalSpools: []media.SpoolID{2}}
+	current := newEntry(rotated)
+	var err error
+	current.Value, err = MergeSurviving(current, newEntry(shared), true)
+	require.NoError(t, err)
+	merged, err := Decode(current)
+	require.NoError(t, err)
+	assert.EqualValues(t, 20, merged.GetSharedKeyEnd())
+}
+
 func TestMergeAfterARestoreWithholdsFromTheRevocationToTheRotation(t *testing.T) {
 	earlier := &Record{PublicKey: wire.PublicKey{1}, Revoked: true, RevokedAt: 10}
 	merged := resolveConflict(&Record{PublicKey: wire.PublicKey{2}, RotatedAt: 20}, earlier)

@@ -55,6 +55,26 @@ func TestEditsAreIdempotentAndRaiseTheEpoch(t *testing.T) {
 	}
 }
 
+func TestKeyIsSharedFromTheSecondSpoolUntilTheRotation(t *testing.T) {
+	r := New(1, wire.PublicKey{1})
+	applyEdit := func(edit Edit) media.Timestamp {
+		_, err := edit(r)
+		require.NoError(t, err)
+		r.Revision++
+		r, err = Decode(newEntry(r))
+		require.NoError(t, err)
+		return r.GetSharedKeyEnd()
+	}
+	r.AddSpool(1)
+	assert.Zero(t, applyEdit(RotateKey(10, wire.PublicKey{2})))
+	r.AddSpool(1)
+	r.AddSpool(2)
+	assert.Equal(t, media.Timestamp(math.MaxInt64), r.GetSharedKeyEnd())
+	assert.Equal(t, media.Timestamp(math.MaxInt64), applyEdit(ApproveSpool(2)), "spool 1 still has the key")
+	assert.EqualValues(t, 20, applyEdit(RotateKey(20, wire.PublicKey{3})))
+	assert.EqualValues(t, 20, applyEdit(RotateKey(30, wire.PublicKey{4})))
+}
+
 func TestRevokedKeyCannotBeRotatedIn(t *testing.T) {
 	r := newFullRecord()
 	_, err := RotateKey(0, r.PublicKey)(r)
