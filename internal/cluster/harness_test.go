@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +19,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/sim/loopback"
 )
 
 const (
@@ -38,10 +39,11 @@ func TestMain(m *testing.M) {
 
 // testCluster is a cluster whose nodes run in the test's process.
 type testCluster struct {
-	t      testing.TB
-	subnet string
-	token  string
-	nodes  []*testNode
+	t        testing.TB
+	lastHost netip.Addr
+	ports    loopback.PortAllocator
+	token    string
+	nodes    []*testNode
 }
 
 type testNode struct {
@@ -52,12 +54,18 @@ type testNode struct {
 	logger     *slog.Logger
 }
 
-// clusterCount gives concurrent clusters distinct subnets, since all use one port.
-var clusterCount atomic.Uint32
+// allocateAddress returns a free port on a new host.
+func (c *testCluster) allocateAddress() netip.AddrPort {
+	c.lastHost = c.lastHost.Next()
+	address := c.ports.DrawPort(c.lastHost)
+	require.NoError(c.t, c.ports.Err)
+	return address
+}
 
 // newTestCluster bootstraps a cluster whose first node is not yet started.
 func newTestCluster(t testing.TB, extraConfig string) *testCluster {
-	c := &testCluster{t: t, subnet: fmt.Sprintf("127.%d.%d.", 1+os.Getpid()%250, clusterCount.Add(1)%256)}
+	c := &testCluster{t: t, lastHost: loopback.DrawSubnet()}
+	t.Cleanup(c.ports.ReleasePorts)
 	first := c.configureNode(extraConfig)
 	initResult, err := Init(t.Context(), first.config, []control.Op{control.Put("seed", []byte("seeded"))}, first.logger)
 	require.NoError(t, err)
@@ -76,9 +84,9 @@ func startTestCluster(t testing.TB, nodeCount int) *testCluster {
 }
 
 func (c *testCluster) configureNode(extraConfig string) *testNode {
-	number := len(c.nodes) + 1
-	n := &testNode{t: c.t, configText: fmt.Sprintf("name: node%[1]d\nhost: %[2]s%[1]d\nstate_directory: %[3]s\ncluster: {listen: '%[2]s%[1]d:17401'}\n%[4]s",
-		number, c.subnet, c.t.TempDir(), extraConfig)}
+	number, address := len(c.nodes)+1, c.allocateAddress()
+	n := &testNode{t: c.t, configText: fmt.Sprintf("name: node%d\nhost: %s\nstate_directory: %s\ncluster: {listen: '%s'}\n%s",
+		number, address.Addr(), c.t.TempDir(), address, extraConfig)}
 	var err error
 	n.config, err = config.Parse("node.yaml", n.configText, nil)
 	require.NoError(c.t, err)

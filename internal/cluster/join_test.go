@@ -100,7 +100,7 @@ func TestChangedConfigurationReachesOtherNodes(t *testing.T) {
 	moved := c.nodes[2]
 	moved.stop()
 	moved.config.FailureDomain = "annex"
-	moved.config.Cluster.Listen = c.subnet + "200:17401"
+	moved.config.Cluster.Listen = c.allocateAddress().String()
 	moved.config.Cluster.Advertise = moved.config.Cluster.Listen
 	moved.start()
 	c.waitUntilSettled()
@@ -115,7 +115,7 @@ func TestFirstNodeWithAMistypedHostCanCorrectIt(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, "")
 	firstNode := c.nodes[0]
-	firstNode.config.Cluster.Listen = c.subnet + "200:17401"
+	firstNode.config.Cluster.Listen = c.allocateAddress().String()
 	firstNode.config.Cluster.Advertise = firstNode.config.Cluster.Listen
 	firstNode.start()
 	var err error

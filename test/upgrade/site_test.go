@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/loopback"
 )
 
 const (
@@ -38,21 +38,25 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	s := &site{t: t, directory: t.TempDir()}
-	subnet := fmt.Sprintf("127.%d.%d", 1+rand.IntN(250), rand.IntN(256))
+	var ports loopback.PortAllocator
+	t.Cleanup(ports.ReleasePorts)
+	host := loopback.DrawSubnet()
 	for index := range nodeCount {
-		host := fmt.Sprintf("%s.%d", subnet, index+1)
-		s.urls = append(s.urls, "https://"+host+":10443")
+		host = host.Next()
+		apiAddress := ports.DrawPort(host)
+		s.urls = append(s.urls, "https://"+apiAddress.String())
 		s.writeFile(formatConfigName(index), fmt.Sprintf(`name: node%[1]d
 host: %[2]s
 state_directory: %[3]s/state%[1]d
 memory_mib: 512
-cluster: {listen: "%[2]s:10441"}
-mesh: {listen: "%[2]s:10442"}
-api: {listen: "%[2]s:10443"}
-ingest: {listen: "%[2]s:10444"}
+cluster: {listen: "%[4]s"}
+mesh: {listen: "%[5]s"}
+api: {listen: "%[6]s"}
+ingest: {listen: "%[7]s"}
 storage: {data_directories: [%[3]s/data%[1]d]}
-`, index, host, s.directory))
+`, index, host, s.directory, ports.DrawPort(host), ports.DrawPort(host), apiAddress, ports.DrawPort(host)))
 	}
+	require.NoError(t, ports.Err)
 	return s
 }
 

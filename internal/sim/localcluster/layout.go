@@ -3,7 +3,6 @@ package localcluster
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -37,7 +36,7 @@ func (c *Cluster) createHosts() error {
 	if c.options.Partitionable || c.options.Degradable {
 		c.network = newNetwork()
 	}
-	address := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 0})
+	address := loopback.DrawSubnet()
 	var controlAddresses []string
 	for index := range c.options.NodeCount {
 		address = address.Next()

@@ -16,6 +16,11 @@ const (
 	maxDrawAttempts = 100
 )
 
+// DrawSubnet returns the address before the first host of a random 127.x.y.0/24. Two callers can get the same one.
+func DrawSubnet() netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 0})
+}
+
 // PortAllocator draws distinct ports that are free for TCP and UDP.
 type PortAllocator struct {
 	reservations []net.Listener
