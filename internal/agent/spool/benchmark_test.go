@@ -19,7 +19,7 @@ func BenchmarkOpen(b *testing.B) {
 			first, err := Open(config)
 			require.NoError(b, err)
 			for i := range segmentCount {
-				name := (&segment{log: &first.current.Logs[0], first: i * framesPerSegment, end: (i + 1) * framesPerSegment}).sealedFileName()
+				name := (&segment{log: &first.current.Logs[0], first: i * framesPerSegment, end: (i + 1) * framesPerSegment}).formatClosedName()
 				require.NoError(b, os.WriteFile(first.job.disk.joinPath(name), nil, 0o600))
 				require.NoError(b, os.Truncate(first.job.disk.joinPath(name), maxSegmentSize))
 			}

@@ -42,8 +42,8 @@ type segmentWrite struct {
 	create  bool
 	records []Record
 	sync    bool
-	// sealedName, if set, closes the file and renames it.
-	sealedName string
+	// closedName, if set, closes the file and renames it.
+	closedName string
 
 	writtenBytes int64
 	err          error
@@ -167,10 +167,10 @@ func (d *disk) writeSegment(target *segmentFile, write *segmentWrite) (writtenBy
 	if err == nil && write.sync {
 		err = d.syncSegment(target)
 	}
-	if err == nil && write.sealedName != "" {
+	if err == nil && write.closedName != "" {
 		// The rename needs no fsync: under either name the file yields the same frames.
 		if err = target.close(); err == nil {
-			err = d.fs.Rename(d.joinPath(write.name), d.joinPath(write.sealedName))
+			err = d.fs.Rename(d.joinPath(write.name), d.joinPath(write.closedName))
 		}
 	}
 	return writtenBytes, err

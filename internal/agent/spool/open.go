@@ -13,7 +13,7 @@ import (
 )
 
 // Open recovers the spool in config.Directory, or creates it, and starts a run. It reads the state
-// and the unsealed segments only, so its time does not grow with the bytes of the backlog.
+// and the open segments only, so its time does not grow with the bytes of the backlog.
 func Open(config Config) (*Spool, error) {
 	s := &Spool{config: config, sendableStale: true}
 	directory, err := openDirectory(config.FS, config.Directory)
@@ -146,7 +146,7 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 	isUnsaved := l.StartTime == spooledTime{}
 	for i, found := range l.segments {
 		isLast := i == len(l.segments)-1
-		if !found.sealed || l.run.WrappedKey == nil || isLast && (isLatest || isUnsaved) {
+		if !found.isClosed || l.run.WrappedKey == nil || isLast && (isLatest || isUnsaved) {
 			s.scanSegment(found)
 		}
 		if !isLast {
@@ -196,7 +196,7 @@ func (s *Spool) scanSegment(target *segment) {
 	if last.Index+1 >= l.FrameCount {
 		l.EndTime, l.Unwritten = newSpooledTime(&last.Frame), nil
 	}
-	if !target.sealed {
+	if !target.isClosed {
 		target.end = max(last.Index+1, target.first)
 	}
 }

@@ -102,8 +102,8 @@ func (s *Spool) planJob() bool {
 	}
 	if target := s.loadRequest; target != nil {
 		job.load, s.loadRequest = segmentLoad{target, target.fileName(), target.log.run.ID, s.evictSegment(target)}, nil
-		if write := s.findWrite(target); write.sealedName != "" {
-			job.load.name = write.sealedName
+		if write := s.findWrite(target); write.closedName != "" {
+			job.load.name = write.closedName
 		}
 	}
 	job.compaction = s.planCompaction()

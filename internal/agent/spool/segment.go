@@ -28,10 +28,10 @@ const (
 	indexRangeSize               = 8
 	spoolIDSize                  = 8
 
-	// A name has the run's number and ID and the first index. A sealed segment's also has its end index, so that
+	// A name has the run's number and ID and the first index. A closed segment's also has its end index, so that
 	// Open need not read it. Series other than the main one add a dot and their number.
 	openNameFormat   = "%08x-%016x-%08x.open"
-	sealedNameFormat = "%08x-%016x-%08x-%08x.segment"
+	closedNameFormat = "%08x-%016x-%08x-%08x.segment"
 )
 
 var (
@@ -44,7 +44,7 @@ type segment struct {
 	log        *frameLog
 	first, end uint32
 	size       int64
-	sealed     bool
+	isClosed   bool
 	// startTime and endTime enclose the capture times of the frames.
 	startTime, endTime spooledTime
 	// unscanned marks a file that Open could not read. It may hold more frames, so it is never removed.
@@ -60,14 +60,14 @@ func (s *segment) countStoredFrames() uint32 { return s.end - s.first - s.omitte
 func (s *segment) indexes() media.SequenceRange { return newIndexRange(s.first, s.end) }
 
 func (s *segment) fileName() string {
-	if s.sealed {
-		return s.sealedFileName()
+	if s.isClosed {
+		return s.formatClosedName()
 	}
 	return fmt.Sprintf(openNameFormat, s.log.run.Number, s.log.run.ID, s.first) + formatSeriesSuffix(s.log.series)
 }
 
-func (s *segment) sealedFileName() string {
-	return fmt.Sprintf(sealedNameFormat, s.log.run.Number, s.log.run.ID, s.first, s.end) + formatSeriesSuffix(s.log.series)
+func (s *segment) formatClosedName() string {
+	return fmt.Sprintf(closedNameFormat, s.log.run.Number, s.log.run.ID, s.first, s.end) + formatSeriesSuffix(s.log.series)
 }
 
 func formatSeriesSuffix(series media.Series) string {
@@ -85,8 +85,8 @@ func parseSegmentName(name string) (*segment, bool) {
 			s.log.series = series
 		}
 	}
-	_, err := fmt.Sscanf(name, sealedNameFormat, &s.log.run.Number, &s.log.run.ID, &s.first, &s.end)
-	if s.sealed = err == nil; !s.sealed {
+	_, err := fmt.Sscanf(name, closedNameFormat, &s.log.run.Number, &s.log.run.ID, &s.first, &s.end)
+	if s.isClosed = err == nil; !s.isClosed {
 		s.end = s.first
 	}
 	return s, s.fileName() == name && s.first <= s.end

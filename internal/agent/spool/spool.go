@@ -20,7 +20,7 @@ const (
 	maxRunFrames = math.MaxInt32
 )
 
-// Cipher encrypts payloads under the current run's key. Jobs call Seal concurrently with the other
+// Cipher encrypts payloads under the current run's key. Jobs call Encrypt concurrently with the other
 // methods.
 type Cipher interface {
 	// WrappedKey returns the run's key in a form that only the cluster can open.

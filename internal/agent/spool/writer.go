@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A segment is sealed at a fixed share of the bytes on disk: small segments return space promptly
+	// A segment is closed at a fixed share of the bytes on disk: small segments return space promptly
 	// while the camera is connected, and large ones bound the file count of a long backlog.
 	minSegmentSize      = 256 << 10
 	maxSegmentSize      = 1 << 20
@@ -63,22 +63,22 @@ func (s *Spool) trimQueue(w *writer) {
 }
 
 func (s *Spool) planWrite(w *writer, write *segmentWrite) {
-	// Sealing a segment that cannot be continued lets its space be freed.
-	seal := w.active != nil && len(w.queued) > 0 && (w.queued[0].Index != w.active.end || !s.hasRoom(&w.queued[0]))
-	if !seal && len(w.queued) > 0 && s.hasRoom(&w.queued[0]) {
+	// Closing a segment that cannot be continued lets its space be freed.
+	shouldClose := w.active != nil && len(w.queued) > 0 && (w.queued[0].Index != w.active.end || !s.hasRoom(&w.queued[0]))
+	if !shouldClose && len(w.queued) > 0 && s.hasRoom(&w.queued[0]) {
 		if write.create = w.active == nil; write.create {
 			first := &w.queued[0]
 			w.active = &segment{log: w.log, first: first.Index, end: first.Index, startTime: newSpooledTime(&first.Frame)}
 			w.activeName = w.active.fileName()
 			w.log.segments = append(w.log.segments, w.active)
 		}
-		write.records, seal = s.takeRecords(w)
+		write.records, shouldClose = s.takeRecords(w)
 	}
-	write.sync = len(w.unsynced) > 0 && (seal || s.now >= w.syncAt || w.log.series == media.SeriesEvent)
-	if seal {
-		write.sealedName = w.active.sealedFileName()
+	write.sync = len(w.unsynced) > 0 && (shouldClose || s.now >= w.syncAt || w.log.series == media.SeriesEvent)
+	if shouldClose {
+		write.closedName = w.active.formatClosedName()
 	}
-	if seal || write.sync || len(write.records) > 0 {
+	if shouldClose || write.sync || len(write.records) > 0 {
 		write.name = w.activeName
 	}
 }
@@ -152,8 +152,8 @@ func (s *Spool) completeWrite(now media.Instant, w *writer, write *segmentWrite)
 	if w.err != nil || write.sync {
 		w.unsynced = slices.Delete(w.unsynced, 0, len(w.unsynced))
 	}
-	if w.err != nil || write.sealedName != "" {
-		written.sealed, w.active = w.err == nil, nil
+	if w.err != nil || write.closedName != "" {
+		written.isClosed, w.active = w.err == nil, nil
 		s.removeIfReleased(written)
 		s.trimQueue(w)
 	}
