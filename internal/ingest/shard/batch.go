@@ -68,6 +68,7 @@ func (s *Shard) reviewCameras() {
 	for _, c := range slices.Backward(s.cameras) {
 		c.updateConnected()
 		c.applyPolicy()
+		s.replicator.SendExtent(s.now, c.id)
 		if c.deadline <= s.now {
 			c.runTimers()
 		}

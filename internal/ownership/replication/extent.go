@@ -11,13 +11,13 @@ import (
 )
 
 // An extent is the consecutive frames of one live message. The replica allocates and accepts them together. Frames
-// that nobody watches wait for up to extentDuration to fill one. Each frame is an entry:
+// that nobody watches wait until the first is extentDuration old. Each frame is an entry:
 //
 //	| earliest capture (8) | demand (1) | frame | source delay (1) |
 //
 // An outdated node sends one entry without its last field, and ignores what follows the first frame.
 const (
-	extentDuration  = 240 * time.Millisecond
+	extentDuration  = 180 * time.Millisecond
 	maxExtentBytes  = 128 << 10
 	entryHeaderSize = 9
 )
@@ -38,6 +38,14 @@ func parseEntry(entries []byte) (delivery media.Delivery, demand media.Demand, r
 		delivery.SourceDelay, rest = media.SourceDelay(rest[0]), rest[1:]
 	}
 	return delivery, media.Demand(entries[8]), rest, err
+}
+
+// SendExtent sends the camera's extent if it is due. Call it after a batch of Submit calls, so that the extent
+// includes all of them.
+func (r *Replicator) SendExtent(now media.Instant, camera media.CameraID) {
+	if s := r.getOwnedStream(camera); s != nil {
+		r.sendPending(now, s)
+	}
 }
 
 // isExtentDue reports whether the stream has unsent frames that should wait no longer.

@@ -58,10 +58,24 @@ func TestResentExtentAddsOnlyItsNewFrames(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitUnwatched(t, 0, 2)
 	c.now = c.now.Add(extentDuration)
+	c.first.SendExtent(c.now, unwatchedCamera)
 	c.submitUnwatched(t, 2, 4)
 	c.joinUnwatched()
 	c.deliverMessages()
 	assert.Equal(t, 2, c.extentCount)
 	assert.Equal(t, []uint32{0, 1, 2, 3}, c.first.published)
 	assert.Len(t, c.second.appended, 4)
+}
+
+func TestDueExtentIncludesTheWholeBatch(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 1)
+	c.first.SendExtent(c.now, unwatchedCamera)
+	c.now = c.now.Add(extentDuration)
+	c.submitUnwatched(t, 1, 4)
+	c.first.SendExtent(c.now, unwatchedCamera)
+	c.first.applyEffects()
+	c.deliverMessages()
+	assert.Equal(t, 1, c.extentCount)
+	assert.Equal(t, []uint32{0, 1, 2, 3}, c.first.published)
 }

@@ -69,7 +69,9 @@ func (r *Replicator) submitLive(now media.Instant, s *stream, delivery media.Del
 	s.lastFrameAt = now
 	setStatusField(r, s, &s.IsActive, true)
 	r.enqueueLive(s, liveFrame{delivery, now})
-	r.sendPending(now, s)
+	if s.isWatched() || delivery.Sequence.Series() == media.SeriesEvent || !r.memory.fitsExtents() {
+		r.sendPending(now, s)
+	}
 	return nil
 }
 

@@ -1,0 +1,13 @@
+// Package prefetch starts to load memory into the CPU cache without waiting for it. A camera's state and video have
+// left the cache whenever they are needed, and loads that start together overlap. See journal/frame-cost.md.
+//
+// A prefetch changes no result, and does nothing except on amd64 and arm64. The package imports no other of this module.
+package prefetch
+
+import "unsafe"
+
+// Bytes prefetches data.
+func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
+
+// Value prefetches the variable at pointer, which may be nil.
+func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
