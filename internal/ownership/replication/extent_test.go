@@ -79,3 +79,14 @@ func TestDueExtentIncludesTheWholeBatch(t *testing.T) {
 	assert.Equal(t, 1, c.extentCount)
 	assert.Equal(t, []uint32{0, 1, 2, 3}, c.first.published)
 }
+
+func TestReplicaCountsAWholeExtentWhileItRetainsOneOfItsFrames(t *testing.T) {
+	c := newTestCluster(t)
+	c.submitUnwatched(t, 0, 3)
+	c.submitUnwatched(t, testGOPLength, testGOPLength+1) // The gap releases the earlier frames.
+	c.runFor(extentDuration + sweepInterval)
+	require.Equal(t, 1, c.extentCount)
+	assert.Greater(t, c.second.Statistics().MemoryBytes, int64(4*len(testPayload)))
+	c.second.RemoveCamera(unwatchedCamera)
+	assert.Zero(t, c.second.Statistics().MemoryBytes)
+}

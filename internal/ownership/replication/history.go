@@ -25,22 +25,28 @@ type liveFrame struct {
 
 func getFrameBytes(frame *media.Frame) int64 { return int64(len(frame.Payload)) + frameOverheadBytes }
 
+// retainedFrame is a frame of a history, and the memory that its release frees.
+type retainedFrame struct {
+	liveFrame
+	bytes int64
+}
+
 // history holds the consecutive accepted live frames of one series that a promoted replica publishes:
 // the current GOP, and earlier frames for tailDuration.
 type history struct {
-	frames []liveFrame
+	frames []retainedFrame
 	// gopLength counts the frames from the last keyframe on. It is zero if no GOP is kept.
 	gopLength int
 	bytes     int64
 }
 
 // pushFrame appends frame, and reports whether it cut a GOP short because keepsGOP is false.
-func (h *history) pushFrame(frame liveFrame, keepsGOP bool) (isTruncated bool) {
+func (h *history) pushFrame(frame retainedFrame, keepsGOP bool) (isTruncated bool) {
 	if h.getLastSequence()+1 != frame.Sequence {
 		*h = history{}
 	}
 	h.frames = append(h.frames, frame)
-	h.bytes += getFrameBytes(&frame.Frame)
+	h.bytes += frame.bytes
 	switch {
 	case !keepsGOP || h.bytes > maxHistoryBytes:
 		isTruncated = h.gopLength > 0 || frame.IsKeyframe()
@@ -52,7 +58,7 @@ func (h *history) pushFrame(frame liveFrame, keepsGOP bool) (isTruncated bool) {
 	}
 	expiredCount := 0
 	for expiredCount < len(h.frames)-h.gopLength && frame.receivedAt.Sub(h.frames[expiredCount].receivedAt) > tailDuration {
-		h.bytes -= getFrameBytes(&h.frames[expiredCount].Frame)
+		h.bytes -= h.frames[expiredCount].bytes
 		expiredCount++
 	}
 	h.frames = slices.Delete(h.frames, 0, expiredCount)
@@ -66,9 +72,29 @@ func (h *history) getLastSequence() media.Sequence {
 	return h.frames[len(h.frames)-1].Sequence
 }
 
+// retainExtent retains the accepted frames of a message of messageBytes, which stays allocated while any payload
+// refers to it. The last frame of the lowest series is therefore charged all of it, and other series get copies.
+func (r *Replicator) retainExtent(s *stream, frames []liveFrame, messageBytes int) {
+	chargedIndex := 0
+	for index := range frames {
+		if frames[index].Sequence.Series() <= frames[chargedIndex].Sequence.Series() {
+			chargedIndex = index
+		}
+	}
+	for index := range frames {
+		frame := retainedFrame{frames[index], frameOverheadBytes}
+		if index == chargedIndex {
+			frame.bytes += int64(messageBytes)
+		} else if frame.Sequence.Series() != frames[chargedIndex].Sequence.Series() {
+			frame.Payload, frame.bytes = slices.Clone(frame.Payload), getFrameBytes(&frame.Frame)
+		}
+		r.retainFrame(s, frame)
+	}
+}
+
 // retainFrame adds an accepted frame to the history of its series, within the memory limit.
-func (r *Replicator) retainFrame(s *stream, frame liveFrame) {
-	if !r.memory.fitsTail(getFrameBytes(&frame.Frame)) {
+func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
+	if !r.memory.fitsTail(frame.bytes) {
 		r.releaseHistory(s)
 		return
 	}

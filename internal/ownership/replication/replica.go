@@ -24,7 +24,7 @@ func (r *Replicator) handleOwnerMessage(now media.Instant, s *stream, m *message
 // acknowledges all of them and the history is complete. It does not depend on the store, so live video goes
 // on with a full disk.
 func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
-	previousCount := s.acceptedCount
+	accepted := r.acceptedFrames[:0]
 	clockOffset, isMapped := r.config.Network.EarliestLocal(s.partner, 0)
 	for count, entries := m.liveCount, m.entries; len(entries) > 0 && count <= s.acceptedCount; count++ {
 		delivery, demand, rest, err := parseEntry(entries)
@@ -40,10 +40,13 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 		}
 		s.countAccepted(&delivery.Frame)
 		setStatusField(r, s, &s.Demand, demand)
-		r.retainFrame(s, liveFrame{delivery, now})
+		accepted = append(accepted, liveFrame{delivery, now})
 		r.effects.Appends = append(r.effects.Appends, Append{s.record.Epoch, delivery.Frame})
 	}
-	if s.acceptedCount > previousCount {
+	if len(accepted) > 0 {
+		r.retainExtent(s, accepted, len(m.entries))
+		clear(accepted)
+		r.acceptedFrames = accepted
 		s.lastFrameAt = now
 		setStatusField(r, s, &s.IsActive, true)
 		r.sendMessage(s, &message{kind: typeLiveAccepted, liveCount: s.acceptedCount})

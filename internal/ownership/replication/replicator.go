@@ -17,6 +17,8 @@ type Replicator struct {
 	orderedStreams []*stream
 	memory         memoryBudget
 	statistics     Statistics
+	// acceptedFrames is scratch space.
+	acceptedFrames []liveFrame
 
 	nextSweepAt, nextSettleAt media.Instant
 }
