@@ -77,11 +77,11 @@ func (d *disk) selectNewFrames(b *batch) []*media.Frame {
 	defer d.mutex.RUnlock()
 	frames := make([]*media.Frame, 0, len(b.frames))
 	var stored SpanSet
-	for i := range b.frames {
-		frame := &b.frames[i].Frame
-		if i == 0 || frame.Camera != b.frames[i-1].Camera {
+	for i, queued := range b.sortedFrames {
+		frame := &queued.Frame
+		if i == 0 || frame.Camera != b.sortedFrames[i-1].Camera {
 			stored = d.cameras[frame.Camera].spans
-		} else if frame.Sequence == b.frames[i-1].Sequence {
+		} else if frame.Sequence == b.sortedFrames[i-1].Sequence {
 			continue
 		}
 		if _, isStored := stored.Find(frame.Sequence); !isStored {

@@ -36,9 +36,11 @@ type frameID struct {
 
 // A batch is the frames of one group commit on one disk.
 type batch struct {
-	frames   []queuedFrame
-	bytes    int64
-	commits  []Commit // set by sortFrames
+	frames []queuedFrame
+	bytes  int64
+	// sortFrames sets sortedFrames and commits.
+	sortedFrames []*queuedFrame
+	commits []Commit
 	sorted   sync.Once
 	finished sync.Once
 	done     chan struct{}
@@ -146,9 +148,8 @@ func (s *Store) takeQueue(d *disk, isWritten bool) *batch {
 // sortFrames orders the frames by camera and sequence, and computes commits.
 func (b *batch) sortFrames() {
 	b.sorted.Do(func() {
-		slices.SortFunc(b.frames, func(x, y queuedFrame) int { return compareFrames(&x.Frame, &y.Frame) })
-		for i := range b.frames {
-			frame := &b.frames[i]
+		b.sortedFrames = sortByCamera(b.frames)
+		for _, frame := range b.sortedFrames {
 			last := len(b.commits) - 1
 			switch {
 			case frame.epoch == repairEpoch:
@@ -160,6 +161,24 @@ func (b *batch) sortFrames() {
 			}
 		}
 	})
+}
+
+// sortByCamera orders frames by camera and sequence. It first sorts integers, which is several times faster than
+// comparing frames, and leaves little to do: the frames of one series are queued in order.
+func sortByCamera(frames []queuedFrame) []*queuedFrame {
+	keys := make([]uint64, len(frames))
+	for i := range frames {
+		keys[i] = uint64(frames[i].Camera)<<32 | uint64(i)
+	}
+	slices.Sort(keys)
+	sorted, cameraStart := make([]*queuedFrame, len(frames)), 0
+	for i, key := range keys {
+		if sorted[i] = &frames[uint32(key)]; i+1 == len(keys) || keys[i+1]>>32 != key>>32 {
+			slices.SortFunc(sorted[cameraStart:i+1], func(x, y *queuedFrame) int { return cmp.Compare(x.Sequence, y.Sequence) })
+			cameraStart = i + 1
+		}
+	}
+	return sorted
 }
 
 func compareFrames(a, b *media.Frame) int {
