@@ -40,10 +40,10 @@ type batch struct {
 	bytes  int64
 	// sortFrames sets sortedFrames and commits.
 	sortedFrames []*queuedFrame
-	commits []Commit
-	sorted   sync.Once
-	finished sync.Once
-	done     chan struct{}
+	commits      []Commit
+	sorted       sync.Once
+	finished     sync.Once
+	done         chan struct{}
 	// copiedBounds holds the bounds that were passed to AppendCopy.
 	copiedBounds map[frameID]media.TimeRange
 }

@@ -9,12 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
 	// maxWriteSize is the size of one write system call in a large commit (journal/direct-io.md).
 	maxWriteSize = 4 << 20
 	hugePageSize = 2 << 20
+	// maxPrefetchSize is the part of a payload after which the CPU prefetches by itself.
+	maxPrefetchSize = 8 << 10
 )
 
 // stagingBuffer is aligned memory through which commits pass. It outlives segments.
@@ -78,16 +81,22 @@ func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*exte
 	w.stageBytes(commit.encode())
 	scratch := make([]byte, 0, media.FrameHeaderSize)
 	for i := range commit.extents {
-		frameCount := commit.extents[i].Sequences.Len()
 		var checksum uint32
-		for _, frame := range frames[:frameCount] {
-			for _, part := range [...][]byte{frame.AppendHeader(scratch), frame.Payload} {
-				w.stageBytes(part)
-				checksum = crc32.Update(checksum, castagnoli, part)
+		for range commit.extents[i].Sequences.Len() {
+			var nextPayload []byte
+			if len(frames) > 1 {
+				nextPayload = frames[1].Payload[:min(len(frames[1].Payload), maxPrefetchSize)]
 			}
+			// Each half of the next payload loads during one pass over this one.
+			header, payload := frames[0].AppendHeader(scratch), frames[0].Payload
+			prefetch.Bytes(nextPayload[:len(nextPayload)/2])
+			w.stageBytes(header)
+			w.stageBytes(payload)
+			prefetch.Bytes(nextPayload[len(nextPayload)/2:])
+			checksum = crc32.Update(crc32.Update(checksum, castagnoli, header), castagnoli, payload)
+			frames = frames[1:]
 		}
 		w.stageBytes(binary.BigEndian.AppendUint32(scratch, checksum))
-		frames = frames[frameCount:]
 	}
 	w.stageBytes(make([]byte, commit.endOffset-dataEnd))
 	if err := w.syncCommit(); err != nil {
