@@ -95,13 +95,13 @@ func (h *Handler) Serve(w http.ResponseWriter, r *http.Request, access Access) {
 		h.refuseConnection(w, err.Error())
 		return
 	}
-	hijacker := &bufferedHijacker{ResponseWriter: w, config: &h.config}
+	hijacker := &attachingHijacker{ResponseWriter: w, config: &h.config}
 	conn, err := websocket.Accept(hijacker, r, &websocket.AcceptOptions{Subprotocols: protocol.SupportedNames(), InsecureSkipVerify: true})
 	if err != nil {
 		h.invalidRequests.Inc()
 		return
 	}
-	err = newSession(h, conn, hijacker.socket, access).run(r.Context())
+	err = newSession(h, conn, hijacker, access).run(r.Context())
 	h.config.Logger.Debug("live connection ended", "remote", r.RemoteAddr, "error", err)
 }
 

@@ -6,12 +6,8 @@ import (
 	"net"
 	"net/http"
 
-	"example.com/fieldcam/internal/api/live/protocol"
 	"example.com/fieldcam/internal/eventloop"
 )
-
-// maxWebSocketHeaderSize is the header size of a server's message of up to 64 KiB.
-const maxWebSocketHeaderSize = 4
 
 // Socket is the part of an attached *eventloop.Conn that a session uses.
 type Socket interface {
@@ -26,15 +22,16 @@ func AttachSocket(loop *eventloop.Loop, conn net.Conn) (Socket, error) {
 	return socket, socket.Attach(loop, maxBacklogBytes)
 }
 
-// bufferedHijacker replaces net/http's 4 KiB write buffer, which would split most frames over two
-// TLS records, and attaches the connection below TLS.
-type bufferedHijacker struct {
+// attachingHijacker attaches the hijacked connection to the event loop.
+type attachingHijacker struct {
 	http.ResponseWriter
 	config *Config
+	// stream is the connection above TLS, and socket the one below.
+	stream net.Conn
 	socket Socket
 }
 
-func (w *bufferedHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+func (w *attachingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	conn, buffers, err := http.NewResponseController(w.ResponseWriter).Hijack()
 	if err != nil {
 		return nil, nil, err
@@ -42,6 +39,6 @@ func (w *bufferedHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if w.socket, err = w.config.AttachSocket(w.config.Loop, conn); err != nil {
 		return nil, nil, errors.Join(err, conn.Close())
 	}
-	buffers.Writer = bufio.NewWriterSize(conn, maxWebSocketHeaderSize+protocol.MaxMessageSize)
+	w.stream = conn
 	return conn, buffers, nil
 }

@@ -63,13 +63,13 @@ type session struct {
 	redirectAt media.Instant
 }
 
-func newSession(handler *Handler, conn *websocket.Conn, socket Socket, access Access) *session {
+func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijacker, access Access) *session {
 	s := &session{
 		handler:          handler,
 		access:           access,
 		conn:             conn,
-		socket:           socket,
-		writer:           recordWriter{conn: conn, window: newWindow()},
+		socket:           hijacker.socket,
+		writer:           recordWriter{stream: hijacker.stream, window: newWindow()},
 		feeds:            map[fanout.SubscriptionID]*feed{},
 		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst),
 		redirectAt:       media.Never,

@@ -1,13 +1,12 @@
 package live
 
 import (
-	"context"
+	"encoding/binary"
 	"encoding/json"
+	"io"
 	"net"
 	"slices"
 	"sync"
-
-	"github.com/coder/websocket"
 
 	"example.com/fieldcam/internal/api/live/protocol"
 	"example.com/fieldcam/internal/media"
@@ -24,13 +23,32 @@ const (
 
 var paddingRecord = protocol.AppendRecord(nil, protocol.RecordPadding, make([]byte, paddingSize))
 
-type messageBuffer [protocol.MaxMessageSize]byte
+// maxWebSocketHeaderSize is the header size of a server's message of up to 64 KiB.
+const maxWebSocketHeaderSize = 4
+
+// messageBuffer has room for a header before the payload.
+type messageBuffer [maxWebSocketHeaderSize + protocol.MaxMessageSize]byte
+
+// prependHeader returns the first size bytes of the payload as a final, binary, unmasked frame (RFC 6455, 5.2).
+func (b *messageBuffer) prependHeader(size int) []byte {
+	const finalBinaryFrame, extendedLength = 0x82, 126
+	frame := b[:maxWebSocketHeaderSize+size]
+	if size < extendedLength {
+		b[2], b[3] = finalBinaryFrame, byte(size)
+		return frame[2:]
+	}
+	b[0], b[1] = finalBinaryFrame, extendedLength
+	binary.BigEndian.PutUint16(b[2:], uint16(size))
+	return frame
+}
 
 var messageBuffers = sync.Pool{New: func() any { return new(messageBuffer) }}
 
 // recordWriter queues records, counts them against the window, and packs them into messages.
 type recordWriter struct {
-	conn   *websocket.Conn
+	// stream bypasses the locks and the buffer of the WebSocket library, which still writes the control frames.
+	// Either passes a whole frame to each Write, so they do not interleave.
+	stream io.Writer
 	window window
 	// parts refers to the unsent bytes, so a viewer that stalls in a large frame holds no copy of it.
 	parts       [][]byte
@@ -84,8 +102,8 @@ func (w *recordWriter) sendMessages(now media.Instant) error {
 	defer messageBuffers.Put(buffer)
 	unsent := net.Buffers(w.parts)
 	for remaining := min(w.unsentBytes, maxWriteSize); remaining > 0; {
-		size, _ := unsent.Read(buffer[:min(remaining, w.window.messageSize())]) // The only error is io.EOF.
-		if err := w.conn.Write(context.Background(), websocket.MessageBinary, buffer[:size]); err != nil {
+		size, _ := unsent.Read(buffer[maxWebSocketHeaderSize:][:min(remaining, w.window.messageSize())]) // The only error is io.EOF.
+		if _, err := w.stream.Write(buffer.prependHeader(size)); err != nil {
 			return err
 		}
 		remaining, w.unsentBytes, w.lastWriteAt = remaining-size, w.unsentBytes-size, now
