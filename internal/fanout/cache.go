@@ -95,5 +95,11 @@ func (c *cache) dropOldest() int64 {
 
 // entriesAfter returns the entries whose sequence is above sequence.
 func (c *cache) entriesAfter(sequence media.Sequence) []entry {
+	// A reader that keeps up lacks at most the last entry. A binary search would load several cache lines.
+	if last := len(c.entries) - 1; sequence >= c.lastSequence || last < 0 {
+		return nil
+	} else if sequence+1 == c.lastSequence {
+		return c.entries[last:]
+	}
 	return c.entries[sort.Search(len(c.entries), func(index int) bool { return c.entries[index].Sequence > sequence }):]
 }

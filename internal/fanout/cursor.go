@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
@@ -74,6 +75,7 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, bool) {
 	if next.priority() > lowest {
 		return Item{}, false
 	}
+	prefetch.Bytes(next.Payload[:min(len(next.Payload), 4096)])
 	// A frame that two successive owners released may be cached here under the earlier epoch.
 	c.epoch = max(c.epoch, next.epoch)
 	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.epoch, EarliestCapture: next.earliestCapture, SourceDelay: next.sourceDelay}
