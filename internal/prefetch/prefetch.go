@@ -4,10 +4,27 @@
 // A prefetch changes no result, and does nothing except on amd64 and arm64. The package imports no other of this module.
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 // Bytes prefetches data.
 func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
 
 // Value prefetches the variable at pointer, which may be nil.
 func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// Pointee prefetches the variable behind an interface whose dynamic type is a pointer.
+func Pointee(value any) {
+	if pointer := reflect.ValueOf(value); pointer.Kind() == reflect.Pointer {
+		loadLines(pointer.UnsafePointer(), pointer.Type().Elem().Size())
+	}
+}
+
+// Last prefetches the last element of items, if there is one.
+func Last[T any](items []T) {
+	if len(items) > 0 {
+		Value(&items[len(items)-1])
+	}
+}

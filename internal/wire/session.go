@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // rekeyPacketNumber leaves half of the packet number space for completing a new handshake.
@@ -43,6 +44,9 @@ func newAEAD(key [32]byte) cipher.AEAD {
 
 // ID returns the session ID that the agent chose.
 func (s *Session) ID() SessionID { return s.id }
+
+// PrefetchDecrypter starts to load the key that Decrypt uses.
+func (s *Session) PrefetchDecrypter() { prefetch.Pointee(s.decrypter) }
 
 // NeedsRekey reports whether the agent must start a new handshake before packet numbers run out.
 func (s *Session) NeedsRekey() bool {

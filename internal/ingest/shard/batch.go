@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // A camera gets less than one datagram per poll, so its state has always left the CPU cache. The datagrams of
@@ -52,8 +53,10 @@ func (s *Shard) advanceBatch() (isFinished bool) {
 		return false
 	}
 	for end := min(b.handledCount+maxBatchStep, len(b.order)); b.handledCount < end; b.handledCount++ {
-		s.handleDatagram(&b.datagrams[uint32(b.order[b.handledCount])], true)
+		s.dueDatagrams = append(s.dueDatagrams, &b.datagrams[uint32(b.order[b.handledCount])])
+		prefetch.Value(s.dueDatagrams[len(s.dueDatagrams)-1])
 	}
+	s.handleDatagrams(true)
 	if b.handledCount < len(b.order) {
 		return false
 	}

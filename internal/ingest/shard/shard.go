@@ -47,6 +47,7 @@ type Shard struct {
 	effects  Effects
 	outboxes map[outboxKey]*outbox
 	// The remaining fields are scratch space.
+	dueDatagrams []*datagram
 	deliveries   []media.Delivery
 	messageParts [1][]byte
 	plaintext    [wire.MaxPlaintextSize]byte
@@ -104,8 +105,9 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 		s.sendReply(&route{s.self.Node, d.route.endpoint}, d.data)
 	}
 	for index := range s.input.urgent.datagrams {
-		s.handleDatagram(&s.input.urgent.datagrams[index], false)
+		s.dueDatagrams = append(s.dueDatagrams, &s.input.urgent.datagrams[index])
 	}
+	s.handleDatagrams(false)
 	s.input.reset()
 	s.readQueuedHellos()
 	for _, c := range s.cameras {
