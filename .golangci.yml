@@ -41,10 +41,10 @@ linters:
         bond:
           files: ["**/internal/bond/**", "!$test"]
           list-mode: lax
-          allow: [example.com/fieldcam/internal/bond/, example.com/fieldcam/internal/media, example.com/fieldcam/internal/wire]
+          allow: [example.com/fieldcam/internal/bond/, example.com/fieldcam/internal/media, example.com/fieldcam/internal/prefetch, example.com/fieldcam/internal/wire]
           deny:
             - pkg: example.com/fieldcam
-              desc: bond depends on media and wire only
+              desc: bond depends on media, prefetch and wire only
             - pkg: net$
               desc: bond does no I/O
             - pkg: os$
