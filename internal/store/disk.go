@@ -55,6 +55,9 @@ type disk struct {
 	// corruptOffsets holds the extents that failed a read and await removal.
 	corruptOffsets map[segmentID]map[int64]bool
 
+	// evictionRetries has the time before which Store.Evict, its only user, skips a segment.
+	evictionRetries map[segmentID]time.Time
+
 	// queue is guarded by Store.queueMutex.
 	queue *batch
 	// busySince is when the writer goroutine began its current I/O, or nil.
@@ -96,6 +99,7 @@ func newDisk(store *Store, dataDirectory string) *disk {
 		logger:              store.config.Logger.With("data_directory", dataDirectory),
 		cameras:             cameraRecords{},
 		corruptOffsets:      map[segmentID]map[int64]bool{},
+		evictionRetries:     map[segmentID]time.Time{},
 		commitRequests:      make(chan struct{}, 1),
 		maintenanceRequests: make(chan struct{}, 1),
 		lastWrite:           time.Now(),

@@ -37,9 +37,9 @@ func (e Expiry) coversTimes(times media.TimeRange) bool {
 		!slices.ContainsFunc(e.Holds, times.Overlaps) && !slices.ContainsFunc(e.Inherited, times.Overlaps)
 }
 
-// mayCoverPart reports whether span can contain a whole extent that is to be deleted. It is false
+// MayCoverPart reports whether span can contain a whole extent that is to be deleted. It is false
 // for what remains of a hold, so held footage costs nothing in later passes.
-func (e Expiry) mayCoverPart(span Span) bool {
+func (e Expiry) MayCoverPart(span Span) bool {
 	keepsSpan := func(estimate Estimate) bool {
 		return joinSequences(estimate.Sequences, span.Sequences) == estimate.Sequences && !e.coversTimes(estimate.Bounds)
 	}
@@ -67,11 +67,16 @@ type Policy func(media.CameraID) Expiry
 // every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once all
 // of its run has expired. The cost of a pass does not depend on the footage that is kept.
 func (s *Store) DeleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
+	return s.visitWorkingDisks(func(d *disk) error { return d.deleteExpired(ctx, loadPolicy) })
+}
+
+// visitWorkingDisks calls visit concurrently.
+func (s *Store) visitWorkingDisks(visit func(*disk) error) error {
 	errs := make([]error, len(s.disks))
 	var group sync.WaitGroup
 	for i, d := range s.disks {
 		if d.isWorking() {
-			group.Go(func() { errs[i] = d.deleteExpired(ctx, loadPolicy) })
+			group.Go(func() { errs[i] = visit(d) })
 		}
 	}
 	group.Wait()
@@ -122,11 +127,11 @@ func (d *disk) findExpiredSegments(inventory Inventory, expiries map[media.Camer
 	for camera, spans := range inventory {
 		expiry := expiries[camera]
 		for _, span := range spans {
-			if !expiry.mayCoverPart(span) {
+			if !expiry.MayCoverPart(span) {
 				continue
 			}
 			err := d.index.visitRuns(camera, span.Sequences, func(entry runEntry) bool {
-				if entry.Time.End <= expiry.Before && expiry.mayCoverPart(entry.Span) {
+				if entry.Time.End <= expiry.Before && expiry.MayCoverPart(entry.Span) {
 					segments[entry.table.segment] = true
 				}
 				return entry.Time.Start < expiry.Before
@@ -140,6 +145,17 @@ func (d *disk) findExpiredSegments(inventory Inventory, expiries map[media.Camer
 }
 
 func (d *disk) expireSegment(ctx context.Context, id segmentID, policy Policy) error {
+	expiries := map[media.CameraID]Expiry{}
+	return d.deleteExtents(ctx, id, true, func(e *extent) bool {
+		if _, isKnown := expiries[e.camera]; !isKnown {
+			expiries[e.camera] = d.computeExpiry(policy, e.camera)
+		}
+		return expiries[e.camera].Covers(e.Span)
+	})
+}
+
+// deleteExtents deletes the selected extents of a segment, which have expired or else are evicted.
+func (d *disk) deleteExtents(ctx context.Context, id segmentID, isExpired bool, isSelected func(*extent) bool) error {
 	d.maintenanceMutex.Lock()
 	defer d.maintenanceMutex.Unlock()
 	previous, err := d.readIndexedTable(id)
@@ -149,19 +165,13 @@ func (d *disk) expireSegment(ctx context.Context, id segmentID, policy Policy) e
 	if err != nil {
 		return err
 	}
-	expiries := map[media.CameraID]Expiry{}
-	next, expired := previous.partition(func(e *extent) bool {
-		if _, isKnown := expiries[e.camera]; !isKnown {
-			expiries[e.camera] = d.computeExpiry(policy, e.camera)
-		}
-		return expiries[e.camera].Covers(e.Span)
-	})
-	if len(expired) == 0 {
+	next, selected := previous.partition(isSelected)
+	if len(selected) == 0 {
 		return nil
 	}
-	if err := d.reclaimSpace(ctx, previous, next, deletion{extents: expired, isExpired: true}); err != nil {
+	if err := d.reclaimSpace(ctx, previous, next, deletion{selected, isExpired}); err != nil || !isExpired {
 		return err
 	}
-	d.store.metrics.expiredBytes.Add(float64(sumExtentBytes(expired)))
+	d.store.metrics.expiredBytes.Add(float64(sumExtentBytes(selected)))
 	return nil
 }

@@ -7,13 +7,17 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-const (
-	// These sizes limit how many adjacent extents one read covers. Replays are many, and each keeps its
-	// buffer for as long as its client takes.
-	maxReadSize       = 2 << 20
-	maxReplayReadSize = 512 << 10
-	// maxReadGap is the largest distance between two extents that is read instead of skipped.
-	maxReadGap = 64 << 10
+const maxReadSize = 2 << 20
+
+// readLimits bound the size of one read of adjacent extents, and the gap between two that is read instead of skipped.
+type readLimits struct{ size, gap int64 }
+
+var (
+	bulkReads = readLimits{maxReadSize, 64 << 10}
+	// Replays are many, and each keeps its buffer for as long as its client takes.
+	replayReads = readLimits{512 << 10, 64 << 10}
+	// A spinning disk transfers the gap of packReads in the time of one seek.
+	packReads = readLimits{2 * maxReadSize, 1 << 20}
 )
 
 // extentVisitor receives the frames of one extent, or an error that wraps ErrCorrupt. An error that
@@ -29,10 +33,10 @@ type extentRead struct {
 
 // readExtents reads and verifies extents in the given order. The payloads are valid only during the
 // call of visit.
-func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit extentVisitor) error {
+func readExtents(file io.ReaderAt, extents []extent, limits readLimits, visit extentVisitor) error {
 	var read extentRead
 	for len(extents) > 0 {
-		read.extents, extents = splitAdjacent(extents, readSize)
+		read.extents, extents = splitAdjacent(extents, limits)
 		read.fillBuffer(file)
 		if err := read.visitExtents(file, visit); err != nil {
 			return err
@@ -41,11 +45,11 @@ func readExtents(file io.ReaderAt, extents []extent, readSize int64, visit exten
 	return nil
 }
 
-func splitAdjacent(extents []extent, maxBytes int64) (adjacent, rest []extent) {
+func splitAdjacent(extents []extent, limits readLimits) (adjacent, rest []extent) {
 	count := 1
 	for ; count < len(extents); count++ {
 		gap := extents[count].offset - extents[count-1].endOffset()
-		if gap < 0 || gap > maxReadGap || extents[count].endOffset()-extents[0].offset > maxBytes {
+		if gap < 0 || gap > limits.gap || extents[count].endOffset()-extents[0].offset > limits.size {
 			break
 		}
 	}
@@ -73,7 +77,7 @@ func (r *extentRead) visitExtents(file io.ReaderAt, visit extentVisitor) error {
 		return visit(r.extents[0], nil, errors.Join(r.err, ErrCorrupt))
 	default:
 		// Reading each extent alone confines an unreadable sector to those that it belongs to.
-		return readExtents(file, r.extents, 0, visit)
+		return readExtents(file, r.extents, readLimits{}, visit)
 	}
 	start := alignDown(r.extents[0].offset)
 	for _, e := range r.extents {

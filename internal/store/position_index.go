@@ -28,6 +28,11 @@ func parseFixes(camera media.CameraID, data []byte) iter.Seq[Fix] {
 	}
 }
 
+func extendBox(southWest, northEast *media.Position, position media.Position) {
+	southWest.Latitude, southWest.Longitude = min(southWest.Latitude, position.Latitude), min(southWest.Longitude, position.Longitude)
+	northEast.Latitude, northEast.Longitude = max(northEast.Latitude, position.Latitude), max(northEast.Longitude, position.Longitude)
+}
+
 // addPositionEntries adds the fixes of t to entries, by camera and minute, with their bounding boxes.
 func addPositionEntries(entries indexUpdate, t table) {
 	type bucket struct{ camera, minute uint64 }
@@ -41,8 +46,7 @@ func addPositionEntries(entries indexUpdate, t table) {
 	for key, fixes := range buckets {
 		southWest, northEast := media.Position{Latitude: 90, Longitude: 180}, media.Position{Latitude: -90, Longitude: -180}
 		for fix := range parseFixes(0, fixes) {
-			southWest.Latitude, southWest.Longitude = min(southWest.Latitude, fix.Latitude), min(southWest.Longitude, fix.Longitude)
-			northEast.Latitude, northEast.Longitude = max(northEast.Latitude, fix.Latitude), max(northEast.Longitude, fix.Longitude)
+			extendBox(&southWest, &northEast, fix.Position)
 		}
 		entries[string(encodeKey(prefixFixes, key.camera, key.minute, uint64(t.segment)))] = fixes
 		entries[string(encodeKey(prefixBounds, key.minute, key.camera, uint64(t.segment)))] = northEast.Append(southWest.Append(nil))

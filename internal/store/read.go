@@ -19,7 +19,7 @@ type Priority uint8
 const (
 	PriorityReplay Priority = iota
 	PriorityExport
-	// PriorityBackground is for repair, scrubbing and compaction.
+	// PriorityBackground is for repair, archiving, scrubbing and compaction.
 	PriorityBackground
 	priorityCount
 )
@@ -27,8 +27,6 @@ const (
 // readSlotCounts limits the concurrent reads of each priority on one disk. A commit therefore queues
 // behind at most seven reads, and a saturated disk divides its seeks in these proportions.
 var readSlotCounts = [priorityCount]int64{4, 2, 1}
-
-var readSizes = [priorityCount]int64{maxReplayReadSize, maxReadSize, maxReadSize}
 
 // scheduledFile is a file whose reads each take a read slot.
 type scheduledFile struct {
@@ -54,14 +52,14 @@ func (d *disk) openScheduled(ctx context.Context, path string, priority Priority
 }
 
 // readSegment is readExtents on a segment of d. It has corrupt extents removed.
-func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, priority Priority, visit extentVisitor) error {
+func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, priority Priority, limits readLimits, visit extentVisitor) error {
 	file, err := d.openScheduled(ctx, d.directory.segmentPath(id), priority)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	enableDirectIO(file)
-	return readExtents(file, extents, readSizes[file.priority], func(e extent, frames []media.Frame, corruption error) error {
+	return readExtents(file, extents, limits, func(e extent, frames []media.Frame, corruption error) error {
 		if corruption != nil {
 			d.reportCorruption(id, e)
 		}
@@ -75,16 +73,9 @@ func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, 
 func (s *Store) ReadFrames(
 	ctx context.Context, camera media.CameraID, sequences media.SequenceRange, priority Priority, visit func(media.Frame) error,
 ) error {
-	deliver := func(_ extent, frames []media.Frame, corruption error) error {
-		for _, frame := range frames {
-			if sequences.Contains(frame.Sequence) {
-				sequences.Start = frame.Sequence + 1
-				if err := visit(frame); err != nil {
-					return err
-				}
-			}
-		}
-		return corruption
+	limits := bulkReads
+	if priority == PriorityReplay {
+		limits = replayReads
 	}
 	var missingSegment segmentID
 	for sequences.Len() > 0 {
@@ -92,10 +83,7 @@ func (s *Store) ReadFrames(
 		if err != nil {
 			return err
 		}
-		extents := slices.DeleteFunc(found.extents, func(e extent) bool {
-			return e.Sequences.End <= sequences.Start || e.Sequences.Start >= sequences.End
-		})
-		err = d.readSegment(ctx, found.segment, extents, priority, deliver)
+		err = d.readSegment(ctx, found.segment, keepOverlapping(found.extents, sequences), priority, limits, newFrameVisitor(&sequences, visit))
 		if errors.Is(err, fs.ErrNotExist) {
 			// Compaction may have replaced the segment since the lookup.
 			if found.segment != missingSegment {
@@ -109,6 +97,27 @@ func (s *Store) ReadFrames(
 		}
 	}
 	return nil
+}
+
+func keepOverlapping(extents []extent, sequences media.SequenceRange) []extent {
+	return slices.DeleteFunc(extents, func(e extent) bool {
+		return e.Sequences.End <= sequences.Start || e.Sequences.Start >= sequences.End
+	})
+}
+
+// newFrameVisitor returns a visitor that calls visit for each frame in sequences, and advances sequences past it.
+func newFrameVisitor(sequences *media.SequenceRange, visit func(media.Frame) error) extentVisitor {
+	return func(_ extent, frames []media.Frame, corruption error) error {
+		for _, frame := range frames {
+			if sequences.Contains(frame.Sequence) {
+				sequences.Start = frame.Sequence + 1
+				if err := visit(frame); err != nil {
+					return err
+				}
+			}
+		}
+		return corruption
+	}
 }
 
 // findRun returns the run that contains a frame, and its disk. The caller owns the run's extents.
@@ -180,17 +189,21 @@ func (d *disk) findUnindexedRun(camera media.CameraID, sequence media.Sequence) 
 	return run{}, true
 }
 
-func (d *disk) readRunExtents(ctx context.Context, entry runEntry, priority Priority) ([]extent, error) {
-	file, err := d.openScheduled(ctx, d.directory.tablePath(entry.table), priority)
+func (d *disk) readTableEntries(ctx context.Context, id tableID, firstIndex, count int, priority Priority) ([]extent, error) {
+	file, err := d.openScheduled(ctx, d.directory.tablePath(id), priority)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := readExactly(file, tableHeaderSize+int64(entry.firstIndex)*tableEntrySize, entry.extentCount*tableEntrySize)
+	data, err := readExactly(file, tableHeaderSize+int64(firstIndex)*tableEntrySize, count*tableEntrySize)
 	if err != nil {
 		return nil, err
 	}
-	extents, err := parseTableEntries(data)
+	return parseTableEntries(data)
+}
+
+func (d *disk) readRunExtents(ctx context.Context, entry runEntry, priority Priority) ([]extent, error) {
+	extents, err := d.readTableEntries(ctx, entry.table, entry.firstIndex, entry.extentCount, priority)
 	if err == nil && (extents[0].Sequences.Start != entry.Sequences.Start || extents[len(extents)-1].Sequences.End != entry.Sequences.End) {
 		err = fmt.Errorf("%q lacks the indexed sequences %v: %w", d.directory.tablePath(entry.table), entry.Sequences, ErrCorrupt)
 	}

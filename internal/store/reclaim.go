@@ -101,7 +101,7 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 		return err
 	}
 	sortByOffset(source.extents)
-	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground,
+	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground, bulkReads,
 		func(e extent, frames []media.Frame, corruption error) error {
 			for i := range frames {
 				frames[i].Payload = slices.Clone(frames[i].Payload)

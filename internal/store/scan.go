@@ -47,7 +47,7 @@ func (d directory) scanSegment(id segmentID, tables []tableID, visit func(media.
 	}
 	sortByOffset(contents.extents)
 	enableDirectIO(file)
-	return readExtents(file, contents.extents, maxReadSize, func(_ extent, frames []media.Frame, _ error) error {
+	return readExtents(file, contents.extents, bulkReads, func(_ extent, frames []media.Frame, _ error) error {
 		for _, frame := range frames {
 			visit(frame)
 		}

@@ -69,7 +69,7 @@ func (d *disk) scrubSegment(ctx context.Context, id segmentID) error {
 	}
 	sortByOffset(contents.extents)
 	var unthrottledBytes int64
-	return d.readSegment(ctx, id, contents.extents, PriorityBackground, func(e extent, _ []media.Frame, _ error) error {
+	return d.readSegment(ctx, id, contents.extents, PriorityBackground, bulkReads, func(e extent, _ []media.Frame, _ error) error {
 		d.store.metrics.scrubbedBytes.Add(float64(e.Bytes))
 		if unthrottledBytes += e.Bytes; unthrottledBytes < maxReadSize {
 			return nil

@@ -47,7 +47,7 @@ func (d directory) recoverSegment(id segmentID, verifyAll bool) (table, error) {
 		trustedCount = 0
 	}
 	result := table{segment: id, endOffset: alignUp(size), extents: slices.Clone(extents[:trustedCount])}
-	err = readExtents(file, extents[trustedCount:], maxReadSize, func(e extent, _ []media.Frame, corruption error) error {
+	err = readExtents(file, extents[trustedCount:], bulkReads, func(e extent, _ []media.Frame, corruption error) error {
 		if corruption == nil {
 			result.extents = append(result.extents, e)
 		}

@@ -55,6 +55,11 @@ func (s Span) isContinuedBy(next Span) bool {
 	return !s.HasVideo() || !next.HasVideo() || next.Video.Start.Sub(s.Video.End) <= MaxFrameInterval
 }
 
+// isResumedBy reports whether next follows s in sequence, and within maxMergedPause.
+func (s Span) isResumedBy(next Span) bool {
+	return s.Sequences.End == next.Sequences.Start && next.Time.Start.Sub(s.Time.End).Abs() <= maxMergedPause
+}
+
 // merge returns the union of two spans that overlap or are adjacent.
 func (s Span) merge(other Span) Span {
 	s.Bytes += other.Bytes - other.prorateBytes(s.Sequences)
@@ -132,8 +137,7 @@ func (s SpanSet) Add(spans ...Span) SpanSet {
 		for _, member := range s[first:last] {
 			span = span.merge(member)
 		}
-		if first == last && first > 0 && len(s) >= maxSpansSplitByTime && s[first-1].Sequences.End == span.Sequences.Start &&
-			span.Time.Start.Sub(s[first-1].Time.End).Abs() <= maxMergedPause {
+		if first == last && first > 0 && len(s) >= maxSpansSplitByTime && s[first-1].isResumedBy(span) {
 			first--
 			span = s[first].merge(span)
 		}
@@ -146,6 +150,26 @@ func (s SpanSet) Add(spans ...Span) SpanSet {
 		s = slices.Replace(s, first, last, span)
 	}
 	return s
+}
+
+// MergeShortPauses returns s with consecutive sequences merged across pauses of up to maxMergedPause.
+func (s SpanSet) MergeShortPauses() (merged SpanSet) {
+	for _, span := range s {
+		if last := len(merged) - 1; last >= 0 && merged[last].isResumedBy(span) {
+			merged[last] = merged[last].merge(span)
+		} else {
+			merged = append(merged, span)
+		}
+	}
+	return merged
+}
+
+// ListSequences returns the sequences of s.
+func (s SpanSet) ListSequences() (sequences media.SequenceSet) {
+	for _, span := range s {
+		sequences.Add(span.Sequences)
+	}
+	return sequences
 }
 
 // Remove returns s without the sequences of spans. The times of a removed span bound the times of

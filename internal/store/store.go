@@ -196,9 +196,6 @@ func (s *Store) SummarizeCamera(camera media.CameraID) (summary CameraSummary) {
 }
 
 // Sequences returns the sequences of camera that are durable on working data directories.
-func (s *Store) Sequences(camera media.CameraID) (sequences media.SequenceSet) {
-	for _, span := range s.SummarizeCamera(camera).Spans {
-		sequences.Add(span.Sequences)
-	}
-	return sequences
+func (s *Store) Sequences(camera media.CameraID) media.SequenceSet {
+	return s.SummarizeCamera(camera).Spans.ListSequences()
 }

@@ -28,7 +28,7 @@ func FuzzSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		extents, _, err := scanCommits(bytes.NewReader(content), int64(len(content)), 1)
 		require.NoError(t, err)
-		require.NoError(t, readExtents(bytes.NewReader(content), extents, maxReadSize, func(_ extent, frames []media.Frame, _ error) error {
+		require.NoError(t, readExtents(bytes.NewReader(content), extents, bulkReads, func(_ extent, frames []media.Frame, _ error) error {
 			for _, frame := range frames {
 				require.Equal(t, stream.Frame(int(frame.Sequence.Counter())), frame)
 			}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"time"
+)
+
+const (
+	// A disk needs space while less than 1/minFreeDivisor of it is free.
+	minFreeDivisor = 20
+	// A segment that could not be evicted whole is examined again after 1/evictionRetryDivisor of its age, which bounds
+	// the cost of a long backlog.
+	evictionRetryDivisor = 4
+)
+
+// Evict removes copies that are safe elsewhere, oldest first: from a disk that needs space, and from segments older
+// than maxAge unless that is zero. confirm, which is called concurrently, receives the frames of one segment and
+// returns those that may go. Eviction is not expiry, so it does not change ExpiredBefore. Calls must not overlap.
+func (s *Store) Evict(ctx context.Context, maxAge time.Duration, confirm func(context.Context, Inventory) (Inventory, error)) error {
+	return s.visitWorkingDisks(func(d *disk) error {
+		isDue := func(id segmentID) bool {
+			return maxAge != 0 && id.computeAge() >= maxAge || d.isFull.Load() || d.freeBytes.Load() < d.totalBytes.Load()/minFreeDivisor
+		}
+		// runMaintenance reports an error, which on a full disk must not prevent eviction.
+		_ = d.closeAndIndex(func(active *unindexedSegment) bool { return maxAge != 0 && active.id.computeAge() >= maxAge })
+		maps.DeleteFunc(d.evictionRetries, func(_ segmentID, retryAt time.Time) bool { return !time.Now().Before(retryAt) })
+		for next := segmentID(0); ; next++ {
+			ids, err := d.index.listTables(next, 1)
+			if err != nil || len(ids) == 0 || !isDue(ids[0].segment) {
+				return err
+			}
+			if next = ids[0].segment; d.evictionRetries[next].IsZero() {
+				d.evictionRetries[next] = time.Now().Add(next.computeAge() / evictionRetryDivisor)
+				if err := d.evictSegment(ctx, next, confirm); err != nil {
+					return err
+				}
+			}
+		}
+	})
+}
+
+func (id segmentID) computeAge() time.Duration { return time.Since(time.Unix(0, int64(id))) }
+
+func (d *disk) evictSegment(ctx context.Context, id segmentID, confirm func(context.Context, Inventory) (Inventory, error)) error {
+	d.maintenanceMutex.Lock()
+	contents, err := d.readIndexedTable(id)
+	d.maintenanceMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	stored := Inventory{}
+	for r := range splitRuns(id, contents.extents) {
+		stored[r.camera] = append(stored[r.camera], r.Span)
+	}
+	confirmed, err := confirm(ctx, stored)
+	if err != nil || len(confirmed) == 0 {
+		return err
+	}
+	return d.deleteExtents(ctx, id, false, func(e *extent) bool {
+		return len(SpanSet{e.Span}.Remove(confirmed[e.camera].Overlapping(e.Sequences)...)) == 0
+	})
+}
