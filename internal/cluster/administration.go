@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"filippo.io/age"
 
@@ -24,7 +25,8 @@ func Backup(ctx context.Context, node config.Node, path string, recipients ...ag
 		if err := statedir.SaveBackup(path, s.exportState(), recipients...); err != nil {
 			return err
 		}
-		if _, err := s.Commit(ctx, newCommandEventOp(node, ActionBackup, detail)); err != nil {
+		written := control.BackupSchema.PutOp("", control.Backup{SavedAt: time.Now()})
+		if _, err := s.Commit(ctx, written, newCommandEventOp(node, ActionBackup, detail)); err != nil {
 			return fmt.Errorf("%q is written, but the audit log may lack that: %w", path, err)
 		}
 		return nil

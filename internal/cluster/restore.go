@@ -106,6 +106,9 @@ func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOpti
 	for hash, origin := range unlisted {
 		source.addKey(hash, origin)
 	}
+	if options.BackupFile != "" && !history.entries[control.BackupSchema.Key("")].Exists() {
+		ops = append(ops, control.BackupSchema.PutOp("", control.Backup{SavedAt: state.SavedAt}))
+	}
 	pending := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt})
 	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source.newPutOp()}), nil
 }

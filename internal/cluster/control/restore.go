@@ -12,6 +12,14 @@ type Restore struct {
 // RestoreSchema has at most one row, whose name is empty.
 var RestoreSchema = Schema[Restore]{Prefix: "restore/pending", Version: 1}
 
+// Backup describes the latest backup of the control state, which contains the cluster's secrets.
+type Backup struct {
+	SavedAt time.Time `json:"saved_at"`
+}
+
+// BackupSchema has at most one row, whose name is empty.
+var BackupSchema = Schema[Backup]{Prefix: "backup/latest", Version: 1}
+
 // MergeFunc returns the value for a key that changed after a restored state was saved. current may not
 // exist. isConflict means that current has also changed, without knowledge of surviving; only then may
 // surviving not exist.

@@ -10,6 +10,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 )
 
 // Limits of one Store.Commit. Store.Get and Store.CommitEach split larger requests themselves.
@@ -111,6 +114,19 @@ type Store interface {
 	// and then with each change, in order, until stop is called. It needs no quorum. Calls of all
 	// watchers are serialized: receive must not block or call the Store.
 	Watch(prefix string, receive func(Update)) (stop func())
+}
+
+// ListEntries returns the last known entries under prefix, sorted by key. It needs no quorum.
+func ListEntries(store Store, prefix string) []Entry {
+	entries := map[string]Entry{}
+	store.Watch(prefix, func(update Update) {
+		for _, entry := range update.Entries {
+			if entries[entry.Key] = entry; !entry.Exists() {
+				delete(entries, entry.Key)
+			}
+		}
+	})()
+	return slices.SortedFunc(maps.Values(entries), func(a, b Entry) int { return strings.Compare(a.Key, b.Key) })
 }
 
 // ValidateCommit returns an error if ops pass the limits of one commit or repeat a key.

@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// maxUploadAge is the age at which the parts of an unfinished upload are discarded.
+const maxUploadAge = 24 * time.Hour
+
+// RequestComparison sets Status.ComparedAt to zero on every node.
+func (a *Archive) RequestComparison(ctx context.Context) error {
+	return a.modifyHead(ctx, func(h *head) error {
+		h.ComparedAt = 0
+		return nil
+	})
+}
+
+// Compare inspects every object on which the index and a listing of the bucket disagree, or that has lost frames. A
+// listing only selects objects, so a stale one costs requests and decides nothing.
+func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack ReadBackFunc) error {
+	if err := a.modifyHead(ctx, func(h *head) error { return a.inheritGenerations(ctx, h, false) }); err != nil {
+		return err
+	}
+	row, err := a.syncLog(ctx, true)
+	if err != nil {
+		return err
+	}
+	gapCount := a.index.getState().GapCount
+	for _, g := range row.Value.listGenerations() {
+		if err := a.compareGeneration(ctx, g, readBack); err != nil {
+			return err
+		}
+		if row.Value.ownsObject(ObjectID{Generation: g}) {
+			if err := a.config.Bucket.AbortUploads(ctx, a.formatPrefix(g, "objects"), now.Time().Add(-maxUploadAge)); err != nil {
+				a.config.Logger.Warn("discard unfinished uploads to the archive", "error", err)
+			}
+		}
+	}
+	if err := a.closeGaps(ctx, gapCount); err != nil {
+		return err
+	}
+	return a.modifyHead(ctx, func(h *head) error {
+		h.ComparedAt = now
+		return nil
+	})
+}
+
+func (a *Archive) closeGaps(ctx context.Context, count uint64) error {
+	if err := a.indexWriter.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.indexWriter.Release(1)
+	return a.index.update(func(t *transaction) { t.state.GapCount -= min(count, t.state.GapCount) })
+}
+
+// compareGeneration keeps the listing of one camera at a time in memory.
+func (a *Archive) compareGeneration(ctx context.Context, g Generation, readBack ReadBackFunc) error {
+	var unlisted map[media.CameraID]cameraRecord
+	if err := a.index.view(func(v *view) { unlisted = v.listCameras() }); err != nil {
+		return err
+	}
+	var camera media.CameraID
+	sizes := map[ObjectID]int64{}
+	compareCamera := func() error {
+		defer clear(sizes)
+		delete(unlisted, camera)
+		var ids []ObjectID
+		if err := a.index.view(func(v *view) {
+			for object := range v.scanByEnd(prefixObject, camera, allTimes) {
+				if object.ID.Generation == g && (sizes[object.ID] != object.Size || len(object.Lost) > 0) {
+					ids = append(ids, object.ID)
+				}
+				delete(sizes, object.ID)
+			}
+		}); err != nil {
+			return err
+		}
+		return a.inspectObjects(ctx, slices.AppendSeq(ids, maps.Keys(sizes)), false, readBack)
+	}
+	for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(g, "objects")}) {
+		id, isValid := a.parseObjectKey(entry.Key)
+		if err == nil && isValid && id.Camera != camera {
+			err, camera = compareCamera(), id.Camera
+		}
+		if err != nil {
+			return err
+		} else if isValid {
+			sizes[id] = entry.Size
+		}
+	}
+	err := compareCamera()
+	for camera = range unlisted {
+		if err == nil {
+			err = compareCamera()
+		}
+	}
+	return err
+}
+
+// SampleObject has one random object inspected by the next call of InspectSuspects.
+func (a *Archive) SampleObject(now media.Timestamp) error {
+	return a.index.viewComplete(func(v *view) {
+		cameras := slices.Collect(maps.Keys(v.listCameras()))
+		if len(cameras) == 0 {
+			return
+		}
+		camera := cameras[rand.N(len(cameras))]
+		for sampled := range v.scanByEnd(prefixObject, camera, allTimes) {
+			start := sampled.ID.End + rand.N(max(now-sampled.ID.End, 1))
+			for sampled = range v.scanByEnd(prefixObject, camera, media.TimeRange{Start: start, End: allTimes.End}) {
+				break
+			}
+			a.reportSuspect(sampled.ID)
+			return
+		}
+	})
+}
+
+// InspectSuspects reads in full the objects that were sampled or have failed a read, and records what they have lost.
+func (a *Archive) InspectSuspects(ctx context.Context, readBack ReadBackFunc) error {
+	ids := map[ObjectID]bool{}
+	for {
+		select {
+		case id := <-a.suspects:
+			ids[id] = true
+		default:
+			return a.inspectObjects(ctx, slices.Collect(maps.Keys(ids)), true, readBack)
+		}
+	}
+}
+
+// inspectObjects makes the log agree with what the bucket has of ids. It adopts an unknown object, and deletes one again
+// that has a tombstone: an earlier DELETE may still arrive, so that object must never replace a local copy.
+func (a *Archive) inspectObjects(ctx context.Context, ids []ObjectID, readsAll bool, readBack ReadBackFunc) error {
+	for batch := range slices.Chunk(ids, objectsPerManifest) {
+		row, err := a.syncLog(ctx, false)
+		var changed []Object
+		for i := 0; i < len(batch) && err == nil; i++ {
+			var object *Object
+			if object, err = a.inspectObject(ctx, row.Value, batch[i], readsAll); object != nil {
+				changed = append(changed, *object)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		var deleted []ObjectID
+		if err := a.index.view(func(v *view) {
+			period := a.index.getState().getTombstonePeriod()
+			deleted = slices.DeleteFunc(slices.Clone(batch), func(id ObjectID) bool { return !v.hasTombstone(id, period) })
+		}); err != nil {
+			return err
+		}
+		// This stores the tombstones of deleted, and fetches those of inherited objects that seem to be missing.
+		if row, err = a.syncLog(ctx, true); err != nil {
+			return err
+		}
+		for _, id := range deleted {
+			if row.Value.ownsObject(id) && err == nil {
+				err = a.config.Bucket.Delete(ctx, a.formatObjectKey(id))
+			}
+		}
+		if len(changed) > 0 {
+			err = cmp.Or(a.publishObjects(ctx, changed, readBack), err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inspectObject returns the entry that describes an object, or nil if the index needs no change. Unless readsAll, the
+// expected size suffices for an object that has lost nothing.
+func (a *Archive) inspectObject(ctx context.Context, h head, id ObjectID, readsAll bool) (*Object, error) {
+	var known Object
+	var isDeleted bool
+	var replaced store.SpanSet
+	if err := a.index.view(func(v *view) {
+		known, _ = v.getObject(id)
+		isDeleted = v.hasTombstone(id, a.index.getState().getTombstonePeriod())
+		for _, span := range known.Lost {
+			replaced = replaced.Add(v.listUnion(id.Camera, span.Sequences)...)
+		}
+	}); err != nil || isDeleted {
+		return nil, err
+	}
+	key := a.formatObjectKey(id)
+	size, readErr := a.config.Bucket.Stat(ctx, key)
+	actual := Object{ID: id, Size: size, PackSummary: store.PackSummary{Estimates: known.Estimates}}
+	if readErr == nil && size == known.Size && len(known.Lost) == 0 && !readsAll {
+		return nil, nil
+	} else if readErr == nil {
+		readErr = a.usePack(ctx, id, size, func(pack *store.Pack) (err error) {
+			actual.PackSummary, err = pack.Verify()
+			return err
+		})
+	}
+	if isLost, err := a.classifyLoss(ctx, h, readErr); err != nil {
+		return nil, err
+	} else if isLost {
+		actual.Lost = store.SpanSet{}.Add(known.listAllSpans()...)
+	}
+	// A loss counts until an inspection finds that other objects have its frames.
+	actual.Lost = actual.Lost.Remove(replaced...)
+	if slices.Equal(actual.Spans.ListSequences(), known.Spans.ListSequences()) && slices.Equal(actual.Lost.ListSequences(), known.Lost.ListSequences()) {
+		return nil, nil
+	}
+	if len(actual.Lost) > 0 {
+		a.config.Logger.Error("archived object is missing or damaged", "key", key, "lost_bytes", actual.Lost.Bytes(), "error", readErr)
+	}
+	return &actual, nil
+}

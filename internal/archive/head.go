@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+)
+
+// HeadKey is the key of the control row that exists once the cluster has an archive. Its revision orders the
+// states of the archive.
+const HeadKey = "archive/head"
+
+var headSchema = control.Schema[head]{Prefix: HeadKey, Version: 1}
+
+// head is the end of the log. Manifests are ordered by compare-and-swap on it, so no decision depends on a listing
+// or on a conditional write of the bucket.
+type head struct {
+	// Generation is zero between a restore and Start.
+	Generation Generation `json:"generation"`
+	// Number is that of Manifest, which may not be in the bucket yet. All earlier ones are. The first is 1.
+	Number   uint64 `json:"number"`
+	Manifest []byte `json:"manifest,omitempty"`
+	// Inherited are the generations before a restore. Their clusters may still run, until IsTakenOver is set.
+	Inherited   []inheritedLog `json:"inherited,omitempty"`
+	IsTakenOver bool           `json:"is_taken_over,omitempty"`
+	// Policy and PolicyDigest describe the last argument of SavePolicy.
+	Policy       string          `json:"policy,omitempty"`
+	PolicyDigest []byte          `json:"policy_digest,omitempty"`
+	ComparedAt   media.Timestamp `json:"compared_at,omitzero"`
+}
+
+type inheritedLog struct {
+	Generation Generation `json:"generation"`
+	// MinCount is the number of manifests that are known to have been stored.
+	MinCount uint64 `json:"min_count"`
+	// MergedPolicy names the last of its policies that the control state includes.
+	MergedPolicy string `json:"merged_policy,omitempty"`
+}
+
+func (h *head) isEmpty() bool { return h.Number == 0 && len(h.Inherited) == 0 }
+
+// ownsObject reports whether this cluster alone decides on the deletion of an object.
+func (h *head) ownsObject(id ObjectID) bool { return id.Generation == h.Generation || h.IsTakenOver }
+
+func (h *head) listGenerations() (generations []Generation) {
+	for _, log := range h.Inherited {
+		generations = append(generations, log.Generation)
+	}
+	return append(generations, h.Generation)
+}
+
+func (a *Archive) getCachedHead() control.Row[head] {
+	row, _ := a.heads.Get("")
+	return row
+}
+
+// AdvanceForRestore returns the head of a restored cluster, which inherits the generation that it wrote before.
+func AdvanceForRestore(entry control.Entry, _ time.Duration) (control.Entry, error) {
+	h, err := control.Codec[head]{Version: headSchema.Version}.Decode(entry.Value)
+	if h.Number > 0 {
+		h.Inherited = append(h.Inherited, inheritedLog{h.Generation, h.Number - 1, h.Policy})
+	}
+	entry.Value = headSchema.PutOp("", head{Inherited: h.Inherited}).Value
+	return entry, err
+}
+
+// MergeHeads is the control.MergeFunc of the head. A restored cluster never continues an earlier generation.
+func MergeHeads(current, surviving control.Entry, _ bool) ([]byte, error) {
+	if current.Exists() {
+		return current.Value, nil
+	}
+	restored, err := AdvanceForRestore(surviving, 0)
+	return restored.Value, err
+}
+
+// Start creates the cluster's generation if it has none.
+func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
+	row := a.getCachedHead()
+	if row.Value.Generation != 0 {
+		return nil
+	}
+	h := head{Generation: Generation(now.Time().Unix())<<32 | Generation(rand.Uint32()), Inherited: slices.Clone(row.Value.Inherited)}
+	if err := cmp.Or(a.probeBucket(ctx, h), a.inheritGenerations(ctx, &h, true)); err != nil {
+		return err
+	}
+	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", h).IfRevision(row.Revision))
+	if errors.Is(err, control.ErrConflict) {
+		return nil // Another node has started it.
+	}
+	return err
+}
+
+// inheritGenerations adds to h the generations in the bucket that its backup did not know. Unless isNew, it leaves out
+// those that are newer than h, which belong to drills.
+func (a *Archive) inheritGenerations(ctx context.Context, h *head, isNew bool) error {
+	for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.root, IsDelimited: true}) {
+		if err != nil {
+			return err
+		}
+		number, err := strconv.ParseUint(path.Base(entry.Key), 16, 64)
+		g := Generation(number)
+		if err == nil && strings.HasSuffix(entry.Key, "/") && !slices.Contains(h.listGenerations(), g) && (isNew || g < h.Generation) {
+			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g}), false
+		}
+	}
+	return nil
+}
+
+// modifyHead changes a head that exists, without a manifest.
+func (a *Archive) modifyHead(ctx context.Context, modify func(*head) error) error {
+	_, err := headSchema.Modify(ctx, a.config.Control, "", func(h *head, _ bool) error {
+		if h.Generation == 0 {
+			return ErrNoIndex
+		}
+		return modify(h)
+	})
+	return err
+}

@@ -1,0 +1,247 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/pebblemonitor"
+	"example.com/fieldcam/internal/store"
+)
+
+const (
+	indexVersion       = 1
+	indexDirectory     = "archive-index"
+	indexMemTableBytes = 2 << 20
+	indexCacheBytes    = 4<<20 + 2*indexMemTableBytes
+	indexMaxOpenFiles  = 128
+)
+
+// Totals counts the objects of the archive.
+type Totals struct {
+	Bytes, ObjectCount int64
+	// MissingObjectCount counts those that have lost frames.
+	MissingObjectCount int64
+}
+
+// indexState says which manifests the index includes.
+type indexState struct {
+	Version    int
+	Generation Generation
+	// Revision is that of the newest head whose manifests are all applied.
+	Revision control.Revision
+	Logs     map[Generation]logCursor
+	// AppliedCount counts the manifests of all logs, and GapCount the lost ones since the last comparison.
+	AppliedCount, GapCount uint64
+	Totals                 Totals
+}
+
+type logCursor struct {
+	Count  uint64
+	Policy string
+	// IsRead is set once the end of an inherited log has been reached.
+	IsRead bool
+}
+
+func (s *indexState) isCompleteFor(h head) bool {
+	return s.Revision != 0 && s.Generation == h.Generation && s.GapCount == 0
+}
+
+// index is a Pebble database that is derived from the manifests, so it is rebuilt after damage. Calls of prepare
+// and update must be serialized.
+type index struct {
+	fs     vfs.FS
+	store  *store.Store
+	logger *slog.Logger
+	state  atomic.Pointer[indexState]
+
+	mutex    sync.RWMutex // held for writing only to replace the fields below
+	database *pebble.DB
+	monitor  *pebblemonitor.Monitor
+	path     string
+}
+
+// getState returns the zero state while the database is closed. The result must not be modified.
+func (x *index) getState() *indexState { return cmp.Or(x.state.Load(), &indexState{}) }
+
+// prepare opens the database if it is closed or has failed, and empties it if it is damaged or of an earlier generation.
+// After a restore it may include a manifest that never reached the bucket.
+func (x *index) prepare(generation Generation, revision control.Revision) error {
+	var err error
+	if x.database != nil {
+		err = x.monitor.Err()
+	}
+	if x.database == nil || err != nil && !pebblemonitor.IsCorruption(err) {
+		err = x.openDatabase()
+	}
+	switch state := x.getState(); {
+	case err != nil && !pebblemonitor.IsCorruption(err):
+		return err
+	case err == nil && state.Version == indexVersion && state.Generation == generation:
+		return nil
+	case err == nil && state.Version == indexVersion && state.Revision > revision:
+		return ErrNoIndex // The caller's head is stale.
+	case err != nil || state.Version != 0:
+		x.close()
+		if err := cmp.Or(x.fs.RemoveAll(x.path), x.openDatabase()); err != nil {
+			return err
+		}
+	}
+	return x.update(func(t *transaction) { t.state.Version, t.state.Generation = indexVersion, generation })
+}
+
+// openDatabase uses the first working disk that has an index, or else the first working disk.
+func (x *index) openDatabase() (err error) {
+	x.close()
+	var paths []string
+	for _, disk := range x.store.Disks() {
+		if !disk.Failed {
+			paths = append(paths, x.fs.PathJoin(disk.Directory, indexDirectory))
+		}
+	}
+	if len(paths) == 0 {
+		return fmt.Errorf("open the archive index: every data directory has failed: %w", syscall.EIO)
+	}
+	x.mutex.Lock()
+	x.path = paths[max(0, slices.IndexFunc(paths, func(path string) bool {
+		_, err := x.fs.Stat(path)
+		return err == nil
+	}))]
+	x.monitor = pebblemonitor.New(x.logger.With("database", "archive index"))
+	x.database, err = x.monitor.OpenDatabase(x.fs, x.path,
+		&pebble.Options{CacheSize: indexCacheBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles})
+	x.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("open the archive index %q: %w", x.path, err)
+	}
+	return x.view(func(v *view) {
+		state, _ := getValue[indexState](v, encodeKey(prefixState))
+		x.state.Store(&state)
+	})
+}
+
+func (x *index) close() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.state.Store(nil); x.database != nil {
+		if err := x.database.Close(); err != nil {
+			x.logger.Warn("close the archive index", "error", err)
+		}
+	}
+	x.database = nil
+}
+
+// view reads one state of the index. It keeps its first error, after which its results are meaningless.
+type view struct {
+	reader pebble.Reader
+	err    error
+}
+
+func (v *view) recordError(err error) { v.err = cmp.Or(v.err, err) }
+
+// view calls read, which must neither block nor use the index otherwise.
+func (x *index) view(read func(*view)) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.database == nil {
+		return ErrNoIndex
+	}
+	v := view{reader: x.database.NewSnapshot()}
+	defer v.reader.Close()
+	if read(&v); v.err != nil {
+		x.monitor.ReportFailure(v.err)
+	}
+	return x.monitor.Err()
+}
+
+// scan yields the entries in [start, end), backward if isReversed. They are valid until the next one.
+func (v *view) scan(start, end []byte, isReversed bool) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		iterator, err := v.reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if v.recordError(err); err != nil {
+			return
+		}
+		first, next := iterator.First, iterator.Next
+		if isReversed {
+			first, next = iterator.Last, iterator.Prev
+		}
+		for isValid := first(); isValid && yield(iterator.Key(), iterator.Value()); {
+			isValid = next()
+		}
+		v.recordError(iterator.Close())
+	}
+}
+
+func parseValue[T any](v *view, data []byte) (value T) {
+	v.recordError(decoder.Unmarshal(data, &value))
+	return value
+}
+
+func getValue[T any](v *view, key []byte) (value T, exists bool) {
+	data, closer, err := v.reader.Get(key)
+	if err == nil {
+		defer closer.Close()
+		return parseValue[T](v, data), true
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		v.recordError(err)
+	}
+	return value, false
+}
+
+// transaction is an atomic change of the index, which reads its own writes.
+type transaction struct {
+	view
+	batch *pebble.Batch
+	state indexState
+}
+
+func (t *transaction) setValue(key []byte, value any) {
+	data, err := cbor.Marshal(value)
+	t.recordError(cmp.Or(err, t.batch.Set(key, data, nil)))
+}
+
+func (t *transaction) deleteKey(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
+
+func (x *index) update(change func(*transaction)) error {
+	if err := x.monitor.Err(); err != nil {
+		return err
+	}
+	batch := x.database.NewIndexedBatch()
+	defer batch.Close()
+	t := transaction{view{reader: batch}, batch, *x.getState()}
+	t.state.Logs = maps.Collect(maps.All(t.state.Logs))
+	change(&t)
+	if t.setValue(encodeKey(prefixState), t.state); t.err == nil {
+		t.err = batch.Commit(pebble.NoSync)
+	}
+	if t.err != nil {
+		x.monitor.ReportFailure(t.err)
+	} else {
+		x.state.Store(new(t.state))
+	}
+	return x.monitor.Err()
+}
+
+// viewComplete is view for a query that must not take an index that is being rebuilt for an empty archive.
+func (x *index) viewComplete(read func(*view)) error {
+	result := ErrNoIndex
+	err := x.view(func(v *view) {
+		if state, _ := getValue[indexState](v, encodeKey(prefixState)); state.Revision != 0 && state.GapCount == 0 {
+			read(v)
+			result = nil
+		}
+	})
+	return cmp.Or(err, result)
+}

@@ -1,0 +1,193 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"strconv"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// manifestsPerBatch is how many manifests a node that catches up fetches before it applies them.
+const manifestsPerBatch = 32
+
+// ErrNoIndex means that this node cannot tell what the archive holds.
+var ErrNoIndex = errors.New("this node's index of the archive is not complete")
+
+// A manifest is one atomic change of the archive. Its key is only ever written with the same bytes, so a late or
+// repeated PUT changes nothing.
+type manifest struct {
+	Generation Generation `cbor:"1,keyasint"`
+	Number     uint64     `cbor:"2,keyasint"`
+	// Objects are added, or replace the entries with their IDs, unless those have a tombstone.
+	Objects    []Object   `cbor:"3,keyasint,omitempty"`
+	Tombstones []ObjectID `cbor:"4,keyasint,omitempty"`
+	// Policy is the key of the generation's new policy.
+	Policy string `cbor:"5,keyasint,omitempty"`
+}
+
+// appendManifest commits m, with any change that prepare makes to the head and on the conditions that it returns. It
+// calls prepare again after a conflict. When it succeeds, m is in the bucket and in the index.
+func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(*head) ([]control.Op, error)) error {
+	for {
+		row, err := a.syncLog(ctx, false)
+		if err != nil {
+			return err
+		}
+		h := row.Value
+		conditions, err := prepare(&h)
+		if err != nil {
+			return err
+		}
+		if err := a.markBucket(ctx, h); err != nil {
+			return err
+		}
+		h.Number++
+		m.Generation, m.Number = h.Generation, h.Number
+		if h.Manifest, err = a.cipher.encodeDocument(m); err != nil {
+			return err
+		}
+		if _, err = a.config.Control.Commit(ctx, append(conditions, headSchema.PutOp("", h).IfRevision(row.Revision))...); err == nil {
+			_, err = a.syncLog(ctx, false)
+		}
+		if !errors.Is(err, control.ErrConflict) {
+			return err
+		}
+	}
+}
+
+// markBucket binds a generation to the bucket before its first manifest. Until then, the setting may change.
+func (a *Archive) markBucket(ctx context.Context, h head) error {
+	if h.Number > 0 {
+		return nil
+	}
+	if err := a.probeBucket(ctx, h); err != nil {
+		return err
+	}
+	return a.config.Bucket.Put(ctx, a.formatMarkerKey(h.Generation), bytes.NewReader(nil))
+}
+
+// syncLog returns the present head, after making sure that the bucket and the index have all of its manifests. With
+// pollsInherited, the index also gets what the clusters of inherited generations have stored since.
+func (a *Archive) syncLog(ctx context.Context, pollsInherited bool) (control.Row[head], error) {
+	row, err := headSchema.Read(ctx, a.config.Control, "")
+	if err != nil {
+		return row, err
+	} else if row.Value.Generation == 0 {
+		return row, ErrNoIndex
+	}
+	if err := a.storeManifest(ctx, row.Value); err != nil {
+		return row, err
+	}
+	return row, a.updateIndex(ctx, row, pollsInherited)
+}
+
+func (a *Archive) storeManifest(ctx context.Context, h head) error {
+	if h.Number == 0 {
+		return nil
+	}
+	key := a.formatManifestKey(h.Generation, h.Number)
+	_, err := a.config.Bucket.Stat(ctx, key)
+	if isAbsent, err := a.classifyLoss(ctx, h, err); !isAbsent {
+		return err
+	}
+	return a.config.Bucket.Put(ctx, key, bytes.NewReader(h.Manifest))
+}
+
+// updateIndex applies the manifests up to row.
+func (a *Archive) updateIndex(ctx context.Context, row control.Row[head], pollsInherited bool) error {
+	if err := a.indexWriter.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.indexWriter.Release(1)
+	h := row.Value
+	if err := a.index.prepare(h.Generation, row.Revision); err != nil {
+		return err
+	}
+	for _, log := range h.Inherited {
+		if pollsInherited || !a.index.getState().Logs[log.Generation].IsRead {
+			if err := a.readInheritedLog(ctx, h, log); err != nil {
+				return err
+			}
+		}
+	}
+	if err := a.readLog(ctx, h, h.Generation, h.Number); err != nil || a.index.getState().Revision >= row.Revision {
+		return err
+	}
+	return a.index.update(func(t *transaction) { t.state.Revision = row.Revision })
+}
+
+// readInheritedLog applies a log whose end no head states. A listing shows manifests beyond a lost one, and requests by
+// number find those that a stale listing omits.
+func (a *Archive) readInheritedLog(ctx context.Context, h head, log inheritedLog) error {
+	g := log.Generation
+	count := max(log.MinCount, a.index.getState().Logs[g].Count)
+	for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(g, "manifests"), StartAfter: a.formatManifestKey(g, count)}) {
+		if err != nil {
+			return err
+		}
+		if number, _ := strconv.ParseUint(path.Base(entry.Key), 10, 64); entry.Key == a.formatManifestKey(g, number) {
+			count = max(count, number)
+		}
+	}
+	for ; ; count++ {
+		_, err := a.config.Bucket.Stat(ctx, a.formatManifestKey(g, count+1))
+		if isEnd, err := a.classifyLoss(ctx, h, err); err != nil {
+			return err
+		} else if isEnd {
+			break
+		}
+	}
+	if err := a.readLog(ctx, h, g, count); err != nil {
+		return err
+	}
+	return a.index.update(func(t *transaction) {
+		cursor := t.state.Logs[g]
+		cursor.IsRead = true
+		t.state.Logs[g] = cursor
+	})
+}
+
+// readLog applies the manifests of g up to number count. It skips a lost one, and records the gap.
+func (a *Archive) readLog(ctx context.Context, h head, g Generation, count uint64) error {
+	for applied := a.index.getState().Logs[g].Count; applied < count; applied += manifestsPerBatch {
+		manifests := make([]*manifest, min(count-applied, manifestsPerBatch))
+		err := runConcurrently(ctx, len(manifests), func(ctx context.Context, i int) (err error) {
+			manifests[i], err = a.fetchManifest(ctx, h, g, applied+1+uint64(i))
+			return err
+		})
+		if err == nil {
+			err = a.index.update(func(t *transaction) {
+				for _, m := range manifests {
+					t.applyManifest(g, m)
+				}
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchManifest returns nil for a manifest that is missing or damaged.
+func (a *Archive) fetchManifest(ctx context.Context, h head, g Generation, number uint64) (_ *manifest, err error) {
+	key, data, m := a.formatManifestKey(g, number), h.Manifest, &manifest{}
+	if g != h.Generation || number != h.Number {
+		data, err = a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
+	}
+	if err == nil {
+		if err = a.cipher.parseDocument(data, m); err == nil && m.Generation == g && m.Number == number {
+			return m, nil
+		}
+	}
+	if _, err := a.classifyLoss(ctx, h, err); err != nil {
+		return nil, fmt.Errorf("read manifest %q: %w", key, err)
+	}
+	a.config.Logger.Error("archive manifest is lost; a comparison will recover its objects", "key", key, "error", err)
+	return nil, nil
+}

@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+// SavePolicy writes the control entries on which expiry depends to the bucket, unless they are unchanged. A cluster
+// that is restored from an older backup gets them from MergePolicies.
+func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error {
+	encoded, err := cbor.Marshal(entries)
+	digest, h := sha256.Sum256(encoded), a.getCachedHead().Value
+	if err != nil || h.Generation == 0 || h.isEmpty() || bytes.Equal(h.PolicyDigest, digest[:]) {
+		return err
+	}
+	if encoded, err = a.cipher.encodeDocument(cbor.RawMessage(encoded)); err != nil {
+		return err
+	}
+	key, previousKey := a.formatPrefix(h.Generation, "policies")+rand.Text(), ""
+	if err := a.config.Bucket.Put(ctx, key, bytes.NewReader(encoded)); err != nil {
+		return err
+	}
+	if err := a.appendManifest(ctx, &manifest{Policy: key}, func(h *head) ([]control.Op, error) {
+		previousKey, h.Policy, h.PolicyDigest = h.Policy, key, digest[:]
+		return nil, nil
+	}); err != nil || previousKey == "" {
+		return err
+	}
+	return a.config.Bucket.Delete(ctx, previousKey)
+}
+
+// MergePolicies follows the inherited logs, and calls merge with each of their policies that the control state does
+// not include yet. With takesOver, it then makes their objects this cluster's own: their clusters must be gone.
+func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge func(context.Context, []control.Entry) error) error {
+	row, err := a.syncLog(ctx, true)
+	if err != nil {
+		return err
+	} else if !a.index.getState().isCompleteFor(row.Value) {
+		return ErrNoIndex
+	}
+	merged := slices.Clone(row.Value.Inherited)
+	for i, log := range merged {
+		key := a.index.getState().Logs[log.Generation].Policy
+		if key == "" || key == log.MergedPolicy {
+			continue
+		}
+		var entries []control.Entry
+		data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
+		if err == nil {
+			err = a.cipher.parseDocument(data, &entries)
+		}
+		if err == nil {
+			err = merge(ctx, entries)
+		}
+		if err != nil {
+			return fmt.Errorf("merge the holds and retention rules in %q: %w", key, err)
+		}
+		merged[i].MergedPolicy = key
+	}
+	if !takesOver && slices.Equal(merged, row.Value.Inherited) {
+		return nil
+	}
+	return a.modifyHead(ctx, func(h *head) error {
+		if !slices.Equal(h.listGenerations(), row.Value.listGenerations()) {
+			return control.ErrConflict
+		}
+		h.Inherited, h.IsTakenOver = merged, h.IsTakenOver || takesOver
+		return nil
+	})
+}

@@ -1,0 +1,118 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// PositionQuery selects archived fixes.
+type PositionQuery struct {
+	Times media.TimeRange
+	// Searched are frames whose fixes the caller already has. An object that adds nothing to them is not read.
+	Searched store.Inventory
+}
+
+// listCandidates returns the selected objects of camera that may add fixes to query.
+func (a *Archive) listCandidates(camera media.CameraID, query PositionQuery, isSelected func(*Object) bool) (objects []*Object, err error) {
+	isOutside := func(span store.Span) bool { return !span.Time.Overlaps(query.Times) }
+	err = a.index.viewComplete(func(v *view) {
+		for object := range v.scanByTime(prefixObject, camera, query.Times) {
+			// The time of a position may be outside the bounds of a cut span, so spans are selected before they are cut.
+			spans := slices.DeleteFunc(slices.Clone(object.Spans.Overlapping(media.SeriesMain.Sequences())), isOutside)
+			if object.FixTimes.Overlaps(query.Times) && len(spans.Remove(query.Searched[camera]...)) > 0 && isSelected(object) {
+				objects = append(objects, object)
+			}
+		}
+	})
+	return objects, err
+}
+
+func (a *Archive) readFixes(ctx context.Context, object *Object, times media.TimeRange, expiry store.Expiry) (fixes []store.Fix, err error) {
+	if object.isExpired(expiry) {
+		return nil, nil
+	}
+	err = a.readObject(ctx, object, func(pack *store.Pack) error {
+		fixes = pack.ListFixes(times, object.addEstimates(expiry))
+		return nil
+	})
+	return fixes, err
+}
+
+// ListFixes returns distinct fixes of camera that expiry does not cover, in no particular order. It stops once it has limit.
+func (a *Archive) ListFixes(ctx context.Context, camera media.CameraID, query PositionQuery, expiry store.Expiry, limit int) ([]store.Fix, error) {
+	objects, err := a.listCandidates(camera, query, func(*Object) bool { return true })
+	distinct := map[store.Fix]bool{}
+	for batch := range slices.Chunk(objects, maxConcurrentRequests) {
+		if err != nil || len(distinct) >= limit {
+			break
+		}
+		fixes := make([][]store.Fix, len(batch))
+		err = runConcurrently(ctx, len(batch), func(ctx context.Context, i int) (err error) {
+			fixes[i], err = a.readFixes(ctx, batch[i], query.Times, expiry)
+			return err
+		})
+		for _, fix := range slices.Concat(fixes...) {
+			distinct[fix] = true
+		}
+	}
+	return slices.Collect(maps.Keys(distinct)), err
+}
+
+// FindCameras is store.Store.FindCameras for the fixes that policy does not cover.
+func (a *Archive) FindCameras(ctx context.Context, area store.Area, query PositionQuery, policy store.Policy) (store.Sightings, error) {
+	var cameras []media.CameraID
+	if err := a.index.viewComplete(func(v *view) { cameras = slices.Collect(maps.Keys(v.listCameras())) }); err != nil {
+		return nil, err
+	}
+	found, merged := make([]store.Sightings, len(cameras)), store.Sightings{}
+	err := runConcurrently(ctx, len(cameras), func(ctx context.Context, i int) (err error) {
+		found[i], err = a.findSighting(ctx, cameras[i], area, query, policy)
+		return err
+	})
+	for _, sightings := range found {
+		maps.Copy(merged, sightings)
+	}
+	return merged, err
+}
+
+// findSighting reads only the objects that may have an earlier, a later or a closer fix than those already found.
+func (a *Archive) findSighting(
+	ctx context.Context, camera media.CameraID, area store.Area, query PositionQuery, policy store.Policy,
+) (store.Sightings, error) {
+	// Each of the three costs of an object is a lower bound of that of its fixes.
+	costs, sightings := map[*Object][3]float64{}, store.Sightings{}
+	objects, err := a.listCandidates(camera, query, func(object *Object) bool {
+		distance, mayBeInside := object.BoundDistance(area)
+		if mayBeInside {
+			costs[object] = [3]float64{float64(object.FixTimes.Start), float64(1 - object.FixTimes.End), distance}
+		}
+		return mayBeInside
+	})
+	if err != nil || len(objects) == 0 {
+		return nil, err
+	}
+	expiry := policy(camera)
+	for goal := range 3 {
+		slices.SortFunc(objects, func(a, b *Object) int { return cmp.Compare(costs[a][goal], costs[b][goal]) })
+		for ; len(objects) > 0; objects = objects[1:] {
+			best, isFound := sightings[camera]
+			bestCosts := [3]float64{float64(best.First.Time), float64(-best.Last.Time), area.MeasureDistance(best.Closest.Position)}
+			if isFound && costs[objects[0]][goal] >= bestCosts[goal] {
+				break
+			}
+			fixes, err := a.readFixes(ctx, objects[0], query.Times, expiry)
+			if err != nil {
+				return nil, err
+			}
+			for _, fix := range fixes {
+				sightings.Add(area, fix)
+			}
+		}
+	}
+	return sightings, nil
+}

@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	maxIndexWait      = 500 * time.Millisecond
+	indexPollInterval = 2 * time.Millisecond
+)
+
+// WaitForIndex returns nil once the index includes the head with the given revision. A query that
+// follows then has every frame that a node had evicted when it knew no newer head.
+func (a *Archive) WaitForIndex(ctx context.Context, revision control.Revision) error {
+	for start := time.Now(); ; {
+		if a.index.getState().Revision >= revision {
+			return nil
+		}
+		if time.Since(start) > maxIndexWait || wait.Sleep(ctx, indexPollInterval) != nil {
+			return ErrNoIndex
+		}
+	}
+}
+
+// Summary describes what the archive holds of one camera around a time range.
+type Summary struct {
+	// Camera has the frames as UnreadableSpans if this node does not reach the bucket.
+	Camera store.CameraSummary
+	Lost   store.SpanSet
+}
+
+// SummarizeCamera returns at least the spans within times and their neighbors, without the frames that expiry covers.
+func (a *Archive) SummarizeCamera(ctx context.Context, camera media.CameraID, times media.TimeRange, expiry store.Expiry) (summary Summary, err error) {
+	times.Start = min(times.Start, times.Start.Add(-store.MaxGOPDuration)) // the sum overflows for an open start
+	var expired store.SpanSet
+	var partlyExpired []*Object
+	err = a.index.viewComplete(func(v *view) {
+		summary.Camera = store.CameraSummary{Spans: v.listSpansNear(camera, times), ExpiredBefore: v.getCamera(camera).ExpiredBefore}
+		described := times
+		for _, span := range summary.Camera.Spans {
+			described = media.TimeRange{Start: min(described.Start, span.Time.End-1), End: max(described.End, span.Time.Start+1)}
+		}
+		for object := range v.scanByTime(prefixException, camera, described) {
+			summary.Camera.Estimates = append(summary.Camera.Estimates, object.Estimates...)
+			summary.Lost = summary.Lost.Add(slices.DeleteFunc(object.Lost, object.addEstimates(expiry).Covers)...)
+		}
+		if expiry.Before <= max(times.Start, 0) {
+			return
+		}
+		for object := range v.scanByTime(prefixObject, camera, media.TimeRange{Start: times.Start, End: min(times.End, expiry.Before)}) {
+			if object.isExpired(expiry) {
+				expired = expired.Add(object.Spans...)
+			} else if slices.ContainsFunc(object.Spans, object.addEstimates(expiry).MayCoverPart) {
+				partlyExpired = append(partlyExpired, object)
+			}
+		}
+	})
+	isReadable := *a.probeErr.Load() == nil
+	if isReadable && len(partlyExpired) > 0 {
+		extents, err := a.listExpiredExtents(ctx, partlyExpired, expiry)
+		expired, isReadable = expired.Add(extents...), err == nil
+	}
+	for _, span := range expired {
+		summary.Camera.Spans, summary.Camera.ExpiredBefore = summary.Camera.Spans.Remove(span), max(summary.Camera.ExpiredBefore, span.Time.End)
+	}
+	if !isReadable {
+		summary.Camera.Spans, summary.Camera.UnreadableSpans = nil, summary.Camera.Spans
+	}
+	return summary, err
+}
+
+func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, expiry store.Expiry) ([]store.Span, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	extents := make([][]store.Span, len(objects))
+	err := runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error {
+		expiry := objects[i].addEstimates(expiry)
+		return a.readObject(ctx, objects[i], func(pack *store.Pack) error {
+			extents[i] = slices.DeleteFunc(pack.ListExtents(), func(span store.Span) bool { return !expiry.Covers(span) })
+			return nil
+		})
+	})
+	return slices.Concat(extents...), err
+}
+
+// Inventory lists archived frames. Its spans are merged across short pauses, so their times are only estimates.
+type Inventory struct {
+	Spans store.Inventory
+	// ExpiredBefore has every camera of the archive.
+	ExpiredBefore map[media.CameraID]media.Timestamp
+}
+
+// ListInventory returns the archived spans that overlap selection. It sends no request.
+func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) (Inventory, error) {
+	inventory := Inventory{store.Inventory{}, map[media.CameraID]media.Timestamp{}}
+	return inventory, a.index.viewComplete(func(v *view) {
+		for camera, record := range v.listCameras() {
+			inventory.ExpiredBefore[camera] = record.ExpiredBefore
+			for _, sequences := range selection[camera] {
+				inventory.Spans[camera] = inventory.Spans[camera].Add(v.listUnion(camera, sequences)...)
+			}
+		}
+	})
+}
+
+// FindSeekPoint is store.Store.FindSeekPoint for the archive.
+func (a *Archive) FindSeekPoint(
+	ctx context.Context, camera media.CameraID, sequences media.SequenceRange, target media.Timestamp,
+) (point store.SeekPoint, err error) {
+	type candidate struct {
+		*Object
+		sequences media.SequenceRange
+	}
+	var candidates []candidate
+	err = a.index.viewComplete(func(v *view) {
+		for object := range v.scanByTime(prefixObject, camera, media.TimeRange{Start: target.Add(-store.MaxGOPDuration), End: target + 1}) {
+			for _, span := range object.Spans.Overlapping(sequences) {
+				if span.Time.Start <= target {
+					candidates = append(candidates, candidate{object, span.Sequences})
+				}
+			}
+		}
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.sequences.End, a.sequences.End) })
+	hasEnded := false
+	for _, c := range candidates {
+		remaining := media.SequenceRange{Start: max(c.sequences.Start, sequences.Start), End: min(c.sequences.End, sequences.End)}
+		if err == nil && !hasEnded && remaining.Len() > 0 {
+			err = a.readObject(ctx, c.Object, func(pack *store.Pack) error {
+				hasEnded, sequences.End = pack.MoveSeekPoint(&point, remaining, target), remaining.Start
+				return nil
+			})
+		}
+	}
+	return point, err
+}
+
+// ReadFrames is store.Store.ReadFrames for the archive.
+func (a *Archive) ReadFrames(ctx context.Context, camera media.CameraID, sequences media.SequenceRange, visit func(media.Frame) error) error {
+	var visitErr error
+	deliver := func(frame media.Frame) error {
+		if frame.Sequence == sequences.Start && sequences.Len() > 0 && visitErr == nil {
+			sequences.Start++
+			visitErr = visit(frame)
+		}
+		return visitErr
+	}
+	for sequences.Len() > 0 && visitErr == nil {
+		next := sequences.Start
+		var objects []Object
+		err := a.index.viewComplete(func(v *view) { objects = v.listObjects(camera, next.ToRange()) })
+		for i := 0; i < len(objects) && sequences.Start == next; i++ {
+			for event, rest, err := media.ParseFrame(objects[i].Events); err == nil && deliver(event) == nil; {
+				event, rest, err = media.ParseFrame(rest)
+			}
+			if span, _ := objects[i].Spans.Find(next); sequences.Start == next {
+				err = a.readObject(ctx, &objects[i], func(pack *store.Pack) error {
+					return pack.ReadFrames(media.SequenceRange{Start: next, End: min(sequences.End, span.Sequences.End)}, deliver)
+				})
+			}
+		}
+		if sequences.Start == next {
+			return fmt.Errorf("read sequence %d of camera %d from the archive: %w", next, camera, cmp.Or(err, store.ErrNotStored))
+		}
+	}
+	return visitErr
+}

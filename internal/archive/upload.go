@@ -1,0 +1,199 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// See journal/archive.md.
+const (
+	// maxConcurrentUploads bounds the memory, since each upload holds one part. Up to maxConcurrentDisks share them.
+	maxConcurrentUploads = 16
+	maxConcurrentDisks   = 4
+	objectsPerManifest   = 64
+)
+
+var errEmptyObject = errors.New("the frames of the object are no longer stored")
+
+// Uploader archives frames of the local store. One goroutine uses it.
+type Uploader struct {
+	Archive  *Archive
+	ReadBack ReadBackFunc
+	// ObjectDuration is the usual length of an object.
+	ObjectDuration time.Duration
+
+	mutex   sync.Mutex
+	pending map[media.CameraID]media.SequenceSet
+	// written are the objects that await their manifest.
+	written []Object
+}
+
+// SetPending replaces the frames that are to be uploaded with those of frames that are not archived.
+func (u *Uploader) SetPending(frames store.Inventory) error {
+	pending := map[media.CameraID]media.SequenceSet{}
+	for camera, spans := range frames {
+		if len(spans) > 0 {
+			pending[camera] = spans.ListSequences()
+		}
+	}
+	archived, err := u.Archive.ListInventory(pending)
+	if err != nil {
+		return err
+	}
+	u.pending = pending
+	for camera, spans := range archived.Spans {
+		u.removePending(camera, spans.ListSequences())
+	}
+	for _, object := range u.written {
+		u.removePending(object.ID.Camera, object.Spans.ListSequences())
+	}
+	if len(u.pending) > 0 {
+		u.Archive.config.Store.CloseSegments()
+	}
+	return nil
+}
+
+func (u *Uploader) removePending(camera media.CameraID, removed media.SequenceSet) {
+	remaining := u.pending[camera]
+	for _, sequences := range removed {
+		remaining.Remove(sequences)
+	}
+	if u.pending[camera] = remaining; len(remaining) == 0 {
+		delete(u.pending, camera)
+	}
+}
+
+// UploadNewest archives the newest pending frames of every camera, one object for each, and reports whether there
+// were any. What fails stays pending.
+func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err error) {
+	if err := *u.Archive.probeErr.Load(); err != nil {
+		return false, err
+	}
+	// Nothing more is written while manifests fail, since the objects would stay unknown.
+	if err := u.publishWritten(ctx, 1); err != nil {
+		return false, err
+	}
+	plansByDisk, planErr := u.Archive.config.Store.PlanPacks(u.pending, u.ObjectDuration+u.ObjectDuration/5)
+	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks)
+	var group errgroup.Group
+	group.SetLimit(diskCount)
+	for _, plans := range interleaveGroups(plansByDisk, maxConcurrentUploads/diskCount) {
+		if err = cmp.Or(*u.Archive.probeErr.Load(), ctx.Err()); err == nil {
+			err = u.publishWritten(ctx, objectsPerManifest)
+		}
+		if err != nil {
+			break
+		}
+		group.Go(func() error { return u.uploadGroup(ctx, plans) })
+	}
+	uploadErr := group.Wait()
+	if err == nil {
+		err = u.publishWritten(ctx, 1)
+	}
+	return len(plansByDisk) > 0, cmp.Or(err, uploadErr, planErr)
+}
+
+// interleaveGroups divides the plans of each disk into groups of adjacent cameras, and takes the disks in turn.
+func interleaveGroups(plansByDisk [][]store.PackPlan, size int) (groups [][]store.PackPlan) {
+	for start, previousCount := 0, -1; len(groups) > previousCount; start += size {
+		previousCount = len(groups)
+		for _, plans := range plansByDisk {
+			if start < len(plans) {
+				groups = append(groups, plans[start:min(start+size, len(plans))])
+			}
+		}
+	}
+	return groups
+}
+
+// publishWritten publishes the written objects if there are at least minCount.
+func (u *Uploader) publishWritten(ctx context.Context, minCount int) error {
+	u.mutex.Lock()
+	objects := slices.Clone(u.written)
+	u.mutex.Unlock()
+	if len(objects) < minCount {
+		return nil
+	}
+	err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
+	if err == nil || errors.Is(err, errReadBackFailed) {
+		u.mutex.Lock()
+		defer u.mutex.Unlock()
+		u.written = u.written[len(objects):]
+	}
+	return err
+}
+
+func (u *Uploader) uploadGroup(ctx context.Context, plans []store.PackPlan) error {
+	objects, err := u.Archive.writeObjects(ctx, plans)
+	if err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, plan := range plans {
+		u.removePending(plan.Camera, plan.Sequences)
+	}
+	u.written = append(u.written, objects...)
+	return nil
+}
+
+// countingReader adds the bytes that pass through it to size.
+type countingReader struct {
+	io.Reader
+	size *int64
+}
+
+func (r countingReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	*r.size += int64(count)
+	return count, err
+}
+
+// writeObjects streams one object for each of plans, which are of one disk, under new names.
+func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan) ([]Object, error) {
+	generation := a.index.getState().Generation
+	if generation == 0 {
+		return nil, ErrNoIndex
+	}
+	objects, writers, pipes := make([]Object, len(plans)), make([]*store.PackWriter, len(plans)), make([]*io.PipeWriter, len(plans))
+	var uploads errgroup.Group
+	for i, plan := range plans {
+		object := &objects[i]
+		object.ID = ObjectID{Generation: generation, Camera: plan.Camera, End: plan.End, Random: rand.Uint64()}
+		plaintext, pipe := io.Pipe()
+		writers[i], pipes[i] = &store.PackWriter{PackPlan: plan, ID: object.ID.Random, Output: pipe}, pipe
+		uploads.Go(func() error {
+			encrypted, err := age.EncryptReader(plaintext, a.cipher.recipient)
+			if err == nil {
+				err = a.config.Bucket.Put(ctx, a.formatObjectKey(object.ID), countingReader{encrypted, &object.Size})
+			}
+			if plaintext.CloseWithError(err); errors.Is(err, errEmptyObject) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := store.WritePacks(ctx, writers)
+	for i, pipe := range pipes {
+		if objects[i].PackSummary = writers[i].Summary; len(objects[i].Spans) == 0 {
+			pipe.CloseWithError(errEmptyObject)
+		}
+		pipe.CloseWithError(err)
+	}
+	if err := cmp.Or(err, uploads.Wait()); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(objects, func(object Object) bool { return len(object.Spans) == 0 }), nil
+}
