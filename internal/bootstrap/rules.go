@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/auth"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
@@ -21,16 +22,19 @@ type restoreRule struct {
 // rule may revive a credential, reissue an ID or shorten the life of footage.
 var restoreRules = map[string]restoreRule{
 	"api/key-claims/":      {merge: control.KeepLaterChange},
+	"archive/head":         {advance: archive.AdvanceForRestore, merge: archive.MergeHeads},
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},
 	"auth/tokens/":         {merge: control.KeepLaterChange},
 	"auth/users/":          {merge: auth.MergeUsers},
+	"backup/latest":        {merge: control.KeepLaterChange},
 	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
 	"fleet/cameras/":       {merge: fleet.MergeCameras},
 	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving},
 	"recording/clock":      {merge: control.KeepLaterChange},
 	"recording/holds/":     {merge: control.KeepLaterChange},
+	"recording/last-hold":  {merge: control.KeepLaterChange},
 	"recording/retention/": {merge: control.KeepLaterChange},
 }
 

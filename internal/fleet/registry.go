@@ -35,7 +35,10 @@ type Camera struct {
 	sortKey, storedNameKey string
 }
 
-var cameraSchema = control.Schema[Camera]{Prefix: "fleet/cameras/", Version: 1}
+// CameraKeyPrefix precedes the ID in the control key of each camera.
+const CameraKeyPrefix = "fleet/cameras/"
+
+var cameraSchema = control.Schema[Camera]{Prefix: CameraKeyPrefix, Version: 1}
 
 func formatRowName(id media.CameraID) string { return strconv.FormatUint(uint64(id), 10) }
 

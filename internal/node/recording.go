@@ -47,7 +47,12 @@ func (n *node) buildRecording() (err error) {
 		Logger:          n.logger,
 	})
 	n.addCleanup(n.fleet.Close)
+	archive, err := n.buildArchive()
+	if err != nil {
+		return err
+	}
 	n.recording, err = recording.New(recording.Config{
+		Archive:              archive,
 		Store:                n.store,
 		Mesh:                 n.mesh,
 		Control:              n.cluster.Store(),

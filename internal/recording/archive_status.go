@@ -1,6 +1,15 @@
 package recording
 
-import "example.com/fieldcam/internal/media"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+)
 
 // ArchiveStatus is the state of the cluster's archive.
 type ArchiveStatus struct {
@@ -30,4 +39,68 @@ type ArchiveNodeStatus struct {
 	// Error says why the node cannot use the bucket or its index, and UploadError why its last upload failed.
 	Error       string `json:"error,omitempty"`
 	UploadError string `json:"upload_error,omitempty"`
+}
+
+// archiveReport is what a node tells the others about its use of the archive.
+type archiveReport struct {
+	archive.Status
+	// IsSupported is false for a release without the archive.
+	IsSupported, IsConfigured, IsStalled bool
+	Revision                             control.Revision
+	UploadError                          string
+}
+
+func (s *Service) buildArchiveReport() archiveReport {
+	report := archiveReport{IsSupported: true, IsConfigured: s.archive != nil, Revision: s.getArchiveRevision()}
+	if s.archive != nil {
+		report.Status = s.archive.GetStatus()
+	}
+	if upload := s.upload.Load(); upload != nil {
+		if report.IsStalled = time.Since(upload.since) > 2*s.config.Archive.ObjectDuration; upload.err != nil {
+			report.UploadError = upload.err.Error()
+		}
+	}
+	return report
+}
+
+// findArchiveMaintainer returns the lowest node that can use the archive, or 0.
+func (v *clusterView) findArchiveMaintainer() mesh.NodeID {
+	for _, node := range slices.Sorted(maps.Keys(v.archiveReports)) {
+		if report := v.archiveReports[node]; report.HasIndex && report.Error == "" {
+			return node
+		}
+	}
+	return 0
+}
+
+// buildArchiveStatus returns nil for a cluster without an archive.
+func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy, now media.Timestamp) *ArchiveStatus {
+	var nodes []ArchiveNodeStatus
+	var best archiveReport
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[node]
+		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled, report.Error, report.UploadError})
+		if computeRank(report.HasIndex, report.IsReadable, report.IsConfigured, report.Revision > best.Revision) >
+			computeRank(best.HasIndex, best.IsReadable, best.IsConfigured, false) {
+			best = report
+		}
+	}
+	if !best.IsConfigured && best.Revision == 0 {
+		return nil
+	}
+	status := &ArchiveStatus{
+		Bytes: best.Bytes, ObjectCount: best.ObjectCount, PendingBytes: result.unarchivedBytes, MissingObjectCount: best.MissingObjectCount,
+		KeyInBackup: best.KeyInBackup, AwaitsTakeOver: best.AwaitsTakeOver, ComparedAt: best.ComparedAt, Nodes: nodes,
+	}
+	if result.unarchivedBytes > 0 {
+		status.LagSeconds = max(now.Sub(result.oldestUnarchived).Seconds(), 0)
+	}
+	return status
+}
+
+// freesDisks reports whether eviction keeps the disks from filling.
+func (a *ArchiveStatus) freesDisks() bool {
+	return a != nil && a.KeyInBackup && !slices.ContainsFunc(a.Nodes, func(node ArchiveNodeStatus) bool {
+		return !node.Configured || node.Stalled || node.Error != ""
+	})
 }

@@ -85,7 +85,7 @@ func BenchmarkCompareInventories(b *testing.B) {
 			}
 			for b.Loop() {
 				keepAll := func(media.CameraID) store.Expiry { return store.Expiry{} }
-				require.Zero(b, compareInventories(nodes, 1, catalog{}, keepAll, new(Service).removeDeleted).underReplicatedBytes)
+				require.Zero(b, compareInventories(nodes, archiveState{}, 1, catalog{}, keepAll, new(Service).removeDeleted).underReplicatedBytes)
 			}
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
@@ -42,6 +43,8 @@ type testCluster struct {
 type testNode struct {
 	*Service
 	storeConfig store.Config
+	// bucket is nil for a node without the archive setting.
+	bucket bucket.Bucket
 	// stop is nil while the node is down.
 	stop func()
 }
@@ -76,6 +79,8 @@ func (c *testCluster) startNode(index int) {
 	local, err := store.Open(node.storeConfig)
 	require.NoError(c.t, err)
 	config.Store, config.Mesh, config.Control = local, c.meshes.Meshes[index], c.control
+	var closeArchive func()
+	config.Archive, closeArchive = node.configureArchive(config)
 	service, err := New(config)
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -85,6 +90,7 @@ func (c *testCluster) startNode(index int) {
 	node.Service, node.stop = service, sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
+		closeArchive()
 		require.NoError(c.t, local.Close())
 	})
 	c.t.Cleanup(node.stop)

@@ -20,11 +20,23 @@ const (
 	partitionPollInterval = 100 * time.Millisecond
 )
 
+// coverageQuery selects a coverage. Times and HidesExpired concern only the archive, whose footage is too much to list
+// and whose objects outlast their expired parts.
+type coverageQuery struct {
+	Camera       media.CameraID
+	Times        media.TimeRange
+	HidesExpired bool
+}
+
 // coverage is what the cluster holds of one camera at one moment.
 type coverage struct {
 	camera media.CameraID
 	byNode map[mesh.NodeID]store.SpanSet
-	// readable is the union of byNode.
+	// archived has the frames that archiveReader can read from the archive: at least those that query selects.
+	archived      store.SpanSet
+	archiveReader mesh.NodeID
+	query         coverageQuery
+	// readable is the union of byNode and archived.
 	readable store.SpanSet
 	// missing holds frames that are known to have been stored and cannot be read now.
 	missing   store.SpanSet
@@ -53,9 +65,10 @@ func isAnswerComplete(nodeCount, answerCount, caughtUpCount int) bool {
 	return answerCount > 0 && (answerCount == nodeCount || caughtUpCount == nodeCount-1)
 }
 
-// fetchCoverage asks every node for its frames of camera.
-func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
-	c := &coverage{camera: camera, byNode: map[mesh.NodeID]store.SpanSet{}}
+// fetchCoverage asks every node for its frames of a camera, and then the archive.
+func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*coverage, error) {
+	camera := query.Camera
+	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}}
 	c.registration, _ = s.config.FindCamera(camera)
 	for _, hold := range s.holds.listByCamera(camera) {
 		c.held = append(c.held, hold.intactTimes())
@@ -65,7 +78,7 @@ func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*co
 	c.deletedBefore = view.catalog.ExpiredBefore[camera]
 	nodes := listNodeIDs(s.listStorageNodes())
 	responses := s.endpoints.summary.callNodes(ctx, nodes, camera)
-	caughtUpCount, hasUnreadableDisk := 0, false
+	caughtUpCount, hasUnreadableDisk, archiveRevision := 0, false, s.getArchiveRevision()
 	for node, response := range responses {
 		c.byNode[node] = response.Summary.Spans
 		c.readable = c.readable.Add(response.Summary.Spans...)
@@ -73,14 +86,10 @@ func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*co
 		c.estimates = append(c.estimates, response.Summary.Estimates...)
 		hasUnreadableDisk = hasUnreadableDisk || response.HasUnreadableDisk
 		c.deletedBefore = max(c.deletedBefore, response.Summary.ExpiredBefore)
+		archiveRevision = max(archiveRevision, response.ArchiveRevision)
 		if response.IsCaughtUp {
 			caughtUpCount++
 		}
-	}
-	c.missing = c.missing.Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(c.readable...)
-	if len(c.missing) > 0 {
-		deleted := store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(camera).Inherited}
-		c.missing = s.removeDeleted(camera, c.missing, deleted, view.catalog.ObservedAt)
 	}
 	requiredCount := countRequiredNodes(view, nodes, responses)
 	c.isComplete = isAnswerComplete(requiredCount, len(responses), caughtUpCount)
@@ -90,19 +99,26 @@ func (s *Service) fetchCoverage(ctx context.Context, camera media.CameraID) (*co
 		return !hasAnswered && !s.outages.isDown(node)
 	})
 	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || c.isTransient)
+	// The archive itself says which of its frames are missing.
+	c.missing = c.missing.Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
+	s.addArchive(ctx, c, archiveRevision)
+	if c.missing = c.missing.Remove(c.readable...); len(c.missing) > 0 {
+		deleted := store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(camera).Inherited}
+		c.missing = s.removeDeleted(camera, c.missing, deleted, view.catalog.ObservedAt)
+	}
 	return c, ctx.Err()
 }
 
 // waitForCoverage is fetchCoverage, repeated for up to maxPartitionWait while this node is partitioned, and
 // for as long again until the absent nodes count as down.
-func (s *Service) waitForCoverage(ctx context.Context, camera media.CameraID) (*coverage, error) {
-	c, err := s.fetchCoverage(ctx, camera)
+func (s *Service) waitForCoverage(ctx context.Context, query coverageQuery) (*coverage, error) {
+	c, err := s.fetchCoverage(ctx, query)
 	for start := time.Now(); err == nil && c.isPartitioned; {
 		if elapsed := time.Since(start); elapsed >= 2*maxPartitionWait || elapsed >= maxPartitionWait && !c.isTransient {
 			break
 		}
 		time.Sleep(partitionPollInterval)
-		c, err = s.fetchCoverage(s.outages.includeSuspects(ctx), camera)
+		c, err = s.fetchCoverage(s.outages.includeSuspects(ctx), query)
 	}
 	return c, err
 }
@@ -138,11 +154,19 @@ func (s *Service) findSeekPoint(ctx context.Context, c *coverage, request seekRe
 	if len(points) < len(holders) && !slices.ContainsFunc(slices.Collect(maps.Values(points)), isKeyframe) {
 		maps.Copy(points, s.endpoints.seek.callNodes(s.outages.includeSuspects(ctx), holders, request))
 	}
-	for _, point := range points {
+	addPoint := func(point store.SeekPoint) {
 		isBetter := point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence
 		if isBetter && request.Sequences.Contains(point.Sequence) {
 			best = point
 		}
 	}
-	return best, len(points) == len(holders)
+	for _, point := range points {
+		addPoint(point)
+	}
+	if !c.needsArchiveSeek(request, best) {
+		return best, len(points) == len(holders)
+	}
+	point, _, err := callArchive(ctx, s.endpoints.archive.seek, s.listArchiveReaders(), s.getArchiveRevision(), request)
+	addPoint(point)
+	return best, len(points) == len(holders) && err == nil
 }

@@ -97,10 +97,19 @@ func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) 
 }
 
 func (s *Service) deleteExpired(ctx context.Context) error {
-	if err := s.clock.saveCheckpoint(ctx); err != nil || s.rules.Len() == 0 {
+	if err := s.clock.saveCheckpoint(ctx); err != nil {
 		return err
+	} else if s.rules.Len() == 0 {
+		s.lastDeletionPolicy.Store(nil)
+		return nil
 	}
-	return s.config.Store.DeleteExpired(ctx, s.loadDeletionPolicy)
+	return s.config.Store.DeleteExpired(ctx, func(ctx context.Context) (store.Policy, error) {
+		policy, err := s.loadDeletionPolicy(ctx)
+		if err == nil {
+			s.lastDeletionPolicy.Store(&policy)
+		}
+		return policy, err
+	})
 }
 
 func (s *Service) runRetention(ctx context.Context) {

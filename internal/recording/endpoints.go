@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -23,6 +24,8 @@ type endpoints struct {
 	inventory endpoint[struct{}, inventoryResponse]
 	fixes     endpoint[fixesRequest, []Fix]
 	sightings endpoint[sightingsRequest, store.Sightings]
+	holdings  endpoint[fixesRequest, holdingsResponse]
+	archive   archiveEndpoints
 }
 
 type summaryResponse struct {
@@ -31,6 +34,8 @@ type summaryResponse struct {
 	IsCaughtUp bool
 	// HasUnreadableDisk is set if a disk may hold frames that Summary does not list as readable.
 	HasUnreadableDisk bool
+	// ArchiveRevision is read after Summary, so that state of the archive has what the node has evicted.
+	ArchiveRevision control.Revision
 }
 
 type seekRequest struct {
@@ -45,6 +50,7 @@ type inventoryResponse struct {
 	Disks     []store.DiskStatus
 	// Catalog has no Readable. It tells a node with a new disk what was lost or deleted.
 	Catalog catalog
+	Archive archiveReport
 }
 
 type fixesRequest struct {
@@ -60,14 +66,14 @@ type sightingsRequest struct {
 func (s *Service) registerEndpoints() {
 	m, local := s.config.Mesh, s.config.Store
 	s.endpoints = endpoints{
-		summary: registerEndpoint(m, "summary", memoryQueryTimeout,
+		summary: registerEndpoint(s, "summary", memoryQueryTimeout,
 			func(_ context.Context, camera media.CameraID) (summaryResponse, error) {
-				return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk()}, nil
+				return summaryResponse{local.SummarizeCamera(camera), s.latest.Load().isCaughtUp, local.HasUnreadableDisk(), s.getArchiveRevision()}, nil
 			}),
-		seek: registerEndpoint(m, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
+		seek: registerEndpoint(s, "seek", diskQueryTimeout, func(ctx context.Context, r seekRequest) (store.SeekPoint, error) {
 			return local.FindSeekPoint(ctx, r.Camera, r.Sequences, r.Target)
 		}),
-		inventory: registerEndpoint(m, "inventory", diskQueryTimeout, func(ctx context.Context, _ struct{}) (inventoryResponse, error) {
+		inventory: registerEndpoint(s, "inventory", diskQueryTimeout, func(ctx context.Context, _ struct{}) (inventoryResponse, error) {
 			// A frame that is durable on its other node and only queued here needs no repair.
 			if err := local.WaitForCommits(ctx); err != nil {
 				return inventoryResponse{}, err
@@ -82,15 +88,19 @@ func (s *Service) registerEndpoints() {
 				Histories: local.ListHistories(),
 				Disks:     local.Disks(),
 				Catalog:   known,
+				Archive:   s.buildArchiveReport(),
 			}, nil
 		}),
-		fixes: registerEndpoint(m, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
+		fixes: registerEndpoint(s, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
 			return local.ListFixes(r.Camera, r.Times, MaxFixes+1)
 		}),
-		sightings: registerEndpoint(m, "sightings", searchTimeout, func(ctx context.Context, r sightingsRequest) (store.Sightings, error) {
+		sightings: registerEndpoint(s, "sightings", searchTimeout, func(ctx context.Context, r sightingsRequest) (store.Sightings, error) {
 			return local.FindCameras(ctx, r.Area, r.Times)
 		}),
+		holdings: registerEndpoint(s, "holdings", memoryQueryTimeout, s.handleHoldings),
+		archive:  s.registerArchiveEndpoints(),
 	}
+	m.Mux().HandleFunc("POST "+pathPrefix, s.handleQuery)
 	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)
 	m.Mux().HandleFunc("POST "+pathPrefix+copyFramesName, s.handleCopyFrames)
 }

@@ -42,7 +42,7 @@ func (s *Service) EstimateExportSize(ctx context.Context, request export.Request
 	}
 	var size int64
 	for _, camera := range request.Cameras {
-		c, err := s.fetchCoverage(ctx, camera.ID)
+		c, err := s.fetchCoverage(ctx, coverageQuery{Camera: camera.ID, Times: request.Range, HidesExpired: true})
 		if err != nil {
 			return 0, err
 		}

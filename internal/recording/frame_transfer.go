@@ -34,6 +34,8 @@ type readRequest struct {
 	Sequences media.SequenceRange
 	EndTime   media.Timestamp
 	Priority  store.Priority
+	// FromArchive is only sent to a node that has answered for the archive.
+	FromArchive bool
 }
 
 // isShort reports whether r needs neither pacing nor a connection of its own.
@@ -80,13 +82,19 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 	}
 	writer := bufio.NewWriterSize(w, transferBufferSize)
 	defer writer.Flush()
-	err := s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, func(frame media.Frame) error {
+	send := func(frame media.Frame) error {
 		err := errors.Join(s.paceRead(r.Context(), &request, frame.EncodedSize()), writeFrame(writer, &frame))
 		if err == nil && request.isPastEnd(&frame) {
 			return errReadEnded
 		}
 		return err
-	})
+	}
+	err := errNoArchive
+	if !request.FromArchive {
+		err = s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, send)
+	} else if s.archive != nil {
+		err = s.archive.ReadFrames(r.Context(), request.Camera, request.Sequences, send)
+	}
 	if err != nil && !errors.Is(err, errReadEnded) {
 		s.config.Logger.Debug("frame transfer ended early", "camera", request.Camera, "error", err)
 	}

@@ -61,7 +61,8 @@ func (s *Service) extendHolds(ctx context.Context, camera media.CameraID, expiry
 
 // findKeyframeBound returns the earlier of the bounds of main and low-rate video.
 func (s *Service) findKeyframeBound(ctx context.Context, camera media.CameraID, start media.Timestamp) (media.Timestamp, bool) {
-	c, _ := s.fetchCoverage(ctx, camera) // partial coverage gives an earlier bound
+	// Partial coverage gives an earlier bound. What is hidden depends on the result, so nothing is hidden here.
+	c, _ := s.fetchCoverage(ctx, coverageQuery{Camera: camera, Times: media.TimeRange{Start: start, End: start + 1}})
 	bound, isFinal := s.findSeriesKeyframeBound(ctx, c, media.SeriesMain, start)
 	// Low-rate video is not backfilled, so none can arrive later for start.
 	containsStart := func(span store.Span) bool { return span.Video.Contains(start) }

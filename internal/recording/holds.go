@@ -31,6 +31,9 @@ const maxConcurrentTimelines = 16
 
 var holdSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
 
+// lastHoldSchema has one row, which changes with every new hold, so that a commit can require that there is none.
+var lastHoldSchema = control.Schema[string]{Prefix: "recording/last-hold", Version: 1}
+
 // holdTable caches the holds. Unlike a control.Table it keeps track of rows that it cannot decode,
 // because ignoring a hold would delete evidence.
 type holdTable struct {
@@ -120,7 +123,7 @@ func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
 	for _, camera := range hold.Cameras {
 		hold.IntactFrom = max(hold.IntactFrom, policy(camera).Before, expiredBefore[camera])
 	}
-	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold)); err != nil {
+	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold), lastHoldSchema.PutOp("", hold.ID)); err != nil {
 		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
 	}
 	return hold, nil
@@ -164,7 +167,7 @@ func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentTimelines)
 	for i, camera := range hold.Cameras {
-		mayHaveLoss := len(view.catalog.Missing[camera]) > 0 ||
+		mayHaveLoss := s.getArchiveRevision() != 0 || len(view.catalog.Missing[camera]) > 0 ||
 			slices.ContainsFunc(listSpanTimes(view.catalog.Readable[camera], media.SeriesEvent), hold.Overlaps)
 		if !mayHaveLoss && max(policy(camera).Before, view.catalog.ExpiredBefore[camera]) <= hold.Start {
 			continue

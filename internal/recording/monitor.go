@@ -17,8 +17,9 @@ type nodeState struct {
 	// current is the last inventory received, or nil, and previous is current as of one round earlier.
 	current, previous store.Inventory
 	histories         map[media.CameraID]store.CameraHistory
-	// catalog is what the node reported in the last round.
+	// catalog and archive are what the node reported in the last round.
 	catalog catalog
+	archive archiveReport
 	disks   []store.DiskStatus
 	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
 	// for less than the repair delay.
@@ -59,6 +60,13 @@ type clusterView struct {
 	catalog      catalog
 	// inventories has the nodeState.previous of each node. Frames that old have had time to reach their second node.
 	inventories map[mesh.NodeID]store.Inventory
+	// currentInventories has the nodeState.current of each node.
+	currentInventories map[mesh.NodeID]store.Inventory
+	// archived has the archived spans that overlap the catalog, and archiveReports the nodes that answered.
+	archived       store.Inventory
+	archiveReports map[mesh.NodeID]archiveReport
+	// expectsNode is set while an absent node is expected back, and awaitsNode if its inventory is also unknown.
+	expectsNode, awaitsNode bool
 	// hasAllNodes is set if every node answered, so that catalog.Missing is worth passing on.
 	hasAllNodes bool
 	// isCaughtUp is set once this process has seen that every frame has two copies. Until then, its disk
@@ -99,6 +107,7 @@ type monitor struct {
 	unavailableBytes int64
 	// comparisonTime is the duration of the last comparison.
 	comparisonTime time.Duration
+	archive        archiveState
 }
 
 // runRound publishes a new clusterView and returns the frames that this node must copy.
@@ -111,8 +120,9 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 		return nil
 	}
 
+	m.updateArchive(ctx, view, previous.catalog)
 	comparisonStart := time.Now()
-	result := compareInventories(m.nodes, s.self, previous.catalog, s.buildPolicy(), s.removeDeleted)
+	result := compareInventories(m.nodes, m.archive, s.self, previous.catalog, s.buildPolicy(), s.removeDeleted)
 	m.comparisonTime = time.Since(comparisonStart)
 
 	// Frames are compared one round after they appear, so a conclusion needs two rounds with the same
@@ -122,24 +132,49 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	}
 	isStable := view.participants != nil && slices.Equal(view.participants, previous.participants)
 	view.status = m.buildStatus(result, isStable)
+	if view.status.Archive = buildArchiveStatus(view.archiveReports, result, startedAt); view.status.Archive.freesDisks() {
+		view.status.DaysLeft = nil
+	}
 	isUnknown := func(node *nodeState) bool { return node.current == nil }
-	awaitsNode := slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
+	view.expectsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isExpectedBack })
+	view.awaitsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
 	view.catalog, view.hasAllNodes = result.catalog, presentCount == len(infos)
-	if view.catalog.ObservedAt = startedAt; awaitsNode {
+	if view.catalog.ObservedAt = startedAt; view.awaitsNode {
 		view.catalog.ObservedAt = previous.catalog.ObservedAt // That node may know of deletions since then.
 	}
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
-	view.inventories = map[mesh.NodeID]store.Inventory{}
+	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
-		view.inventories[node.id()] = node.previous
+		view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
 	}
 	m.previousRoundAt = startedAt
 	s.latest.Store(view)
 	m.logChange(previous.status, view.status)
-	if awaitsNode {
+	if view.awaitsNode {
 		return nil
 	}
 	return result.toCopy
+}
+
+// updateArchive fetches the archived part of the nodes' inventories and of previous. If no node can tell, the last answer stands.
+func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous catalog) {
+	view.archiveReports = map[mesh.NodeID]archiveReport{}
+	inventories := []store.Inventory{previous.Readable, previous.Missing}
+	var revision control.Revision
+	for _, node := range m.nodes {
+		if node.isPresent {
+			view.archiveReports[node.id()] = node.archive
+		}
+		if node.archive.IsConfigured && m.archive.Spans == nil {
+			m.archive.Spans = store.Inventory{}
+		}
+		inventories, revision = append(inventories, node.current), max(revision, node.archive.Revision)
+		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.KeyInBackup
+	}
+	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
+		m.archive.Inventory = archived
+	}
+	view.archived = m.archive.Spans
 }
 
 // fetchInventories updates m.nodes and returns the number of nodes that answered.
@@ -159,7 +194,7 @@ func (m *monitor) fetchInventories(ctx context.Context, infos []control.NodeInfo
 		if response, node.isPresent = responses[node.id()]; node.isPresent {
 			node.current, node.histories, node.disks = response.Inventory, response.Histories, response.Disks
 		}
-		node.catalog = response.Catalog
+		node.catalog, node.archive = response.Catalog, response.Archive
 		node.isExpectedBack = !node.isPresent && !info.Draining && time.Since(node.absentSince) < m.service.config.RepairDelay
 		nodes[i] = node
 	}

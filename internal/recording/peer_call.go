@@ -22,6 +22,8 @@ const (
 	pathPrefix       = "/recording/v2/"
 	maxRequestBytes  = 4 << 10
 	maxResponseBytes = 256 << 20
+	// archiveSupportQuery marks the calls of a release that reads the archive.
+	archiveSupportQuery = "archive=1"
 	// reachabilityCheckInterval is how often a request in progress consults the failure detector.
 	reachabilityCheckInterval = 50 * time.Millisecond
 )
@@ -37,11 +39,11 @@ type endpoint[Request, Response any] struct {
 }
 
 func registerEndpoint[Request, Response any](
-	m *mesh.Mesh, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
+	s *Service, name string, timeout time.Duration, handle func(context.Context, Request) (Response, error),
 ) endpoint[Request, Response] {
 	method := rpc.Method[Request, Response]{Path: pathPrefix + name, MaxRequestBytes: maxRequestBytes, MaxResponseBytes: maxResponseBytes}
-	method.Handle(m.Mux(), handle)
-	return endpoint[Request, Response]{m, method, timeout, handle}
+	method.Handle(s.queries, handle)
+	return endpoint[Request, Response]{s.config.Mesh, method, timeout, handle}
 }
 
 func encodeRequest(request any) io.Reader {
@@ -56,7 +58,7 @@ func (e endpoint[Request, Response]) callNode(ctx context.Context, node mesh.Nod
 		return e.handle(ctx, request)
 	}
 	return e.method.Send(ctx, func(ctx context.Context, _, path string, body io.Reader, readBody func(io.Reader) error) error {
-		return postToNode(ctx, e.mesh, e.mesh.SendRequest, node, path, body, readBody)
+		return postToNode(ctx, e.mesh, e.mesh.SendRequest, node, path+"?"+archiveSupportQuery, body, readBody)
 	}, request)
 }
 

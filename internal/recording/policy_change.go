@@ -86,6 +86,10 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 		responses = append(responses, inventoryResponse{Inventory: known.Readable}, inventoryResponse{Inventory: known.Missing})
 	}
 	stored, estimates := store.Inventory{}, map[media.CameraID]store.Estimates{}
+	archived, archiveErr := s.fetchArchived(ctx, 0)
+	for camera := range archived.ExpiredBefore {
+		stored[camera] = nil
+	}
 	for _, response := range responses {
 		for camera, spans := range response.Inventory {
 			stored[camera] = stored[camera].Add(spans...)
@@ -98,8 +102,14 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 			previous, next := before(camera), after(camera)
 			measured := listShortenedTimes(previous, next, horizon)
 			previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
-			deletion.addCamera(spans, subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil))
+			shortened := subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil)
+			var archivedSpans store.SpanSet
+			if len(shortened) > 0 && archiveErr == nil {
+				archivedSpans, archiveErr = s.fetchAllArchived(ctx, camera)
+			}
+			deletion.addCamera(archivedSpans.Remove(spans...).Add(spans...), shortened)
 		}
+		deletion.IsIncomplete = deletion.IsIncomplete || archiveErr != nil
 		if deletion != (Deletion{}) {
 			deletion.Horizon = horizon
 		}
@@ -121,8 +131,9 @@ func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConf
 		inventory = view.catalog.Missing
 	}
 	delete(responses, node)
+	archived, _ := s.fetchArchived(ctx, 0, inventory) // Without an answer, nothing counts as archived.
 	for camera, spans := range inventory {
-		spans = slices.Clone(spans)
+		spans = slices.Clone(spans).Remove(archived.Spans[camera]...)
 		for _, response := range responses {
 			spans = spans.Remove(response.Inventory[camera]...)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -52,7 +53,10 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	if err != nil {
 		return nil, err
 	}
-	var fixes []Fix
+	fixes, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), camera, Area{}, times)
+	if err != nil {
+		return nil, err
+	}
 	isTruncated := false
 	for _, response := range responses {
 		fixes, isTruncated = append(fixes, response...), isTruncated || len(response) > MaxFixes
@@ -80,7 +84,11 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if err != nil {
 		return nil, err
 	}
-	fixes := slices.Clone(reported)
+	fixes, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), 0, area, times)
+	if err != nil {
+		return nil, err
+	}
+	fixes = append(fixes, reported...)
 	for node, sightings := range responses {
 		for camera, sighting := range sightings {
 			fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
@@ -132,7 +140,14 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	for _, hold := range s.holds.listByCamera(camera) {
 		held = append(held, hold.intactTimes())
 	}
-	switch deletedBefore := s.latest.Load().catalog.ExpiredBefore[camera]; {
+	deletedBefore := s.latest.Load().catalog.ExpiredBefore[camera]
+	var archived archive.Summary
+	if s.getArchiveRevision() != 0 {
+		// If this fails, so does the search.
+		archived, _, _ = callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), 0, coverageQuery{camera, times, true})
+		deletedBefore = max(deletedBefore, archived.Camera.ExpiredBefore)
+	}
+	switch {
 	case times.End <= registration.CreatedAt:
 		return ""
 	case times.Start < deletedBefore && len(subtractRanges(times, listTimesBefore(deletedBefore), held)) > 0:
@@ -144,16 +159,16 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	case slices.ContainsFunc(backlog.Pending, isOverdue):
 		return PositionsNotUploaded
 	}
-	return s.findPositionLoss(ctx, camera, times)
+	return s.findPositionLoss(ctx, camera, times, archived)
 }
 
 // findPositionLoss checks whether the main series, which has the positions, is lost for a part of times. A search asks this of
 // every camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames.
-func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
+func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange, archived archive.Summary) PositionGap {
 	catalog := s.latest.Load().catalog
-	readable := catalog.Readable[camera]
+	readable := archived.Camera.Spans.Add(catalog.Readable[camera]...)
 	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
-		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(catalog.Missing[camera], media.SeriesMain))
+		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(catalog.Missing[camera]...), media.SeriesMain))
 	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
 		return ""
 	}

@@ -37,9 +37,9 @@ func TestQueryIsRepeatedToNodesThatAreBrieflyUnreachable(t *testing.T) {
 	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
 	c.waitForRepair()
 	var query endpoint[int, int]
-	for _, nodeMesh := range c.meshes.Meshes {
+	for _, node := range c.nodes {
 		var callCount atomic.Int32
-		query = registerEndpoint(nodeMesh, "test", waitTimeout, func(context.Context, int) (int, error) {
+		query = registerEndpoint(node.Service, "test", waitTimeout, func(context.Context, int) (int, error) {
 			if callCount.Add(1) == 1 {
 				return 0, errUnreachable
 			}

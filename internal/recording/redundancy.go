@@ -3,6 +3,7 @@ package recording
 import (
 	"slices"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -14,6 +15,9 @@ type redundancy struct {
 	catalog
 	// uniqueBytes counts every readable frame once.
 	uniqueBytes, underReplicatedBytes int64
+	// unarchivedBytes counts the readable frames that the archive lacks, of which oldestUnarchived is the earliest capture time.
+	unarchivedBytes  int64
+	oldestUnarchived media.Timestamp
 	// toCopy holds the frames that this node must send to another, unless they have expired.
 	toCopy store.Inventory
 	// isNeeded is set for the nodes that hold a frame without two copies on other nodes. It is computed
@@ -24,9 +28,19 @@ type redundancy struct {
 // deletionFilter removes from missing the frames of camera that retention may have deleted.
 type deletionFilter func(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet
 
+// archiveState is the archive's part in a comparison.
+type archiveState struct {
+	// Spans is nil in a cluster without an archive.
+	archive.Inventory
+	// replacesCopies is set if an archived frame needs no copy on a node.
+	replacesCopies bool
+}
+
 // compareInventories finds the frames with fewer than two copies. nodes are sorted by ID, and
 // previous is the result of the previous comparison.
-func compareInventories(nodes []*nodeState, self mesh.NodeID, previous catalog, policy store.Policy, filter deletionFilter) redundancy {
+func compareInventories(
+	nodes []*nodeState, archived archiveState, self mesh.NodeID, previous catalog, policy store.Policy, filter deletionFilter,
+) redundancy {
 	holdersByCamera := map[media.CameraID][]*nodeState{}
 	known := []store.Inventory{previous.Readable, previous.Missing}
 	for _, node := range nodes {
@@ -47,8 +61,14 @@ func compareInventories(nodes []*nodeState, self mesh.NodeID, previous catalog, 
 		toCopy:   store.Inventory{},
 		isNeeded: map[mesh.NodeID]bool{},
 	}
+	for camera, end := range archived.ExpiredBefore {
+		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
+	}
 	for camera, holders := range holdersByCamera {
-		c := cameraCopies{camera, holders, policy(camera)}
+		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera)}
+		if archived.replacesCopies {
+			c.replaced = archived.Spans[camera]
+		}
 		deleted := store.Expiry{Before: result.ExpiredBefore[camera], Inherited: c.expiry.Inherited}
 		for _, node := range nodes {
 			c.expiry.Estimates = append(c.expiry.Estimates, node.histories[camera].Estimates...)
@@ -58,7 +78,10 @@ func compareInventories(nodes []*nodeState, self mesh.NodeID, previous catalog, 
 		for _, inventory := range known {
 			missing = missing.Add(inventory[camera]...)
 		}
-		missing = missing.Remove(result.Readable[camera]...)
+		missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
+		if archived.Spans != nil {
+			result.addUnarchived(removeExpired(slices.Clone(result.Readable[camera]).Remove(archived.Spans[camera]...), c.expiry))
+		}
 		if missing = filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt); len(missing) > 0 {
 			result.Missing[camera] = missing
 		}
@@ -72,6 +95,17 @@ type cameraCopies struct {
 	camera  media.CameraID
 	holders []*nodeState
 	expiry  store.Expiry
+	// replaced are the frames that need no copy because they are archived.
+	replaced store.SpanSet
+}
+
+func (r *redundancy) addUnarchived(spans store.SpanSet) {
+	for _, span := range spans {
+		if r.unarchivedBytes == 0 || span.Time.Start < r.oldestUnarchived {
+			r.oldestUnarchived = span.Time.Start
+		}
+		r.unarchivedBytes += span.Bytes
+	}
 }
 
 // addCopies counts the copies on the present nodes, and returns the frames that have too few.
@@ -122,7 +156,7 @@ func (c cameraCopies) findSettled(holder *nodeState) store.SpanSet {
 // the only permanent copy and, if there is none, those of which it is the draining holder with the
 // lowest ID. Each frame has one responsible node, so repair needs no coordination.
 func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
-	deficit := c.findSettled(holder)
+	deficit := c.findSettled(holder).Remove(c.replaced...)
 	for _, other := range c.holders {
 		switch {
 		case other == holder || !other.isPresent:

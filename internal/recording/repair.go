@@ -112,6 +112,16 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 	return tasks
 }
 
+// computeRank orders candidates by preferences, of which the first is the most important.
+func computeRank(preferences ...bool) (rank int) {
+	for _, isPreferred := range preferences {
+		if rank *= 2; isPreferred {
+			rank++
+		}
+	}
+	return rank
+}
+
 // selectTarget returns the node for the next copy of sequences, or 0. In order of importance it prefers
 // a node that is not avoided, one in another failure domain, and one that has the adjacent frames, which
 // keeps spans few. Hashing by free space decides among the rest, so all nodes share a repair.
@@ -129,16 +139,11 @@ func selectTarget(
 		if node == source || !node.isPermanent() || freeBytes == 0 {
 			continue
 		}
-		rank := 0
-		for _, isPreferred := range []bool{
+		rank := computeRank(
 			!avoided[node.id()],
 			source.info.Draining || node.info.FailureDomain != source.info.FailureDomain,
 			len(node.current[camera].Overlapping(media.SequenceRange{Start: max(sequences.Start, 1) - 1, End: sequences.End + 1})) > 0,
-		} {
-			if rank *= 2; isPreferred {
-				rank++
-			}
-		}
+		)
 		if score := store.ScorePlacement(camera, uint64(node.id())<<16, float64(freeBytes)); rank > bestRank || rank == bestRank &&
 			score > bestScore {
 			target, bestRank, bestScore = node.id(), rank, score

@@ -165,7 +165,9 @@ func (r *replay) startsWithinGOP(ctx context.Context, span store.Span) bool {
 
 func (r *replay) readSpan(ctx context.Context, span store.Span, start store.SeekPoint) (err error) {
 	r.yieldedUntil = max(span.Time.Start, r.times.Start)
-	request := readRequest{r.camera, media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, r.times.End, r.priority}
+	request := readRequest{
+		Camera: r.camera, Sequences: media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, EndTime: r.times.End, Priority: r.priority,
+	}
 	visit := func(frame media.Frame) bool {
 		if frame.Sequence >= r.nextSequence && (start.IsKeyframe || frame.CaptureTime >= r.times.Start) && r.duplicates.addFrame(&frame) {
 			r.nextSequence = frame.Sequence + 1
@@ -178,6 +180,9 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 	for retryCount := 0; request.Sequences.Len() > 0 && !r.isStopped; {
 		next := request.Sequences.Start
 		holders := r.coverage.listHolders(next.ToRange())
+		if _, isArchived := r.coverage.archived.Find(next); isArchived {
+			holders = append(holders, archiveHolder)
+		}
 		if len(holders) == 0 && r.coverage.isTransient {
 			return errNoAnswer
 		} else if len(holders) == 0 {
@@ -205,10 +210,10 @@ func (r *replay) readSpan(ctx context.Context, span store.Span, start store.Seek
 func (r *replay) refreshCoverage(ctx context.Context) (err error) {
 	ctx = r.service.outages.includeSuspects(ctx)
 	if r.coverage.isPartitioned {
-		r.coverage, err = r.service.fetchCoverage(ctx, r.camera)
+		r.coverage, err = r.service.fetchCoverage(ctx, r.coverage.query)
 		return err
 	}
-	if r.coverage, err = r.service.waitForCoverage(ctx, r.camera); err == nil && r.coverage.isPartitioned {
+	if r.coverage, err = r.service.waitForCoverage(ctx, r.coverage.query); err == nil && r.coverage.isPartitioned {
 		return fmt.Errorf("%w: this node lost contact with the holders", ErrUnavailable)
 	}
 	return err
@@ -226,6 +231,9 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 	for index, holder := range holders {
 		if index == len(holders)-1 {
 			ctx = r.service.outages.includeSuspects(ctx)
+		}
+		if request.FromArchive = holder == archiveHolder; request.FromArchive {
+			holder = r.coverage.archiveReader
 		}
 		if err = r.service.readFromHolder(ctx, holder, request, frameLimit, visit); err != nil && ctx.Err() == nil {
 			r.service.metrics.holderErrors.Inc()

@@ -1,8 +1,8 @@
-// Package recording presents the stores of all nodes as one recording: replay, timelines, position
+// Package recording presents the stores of all nodes and the archive as one recording: replay, timelines, position
 // search and export. It also keeps two copies of every frame, and applies retention and legal holds.
 //
-// It imports media, store, mesh and control. All methods of Service are safe for concurrent use. Run
-// owns the goroutines that repair, apply retention, save the catalog and pace reads.
+// It imports media, store, archive, mesh and control. All methods of Service are safe for concurrent use. Run
+// owns the goroutines that repair, apply retention, save the catalog, pace reads and maintain the archive.
 package recording
 
 import (
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
@@ -63,6 +65,7 @@ type Config struct {
 	MaxReplays int64
 	// MaxExports limits the concurrent exports of this node. Each takes up to about 25 MiB.
 	MaxExports int64
+	Archive    ArchiveConfig
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -111,6 +114,16 @@ type Service struct {
 	startingReplays atomic.Int64
 	// latest is the result of the last comparison of inventories. It is never nil.
 	latest atomic.Pointer[clusterView]
+
+	// queries has the routes of endpoints.
+	queries *http.ServeMux
+	// archive is nil on a node without the setting.
+	archive            *archive.Archive
+	archiveRevision    atomic.Int64
+	stopArchiveWatch   func()
+	lastDeletionPolicy atomic.Pointer[store.Policy]
+	// upload is nil between successful uploads.
+	upload atomic.Pointer[uploadState]
 }
 
 // New returns a Service and adds its routes to the mesh.
@@ -125,6 +138,7 @@ func New(config Config) (*Service, error) {
 	config.RetentionInterval = cmp.Or(config.RetentionInterval, DefaultRetentionInterval)
 	config.MaxReplays = cmp.Or(config.MaxReplays, DefaultMaxReplays)
 	config.MaxExports = cmp.Or(config.MaxExports, DefaultMaxExports)
+	config.Archive.ObjectDuration = cmp.Or(config.Archive.ObjectDuration, DefaultObjectDuration)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.GetBacklog == nil {
 		config.GetBacklog = func(context.Context, media.CameraID) Backlog { return Backlog{} }
@@ -140,6 +154,8 @@ func New(config Config) (*Service, error) {
 		pacer:       newReadPacer(),
 		outages:     newOutageTracker(config.Mesh),
 		config:      config,
+		queries:     http.NewServeMux(),
+		archive:     config.Archive.Archive,
 		self:        config.Mesh.Self().Node,
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
 		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
@@ -155,6 +171,11 @@ func New(config Config) (*Service, error) {
 			s.hasUnconfirmedRestore.Store(entry.Exists())
 		}
 	})
+	s.stopArchiveWatch = config.Control.Watch(archive.HeadKey, func(update control.Update) {
+		for _, entry := range update.Entries {
+			s.archiveRevision.Store(int64(entry.Revision))
+		}
+	})
 	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs())})
 	s.metrics = newMetrics(s)
 	s.registerEndpoints()
@@ -168,7 +189,11 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runRetention(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })
 	group.Go(func() { s.pacer.run(ctx) })
+	if s.archive != nil {
+		group.Go(func() { s.runArchive(ctx) })
+	}
 	group.Wait()
+	s.stopArchiveWatch()
 	s.nodes.Close()
 	s.rules.Close()
 	s.holds.stopWatch()

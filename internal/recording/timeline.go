@@ -29,7 +29,7 @@ func (s *Service) fetchTimeline(
 	if err := validateTimes(times); err != nil {
 		return nil, nil, err
 	}
-	c, err := s.waitForCoverage(ctx, camera)
+	c, err := s.waitForCoverage(ctx, coverageQuery{Camera: camera, Times: times, HidesExpired: true})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,7 +42,7 @@ func (s *Service) fetchTimeline(
 	if c.isComplete && (hasEvents || c.hasInterval(times, timeline, series, dependsOnCamera)) {
 		// The coverage must be newer than the backlog, so that it has every frame that has left the backlog.
 		backlog := s.config.GetBacklog(ctx, camera)
-		if c, err = s.waitForCoverage(ctx, camera); err != nil {
+		if c, err = s.waitForCoverage(ctx, c.query); err != nil {
 			return nil, nil, err
 		}
 		if c.records, err = s.readCaptureRecords(ctx, c, times); err != nil {

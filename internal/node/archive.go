@@ -1,0 +1,63 @@
+package node
+
+import (
+	"crypto/x509"
+	"fmt"
+	"os"
+	"strings"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/recording"
+)
+
+// buildArchive returns the zero configuration on a node without the archive setting.
+func (n *node) buildArchive() (recording.ArchiveConfig, error) {
+	settings := n.settings.Archive
+	if settings.Endpoint == "" {
+		return recording.ArchiveConfig{}, nil
+	}
+	opened, err := openBucket(settings)
+	if err != nil {
+		return recording.ArchiveConfig{}, err
+	}
+	n.addCleanup(opened.Close)
+	archived := archive.New(archive.Config{
+		Bucket: opened, CheckBucket: opened.Check, Secret: n.cluster.Secrets().ExportKey.Seed(), Control: n.cluster.Store(),
+		Store: n.store, Logger: n.logger,
+	})
+	n.addCleanup(archived.Close)
+	return recording.ArchiveConfig{
+		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
+		CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras,
+	}, nil
+}
+
+// openBucket reads the files that settings name. It sends no request. The caller closes the result.
+func openBucket(settings config.Archive) (*bucket.S3, error) {
+	options := bucket.Options{Endpoint: settings.Endpoint, Bucket: settings.Bucket, Region: settings.Region,
+		AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey}
+	if settings.SecretAccessKeyFile != "" {
+		text, err := os.ReadFile(settings.SecretAccessKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("archive.secret_access_key_file: %w", err)
+		}
+		options.SecretAccessKey = strings.TrimSpace(string(text))
+	}
+	if settings.CAFile != "" {
+		text, err := os.ReadFile(settings.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("archive.ca_file: %w", err)
+		}
+		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(text) {
+			return nil, fmt.Errorf("archive.ca_file: %q has no certificate in PEM", settings.CAFile)
+		}
+	}
+	opened, err := bucket.New(options)
+	if err != nil {
+		return nil, fmt.Errorf("archive: %w", err)
+	}
+	return opened, nil
+}

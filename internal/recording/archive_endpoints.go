@@ -1,0 +1,155 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/cluster/rpc"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+var errNoArchive = errors.New("the node has no archive setting")
+
+// archiveEndpoints are the queries that a node answers from the archive. A node that lacks the setting, the bucket or a
+// current index asks another.
+type archiveEndpoints struct {
+	summary   endpoint[archiveRequest[coverageQuery], archive.Summary]
+	seek      endpoint[archiveRequest[seekRequest], store.SeekPoint]
+	inventory endpoint[archiveRequest[map[media.CameraID]media.SequenceSet], archive.Inventory]
+	fixes     endpoint[archiveRequest[archivePositionQuery], []Fix]
+	readBack  endpoint[archiveRequest[[]archive.Object], []bool]
+}
+
+type archiveRequest[Query any] struct {
+	// Revision is the argument of archive.Archive.WaitForIndex.
+	Revision control.Revision
+	Query    Query
+}
+
+// archivePositionQuery asks for the fixes of Camera or, if that is zero, for those of the sightings in Area.
+type archivePositionQuery struct {
+	archive.PositionQuery
+	Camera media.CameraID
+	Area   Area
+}
+
+func registerArchiveEndpoint[Query, Response any](
+	s *Service, name string, timeout time.Duration, handle func(context.Context, Query) (Response, error),
+) endpoint[archiveRequest[Query], Response] {
+	e := endpoint[archiveRequest[Query], Response]{mesh: s.config.Mesh, timeout: timeout}
+	e.method = rpc.Method[archiveRequest[Query], Response]{
+		Path: pathPrefix + "archive/" + name, MaxRequestBytes: maxResponseBytes, MaxResponseBytes: maxResponseBytes,
+	}
+	e.handle = func(ctx context.Context, request archiveRequest[Query]) (response Response, err error) {
+		if s.archive == nil {
+			return response, errNoArchive
+		}
+		if err := s.archive.WaitForIndex(ctx, request.Revision); err != nil {
+			return response, err
+		}
+		return handle(ctx, request.Query)
+	}
+	e.method.Handle(s.queries, e.handle)
+	return e
+}
+
+func (s *Service) registerArchiveEndpoints() archiveEndpoints {
+	return archiveEndpoints{
+		summary: registerArchiveEndpoint(s, "summary", diskQueryTimeout, func(ctx context.Context, q coverageQuery) (archive.Summary, error) {
+			var expiry store.Expiry
+			if q.HidesExpired {
+				expiry = s.getHiddenExpiry(q.Camera)
+			}
+			return s.archive.SummarizeCamera(ctx, q.Camera, q.Times, expiry)
+		}),
+		seek: registerArchiveEndpoint(s, "seek", diskQueryTimeout, func(ctx context.Context, q seekRequest) (store.SeekPoint, error) {
+			return s.archive.FindSeekPoint(ctx, q.Camera, q.Sequences, q.Target)
+		}),
+		inventory: registerArchiveEndpoint(s, "inventory", diskQueryTimeout,
+			func(_ context.Context, selection map[media.CameraID]media.SequenceSet) (archive.Inventory, error) {
+				return s.archive.ListInventory(selection)
+			}),
+		fixes:    registerArchiveEndpoint(s, "fixes", searchTimeout, s.handleArchivePositions),
+		readBack: registerArchiveEndpoint(s, "read-back", searchTimeout, s.archive.VerifyObjects),
+	}
+}
+
+func (s *Service) handleArchivePositions(ctx context.Context, q archivePositionQuery) (fixes []Fix, err error) {
+	if q.Camera != 0 {
+		return s.archive.ListFixes(ctx, q.Camera, q.PositionQuery, s.getHiddenExpiry(q.Camera), MaxFixes+1)
+	}
+	sightings, err := s.archive.FindCameras(ctx, q.Area, q.PositionQuery, s.getHiddenExpiry)
+	for _, sighting := range sightings {
+		fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
+	}
+	return fixes, err
+}
+
+// getHiddenExpiry is the policy of the last deletion from this node's disks. It hides the expired parts of objects.
+func (s *Service) getHiddenExpiry(camera media.CameraID) store.Expiry {
+	if policy := s.lastDeletionPolicy.Load(); policy != nil {
+		return (*policy)(camera)
+	}
+	return store.Expiry{}
+}
+
+// getArchiveRevision returns the revision of the last known state of the archive, or 0 if the cluster has none.
+func (s *Service) getArchiveRevision() control.Revision {
+	return control.Revision(s.archiveRevision.Load())
+}
+
+// callArchive returns the first answer of nodes, and the node that gave it.
+func callArchive[Query, Response any](
+	ctx context.Context, e endpoint[archiveRequest[Query], Response], nodes []mesh.NodeID, revision control.Revision, query Query,
+) (response Response, node mesh.NodeID, firstErr error) {
+	for _, node := range nodes {
+		answer, err := e.callNode(ctx, node, archiveRequest[Query]{revision, query})
+		if err == nil {
+			return answer, node, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return response, 0, fmt.Errorf("%w: no node reads the archive: %w", ErrUnavailable, cmp.Or(firstErr, errUnreachable))
+}
+
+// listArchiveReaders returns the storage nodes in the order in which to ask them about the archive: by their state in
+// the last comparison of inventories, and this node first among equals.
+func (s *Service) listArchiveReaders() []mesh.NodeID {
+	reports, nodes := s.latest.Load().archiveReports, listNodeIDs(s.listStorageNodes())
+	rank := func(node mesh.NodeID) int {
+		return computeRank(reports[node].HasIndex, reports[node].IsReadable, node == s.self)
+	}
+	slices.SortStableFunc(nodes, func(a, b mesh.NodeID) int { return rank(b) - rank(a) })
+	return nodes
+}
+
+// readBackObjects is an archive.ReadBackFunc. The nodes after this one come first, which spreads the work.
+func (s *Service) readBackObjects(ctx context.Context, objects []archive.Object) ([]bool, error) {
+	reports := s.latest.Load().archiveReports
+	nodes := slices.DeleteFunc(listNodeIDs(s.listStorageNodes()), func(node mesh.NodeID) bool { return node == s.self || !reports[node].IsReadable })
+	if len(nodes) == 0 {
+		return nil, errors.New("no other running node has the archive setting and reaches the bucket")
+	}
+	slices.SortFunc(nodes, func(a, b mesh.NodeID) int { return cmp.Compare(a-s.self, b-s.self) })
+	isValid, _, err := callArchive(ctx, s.endpoints.archive.readBack, nodes, 0, objects)
+	return isValid, err
+}
+
+// handleQuery refuses a node of a release without the archive once the cluster has one. That node would take archived
+// footage for lost; without answers it reports the footage as unavailable, and clients ask another node.
+func (s *Service) handleQuery(w http.ResponseWriter, r *http.Request) {
+	if s.getArchiveRevision() != 0 && r.URL.RawQuery != archiveSupportQuery {
+		http.Error(w, "the cluster has an archive, which the calling node's release cannot read", http.StatusConflict)
+		return
+	}
+	s.queries.ServeHTTP(w, r)
+}

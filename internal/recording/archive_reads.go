@@ -1,0 +1,114 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// archiveHolder stands for the archive among the holders of a frame. No node has this ID.
+const archiveHolder mesh.NodeID = 0
+
+// addArchive adds the archive to c, after the nodes: revision is the newest that they reported, so the archive's answer
+// has every frame that they have evicted.
+func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.Revision) {
+	if revision == 0 {
+		return
+	}
+	summary, node, err := callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, c.query)
+	c.archived, c.archiveReader = summary.Camera.Spans, node
+	c.readable = c.readable.Add(c.archived...)
+	c.missing = c.missing.Add(summary.Camera.UnreadableSpans...).Add(summary.Lost...)
+	c.estimates = append(c.estimates, summary.Camera.Estimates...)
+	c.deletedBefore = max(c.deletedBefore, summary.Camera.ExpiredBefore)
+	c.isComplete = c.isComplete && err == nil
+	c.isExhaustive = c.isExhaustive && err == nil && len(summary.Camera.UnreadableSpans.Remove(c.readable...)) == 0
+}
+
+// needsArchiveSeek reports whether frames that only the archive has may give a better point than best, which is that
+// of the nodes. Footage on the nodes therefore replays without the bucket.
+func (c *coverage) needsArchiveSeek(request seekRequest, best store.SeekPoint) bool {
+	if c.archiveReader == 0 || best.Sequence == 0 {
+		return c.archiveReader != 0 // The nodes may have evicted the frames since they listed them.
+	}
+	if best.IsKeyframe {
+		request.Sequences.Start = best.Sequence
+	}
+	archived := slices.Clone(c.archived)
+	for _, spans := range c.byNode {
+		archived = archived.Remove(spans...)
+	}
+	return slices.ContainsFunc(archived.Overlapping(request.Sequences), func(span store.Span) bool { return span.Time.Start <= request.Target })
+}
+
+// holdingsResponse lists the spans of a node that contain the positions of a fixesRequest.
+type holdingsResponse struct {
+	Inventory       store.Inventory
+	ArchiveRevision control.Revision
+}
+
+// handleHoldings takes camera zero for all cameras.
+func (s *Service) handleHoldings(_ context.Context, request fixesRequest) (holdingsResponse, error) {
+	inventory := store.Inventory{request.Camera: s.config.Store.SummarizeCamera(request.Camera).Spans}
+	if request.Camera == 0 {
+		inventory = s.config.Store.Inventory(0)
+	}
+	for camera, spans := range inventory {
+		inventory[camera] = slices.DeleteFunc(spans.Overlapping(media.SeriesMain.Sequences()),
+			func(span store.Span) bool { return !span.Time.Overlaps(request.Times) })
+	}
+	return holdingsResponse{inventory, s.getArchiveRevision()}, nil
+}
+
+// searchArchive returns the fixes that the archive adds to a search that nodes have answered. What those nodes hold
+// afterward they have searched, so a search within their footage does not need the bucket.
+func (s *Service) searchArchive(ctx context.Context, nodes []mesh.NodeID, camera media.CameraID, area Area, times media.TimeRange) ([]Fix, error) {
+	revision, searched := s.getArchiveRevision(), store.Inventory{}
+	if revision == 0 {
+		return nil, nil
+	}
+	for _, response := range s.endpoints.holdings.callNodes(ctx, nodes, fixesRequest{camera, times}) {
+		revision = max(revision, response.ArchiveRevision)
+		for camera, spans := range response.Inventory {
+			searched[camera] = searched[camera].Add(spans...)
+		}
+	}
+	query := archivePositionQuery{archive.PositionQuery{Times: times, Searched: searched}, camera, area}
+	fixes, _, err := callArchive(ctx, s.endpoints.archive.fixes, s.listArchiveReaders(), revision, query)
+	if err != nil {
+		return nil, fmt.Errorf("search positions: %w", err)
+	}
+	return fixes, nil
+}
+
+// fetchArchived returns the archived spans that overlap inventories. It is empty for a cluster without an archive.
+func (s *Service) fetchArchived(ctx context.Context, revision control.Revision, inventories ...store.Inventory) (archive.Inventory, error) {
+	if revision = max(revision, s.getArchiveRevision()); revision == 0 {
+		return archive.Inventory{}, nil
+	}
+	selection := map[media.CameraID]media.SequenceSet{}
+	for _, inventory := range inventories {
+		for camera, spans := range inventory {
+			selected := selection[camera]
+			for _, span := range spans {
+				selected.Add(span.Sequences)
+			}
+			selection[camera] = selected
+		}
+	}
+	archived, _, err := callArchive(ctx, s.endpoints.archive.inventory, s.listArchiveReaders(), revision, selection)
+	return archived, err
+}
+
+// fetchAllArchived returns all archived spans of one camera. Those of all cameras need not fit in memory.
+func (s *Service) fetchAllArchived(ctx context.Context, camera media.CameraID) (store.SpanSet, error) {
+	archived, err := s.fetchArchived(ctx, 0, store.Inventory{camera: {{Sequences: media.SequenceRange{End: math.MaxUint64}}}})
+	return archived.Spans[camera], err
+}

@@ -1,0 +1,299 @@
+package recording
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+// configureArchive returns the configuration for node.bucket, and the function that releases it.
+func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
+	if node.bucket == nil {
+		return config.Archive, func() {}
+	}
+	opened := archive.New(archive.Config{
+		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
+		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger,
+	})
+	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
+	return config.Archive, opened.Close
+}
+
+// enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.
+func (c *testCluster) enableArchive(shared bucket.Bucket, indexes ...int) {
+	c.config.Archive = ArchiveConfig{ObjectDuration: time.Second, LocalRetention: time.Nanosecond}
+	for _, index := range indexes {
+		c.stopNode(index)
+		c.nodes[index].bucket = shared
+		c.restartNode(index, c.nodes[index].storeConfig.FS)
+	}
+}
+
+func (c *testCluster) commitOps(ops ...control.Op) {
+	_, err := c.control.Commit(c.t.Context(), ops...)
+	require.NoError(c.t, err)
+}
+
+func (c *testCluster) waitForArchive(condition func(*ArchiveStatus) bool) {
+	c.t.Helper()
+	c.waitForStatus(func(status Status) bool {
+		return status.RepairComplete && status.Archive != nil && condition(status.Archive)
+	})
+}
+
+func isAllArchived(status *ArchiveStatus) bool {
+	return status.PendingBytes == 0 && status.ObjectCount > 0
+}
+
+// evictAll records a backup and waits until no running node has a frame.
+func (c *testCluster) evictAll() {
+	c.t.Helper()
+	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+	c.waitUntil("all frames are evicted", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.stop != nil && len(node.config.Store.Inventory(0)) > 0 })
+	})
+	c.waitForArchive(isAllArchived)
+}
+
+// storeVariedFootage stores 60 s of camera 1 in several objects: all series, backfill, a hole, a change of holders within
+// a GOP, and a run with estimated times. Ten days later its last run resumes.
+func (c *testCluster) storeVariedFootage() storetest.Stream {
+	main := storetest.NewStream(1)
+	main.PayloadSize = 5000
+	estimated, resumed := main, main
+	estimated.Incarnation, estimated.Start = main.Incarnation+1, main.Time(500)
+	resumed.Start = main.Start.Add(10 * day)
+	estimatedFrames := estimated.Frames(0, 100)
+	for i := range estimatedFrames {
+		estimatedFrames[i].Flags |= media.FlagEstimatedTime
+	}
+	for i, frames := range [][]media.Frame{
+		slices.Concat(main.Frames(0, 143), main.WithSeries(media.SeriesAudio).Frames(0, 90), storetest.NewStream(2).Frames(0, 300)),
+		slices.Concat(main.Frames(205, 300), main.WithSeries(media.SeriesLow).Frames(290, 350)),
+		slices.Concat(main.Frames(143, 205), main.WithSeries(media.SeriesEvent).Frames(100, 103)),
+		slices.Concat(main.Frames(340, 450), storetest.NewStream(1).WithSeries(media.SeriesEvent).Frames(400, 402)),
+		slices.Concat(estimatedFrames, resumed.Frames(450, 470)),
+	} {
+		c.storeFrames(frames, 0, 1+i%2)
+	}
+	return main
+}
+
+// collectAnswers returns the results of every kind of query on seeded ranges of stream, by description.
+func (c *testCluster) collectAnswers(index int, stream storetest.Stream) map[string]any {
+	answers, random, node, ctx := map[string]any{}, rand.New(rand.NewPCG(1, 2)), c.nodes[index], c.t.Context()
+	ranges := []media.TimeRange{stream.Times(-50, 700), {Start: stream.Start.Add(4 * day), End: stream.Start.Add(5 * day)}}
+	for range 10 {
+		start := random.IntN(600)
+		ranges = append(ranges, stream.Times(start, start+1+random.IntN(100)))
+	}
+	for _, times := range ranges {
+		addAnswer := func(query string, err error, results ...any) {
+			require.NoError(c.t, err)
+			answers[fmt.Sprint(query, times)] = results
+		}
+		frames, gaps := c.collectReplay(index, times, media.SeriesByPriority[:]...)
+		addAnswer("replay", nil, frames, gaps)
+		timeline, trackGaps, err := node.DescribeTracks(ctx, 1, times, media.SeriesByPriority[:]...)
+		addAnswer("timeline", err, timeline, trackGaps)
+		fixes, err := node.ListFixes(ctx, 1, times)
+		addAnswer("fixes", err, append([]Fix{}, fixes...), node.FindPositionGap(ctx, 1, times))
+		sightings, err := node.FindCameras(ctx, store.NewCircle(media.Position{Latitude: 0.1712, Longitude: 1.5}, 57_000), times)
+		addAnswer("sightings", err, sightings)
+	}
+	return answers
+}
+
+func TestAnswersAreTheSameAfterEviction(t *testing.T) {
+	t.Parallel()
+	c, shared := startCluster(t, 3, Config{}, disableCommitTimer), &buckettest.Memory{}
+	stream := c.storeVariedFootage()
+	c.waitForRepair()
+	expected := c.collectAnswers(0, stream)
+	expectedDeletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+
+	c.enableArchive(shared, 0, 1)
+	c.waitForArchive(isAllArchived)
+	require.Equal(t, 2, c.countCopies(stream, 0, 300)[0], "nothing is evicted before a backup")
+	shared.IsDown.Store(true)
+	require.Equal(t, expected, c.collectAnswers(0, stream), "footage on the nodes does not need the bucket")
+	shared.IsDown.Store(false)
+
+	// The third node lacks the setting, and the second rebuilds its index.
+	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+	c.waitForArchive(func(status *ArchiveStatus) bool { return status.KeyInBackup })
+	for _, index := range []int{1, 2} {
+		c.stopNode(index)
+		c.restartNode(index, vfs.NewMem())
+	}
+	c.evictAll()
+	for index, node := range c.nodes {
+		for query, answer := range c.collectAnswers(index, stream) {
+			require.Equal(t, expected[query], answer, "%s on node %d", query, index)
+		}
+		deletion, err := node.Service.SetRetention(t.Context(), RetentionRule{"even", time.Hour}, false)
+		require.ErrorIs(t, err, ErrUnconfirmed)
+		require.Equal(t, expectedDeletion, deletion)
+		require.Zero(t, node.Status().UnavailableBytes)
+	}
+}
+
+func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing.T) {
+	t.Parallel()
+	shared, stream := &buckettest.Memory{}, storetest.NewStream(1)
+	getBacklog := func(context.Context, media.CameraID) Backlog { return Backlog{ReportedAt: stream.Start.Add(day)} }
+	c := startCluster(t, 2, Config{GetBacklog: getBacklog}, disableCommitTimer)
+	stream.PayloadSize = 20_000
+	c.storeFrames(stream.Frames(0, 100), 0, 1)
+	c.enableArchive(shared, 0, 1)
+	c.evictAll()
+	hasStates := func(expected ...State) func() bool {
+		return func() bool { return slices.Equal(expected, c.listStates(0, stream.Times(0, 99))) }
+	}
+
+	shared.IsDown.Store(true)
+	c.waitUntil("the footage is unavailable", hasStates(StateUnavailable))
+	_, err := c.nodes[0].ListFixes(t.Context(), 1, stream.Times(0, 100))
+	require.ErrorIs(t, err, ErrUnavailable)
+	c.waitForArchive(func(status *ArchiveStatus) bool { return status.Nodes[0].Stalled && status.Nodes[0].Error != "" })
+	shared.IsDown.Store(false)
+	c.waitUntil("the footage is saved", hasStates(StateSaved))
+
+	for _, key := range shared.ListKeys("/objects/") {
+		data, err := shared.Get(t.Context(), key, 0, bucket.ToEnd)
+		require.NoError(t, err)
+		data[len(data)*55/100] ^= 1
+		require.NoError(t, shared.Put(t.Context(), key, bytes.NewReader(data)))
+	}
+	c.waitUntil("sampling finds the damage", hasStates(StateSaved, StateLost, StateSaved))
+	frames, _ := c.collectReplay(1, stream.Times(0, 100))
+	require.Equal(t, slices.Concat(stream.Frames(0, 50), stream.Frames(60, 100)), frames)
+
+	for _, key := range shared.ListKeys("/objects/") {
+		require.NoError(t, shared.Delete(t.Context(), key))
+	}
+	c.waitUntil("all footage is lost", hasStates(StateLost))
+	c.waitForArchive(func(status *ArchiveStatus) bool { return status.MissingObjectCount > 0 })
+}
+
+func TestRetentionHidesExpiredPartsOfHeldObjectsAndDeletesTheOthers(t *testing.T) {
+	t.Parallel()
+	c, shared, held := startCluster(t, 2, Config{}, disableCommitTimer), &buckettest.Memory{}, storetest.NewStream(1)
+	c.storeFrames(slices.Concat(held.Frames(0, 150), storetest.NewStream(2).Frames(0, 50), storetest.NewStream(3).Frames(0, 50)), 0, 1)
+	c.enableArchive(shared, 0, 1)
+	c.evictAll()
+	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(47, 85)})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[1].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.waitUntil("the expired footage is deleted or hidden", func() bool {
+		return len(shared.ListKeys("/objects/3/")) == 0 && slices.Equal([]State{StateExpired, StateSaved, StateExpired}, c.listStates(1, held.Times(0, 150)))
+	})
+	frames, _ := c.collectReplay(1, held.Times(0, 150))
+	require.Equal(t, held.Frames(40, 90), frames)
+	fixes, err := c.nodes[1].ListFixes(t.Context(), 1, held.Times(0, 150))
+	require.NoError(t, err)
+	require.Len(t, fixes, 5)
+	require.Equal(t, PositionsExpired, c.nodes[1].FindPositionGap(t.Context(), 1, held.Times(100, 150)))
+
+	require.NoError(t, c.nodes[0].ReleaseHold(t.Context(), hold.ID))
+	c.waitUntil("the released footage is deleted", func() bool { return len(shared.ListKeys("/objects/1/")) == 0 })
+	require.Equal(t, []State{StateExpired}, c.listStates(0, held.Times(0, 150)))
+	require.NotEmpty(t, shared.ListKeys("/objects/2/"))
+}
+
+func TestChangeOfHoldsOrRulesFailsTheConditionsOfADeletion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, Config{})
+	node := c.nodes[0]
+	for _, change := range []func() error{
+		func() error { return node.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}) },
+		func() error {
+			_, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: media.TimeRange{End: 1}})
+			return err
+		},
+	} {
+		_, conditions, err := node.loadConditionalPolicy(t.Context())
+		require.NoError(t, err)
+		c.commitOps(conditions...)
+		require.NoError(t, change())
+		_, err = c.control.Commit(t.Context(), conditions...)
+		require.ErrorIs(t, err, control.ErrConflict)
+	}
+}
+
+func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
+	t.Parallel()
+	c, shared, wrong := startCluster(t, 3, Config{}), &buckettest.Memory{}, &buckettest.Memory{}
+	c.enableArchive(wrong, 0)
+	c.enableArchive(shared, 1, 2)
+	for camera := range media.CameraID(8) {
+		c.storeFrames(storetest.NewStream(1+camera).Frames(0, 20), 0, 1)
+	}
+	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+	c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.Nodes[0].Error != "" })
+	c.waitUntil("the second node has evicted its copies", func() bool { return len(c.nodes[1].config.Store.Inventory(0)) == 0 })
+	require.Len(t, c.nodes[0].config.Store.Inventory(0), 8)
+	require.Zero(t, c.nodes[0].Status().Archive.MissingObjectCount)
+
+	// A node of the previous release adds no query to the path.
+	err := c.meshes.Meshes[0].SendRequest(t.Context(), 2, http.MethodPost, pathPrefix+"summary", encodeRequest(1), func(io.Reader) error { return nil })
+	require.ErrorContains(t, err, "the cluster has an archive")
+}
+
+func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testing.T) {
+	t.Parallel()
+	original, shared, held := startCluster(t, 2, Config{}, disableCommitTimer), &buckettest.Memory{}, storetest.NewStream(1)
+	hold, err := original.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held.Times(0, 50)})
+	require.NoError(t, err)
+	longRule := RetentionRule{"even", 100 * 365 * day}
+	original.commitOps(control.Put("cameras/3", []byte("added later")), ruleSchema.PutOp("even", longRule))
+	original.storeFrames(slices.Concat(held.Frames(0, 50), storetest.NewStream(3).Frames(0, 50)), 0, 1)
+	original.enableArchive(shared, 0, 1)
+	original.evictAll()
+	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
+	original.stopNode(0)
+	original.stopNode(1)
+
+	// The backup is older than the archive, the hold and the present rules.
+	c := startCluster(t, 2, Config{})
+	c.commitOps(control.RestoreSchema.PutOp("", control.Restore{}),
+		ruleSchema.PutOp("even", RetentionRule{"even", time.Hour}), ruleSchema.PutOp("odd", RetentionRule{"odd", time.Hour}))
+	c.storeFrames(storetest.NewStream(5).Frames(0, 50), 0, 1)
+	c.enableArchive(shared, 0, 1)
+	c.evictAll()
+	c.waitUntil("the policy is merged", func() bool { return len(c.nodes[1].ListHolds()) > 0 })
+	require.Equal(t, []Hold{hold}, c.nodes[1].ListHolds())
+	require.Equal(t, []RetentionRule{longRule}, c.nodes[1].ListRetention())
+	require.Len(t, control.ListEntries(c.control, "cameras/"), 1)
+	frames, _ := c.collectReplay(1, held.Times(0, 50))
+	require.Equal(t, held.Frames(0, 50), frames)
+
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	_, err = c.nodes[0].Service.ResumeDeletion(t.Context(), true)
+	require.NoError(t, err)
+	c.waitUntil("the cluster's own footage is deleted", func() bool { return len(shared.ListKeys("/objects/5/")) == 0 })
+	require.NotEmpty(t, shared.ListKeys("/objects/3/"))
+	require.True(t, c.nodes[1].Status().Archive.AwaitsTakeOver)
+	require.NoError(t, c.nodes[1].TakeOverArchive(t.Context()))
+	c.waitUntil("inherited footage is deleted", func() bool { return len(shared.ListKeys("/objects/3/")) == 0 })
+	frames, _ = c.collectReplay(0, held.Times(0, 50))
+	require.Equal(t, held.Frames(0, 50), frames)
+}
