@@ -119,7 +119,7 @@ func (s *Sender) AbandonPort(now media.Instant, id wire.PathID, port PortIndex) 
 	if p := s.pathsByID[id]; p != nil && p.port == port && !p.isStalled {
 		p.markStalled(now, now)
 		p.reinjectPackets()
-		p.isSearching = true
+		s.startPortSearch(p)
 	}
 }
 
@@ -141,9 +141,11 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 	}
 }
 
-// mayBurstProbes reports whether p may probe all of its ports at once, which costs extra packets.
-func (s *Sender) mayBurstProbes(p *path) bool {
-	return s.feedback.IsWatched && p.wasAcked && p.MeanRate >= lowBandwidthThreshold
+// startPortSearch probes all other ports of p at once, if a viewer waits and the link can carry the extra packets.
+func (s *Sender) startPortSearch(p *path) {
+	if p.isSearching = true; s.feedback.IsWatched && p.wasAcked && p.MeanRate >= lowBandwidthThreshold {
+		p.burstProbeCount = searchPortCount - 1
+	}
 }
 
 func (p *path) hasRecentHandshake(now media.Instant) bool {
@@ -159,9 +161,34 @@ func (p *path) rebindInterval() time.Duration {
 	return max(min(interval, maxRebindInterval), p.delay*3/2)
 }
 
-// suspectsNodeFault reports whether no path works. An idle path takes long to stall, so the absence
+// checkAckTimeout stalls every path of a watched camera once the packets of two paths have caused no ack. Two links
+// rarely fail together, and more data for a failed node would only delay the search in the modem queues.
+func (s *Sender) checkAckTimeout(now media.Instant) {
+	if !s.feedback.IsWatched {
+		return
+	}
+	first, second := media.Never, media.Never
+	for _, p := range s.paths {
+		if !p.isStalled && p.HasBase && p.oldestDeparture != media.Never {
+			dueAt := max(p.oldestDeparture.Add(p.delay+p.Jitter), s.clock.reportedUntil).Add(s.getAckTimeout() + p.getLateAllowance())
+			first, second = min(first, dueAt), min(second, max(first, dueAt))
+		}
+	}
+	if now < second {
+		s.lowerDeadline(second)
+		return
+	}
+	for _, p := range s.paths {
+		if !p.isStalled {
+			p.markStalled(now, now)
+			p.reinjectPackets()
+		}
+	}
+}
+
+// SuspectsNodeFault reports whether no path works. An idle path takes long to stall, so the absence
 // of all acks counts too.
-func (s *Sender) suspectsNodeFault(now media.Instant) bool {
+func (s *Sender) SuspectsNodeFault(now media.Instant) bool {
 	return now.Sub(s.clock.reportedUntil) > s.getAckTimeout() || s.findFastestPath() == nil
 }
 
@@ -180,10 +207,8 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 		p.dropRecords(max(p.sent.Len()-maxStalledPackets, 0))
 	}
 	// The first probe of a stall tests the port in use.
-	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.suspectsNodeFault(now) {
-		if p.isSearching = true; s.mayBurstProbes(p) {
-			p.burstProbeCount = searchPortCount - 1
-		}
+	if !p.isSearching && p.lastProbeAt >= p.stalledAt && !p.hasRecentHandshake(now) && s.SuspectsNodeFault(now) {
+		s.startPortSearch(p)
 	}
 	s.lowerDeadline(p.nextRebind)
 }

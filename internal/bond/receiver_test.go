@@ -166,7 +166,11 @@ func TestSkippedFramesCannotTakeOneCameraPastItsLimit(t *testing.T) {
 
 func TestParityRecoversALossBurst(t *testing.T) {
 	p := newConnectedPair(t)
-	p.sender.tuning.ParityMargin, p.sender.tuning.OverdueThreshold = time.Hour, time.Hour
+	p.sender.tuning.ParityMargin = time.Hour
+	// No path may stall.
+	for _, path := range p.sender.paths {
+		path.lateAllowance = time.Hour
+	}
 	dataCount := 0
 	p.route = func(packet wire.Packet, isUplink bool) []time.Duration {
 		isData := isUplink && len(packet.Payload) > codec.UplinkHeaderSize

@@ -13,6 +13,7 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 	if !s.hasSession {
 		return wire.Packet{}, false
 	}
+	s.checkAckTimeout(now)
 	for _, p := range s.paths {
 		p.claim.class = classNone
 		s.checkPathTimers(now, p)

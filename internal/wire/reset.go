@@ -17,6 +17,9 @@ const (
 	ResetUnknownKey
 	// ResetPartitioned answers a data packet on a node that reaches no peer. The agent looks for another node.
 	ResetPartitioned
+	// ResetOwnerLate answers a data packet on a replica whose owner has missed heartbeats. An agent that gets no acks
+	// starts a handshake with the Reset's token, so that its Hello is already waiting when the replica takes over.
+	ResetOwnerLate
 )
 
 // Reset is an unauthenticated hint. An agent acts on it only if Session is that of its current

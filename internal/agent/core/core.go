@@ -169,6 +169,7 @@ func (c *Core) handleData(now media.Instant, datagram []byte) {
 		return
 	}
 	c.onlineUntil = now.Add(offlineTimeout)
+	c.cancelSpeculativeHandshake(now)
 	if message := c.sender.Message(); message != nil {
 		c.handleNotice(now, message)
 	}

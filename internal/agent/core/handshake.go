@@ -54,6 +54,8 @@ type handshake struct {
 	refusalDelay time.Duration
 	// previousRoundTrip is how long the previous Hello waited for its answer.
 	previousRoundTrip time.Duration
+	// isSpeculative says that the latest Reset was a wire.ResetOwnerLate, so the session may still be valid.
+	isSpeculative bool
 }
 
 type grant struct {
@@ -88,6 +90,13 @@ func (h *handshake) replaceHello(now media.Instant) {
 func (c *Core) requestHandshake(now media.Instant) {
 	if c.handshake.getDeadline() == media.Never {
 		c.handshake.startAt = now
+	}
+}
+
+// cancelSpeculativeHandshake stops the Hellos for a takeover once the late owner acks again.
+func (c *Core) cancelSpeculativeHandshake(now media.Instant) {
+	if h := &c.handshake; h.isSpeculative && h.initiator != nil && !c.sender.SuspectsNodeFault(now) {
+		h.initiator, h.isSpeculative = nil, false
 	}
 }
 
@@ -154,7 +163,8 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	}
 	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
 	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
-	answersData := c.session != nil && reset.Session == c.session.ID() && reset.Reason == wire.ResetUnknownSession
+	answersData := c.session != nil && reset.Session == c.session.ID() &&
+		(reset.Reason == wire.ResetUnknownSession || reset.Reason == wire.ResetOwnerLate && c.sender.SuspectsNodeFault(now))
 	answersEndedSession := reset.Session == c.endedSessionID && reset.Reason == wire.ResetUnknownSession
 	if err != nil || !answersHello && !answersData && !answersEndedSession {
 		return
@@ -162,7 +172,7 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 	c.notePathAlive(now, path, port)
 	switch {
 	case answersData:
-		h.token = reset.Token
+		h.token, h.isSpeculative = reset.Token, reset.Reason == wire.ResetOwnerLate
 		c.requestHandshake(now)
 	case !answersHello:
 		// The answer to a probe of the ended session shows only that its port works.
@@ -186,7 +196,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 	if err != nil {
 		return
 	}
-	h.initiator = nil
+	h.initiator, h.isSpeculative = nil, false
 	c.notePathAlive(now, path, port)
 	if welcome.Refusal == 0 && welcome.Format < wire.MinFormat {
 		// A node that speaks only format 0 ignores Hello.MinFormat.

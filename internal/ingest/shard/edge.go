@@ -45,9 +45,19 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		s.sendReset(&d, wire.ResetPartitioned, 0)
 	case handler == 0 || handler != s.self.Node && s.health.Degraded:
 		s.group.CountDrops(DropNoOwner, 1)
-	case handler != s.self.Node:
-		s.relayDatagram(handler, kind, &d)
-	case !s.inbox.pushDatagram(kind, &d):
+	default:
+		s.forwardDatagram(handler, kind, &d)
+		// The replica needs only probes and Hellos, so full packets are not copied.
+		if kind == mesh.KindUrgentUplink && len(d.data) <= wire.HelloSize && s.isOwnerLate(e) {
+			s.forwardDatagram(e.Replica.Node, kind, &d)
+		}
+	}
+}
+
+func (s *Shard) forwardDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
+	if to != s.self.Node {
+		s.relayDatagram(to, kind, d)
+	} else if !s.inbox.pushDatagram(kind, d) {
 		s.group.CountDrops(DropQueueFull, 1)
 	}
 }
@@ -75,12 +85,38 @@ func (s *Shard) findHealth(member mesh.Member) *mesh.Health {
 	if member == s.self {
 		return &s.health
 	}
+	if peer := s.findReachablePeer(member); peer != nil {
+		return &peer.Health
+	}
+	return nil
+}
+
+func (s *Shard) findReachablePeer(member mesh.Member) *mesh.PeerState {
 	for index := range s.peers {
 		if peer := &s.peers[index]; peer.Member == member && peer.Reachable {
-			return &peer.Health
+			return peer
 		}
 	}
 	return nil
+}
+
+// isOwnerLate reports whether the owner of e, which may be nil, has missed heartbeats and is not yet suspected.
+func (s *Shard) isOwnerLate(e *entry) bool {
+	if !e.hasOwner() || e.Owner == s.self {
+		return false
+	}
+	owner := s.findReachablePeer(e.Owner)
+	return owner != nil && owner.IsLate
+}
+
+// prepareTakeover answers a datagram on the replica of a late owner. The Hello then waits here for the takeover.
+func (s *Shard) prepareTakeover(e *entry, d *datagram) {
+	if d.header.Type == wire.TypeData {
+		s.sendReset(d, wire.ResetOwnerLate, s.computeToken(e))
+	} else if token, err := wire.ParseHelloToken(d.data); err == nil && token == s.computeToken(e) {
+		// A Reset for another token would interrupt a handshake with the owner.
+		s.handleHello(e, d)
+	}
 }
 
 func (e *entry) hasOwner() bool { return e != nil && e.IsAssigned() }
@@ -96,6 +132,8 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
 	switch e := s.entries[d.header.Camera]; {
+	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned:
+		s.prepareTakeover(e, d)
 	case s.chooseHandler(e) != s.self.Node:
 		s.group.CountDrops(DropNoOwner, 1)
 	case d.header.Type == wire.TypeHello:

@@ -1,0 +1,61 @@
+package deterministic
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+)
+
+// countSessions returns the number of sessions that the running processes have started.
+func (s *Simulation) countSessions() (count uint64) {
+	for _, n := range s.nodes {
+		for _, sh := range n.process.shards.Shards() {
+			count += sh.Statistics().StartedSessions
+		}
+	}
+	return count
+}
+
+func TestHelloWaitsAtTheReplicaForTheTakeover(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 30})
+	epochs := map[*camera]media.Epoch{}
+	for _, c := range s.cameras {
+		if c.getMemberNodes()[0] == s.nodes[0] {
+			epochs[c] = c.getRecord().Epoch
+		}
+	}
+	s.scheduleAfter(time.Second, s.nodes[0].pauseProcess())
+	// A Reset, a Hello and a Welcome that follow the suspicion would take at least 90 ms.
+	const welcomeDelay = 65 * time.Millisecond
+	earlyCount, cameraCount := 0, len(epochs)
+	for range 200 {
+		s.runFor(5 * time.Millisecond)
+		for c, epoch := range epochs {
+			if c.agent.highestEpoch > epoch {
+				delete(epochs, c)
+				if s.now.Sub(c.endedAt[epoch]) <= welcomeDelay {
+					earlyCount++
+				}
+			}
+		}
+	}
+	require.Empty(t, epochs)
+	assert.Greater(t, earlyCount, cameraCount/3)
+	requireRecovery(t, s)
+}
+
+func TestOwnerThatIsOnlyLateKeepsItsSessions(t *testing.T) {
+	s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 12})
+	sessionCount := s.countSessions()
+	for range 4 {
+		s.scheduleAfter(190*time.Millisecond, s.nodes[0].pauseProcess())
+		s.runFor(time.Second + tickInterval/2)
+	}
+	assert.Zero(t, s.summary.EpochChanges)
+	assert.Equal(t, sessionCount, s.countSessions())
+	requireRecovery(t, s)
+}
