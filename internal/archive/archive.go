@@ -139,7 +139,7 @@ func (a *Archive) probeBucket(ctx context.Context, h head) error {
 	defer cancel()
 	generation := h.Generation
 	if h.Number == 0 && len(h.Inherited) > 0 {
-		generation = h.Inherited[len(h.Inherited)-1].Generation
+		generation = h.Inherited[0].Generation
 	}
 	key := a.formatMarkerKey(generation)
 	switch _, err := a.config.Bucket.Stat(ctx, key); {
@@ -181,7 +181,8 @@ type Status struct {
 func (a *Archive) GetStatus() Status {
 	h, state, probeErr := a.getCachedHead().Value, a.index.getState(), *a.probeErr.Load()
 	status := Status{
-		Totals: state.Totals, HasIndex: state.isCompleteFor(h), IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
+		Totals: state.Totals, HasIndex: state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
+		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
 		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, ComparedAt: h.ComparedAt,
 	}
 	if err := cmp.Or(*a.checkErr.Load(), probeErr, *a.followErr.Load()); err != nil {

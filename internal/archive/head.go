@@ -110,6 +110,10 @@ func (a *Archive) inheritGenerations(ctx context.Context, h *head, isNew bool) e
 		number, err := strconv.ParseUint(path.Base(entry.Key), 16, 64)
 		g := Generation(number)
 		if err == nil && strings.HasSuffix(entry.Key, "/") && !slices.Contains(h.listGenerations(), g) && (isNew || g < h.Generation) {
+			// A generation that has objects and no manifest has no marker yet.
+			if err := a.putMarker(ctx, g); err != nil {
+				return err
+			}
 			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g}), false
 		}
 	}

@@ -51,15 +51,13 @@ type indexState struct {
 type logCursor struct {
 	Count  uint64
 	Policy string
-	// IsRead is set once the end of an inherited log has been reached.
-	IsRead bool
 }
 
 func (s *indexState) isCompleteFor(h head) bool {
 	return s.Revision != 0 && s.Generation == h.Generation && s.GapCount == 0
 }
 
-// index is a Pebble database that is derived from the manifests, so it is rebuilt after damage. Calls of prepare
+// index is a Pebble database that is derived from the manifests, so it is rebuilt after damage. Calls of open, clear
 // and update must be serialized.
 type index struct {
 	fs     vfs.FS
@@ -76,43 +74,52 @@ type index struct {
 // getState returns the zero state while the database is closed. The result must not be modified.
 func (x *index) getState() *indexState { return cmp.Or(x.state.Load(), &indexState{}) }
 
-// prepare opens the database if it is closed or has failed, and empties it if it is damaged or of an earlier generation.
-// After a restore it may include a manifest that never reached the bucket.
-func (x *index) prepare(generation Generation, revision control.Revision) error {
-	var err error
+// open opens the database if it is closed or has failed, and empties it if it is damaged or of another version.
+func (x *index) open() (err error) {
 	if x.database != nil {
 		err = x.monitor.Err()
 	}
 	if x.database == nil || err != nil && !pebblemonitor.IsCorruption(err) {
 		err = x.openDatabase()
 	}
-	switch state := x.getState(); {
-	case err != nil && !pebblemonitor.IsCorruption(err):
-		return err
-	case err == nil && state.Version == indexVersion && state.Generation == generation:
-		return nil
-	case err == nil && state.Version == indexVersion && state.Revision > revision:
-		return ErrNoIndex // The caller's head is stale.
-	case err != nil || state.Version != 0:
-		x.close()
-		if err := cmp.Or(x.fs.RemoveAll(x.path), x.openDatabase()); err != nil {
-			return err
+	if version := x.getState().Version; err != nil && pebblemonitor.IsCorruption(err) || version != 0 && version != indexVersion {
+		return x.clear()
+	}
+	return err
+}
+
+func (x *index) clear() error {
+	x.close()
+	return cmp.Or(x.fs.RemoveAll(x.path), x.openDatabase())
+}
+
+// isOnWorkingDisk is false while a read could block.
+func (x *index) isOnWorkingDisk() bool {
+	if !x.store.HasUnreadableDisk() {
+		return true
+	}
+	if !x.mutex.TryRLock() {
+		return false
+	}
+	defer x.mutex.RUnlock()
+	return slices.Contains(x.listWorkingPaths(), x.path)
+}
+
+func (x *index) listWorkingPaths() (paths []string) {
+	for _, disk := range x.store.Disks() {
+		if !disk.Failed && !disk.Stalled {
+			paths = append(paths, x.fs.PathJoin(disk.Directory, indexDirectory))
 		}
 	}
-	return x.update(func(t *transaction) { t.state.Version, t.state.Generation = indexVersion, generation })
+	return paths
 }
 
 // openDatabase uses the first working disk that has an index, or else the first working disk.
 func (x *index) openDatabase() (err error) {
 	x.close()
-	var paths []string
-	for _, disk := range x.store.Disks() {
-		if !disk.Failed {
-			paths = append(paths, x.fs.PathJoin(disk.Directory, indexDirectory))
-		}
-	}
+	paths := x.listWorkingPaths()
 	if len(paths) == 0 {
-		return fmt.Errorf("open the archive index: every data directory has failed: %w", syscall.EIO)
+		return fmt.Errorf("open the archive index: no data directory works: %w", syscall.EIO)
 	}
 	x.mutex.Lock()
 	x.path = paths[max(0, slices.IndexFunc(paths, func(path string) bool {
@@ -215,13 +222,15 @@ func (t *transaction) setValue(key []byte, value any) {
 func (t *transaction) deleteKey(key []byte) { t.recordError(t.batch.Delete(key, nil)) }
 
 func (x *index) update(change func(*transaction)) error {
-	if err := x.monitor.Err(); err != nil {
+	if x.database == nil {
+		return ErrNoIndex
+	} else if err := x.monitor.Err(); err != nil {
 		return err
 	}
 	batch := x.database.NewIndexedBatch()
 	defer batch.Close()
 	t := transaction{view{reader: batch}, batch, *x.getState()}
-	t.state.Logs = maps.Collect(maps.All(t.state.Logs))
+	t.state.Version, t.state.Logs = indexVersion, maps.Collect(maps.All(t.state.Logs))
 	change(&t)
 	if t.setValue(encodeKey(prefixState), t.state); t.err == nil {
 		t.err = batch.Commit(pebble.NoSync)
@@ -237,6 +246,9 @@ func (x *index) update(change func(*transaction)) error {
 // viewComplete is view for a query that must not take an index that is being rebuilt for an empty archive.
 func (x *index) viewComplete(read func(*view)) error {
 	result := ErrNoIndex
+	if !x.isOnWorkingDisk() {
+		return result
+	}
 	err := x.view(func(v *view) {
 		if state, _ := getValue[indexState](v, encodeKey(prefixState)); state.Revision != 0 && state.GapCount == 0 {
 			read(v)

@@ -103,23 +103,26 @@ func (v *view) listUnion(camera media.CameraID, sequences media.SequenceRange) (
 	return spans
 }
 
-// listSpansNear returns the frames of the days of times and, in each series, of the nearest day with frames on either
-// side. Those neighbors explain a gap at the start or the end of times.
+// listSpansNear returns the frames of the days of times and, in each series, the nearest span on either side. Those
+// neighbors explain a gap at the start or the end of times.
 func (v *view) listSpansNear(camera media.CameraID, times media.TimeRange) (spans store.SpanSet) {
 	var selected media.SequenceSet
 	for series := range uint64(media.SeriesCount) {
-		addDays := func(first, end uint64, isReversed bool, limit int) {
-			for _, value := range v.scan(encodeKey(prefixDay, uint64(camera), series, first), encodeKey(prefixDay, uint64(camera), series, end), isReversed) {
-				selected.Add(parseValue[media.SequenceRange](v, value))
-				if limit--; limit == 0 {
-					return
-				}
-			}
+		scanDays := func(first, end uint64, isReversed bool) iter.Seq2[[]byte, []byte] {
+			return v.scan(encodeKey(prefixDay, uint64(camera), series, first), encodeKey(prefixDay, uint64(camera), series, end), isReversed)
 		}
 		first, end := encodeDay(times.Start), encodeDay(max(times.Start, times.End))+1
-		addDays(0, first, true, 1)
-		addDays(first, end, false, math.MaxInt)
-		addDays(end, math.MaxUint64, false, 1)
+		for _, value := range scanDays(0, first, true) {
+			selected.AddSequence(parseValue[media.SequenceRange](v, value).End - 1)
+			break
+		}
+		for _, value := range scanDays(first, end, false) {
+			selected.Add(parseValue[media.SequenceRange](v, value))
+		}
+		for _, value := range scanDays(end, math.MaxUint64, false) {
+			selected.AddSequence(parseValue[media.SequenceRange](v, value).Start)
+			break
+		}
 	}
 	for _, sequences := range selected {
 		for _, span := range v.scanRuns(camera, sequences) {

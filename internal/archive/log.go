@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strconv"
 
 	"example.com/fieldcam/internal/archive/bucket"
@@ -16,7 +17,7 @@ import (
 const manifestsPerBatch = 32
 
 // ErrNoIndex means that this node cannot tell what the archive holds.
-var ErrNoIndex = errors.New("this node's index of the archive is not complete")
+var ErrNoIndex = errors.New("the archive has not started, or the node is building its index")
 
 // A manifest is one atomic change of the archive. Its key is only ever written with the same bytes, so a late or
 // repeated PUT changes nothing.
@@ -68,7 +69,11 @@ func (a *Archive) markBucket(ctx context.Context, h head) error {
 	if err := a.probeBucket(ctx, h); err != nil {
 		return err
 	}
-	return a.config.Bucket.Put(ctx, a.formatMarkerKey(h.Generation), bytes.NewReader(nil))
+	return a.putMarker(ctx, h.Generation)
+}
+
+func (a *Archive) putMarker(ctx context.Context, g Generation) error {
+	return a.config.Bucket.Put(ctx, a.formatMarkerKey(g), bytes.NewReader(nil))
 }
 
 // syncLog returns the present head, after making sure that the bucket and the index have all of its manifests. With
@@ -105,11 +110,11 @@ func (a *Archive) updateIndex(ctx context.Context, row control.Row[head], pollsI
 	}
 	defer a.indexWriter.Release(1)
 	h := row.Value
-	if err := a.index.prepare(h.Generation, row.Revision); err != nil {
+	if err := a.prepareIndex(ctx, row); err != nil {
 		return err
 	}
 	for _, log := range h.Inherited {
-		if pollsInherited || !a.index.getState().Logs[log.Generation].IsRead {
+		if state := a.index.getState(); pollsInherited || state.Revision == 0 || state.Logs[log.Generation].Count < log.MinCount {
 			if err := a.readInheritedLog(ctx, h, log); err != nil {
 				return err
 			}
@@ -119,6 +124,35 @@ func (a *Archive) updateIndex(ctx context.Context, row control.Row[head], pollsI
 		return err
 	}
 	return a.index.update(func(t *transaction) { t.state.Revision = row.Revision })
+}
+
+// prepareIndex opens the index and assigns it to the generation of row. An index from before a restore is kept only if
+// all of its manifests are inherited and have reached the bucket, so that every node derives the same.
+func (a *Archive) prepareIndex(ctx context.Context, row control.Row[head]) error {
+	if err := a.index.open(); err != nil {
+		return err
+	}
+	h, state := row.Value, a.index.getState()
+	if state.Generation == h.Generation {
+		return nil
+	} else if h.Generation != a.getCachedHead().Value.Generation {
+		return ErrNoIndex // row is stale, or has yet to reach the cache.
+	}
+	isReusable := true
+	for g, cursor := range state.Logs {
+		_, err := a.config.Bucket.Stat(ctx, a.formatManifestKey(g, cursor.Count))
+		isAbsent, err := a.classifyLoss(ctx, h, err)
+		if err != nil {
+			return err
+		}
+		isReusable = isReusable && (cursor.Count == 0 || !isAbsent && slices.Contains(h.listGenerations(), g))
+	}
+	if !isReusable {
+		if err := a.index.clear(); err != nil {
+			return err
+		}
+	}
+	return a.index.update(func(t *transaction) { t.state.Generation, t.state.Revision = h.Generation, 0 })
 }
 
 // readInheritedLog applies a log whose end no head states. A listing shows manifests beyond a lost one, and requests by
@@ -142,14 +176,7 @@ func (a *Archive) readInheritedLog(ctx context.Context, h head, log inheritedLog
 			break
 		}
 	}
-	if err := a.readLog(ctx, h, g, count); err != nil {
-		return err
-	}
-	return a.index.update(func(t *transaction) {
-		cursor := t.state.Logs[g]
-		cursor.IsRead = true
-		t.state.Logs[g] = cursor
-	})
+	return a.readLog(ctx, h, g, count)
 }
 
 // readLog applies the manifests of g up to number count. It skips a lost one, and records the gap.

@@ -49,8 +49,10 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge func(
 	}
 	merged := slices.Clone(row.Value.Inherited)
 	for i, log := range merged {
-		key := a.index.getState().Logs[log.Generation].Policy
-		if key == "" || key == log.MergedPolicy {
+		cursor := a.index.getState().Logs[log.Generation]
+		key := cursor.Policy
+		// The count makes the other nodes read as far.
+		if merged[i].MinCount = cursor.Count; key == "" || key == log.MergedPolicy {
 			continue
 		}
 		var entries []control.Entry

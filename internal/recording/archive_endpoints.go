@@ -104,7 +104,11 @@ func (s *Service) getHiddenExpiry(camera media.CameraID) store.Expiry {
 
 // getArchiveRevision returns the revision of the last known state of the archive, or 0 if the cluster has none.
 func (s *Service) getArchiveRevision() control.Revision {
-	return control.Revision(s.archiveRevision.Load())
+	revision := control.Revision(s.archiveRevision.Load())
+	if s.archive != nil && s.hasUnconfirmedRestore.Load() {
+		return max(revision, 1) // The backup may be older than the archive.
+	}
+	return revision
 }
 
 // callArchive returns the first answer of nodes, and the node that gave it.

@@ -80,8 +80,11 @@ func (s *Service) runArchive(ctx context.Context) {
 	}, func() error { return a.Compare(ctx, s.getClusterTime(), s.readBackObjects) })
 }
 
-// mayStartArchive reports whether every running node is of a release that reads an archive.
+// mayStartArchive reports whether the cluster had an archive before, or every running node is of a release that reads one.
 func (s *Service) mayStartArchive() bool {
+	if s.getArchiveRevision() != 0 {
+		return true
+	}
 	view := s.latest.Load()
 	for _, report := range view.archiveReports {
 		if !report.IsSupported {

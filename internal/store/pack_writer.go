@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -120,7 +122,9 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 				return byCamera[e.camera].addExtent(frames)
 			})
 		}
-		if err != nil && !isDataLoss(err) {
+		if errors.Is(err, ErrCorrupt) {
+			d.requestRebuild(err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

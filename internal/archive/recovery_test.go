@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+// listArchived returns the sequences of camera 1 in the index of n.
+func (n *faultyNode) listArchived() (media.SequenceSet, error) {
+	summary, err := n.SummarizeCamera(n.world.t.Context(), 1, allTimes, store.Expiry{})
+	return summary.Camera.Spans.ListSequences(), err
+}
+
+func (n *faultyNode) requireArchived(start, end int) {
+	n.world.t.Helper()
+	archived, err := n.listArchived()
+	require.NoError(n.world.t, err)
+	require.Equal(n.world.t, media.NewSequenceSet(storetest.NewStream(1).Sequences(start, end)), archived)
+}
+
+func TestIndexWithALostManifestAnswersOnlyAfterAComparison(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0, capture, upload 0")
+	require.NoError(t, w.bucket.Delete(t.Context(), w.bucket.ListKeys("/manifests/")[0]))
+	w.runScript("follow 1")
+	_, err := w.nodes[1].listArchived()
+	require.ErrorIs(t, err, ErrNoIndex)
+	require.True(t, w.nodes[1].GetStatus().NeedsComparison)
+	w.runScript("compare 1")
+	w.nodes[1].requireArchived(0, 2*framesPerCapture)
+}
+
+func TestDamagedIndexIsRebuilt(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, capture, upload 0, restart 0, follow 0, restart 0")
+	n, directory := w.nodes[0], "/data/"+indexDirectory
+	names, err := n.disk.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		storetest.FlipBit(t, n.disk, n.disk.PathJoin(directory, name), func(content []byte) int { return len(content)/2 - 1 })
+	}
+	w.runScript("follow 0")
+	n.requireArchived(0, 2*framesPerCapture)
+}
+
+func TestIndexSurvivesARestoreUnlessItsLastManifestIsNotInTheBucket(t *testing.T) {
+	for _, isStored := range []bool{true, false} {
+		w := newWorld(t)
+		w.runScript("capture, upload 0, capture, upload 0, restore")
+		n, expectedStart, removedIndex := w.nodes[0], framesPerCapture, 1
+		if isStored {
+			expectedStart, removedIndex = 0, 0 // Only an index that is kept can do without the first manifest.
+		}
+		require.NoError(t, w.bucket.Delete(t.Context(), w.bucket.ListKeys("/manifests/")[removedIndex]))
+		n.cluster = w.nodes[2].cluster
+		n.restart(w.bucket)
+		w.runScript("follow 0")
+		n.requireArchived(expectedStart, 2*framesPerCapture)
+		w.close()
+	}
+}
+
+func TestTakeOverGivesEveryNodeWhatTheOldClusterArchivedAfterTheRestore(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0, restore, follow 2, follow 3, capture 0, upload 0")
+	require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, nil))
+	_, err := w.nodes[3].syncLog(t.Context(), false)
+	require.NoError(t, err)
+	w.nodes[3].requireArchived(0, 2*framesPerCapture)
+}
+
+func TestIndexListsTheUnionOfOverlappingObjects(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	n, random := w.nodes[0], rand.New(rand.NewPCG(1, 1))
+	var objects []Object
+	for range 300 {
+		var m manifest
+		if index := random.IntN(12); index < len(objects) {
+			m.Tombstones, objects = []ObjectID{objects[index].ID}, slices.Delete(slices.Clone(objects), index, index+1)
+		} else {
+			// One frame per second, so that spans cross days.
+			start, length := 1+random.Int64N(100)*5000, (1+random.Int64N(20))*5000
+			span := store.Span{
+				Sequences: media.SequenceRange{Start: media.Sequence(start), End: media.Sequence(start + length)}, Bytes: length,
+				Time: media.TimeRange{Start: media.NewTimestamp(time.Unix(start, 0)), End: media.NewTimestamp(time.Unix(start+length, 0))},
+			}
+			m.Objects = []Object{{ID: ObjectID{Camera: 1, End: span.Time.End, Random: random.Uint64()}, PackSummary: store.PackSummary{Spans: store.SpanSet{span}}}}
+			objects = append(objects, m.Objects...)
+		}
+		require.NoError(t, n.appendManifest(t.Context(), &m, func(*head) ([]control.Op, error) { return nil, nil }))
+		var expected media.SequenceSet
+		for _, object := range objects {
+			expected.Add(object.Spans[0].Sequences)
+		}
+		inventory, err := n.ListInventory(map[media.CameraID]media.SequenceSet{1: {media.SeriesMain.Sequences()}})
+		require.NoError(t, err)
+		require.Equal(t, expected, inventory.Spans[1].ListSequences())
+		require.EqualValues(t, len(objects), n.GetStatus().ObjectCount)
+
+		second := random.Int64N(600_000)
+		moment := media.NewTimestamp(time.Unix(second, 0))
+		summary, err := n.SummarizeCamera(t.Context(), 1, media.TimeRange{Start: moment, End: moment + 1}, store.Expiry{})
+		require.NoError(t, err)
+		require.Equal(t, expected.Contains(media.Sequence(second)), summary.Camera.Spans.ListSequences().Contains(media.Sequence(second)))
+	}
+}
