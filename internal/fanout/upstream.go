@@ -1,8 +1,6 @@
 package fanout
 
 import (
-	"bytes"
-
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 )
@@ -87,7 +85,6 @@ func (s *stream) handleUpstreamRecord(now media.Instant, from mesh.Member, recei
 		if !known {
 			earliestCapture = now.Add(-media.UnknownAge)
 		}
-		received.frame.Payload = bytes.Clone(received.frame.Payload)
 		s.appendEntry(entry{
 			Frame: received.frame, epoch: received.epoch, earliestCapture: earliestCapture, sourceDelay: received.sourceDelay, arrivedAt: now,
 		})

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -112,7 +111,7 @@ func (g *Group) SendNotice(camera media.CameraID, notice wire.Notice) {
 	g.SelectShard(camera).inbox.edit(func(in *input) { in.notices = append(in.notices, queuedNotice{camera, notice}) })
 }
 
-// HandleMessage passes on a mesh message of one of MessageKinds. It keeps no reference to message.
+// HandleMessage passes on a mesh message of one of MessageKinds. It owns message as a mesh.Handler does.
 func (g *Group) HandleMessage(from mesh.Member, kind mesh.Kind, message []byte) {
 	switch kind {
 	case mesh.KindUrgentUplink, mesh.KindUplink, mesh.KindDownlink:
@@ -122,13 +121,9 @@ func (g *Group) HandleMessage(from mesh.Member, kind mesh.Kind, message []byte) 
 			g.SelectShard(hint.camera).inbox.edit(func(in *input) { in.hints = append(in.hints, hint) })
 		}
 	default:
-		camera, hasFrame := replication.ParseRouting(message)
-		if hasFrame {
-			message = bytes.Clone(message)
-		}
-		if camera == 0 {
+		if camera := replication.ParseCamera(message); camera == 0 {
 			g.CountDrops(DropMalformed, 1)
-		} else if !g.SelectShard(camera).inbox.pushMessage(from, kind, message, hasFrame) {
+		} else if !g.SelectShard(camera).inbox.pushMessage(from, kind, message) {
 			g.CountDrops(DropQueueFull, 1)
 		}
 	}

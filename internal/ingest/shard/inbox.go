@@ -60,9 +60,7 @@ type input struct {
 	hints   []priorityHint
 	notices []queuedNotice
 
-	messages []replicationMessage
-	// messageData backs the messages that have no frame.
-	messageData  eventloop.ChunkQueue
+	messages     []replicationMessage
 	messageBytes int
 	// urgent holds datagrams from cameras, and replies those that their owners send through this edge.
 	urgent, replies datagramList
@@ -78,7 +76,6 @@ func (in *input) reset() {
 	in.hints = truncate(in.hints)
 	in.notices = truncate(in.notices)
 	in.messages = truncate(in.messages)
-	in.messageData.Reset()
 	in.messageBytes = 0
 	in.urgent.reset()
 	in.replies.reset()
@@ -102,19 +99,16 @@ func (i *inbox) edit(change func(*input)) {
 	change(&i.next)
 }
 
-// pushMessage keeps data if isOwned is set, and a copy otherwise. Half of the limit is for urgent input only.
-func (i *inbox) pushMessage(from mesh.Member, kind mesh.Kind, data []byte, isOwned bool) bool {
+// pushMessage keeps data. Half of the limit is for urgent input only.
+func (i *inbox) pushMessage(from mesh.Member, kind mesh.Kind, data []byte) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	limitBytes := i.limitBytes
 	if kind != mesh.KindUrgentReplication {
 		limitBytes /= 2
 	}
-	if i.next.countBytes() > limitBytes || !isOwned && len(data) > eventloop.ChunkSize {
+	if i.next.countBytes() > limitBytes {
 		return false
-	}
-	if !isOwned {
-		data = i.next.messageData.AppendContiguous(data)
 	}
 	i.next.messages = append(i.next.messages, replicationMessage{from, data})
 	i.next.messageBytes += len(data)

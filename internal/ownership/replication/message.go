@@ -65,14 +65,12 @@ type message struct {
 	entries []byte
 }
 
-func (t messageType) hasFrame() bool { return t == typeLive || t == typeBackfill }
-
-// ParseRouting returns the camera of a message, or zero if it is too short, and whether it has a frame.
-func ParseRouting(data []byte) (camera media.CameraID, hasFrame bool) {
+// ParseCamera returns the camera of a message, or zero if it is too short.
+func ParseCamera(data []byte) media.CameraID {
 	if len(data) < messageHeaderSize {
-		return 0, false
+		return 0
 	}
-	return media.CameraID(binary.BigEndian.Uint32(data[1:])), messageType(data[0] & 0xf).hasFrame()
+	return media.CameraID(binary.BigEndian.Uint32(data[1:]))
 }
 
 // appendHeader appends the encoding of m without entries or the frame's payload.

@@ -39,8 +39,7 @@ func (r *Replicator) Statistics() Statistics {
 	return r.statistics
 }
 
-// HandleMessage processes the body of a Message. The caller must never modify data afterward if ParseRouting
-// says that it has a frame.
+// HandleMessage processes the body of a Message. The caller must never modify data afterward.
 func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
 	m, err := parseMessage(data)
 	s := r.streams[m.camera]
