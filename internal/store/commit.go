@@ -29,14 +29,23 @@ func (d *disk) runWriter(ctx context.Context) {
 		case <-ctx.Done():
 			isRunning = false
 		case <-timer.C:
+			timer.Reset(computeCommitDelay(d.store.config.Now(), d.store.config.CommitInterval))
 		case <-d.commitRequests:
+			timer.Reset(d.store.config.CommitInterval)
 		}
-		timer.Reset(d.store.config.CommitInterval)
 		d.busySince.Store(new(time.Now()))
 		d.commitQueue()
 		d.probeIfIdle()
 		d.busySince.Store(nil)
 	}
+}
+
+// computeCommitDelay returns the time from a commit at now to the next multiple of interval. A durable ack waits
+// for the later of two nodes' commits, so it comes soonest if they coincide.
+func computeCommitDelay(now media.Timestamp, interval time.Duration) time.Duration {
+	// Cluster time is adjusted, so a timer may fire just before the multiple for which it was set.
+	tolerance := interval / 50
+	return interval + tolerance - (now.Sub(0)+tolerance)%interval
 }
 
 // commitQueue writes the queued frames, and reopens a failed disk that works again.

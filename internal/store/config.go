@@ -54,7 +54,7 @@ type Config struct {
 	// are not kept. Every accepted frame is reported, duplicates too. Calls for different data
 	// directories may be concurrent. It may call Append and Health.
 	OnCommit func([]Commit, error)
-	// Now returns cluster time, which dates the arrival of frames. It defaults to the wall clock.
+	// Now returns cluster time, which dates the arrival of frames and aligns commits. It defaults to the wall clock.
 	Now func() media.Timestamp
 	// CommitInterval is the longest time that a frame waits for its group commit to start.
 	CommitInterval time.Duration
