@@ -175,11 +175,14 @@ func (r *Receiver) MarkRefused(now media.Instant, sequences media.SequenceRange,
 	r.scheduleAck(now.Add(outcomeDelay))
 }
 
+// RequestAck makes an ack due at once.
+func (r *Receiver) RequestAck() { r.scheduleAck(r.lastAckAt) }
+
 // SetDemand passes the viewers' demand on to the sender. A watched camera also gets memory first and faster acks.
 func (r *Receiver) SetDemand(demand media.Demand) {
 	if !r.demand.Has(demand) && r.hasPath {
 		// A viewer may be waiting for frames that the sender holds.
-		r.scheduleAck(r.lastAckAt)
+		r.RequestAck()
 	}
 	r.demand = demand
 	r.frames.isWatched = demand.Has(media.DemandWatched)
