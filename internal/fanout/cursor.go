@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/prefetch"
 )
 
 // maxLag is how long a frame may wait for a viewer before the viewer skips to a newer keyframe.
@@ -59,23 +58,19 @@ func (c *cursor) demand() media.Demand {
 	}
 }
 
-// takeItem returns the cursor's next frame and moves past it. It leaves a frame with a priority after
-// lowest for a later call.
-func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, bool) {
-	if !c.pending.Load() {
-		return Item{}, false
-	}
+// takeItem returns the priority of the cursor's next frame, or priorityCount if there is none. Unless that
+// priority is after lowest, it also returns the frame and moves past it.
+func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, priority) {
 	c.stream.mutex.Lock()
 	defer c.stream.mutex.Unlock()
 	next := c.selectEntry(now)
 	if next == nil {
 		c.pending.Store(false)
-		return Item{}, false
+		return Item{}, priorityCount
 	}
 	if next.priority() > lowest {
-		return Item{}, false
+		return Item{}, next.priority()
 	}
-	prefetch.Bytes(next.Payload[:min(len(next.Payload), 4096)])
 	// A frame that two successive owners released may be cached here under the earlier epoch.
 	c.epoch = max(c.epoch, next.epoch)
 	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.epoch, EarliestCapture: next.earliestCapture, SourceDelay: next.sourceDelay}
@@ -87,7 +82,7 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, bool) {
 	if next.Track.IsVideo() {
 		c.video.newestPicture = max(c.video.newestPicture, next.earliestCapture)
 	}
-	return item, true
+	return item, next.priority()
 }
 
 // selectEntry returns the next frame of the first series that has one. Only one video series is sent at a time.

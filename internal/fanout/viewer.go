@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // SubscriptionID names one of a viewer's feeds. The caller chooses it.
@@ -128,14 +129,32 @@ func (v *Viewer) Close() {
 // TakeItem returns the next frame to send. Audio and keyframes come first and feeds take turns, so a slow
 // connection carries those of every feed, and as many other frames as fit between them.
 func (v *Viewer) TakeItem(now media.Instant) (Item, bool) {
-	for lowest := range priorityCount {
-		for offset := range v.cursors {
-			index := (v.nextIndex + offset) % len(v.cursors)
-			if item, found := v.cursors[index].takeItem(now, lowest); found {
-				v.nextIndex = index + 1
-				return item, true
+	lowest, pendingCount := priorityNonVideo, 0
+	for _, c := range v.cursors {
+		if c.pending.Load() {
+			prefetch.Value(c.stream)
+			if pendingCount++; pendingCount > 1 {
+				break
 			}
 		}
+	}
+	if pendingCount <= 1 {
+		lowest = priorityDelta
+	}
+	for lowest < priorityCount {
+		highestLeft := priorityCount
+		for offset := range v.cursors {
+			index := (v.nextIndex + offset) % len(v.cursors)
+			if c := v.cursors[index]; c.pending.Load() {
+				item, itemPriority := c.takeItem(now, lowest)
+				if itemPriority <= lowest {
+					v.nextIndex = index + 1
+					return item, true
+				}
+				highestLeft = min(highestLeft, itemPriority)
+			}
+		}
+		lowest = highestLeft
 	}
 	return Item{}, false
 }
