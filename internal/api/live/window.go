@@ -70,8 +70,9 @@ func (w *window) messageSize() int {
 	return int(min(w.size/messagesPerWindow, protocol.MaxMessageSize))
 }
 
+// needsAckRequest uses the same periods on all connections, because acks that arrive together cost less CPU.
 func (w *window) needsAckRequest(now media.Instant) bool {
-	return w.sentBytes-w.lastRequest.offset >= w.size/acksPerWindow || now.Sub(w.lastRequest.sentAt) >= ackInterval
+	return w.sentBytes-w.lastRequest.offset >= w.size/acksPerWindow || now.Sub(0)/ackInterval != w.lastRequest.sentAt.Sub(0)/ackInterval
 }
 
 func (w *window) addAckRequest(now media.Instant) {
