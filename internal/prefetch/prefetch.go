@@ -28,3 +28,10 @@ func Last[T any](items []T) {
 		Value(&items[len(items)-1])
 	}
 }
+
+// SpareCapacity prefetches up to count elements after the end of items.
+func SpareCapacity[T any](items []T, count int) {
+	if spare := items[len(items):min(len(items)+count, cap(items))]; len(spare) > 0 {
+		loadLines(unsafe.Pointer(&spare[0]), uintptr(len(spare))*unsafe.Sizeof(spare[0]))
+	}
+}

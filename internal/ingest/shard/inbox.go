@@ -8,6 +8,7 @@ import (
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/prefetch"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
 )
@@ -36,6 +37,9 @@ type datagramList struct {
 func (l *datagramList) appendCopy(d datagram) {
 	d.data = l.data.AppendContiguous(d.data)
 	l.datagrams = append(l.datagrams, d)
+	// The next call would otherwise wait, when it unlocks, for the lines that it has written.
+	prefetch.SpareCapacity(d.data, wire.MaxDatagramSize)
+	prefetch.SpareCapacity(l.datagrams, 1)
 }
 
 func (l *datagramList) countBytes() int {
