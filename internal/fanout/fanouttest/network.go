@@ -90,7 +90,6 @@ func (n *Network) deliverMessages(ctx context.Context) {
 		select {
 		case next := <-n.queue:
 			n.handlers[next.to](mesh.Member{Node: next.from}, next.data)
-			clear(next.data) // A handler may not keep its message.
 		case <-ctx.Done():
 			return
 		}
