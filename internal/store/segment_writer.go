@@ -9,15 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
 	// maxWriteSize is the size of one write system call in a large commit (journal/direct-io.md).
 	maxWriteSize = 4 << 20
 	hugePageSize = 2 << 20
-	// maxPrefetchSize is the part of a payload after which the CPU prefetches by itself.
-	maxPrefetchSize = 8 << 10
 )
 
 // stagingBuffer is aligned memory through which commits pass. It outlives segments.
@@ -45,6 +42,9 @@ type segmentWriter struct {
 	staging   *stagingBuffer
 	size      int64
 	err       error
+	// checksum covers the current extent up to checksumEnd in the staging buffer.
+	checksum    uint32
+	checksumEnd int
 }
 
 func createSegment(directory directory, id segmentID, staging *stagingBuffer) (*segmentWriter, error) {
@@ -81,22 +81,15 @@ func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*exte
 	w.stageBytes(commit.encode())
 	scratch := make([]byte, 0, media.FrameHeaderSize)
 	for i := range commit.extents {
-		var checksum uint32
-		for range commit.extents[i].Sequences.Len() {
-			var nextPayload []byte
-			if len(frames) > 1 {
-				nextPayload = frames[1].Payload[:min(len(frames[1].Payload), maxPrefetchSize)]
-			}
-			// Each half of the next payload loads during one pass over this one.
-			header, payload := frames[0].AppendHeader(scratch), frames[0].Payload
-			prefetch.Bytes(nextPayload[:len(nextPayload)/2])
-			w.stageBytes(header)
-			w.stageBytes(payload)
-			prefetch.Bytes(nextPayload[len(nextPayload)/2:])
-			checksum = crc32.Update(crc32.Update(checksum, castagnoli, header), castagnoli, payload)
-			frames = frames[1:]
+		frameCount := commit.extents[i].Sequences.Len()
+		w.checksum, w.checksumEnd = 0, len(w.staging.data)
+		for _, frame := range frames[:frameCount] {
+			w.stageBytes(frame.AppendHeader(scratch))
+			w.stageBytes(frame.Payload)
 		}
-		w.stageBytes(binary.BigEndian.AppendUint32(scratch, checksum))
+		w.updateChecksum()
+		w.stageBytes(binary.BigEndian.AppendUint32(scratch, w.checksum))
+		frames = frames[frameCount:]
 	}
 	w.stageBytes(make([]byte, commit.endOffset-dataEnd))
 	if err := w.syncCommit(); err != nil {
@@ -119,11 +112,16 @@ func (w *segmentWriter) stageBytes(data []byte) {
 	}
 }
 
+func (w *segmentWriter) updateChecksum() {
+	w.checksum, w.checksumEnd = crc32.Update(w.checksum, castagnoli, w.staging.data[w.checksumEnd:]), len(w.staging.data)
+}
+
 func (w *segmentWriter) flushStaging() {
+	w.updateChecksum()
 	if w.err == nil && len(w.staging.data) > 0 {
 		_, w.err = w.file.Write(w.staging.data)
 	}
-	w.staging.data = w.staging.data[:0]
+	w.staging.data, w.checksumEnd = w.staging.data[:0], 0
 }
 
 func (w *segmentWriter) syncCommit() error {
