@@ -12,8 +12,9 @@ import (
 // cameras that nobody watches therefore wait, and are handled camera by camera. See journal/data-plane.md.
 const (
 	batchInterval = 16 * PollInterval
-	// maxBatchStep is the number of datagrams of a batch that one poll handles, in about a millisecond.
-	maxBatchStep = 256
+	// batchStepSize datagrams fit the CPU cache with their sessions. The steps of one poll take about a millisecond.
+	batchStepSize     = 64
+	batchStepsPerPoll = 4
 )
 
 // batch holds the deferred datagrams that arrived before closedAt.
@@ -44,31 +45,43 @@ func (s *Shard) closeBatch() {
 	}
 	slices.Sort(b.order)
 	b.closedAt, b.isRunning = s.now, true
+	s.health = s.config.Health()
 }
 
-// advanceBatch handles the next datagrams of the batch, and reports whether they were its last.
-func (s *Shard) advanceBatch() (isFinished bool) {
+// advanceBatch handles the next step of the batch, and reviews the cameras that have no further datagram in it.
+func (s *Shard) advanceBatch() {
 	b := &s.batch
 	if !b.isRunning {
-		return false
+		return
 	}
-	for end := min(b.handledCount+maxBatchStep, len(b.order)); b.handledCount < end; b.handledCount++ {
+	firstIndex := 0
+	if b.handledCount > 0 {
+		firstIndex = s.findCameraIndex(b.getNextCamera())
+	}
+	for end := min(b.handledCount+batchStepSize, len(b.order)); b.handledCount < end; b.handledCount++ {
 		s.dueDatagrams = append(s.dueDatagrams, &b.datagrams[uint32(b.order[b.handledCount])])
 		prefetch.Value(s.dueDatagrams[len(s.dueDatagrams)-1])
 	}
 	s.handleDatagrams(true)
-	if b.handledCount < len(b.order) {
-		return false
+	if b.handledCount == len(b.order) {
+		b.reset()
+		b.order, b.handledCount, b.isRunning = b.order[:0], 0, false
 	}
-	b.reset()
-	b.order, b.handledCount, b.isRunning = b.order[:0], 0, false
-	return true
+	s.reviewCameras(firstIndex)
 }
 
-// reviewCameras does each camera's periodic work. It runs between batches, when the deferred cameras' acks are complete.
-func (s *Shard) reviewCameras() {
-	s.health = s.config.Health()
-	for _, c := range slices.Backward(s.cameras) {
+// getNextCamera requires an unhandled datagram.
+func (b *batch) getNextCamera() media.CameraID { return media.CameraID(b.order[b.handledCount] >> 32) }
+
+// hasPassed reports whether every datagram of camera in the batch has been handled.
+func (b *batch) hasPassed(camera media.CameraID) bool {
+	return b.handledCount == len(b.order) || camera < b.getNextCamera()
+}
+
+// reviewCameras does the periodic work of the cameras from firstIndex on that the batch has passed.
+func (s *Shard) reviewCameras(firstIndex int) {
+	for index := firstIndex; index < len(s.cameras) && s.batch.hasPassed(s.cameras[index].id); index++ {
+		c := s.cameras[index]
 		c.updateConnected()
 		c.applyPolicy()
 		s.replicator.SendExtent(s.now, c.id)
@@ -77,6 +90,7 @@ func (s *Shard) reviewCameras() {
 		}
 		if c.isUnused() {
 			s.removeCamera(c)
+			index--
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -48,9 +49,15 @@ func (s *Shard) getOrCreateCamera(e *entry) *camera {
 			id:         e.record.Camera,
 			helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond),
 		}
-		s.cameras = append(s.cameras, e.camera)
+		s.cameras = slices.Insert(s.cameras, s.findCameraIndex(e.camera.id), e.camera)
 	}
 	return e.camera
+}
+
+// findCameraIndex returns the index of the first camera whose ID is at least id.
+func (s *Shard) findCameraIndex(id media.CameraID) int {
+	index, _ := slices.BinarySearchFunc(s.cameras, id, func(c *camera, id media.CameraID) int { return cmp.Compare(c.id, id) })
+	return index
 }
 
 func (c *camera) isUnused() bool {
@@ -61,7 +68,7 @@ func (s *Shard) removeCamera(c *camera) {
 	c.endSession()
 	c.setConnected(false)
 	c.entry.camera = nil
-	index := slices.Index(s.cameras, c)
+	index := s.findCameraIndex(c.id)
 	s.cameras = slices.Delete(s.cameras, index, index+1)
 }
 
@@ -143,7 +150,7 @@ func (c *camera) runTimers() {
 	switch s := c.shard; {
 	case !c.isDeferred:
 		c.deadline = min(c.deadline, c.session.sendPackets(s.now))
-	case !s.batch.isRunning:
+	case s.batch.hasPassed(c.id):
 		c.deadline = min(c.deadline, c.session.sendPackets(s.batch.closedAt))
 	default:
 		c.deadline = s.now

@@ -33,7 +33,7 @@ type Shard struct {
 	isPartitioned bool
 
 	entries map[media.CameraID]*entry
-	// cameras holds the cameras of entries, in the order of their creation.
+	// cameras holds the cameras of entries, sorted by ID.
 	cameras    []*camera
 	replicator *replication.Replicator
 	input      input
@@ -116,8 +116,8 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 		}
 	}
 
-	if isFinished := s.advanceBatch(); isFinished {
-		s.reviewCameras()
+	for range batchStepsPerPoll {
+		s.advanceBatch()
 	}
 	s.replicator.Tick(now)
 	s.handleEvents()
