@@ -39,6 +39,7 @@ func (p *poller) pollShard() (hasBacklog bool) {
 func (p *poller) readSocket() (isEmpty bool) {
 	for range maxReadsPerPoll {
 		datagrams := p.socket.Receive()
+		p.shard.PrefetchRoutes(datagrams)
 		for index := range datagrams {
 			p.shard.ReceiveDatagram(&datagrams[index])
 		}

@@ -128,6 +128,11 @@ func (s *Shard) handleControlInput(in *input) {
 	for _, update := range in.updates {
 		s.applyUpdate(update)
 	}
+	cameras := make([]media.CameraID, 0, 64)
+	for _, m := range in.messages {
+		cameras = append(cameras, replication.ParseCamera(m.data))
+	}
+	s.replicator.PrefetchStreams(cameras)
 	for _, m := range in.messages {
 		s.replicator.HandleMessage(s.now, m.from, m.data)
 	}

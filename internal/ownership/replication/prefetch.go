@@ -1,0 +1,23 @@
+package replication
+
+import (
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
+)
+
+// PrefetchStreams starts to load the state of cameras, breadth first.
+func (r *Replicator) PrefetchStreams(cameras []media.CameraID) {
+	streams := make([]*stream, 0, 64)
+	for _, camera := range cameras {
+		if s := r.streams[camera]; s != nil {
+			streams = append(streams, s)
+			prefetch.Value(s)
+		}
+	}
+	for _, s := range streams {
+		prefetch.Value(s.record)
+		prefetch.Last(s.pending)
+		prefetch.Last(s.ledger.unacknowledged)
+		prefetch.Last(s.histories[media.SeriesMain].frames)
+	}
+}
