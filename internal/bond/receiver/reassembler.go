@@ -56,7 +56,9 @@ type reassembler struct {
 	frames        []*incomingFrame
 	spareFrames   []*incomingFrame
 	reservedBytes int
-	cursors       [media.SeriesCount]liveCursor
+	// freeBytes is the rest of the allocation that the next frames share.
+	freeBytes []byte
+	cursors   [media.SeriesCount]liveCursor
 	// delivered has the deliveries of the current and the previous expiry period.
 	delivered                   [2]media.SequenceSet
 	isWatched, isBackfillPaused bool
