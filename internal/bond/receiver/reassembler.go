@@ -56,9 +56,7 @@ type reassembler struct {
 	frames        []*incomingFrame
 	spareFrames   []*incomingFrame
 	reservedBytes int
-	// freeBytes is the rest of the allocation that the next frames share.
-	freeBytes []byte
-	cursors   [media.SeriesCount]liveCursor
+	cursors       [media.SeriesCount]liveCursor
 	// delivered has the deliveries of the current and the previous expiry period.
 	delivered                   [2]media.SequenceSet
 	isWatched, isBackfillPaused bool

@@ -5,7 +5,6 @@ import (
 
 	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/prefetch"
 )
 
 func (r *reassembler) isAtCameraLimit() bool {
@@ -67,7 +66,7 @@ func (r *reassembler) newFrame(fragment *codec.FragmentHeader) *incomingFrame {
 	}
 	// A frame whose first fragment comes as backfill has no capture time, and must not look recent.
 	frame.earliestCapture = r.sessionStart.Add(-media.UnknownAge)
-	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, r.allocateFrame(fragment.FrameSize)
+	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, make([]byte, fragment.FrameSize)
 	return frame
 }
 
@@ -103,17 +102,4 @@ func (r *reassembler) discardAll() {
 	for len(r.frames) > 0 {
 		r.removeFrame(len(r.frames) - 1)
 	}
-}
-
-func (r *reassembler) allocateFrame(size int) (encoded []byte) {
-	const extentSize = 64 << 10
-	if size > extentSize/4 {
-		return make([]byte, size)
-	}
-	if len(r.freeBytes) < size {
-		r.freeBytes = make([]byte, extentSize)
-	}
-	encoded, r.freeBytes = r.freeBytes[:size:size], r.freeBytes[size:]
-	prefetch.Bytes(encoded)
-	return encoded
 }
