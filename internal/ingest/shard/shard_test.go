@@ -45,7 +45,7 @@ func TestWatchedFrameOvertakesTheBatch(t *testing.T) {
 	agent := c.connectAgent()
 	agent.streamFor(batchInterval)
 	other := datagram{data: []byte{0}, header: wire.Header{Type: wire.TypeReset, Camera: testCamera + 1}, arrivedAt: c.now}
-	for range 30 * maxBatchStep {
+	for range 30 * batchStepsPerPoll * batchStepSize {
 		require.True(t, c.owner.inbox.pushDatagram(mesh.KindUplink, &other))
 	}
 	c.runFor(batchInterval)
