@@ -18,8 +18,10 @@ const (
 	// smallPageBytes of the heap keep small pages, which the runtime can return to stay within its limit.
 	smallPageBytes   = 160 * mebibyte
 	maxHugePageBytes = 1536 * mebibyte
-	// minShardBytes of replication memory hold a few frames of the largest size.
-	minShardBytes = 16 * mebibyte
+	// Shards take under half of a node's CPU time, and fewer shards make larger batches. minShardBytes of replication
+	// memory serve about 250 cameras, a quarter of what one shard can handle.
+	coresPerShard = 2
+	minShardBytes = 128 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
 	// sleepingThreadCount is the part of GOMAXPROCS that eventloop.SleepOnThread occupies.
@@ -44,9 +46,10 @@ func divideMemory(settings config.Node) memoryBudget {
 	return budget
 }
 
-// chooseShardCount returns one shard per core, as far as memory allows.
+// chooseShardCount returns enough shards for the load that the cores and the memory allow.
 func (b memoryBudget) chooseShardCount() int {
-	return max(1, min(runtime.GOMAXPROCS(0)-sleepingThreadCount, int(b.replication/minShardBytes)))
+	coreCount := runtime.GOMAXPROCS(0) - sleepingThreadCount
+	return max(1, min((coreCount+coresPerShard-1)/coresPerShard, int(b.replication/minShardBytes)))
 }
 
 func (b memoryBudget) configureRuntime() {
