@@ -67,9 +67,16 @@ func (l *Loop) CountTicks() int64 {
 // SleepOnThread is a sleep function for Run that does not enter the Go scheduler, which would wake several threads
 // per tick. It occupies one of GOMAXPROCS. The runtime's preemption signal ends it early.
 func SleepOnThread(duration time.Duration) {
+	yieldLocally()
 	timeout := unix.NsecToTimespec(max(duration, 0).Nanoseconds())
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }
+
+// yieldLocally is runtime.Gosched without its wake-up of another thread. It starts a new time slice, which spares the
+// loop a preemption signal every 10 ms. The runtime keeps the function for this use: go.dev/issue/67401.
+//
+//go:linkname yieldLocally runtime.goyield
+func yieldLocally()
 
 // runWorker polls tasks until none is due.
 func (l *Loop) runWorker(ctx context.Context) (nextTickAt media.Instant) {
