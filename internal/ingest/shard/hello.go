@@ -18,7 +18,7 @@ import (
 const (
 	maxQueuedHellos = 2048
 	// maxHellosPerPoll keeps a reconnect storm from delaying the cameras that are streaming.
-	maxHellosPerPoll          = 4
+	maxHellosPerPoll          = 8
 	unknownKeyHellosPerSecond = 50
 	cameraHellosPerSecond     = 8
 )
