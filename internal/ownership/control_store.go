@@ -25,7 +25,7 @@ func (s *Service) executeRequest(ctx context.Context, request *coordinator.Reque
 	s.config.Logger.Debug("ownership request ended", "cameras", len(request.Cameras), "is_commit", request.Proposals != nil,
 		"duration", media.Now().Sub(startedAt), "error", err)
 
-	s.runStep(func(now media.Instant) { s.coordinator.HandleResponse(now, request, results, err) })
+	s.applyInput(func(now media.Instant) { s.coordinator.HandleResponse(now, request, results, err) })
 }
 
 func (s *Service) callControlStore(ctx context.Context, request *coordinator.Request) ([]control.Result, error) {
@@ -78,5 +78,5 @@ func (s *Service) applyUpdate(update control.Update) {
 			changed = append(changed, committed)
 		}
 	}
-	s.runStep(func(now media.Instant) { s.coordinator.ApplyUpdate(now, update.Revision, changed, deleted) })
+	s.applyInput(func(now media.Instant) { s.coordinator.ApplyUpdate(now, update.Revision, changed, deleted) })
 }

@@ -49,7 +49,7 @@ func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...me
 		err    error
 	}
 	outcomes := make(chan outcome, len(cameras))
-	s.runStep(func(now media.Instant) {
+	s.applyInput(func(now media.Instant) {
 		for _, camera := range cameras {
 			s.coordinator.SubmitEdit(now, camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
 		}

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	// tickInterval is the least time between two ticks without input.
 	tickInterval        = 10 * time.Millisecond
 	observationInterval = 5 * time.Second
 	logInterval         = time.Second
@@ -29,7 +30,7 @@ type Service struct {
 	// records maps each media.CameraID to its *Record, which is nil after a deletion.
 	records     sync.Map
 	isViewStale atomic.Bool
-	// wakeup makes Run start queued requests and apply a changed view without waiting for its tick.
+	// wakeup tells Run of new input.
 	wakeup chan struct{}
 
 	reportMutex sync.Mutex // A leaf lock.
@@ -78,25 +79,29 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.stopWatch()
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	logTicker := time.NewTicker(logInterval)
 	defer logTicker.Stop()
 	var logged coordinator.Statistics
 	for {
-		s.runTick()
+		nextTickAt := s.runTick()
 		for _, request := range takeQueued(&s.mutex, &s.queuedRequests) {
 			requests.Go(func() { s.executeRequest(ctx, request) })
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-time.After(max(nextTickAt.Sub(media.Now()), tickInterval)):
 		case <-s.wakeup:
 		case <-logTicker.C:
 			logged = s.logChanges(logged)
 		}
 	}
+}
+
+// applyInput is runStep for a goroutine other than Run's.
+func (s *Service) applyInput(step func(now media.Instant)) {
+	s.runStep(step)
+	wait.Notify(s.wakeup)
 }
 
 // runStep calls step, which gives the coordinator its input, and then carries out the effects.
@@ -112,16 +117,13 @@ func (s *Service) runStep(step func(now media.Instant)) {
 	for _, message := range effects.Messages {
 		s.config.Mesh.Send(message.To, mesh.KindOwnership, message.Body)
 	}
-	if len(effects.Requests) > 0 {
-		s.queuedRequests = append(s.queuedRequests, effects.Requests...)
-		wait.Notify(s.wakeup)
-	}
+	s.queuedRequests = append(s.queuedRequests, effects.Requests...)
 	for _, complete := range effects.Completions {
 		complete()
 	}
 }
 
-func (s *Service) runTick() {
+func (s *Service) runTick() (nextTickAt media.Instant) {
 	health, reports := s.config.Health(), takeQueued(&s.reportMutex, &s.reports)
 	s.runStep(func(now media.Instant) {
 		if s.isViewStale.Swap(false) || health != s.health || now.Sub(s.observedAt) > observationInterval {
@@ -136,7 +138,9 @@ func (s *Service) runTick() {
 			s.coordinator.HandleReport(now, report)
 		}
 		s.coordinator.Tick(now)
+		nextTickAt = s.coordinator.NextTickAt()
 	})
+	return nextTickAt
 }
 
 // takeQueued empties queue, which mutex protects, and returns its items.
@@ -165,6 +169,7 @@ func (s *Service) HandleReport(report coordinator.Report) {
 	s.reportMutex.Lock()
 	defer s.reportMutex.Unlock()
 	s.reports = append(s.reports, report)
+	wait.Notify(s.wakeup)
 }
 
 // Loads returns the number of cameras on each node that has had any.

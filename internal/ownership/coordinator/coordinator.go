@@ -91,7 +91,7 @@ func (c *Coordinator) View() *placement.View { return c.view }
 // Statistics returns the current counters.
 func (c *Coordinator) Statistics() Statistics { return c.statistics }
 
-// Tick runs the timeouts and starts the queued changes. Call it about every 10 ms.
+// Tick runs the timeouts and starts the queued changes. Call it soon after any other input, and at NextTickAt.
 func (c *Coordinator) Tick(now media.Instant) {
 	c.now = now
 	c.runBalancer()
@@ -103,6 +103,14 @@ func (c *Coordinator) Tick(now media.Instant) {
 	}
 	c.checkSealTimeouts()
 	c.flushEffects()
+}
+
+// NextTickAt returns the time of the next timeout, which is at most moveInterval after the last Tick.
+func (c *Coordinator) NextTickAt() media.Instant {
+	if len(c.sealingCameras) > 0 {
+		return c.now
+	}
+	return min(c.nextMoveAt, c.nextScanAt)
 }
 
 // ApplyObservation replaces the view of the nodes, whose table must not be older than the last
