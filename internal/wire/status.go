@@ -55,6 +55,8 @@ type AgentStatus struct {
 	BacklogUrgent bool `json:"-" cbor:"21,keyasint,omitempty"`
 	// SpoolFreeMiB is the camera's part of the free space in its vehicle's spool, rounded up. Zero means unknown or full.
 	SpoolFreeMiB uint32 `json:"-" cbor:"22,keyasint,omitempty"`
+	// Epoch is the session's, from the Welcome or a later Notice. An agent that ignores Notice.Epoch omits it.
+	Epoch media.Epoch `json:"-" cbor:"23,keyasint,omitempty"`
 	// Fix is the newest GPS fix of this run, or nil.
 	Fix *Fix `json:"-" cbor:"15,keyasint,omitempty"`
 	// Details is nil in most statuses; the receiver keeps the previous ones.
@@ -129,6 +131,8 @@ type Notice struct {
 	Addresses []string `cbor:"4,keyasint,omitempty"`
 	// RateLimit may also be sent alone, in a Notice whose ClusterTime is zero.
 	RateLimit *RateLimit `cbor:"5,keyasint,omitempty"`
+	// Epoch, if not zero, is a later epoch of the same owner in which the session continues.
+	Epoch media.Epoch `cbor:"6,keyasint,omitempty"`
 }
 
 // Encode returns the CBOR form of s. It shortens the error texts, and then the list of orphaned backlogs, until that fits MaxStatusSize.

@@ -87,7 +87,7 @@ type Observer struct {
 	// OnDurable reports a frame's durable acknowledgement, once per frame and run. A run that follows
 	// a crash may send a frame, and report it, again.
 	OnDurable func(now media.Instant, frame FrameID, sequence media.Sequence, epoch media.Epoch)
-	// OnSession reports each accepted handshake, whether or not the epoch has changed.
+	// OnSession reports each accepted handshake, whether or not the epoch has changed, and each later epoch of a session.
 	OnSession func(now media.Instant, session SessionInfo)
 	// OnRefusal reports that the cluster refused a handshake, as a RefusalError. The Core keeps its
 	// spool and retries.

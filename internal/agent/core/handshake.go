@@ -202,14 +202,13 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 		// A node that speaks only format 0 ignores Hello.MinFormat.
 		welcome.Refusal = wire.RefusalUnsupportedVersion
 	}
-	metadata := c.spool.Metadata()
 	switch {
 	case welcome.Refusal != 0:
 		c.endSession()
 		c.onlineUntil = now
 		c.postponeHandshake(now, RefusalError{welcome.Refusal})
 		return
-	case welcome.Epoch < metadata.HighestEpoch:
+	case welcome.Epoch < c.spool.Metadata().HighestEpoch:
 		// This path's edge routes to a stale owner.
 		c.sender.RebindPath(wire.PathID(path))
 		h.startAt = now.Add(minHelloInterval)
@@ -221,10 +220,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 	}
 	c.endSession()
 	c.onlineUntil = now.Add(offlineTimeout)
-	if welcome.Epoch > metadata.HighestEpoch {
-		metadata.HighestEpoch = welcome.Epoch
-		c.spool.SetMetadata(metadata)
-	}
+	c.raiseHighestEpoch(welcome.Epoch)
 	if welcome.Incarnation != c.spool.Incarnation() {
 		c.spool.Bind(welcome.Incarnation, c.firstUnsent)
 	}
@@ -252,6 +248,17 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 			frame.Sequence = c.spool.FindSequence(frame.Track.Series(), uint32(index))
 		},
 	})
+	c.reportSession(now)
+}
+
+func (c *Core) raiseHighestEpoch(epoch media.Epoch) {
+	if metadata := c.spool.Metadata(); epoch > metadata.HighestEpoch {
+		metadata.HighestEpoch = epoch
+		c.spool.SetMetadata(metadata)
+	}
+}
+
+func (c *Core) reportSession(now media.Instant) {
 	if report := c.config.Observer.OnSession; report != nil {
 		report(now, c.info)
 	}

@@ -41,6 +41,7 @@ func (c *Core) Status(now media.Instant) Status {
 	return Status{
 		AgentStatus: wire.AgentStatus{
 			SentAt:            now,
+			Epoch:             c.info.Epoch,
 			Modems:            c.listModems(),
 			BitrateTargetKbps: uint32(c.BitrateTarget() / 1000),
 			BacklogBytes:      uint64(backlog.PendingBytes),
@@ -126,6 +127,11 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	if notice.ClusterTime != 0 {
 		c.answeredStatusAt = max(c.answeredStatusAt, notice.StatusSentAt)
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
+	}
+	if notice.Epoch > c.info.Epoch {
+		c.info.Epoch, c.nextStatusAt = notice.Epoch, now
+		c.raiseHighestEpoch(notice.Epoch)
+		c.reportSession(now)
 	}
 	if limit := notice.RateLimit; limit != nil {
 		c.sender.SetRateLimit(now, *limit)

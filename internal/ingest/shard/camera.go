@@ -123,9 +123,15 @@ func (c *camera) endSession() {
 func (c *camera) handleEvent(event replication.Event) {
 	c.deadline = c.shard.now
 	isAffected := func(s *session) bool { return s != nil && s.grant.Epoch == event.Epoch }
+	if event.Kind == replication.EventEpochContinued {
+		if c.session != nil {
+			c.continueSession(event.Epoch)
+		}
+		return
+	}
 	if event.Kind == replication.EventEpochEnded {
 		c.attempts = slices.DeleteFunc(c.attempts, func(a *attempt) bool { return isAffected(a.session) })
-		if isAffected(c.session) {
+		if isAffected(c.session) && !c.session.awaitsNewReplica() {
 			c.endSession()
 		}
 		return

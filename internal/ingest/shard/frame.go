@@ -29,6 +29,7 @@ func (s *session) submitFrame(delivery *media.Delivery) {
 			sh.group.overloadedUntil.Store(int64(sh.now.Add(overloadDuration)))
 		}
 		sh.statistics.RefusedFrames++
+		s.hasDroppedLive = s.hasDroppedLive || delivery.Live
 		s.receiver.MarkDropped(sh.now, delivery.Sequence.ToRange())
 	}
 }

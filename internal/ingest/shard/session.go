@@ -24,12 +24,13 @@ type terms struct {
 // session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
 type session struct {
 	terms
+	continuation
 	camera    *camera
 	keys      *wire.Session
 	routes    [wire.MaxPaths]route
 	receiver  *receiver.Receiver
 	decrypter wire.BacklogDecrypter
-	// startedAt is when the first packet arrived.
+	// startedAt is when the first packet arrived, or when the session continued in its epoch.
 	startedAt     media.Instant
 	hasSentPacket bool
 	nextNoticeAt  media.Instant
@@ -86,8 +87,9 @@ func (s *session) handleAgentStatus(message []byte) {
 	}
 	clusterTime, uncertainty := sh.config.Network.ClusterTime()
 	s.camera.status.observeAgent(clusterTime, status)
+	s.observeAgentEpoch(status.Epoch)
 	// An agent with nothing left to upload may be waiting for this answer before it exits.
-	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 {
+	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isAgentBehind() {
 		return
 	}
 	s.nextNoticeAt = sh.now.Add(noticeInterval)
@@ -100,6 +102,9 @@ func (s *session) handleAgentStatus(message []byte) {
 }
 
 func (s *session) sendNotice(notice wire.Notice) {
+	if s.isAgentBehind() {
+		notice.Epoch = s.grant.Epoch
+	}
 	for len(notice.Addresses) > 0 && len(notice.Encode()) > codec.MaxMessageSize {
 		notice.Addresses = notice.Addresses[1:]
 	}
@@ -108,10 +113,10 @@ func (s *session) sendNotice(notice wire.Notice) {
 }
 
 func (s *session) reportOutcome(event replication.Event) {
-	if now := s.camera.shard.now; event.Kind == replication.EventDurable {
-		s.receiver.MarkDurable(now, event.Sequences)
+	if event.Kind == replication.EventDurable {
+		s.acknowledgeFrames(event.Sequences)
 	} else {
-		s.receiver.MarkDropped(now, event.Sequences)
+		s.receiver.MarkDropped(s.camera.shard.now, event.Sequences)
 	}
 	// The ack already waits for the end of a batch.
 	if s.camera.isDeferred {

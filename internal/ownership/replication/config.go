@@ -36,7 +36,7 @@ var (
 	ErrRetry = errors.New("camera has no running epoch on this node")
 	// ErrEpochLimit reports an epoch that no incarnation can name.
 	ErrEpochLimit = errors.New("camera has used all of its epochs; register it as a new camera")
-	// ErrStaleEpoch reports a frame for an epoch that is sealed or that this process does not own.
+	// ErrStaleEpoch reports backfill for a sealed epoch, or a frame for one that this process does not own.
 	ErrStaleEpoch = errors.New("epoch is sealed or belongs to another process")
 	// ErrOverloaded reports a frame that was shed. The camera sends it again as backfill.
 	ErrOverloaded = errors.New("replication is overloaded")

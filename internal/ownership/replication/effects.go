@@ -57,8 +57,11 @@ const (
 	EventDurable EventKind = iota
 	// EventDropped reports submitted frames that will not be durable unless they are submitted again.
 	EventDropped
-	// EventEpochEnded reports, once, that an epoch that this process owned takes no more frames.
+	// EventEpochEnded reports, once, that an epoch that this process owned replicates no more frames.
 	EventEpochEnded
+	// EventEpochContinued reports an epoch that has the owner and the live frames of the preceding one. EventDropped
+	// follows for the frames that the preceding epoch accepted and did not acknowledge.
+	EventEpochContinued
 	// EventStatusChanged reports a change of the camera's Status.
 	EventStatusChanged
 )

@@ -36,11 +36,12 @@ type ownerState struct {
 func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCount) }
 
 // Submit replicates a frame that arrived in a session of epoch. After a nil result, EventDurable or
-// EventDropped reports the frame unless the epoch ends first. After an error, neither does.
+// EventDropped reports the frame unless the epoch ends first. After an error, neither does. A sealed epoch
+// only queues live frames, for a next epoch with the same owner.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
-	s := r.getOwnedStream(delivery.Camera)
+	s := r.streams[delivery.Camera]
 	switch {
-	case s == nil || s.record.Epoch != epoch:
+	case s == nil || s.role != roleOwner || s.record.Epoch != epoch:
 		return ErrStaleEpoch
 	case !s.isIssued(delivery.Sequence.Incarnation()):
 		return ErrUnissuedSequence
@@ -48,6 +49,8 @@ func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media
 		return ErrWithheld
 	case delivery.Live && s.isDecodableLive(&delivery.Frame):
 		return r.submitLive(now, s, delivery)
+	case s.IsSealed:
+		return ErrStaleEpoch
 	default:
 		return r.submitBackfill(s, delivery.Frame)
 	}
@@ -89,7 +92,7 @@ func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
 
 // sendPending sends the stream's unsent live frames if they are due and their lane is not congested.
 func (r *Replicator) sendPending(now media.Instant, s *stream) {
-	if !s.IsSynchronized || !r.isExtentDue(now, s) || r.isCongested(s, s.selectLiveKind()) {
+	if s.IsSealed || !s.IsSynchronized || !r.isExtentDue(now, s) || r.isCongested(s, s.selectLiveKind()) {
 		return
 	}
 	if s.sentCount == 0 {

@@ -38,7 +38,17 @@ func TestSealOnTheReplicaStopsTheOwner(t *testing.T) {
 	assert.Empty(t, c.first.published)
 	assert.Empty(t, slices.Concat(c.first.appended, c.second.appended))
 	assert.Equal(t, []media.Epoch{1}, c.first.endedEpochs)
-	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 2, true)), ErrStaleEpoch)
+	assert.ErrorIs(t, c.first.Submit(c.now, 1, newDelivery(watchedCamera, 2, false)), ErrStaleEpoch)
+}
+
+func TestSealedOwnerNeitherSendsNorPublishesQueuedFrames(t *testing.T) {
+	c := newTestCluster(t)
+	c.first.Seal(watchedCamera)
+	c.submitLive(t, 0, 2)
+	c.runFor(time.Second)
+	assert.Zero(t, c.sentFrameCount)
+	assert.Empty(t, c.first.published)
+	assert.Empty(t, slices.Concat(c.first.appended, c.second.appended))
 }
 
 func TestLostLiveFrameIsSentAgain(t *testing.T) {

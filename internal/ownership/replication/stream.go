@@ -122,6 +122,13 @@ func (r *Replicator) inheritFrames(s, previous *stream) {
 	}
 	for _, frame := range previous.pending {
 		r.enqueueLive(s, frame)
+		previous.ledger.removeRange(frame.Sequence.ToRange())
+	}
+	if previous.role == roleOwner {
+		r.emitEvent(s, EventEpochContinued, media.SequenceRange{})
+		for _, sequences := range previous.ledger.unacknowledged {
+			r.emitEvent(s, EventDropped, sequences)
+		}
 	}
 }
 

@@ -59,3 +59,22 @@ func TestOwnerThatIsOnlyLateKeepsItsSessions(t *testing.T) {
 	assert.Equal(t, sessionCount, s.countSessions())
 	requireRecovery(t, s)
 }
+
+func TestSessionContinuesWhenOnlyTheReplicaChanges(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"online": 0, "the agent misses the first notice": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := startLiveCluster(t, Config{Seed: *firstSeed, NodeCount: 3, CameraCount: 1})
+			c, sessionCount := s.cameras[0], s.countSessions()
+			s.scheduleAfter(3*time.Second, c.getMemberNodes()[1].pauseProcess())
+			s.runFor(150 * time.Millisecond)
+			s.scheduleAfter(outage, raiseCounters(&c.agent.outages))
+			s.runFor(2800 * time.Millisecond)
+			assert.EqualValues(t, 1, s.summary.EpochChanges)
+			assert.Equal(t, c.getRecord().Epoch, c.agent.highestEpoch)
+			assert.Equal(t, sessionCount, s.countSessions())
+			assert.Len(t, c.acknowledged, 1, "the frames of the ended epoch are acknowledged without a timeout")
+			assert.Less(t, c.agent.core.PendingFrames(), int(time.Second/frameInterval))
+			requireRecovery(t, s)
+		})
+	}
+}
