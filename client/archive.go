@@ -1,5 +1,10 @@
 package client
 
+import (
+	"context"
+	"net/http"
+)
+
 // ArchiveStatus describes the footage in the cluster's S3-compatible store.
 type ArchiveStatus struct {
 	Bytes       int64 `json:"bytes"`
@@ -16,4 +21,15 @@ type ArchiveStatus struct {
 	AwaitsTakeOver bool `json:"awaits_take_over"`
 	// ComparedAt is the start of the last complete comparison with the bucket. It is zero while one is requested.
 	ComparedAt Timestamp `json:"compared_at,omitzero"`
+}
+
+// CompareArchive starts the daily comparison of the index with the bucket now. ArchiveStatus has the result.
+func (c *Client) CompareArchive(ctx context.Context) error {
+	return c.sendCommand(ctx, newRequest(http.MethodPost, "/archive/compare", nil))
+}
+
+// TakeOverArchive declares that the cluster from whose backup this one was restored is gone, so that retention
+// applies to its objects. It always needs ConfirmDeletion.
+func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) error {
+	return c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/archive/take-over", nil), options)
 }

@@ -30,6 +30,26 @@ paths:
           $ref: "#/components/responses/Error"
       summary: Follow the unacknowledged alerts as one JSON object per line. See alerts.md.
       x-role: viewer
+  /api/v1/archive/compare:
+    post:
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: Start the daily comparison of the archive's index with its bucket now.
+      x-role: administrator
+  /api/v1/archive/take-over:
+    post:
+      parameters:
+        - $ref: "#/components/parameters/query.confirm_deletion"
+      responses:
+        "204":
+          description: Success.
+        default:
+          $ref: "#/components/responses/Error"
+      summary: After a restore, declare the old cluster gone, so that retention applies to its objects.
+      x-role: administrator
   /api/v1/audit:
     get:
       parameters:

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/recording"
 )
 
@@ -59,4 +60,25 @@ func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []cl
 		`The archive's key is in no backup, so all footage also stays on the nodes. Run "fieldcam cluster backup".`)
 	l.add(isAdministrator && status.AwaitsTakeOver, client.AlarmArchiveTakeOver,
 		`This restored cluster deletes nothing that the old one archived. If that one is gone, run "fieldcam archive take-over".`)
+}
+
+func (s *Server) compareArchive(c *call) (noContent, error) {
+	if err := c.requireAllGroups(); err != nil {
+		return noContent{}, err
+	}
+	return c.auditSuccess(s.Recording.CompareArchive(c.ctx), "archive.compare", nil, "")
+}
+
+func (s *Server) takeOverArchive(c *call) (noContent, error) {
+	isConfirmed := c.query.readBool(confirmationParameter)
+	if err := cmp.Or(c.requireAllGroups(), c.query.err); err != nil {
+		return noContent{}, err
+	}
+	if !isConfirmed {
+		refusal := apierror.Errorf(apierror.Conflict, "this cluster would permanently delete the old cluster's archived footage as it "+
+			"expires, which is unsafe in a drill or while the old cluster can run; nothing is changed until it is confirmed")
+		refusal.Deletion = &apierror.Deletion{Incomplete: true}
+		return noContent{}, refusal
+	}
+	return c.auditSuccess(s.Recording.TakeOverArchive(c.ctx), "archive.take_over", nil, "declared the old cluster gone")
 }

@@ -38,6 +38,8 @@ var auditActionLabels = map[string]string{
 	"hold.release":        "Released hold",
 	"retention.confirm":   "Resumed deletion",
 	"retention.set":       "Set retention",
+	"archive.compare":     "Started archive comparison",
+	"archive.take_over":   "Took over archive",
 	"session.start":       "Signed in",
 	"session.end":         "Signed out",
 	"session.refuse":      "Sign-in refused",

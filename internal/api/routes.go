@@ -85,6 +85,8 @@ func (s *Server) listRoutes() []route {
 		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold, confirmationParameter)},
 		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention, confirmationParameter)},
 		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention, confirmationParameter)},
+		{"POST /api/v1/archive/compare", administrator, serveJSON(s.compareArchive)},
+		{"POST /api/v1/archive/take-over", administrator, serveJSON(s.takeOverArchive, confirmationParameter)},
 
 		{"GET /api/v1/users", administrator, serveJSON(s.listUsers)},
 		{"POST /api/v1/users", administrator, exchangeJSON(s.addUser)},

@@ -88,6 +88,8 @@ var routeCases = []struct {
 	{"POST /api/v1/cameras/{id}/rotate", "", administrator, 200, 404},
 	{"POST /api/v1/retention/confirm", "", administrator, 204, 403},
 	{"PUT /api/v1/groups/{group}/retention", `?confirm_deletion=true {"retention_s":86400}`, administrator, 204, 404},
+	{"POST /api/v1/archive/compare", "", administrator, 400, 403},   // There is no archive.
+	{"POST /api/v1/archive/take-over", "", administrator, 409, 403}, // It is not confirmed.
 	{"POST /api/v1/users", ` {"name":"new","role":"viewer","groups":["*"],"password":"PASSWORD"}`, administrator, 200, 403},
 	{"GET /api/v1/users", "", administrator, 200, 200},
 	{"PATCH /api/v1/users/{account}", ` {"disabled":true}`, administrator, 200, 404},
