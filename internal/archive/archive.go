@@ -75,17 +75,22 @@ type Archive struct {
 	checkErr, probeErr, followErr atomic.Pointer[error]
 }
 
-// New returns an Archive. It does no I/O.
-func New(config Config) *Archive {
+func deriveKeys(secret []byte) (root string, _ cipher) {
 	derive := func(purpose string, size int) string {
-		key, _ := hkdf.Key(sha256.New, config.Secret, nil, "fieldcam archive "+purpose, size) // fails only for a size above 8 KiB
+		key, _ := hkdf.Key(sha256.New, secret, nil, "fieldcam archive "+purpose, size) // fails only for a size above 8 KiB
 		return hex.EncodeToString(key)
 	}
+	return derive("name", 8) + "/", newCipher(derive("key", 32))
+}
+
+// New returns an Archive. It does no I/O.
+func New(config Config) *Archive {
 	a := &Archive{
-		config: config, root: derive("name", 8) + "/", cipher: newCipher(derive("key", 32)),
+		config:      config,
 		index:       index{fs: cmp.Or(config.FS, vfs.Default), store: config.Store, logger: config.Logger},
 		indexWriter: semaphore.NewWeighted(1), suspects: make(chan ObjectID, maxSuspects),
 	}
+	a.root, a.cipher = deriveKeys(config.Secret)
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})
 	a.backups = control.NewTable(control.TableConfig[control.Backup]{Store: config.Control, Schema: control.BackupSchema, Logger: config.Logger})
 	a.checkErr.Store(new(error))

@@ -60,6 +60,16 @@ func GetJoinToken(ctx context.Context, node config.Node, rotate bool) (token str
 	return token, err
 }
 
+// ReadSecrets returns the cluster's secrets.
+func ReadSecrets(ctx context.Context, node config.Node) (secrets Secrets, err error) {
+	err = useCurrentState(ctx, node, func(s *store) error {
+		record, err := readClusterRecord(s.mirror)
+		secrets = record.Value.Secrets
+		return err
+	})
+	return secrets, err
+}
+
 func loadStore(node config.Node) (*store, error) {
 	state, err := readOwnState(node.ControlDirectory())
 	if err != nil {

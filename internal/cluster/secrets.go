@@ -22,6 +22,9 @@ type Secrets struct {
 	SignInKey []byte `json:"sign_in_key"`
 }
 
+// GetArchiveSecret returns the value from which the archive's key and name derive.
+func (s Secrets) GetArchiveSecret() []byte { return s.ExportKey.Seed() }
+
 // clusterRecord is the one row that describes the cluster itself.
 type clusterRecord struct {
 	Secrets      Secrets `json:"secrets"`

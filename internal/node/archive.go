@@ -25,7 +25,7 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	}
 	n.addCleanup(opened.Close)
 	archived := archive.New(archive.Config{
-		Bucket: opened, CheckBucket: opened.Check, Secret: n.cluster.Secrets().ExportKey.Seed(), Control: n.cluster.Store(),
+		Bucket: opened, CheckBucket: opened.Check, Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(),
 		Store: n.store, Logger: n.logger,
 	})
 	n.addCleanup(archived.Close)

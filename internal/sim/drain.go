@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +42,9 @@ func (r *localRun) waitForRepair(ctx context.Context) error {
 	for _, camera := range r.history.Cameras {
 		indexes[camera.ID] = history.NewFrameIndex(camera)
 	}
+	if r.archive != nil {
+		r.waitForEviction(ctx)
+	}
 	for {
 		r.history.End = r.clock.now()
 		underReplicatedCount, err := r.countCopies(ctx, indexes)
@@ -65,19 +67,27 @@ func (r *localRun) isRepairComplete(ctx context.Context) bool {
 	return err == nil && status.Storage.RepairComplete
 }
 
-// countCopies sets each frame's CopyCount from the segment files of the running nodes.
+// countCopies sets each frame's CopyCount from the segment files of the running nodes, and IsArchived from the bucket.
 func (r *localRun) countCopies(ctx context.Context, indexes map[media.CameraID]*history.FrameIndex) (underReplicatedCount int, err error) {
 	nodes := r.listRunningNodes(ctx)
 	holdings := make([]map[media.CameraID]media.SequenceSet, len(nodes))
 	var group errgroup.Group
 	for i, index := range nodes {
 		group.Go(func() (err error) {
-			holdings[i], err = scanIntactFrames(r.processes[index].DataDirectories, indexes)
+			holdings[i], err = scanIntactFrames(indexes, func(visit func(media.Frame)) error {
+				return store.ScanFrames(vfs.Default, r.processes[index].DataDirectories, visit)
+			})
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return 0, err
+	}
+	var archived map[media.CameraID]media.SequenceSet
+	if r.archive != nil { // The bucket is read last, since frames move to it.
+		if archived, err = scanIntactFrames(indexes, func(visit func(media.Frame)) error { return r.archive.scanFrames(ctx, visit) }); err != nil {
+			return 0, err
+		}
 	}
 	sets := make([]media.SequenceSet, len(nodes))
 	for _, camera := range r.history.Cameras {
@@ -86,17 +96,19 @@ func (r *localRun) countCopies(ctx context.Context, indexes map[media.CameraID]*
 		}
 		for _, device := range camera.Devices {
 			for _, frames := range device.Series {
-				underReplicatedCount += setCopyCounts(frames, sets)
+				underReplicatedCount += setCopyCounts(frames, sets, archived[camera.ID])
 			}
 		}
 	}
 	return underReplicatedCount, nil
 }
 
-// scanIntactFrames returns the sequences under which directories hold the bytes that were captured.
-func scanIntactFrames(directories []string, indexes map[media.CameraID]*history.FrameIndex) (map[media.CameraID]media.SequenceSet, error) {
+// scanIntactFrames returns the sequences under which scan finds the bytes that were captured.
+func scanIntactFrames(
+	indexes map[media.CameraID]*history.FrameIndex, scan func(visit func(media.Frame)) error,
+) (map[media.CameraID]media.SequenceSet, error) {
 	holding := map[media.CameraID]media.SequenceSet{}
-	err := store.ScanFrames(vfs.Default, directories, func(stored media.Frame) {
+	err := scan(func(stored media.Frame) {
 		index := indexes[stored.Camera]
 		if index == nil {
 			return
@@ -107,16 +119,13 @@ func scanIntactFrames(directories []string, indexes map[media.CameraID]*history.
 			holding[stored.Camera] = set
 		}
 	})
-	if err != nil {
-		return nil, fmt.Errorf("scan the data directories %q: %w", directories, err)
-	}
-	return holding, nil
+	return holding, err
 }
 
-func setCopyCounts(frames []history.Frame, setsByNode []media.SequenceSet) (underReplicatedCount int) {
+func setCopyCounts(frames []history.Frame, setsByNode []media.SequenceSet, archived media.SequenceSet) (underReplicatedCount int) {
 	for i := range frames {
 		frame := &frames[i]
-		frame.CopyCount = 0
+		frame.CopyCount, frame.IsArchived = 0, archived.Contains(frame.Sequence)
 		for _, set := range setsByNode {
 			if set.Contains(frame.Sequence) {
 				frame.CopyCount++

@@ -77,10 +77,8 @@ func Run(ctx context.Context, spec *scenario.Scenario, options Options) (_ *repo
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
-	if r.archive != nil { // Nothing is evicted before the archive's key is in a backup.
-		if _, err := r.cluster.WriteBackup(ctx); err != nil {
-			return nil, err
-		}
+	if err := r.prepareArchive(ctx); err != nil {
+		return nil, err
 	}
 	if err := r.addCameras(ctx, "camera", ""); err != nil {
 		return nil, err

@@ -174,6 +174,11 @@ func (c *Cluster) WriteBackup(ctx context.Context) (path string, err error) {
 	return path, cluster.Backup(ctx, c.hosts[0].config, path)
 }
 
+// ReadSecrets returns the cluster's secrets, through the first node.
+func (c *Cluster) ReadSecrets(ctx context.Context) (cluster.Secrets, error) {
+	return cluster.ReadSecrets(ctx, c.hosts[0].config)
+}
+
 // Nodes returns the fixed properties of each node, by index.
 func (c *Cluster) Nodes() []Node {
 	nodes := make([]Node, len(c.hosts))
