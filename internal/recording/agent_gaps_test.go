@@ -45,8 +45,7 @@ func TestTimelineOfAnAgentStatesOnlyWhatIsProven(t *testing.T) {
 			d.captureRun(time.Minute, 0, true)
 		}, []State{StateSaved, StateUnknown, StateSaved}},
 		"restart of all nodes": {func(d *modelDevice, _ *bool) {
-			d.owner.EndSession()
-			d.owner.LastLive = media.SeriesSequences{}
+			d.owner.RestartNodes()
 		}, []State{StateSaved}},
 		"quick restart of an offline agent": {func(d *modelDevice, _ *bool) {
 			d.stopAgent()

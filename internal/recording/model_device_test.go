@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
@@ -24,7 +23,7 @@ const (
 	deviceSpoolLimit = 320 << 10
 )
 
-// modelDevice is a real agent core and spool, connected in virtual time to the protocol of an owner.
+// modelDevice is a real agent core and spool, connected in virtual time to real shards.
 type modelDevice struct {
 	t      *testing.T
 	clock  *virtualClock
@@ -34,8 +33,7 @@ type modelDevice struct {
 	agent    *core.Core
 	now      media.Instant
 	isOnline bool
-	port     bond.PortIndex
-	replies  [][]byte
+	replies  []core.Datagram
 	// captureTimes has the true time of each frame. A payload starts with its index.
 	captureTimes []media.Timestamp
 }
@@ -93,17 +91,17 @@ func (d *modelDevice) runAgent(duration time.Duration, isCapturing bool) {
 
 func (d *modelDevice) exchangeDatagrams(buffer []byte) {
 	for _, reply := range d.replies {
-		if reply != nil && d.isOnline {
-			d.agent.HandleDatagram(d.now, 0, d.port, reply)
+		if d.isOnline {
+			d.agent.HandleDatagram(d.now, 0, reply.Port, reply.Payload)
 		}
 	}
 	d.replies = nil
 	for datagram, ok := d.agent.NextDatagram(d.now, buffer); ok; datagram, ok = d.agent.NextDatagram(d.now, buffer) {
-		if d.port = datagram.Port; d.isOnline {
-			d.replies = append(d.replies, d.owner.HandleDatagram(d.now, bytes.Clone(datagram.Payload)))
+		if d.isOnline {
+			d.owner.HandleDatagram(d.now, uint32(datagram.Port), datagram.Payload)
 		}
 	}
-	for _, datagram := d.owner.NextDatagram(d.now); datagram != nil; _, datagram = d.owner.NextDatagram(d.now) {
-		d.replies = append(d.replies, datagram)
-	}
+	d.owner.Poll(d.now, func(port uint32, datagram []byte) {
+		d.replies = append(d.replies, core.Datagram{Port: bond.PortIndex(port), Payload: datagram})
+	})
 }

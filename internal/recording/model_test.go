@@ -88,7 +88,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		ReadClocks: m.device.clock.readClocks,
 		FindCamera: func(media.CameraID) (Camera, bool) { return *m.camera.Load(), true },
 		GetBacklog: func(context.Context, media.CameraID) Backlog {
-			return Backlog{ReportedAt: owner.ToClusterTime(owner.Status.SentAt), Pending: owner.Status.Pending}
+			return Backlog{ReportedAt: owner.ToClusterTime(owner.Status.Agent.SentAt), Pending: owner.Status.Agent.Pending}
 		},
 	}, disableCommitTimer)
 	m.device.advanceTime(time.Minute)

@@ -1,191 +1,168 @@
-// Package agenttest is the cluster's end of one camera's protocol, for tests of the agent. It runs
-// the real handshake and receiver, and acknowledges each frame at once.
+// Package agenttest is the cluster's end of one camera's protocol, for tests of the agent. It runs the real
+// shards of an owner and a replica, whose messages and disk writes take no time.
 package agenttest
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/rand"
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
-	"example.com/fieldcam/internal/bond/receiver"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/eventloop/udpsocket"
+	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wire"
 )
+
+var ownerMember, replicaMember = mesh.Member{Node: 1, Process: 1}, mesh.Member{Node: 2, Process: 1}
 
 // Owner is a state machine like the agent's core. Tests set and read its exported fields.
 type Owner struct {
 	Key wire.StreamKey
 	// Origin is the cluster time at instant zero.
-	Origin   media.Timestamp
-	Epoch    media.Epoch
-	Refusal  wire.Refusal
-	Withheld []media.TimeRange
+	Origin media.Timestamp
 	// Addresses are announced in each Notice.
 	Addresses []string
-	// LastLive is reported in each Welcome. While it is zero, each run gets a new incarnation.
-	LastLive media.SeriesSequences
-	// OwnerAddress and NodeCount are announced in each Welcome.
+	// OwnerAddress and NodeCount, which is at least 2, apply from the first Poll after NewOwner or RestartNodes.
 	OwnerAddress string
-	NodeCount    uint8
-	// Format is the newest transport format that the owner speaks.
-	Format uint8
-	// Demand is what the viewers need from each new session.
+	NodeCount    int
+	// Demand is what the viewers need.
 	Demand media.Demand
-	// CheckFrame, if set, returns the reason for which a frame is refused, or zero.
-	CheckFrame func(media.Frame) media.FrameRefusal
-	// OnFrame receives every frame, decrypted, including repeats.
+	// OnFrame receives every frame that the owner stores.
 	OnFrame func(now media.Instant, delivery media.Delivery)
+	// Status is the latest that the owner has had.
+	Status shard.CameraStatus
 
-	Hello  wire.Hello       // the latest
-	Status wire.AgentStatus // the latest, with the latest details
-
-	t           testing.TB
-	clusterKey  wire.PrivateKey
-	decrypter   wire.BacklogDecrypter
-	now         media.Instant
-	token       wire.Token
-	issuedCount uint8
-	handshake   *wire.Handshake // until its session's first packet
-	session     *wire.Session
-	receiver    *receiver.Receiver
-	delivered   []outcome
-}
-
-type outcome struct {
-	sequence media.Sequence
-	refusal  media.FrameRefusal
+	t          testing.TB
+	clusterKey wire.PrivateKey
+	record     *record.Record
+	now        media.Instant
+	nodes      []*node // The owner and the replica.
+	lastLive   media.SeriesSequences
 }
 
 // NewOwner returns the owner of a new camera whose stream key has the given ingest addresses.
 func NewOwner(t testing.TB, addresses ...string) *Owner {
 	const camera = 214
-	clusterKey := wire.NewPrivateKey()
-	return &Owner{
-		t: t, clusterKey: clusterKey, token: 1, Epoch: 1, Format: wire.LatestFormat, Demand: media.DemandWatched,
-		Key:       wire.NewStreamKey(camera, clusterKey.Public(), addresses),
-		decrypter: wire.BacklogDecrypter{Camera: camera, ClusterKey: clusterKey},
+	o := &Owner{t: t, clusterKey: wire.NewPrivateKey(), NodeCount: 2, Demand: media.DemandWatched}
+	o.Key = wire.NewStreamKey(camera, o.clusterKey.Public(), addresses)
+	o.record = record.New(camera, o.Key.Private.Public())
+	return o
+}
+
+// EditRecord changes the camera's record on both nodes.
+func (o *Owner) EditRecord(edit func(*record.Record)) {
+	o.record = o.record.Clone()
+	edit(o.record)
+	for _, n := range o.nodes {
+		n.group.ApplyUpdate(coordinator.Update{Camera: o.Key.Camera, Record: o.record})
 	}
 }
 
-// EndSession forgets the session, as a takeover does.
-func (o *Owner) EndSession() { o.handshake, o.session, o.token = nil, nil, o.token+1 }
+// AdvanceEpoch ends the session, as a takeover does.
+func (o *Owner) AdvanceEpoch() { o.EditRecord(func(r *record.Record) { r.Epoch++ }) }
 
-// HandleDatagram returns the immediate answer to datagram, or nil.
-func (o *Owner) HandleDatagram(now media.Instant, datagram []byte) []byte {
-	o.now = now
-	header, err := wire.ParseHeader(datagram)
-	switch {
-	case !assert.NoError(o.t, err):
-	case header.Type == wire.TypeHello:
-		return o.answerHello(header, datagram)
-	case o.session == nil || header.Session != o.session.ID():
-		return wire.AppendReset(nil, header, wire.ResetUnknownSession, o.token)
-	case header.Type == wire.TypeOwnerQuery:
-		return wire.AppendOwnerReply(nil, header)
-	default:
-		o.handleData(datagram)
-	}
-	return nil
+// RestartNodes starts the next epoch on nodes that know nothing of the earlier ones.
+func (o *Owner) RestartNodes() {
+	o.nodes = nil
+	o.AdvanceEpoch()
 }
 
-func (o *Owner) answerHello(header wire.Header, datagram []byte) []byte {
-	if o.handshake != nil && o.handshake.Matches(datagram) {
-		return o.handshake.AppendWelcome(nil, header.Path)
-	}
-	handshake, err := wire.NewResponder(o.clusterKey, rand.Reader).ReadHello(datagram)
-	if err != nil {
-		return wire.AppendReset(nil, header, wire.ResetUnknownKey, 0)
-	}
-	if token, _ := wire.ParseHelloToken(datagram); token != o.token {
-		return wire.AppendReset(nil, header, wire.ResetStaleToken, o.token)
-	}
-	welcome := wire.Welcome{
-		Refusal: o.Refusal, Epoch: o.Epoch, Incarnation: handshake.Hello.Incarnation,
-		Withheld: o.Withheld, OwnerAddress: o.OwnerAddress, NodeCount: o.NodeCount, ClusterTime: o.ToClusterTime(o.now),
-	}
-	welcome.SetResumeAfter(o.LastLive)
-	welcome.Format = min(handshake.Hello.Format, o.Format)
-	if handshake.PublicKey != o.Key.Private.Public() {
-		welcome.Refusal = wire.RefusalWrongKey
-	}
-	if welcome.Refusal == 0 && (welcome.Incarnation == 0 || o.LastLive == media.SeriesSequences{}) {
-		welcome.Incarnation = media.NewIncarnation(o.Epoch, o.issuedCount)
-		o.issuedCount++
-	}
-	o.handshake, o.Hello = handshake, handshake.Hello
-	o.session, err = handshake.Answer(welcome)
-	assert.NoError(o.t, err)
-	o.receiver = receiver.New(o.now, receiver.Config{
-		Camera:      o.Key.Camera,
-		Budget:      receiver.NewBudget(64 << 20),
-		ResumeAfter: o.LastLive,
-		Deliver:     o.deliverFrame,
+// RotateKey replaces Key.
+func (o *Owner) RotateKey() {
+	o.Key.Private = wire.NewPrivateKey()
+	o.EditRecord(func(r *record.Record) {
+		_, err := record.RotateKey(o.ToClusterTime(o.now), o.Key.Private.Public())(r)
+		assert.NoError(o.t, err)
 	})
-	o.receiver.SetDemand(o.Demand)
-	return handshake.AppendWelcome(nil, header.Path)
 }
 
-func (o *Owner) handleData(datagram []byte) {
-	packet, err := o.session.Decrypt(nil, datagram)
-	if !assert.NoError(o.t, err) || !assert.NoError(o.t, o.receiver.HandlePacket(o.now, packet)) {
+// SetWithheld replaces the withheld capture times, in a new epoch.
+func (o *Owner) SetWithheld(times ...media.TimeRange) {
+	o.EditRecord(func(r *record.Record) { r.Withheld, r.Epoch = times, r.Epoch+1 })
+}
+
+func (o *Owner) ensureNodes() {
+	if o.nodes == nil {
+		o.nodes = []*node{newNode(o, ownerMember), newNode(o, replicaMember)}
+		o.EditRecord(func(*record.Record) {})
+	}
+}
+
+// HandleDatagram queues a datagram for the next Poll. source is the caller's number for the sender's address.
+func (o *Owner) HandleDatagram(now media.Instant, source uint32, datagram []byte) {
+	o.ensureNodes()
+	received := udpsocket.Datagram{Data: datagram, ArrivedAt: now}
+	binary.BigEndian.PutUint32(received.From[:], source)
+	o.nodes[0].ReceiveDatagram(&received)
+}
+
+// Poll runs both nodes until neither has input, and passes each datagram for the agent to send.
+func (o *Owner) Poll(now media.Instant, send func(source uint32, datagram []byte)) {
+	o.ensureNodes()
+	o.now = now
+	for hasInput := true; hasInput; {
+		hasInput = o.pollNode(o.nodes[0], send)
+		hasInput = o.pollNode(o.nodes[1], send) || hasInput
+	}
+	assert.Zero(o.t, o.nodes[0].group.Drops(shard.DropMalformed), "the agent sent a malformed datagram")
+	for _, status := range o.nodes[0].AppendStatuses(nil, now) {
+		o.Status = status
+	}
+}
+
+func (o *Owner) pollNode(n *node, send func(source uint32, datagram []byte)) (hasInput bool) {
+	n.published = nil
+	n.ApplyEffects(n.Poll(o.now), &shard.Outputs{
+		Fanout:       n,
+		HandleReport: o.handleReport,
+		SendDatagram: func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
+		SendMessage: func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+			o.nodes[to-1].group.HandleMessage(n.member, kind, slices.Concat(parts...))
+			hasInput = true
+			return true
+		},
+		AppendFrame: func(frame media.Frame, epoch media.Epoch) error {
+			n.group.HandleCommit([]store.Commit{{Camera: frame.Camera, Epoch: epoch, Range: frame.Sequence.ToRange()}}, nil)
+			if hasInput = true; n == o.nodes[0] {
+				o.reportFrame(media.Delivery{Frame: frame, Live: n.published.Contains(frame.Sequence)})
+			}
+			return nil
+		},
+	})
+	return hasInput || n.HasBacklog()
+}
+
+func (o *Owner) reportFrame(delivery media.Delivery) {
+	if delivery.Live {
+		assert.True(o.t, o.lastLive.Advance(delivery.Sequence), "live sequences must rise")
+	}
+	delivery.Payload = bytes.Clone(delivery.Payload)
+	o.OnFrame(o.now, delivery)
+}
+
+// handleReport stands in for the control plane, which enrolls a spool and assigns its camera.
+func (o *Owner) handleReport(report coordinator.Report) {
+	if report.Spool == 0 {
 		return
 	}
-	if o.handshake != nil {
-		o.handshake, o.token = nil, o.token+1
-	}
-	for _, frame := range o.delivered {
-		if frame.refusal != 0 {
-			o.receiver.MarkRefused(o.now, frame.sequence.ToRange(), frame.refusal)
-		} else {
-			o.receiver.MarkDurable(o.now, frame.sequence.ToRange())
+	o.EditRecord(func(r *record.Record) {
+		if r.AddSpool(report.Spool); !r.IsAssigned() {
+			r.Pair = record.Pair{Epoch: r.Epoch + 1, Owner: ownerMember, Replica: replicaMember}
 		}
-	}
-	o.delivered = o.delivered[:0]
-	if message := o.receiver.Message(); message != nil {
-		details := o.Status.Details
-		o.Status, err = wire.ParseAgentStatus(message)
-		o.Status.Details = cmp.Or(o.Status.Details, details)
-		assert.NoError(o.t, err)
-		o.receiver.SendMessage(wire.Notice{StatusSentAt: o.Status.SentAt, ClusterTime: o.ToClusterTime(o.now), Addresses: o.Addresses}.Encode())
-	}
+	})
 }
 
-func (o *Owner) deliverFrame(delivery media.Delivery) {
-	if delivery.Flags&media.FlagEncrypted != 0 {
-		var err error
-		delivery.Payload, err = o.decrypter.Decrypt(delivery.Payload)
-		assert.NoError(o.t, err)
-	}
-	if delivery.Live {
-		assert.True(o.t, o.LastLive.Advance(delivery.Sequence), "live sequences must rise")
-	}
-	assert.True(o.t, delivery.HasValidTrack())
-	result := outcome{sequence: delivery.Sequence}
-	if o.CheckFrame != nil {
-		result.refusal = o.CheckFrame(delivery.Frame)
-	}
-	if delivery.Sequence.Series().IsBackfilled() {
-		o.delivered = append(o.delivered, result)
-	}
-	if result.refusal == 0 {
-		o.OnFrame(o.now, delivery)
-	}
-}
-
-// NextDatagram returns a datagram that is due for the agent, or nil.
-func (o *Owner) NextDatagram(now media.Instant) (wire.PathID, []byte) {
-	if o.session == nil || o.receiver.Deadline() > now {
-		return 0, nil
-	}
-	packet, ok := o.receiver.NextPacket(now, make([]byte, wire.MaxPlaintextSize))
-	if !ok {
-		return 0, nil
-	}
-	datagram, err := o.session.Encrypt(nil, packet)
-	assert.NoError(o.t, err)
-	return packet.Path, datagram
+// ReadHello opens a Hello, for a test that answers it as no node of this release would.
+func (o *Owner) ReadHello(datagram []byte) (*wire.Handshake, error) {
+	return wire.NewResponder(o.clusterKey, rand.Reader).ReadHello(datagram)
 }
 
 // ToClusterTime converts an instant.

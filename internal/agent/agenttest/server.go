@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,10 +15,11 @@ import (
 
 // Server runs an Owner on a UDP socket until its test ends.
 type Server struct {
-	mutex     sync.Mutex
-	owner     *Owner
-	isOffline bool
-	sources   [wire.MaxPaths]netip.AddrPort
+	mutex      sync.Mutex
+	owner      *Owner
+	isOffline  bool
+	sources    [wire.MaxPaths]netip.AddrPort
+	allSources []netip.AddrPort
 }
 
 // Serve starts a Server, which closes connection when the test ends.
@@ -49,13 +51,14 @@ func (s *Server) exchangeDatagrams(connection *net.UDPConn, received []byte, sou
 	defer s.mutex.Unlock()
 	if header, err := wire.ParseHeader(received); err == nil && !s.isOffline {
 		s.sources[header.Path] = source
-		if answer := s.owner.HandleDatagram(media.Now(), received); answer != nil {
-			_, _ = connection.WriteToUDPAddrPort(answer, source)
+		if !slices.Contains(s.allSources, source) {
+			s.allSources = append(s.allSources, source)
 		}
+		s.owner.HandleDatagram(media.Now(), uint32(slices.Index(s.allSources, source)), received)
 	}
-	for path, datagram := s.owner.NextDatagram(media.Now()); datagram != nil; path, datagram = s.owner.NextDatagram(media.Now()) {
-		_, _ = connection.WriteToUDPAddrPort(datagram, s.sources[path])
-	}
+	s.owner.Poll(media.Now(), func(index uint32, datagram []byte) {
+		_, _ = connection.WriteToUDPAddrPort(datagram, s.allSources[index])
+	})
 }
 
 // SetOffline makes the Server drop, or again handle, what the agent sends.

@@ -13,7 +13,6 @@ import (
 
 	"example.com/fieldcam/internal/agent/spool"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
 )
 
 // The fixture fails any test in which a sequence names two frames or a live sequence falls.
@@ -50,7 +49,7 @@ func TestRestoredOrLostSpoolReusesNoSequence(t *testing.T) {
 			f := newFixture(t)
 			f.startRun()
 			f.advanceTime(time.Second)
-			replacement, spoolID := vfs.NewCrashableMem(), f.owner.Hello.Spool
+			replacement, spoolID := vfs.NewCrashableMem(), f.owner.Status.Spool
 			if isRestored {
 				replacement = f.disk.CrashClone(vfs.CrashCloneCfg{})
 			}
@@ -63,7 +62,7 @@ func TestRestoredOrLostSpoolReusesNoSequence(t *testing.T) {
 			f.drainSpool()
 			assert.Empty(t, f.listMissing())
 			assert.Len(t, f.bySequence, len(f.frames))
-			assert.Equal(t, isRestored, f.owner.Hello.Spool == spoolID)
+			assert.Equal(t, isRestored, f.owner.Status.Spool == spoolID)
 		})
 	}
 }
@@ -88,8 +87,7 @@ func TestStalledDiskDoesNotDelayLiveVideo(t *testing.T) {
 	f.config.StartDiskJob = func(*spool.Job) {}
 	f.startRun()
 	f.advanceTime(3 * time.Second)
-	f.owner.EndSession()
-	f.owner.Epoch++
+	f.owner.AdvanceEpoch()
 	f.advanceTime(3 * time.Second)
 	f.drainSpool()
 	f.requireAllLive(600 * time.Millisecond)
@@ -143,8 +141,8 @@ func TestStolenCameraUploadsLaterFootageOnlyAfterApproval(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	requireNoPlaintext(t, f.disk, f.config.Directory)
 
-	f.owner.Key.Private = wire.NewPrivateKey()
-	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: f.owner.ToClusterTime(f.now)}}
+	f.owner.RotateKey()
+	f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: f.owner.ToClusterTime(f.now)})
 	f.config.Key, f.isOffline, f.isCapturing = f.owner.Key.Encode(), false, false
 	f.startRun()
 	f.advanceTime(30 * time.Second)
@@ -152,8 +150,7 @@ func TestStolenCameraUploadsLaterFootageOnlyAfterApproval(t *testing.T) {
 	assert.Equal(t, framesBefore, f.listMissing()[0])
 	assert.Equal(t, len(f.frames)-framesBefore, f.core.Status(f.now).Spool.WithheldFrames)
 
-	f.owner.Withheld = nil
-	f.owner.EndSession()
+	f.owner.SetWithheld()
 	f.drainSpool()
 	assert.Empty(t, f.listMissing())
 }
@@ -170,8 +167,8 @@ func TestFootageOfUnknownTimeIsWithheld(t *testing.T) {
 	f.startRun()
 	f.advanceTime(2 * time.Second)
 
-	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: f.owner.ToClusterTime(f.now)}}
-	f.owner.Key.Private = wire.NewPrivateKey()
+	f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: f.owner.ToClusterTime(f.now)})
+	f.owner.RotateKey()
 	f.config.Key, f.isOffline, f.isCapturing = f.owner.Key.Encode(), false, false
 	f.startRun()
 	f.advanceTime(5 * time.Second)
@@ -206,8 +203,8 @@ func TestFootageDatedByALaggingClockIsWithheld(t *testing.T) {
 			correctClock(f)
 			f.advanceTime(2 * time.Second)
 
-			f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: f.owner.ToClusterTime(f.now)}}
-			f.owner.Key.Private = wire.NewPrivateKey()
+			f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: f.owner.ToClusterTime(f.now)})
+			f.owner.RotateKey()
 			f.config.Key, f.isOffline, f.isCapturing = f.owner.Key.Encode(), false, false
 			f.startRun()
 			f.advanceTime(10 * time.Second)
@@ -239,8 +236,8 @@ func TestOfflineRunThatIsKnownToPrecedeTheRevocationNeedsNoApproval(t *testing.T
 			f.advanceTime(time.Second)
 			require.Greater(t, len(f.listMissing()), gopLength)
 			revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
-			f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
-			f.owner.Key.Private = wire.NewPrivateKey()
+			f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: revokedAt.Add(time.Minute)})
+			f.owner.RotateKey()
 			f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
 			f.captureRun(false, 0)
 			f.advanceTime(5 * time.Second)
@@ -254,7 +251,7 @@ func TestRotationWithoutARevocationUploadsAnOfflineRun(t *testing.T) {
 	f.captureRun(false, 0)
 	f.captureRun(true, 0)
 	require.Greater(t, len(f.listMissing()), gopLength)
-	f.owner.Key.Private = wire.NewPrivateKey()
+	f.owner.RotateKey()
 	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
 	f.captureRun(false, 0)
 	f.advanceTime(5 * time.Second)
@@ -266,8 +263,8 @@ func TestRunThatOutlastsTheRotationIsWithheldToItsEnd(t *testing.T) {
 	f.captureRun(false, 0)
 	f.isOffline = true
 	revokedAt, framesBefore := f.owner.ToClusterTime(f.now.Add(-frameInterval/2)), len(f.frames)
-	f.owner.Key.Private = wire.NewPrivateKey()
-	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Second)}}
+	f.owner.RotateKey()
+	f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: revokedAt.Add(time.Second)})
 	f.advanceTime(3 * time.Second)
 	require.NoError(t, f.core.Close())
 
@@ -281,15 +278,15 @@ func TestFootageIsWithheldUntilTheNewKeyIsInstalled(t *testing.T) {
 	f := newFixture(t)
 	f.captureRun(false, 0)
 	revokedAt := f.owner.ToClusterTime(f.now.Add(time.Minute))
-	f.owner.Key.Private = wire.NewPrivateKey()
-	f.owner.Withheld = []media.TimeRange{{Start: revokedAt, End: revokedAt.Add(time.Minute)}}
+	f.owner.RotateKey()
+	f.owner.SetWithheld(media.TimeRange{Start: revokedAt, End: revokedAt.Add(time.Minute)})
 	first, end := f.captureRun(true, 0)
 	f.config.Key = f.owner.Key.Encode()
 	f.captureRun(true, 0)
 	f.captureRun(false, 0)
 	// A later rotation without a revocation withholds nothing.
 	f.captureRun(true, 0)
-	f.owner.Key.Private = wire.NewPrivateKey()
+	f.owner.RotateKey()
 	f.config.Key, f.isCapturing = f.owner.Key.Encode(), false
 	f.captureRun(false, 0)
 	f.advanceTime(5 * time.Second)

@@ -58,9 +58,10 @@ type fixture struct {
 	// isRelayed, if set, reports whether a datagram lands on another node than the owner.
 	isRelayed       func(Datagram) bool
 	ownerQueryCount int
+	// answerHello, if set, answers in place of the owner.
+	answerHello func(wire.Hello) wire.Welcome
 
 	flights      []flight
-	replyPorts   [wire.MaxPaths]bond.PortIndex
 	frames       []capturedFrame
 	bySequence   map[media.Sequence]int
 	otherFrames  map[media.Sequence]media.Frame
@@ -121,9 +122,10 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		if hasEvent || f.now >= f.core.Deadline() {
 			f.pollCore(buffer)
 		}
-		for path, datagram := f.owner.NextDatagram(f.now); datagram != nil; path, datagram = f.owner.NextDatagram(f.now) {
-			f.sendDatagram(false, int(path), f.replyPorts[path], datagram)
-		}
+		f.owner.Poll(f.now, func(port uint32, datagram []byte) {
+			header, _ := wire.ParseHeader(datagram)
+			f.sendDatagram(false, int(header.Path), bond.PortIndex(port), datagram)
+		})
 	}
 }
 
@@ -150,7 +152,7 @@ func (f *fixture) captureFrame() {
 }
 
 func (f *fixture) sendDatagram(toOwner bool, path int, port bond.PortIndex, datagram []byte) {
-	if datagram != nil && !f.isOffline {
+	if !f.isOffline {
 		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, path, port, datagram})
 	}
 }
@@ -163,9 +165,14 @@ func (f *fixture) deliverDatagrams() (reachedCore bool) {
 		switch {
 		case next.arrivesAt > f.now:
 			f.flights = append(f.flights, next)
+		case next.toOwner && f.answerHello != nil:
+			handshake, err := f.owner.ReadHello(next.datagram)
+			require.NoError(f.t, err, "the agent must start no session")
+			_, err = handshake.Answer(f.answerHello(handshake.Hello))
+			require.NoError(f.t, err)
+			f.sendDatagram(false, next.path, next.port, handshake.AppendWelcome(nil, wire.PathID(next.path)))
 		case next.toOwner:
-			f.replyPorts[next.path] = next.port
-			f.sendDatagram(false, next.path, next.port, f.owner.HandleDatagram(f.now, next.datagram))
+			f.owner.HandleDatagram(f.now, uint32(next.port), next.datagram)
 		default:
 			f.core.HandleDatagram(f.now, next.path, next.port, next.datagram)
 			reachedCore = true

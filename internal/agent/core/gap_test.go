@@ -47,7 +47,7 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 
 			lost := f.listReportedLosses()
 			require.Greater(t, len(f.listMissing()), 200)
-			require.InDelta(t, len(f.listMissing()), f.owner.Status.LostFrames, gopLength)
+			require.InDelta(t, len(f.listMissing()), f.owner.Status.Agent.LostFrames, gopLength)
 			for index, frame := range f.frames {
 				captured := f.owner.ToClusterTime(frame.capturedAt)
 				// After a power loss nothing shows what was captured since the state was last saved.
@@ -58,30 +58,31 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 
 			require.NoError(t, f.core.Close())
 			f.captureRun(false, 0)
-			require.Zero(t, f.owner.Status.LostFrames, "an acknowledged loss is not counted again")
+			require.Zero(t, f.owner.Status.Agent.LostFrames, "an acknowledged loss is not counted again")
 		})
 	}
 }
 
 func TestRefusedFramesAreKeptAndBlockNoOthers(t *testing.T) {
 	f := newFixture(t)
-	_, refusedCount := f.captureRun(true, 0)
-	f.owner.CheckFrame = func(frame media.Frame) media.FrameRefusal {
-		if frame.Flags&media.FlagEncrypted != 0 {
-			return media.RefusedUndecryptable
-		}
-		return 0
-	}
-	f.captureRun(true, 0)
+	origin := f.owner.Origin
+	f.owner.Origin = media.NewTimestamp(time.Date(10_000, 2, 1, 0, 0, 0, 0, time.UTC)) // No node stores a frame of this year.
+	f.startRun()
+	f.advanceTime(2 * time.Second)
+	require.NoError(t, f.core.Close())
+	refusedCount := len(f.frames)
+	f.owner.Origin = origin
+	f.startRun()
+	f.advanceTime(3 * time.Second)
 	f.isOffline, f.isCapturing = false, false
 	f.advanceTime(10 * time.Second)
 	require.Len(t, f.listMissing(), refusedCount)
-	require.EqualValues(t, refusedCount, f.owner.Status.RefusedFrames)
+	require.EqualValues(t, refusedCount, f.owner.Status.Agent.RefusedFrames)
 
-	f.owner.CheckFrame = nil
-	f.captureRun(false, 0)
-	f.drainSpool()
-	require.Empty(t, f.listMissing())
+	f.startRun()
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, refusedCount, f.core.Status(f.now).Spool.RefusedFrames, "the next run offers them again")
+	require.Equal(t, refusedCount, f.core.PendingFrames())
 }
 
 func TestOnlyBackfilledSeriesSurviveAPowerLoss(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -37,14 +38,14 @@ func TestFailoverResumesLiveVideoWithoutAGap(t *testing.T) {
 	f.advanceTime(2100 * time.Millisecond)
 	f.isOffline = true
 	f.advanceTime(500 * time.Millisecond)
-	f.owner.EndSession()
-	f.owner.Epoch, f.isOffline = 2, false
+	f.owner.AdvanceEpoch()
+	f.isOffline = false
 	f.advanceTime(2 * time.Second)
 	f.drainSpool()
 
 	f.requireAllLive(time.Second)
 	require.Len(t, f.sessions, 2)
-	assert.Equal(t, SessionInfo{Epoch: 2, Incarnation: f.sessions[0].Incarnation}, f.sessions[1])
+	assert.Equal(t, SessionInfo{Epoch: 2, Incarnation: f.sessions[0].Incarnation, OwnerNode: 1, OwnerProcess: 1}, f.sessions[1])
 }
 
 func TestSlowPathCausesNoSecondHandshake(t *testing.T) {
@@ -61,27 +62,32 @@ func TestNewIncarnationRenumbersOnlyFramesThatWereNeverSent(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.isOffline = true
 	f.advanceTime(3 * time.Second)
-	f.owner.EndSession()
-	f.owner.Epoch, f.owner.LastLive, f.isOffline = 2, media.SeriesSequences{}, false
+	f.owner.RestartNodes()
+	f.isOffline = false
 	f.advanceTime(2 * time.Second)
 	f.drainSpool()
 
 	assert.Empty(t, f.listMissing())
 	assert.Len(t, f.bySequence, len(f.frames), "no frame has two sequences")
-	assert.Equal(t, media.Epoch(2), f.owner.LastLive[media.SeriesMain].Incarnation().Epoch())
+	assert.Equal(t, media.Epoch(2), f.frames[len(f.frames)-1].received.Sequence.Incarnation().Epoch())
 }
 
 func TestLowerEpochIsRejectedEvenAfterAPowerLoss(t *testing.T) {
 	f := newFixture(t)
-	f.owner.Epoch = 5
+	f.owner.EditRecord(func(r *record.Record) { r.Epoch = 4 }) // The first assignment starts epoch 5.
 	f.startRun()
 	f.advanceTime(time.Second)
-	f.disk, f.owner.Epoch = f.disk.CrashClone(vfs.CrashCloneCfg{}), 4
+	f.disk, f.flights = f.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+	var highestEpoch media.Epoch
+	f.answerHello = func(hello wire.Hello) wire.Welcome {
+		highestEpoch = hello.HighestEpoch
+		return wire.Welcome{Format: hello.Format, Epoch: 4, Incarnation: media.NewIncarnation(4, 0)}
+	}
 	f.startRun()
 	f.advanceTime(time.Second)
 
 	assert.Len(t, f.sessions, 1)
-	assert.Equal(t, media.Epoch(5), f.owner.Hello.HighestEpoch)
+	assert.Equal(t, media.Epoch(5), highestEpoch)
 }
 
 func TestSilentPathTriesTheOtherAddresses(t *testing.T) {
@@ -104,15 +110,17 @@ func TestAnnouncedAddressesSurviveARestart(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.deadAddresses = f.owner.Key.Addresses
 	f.startRun()
-	f.advanceTime(time.Second)
+	f.advanceTime(2 * time.Second) // The owner first waits until the earlier run has been silent for 1 s.
 	assert.Len(t, f.sessions, 2)
 }
 
 func TestRefusalIsReportedAndTheSpoolIsKept(t *testing.T) {
 	for expected, breakKey := range map[string]func(*fixture){
-		"the stream key is revoked":                      func(f *fixture) { f.owner.Refusal = wire.RefusalRevoked },
-		"the stream key is not the camera's current key": func(f *fixture) { f.owner.Key.Private = wire.NewPrivateKey() },
-		wire.RefusalUnsupportedVersion.String():          func(f *fixture) { f.owner.Format = 0 },
+		"the stream key is revoked":                      func(f *fixture) { f.owner.EditRecord(func(r *record.Record) { r.Revoked = true }) },
+		"the stream key is not the camera's current key": func(f *fixture) { f.owner.RotateKey() },
+		wire.RefusalUnsupportedVersion.String(): func(f *fixture) {
+			f.answerHello = func(wire.Hello) wire.Welcome { return wire.Welcome{Epoch: 1, Incarnation: media.NewIncarnation(1, 0)} }
+		},
 		"the stream key belongs to another cluster": func(f *fixture) {
 			f.config.Key = wire.NewStreamKey(f.owner.Key.Camera, wire.NewPrivateKey().Public(), f.owner.Key.Addresses).Encode()
 		},
@@ -138,7 +146,7 @@ func TestStatusDescribesEachModem(t *testing.T) {
 	f.core.SetPathUp(f.now, 1, false)
 	f.advanceTime(4 * time.Second)
 
-	modems := f.owner.Status.Modems
+	modems := f.owner.Status.Agent.Modems
 	require.Len(t, modems, 2)
 	assert.Equal(t, "active", modems[0].State)
 	assert.InDelta(t, 60, modems[0].RTTMs, 20)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.owner.Addresses = append([]string{ownerAddress}, f.owner.Key.Addresses...)
-			f.owner.OwnerAddress, f.owner.NodeCount, f.owner.Demand = ownerAddress, 4, 0
+			f.owner.OwnerAddress, f.owner.NodeCount = ownerAddress, 4
 			f.isRelayed = func(d Datagram) bool { return d.Address != ownerAddress }
 			if !isReachable {
 				f.deadAddresses = []string{ownerAddress}
@@ -57,7 +58,10 @@ func TestSearchesForAnOwnerThatNoPortReachesBecomeRare(t *testing.T) {
 	for name, nodeCount := range map[string]int{"owner without queries": 0, "balancer that ignores ports": 3} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.owner.NodeCount, f.payloadSize = uint8(nodeCount), 20
+			f.owner.NodeCount, f.payloadSize = max(nodeCount, 2), 20
+			if nodeCount == 0 {
+				f.config.Observer.OnSession = func(now media.Instant, _ SessionInfo) { f.core.startOwnerSearches(now, &wire.Welcome{}) }
+			}
 			f.isRelayed = func(Datagram) bool { return true }
 			f.startRun()
 			f.advanceTime(time.Minute)
