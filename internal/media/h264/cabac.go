@@ -21,6 +21,9 @@ var blockContexts = [...]struct{ significant, last, level int }{
 }
 
 // cabacReader is the entropyReader for arithmetic coding (H.264 section 9.3).
+//
+// Its time is linear in its input: a decision takes at least 6 from codeRange, so at most 43 in a row read
+// no bit. Every loop within a macroblock has a constant limit, and the end of the input ends the slice.
 type cabacReader struct {
 	bits               *bitReader
 	codeRange, offset  uint32

@@ -81,6 +81,17 @@ func TestLossInTheFirstKeyframesDoesNotEndTheCheck(t *testing.T) {
 	require.True(t, normalizer.Normalize(truncated, true).IsDamaged)
 }
 
+func TestCABACDecisionCountIsLinearInTheInput(t *testing.T) {
+	const size, maxDecisionsPerBit = 1000, 43
+	input := &bitReader{data: make([]byte, size)} // Zeros select the most probable value, which takes the fewest bits.
+	r := newCABACReader(input, 26)
+	r.restart()
+	for range 8 * size * maxDecisionsPerBit {
+		r.readDecision(contextMacroblockType)
+	}
+	require.Error(t, input.err, "the decisions must have exhausted the input")
+}
+
 func FuzzCheckSliceData(f *testing.F) {
 	for _, options := range []string{"-coder cabac", "-coder cavlc"} {
 		byteStream, err := AppendAnnexB(nil, joinLengthPrefixed(encodeIntraPictures(f, "32x32", options)[1]))
