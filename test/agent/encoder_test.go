@@ -27,7 +27,9 @@ func TestExampleEncoderFollowsTheAgentThroughAnOutage(t *testing.T) {
 	owner := agenttest.NewOwner(t, "localhost:"+strconv.Itoa(connection.LocalAddr().(*net.UDPAddr).Port))
 	// x264 writes its settings into the first keyframe.
 	var hasMinimumRate, isLiveAtFullRate atomic.Bool
+	var frameCount atomic.Int64
 	owner.OnFrame = func(_ media.Instant, delivery media.Delivery) {
+		frameCount.Add(1)
 		hasMinimumRate.CompareAndSwap(false, strings.Contains(string(delivery.Payload), " bitrate=100 "))
 		isLiveAtFullRate.CompareAndSwap(false, delivery.Live && strings.Contains(string(delivery.Payload), " bitrate=400 "))
 	}
@@ -37,7 +39,10 @@ func TestExampleEncoderFollowsTheAgentThroughAnOutage(t *testing.T) {
 	pictures := startFilter(t, nil, "ffmpeg", "-re", "-f", "lavfi", "-i", "testsrc2=size=160x90:rate=30", "-f", "yuv4mpegpipe", "-")
 	d.stdin = startFilter(t, pictures, example, "-socket", d.joinPath("spool/agent.sock"), "-bitrate-kbps", "400")
 	d.startAgent("--source", "-", "--min-bitrate-kbps", "100", "--max-bitrate-kbps", "400")
-	d.waitForStatus("video flows", func(status control.Status) bool { return status.Connected && status.ReceivingVideo })
+	// The agent has no bitrate target until it has captured a frame with a measured path.
+	waitUntil(t, "video flows", func() bool { return frameCount.Load() > 0 })
+	initialCount := frameCount.Load()
+	waitUntil(t, "a second of video has followed", func() bool { return frameCount.Load() > initialCount+30 })
 
 	server.SetOffline(true)
 	d.waitForStatus("the outage has caused a live gap", func(status control.Status) bool { return status.BacklogFrames > 90 })
