@@ -116,7 +116,7 @@ func (c *camera) admitAttempt(a *attempt, format uint8) {
 	if !record.KnowsSpool(hello.Spool) {
 		c.requestChange(a, coordinator.Report{Spool: hello.Spool})
 	}
-	c.grantAttempt(a, terms{hello, grant, format})
+	c.grantAttempt(a, negotiatedParameters{hello, grant, format})
 }
 
 // requestChange sends report once per attempt and record.
@@ -127,7 +127,7 @@ func (c *camera) requestChange(a *attempt, report coordinator.Report) {
 	}
 }
 
-func (c *camera) grantAttempt(a *attempt, t terms) {
+func (c *camera) grantAttempt(a *attempt, t negotiatedParameters) {
 	s := c.shard
 	welcome := wire.Welcome{
 		Format:       t.format,

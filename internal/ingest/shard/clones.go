@@ -30,7 +30,7 @@ func (c *camera) mayReplaceSession(hello wire.Hello) bool {
 	record := c.entry.record
 	isEnrolled := hello.Spool == record.EnrolledSpool || record.EnrolledSpool == 0
 	silence := c.shard.now.Sub(c.lastContactAt)
-	// The silence may be this node's doing, so the enrolled agent gets time to return.
+	// A pause or partition of this node also raises silence, so hasWaited gives the enrolled agent time to reconnect.
 	hasWaited := c.shard.now.Sub(c.wait.start) > ConnectedTimeout
 	switch {
 	case c.session == nil:

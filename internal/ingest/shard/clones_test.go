@@ -26,15 +26,15 @@ func TestEnrolledSpoolWinsOverClones(t *testing.T) {
 		silence  time.Duration
 		expected bool
 	}{
-		{"clone while the camera is connected", &session{terms: terms{hello: enrolledHello}}, clone, 2 * time.Second, false},
-		{"clone while the camera is offline", &session{terms: terms{hello: enrolledHello}}, clone, time.Minute, true},
+		{"clone while the camera is connected", &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}, clone, 2 * time.Second, false},
+		{"clone while the camera is offline", &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}, clone, time.Minute, true},
 		{"clone just after a failover", nil, clone, 0, false},
 		{"displaced clone just after a failover", nil, wire.Hello{Format: wire.LatestFormat, Spool: 8, Run: 2, Incarnation: 256}, 0, false},
 		{"camera just after a failover", nil, enrolledHello, 0, true},
-		{"camera while a clone is connected", &session{terms: terms{hello: clone}}, enrolledHello, 0, true},
-		{"same run again", &session{terms: terms{hello: enrolledHello}}, enrolledHello, 0, true},
-		{"copy of the disk while the camera sends", &session{terms: terms{hello: enrolledHello}}, restarted, 0, false},
-		{"restarted agent", &session{terms: terms{hello: enrolledHello}}, restarted, 2 * time.Second, true},
+		{"camera while a clone is connected", &session{negotiatedParameters: negotiatedParameters{hello: clone}}, enrolledHello, 0, true},
+		{"same run again", &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}, enrolledHello, 0, true},
+		{"copy of the disk while the camera sends", &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}, restarted, 0, false},
+		{"restarted agent", &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}, restarted, 2 * time.Second, true},
 	} {
 		c := newCameraWithSession(t, test.current)
 		c.shard.now = media.Instant(test.silence)
@@ -43,7 +43,7 @@ func TestEnrolledSpoolWinsOverClones(t *testing.T) {
 }
 
 func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
-	c := newCameraWithSession(t, &session{terms: terms{hello: enrolledHello}})
+	c := newCameraWithSession(t, &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}})
 	isAdmittedAfter := func(duration, step time.Duration, epoch media.Epoch) bool {
 		for range duration / step {
 			c.shard.now = c.shard.now.Add(step)

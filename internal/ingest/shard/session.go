@@ -14,8 +14,8 @@ import (
 
 const noticeInterval = 10 * time.Second
 
-// terms are what a handshake has settled.
-type terms struct {
+// negotiatedParameters are what a handshake has settled.
+type negotiatedParameters struct {
 	hello  wire.Hello
 	grant  replication.Grant
 	format uint8
@@ -23,7 +23,7 @@ type terms struct {
 
 // session is the owner's end of one handshake: its keys, its reply routes and its reassembly.
 type session struct {
-	terms
+	negotiatedParameters
 	continuation
 	camera    *camera
 	keys      *wire.Session
@@ -39,13 +39,13 @@ type session struct {
 }
 
 // newSession allocates no reorder memory, so a session that never gets a packet needs no Close.
-func newSession(c *camera, keys *wire.Session, t terms) *session {
+func newSession(c *camera, keys *wire.Session, t negotiatedParameters) *session {
 	sh := c.shard
 	return &session{
-		camera:    c,
-		terms:     t,
-		keys:      keys,
-		decrypter: wire.BacklogDecrypter{Camera: c.id, ClusterKey: sh.config.ClusterKey},
+		camera:               c,
+		negotiatedParameters: t,
+		keys:                 keys,
+		decrypter:            wire.BacklogDecrypter{Camera: c.id, ClusterKey: sh.config.ClusterKey},
 		receiver: receiver.New(sh.now, receiver.Config{
 			Camera:      c.id,
 			Budget:      sh.group.reorderBudget,
