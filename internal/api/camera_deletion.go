@@ -68,7 +68,8 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 		if exists && record.EnrolledSpool != 0 && !record.Revoked {
 			return apierror.Errorf(apierror.Conflict, "camera %q has a device; revoke its key first", camera.Name)
 		}
-		if exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 {
+		// After a restore, the archive may have footage from a connection that the record does not show.
+		if exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 && s.Recording.Status().Archive == nil {
 			continue // It has never connected.
 		}
 		for _, series := range media.SeriesByPriority {

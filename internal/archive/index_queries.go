@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -91,15 +93,25 @@ func (v *view) listObjects(camera media.CameraID, sequences ...media.SequenceRan
 	return objects
 }
 
-// listUnion returns the spans of the union that overlap sequences.
-func (v *view) listUnion(camera media.CameraID, sequences media.SequenceRange) (spans store.SpanSet) {
-	for _, value := range v.scanSpans(prefixSpan, camera, media.SequenceRange{Start: sequences.Start, End: math.MaxUint64}, false) {
-		span := v.parseSpan(value)
-		if span.Sequences.Start >= sequences.End {
-			break
-		}
-		spans = append(spans, span)
+// listUnion returns the spans of the union that overlap sequences, which are sorted. They share one iterator, since every
+// comparison of inventories asks for all ranges of all cameras.
+func (v *view) listUnion(camera media.CameraID, sequences ...media.SequenceRange) (spans store.SpanSet) {
+	iterator, err := v.reader.NewIter(&pebble.IterOptions{UpperBound: encodeKey(prefixSpan, uint64(camera)+1)})
+	if v.recordError(err); err != nil {
+		return nil
 	}
+	var listedEnd media.Sequence
+	for _, r := range sequences {
+		start := encodeKey(prefixSpan, uint64(camera), addSaturating(uint64(max(r.Start, listedEnd)), 1))
+		for isValid := iterator.SeekGE(start); isValid; isValid = iterator.Next() {
+			span := v.parseSpan(iterator.Value())
+			if span.Sequences.Start >= r.End {
+				break
+			}
+			spans, listedEnd = append(spans, span), span.Sequences.End
+		}
+	}
+	v.recordError(iterator.Close())
 	return spans
 }
 

@@ -206,8 +206,8 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 	}
 }
 
-// listRecoverable returns the frames that the stored manifests of c lead to, without an index. It fails the test if they
-// list an object that is not in the bucket.
+// listRecoverable returns the frames of the objects of c that stored manifests list. It uses no index, and fails the test
+// if they list an object that is not in the bucket.
 func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 	a, h, ctx := c.verifier, c.verifier.getCachedHead().Value, w.t.Context()
 	objects, tombstones := map[ObjectID]Object{}, []ObjectID{}
@@ -237,8 +237,11 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 			assert.Contains(w.t, w.destroyedKeys, a.formatObjectKey(id), "a manifest lists an absent object after %q", w.history)
 			continue
 		}
+		if id.Generation != h.Generation || slices.Contains(committed.Tombstones, id) {
+			continue
+		}
 		for _, span := range object.Spans {
-			for sequence := span.Sequences.Start; sequence < span.Sequences.End && !slices.Contains(committed.Tombstones, id); sequence++ {
+			for sequence := span.Sequences.Start; sequence < span.Sequences.End; sequence++ {
 				recoverable[frameID{id.Camera, sequence}] = true
 			}
 		}

@@ -25,7 +25,8 @@ func (a *Archive) WaitForIndex(ctx context.Context, revision control.Revision) e
 		if a.index.getState().Revision >= revision {
 			return nil
 		}
-		if time.Since(start) > maxIndexWait || wait.Sleep(ctx, indexPollInterval) != nil {
+		mayCatchUp := a.getCachedHead().Value.Generation != 0 && *a.probeErr.Load() == nil
+		if !mayCatchUp || time.Since(start) > maxIndexWait || wait.Sleep(ctx, indexPollInterval) != nil {
 			return ErrNoIndex
 		}
 	}
@@ -105,8 +106,8 @@ func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) 
 	return inventory, a.index.viewComplete(func(v *view) {
 		for camera, record := range v.listCameras() {
 			inventory.ExpiredBefore[camera] = record.ExpiredBefore
-			for _, sequences := range selection[camera] {
-				inventory.Spans[camera] = inventory.Spans[camera].Add(v.listUnion(camera, sequences)...)
+			if sequences := selection[camera]; len(sequences) > 0 {
+				inventory.Spans[camera] = v.listUnion(camera, sequences...)
 			}
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"filippo.io/age"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -33,6 +35,8 @@ type Uploader struct {
 	ReadBack ReadBackFunc
 	// ObjectDuration is the usual length of an object.
 	ObjectDuration time.Duration
+	// MemoryBytes, unless zero, limits the buffers of the uploads.
+	MemoryBytes int64
 
 	mutex   sync.Mutex
 	pending map[media.CameraID]media.SequenceSet
@@ -86,10 +90,11 @@ func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err erro
 		return false, err
 	}
 	plansByDisk, planErr := u.Archive.config.Store.PlanPacks(u.pending, u.ObjectDuration+u.ObjectDuration/5)
-	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks)
+	uploadCount := int(min(max(cmp.Or(u.MemoryBytes, math.MaxInt64)/bucket.PartSize, 1), maxConcurrentUploads))
+	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks, uploadCount)
 	var group errgroup.Group
 	group.SetLimit(diskCount)
-	for _, plans := range interleaveGroups(plansByDisk, maxConcurrentUploads/diskCount) {
+	for _, plans := range interleaveGroups(plansByDisk, uploadCount/diskCount) {
 		if err = cmp.Or(*u.Archive.probeErr.Load(), ctx.Err()); err == nil {
 			err = u.publishWritten(ctx, objectsPerManifest)
 		}

@@ -31,7 +31,7 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	n.addCleanup(archived.Close)
 	return recording.ArchiveConfig{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
-		CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras,
+		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras,
 	}, nil
 }
 

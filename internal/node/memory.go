@@ -31,14 +31,14 @@ const (
 // memoryBudget is the share of memory_mib of each queue and cache, in bytes. Replication, the store
 // and fan-out refer to the same payloads, so their shares overlap.
 type memoryBudget struct {
-	heap, mesh, inbox, reorder, replication, store, fanout, viewers, exports int64
+	heap, mesh, inbox, reorder, replication, store, fanout, viewers, exports, archive int64
 }
 
 func divideMemory(settings config.Node) memoryBudget {
 	total := int64(settings.MemoryMiB) * mebibyte
 	budget := memoryBudget{
 		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 12, reorder: total / 12,
-		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8,
+		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8, archive: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {
 		budget.reorder = int64(settings.Ingest.ReorderBudgetMiB * mebibyte)

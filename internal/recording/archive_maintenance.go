@@ -31,6 +31,8 @@ type ArchiveConfig struct {
 	ObjectDuration time.Duration
 	// LocalRetention is the age at which archived frames leave the disks. Zero keeps them until their space is needed.
 	LocalRetention time.Duration
+	// MemoryBytes is archive.Uploader.MemoryBytes.
+	MemoryBytes int64
 	// CameraPrefix and MergeCameras describe the control rows behind Config.FindCamera. They are required with Archive.
 	CameraPrefix string
 	MergeCameras control.MergeFunc
@@ -48,6 +50,12 @@ func (s *Service) runArchive(ctx context.Context) {
 	slowInterval := max(config.ObjectDuration/deletionsPerObject, pollInterval)
 	group.Go(func() { a.Run(ctx, pollInterval) })
 	group.Go(func() { s.runUploads(ctx) })
+	group.Go(func() {
+		// Expired parts of objects must not reappear until the first pass of retention.
+		if policy, err := s.loadDeletionPolicy(ctx); err == nil {
+			s.lastDeletionPolicy.CompareAndSwap(nil, &policy)
+		}
+	})
 	repeat := func(description string, interval time.Duration, isDue func() bool, run func() error) {
 		group.Go(func() {
 			for hasFailed := false; wait.Sleep(ctx, interval) == nil; {

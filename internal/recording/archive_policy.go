@@ -10,8 +10,8 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// mergeOpsPerCommit keeps holds of the largest size within control.MaxCommitBytes.
-const mergeOpsPerCommit = 16
+// mergesPerCommit keeps holds of the largest size within control.MaxCommitBytes.
+const mergesPerCommit = 16
 
 // exchangePolicy merges what the clusters before a restore have written to the bucket, and writes this cluster's holds,
 // rules and cameras to it.
@@ -48,45 +48,47 @@ func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry) err
 	for _, entry := range entries {
 		unmatched[entry.Key] = entry
 	}
-	var ops []control.Op
+	var changes [][]control.Op
 	for _, entry := range archived {
-		current := unmatched[entry.Key]
-		delete(unmatched, entry.Key)
-		if value, err := s.mergePolicyEntry(current, entry); err != nil {
+		ops, err := s.mergePolicyEntry(unmatched[entry.Key], entry)
+		if delete(unmatched, entry.Key); err != nil {
 			return err
-		} else if !bytes.Equal(value, current.Value) {
-			ops = append(ops, control.Put(entry.Key, value).IfRevision(current.Revision))
+		} else if len(ops) > 0 {
+			changes = append(changes, ops)
 		}
 	}
 	for key := range unmatched {
 		if strings.HasPrefix(key, ruleSchema.Prefix) {
-			ops = append(ops, control.Delete(key)) // No rule is the longest period.
+			changes = append(changes, []control.Op{control.Delete(key)}) // No rule is the longest period.
 		}
 	}
-	for batch := range slices.Chunk(ops, mergeOpsPerCommit) {
-		if _, err := s.config.Control.Commit(ctx, append(batch, lastHoldSchema.PutOp("", ""))...); err != nil {
+	slices.Reverse(changes) // A rule must not apply before the holds and cameras do.
+	for batch := range slices.Chunk(changes, mergesPerCommit) {
+		if _, err := s.config.Control.Commit(ctx, append(slices.Concat(batch...), lastHoldSchema.PutOp("", ""))...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) mergePolicyEntry(current, archived control.Entry) ([]byte, error) {
-	switch isRule := strings.HasPrefix(archived.Key, ruleSchema.Prefix); {
-	case !current.Exists():
-		// A new rule shortens the life of footage, so it needs the confirmation that ends the pause after a restore.
-		if !isRule || s.hasUnconfirmedRestore.Load() {
-			return archived.Value, nil
-		}
+func (s *Service) mergePolicyEntry(current, archived control.Entry) ([]control.Op, error) {
+	isAdopted := !current.Exists()
+	switch {
 	case bytes.Equal(current.Value, archived.Value):
 	case strings.HasPrefix(archived.Key, s.config.Archive.CameraPrefix):
-		return s.config.Archive.MergeCameras(current, archived, true)
-	case isRule:
+		merged, err := s.config.Archive.MergeCameras(current, archived, current.Exists())
+		return []control.Op{control.Put(archived.Key, merged).IfRevision(current.Revision)}, err
+	case strings.HasPrefix(archived.Key, ruleSchema.Prefix):
 		currentRule, currentErr := ruleSchema.DecodeEntry(current)
 		archivedRule, err := ruleSchema.DecodeEntry(archived)
-		if err = errors.Join(currentErr, err); err != nil || archivedRule.Value.Period > currentRule.Value.Period {
-			return archived.Value, err
+		if err := errors.Join(currentErr, err); err != nil {
+			return nil, err
 		}
+		// A first rule shortens the life of footage, so it needs the confirmation that ends the pause after a restore.
+		isAdopted = archivedRule.Value.Period > currentRule.Value.Period && (current.Exists() || s.hasUnconfirmedRestore.Load())
 	}
-	return current.Value, nil
+	if !isAdopted {
+		return nil, nil
+	}
+	return []control.Op{control.Put(archived.Key, archived.Value).IfRevision(current.Revision)}, nil
 }

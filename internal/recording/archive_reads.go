@@ -23,7 +23,9 @@ func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.
 		return
 	}
 	summary, node, err := callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, c.query)
-	c.archived, c.archiveReader = summary.Camera.Spans, node
+	if len(summary.Camera.UnreadableSpans) == 0 {
+		c.archived, c.archiveReader = summary.Camera.Spans, node
+	}
 	c.readable = c.readable.Add(c.archived...)
 	c.missing = c.missing.Add(summary.Camera.UnreadableSpans...).Add(summary.Lost...)
 	c.estimates = append(c.estimates, summary.Camera.Estimates...)
@@ -35,12 +37,10 @@ func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.
 // needsArchiveSeek reports whether frames that only the archive has may give a better point than best, which is that
 // of the nodes. Footage on the nodes therefore replays without the bucket.
 func (c *coverage) needsArchiveSeek(request seekRequest, best store.SeekPoint) bool {
-	if c.archiveReader == 0 || best.Sequence == 0 {
-		return c.archiveReader != 0 // The nodes may have evicted the frames since they listed them.
+	if c.archiveReader == 0 || !best.IsKeyframe {
+		return c.archiveReader != 0 // The nodes may have evicted the keyframe since they listed it.
 	}
-	if best.IsKeyframe {
-		request.Sequences.Start = best.Sequence
-	}
+	request.Sequences.Start = best.Sequence
 	archived := slices.Clone(c.archived)
 	for _, spans := range c.byNode {
 		archived = archived.Remove(spans...)

@@ -156,6 +156,35 @@ func TestAnswersAreTheSameAfterEviction(t *testing.T) {
 	}
 }
 
+func TestAnswersAreCompleteDuringEviction(t *testing.T) {
+	t.Parallel()
+	c, stream, random := startCluster(t, 3, Config{}), storetest.NewStream(1), rand.New(rand.NewPCG(3, 4))
+	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.waitUntil("the archive has started", func() bool { return c.nodes[0].archive.GetStatus().HasIndex })
+	c.waitForRepair()
+	const frameCount = 200
+	// Segments end within GOPs.
+	for frames := range slices.Chunk(stream.Frames(0, frameCount), 3) {
+		c.storeFrames(frames, 0, 1)
+		c.nodes[0].config.Store.CloseSegments()
+		c.nodes[1].config.Store.CloseSegments()
+	}
+	for deadline := time.Now().Add(waitTimeout); ; require.True(t, time.Now().Before(deadline), "timeout waiting for eviction") {
+		local := media.NewSequenceSet(append(c.nodes[0].config.Store.Sequences(1), c.nodes[1].config.Store.Sequences(1)...)...)
+		if len(local) == 0 {
+			return
+		}
+		index, start := random.IntN(3), min(int(local[0].Start.Counter())+random.IntN(10), frameCount-20)
+		frames, gaps := c.collectReplay(index, stream.Times(start, frameCount-10))
+		require.Equal(t, stream.Frames(start-start%storetest.GOPLength, frameCount-10), frames)
+		require.Empty(t, gaps)
+		fixes, err := c.nodes[index].ListFixes(t.Context(), 1, stream.Times(0, frameCount))
+		require.NoError(t, err)
+		require.Len(t, fixes, frameCount/storetest.GOPLength)
+	}
+}
+
 func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing.T) {
 	t.Parallel()
 	shared, stream := &buckettest.Memory{}, storetest.NewStream(1)

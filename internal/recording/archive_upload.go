@@ -22,7 +22,7 @@ type uploadState struct {
 // newest of every camera first, and older ones for as long as the period lasts.
 func (s *Service) runUploads(ctx context.Context) {
 	duration := s.config.Archive.ObjectDuration
-	uploader := archive.Uploader{Archive: s.archive, ReadBack: s.readBackObjects, ObjectDuration: duration}
+	uploader := archive.Uploader{Archive: s.archive, ReadBack: s.readBackObjects, ObjectDuration: duration, MemoryBytes: s.config.Archive.MemoryBytes}
 	var nextPeriod time.Time
 	for pause := s.getArchiveInterval(); wait.Sleep(ctx, pause) == nil; {
 		s.upload.CompareAndSwap(nil, &uploadState{since: time.Now()})
