@@ -28,7 +28,7 @@ func (m *feedMeter) observeEntry(e *entry) {
 	m.ObserveAge(e.arrivedAt.Sub(e.earliestCapture))
 }
 
-// TakeObservations appends the delay, since the previous call, and the viewer count of each camera that has either.
+// TakeObservations appends the delay, since the previous call, and the viewer count of each camera that has either, or an alert.
 func (h *Hub) TakeObservations(feeds []controller.Feed) []controller.Feed {
 	h.mutex.RLock()
 	streams := h.streamList
@@ -36,10 +36,10 @@ func (h *Hub) TakeObservations(feeds []controller.Feed) []controller.Feed {
 	now := h.config.Now()
 	for _, s := range streams {
 		s.mutex.Lock()
-		feed := controller.Feed{Camera: s.camera, ViewerCount: len(s.cursors), IsWatched: s.loadDemand() != 0}
+		feed := controller.Feed{Camera: s.camera, ViewerCount: len(s.cursors), IsWatched: s.loadDemand() != 0, IsAlerted: s.isAlerted}
 		feed.Delay, feed.HasDelay = s.meter.TakeDelay(now)
 		s.mutex.Unlock()
-		if feed.HasDelay || feed.ViewerCount > 0 {
+		if feed.HasDelay || feed.ViewerCount > 0 || feed.IsAlerted {
 			feeds = append(feeds, feed)
 		}
 	}

@@ -87,7 +87,7 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	}
 	builders := []func() error{
-		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildOwnership, n.buildShortage,
+		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage, n.buildOwnership,
 		n.buildRecording, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
@@ -140,7 +140,7 @@ func (n *node) getHealth() mesh.Health {
 	return mesh.Health{
 		DiskStalled: disks.Stalled,
 		DiskFull:    disks.Full,
-		Overloaded:  n.ingest.IsOverloaded(media.Now()),
+		Overloaded:  n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
 		Stopping:    n.isStopping.Load(),
 		Degraded:    n.mesh.IsDegraded(),
 	}

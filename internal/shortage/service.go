@@ -7,6 +7,7 @@ package shortage
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,7 @@ type queuedMessage struct {
 // Service is one node's part in the control of shortages.
 type Service struct {
 	config         Config
+	self           controller.NodeID
 	limitedCameras prometheus.Gauge
 	shortages      atomic.Pointer[[]controller.Shortage]
 
@@ -57,7 +59,8 @@ type Service struct {
 
 // New returns a Service and registers its handler with config.Mesh.
 func New(config Config) *Service {
-	s := &Service{config: config, controller: controller.New(media.Now(), controller.NodeID(config.Mesh.Self().Node))}
+	self := controller.NodeID(config.Mesh.Self().Node)
+	s := &Service{config: config, self: self, controller: controller.New(media.Now(), self)}
 	s.limitedCameras = promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "fieldcam_ingest_rate_limited_cameras",
 		Help: "Cameras whose upload this node limits, to leave a shared bottleneck to watched video.",
@@ -69,6 +72,11 @@ func New(config Config) *Service {
 
 // ListShortages returns the cluster's current shortages, which the caller must not modify.
 func (s *Service) ListShortages() []controller.Shortage { return *s.shortages.Load() }
+
+// IsOverloaded reports whether cameras are limited for this node's CPU or port.
+func (s *Service) IsOverloaded() bool {
+	return slices.ContainsFunc(s.ListShortages(), func(shortage controller.Shortage) bool { return shortage.IsOnNode(s.self) })
+}
 
 // Run updates the limits until ctx ends.
 func (s *Service) Run(ctx context.Context) error {

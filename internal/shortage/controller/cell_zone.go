@@ -14,9 +14,6 @@ const (
 	reportDelay = 2*cellInterval + cellInterval/2
 	// trialTimeout is how long the lowest limit may take to drain the modem queues of a cell.
 	trialTimeout = reportDelay + 3*cellInterval
-	// evidenceTimeout ends a zone whose total gain stays below clearGain, and so may be due to chance. If the
-	// cell is crowded after all, a new trial follows at once.
-	evidenceTimeout = 30 * time.Second
 	// minGain is the factor by which a trial must raise a capacity to count as helping. clearGain is
 	// one that is unlikely to be due to chance.
 	minGain   = 1.25
@@ -27,8 +24,6 @@ const (
 	ceilingShare = 0.85
 	// outlierFactor exceeds the ratio between the capacity estimates of two cameras in one full cell.
 	outlierFactor = 1.5
-	// lowRateKbps is the capacity that a watched camera needs for typical low-rate video and audio.
-	lowRateKbps = capacityMargin * (250 + 32)
 	// idleTimeout keeps a zone through a dispatcher's change from one of its cameras to another.
 	idleTimeout = 2 * time.Second
 )
@@ -36,24 +31,24 @@ const (
 // zone is the area around a watched camera in which unwatched cameras have one common limit.
 //
 // No camera knows its cell, so a zone starts with a trial: it sets the lowest limit, and sees whose capacity
-// rises. It then raises the limit as far as the watched cameras allow. Each return to the lowest limit is
-// another trial.
+// rises. Its budget then follows the cell's capacity, like that of any scope.
+// Each return to the lowest limit is another trial.
 type zone struct {
-	center        media.Position
-	startedAt     media.Instant
-	members       []*member
-	limit         limit
+	center    media.Position
+	startedAt media.Instant
+	members   []*member
+	budget
 	totalCapacity float64
 	// trialStart is media.Never outside a trial.
-	trialStart                     media.Instant
-	lastWatchedAt, lastClearGainAt media.Instant
+	trialStart    media.Instant
+	lastWatchedAt media.Instant
 	// isShared says that the last trial raised the members' total capacity, and isConfirmed that one also
 	// helped a watched camera.
 	isShared, isConfirmed bool
 }
 
 func newZone(now media.Instant, center media.Position) *zone {
-	return &zone{center: center, startedAt: now, limit: limit{kbps: minLimitKbps}, trialStart: now, lastWatchedAt: now, lastClearGainAt: now}
+	return &zone{center: center, startedAt: now, budget: budget{limitKbps: minLimitKbps}, trialStart: now, lastWatchedAt: now}
 }
 
 func (z *zone) listMembers(matches func(*member) bool) []*member {
@@ -61,19 +56,15 @@ func (z *zone) listMembers(matches func(*member) bool) []*member {
 }
 
 // update takes the reports of the cameras within zoneRadius, and reports whether the zone goes on.
-func (z *zone) update(now media.Instant, reports []cellReport) bool {
+func (z *zone) update(now media.Instant, reports []cellReport, ranks map[media.CameraID]float64) bool {
 	z.updateMembers(now, reports)
 	if z.trialStart != media.Never && !z.updateTrial(now) {
 		return false
 	}
-	if hasGained(clearGain, z.members...) {
-		z.lastClearGainAt = now
-	} else if now.Sub(z.lastClearGainAt) > evidenceTimeout {
-		return false
-	}
 	z.markIndependentMembers()
+	z.markLowRateMembers(ranks)
 	protected, limited := z.listMembers((*member).isProtected), z.listMembers((*member).isLimited)
-	if !slices.ContainsFunc(limited, func(m *member) bool { return m.capacity() > z.limit.kbps }) {
+	if !slices.ContainsFunc(limited, func(m *member) bool { return m.capacity() > z.limitKbps }) {
 		return false
 	}
 	if len(protected) == 0 {
@@ -84,7 +75,7 @@ func (z *zone) update(now media.Instant, reports []cellReport) bool {
 		return cmp.Compare(z.center.DistanceTo(a.position()), z.center.DistanceTo(b.position()))
 	}).position()
 	if z.trialStart == media.Never {
-		z.adjustLimit(now, protected, limited)
+		z.adjustBudget(now, protected, limited)
 	}
 	return true
 }
@@ -98,7 +89,7 @@ func (z *zone) updateMembers(now media.Instant, reports []cellReport) {
 	for _, report := range reports {
 		m := previous[report.Camera]
 		if m == nil && (report.IsWatched || report.lacksCapacity) {
-			m = &member{joinedAt: now, ceiling: math.Inf(1)}
+			m = &member{joinedAt: now, lowest: math.Inf(1), ceiling: math.Inf(1)}
 		}
 		if m != nil {
 			m.update(now, report)
@@ -119,58 +110,31 @@ func (z *zone) updateTrial(now media.Instant) bool {
 		return true
 	}
 	if hasHelped {
-		z.confirmTrial()
+		z.isConfirmed, z.trialStart = true, media.Never
+		z.markIndependentMembers()
+		z.startBudget(now)
 	}
 	return hasHelped || elapsed <= trialTimeout
-}
-
-func (z *zone) confirmTrial() {
-	z.trialStart = media.Never
-	z.isConfirmed = true
-	for _, m := range z.members {
-		m.ceiling = m.capacity()
-	}
 }
 
 // markIndependentMembers finds the cameras on weak links of their own. The result holds for one update, because
 // the estimate of a limited camera can be far too low, and one that is released by mistake takes a full share of the cell.
 func (z *zone) markIndependentMembers() {
-	shareKbps := findMedianCapacity(z.listMembers(func(m *member) bool { return hasGained(minGain, m) }))
+	shareKbps := findMedianCapacity(slices.Clone(z.members))
 	for _, m := range z.members {
-		m.isIndependent = z.isConfirmed && !hasGained(minGain, m) && minGain*m.capacity() < shareKbps
+		m.isIndependent = z.isConfirmed && m.peak < min(minGain*m.baseline, shareKbps/outlierFactor)
 	}
 }
 
-func (z *zone) adjustLimit(now media.Instant, protected, limited []*member) {
-	worst := slices.MinFunc(protected, func(a, b *member) int { return cmp.Compare(a.headroom(), b.headroom()) })
-	if worst.headroom() > 0 {
-		z.limit.raise(worst.headroom(), worst.capacity(), len(limited))
-		return
-	}
-	if z.limit.lower(); z.limit.kbps == minLimitKbps {
-		z.trialStart = now
-	}
-	// A full cell gives its cameras equal shares. One that has far more was limited for a passing dip of its own.
-	meanCapacity := sumCapacity(limited) / float64(len(limited))
+// releaseOutliers takes the limited cameras of a full cell, which gives them equal shares. One that has far more
+// was limited for a brief dip of its own.
+func releaseOutliers(limited []*member, watchedKbps float64) {
+	shareKbps := max(sumCapacity(limited)/float64(len(limited)), watchedKbps)
 	for _, m := range limited {
-		if m.capacity() > max(outlierFactor*meanCapacity, outlierFactor*worst.capacity(), m.requiredCapacity()) {
+		if m.capacity() > max(outlierFactor*shareKbps, m.requiredCapacity()) {
 			m.hasLackedCapacity = false
 		}
 	}
-}
-
-// computeEqualShare returns the kbit/s of each limited camera if the watched ones keep only their low rate.
-func (z *zone) computeEqualShare() float64 {
-	remainingKbps, limitedCount := 0.0, 0.0
-	for _, m := range z.members {
-		if m.isLimited() {
-			remainingKbps += m.baseline
-			limitedCount++
-		} else if m.isProtected() {
-			remainingKbps += m.baseline - lowRateKbps
-		}
-	}
-	return remainingKbps / max(limitedCount, 1)
 }
 
 // listFailedMembers returns the cameras for which a zone that has ended should not soon be tried again.

@@ -42,14 +42,17 @@ type cells struct {
 	reports  map[media.CameraID]datedReport
 	zones    []*zone
 	backoffs map[media.CameraID]backoff
-	limits   map[media.CameraID]wire.RateLimit
+	// ranks is the latest result of Controller.rankWatchedCameras.
+	ranks  map[media.CameraID]float64
+	limits map[media.CameraID]wire.RateLimit
 }
 
 func newCells() *cells {
 	return &cells{reports: map[media.CameraID]datedReport{}, backoffs: map[media.CameraID]backoff{}}
 }
 
-func (c *cells) updateLimits(now media.Instant) {
+func (c *cells) updateLimits(now media.Instant, ranks map[media.CameraID]float64) {
+	c.ranks = ranks
 	c.limits = map[media.CameraID]wire.RateLimit{}
 	maps.DeleteFunc(c.backoffs, func(_ media.CameraID, b backoff) bool { return now > b.until.Add(maxBackoff) })
 
@@ -75,10 +78,10 @@ func (c *cells) updateZone(now media.Instant, z *zone, unassigned *[]cellReport)
 		}
 		return isInside
 	})
-	if z.update(now, nearby) {
-		urgentKbps := max(z.limit.kbps, z.computeEqualShare())
+	if z.update(now, nearby, c.ranks) {
+		urgentKbps := max(z.limitKbps, z.computeEqualShare())
 		for _, m := range z.listMembers((*member).isLimited) {
-			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limit.kbps), UrgentKbps: uint32(urgentKbps)}
+			c.limits[m.Camera] = wire.RateLimit{Kbps: uint32(z.limitKbps), UrgentKbps: uint32(urgentKbps), CoversWatched: m.isLowRate, ForcesLowRate: m.isLowRate}
 		}
 		return true
 	}

@@ -73,7 +73,7 @@ func (m *cellModel) run(duration time.Duration) (limitedShares []float64) {
 	limitedShares = make([]float64, len(m.cameras))
 	for range duration / cellInterval {
 		m.now = m.now.Add(cellInterval)
-		m.controller.updateLimits(m.now)
+		m.controller.updateLimits(m.now, nil)
 		limits := m.controller.limits
 		for index, camera := range m.cameras {
 			camera.CapacityKbps = uint32(m.computeCapacity(camera))

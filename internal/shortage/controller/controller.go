@@ -46,6 +46,11 @@ type Shortage struct {
 	Duration time.Duration
 }
 
+// IsOnNode reports whether the bottleneck is the CPU or port of node.
+func (s Shortage) IsOnNode(node NodeID) bool {
+	return s.Kind == KindNode && s.Node == node || s.Kind == KindEverything && s.IsInCluster
+}
+
 // New returns the controller of node self, which limits no camera.
 func New(now media.Instant, self NodeID) *Controller {
 	return &Controller{self: self, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now}
@@ -55,7 +60,7 @@ func New(now media.Instant, self NodeID) *Controller {
 func (c *Controller) Update(now media.Instant, clusterTime media.Timestamp, cameras []Camera, feeds []Feed) (effects Effects) {
 	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
 	own := c.buildReport(now, cameras, feeds)
-	if c.reports[c.self] = own; len(own.Summaries) > 0 {
+	if c.reports[c.self] = own; len(own.Summaries)+len(own.ViewerCounts) > 0 {
 		effects.addMessage(own)
 	}
 	c.updateScopes(now)
@@ -101,7 +106,7 @@ func (c *Controller) updateCells(now media.Instant, clusterTime media.Timestamp,
 		effects.addMessage(reports)
 	}
 	c.cells.addReports(now, reports)
-	c.cells.updateLimits(now)
+	c.cells.updateLimits(now, c.rankWatchedCameras())
 }
 
 // ListShortages returns the scopes that have limits, on any node, widest first.

@@ -120,6 +120,7 @@ func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testi
 				require.Len(t, shortages, 1)
 				shortages[0].Duration = 0
 				assert.Equal(t, test.expected, shortages[0])
+				assert.Equal(t, test.expected.Node == own.self || test.expected == Shortage{IsInCluster: true}, shortages[0].IsOnNode(own.self))
 			}
 			const cameraAtNode, distantCamera = 2, 1
 			assert.Positive(t, c.limits[cameraAtNode].Kbps)
@@ -141,6 +142,23 @@ func TestDurationOfABriefCongestionLeavesOutTheRecovery(t *testing.T) {
 	shortages := c.controllers[0].ListShortages()
 	require.Len(t, shortages, 1)
 	assert.Less(t, shortages[0].Duration, time.Second)
+}
+
+func TestHarmlessOrUnequalDelayAndRadioLossStartNoLimit(t *testing.T) {
+	for name, change := range map[string]func(NodeID, *Path, *Feed){
+		"100 ms on every route": func(_ NodeID, path *Path, feed *Feed) {
+			path.Delay, feed.Delay = 100*time.Millisecond, 100*time.Millisecond
+		},
+		"6% loss with no queue": func(_ NodeID, path *Path, _ *Feed) { path.GapCount = 1 },
+		"separate modem queues": func(_ NodeID, path *Path, feed *Feed) {
+			path.Delay = time.Duration(50+feed.Camera*37%101*8) * time.Millisecond
+			feed.Delay = path.Delay
+		},
+	} {
+		c := newTestCluster(t)
+		c.run(t, 2*time.Second, change)
+		assert.Empty(t, c.limits, name)
+	}
 }
 
 func TestLossOfOneCameraStartsNoLimit(t *testing.T) {
@@ -170,21 +188,23 @@ func TestFalseCaptureRateOfOneCameraDoesNotProlongTheLimits(t *testing.T) {
 }
 
 // The throughput of a testCluster ignores limits, like that of a fleet that is mostly watched.
-func TestLimitsWithNoEffectEndUnlessAQueueOverflowsOrFeedsAreLate(t *testing.T) {
+func TestLimitsWithNoEffectEndUnlessAQueueOverflowsOrGrows(t *testing.T) {
 	for name, test := range map[string]struct {
 		gapCount      int
-		delay         time.Duration
+		delay, growth time.Duration
 		expectedCount int
 	}{
-		"longer route":      {0, 100 * time.Millisecond, 0},
-		"radio loss":        {2, 0, 0},
-		"overflowing queue": {2, 100 * time.Millisecond, 1},
-		"late feeds":        {0, time.Second, 1},
+		"longer route":      {0, 200 * time.Millisecond, 0, 0},
+		"far longer route":  {0, time.Second, 0, 0},
+		"radio loss":        {4, 0, 0, 0},
+		"overflowing queue": {2, 100 * time.Millisecond, 0, 1},
+		"growing queue":     {0, time.Second, 10 * time.Millisecond, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			c.run(t, 15*time.Second, func(_ NodeID, path *Path, feed *Feed) {
-				path.GapCount, path.Delay, feed.Delay = test.gapCount, test.delay, test.delay
+				delay := test.delay + time.Duration(c.now)/Interval*test.growth
+				path.GapCount, path.Delay, feed.Delay = test.gapCount, delay, delay
 			})
 			for _, own := range c.controllers {
 				require.Len(t, own.ListShortages(), test.expectedCount)
@@ -201,7 +221,7 @@ func TestLimitsEndUnderIntermittentRadioLoss(t *testing.T) {
 			path.GapCount = 1
 		}
 	}
-	c.run(t, time.Second, addLoss)
+	c.run(t, 4*Interval, func(_ NodeID, path *Path, _ *Feed) { path.GapCount = 6 })
 	require.NotEmpty(t, c.controllers[0].ListShortages())
 	c.run(t, 25*time.Second, addLoss)
 	assert.Empty(t, c.controllers[0].ListShortages())

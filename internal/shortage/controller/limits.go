@@ -59,13 +59,13 @@ func (c *Controller) computeLimit(camera *Camera, scopes []Scope, ranks map[medi
 		isLimited, limit.CoversWatched = true, true
 		limit.Kbps = uint32(min(float64(limit.Kbps), state.limitKbps))
 		limit.UrgentKbps = uint32(min(float64(limit.UrgentKbps), state.urgentKbps))
-		limit.ForcesLowRate = limit.ForcesLowRate || hasViewers && rank < state.lowRateShare && camera.computeLowRateSaving() > 0
+		limit.ForcesLowRate = limit.ForcesLowRate || hasViewers && rank < state.lowRateShare
 		limit.ExemptPaths &= c.findExemptPaths(scope, camera)
 	}
 	if !isLimited {
 		return wire.RateLimit{}
 	}
-	limit.Duration = limitDuration
+	limit.Duration, limit.ForcesLowRate = limitDuration, limit.ForcesLowRate && camera.computeLowRateSaving() > 0
 	return limit
 }
 

@@ -12,7 +12,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-func TestFeedsWithTheFewestViewersInTheClusterFallToTheLowRateFirst(t *testing.T) {
+func TestFeedsWithTheFewestViewersInTheClusterFallToTheLowRateFirstAndAlertedOnesLast(t *testing.T) {
 	const cameraCount, watchedPerNode = nodeCount * camerasPerNode, camerasPerNode / 3
 	// The totals are distinct, and in neither the order of the IDs nor that of one node's counts.
 	viewerCounts := map[media.CameraID]int{}
@@ -21,6 +21,7 @@ func TestFeedsWithTheFewestViewersInTheClusterFallToTheLowRateFirst(t *testing.T
 			viewerCounts[id] = 2 + int(id)*77%cameraCount
 		}
 	}
+	const alertedCamera = 0 // It has the fewest viewers.
 	countOwnersViewers := func(id media.CameraID) int { return 1 + int(id)*31%(viewerCounts[id]-1) }
 	addCongestionAndViewers := func(_ NodeID, path *Path, feed *Feed) {
 		path.GapCount, path.Delay = 6, 200*time.Millisecond
@@ -28,12 +29,13 @@ func TestFeedsWithTheFewestViewersInTheClusterFallToTheLowRateFirst(t *testing.T
 		switch remote := (feed.Camera + camerasPerNode + watchedPerNode) % cameraCount; {
 		case feed.ViewerCount > 0:
 		case feed.IsWatched:
-			feed.ViewerCount = countOwnersViewers(feed.Camera)
+			feed.ViewerCount, feed.IsAlerted = countOwnersViewers(feed.Camera), feed.Camera == alertedCamera
 		case viewerCounts[remote] > 0:
 			*feed = Feed{Camera: remote, IsWatched: true, ViewerCount: viewerCounts[remote] - countOwnersViewers(remote)}
 		}
 	}
 	expectedOrder := slices.SortedFunc(maps.Keys(viewerCounts), func(a, b media.CameraID) int { return cmp.Compare(viewerCounts[a], viewerCounts[b]) })
+	expectedOrder = append(expectedOrder[1:], alertedCamera)
 
 	c := newTestCluster(t)
 	var forcedCounts []int

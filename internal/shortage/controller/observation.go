@@ -38,6 +38,8 @@ type Feed struct {
 	// ViewerCount covers this node only, and IsWatched the whole cluster.
 	ViewerCount int
 	IsWatched   bool
+	// IsAlerted says that the camera has an open alert.
+	IsAlerted bool
 	// Delay is the standing delay from capture to this node. It is valid if HasDelay is set.
 	Delay    time.Duration
 	HasDelay bool

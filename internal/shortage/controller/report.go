@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ const (
 	reportLifetime = 5 * Interval
 	// reportingDuration is how long all nodes report a scope after one has found it congested or has limited it.
 	reportingDuration = 2 * time.Second
-	// lossMemory is the time constant of a scope's usual loss.
-	lossMemory = 30 * time.Second
+	// lossMemory is the time constant of a scope's usual loss, and limitedLossMemory replaces it under limits.
+	lossMemory, limitedLossMemory = 30 * time.Second, 8 * time.Second
 	// A scope with under 1/unaffectedDivisor of the cluster's excess loss has no part in its cause.
 	unaffectedDivisor = 4
 	// batchingAllowance covers the deliberate waits of unwatched video in the cluster.
@@ -38,7 +39,8 @@ type summary struct {
 // report is the message of a node about the scopes that may be short. It is a CBOR map. The only other message is
 // a CBOR array of cellReport.
 type report struct {
-	Summaries    []summary                 `cbor:"1,keyasint"`
+	Summaries []summary `cbor:"1,keyasint"`
+	// ViewerCounts has the maximum for a camera with an open alert, which therefore keeps its full rate longest.
 	ViewerCounts map[media.CameraID]uint16 `cbor:"2,keyasint,omitempty"`
 	receivedAt   media.Instant
 }
@@ -47,9 +49,8 @@ type report struct {
 type scopeState struct {
 	regulator
 	own evidence
-	// gapRatio, in gaps per packet, and usualDelays are moving averages over gapSampleCount intervals with no limits.
+	// gapRatio, in gaps per packet, is a moving average over gapSampleCount intervals with no limits.
 	gapRatio       float64
-	usualDelays    signal
 	gapSampleCount int
 	reportUntil    media.Instant
 }
@@ -106,7 +107,7 @@ func findSharedGapCount(cameras []Camera) int {
 }
 
 // collectEvidence sorts this node's measurements into their scopes.
-func (c *Controller) collectEvidence(cameras []Camera, feeds []Feed) {
+func (c *Controller) collectEvidence(elapsed time.Duration, cameras []Camera, feeds []Feed) {
 	for _, state := range c.scopes {
 		state.own = evidence{UplinkDelays: state.own.UplinkDelays[:0]}
 	}
@@ -131,25 +132,19 @@ func (c *Controller) collectEvidence(cameras []Camera, feeds []Feed) {
 			}
 		}
 	}
-	c.getScope(Scope{Kind: KindNode, Node: c.self}).own.FeedDelays = everything.FeedDelays
+	everything.UpdateDelays.addDelay(elapsed - Interval - harmlessDelay)
+	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
+	self.FeedDelays, self.UpdateDelays = everything.FeedDelays, everything.UpdateDelays
 }
 
-func (s *scopeState) updateBaselines() {
+func (s *scopeState) updateUsualLoss() {
 	packetCount := float64(s.own.PacketCount)
 	if !s.isLimiting && packetCount > 0 {
 		s.gapSampleCount = min(s.gapSampleCount+1, int(lossMemory/Interval))
 		s.gapRatio += (float64(s.own.GapCount)/packetCount - s.gapRatio) / float64(s.gapSampleCount)
-		// A fleet on weak radio links has long queues of its own. Only a rise beyond them is evidence.
-		for index, value := range (signal{
-			uplinkDelayIndex: float64(s.own.UplinkDelays.findHighDelay()) / float64(uplinkDelayThreshold),
-			feedDelayIndex:   float64(s.own.FeedDelays.findHighDelay()) / float64(feedDelayThreshold),
-		}) {
-			s.usualDelays[index] += (value - s.usualDelays[index]) / float64(s.gapSampleCount)
-			s.tolerated[index] = max(s.tolerated[index], steadyFactor*(s.usualDelays[index]-1))
-		}
-	} else if packetCount > 0 && s.own.computeSignal(1)[uplinkDelayIndex] < minQueueLevel {
+	} else if packetCount > 0 && !s.own.hasQueue(1) {
 		// Loss that lasts under limits with no queue is radio loss. The bound keeps out the heavy loss of a probe.
-		s.gapRatio += min(float64(s.own.GapCount)/packetCount-s.gapRatio, 2*lossThreshold) * float64(Interval) / float64(drainTimeout)
+		s.gapRatio += min(float64(s.own.GapCount)/packetCount-s.gapRatio, 2*lossThreshold) * float64(Interval) / float64(limitedLossMemory)
 	}
 	s.own.ExpectedGapCount = uint32(s.gapRatio*packetCount + 0.5)
 }
@@ -157,7 +152,7 @@ func (s *scopeState) updateBaselines() {
 // attributeLoss leaves a loss that only some carriers, or only some nodes, show to the scopes of that kind.
 func (c *Controller) attributeLoss() {
 	for _, state := range c.scopes {
-		state.updateBaselines()
+		state.updateUsualLoss()
 	}
 	everything := c.getScope(Scope{}).own
 	var unaffectedPathCounts [KindCell]uint32
@@ -181,7 +176,7 @@ func (c *Controller) attributeLoss() {
 
 // buildReport has no summary while no node sees congestion, and then needs no message.
 func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Feed) *report {
-	c.collectEvidence(cameras, feeds)
+	c.collectEvidence(now.Sub(c.updatedAt), cameras, feeds)
 	c.attributeLoss()
 	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint16{}}
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {
@@ -200,8 +195,11 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 		}
 	}
 	for _, feed := range feeds {
-		if feed.ViewerCount > 0 && len(own.Summaries) > 0 {
-			own.ViewerCounts[feed.Camera] = uint16(feed.ViewerCount)
+		if feed.IsAlerted {
+			feed.ViewerCount = math.MaxUint16
+		}
+		if feed.ViewerCount > 0 && len(own.Summaries)+len(c.cells.zones) > 0 {
+			own.ViewerCounts[feed.Camera] = uint16(min(feed.ViewerCount, math.MaxUint16))
 		}
 	}
 	return own

@@ -11,13 +11,19 @@ const (
 	uplinkDelayThreshold = 30 * time.Millisecond
 	feedDelayThreshold   = 80 * time.Millisecond
 	lossThreshold        = 0.02
+	// Limits start only beyond these, which watched video absorbs. harmlessLoss applies to loss with no queue.
+	harmlessDelay = 90 * time.Millisecond
+	harmlessLoss  = 0.1
+	spreadFactor  = 2
+	// minQueueDelay is the uplink delay that shows a queue behind a loss.
+	minQueueDelay = 15 * time.Millisecond
 	// A shared queue delays every frame, and a weak radio link only its own. The delay of a scope is
 	// therefore the one that all but 1/delayRankDivisor of its samples reach.
 	delayRankDivisor = 5
 	// minSampleCount keeps a few cameras on weak links from looking like a shared queue.
 	minSampleCount = 8
-	// minDelayCameraCount is the smallest scope in which delay with no loss starts the limits.
-	minDelayCameraCount = 16
+	// minStartSampleCount is the least number of paths, and of cameras, whose delay starts limits with no loss.
+	minStartSampleCount = 16
 	// maxSampleCount limits the delays of each kind that one node reports for one scope.
 	maxSampleCount = 128
 )
@@ -39,13 +45,14 @@ func (d delaySamples) findSharedDelay(minCount int) time.Duration {
 	return time.Duration(d[len(d)/delayRankDivisor]) * time.Millisecond
 }
 
-// findHighDelay returns the delay that 1/delayRankDivisor of the samples reach.
-func (d delaySamples) findHighDelay() time.Duration {
+// computeSpread estimates the part of a shared delay that is due to separate queues. One queue delays all paths
+// equally, whereas the modem queues of a fleet on weak links or in a crowded cell differ widely.
+func (d delaySamples) computeSpread() time.Duration {
 	if len(d) == 0 {
 		return 0
 	}
 	slices.Sort(d)
-	return time.Duration(d[len(d)-1-len(d)/delayRankDivisor]) * time.Millisecond
+	return spreadFactor * time.Duration(d[len(d)/2]-d[len(d)/minStartSampleCount]) * time.Millisecond
 }
 
 // evidence is the delay and loss in one scope during one Interval.
@@ -60,6 +67,8 @@ type evidence struct {
 	// GapCount counts runs of lost packets, so an outage counts once. ExpectedGapCount is the radio links' usual part.
 	GapCount         uint32 `cbor:"6,keyasint,omitempty"`
 	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
+	// UpdateDelays has a sample for each node: how late its update was, beyond harmlessDelay, for lack of CPU.
+	UpdateDelays delaySamples `cbor:"8,keyasint,omitempty"`
 }
 
 func (e *evidence) addPath(path *Path, maxGapCount int) {
@@ -75,6 +84,7 @@ func (e *evidence) addPath(path *Path, maxGapCount int) {
 func (e *evidence) addEvidence(other *evidence) {
 	e.UplinkDelays = append(e.UplinkDelays, other.UplinkDelays...)
 	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
+	e.UpdateDelays = append(e.UpdateDelays, other.UpdateDelays...)
 	e.PathCount += other.PathCount
 	e.LossyPathCount += other.LossyPathCount
 	e.PacketCount += other.PacketCount
@@ -86,20 +96,22 @@ func (e *evidence) computeExcessLoss() float64 {
 	return (float64(e.GapCount) - float64(e.ExpectedGapCount)) / float64(max(e.PacketCount, 1))
 }
 
-// signal holds a scope's uplink delay, loss and feed delay, each as a multiple of its threshold.
-type signal [3]float64
+// signal holds a scope's uplink delay, loss, feed delay and update delay, each as a multiple of its threshold.
+type signal [4]float64
 
 // The indexes of a signal.
 const (
 	uplinkDelayIndex = iota
 	lossIndex
 	feedDelayIndex
+	updateDelayIndex
 )
 
 // computeSignal leaves out each part that has fewer than minCount samples.
 func (e *evidence) computeSignal(minCount int) (s signal) {
 	s[uplinkDelayIndex] = float64(e.UplinkDelays.findSharedDelay(minCount)) / float64(uplinkDelayThreshold)
 	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
+	s[updateDelayIndex] = float64(e.UpdateDelays.findSharedDelay(1)) / float64(uplinkDelayThreshold)
 	if int(e.LossyPathCount) >= minCount {
 		// Independent gaps are a Poisson process, whose variance equals its mean.
 		expected := float64(e.ExpectedGapCount)
@@ -109,9 +121,20 @@ func (e *evidence) computeSignal(minCount int) (s signal) {
 	return s
 }
 
+// computeStartSignal is the part of the signal that can start limits. Within a known shortage all of it counts.
+func (e *evidence) computeStartSignal(minCount int) signal {
+	s, spread := e.computeSignal(minCount), e.UplinkDelays.computeSpread()
+	if !e.hasQueue(minCount) {
+		s[lossIndex] -= harmlessLoss / lossThreshold
+	}
+	s[uplinkDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(uplinkDelayThreshold)
+	s[feedDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(feedDelayThreshold)
+	return s
+}
+
 // isSuspect reports whether one node's part of the evidence, however small, shows congestion.
 func (e *evidence) isSuspect(tolerated signal) bool {
-	return e.computeSignal(1).computeLevel(tolerated) > 1
+	return e.computeStartSignal(1).computeLevel(tolerated) > 1
 }
 
 // computeLevel returns the largest excess over tolerated. A scope is congested above 1.
@@ -122,5 +145,7 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 	return level
 }
 
-// showsOverflow reports whether there is both loss and a queue.
-func (s signal) showsOverflow() bool { return s[lossIndex] > 1 && s[uplinkDelayIndex] >= minQueueLevel }
+// hasQueue tells the loss of a queue that overflows from radio loss.
+func (e *evidence) hasQueue(minCount int) bool {
+	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay
+}

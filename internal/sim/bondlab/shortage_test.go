@@ -87,3 +87,11 @@ func TestSiteLimitEasesToAnEqualShareFromATenthOfTheSpool(t *testing.T) {
 	assert.Greater(t, uploadKbps[len(uploadKbps)/2], 0.7*equalShareKbps)
 	assert.Greater(t, result.OnTimeRatio(), 0.99)
 }
+
+func TestSomeFeedsKeepTheirFullRateInACellThatIsTooSmallForAll(t *testing.T) {
+	spec := buildIncident(t, `"kbps":4000,"cell":"a"`, "")
+	spec.Viewers[0].Feeds = 4
+	result := runToDrain(t, spec, Options{})
+	assert.Greater(t, result.FullRateRatio(), 0.35)
+	assert.Greater(t, result.OnTimeRatio(), 0.995)
+}
