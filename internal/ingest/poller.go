@@ -7,6 +7,7 @@ import (
 	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/shortage/controller"
 )
 
 // maxReadsPerPoll keeps a flood on the socket from starving the shard's other input.
@@ -18,6 +19,9 @@ type poller struct {
 	socket  *udpsocket.Socket
 	outputs shard.Outputs
 	task    *eventloop.Task
+
+	// observations is the buffer of Service.TakeObservations.
+	observations []controller.Camera
 
 	mutex sync.Mutex // Held during a poll, and taken before the locks of the outputs.
 	shard *shard.Shard

@@ -22,8 +22,10 @@ func (s *Shard) TakeObservations(cameras []controller.Camera) []controller.Camer
 		if c.isConnected {
 			cameras = append(cameras, controller.Camera{
 				ID: c.id, Replica: controller.NodeID(c.entry.Replica.Node), Demand: s.config.Demand(c.id), Status: c.status.Agent, Paths: paths,
+				Duration: s.now.Sub(s.observedAt),
 			})
 		}
 	}
+	s.observedAt = s.now
 	return cameras
 }

@@ -39,6 +39,7 @@ type Shard struct {
 	input      input
 	batch      batch
 	statistics Statistics
+	observedAt media.Instant
 
 	tokenKey        [32]byte
 	queuedHellos    []queuedHello

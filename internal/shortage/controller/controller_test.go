@@ -38,7 +38,7 @@ func newTestCluster(t testing.TB) *testCluster {
 // buildCamera returns a camera with a path on each of two carriers, through one edge. Every third is watched.
 func buildCamera(id media.CameraID) Camera {
 	owner := NodeID(id/camerasPerNode + 1)
-	camera := Camera{ID: id, Replica: owner%nodeCount + 1, Status: wire.AgentStatus{CaptureKbps: 1600, LowKbps: 250}}
+	camera := Camera{ID: id, Duration: Interval, Replica: owner%nodeCount + 1, Status: wire.AgentStatus{CaptureKbps: 1600, LowKbps: 250}}
 	if id%camerasPerNode < camerasPerNode/3 {
 		camera.Demand = media.DemandWatched | media.DemandEitherRate
 	}

@@ -1,10 +1,6 @@
 package controller
 
-import (
-	"time"
-
-	"example.com/fieldcam/internal/media"
-)
+import "example.com/fieldcam/internal/media"
 
 // maxCaptureKbps bounds the weight of a camera that reports a false capture rate.
 const maxCaptureKbps = 20_000
@@ -28,7 +24,7 @@ type load struct {
 	ShortCount uint32 `cbor:"19,keyasint,omitempty"`
 }
 
-func (l *load) addCamera(scope Scope, self NodeID, camera *Camera, elapsed time.Duration) {
+func (l *load) addCamera(scope Scope, self NodeID, camera *Camera) {
 	status, isWatched := &camera.Status, camera.Demand.Has(media.DemandWatched)
 	var totalBytes, governedBytes, pathCount int
 	for index := range camera.Paths {
@@ -43,7 +39,9 @@ func (l *load) addCamera(scope Scope, self NodeID, camera *Camera, elapsed time.
 	if pathCount == 0 {
 		return
 	}
-	toKbps := func(byteCount int) uint32 { return uint32(8 * float64(byteCount) / 1000 / elapsed.Seconds()) }
+	toKbps := func(byteCount int) uint32 {
+		return uint32(8 * float64(byteCount) / 1000 / max(camera.Duration, Interval/2).Seconds())
+	}
 	governedKbps, governedCount := &l.LimitedKbps, &l.LimitedCount
 	if status.BacklogUrgent {
 		governedKbps, governedCount = &l.UrgentKbps, &l.UrgentCount

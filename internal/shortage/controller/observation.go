@@ -23,6 +23,8 @@ type Camera struct {
 	Demand  media.Demand
 	Status  wire.AgentStatus
 	Paths   []Path
+	// Duration is the time that the counts of Paths cover.
+	Duration time.Duration
 }
 
 // Path is one path that has recently carried packets.

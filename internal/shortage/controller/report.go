@@ -187,7 +187,7 @@ func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Fe
 		}
 		if now < state.reportUntil {
 			for index := range cameras {
-				s.addCamera(scope, c.self, &cameras[index], max(now.Sub(c.updatedAt), Interval/2))
+				s.addCamera(scope, c.self, &cameras[index])
 			}
 			own.Summaries = append(own.Summaries, s)
 		} else if state.own.PathCount == 0 {

@@ -147,5 +147,5 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 
 // hasQueue tells the loss of a queue that overflows from radio loss.
 func (e *evidence) hasQueue(minCount int) bool {
-	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay
+	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.UpdateDelays.findSharedDelay(1) > 0
 }

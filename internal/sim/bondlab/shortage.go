@@ -68,7 +68,9 @@ func (c *cluster) observeCameras(now media.Instant, node int) (cameras []control
 		if o.receiver == nil || o.node != node || now >= o.epochEnd {
 			continue
 		}
-		observed := controller.Camera{ID: id, Replica: toNodeID((node + 1) % len(c.budgets)), Demand: camera.viewer.findDemand(now), Status: o.status}
+		observed := controller.Camera{
+			ID: id, Replica: toNodeID((node + 1) % len(c.budgets)), Demand: camera.viewer.findDemand(now), Status: o.status, Duration: controller.Interval,
+		}
 		for m := range o.receiver.TakeMeasurements(now + ownerClockOffset) {
 			source := netip.AddrFrom4([4]byte{10, byte(m.ID) << 4})
 			observed.Paths = append(observed.Paths, controller.Path{Measurement: m, Edge: toNodeID(o.addresses[m.ID].edge), Source: source})
