@@ -61,13 +61,13 @@ func hasGained(factor float64, members ...*member) bool {
 	return excess > 0
 }
 
-// findMedianCapacity sorts members, and returns zero if there are none.
-func findMedianCapacity(members []*member) float64 {
+// findMedianPeak sorts members, and returns zero if there are none.
+func findMedianPeak(members []*member) float64 {
 	if len(members) == 0 {
 		return 0
 	}
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.CapacityKbps, b.CapacityKbps) })
-	return members[(len(members)-1)/2].capacity()
+	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.peak, b.peak) })
+	return members[(len(members)-1)/2].peak
 }
 
 func sumCapacity(members []*member) (total float64) {

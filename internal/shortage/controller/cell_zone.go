@@ -120,7 +120,7 @@ func (z *zone) updateTrial(now media.Instant) bool {
 // markIndependentMembers finds the cameras on weak links of their own. The result holds for one update, because
 // the estimate of a limited camera can be far too low, and one that is released by mistake takes a full share of the cell.
 func (z *zone) markIndependentMembers() {
-	shareKbps := findMedianCapacity(slices.Clone(z.members))
+	shareKbps := findMedianPeak(slices.Clone(z.members))
 	for _, m := range z.members {
 		m.isIndependent = z.isConfirmed && m.peak < min(minGain*m.baseline, shareKbps/outlierFactor)
 	}
