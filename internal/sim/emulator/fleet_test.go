@@ -178,7 +178,7 @@ func TestBatchingChangesNoDeliveryOrAckTime(t *testing.T) {
 		f.onFrame = func(media.Delivery) { deliveries = append(deliveries, f.tick) }
 		vehicle := f.loop.emulator.vehicles[0]
 		vehicle.batchDelay = min(vehicle.batchDelay, batchDelay)
-		f.runFor(5 * time.Second)
+		f.runFor(30 * time.Second)
 		return deliveries, acks
 	}
 	expectedDeliveries, expectedAcks := listEventTimes(0)
