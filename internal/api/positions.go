@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -42,22 +43,36 @@ func (s *Server) listCameraPositions(c *call) (client.FeatureCollection, error) 
 		return client.FeatureCollection{}, err
 	}
 	c.auditAccess("positions.search", camera, formatPeriod(period))
-	incomplete := s.listIncompleteCameras(c, []*fleet.Camera{camera}, period)
-	fixes, err := s.Recording.ListFixes(c.ctx, camera.ID, period)
+	fixes, incomplete, err := runPositionSearch(s, c, []*fleet.Camera{camera}, period, func() ([]recording.Fix, error) {
+		return s.Recording.ListFixes(c.ctx, camera.ID, period)
+	})
 	return newFeatureCollection(convertSlice(fixes, func(fix recording.Fix) client.Feature { return describeFix(camera, fix) }), incomplete), err
 }
 
-// listIncompleteCameras must precede the search, which then has every position that has left a backlog.
-func (s *Server) listIncompleteCameras(c *call, cameras []*fleet.Camera, period media.TimeRange) (incomplete []client.IncompleteCamera) {
+// runPositionSearch calls search, and returns those of cameras of which its result may lack positions. It finds the gaps
+// first, so that the search has every position that has left a backlog.
+func runPositionSearch[T any](
+	s *Server, c *call, cameras []*fleet.Camera, period media.TimeRange, search func() (T, error),
+) (result T, incomplete []client.IncompleteCamera, err error) {
+	gaps := map[media.CameraID]recording.PositionGap{}
 	for _, camera := range cameras {
-		if !c.principal.CoversGroup(camera.Group) {
-			continue
+		if c.principal.CoversGroup(camera.Group) {
+			gaps[camera.ID] = s.Recording.FindPositionGap(c.ctx, camera.ID, period)
 		}
-		if gap := s.Recording.FindPositionGap(c.ctx, camera.ID, period); gap != "" {
+	}
+	result, err = search()
+	if unreadable, isPartial := errors.AsType[recording.UnreadablePositionsError](err); isPartial {
+		for _, camera := range unreadable {
+			gaps[camera] = recording.PositionsUnavailable
+		}
+		err = nil
+	}
+	for _, camera := range cameras {
+		if gap := gaps[camera.ID]; gap != "" && c.principal.CoversGroup(camera.Group) {
 			incomplete = append(incomplete, client.IncompleteCamera{Camera: camera.ID, Name: camera.Name, Reason: string(gap)})
 		}
 	}
-	return incomplete
+	return result, incomplete, err
 }
 
 // listReportedFixes returns the fix in each camera's latest status, which does not wait behind its backlog.
@@ -77,8 +92,9 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	}
 	search := c.newEvent("positions.search", nil, formatPeriod(period)+", "+area.String())
 	s.Audit.Record(search)
-	incomplete := s.listIncompleteCameras(c, s.Fleet.ListCameras(), period)
-	sightings, err := s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
+	sightings, incomplete, err := runPositionSearch(s, c, s.Fleet.ListCameras(), period, func() ([]recording.Sighting, error) {
+		return s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
+	})
 	features := []client.Feature{}
 	var cameras []*fleet.Camera
 	for _, sighting := range sightings {

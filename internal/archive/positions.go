@@ -17,6 +17,13 @@ type PositionQuery struct {
 	Searched store.Inventory
 }
 
+// Positions is the result of a PositionQuery.
+type Positions struct {
+	Fixes []store.Fix
+	// Unreadable are the cameras of which an object that may have more could not be read.
+	Unreadable []media.CameraID
+}
+
 // listCandidates returns the selected objects of camera that may add fixes to query.
 func (a *Archive) listCandidates(camera media.CameraID, query PositionQuery, isSelected func(*Object) bool) (objects []*Object, err error) {
 	isOutside := func(span store.Span) bool { return !span.Time.Overlaps(query.Times) }
@@ -36,6 +43,8 @@ func (a *Archive) readFixes(ctx context.Context, object *Object, times media.Tim
 	if object.isExpired(expiry) {
 		return nil, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	err = a.readObject(ctx, object, func(pack *store.Pack) error {
 		fixes = pack.ListFixes(times, object.addEstimates(expiry))
 		return nil
@@ -44,46 +53,49 @@ func (a *Archive) readFixes(ctx context.Context, object *Object, times media.Tim
 }
 
 // ListFixes returns distinct fixes of camera that expiry does not cover, in no particular order. It stops once it has limit.
-func (a *Archive) ListFixes(ctx context.Context, camera media.CameraID, query PositionQuery, expiry store.Expiry, limit int) ([]store.Fix, error) {
+func (a *Archive) ListFixes(ctx context.Context, camera media.CameraID, query PositionQuery, expiry store.Expiry, limit int) (result Positions, _ error) {
 	objects, err := a.listCandidates(camera, query, func(*Object) bool { return true })
 	distinct := map[store.Fix]bool{}
 	for batch := range slices.Chunk(objects, maxConcurrentRequests) {
-		if err != nil || len(distinct) >= limit {
+		if len(result.Unreadable) > 0 || len(distinct) >= limit {
 			break
 		}
 		fixes := make([][]store.Fix, len(batch))
-		err = runConcurrently(ctx, len(batch), func(ctx context.Context, i int) (err error) {
+		if runConcurrently(ctx, len(batch), func(ctx context.Context, i int) (err error) {
 			fixes[i], err = a.readFixes(ctx, batch[i], query.Times, expiry)
 			return err
-		})
+		}) != nil {
+			result.Unreadable = []media.CameraID{camera}
+		}
 		for _, fix := range slices.Concat(fixes...) {
 			distinct[fix] = true
 		}
 	}
-	return slices.Collect(maps.Keys(distinct)), err
+	result.Fixes = slices.Collect(maps.Keys(distinct))
+	return result, err
 }
 
-// FindCameras is store.Store.FindCameras for the fixes that policy does not cover.
-func (a *Archive) FindCameras(ctx context.Context, area store.Area, query PositionQuery, policy store.Policy) (store.Sightings, error) {
+// FindCameras returns the fixes of each camera's store.Sighting, among those that policy does not cover.
+func (a *Archive) FindCameras(ctx context.Context, area store.Area, query PositionQuery, policy store.Policy) (result Positions, _ error) {
 	var cameras []media.CameraID
 	if err := a.index.viewComplete(func(v *view) { cameras = slices.Collect(maps.Keys(v.listCameras())) }); err != nil {
-		return nil, err
+		return result, err
 	}
-	found, merged := make([]store.Sightings, len(cameras)), store.Sightings{}
+	found := make([]Positions, len(cameras))
 	err := runConcurrently(ctx, len(cameras), func(ctx context.Context, i int) (err error) {
 		found[i], err = a.findSighting(ctx, cameras[i], area, query, policy)
 		return err
 	})
-	for _, sightings := range found {
-		maps.Copy(merged, sightings)
+	for _, positions := range found {
+		result = Positions{append(result.Fixes, positions.Fixes...), append(result.Unreadable, positions.Unreadable...)}
 	}
-	return merged, err
+	return result, err
 }
 
 // findSighting reads only the objects that may have an earlier, a later or a closer fix than those already found.
 func (a *Archive) findSighting(
 	ctx context.Context, camera media.CameraID, area store.Area, query PositionQuery, policy store.Policy,
-) (store.Sightings, error) {
+) (result Positions, _ error) {
 	// Each of the three costs of an object is a lower bound of that of its fixes.
 	costs, sightings := map[*Object][3]float64{}, store.Sightings{}
 	objects, err := a.listCandidates(camera, query, func(object *Object) bool {
@@ -94,7 +106,7 @@ func (a *Archive) findSighting(
 		return mayBeInside
 	})
 	if err != nil || len(objects) == 0 {
-		return nil, err
+		return result, err
 	}
 	expiry := policy(camera)
 	for goal := range 3 {
@@ -107,12 +119,15 @@ func (a *Archive) findSighting(
 			}
 			fixes, err := a.readFixes(ctx, objects[0], query.Times, expiry)
 			if err != nil {
-				return nil, err
+				result.Unreadable = []media.CameraID{camera}
 			}
 			for _, fix := range fixes {
 				sightings.Add(area, fix)
 			}
 		}
 	}
-	return sightings, nil
+	if sighting, isFound := sightings[camera]; isFound {
+		result.Fixes = []store.Fix{sighting.First, sighting.Last, sighting.Closest}
+	}
+	return result, nil
 }

@@ -25,7 +25,7 @@ type archiveEndpoints struct {
 	summary   endpoint[archiveRequest[coverageQuery], archive.Summary]
 	seek      endpoint[archiveRequest[seekRequest], store.SeekPoint]
 	inventory endpoint[archiveRequest[map[media.CameraID]media.SequenceSet], archive.Inventory]
-	fixes     endpoint[archiveRequest[archivePositionQuery], []Fix]
+	fixes     endpoint[archiveRequest[archivePositionQuery], archive.Positions]
 	readBack  endpoint[archiveRequest[[]archive.Object], []bool]
 }
 
@@ -83,15 +83,11 @@ func (s *Service) registerArchiveEndpoints() archiveEndpoints {
 	}
 }
 
-func (s *Service) handleArchivePositions(ctx context.Context, q archivePositionQuery) (fixes []Fix, err error) {
+func (s *Service) handleArchivePositions(ctx context.Context, q archivePositionQuery) (archive.Positions, error) {
 	if q.Camera != 0 {
 		return s.archive.ListFixes(ctx, q.Camera, q.PositionQuery, s.getHiddenExpiry(q.Camera), MaxFixes+1)
 	}
-	sightings, err := s.archive.FindCameras(ctx, q.Area, q.PositionQuery, s.getHiddenExpiry)
-	for _, sighting := range sightings {
-		fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
-	}
-	return fixes, err
+	return s.archive.FindCameras(ctx, q.Area, q.PositionQuery, s.getHiddenExpiry)
 }
 
 // getHiddenExpiry is the policy of the last deletion from this node's disks. It hides the expired parts of objects.

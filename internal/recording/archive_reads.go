@@ -69,10 +69,12 @@ func (s *Service) handleHoldings(_ context.Context, request fixesRequest) (holdi
 
 // searchArchive returns the fixes that the archive adds to a search that nodes have answered. What those nodes hold
 // afterward they have searched, so a search within their footage does not need the bucket.
-func (s *Service) searchArchive(ctx context.Context, nodes []mesh.NodeID, camera media.CameraID, area Area, times media.TimeRange) ([]Fix, error) {
+func (s *Service) searchArchive(
+	ctx context.Context, nodes []mesh.NodeID, camera media.CameraID, area Area, times media.TimeRange,
+) (archive.Positions, error) {
 	revision, searched := s.getArchiveRevision(), store.Inventory{}
 	if revision == 0 {
-		return nil, nil
+		return archive.Positions{}, nil
 	}
 	for _, response := range s.endpoints.holdings.callNodes(ctx, nodes, fixesRequest{camera, times}) {
 		revision = max(revision, response.ArchiveRevision)
@@ -81,11 +83,27 @@ func (s *Service) searchArchive(ctx context.Context, nodes []mesh.NodeID, camera
 		}
 	}
 	query := archivePositionQuery{archive.PositionQuery{Times: times, Searched: searched}, camera, area}
-	fixes, _, err := callArchive(ctx, s.endpoints.archive.fixes, s.listArchiveReaders(), revision, query)
+	positions, _, err := callArchive(ctx, s.endpoints.archive.fixes, s.listArchiveReaders(), revision, query)
 	if err != nil {
-		return nil, fmt.Errorf("search positions: %w", err)
+		return positions, fmt.Errorf("search positions: %w", err)
 	}
-	return fixes, nil
+	return positions, nil
+}
+
+// UnreadablePositionsError is the error of a search whose result is valid, but may lack archived positions of these cameras.
+type UnreadablePositionsError []media.CameraID
+
+func (e UnreadablePositionsError) Error() string {
+	return fmt.Sprintf("the archived positions of %d cameras cannot be read", len(e))
+}
+
+func (UnreadablePositionsError) Unwrap() error { return ErrUnavailable }
+
+func checkReadable(archived archive.Positions) error {
+	if len(archived.Unreadable) == 0 {
+		return nil
+	}
+	return UnreadablePositionsError(archived.Unreadable)
 }
 
 // fetchArchived returns the archived spans that overlap inventories. It is empty for a cluster without an archive.

@@ -201,12 +201,16 @@ func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing
 	shared.IsDown.Store(true)
 	c.waitUntil("the footage is unavailable", hasStates(StateUnavailable))
 	_, err := c.nodes[0].ListFixes(t.Context(), 1, stream.Times(0, 100))
-	require.ErrorIs(t, err, ErrUnavailable)
+	require.Equal(t, UnreadablePositionsError{1}, err)
+	c.storeFrames(storetest.NewStream(2).Frames(0, 10), 0, 1)
+	sightings, err := c.nodes[0].FindCameras(t.Context(), Area{East: 5, North: 5}, stream.Times(0, 100))
+	require.Equal(t, UnreadablePositionsError{1}, err)
+	require.Len(t, sightings, 1)
 	c.waitForArchive(func(status *ArchiveStatus) bool { return status.Nodes[0].Stalled && status.Nodes[0].Error != "" })
 	shared.IsDown.Store(false)
 	c.waitUntil("the footage is saved", hasStates(StateSaved))
 
-	for _, key := range shared.ListKeys("/objects/") {
+	for _, key := range shared.ListKeys("/objects/1/") {
 		data, err := shared.Get(t.Context(), key, 0, bucket.ToEnd)
 		require.NoError(t, err)
 		data[len(data)*55/100] ^= 1
@@ -216,7 +220,7 @@ func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing
 	frames, _ := c.collectReplay(1, stream.Times(0, 100))
 	require.Equal(t, slices.Concat(stream.Frames(0, 50), stream.Frames(60, 100)), frames)
 
-	for _, key := range shared.ListKeys("/objects/") {
+	for _, key := range shared.ListKeys("/objects/1/") {
 		require.NoError(t, shared.Delete(t.Context(), key))
 	}
 	c.waitUntil("all footage is lost", hasStates(StateLost))

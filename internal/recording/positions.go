@@ -53,11 +53,11 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	if err != nil {
 		return nil, err
 	}
-	fixes, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), camera, Area{}, times)
+	archived, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), camera, Area{}, times)
 	if err != nil {
 		return nil, err
 	}
-	isTruncated := false
+	fixes, isTruncated := archived.Fixes, false
 	for _, response := range responses {
 		fixes, isTruncated = append(fixes, response...), isTruncated || len(response) > MaxFixes
 	}
@@ -67,7 +67,7 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	if fixes = slices.Compact(fixes); isTruncated || len(fixes) > MaxFixes {
 		return nil, fmt.Errorf("%w: camera %d has more than %d positions from %v to %v; use a shorter range", ErrInvalidArgument, camera, MaxFixes, times.Start, times.End)
 	}
-	return fixes, nil
+	return fixes, checkReadable(archived)
 }
 
 // FindCameras returns the cameras that recorded a position inside area within times, by closest approach and
@@ -84,11 +84,11 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if err != nil {
 		return nil, err
 	}
-	fixes, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), 0, area, times)
+	archived, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), 0, area, times)
 	if err != nil {
 		return nil, err
 	}
-	fixes = append(fixes, reported...)
+	fixes := slices.Concat(archived.Fixes, reported)
 	for node, sightings := range responses {
 		for camera, sighting := range sightings {
 			fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
@@ -115,7 +115,7 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	return slices.SortedFunc(maps.Values(merged), func(a, b Sighting) int {
 		byDistance := cmp.Compare(area.MeasureDistance(a.Closest.Position), area.MeasureDistance(b.Closest.Position))
 		return cmp.Or(byDistance, cmp.Compare(a.First.Camera, b.First.Camera))
-	}), nil
+	}), checkReadable(archived)
 }
 
 // PositionGap is the reason for which a search may lack positions that a camera has recorded.
@@ -143,7 +143,7 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	deletedBefore := s.latest.Load().catalog.ExpiredBefore[camera]
 	var archived archive.Summary
 	if s.getArchiveRevision() != 0 {
-		// If this fails, so does the search.
+		// If the archive cannot be read, the search says so.
 		archived, _, _ = callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), 0, coverageQuery{camera, times, true})
 		deletedBefore = max(deletedBefore, archived.Camera.ExpiredBefore)
 	}
