@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -58,5 +59,8 @@ func (c cipher) parseDocument(data []byte, value any) error {
 	if !isSupported {
 		return fmt.Errorf("format version %v is not the supported version %d", data[:min(len(data), 1)], documentVersion)
 	}
-	return decoder.Unmarshal(body, value)
+	if err := decoder.Unmarshal(body, value); err != nil {
+		return errors.New(err.Error()) // The data is authentic, so the error must not wrap store.ErrCorrupt.
+	}
+	return nil
 }

@@ -59,7 +59,7 @@ func (a *Archive) appendExpired(expired []*Object, h head, camera media.CameraID
 	err := a.index.viewComplete(func(v *view) {
 		start := allTimes.Start
 		for _, times := range kept {
-			for object := range v.scanByEnd(prefixObject, camera, media.TimeRange{Start: start, End: times.Start + 1}) {
+			for object := range v.scanRemaining(camera, media.TimeRange{Start: start, End: times.Start + 1}) {
 				if len(expired) == tombstonesPerManifest {
 					return
 				} else if h.mayDelete(object, expiry) {

@@ -21,6 +21,7 @@ import (
 //	'r' camera, end sequence, ID  -> one span of that object
 //	's' camera, end sequence      -> span of the union of all objects, merged across short pauses
 //	'd' camera, series, day       -> sequences that contain the frames of that day
+//	'n' camera, day               -> number of objects that end on that day
 //	't' tombstone period, ID      -> true
 const (
 	prefixState     = 'h'
@@ -30,6 +31,7 @@ const (
 	prefixRun       = 'r'
 	prefixSpan      = 's'
 	prefixDay       = 'd'
+	prefixDayCount  = 'n'
 	prefixTombstone = 't'
 )
 
@@ -38,7 +40,8 @@ const (
 	// any delayed request.
 	manifestsPerPeriod = 1 << 20
 	// maxIndexedDays bounds the entries for a span, since an event can describe any length of time.
-	maxIndexedDays = 1000
+	maxIndexedDays     = 1000
+	microsecondsPerDay = uint64(24 * time.Hour / time.Microsecond)
 )
 
 var allTimes = media.TimeRange{Start: math.MinInt64, End: math.MaxInt64}
@@ -63,8 +66,10 @@ func getField(key []byte, index int) uint64 { return binary.BigEndian.Uint64(key
 // encodeTime preserves the order of negative times.
 func encodeTime(t media.Timestamp) uint64 { return uint64(t) ^ 1<<63 }
 
+func decodeTime(field uint64) media.Timestamp { return media.Timestamp(field ^ 1<<63) }
+
 func encodeDay(t media.Timestamp) uint64 {
-	return encodeTime(t) / uint64(24*time.Hour/time.Microsecond)
+	return encodeTime(t) / microsecondsPerDay
 }
 
 func (id ObjectID) encodeKey(prefix byte, leading ...uint64) []byte {
@@ -106,16 +111,23 @@ func (v *view) hasTombstone(id ObjectID, period uint64) bool {
 	})
 }
 
-func (t *Totals) addObject(object *Object, sign int64) {
-	t.Bytes, t.ObjectCount = t.Bytes+sign*object.Size, t.ObjectCount+sign
+func (t *transaction) countObject(object *Object, sign int64) {
+	totals := &t.state.Totals
+	totals.Bytes, totals.ObjectCount = totals.Bytes+sign*object.Size, totals.ObjectCount+sign
 	if len(object.Lost) > 0 {
-		t.MissingObjectCount += sign
+		totals.MissingObjectCount += sign
+	}
+	key := encodeKey(prefixDayCount, uint64(object.ID.Camera), encodeDay(object.ID.End))
+	if count, _ := getValue[int64](&t.view, key); count+sign == 0 {
+		t.deleteKey(key)
+	} else {
+		t.setValue(key, count+sign)
 	}
 }
 
 func (t *transaction) addObject(object *Object) {
 	id, camera := object.ID, uint64(object.ID.Camera)
-	t.state.Totals.addObject(object, 1)
+	t.countObject(object, 1)
 	if t.setValue(id.encodeKey(prefixObject), object); len(object.Estimates)+len(object.Lost) > 0 {
 		t.setValue(id.encodeKey(prefixException), object)
 	}
@@ -139,7 +151,7 @@ func (t *transaction) removeObject(id ObjectID, isExpired bool) {
 	if !exists {
 		return
 	}
-	t.state.Totals.addObject(&object, -1)
+	t.countObject(&object, -1)
 	t.deleteKey(id.encodeKey(prefixObject))
 	t.deleteKey(id.encodeKey(prefixException))
 	for _, span := range object.Spans {
@@ -179,7 +191,8 @@ func (t *transaction) setSpan(key []byte, span store.Span) {
 func (t *transaction) changeUnion(camera media.CameraID, sequences media.SequenceRange, change func(store.SpanSet) store.SpanSet) {
 	union := t.listUnion(camera, media.SequenceRange{Start: max(sequences.Start, 1) - 1, End: max(sequences.End, sequences.End+1)})
 	for _, span := range union {
-		t.deleteKey(encodeKey(prefixSpan, uint64(camera), uint64(span.Sequences.End)))
+		// Every object moves the end of a span. An ordinary deletion would burden scans until it reaches the last level.
+		t.recordError(t.batch.SingleDelete(encodeKey(prefixSpan, uint64(camera), uint64(span.Sequences.End)), nil))
 	}
 	for _, span := range change(union).MergeShortPauses() {
 		t.setSpan(encodeKey(prefixSpan, uint64(camera), uint64(span.Sequences.End)), span)

@@ -41,10 +41,27 @@ func (v *view) scanByEnd(prefix byte, camera media.CameraID, ends media.TimeRang
 	}
 }
 
+// scanRemaining is scanByEnd for a range of which most objects were deleted. It skips the days without any, and so the
+// deletions that Pebble has not compacted yet.
+func (v *view) scanRemaining(camera media.CameraID, ends media.TimeRange) iter.Seq[*Object] {
+	return func(yield func(*Object) bool) {
+		first, last := encodeDay(ends.Start), encodeDay(max(ends.Start, ends.End))
+		for key := range v.scan(encodeKey(prefixDayCount, uint64(camera), first), encodeKey(prefixDayCount, uint64(camera), last+1), false) {
+			start := getField(key, 1) * microsecondsPerDay
+			day := media.TimeRange{Start: max(ends.Start, decodeTime(start)), End: min(ends.End, decodeTime(addSaturating(start, microsecondsPerDay)))}
+			for object := range v.scanByEnd(prefixObject, camera, day) {
+				if !yield(object) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // scanByTime yields the objects under prefix that may have frames within times, by ID.End.
 func (v *view) scanByTime(prefix byte, camera media.CameraID, times media.TimeRange) iter.Seq[*Object] {
 	return func(yield func(*Object) bool) {
-		maxEnd := media.Timestamp(addSaturating(encodeTime(times.End), v.getCamera(camera).MaxObjectMicroseconds) ^ encodeTime(0))
+		maxEnd := decodeTime(addSaturating(encodeTime(times.End), v.getCamera(camera).MaxObjectMicroseconds))
 		for object := range v.scanByEnd(prefix, camera, media.TimeRange{Start: times.Start, End: maxEnd}) {
 			if object.computeTimes().Overlaps(times) && !yield(object) {
 				return
@@ -93,10 +110,12 @@ func (v *view) listObjects(camera media.CameraID, sequences ...media.SequenceRan
 	return objects
 }
 
-// listUnion returns the spans of the union that overlap sequences, which are sorted. They share one iterator, since every
-// comparison of inventories asks for all ranges of all cameras.
+// listUnion returns the spans of the union that overlap sequences, one or more sorted ranges. They share an
+// iterator, since every comparison of inventories asks for all ranges of all cameras.
 func (v *view) listUnion(camera media.CameraID, sequences ...media.SequenceRange) (spans store.SpanSet) {
-	iterator, err := v.reader.NewIter(&pebble.IterOptions{UpperBound: encodeKey(prefixSpan, uint64(camera)+1)})
+	// No span continues into another incarnation.
+	maxEnd := addSaturating(uint64(sequences[len(sequences)-1].End)|math.MaxUint32, 1)
+	iterator, err := v.reader.NewIter(&pebble.IterOptions{UpperBound: encodeKey(prefixSpan, uint64(camera), maxEnd, 0)})
 	if v.recordError(err); err != nil {
 		return nil
 	}
