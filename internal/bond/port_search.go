@@ -201,7 +201,6 @@ func (s *Sender) checkRebindTimer(now media.Instant, p *path) {
 		}
 		if now.Sub(p.stalledAt) > staleEstimateAge {
 			p.lossRatio, p.lossSampleCount = 0, 0
-			p.ExpireRate()
 		}
 		p.isDown, p.isSearching = true, true
 		p.nextRebind, p.lastProbeAt = now.Add(p.rebindInterval()), estimate.DistantPast

@@ -118,9 +118,6 @@ func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus
 func (s *Sender) updatePath(now media.Instant, p *path) {
 	if p.HasBase {
 		p.limitBaseDelay(s.clock.origin)
-		if p.wasAcked && !p.IsBaseConfirmed {
-			p.DepartureOrigin = max(p.DepartureOrigin, s.clock.origin.Add(-p.baseDelay()))
-		}
 		p.delay = max(s.clock.origin.Sub(p.DepartureOrigin), 0) + p.CrossDelay
 	}
 	p.isUnwatched = !s.feedback.IsWatched

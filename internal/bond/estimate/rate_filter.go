@@ -44,12 +44,6 @@ func newRateFilter() rateFilter {
 	return rateFilter{current: InitialRate, mean: InitialRate, sampledAt: DistantPast}
 }
 
-// ExpireRate limits Rate to InitialRate until the next sample, which replaces it.
-func (e *Estimator) ExpireRate() {
-	f := &e.serviceRate
-	e.Rate, f.current, f.sampledBytes, f.busySeconds = min(e.Rate, InitialRate), min(f.current, InitialRate), 0, 0
-}
-
 func (f *rateFilter) PredictDuration(size int) time.Duration {
 	return toDuration(float64(size) / f.current)
 }
