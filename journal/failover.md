@@ -136,7 +136,6 @@ cached keyframe.
 
 ## Not tried
 
-- Keeping the session, and its partly received frames, when only the replica changes.
 - Spreading paths over the nodes again after a node returns.
 - Listing a suspicion in the heartbeat of the same tick. Takeovers could start 50 ms sooner, and so could false ones.
 
@@ -193,3 +192,55 @@ cameras with a Reset that starts their port search. One partition under 200 came
 | --- | --- | --- |
 | is silent | 586 / 617 | 470 / 928 / 947 |
 | sends the Reset | 423 / 462 | 392 / 738 / 1,037 |
+
+## Link time
+
+A further trace of the county, in which the hung node led etcd, gave a peak picture age of 404 / 1,073 ms (p50 / p99). The
+election, the seal and the compare-and-swap together took a few tens of milliseconds: cameras that lost their replica had a new session at
+429 ms, against 405 ms in `node-faults`. Viewers of the hung node had a picture again by 534 ms. Of the ten cameras over 1 s,
+five had lost their owner, four their replica and one neither.
+
+Such cameras have about as much capacity as bitrate, so every millisecond in which their links carry nothing useful stays in the
+picture's age for seconds. `bondlab` cannot show that time, since its handshake and takeover are models. `BenchmarkTakeover` runs the
+real ones on the simulator's links, in virtual time. On good links it gave 586 / 713 ms (p50 / p90) for a hung owner, and real nodes 607 / 742. A packet trace of
+one slow body camera in that setup:
+
+| ms | step | what it waited for |
+| --- | --- | --- |
+| 10 | The last ack arrives. | |
+| 294, 340 | Its two paths stall. | Each path's own timer, which allows for a loss burst at a low rate. Meanwhile one modem's queue grew to 340 ms of packets for the hung node. |
+| 445 | A probe gets the Reset. | A round trip, which began after the takeover. |
+| 560 | The Welcome arrives. | A second round trip. |
+| 716 | The second path carries data. | Its modem's queue. |
+| 1,158 | The picture's age peaks at 1,484 ms. | The backlog. The age had been 565 ms at the fault. |
+
+A hung replica cost about 180 ms of link time too, and all partial frames, although the owner had lost nothing.
+
+Three changes, each added to the one above it. The figures are the share of cameras whose peak exceeds 1,100 ms, among those with
+under 2.4 Mbit/s: about 700 body cameras and 320 dash cameras for each role. They are 25% and 4% of their groups.
+
+| change | owner hangs: body, dash | replica hangs: body, dash | next session on good links, p50 |
+| --- | --- | --- | --- |
+| none | 22.7%, 31.7% | 10.3%, 16.1% | 420 ms |
+| all paths stall when two have had no ack | not measured | not measured | 400 ms |
+| the replica of a late owner gives its token, and the Hello waits for the takeover | 13.4%, 19.7% | 7.9%, 14.8% | 346 ms |
+| the session continues if only the replica changes | 12.7%, 17.3% | 0.9%, 4.0% | |
+| no fault on either member | 0.6%, 2.5% | | |
+
+The first change alone cut the p99 of body cameras' next session from 659 to 525 ms. An earlier stall had gained nothing before,
+because no node answered before the suspicion. In `bondlab` it moved the on-time ratio of 13 link scenarios by at most 0.06 points, and their
+bytes by at most 0.7 points.
+
+Two changes for reconnects are in commit 1e726a4, and were removed. With 640 dash cameras for each role, whose links return within 1.2 s
+around a node's crash:
+
+| change | time to live, p99 without, with | over 1,500 ms without, with |
+| --- | --- | --- |
+| a path's rate falls to 1 Mbit/s after 2 s of silence; neither member fails | 1,403, 1,324 ms | 0.5%, 0.5% |
+| a new session inherits the base delay; the owner fails | 1,958, 1,641 ms | 2.6%, 2.5% |
+
+Considered and not built:
+
+- A standby port on the replica. The Hello already arrives at about the time of the compare-and-swap, so only an earlier takeover would gain.
+- A takeover on the agent's word and a late heartbeat. It would save about 100 ms, and change epochs at every 130 ms pause of a host.
+- Data before the Welcome. It would save up to 200 ms of link time, but the replica would hold frames for an epoch that does not exist.
