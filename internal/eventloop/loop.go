@@ -112,7 +112,11 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 	for phase := range phaseCount {
 		if marker := &l.phases[phase].marker; l.tickedDuration%phase.Interval() == 0 && !marker.isScheduled {
 			marker.isScheduled = true
-			l.runQueue = append(l.runQueue, marker)
+			index := len(l.runQueue)
+			if phase == PhaseControl {
+				index = 0
+			}
+			l.runQueue = slices.Insert(l.runQueue, index, marker)
 		}
 	}
 }

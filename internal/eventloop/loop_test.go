@@ -77,3 +77,23 @@ func TestWorkersFollowTheLoadAndABacklogStarvesNoTask(t *testing.T) {
 		}
 	})
 }
+
+func TestControlTaskPrecedesUnfinishedWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		loop := eventlooptest.StartLoop(t)
+		for range 1000 {
+			loop.NewTask(eventloop.PhaseViewerWrite, func() bool {
+				time.Sleep(time.Millisecond)
+				return false
+			}).Schedule()
+		}
+		time.Sleep(100 * time.Millisecond)
+		start, delay := time.Now(), make(chan time.Duration, 1)
+		loop.NewTask(eventloop.PhaseControl, func() bool {
+			delay <- time.Since(start)
+			return false
+		}).Schedule()
+		require.LessOrEqual(t, <-delay, eventloop.TickInterval)
+	})
+}

@@ -10,7 +10,9 @@ type Phase int
 
 // The phases, in their order.
 const (
-	PhaseUrgentRead Phase = iota
+	// PhaseControl also precedes the unfinished work of earlier ticks.
+	PhaseControl Phase = iota
+	PhaseUrgentRead
 	PhaseViewerRead
 	PhaseShard
 	PhaseViewerTimer

@@ -56,7 +56,7 @@ var lanes = [laneCount]struct {
 	// budgetShare is the queue's limit, as a share of the free bytes of the queueBudget.
 	budgetShare float64
 }{
-	laneControl: {name: "control", readPhase: eventloop.PhaseUrgentRead, writePhase: eventloop.PhaseUrgentWrite},
+	laneControl: {name: "control", readPhase: eventloop.PhaseControl, writePhase: eventloop.PhaseControl},
 	laneUrgent:  {name: "urgent", readPhase: eventloop.PhaseUrgentRead, writePhase: eventloop.PhaseUrgentWrite, budgetShare: 1},
 	laneBatched: {name: "batched", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.5},
 	laneBulk:    {name: "bulk", readPhase: eventloop.PhaseBatchRead, writePhase: eventloop.PhaseBatchWrite, budgetShare: 0.25},
