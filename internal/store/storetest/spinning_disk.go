@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 // cache and no reordering of requests.
 type SpinningDisk struct {
 	vfs.FS
+	// Directory, if set, is the part of FS that is on this disk.
+	Directory string
 	// IsEnabled turns the delays and the count of seeks on.
 	IsEnabled atomic.Bool
 	SeekCount atomic.Int64
@@ -49,13 +52,20 @@ func (d *SpinningDisk) delayAccess(path string, offset int64, size, seekCount in
 // Open implements vfs.FS.
 func (d *SpinningDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(name, options...)
-	return &spinningFile{File: file, disk: d, path: name}, err
+	return d.wrapFile(name, file), err
 }
 
 // Create implements vfs.FS.
 func (d *SpinningDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := d.FS.Create(name, category)
-	return &spinningFile{File: file, disk: d, path: name}, err
+	return d.wrapFile(name, file), err
+}
+
+func (d *SpinningDisk) wrapFile(name string, file vfs.File) vfs.File {
+	if !strings.HasPrefix(name, d.Directory) {
+		return file
+	}
+	return &spinningFile{File: file, disk: d, path: name}
 }
 
 type spinningFile struct {
