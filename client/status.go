@@ -26,7 +26,7 @@ const (
 
 	AlarmArchiveError    AlarmKind = "archive_error"
 	AlarmArchiveStalled  AlarmKind = "archive_stalled"
-	AlarmArchiveMissing  AlarmKind = "archive_missing"
+	AlarmArchiveMissing  AlarmKind = "archive_missing"   // Only administrators get it.
 	AlarmArchiveNoBackup AlarmKind = "archive_no_backup" // Only administrators get it.
 	AlarmArchiveTakeOver AlarmKind = "archive_take_over" // Only administrators get it.
 )

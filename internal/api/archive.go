@@ -54,7 +54,7 @@ func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []cl
 		}
 		return cmp.Or(node.UploadError, "no upload has finished")
 	})
-	l.add(status.MissingObjectCount > 0, client.AlarmArchiveMissing, "The archive has %s.",
+	l.add(isAdministrator && status.MissingObjectCount > 0, client.AlarmArchiveMissing, "The archive has %s.",
 		english.Plural(int(status.MissingObjectCount), "missing or damaged object", ""))
 	l.add(isAdministrator && !status.KeyInBackup, client.AlarmArchiveNoBackup,
 		`The archive's key is in no backup, so all footage also stays on the nodes. Run "fieldcam cluster backup".`)

@@ -96,7 +96,7 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 		{func(s *recording.ArchiveStatus) { s.Nodes[1].Error = "no bucket" }, client.AlarmArchiveError, unusable, "On b: no bucket."},
 		{func(s *recording.ArchiveStatus) { s.Nodes[1].Configured = false }, client.AlarmArchiveError, unusable, "no archive section"},
 		{func(s *recording.ArchiveStatus) { s.MissingObjectCount = 2 },
-			client.AlarmArchiveMissing, "The archive has 2 missing or damaged objects.", "2 missing"},
+			client.AlarmArchiveMissing, "", "The archive has 2 missing or damaged objects."},
 		{func(s *recording.ArchiveStatus) { s.KeyInBackup = false }, client.AlarmArchiveNoBackup, "", "fieldcam cluster backup"},
 		{func(s *recording.ArchiveStatus) { s.AwaitsTakeOver = true }, client.AlarmArchiveTakeOver, "", "fieldcam archive take-over"},
 	} {

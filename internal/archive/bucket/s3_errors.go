@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -50,6 +51,9 @@ func (s *S3) checkBucket(ctx context.Context) error {
 func (s *S3) wrapError(operation, key string, err error) error {
 	if err == nil {
 		return nil
+	}
+	for wrapper := new(url.Error); errors.As(err, &wrapper); { // It would repeat the endpoint and the key.
+		err = wrapper.Err
 	}
 	if key != "" {
 		operation = fmt.Sprintf("%s %q", operation, key)
