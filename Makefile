@@ -2,7 +2,9 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/$(GOLANGCI_LINT_VERSION)/golangci-lint
 # The S3 server of the archive's tests and of the simulator, which also finds it beside bin/fieldcam.
 VERSITYGW_VERSION := v1.12.0
-export PATH := $(abspath bin):$(PATH)
+# The other S3 servers, for release-check.
+S3_SERVERS := bin/s3-servers
+export PATH := $(abspath bin):$(abspath $(S3_SERVERS))/bin:$(PATH)
 
 # The tests of these packages start whole clusters.
 CLUSTER_PACKAGES := ./internal/cluster ./internal/sim ./internal/sim/localcluster ./test/...
@@ -48,7 +50,7 @@ test-browser: bin/versitygw node_modules/.package-lock.json
 dist:
 	packaging/build.sh
 
-release-check: dist node_modules/.package-lock.json
+release-check: dist $(S3_SERVERS)/bin/weed node_modules/.package-lock.json
 	packaging/check.sh
 	npm run test:firefox
 
@@ -57,6 +59,9 @@ $(GOLANGCI_LINT):
 
 bin/versitygw:
 	GOBIN=$(abspath $(@D)) go install github.com/versity/versitygw/cmd/versitygw@$(VERSITYGW_VERSION)
+
+$(S3_SERVERS)/bin/weed:
+	micromamba create --yes --quiet --prefix $(abspath $(S3_SERVERS)) --override-channels --channel conda-forge seaweedfs=4.18 garage=2.2.0
 
 node_modules/.package-lock.json: package-lock.json
 	.ci/install-packages

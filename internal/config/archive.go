@@ -34,7 +34,6 @@ func (d *decoder) validateArchive(archive *Archive) {
 	if *archive == NewDefault().Archive {
 		return
 	}
-	d.reportProblem("archive", "this version does not support the archive; remove the section")
 	archive.Endpoint = strings.TrimSuffix(archive.Endpoint, "/")
 	if parsed := parseHTTPURL(archive.Endpoint); parsed == nil || archive.Endpoint != parsed.Scheme+"://"+parsed.Host {
 		d.reportProblem("archive.endpoint", "expected the server's URL with no user, bucket or path, such as https://s3.example.org")

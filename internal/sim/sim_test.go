@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -78,6 +79,17 @@ func TestEveryEventTypeKeepsPromises(t *testing.T) {
 	})
 	assert.GreaterOrEqual(t, counts["replay_frame"], frames.Replayed)
 	assert.GreaterOrEqual(t, counts["ack"], frames.Acknowledged)
+}
+
+func TestFramesReachTheArchiveThroughAnOutageAndALostNode(t *testing.T) {
+	t.Parallel()
+	result, err := runScenario(t.Context(), t, `{"warmup_s": 1, "duration_s": 5, "archive": {"local_retention_s": 1},
+		"cameras": [{"group": "patrol", "count": 3, "bitrate_kbps": 150, "fps": 10, "audio_kbps": 32, "paths": [{"kbps": 900}]}],
+		"events": [{"at_s": 1, "type": "archive_outage", "duration_s": 3}, {"at_s": 3, "type": "node_kill", "node": 0}]}`,
+		sim.Options{ArchiveObjectDuration: time.Second, Progress: t.Output()})
+	require.NoError(t, err)
+	assert.Empty(t, result.ViolationExamples)
+	assert.Equal(t, new(1.0), result.Recording.ArchiveOnlyRatio)
 }
 
 func TestCameraWithNoUsableLinkIsARecordingGap(t *testing.T) {

@@ -6,6 +6,7 @@ import { Cluster } from "./harness/cluster.js";
 
 const PASSWORD = "correct horse battery";
 const MARKUP_NAME = "<b>Drone</b> & \"7\"";
+process.env.TEST_ARCHIVE = "1";
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
 after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -314,6 +315,13 @@ test("a node that the browser cannot use is named at sign-in", async (t) => {
   await signInWithLink(page, cluster, "/admin/");
   const warning = page.getByRole("status").filter({ hasText: "cannot connect to every node" });
   assert.equal(await warning.getByRole("link").textContent(), cluster.addresses[2]);
+});
+
+test("the cluster page shows the archive's size and lag, and that its key is in no backup", async (t) => {
+  const page = await openAdministration(t, "Cluster");
+  await page.getByText(/^Archive size[\d.]+ [kM]B\d+ objects$/).waitFor();
+  await page.getByText(/^Archive lag[\d.]+ s[\d.]+ [kM]B not archived yet$/).waitFor();
+  await page.getByRole("alert").getByText("The archive's key is in no backup").waitFor();
 });
 
 test("the cluster page shows the loss of the node that served it, and loads again from another", async (t) => {

@@ -100,6 +100,15 @@ func (c *Cluster) createHost(index int, address netip.Addr, ports *loopback.Port
 	return h, err
 }
 
+// Reconfigure changes the node's configuration file, which takes effect at its next start.
+func (c *Cluster) Reconfigure(index int, change func(*config.Node)) error {
+	h := c.hosts[index]
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	change(&h.config)
+	return h.writeConfig()
+}
+
 func (h *host) writeConfig() error {
 	text, err := yaml.Marshal(h.config)
 	if err != nil {

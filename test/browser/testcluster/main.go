@@ -22,6 +22,7 @@ import (
 	"example.com/fieldcam/internal/sim/demo"
 	"example.com/fieldcam/internal/sim/emulator"
 	"example.com/fieldcam/internal/sim/localcluster"
+	"example.com/fieldcam/internal/sim/s3server"
 	"example.com/fieldcam/test/agent/h264forms"
 	"example.com/fieldcam/test/syntheticfootage"
 )
@@ -42,6 +43,7 @@ type response struct {
 type fixture struct {
 	directory string
 	cluster   *localcluster.Cluster
+	archive   *s3server.Server
 	cameras   *emulator.Emulator
 	devices   []*emulator.Device
 	emulators errgroup.Group
@@ -62,6 +64,12 @@ func runCluster(binary, directory, scheme string) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	f := fixture{directory: directory}
+	if os.Getenv("TEST_ARCHIVE") != "" {
+		if f.archive, err = s3server.Start(ctx, s3server.VersityGW, directory); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, f.archive.Close()) }()
+	}
 	f.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Binary:        binary,
 		Directory:     directory,
@@ -82,11 +90,15 @@ func runCluster(binary, directory, scheme string) (err error) {
 	return errors.Join(err, f.emulators.Wait())
 }
 
-// configureNode names the test's uplink relay, tile server and geocoder, if it has started them.
+// configureNode names the test's S3 server, uplink relay, tile server and geocoder, if it has started them.
 func (f *fixture) configureNode(index int, node *config.Node) {
 	f.ingestAddresses = append(f.ingestAddresses[:index], node.Ingest.Listen)
 	if relays := strings.Fields(os.Getenv("TEST_INGEST_ADDRESSES")); index < len(relays) {
 		node.Ingest.Advertise = relays[index]
+	}
+	if f.archive != nil {
+		f.archive.ConfigureArchive(&node.Archive)
+		node.Archive.ObjectDuration = 10 * time.Second
 	}
 	if server := os.Getenv("TEST_MAP_SERVER"); server != "" {
 		node.Map = config.Map{TileURL: server + "/{z}/{x}/{y}.png", GeocoderURL: server + "/search"}
