@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 // A message on a connection is:
@@ -65,7 +66,11 @@ func (q *sendQueue) push(kind Kind, parts ...[]byte) bool {
 	}
 	previousBytes, startWrite := q.countQueuedBytesLocked(), q.output.startWrite
 	q.plaintext = binary.BigEndian.AppendUint32(q.plaintext, uint32(kind)<<24|uint32(size))
-	for _, part := range parts {
+	for index, part := range parts {
+		// Headers alternate with payloads, which have left the CPU cache.
+		if index+2 < len(parts) {
+			prefetch.Bytes(parts[index+2])
+		}
 		q.appendPart(part)
 	}
 	q.addUsedBytes(q.countQueuedBytesLocked() - previousBytes)
