@@ -161,6 +161,27 @@ func TestHarmlessOrUnequalDelayAndRadioLossStartNoLimit(t *testing.T) {
 	}
 }
 
+func TestLimitsStartWhileLossFallsAndOutlastACamerasSilence(t *testing.T) {
+	for name, isAffected := range map[string]func(*Path) bool{
+		"everything": func(*Path) bool { return true },
+		"its edge":   func(path *Path) bool { return path.Edge == 3 },
+	} {
+		c := newTestCluster(t)
+		c.changeFirstCamera = func(camera *Camera) { camera.Paths[0].Edge = 3 }
+		for _, gapCount := range []int{12, 9, 7, 5} {
+			c.run(t, Interval, func(_ NodeID, path *Path, _ *Feed) {
+				if isAffected(path) {
+					path.GapCount, path.Delay = gapCount, 50*time.Millisecond
+				}
+			})
+		}
+		require.Positive(t, c.limits[0].Kbps, name)
+		c.changeFirstCamera = func(camera *Camera) { camera.Paths = nil }
+		c.run(t, time.Second, func(NodeID, *Path, *Feed) {})
+		assert.Positive(t, c.limits[0].Kbps, name)
+	}
+}
+
 func TestLossOfOneCameraStartsNoLimit(t *testing.T) {
 	c := newTestCluster(t)
 	addRadioLoss := func(_ NodeID, path *Path, feed *Feed) {

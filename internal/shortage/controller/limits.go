@@ -34,7 +34,8 @@ func (c *Controller) selectDueLimits(cameras []Camera) map[media.CameraID]wire.R
 		camera := &cameras[index]
 		limit, sent := c.computeLimit(camera, scopes, ranks), previous[camera.ID]
 		isRenewed := limit.Kbps > 0 && (int(camera.ID)+c.updateCount)%int(renewalInterval/Interval) == 0
-		if isRenewed || differsMuch(limit, sent) {
+		// With no path, a camera's edges and carriers are unknown, so it keeps its limit until that expires.
+		if isUnknown := len(camera.Paths) == 0 && limit.Kbps == 0; isRenewed || differsMuch(limit, sent) && !isUnknown {
 			due[camera.ID], sent = limit, limit
 		}
 		if sent.Kbps > 0 {

@@ -36,7 +36,7 @@ func (l *load) addCamera(scope Scope, self NodeID, camera *Camera) {
 			}
 		}
 	}
-	if pathCount == 0 {
+	if pathCount == 0 && !scope.includes(self, camera) {
 		return
 	}
 	toKbps := func(byteCount int) uint32 {

@@ -22,7 +22,8 @@ type Camera struct {
 	Replica NodeID
 	Demand  media.Demand
 	Status  wire.AgentStatus
-	Paths   []Path
+	// Paths is often empty at the lowest limit, where packets are over a second apart.
+	Paths []Path
 	// Duration is the time that the counts of Paths cover.
 	Duration time.Duration
 }
@@ -93,6 +94,9 @@ func (s Scope) carries(self NodeID, camera *Camera, path *Path) bool {
 }
 
 func (s Scope) includes(self NodeID, camera *Camera) bool {
+	if len(camera.Paths) == 0 {
+		return s.carries(self, camera, &Path{})
+	}
 	for index := range camera.Paths {
 		if s.carries(self, camera, &camera.Paths[index]) {
 			return true

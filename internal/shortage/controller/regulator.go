@@ -20,6 +20,8 @@ const (
 	steadyFactor = 1.5
 	verdictTime  = time.Second
 	idleShare    = 0.6
+	// drainTimeout ends the wait for a verdict in a scope whose throughput the limits do not lower.
+	drainTimeout = 5 * time.Second
 	// toleranceMemory is the time constant with which such a verdict is forgotten once its cause has gone.
 	toleranceMemory = 30 * time.Second
 	// Limits have little effect on under 1/minGovernedDivisor of the traffic.
@@ -64,7 +66,9 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	}
 	// The nodes' intervals overlap, so one brief event shows in two merged summaries, but in one of this node's own.
 	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(r.tolerated)
-	if isDraining := r.updateLevel(current); isDraining || isUnconfirmed || s.CameraCount < minSampleCount {
+	// Loss falls a little as senders back off, while the queue stays full.
+	isOverflowing := current[lossIndex] > max(1, r.level/steadyFactor)
+	if isDraining := r.updateLevel(current); isDraining && !isOverflowing || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
 	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1
@@ -92,8 +96,10 @@ func (r *regulator) updateLevel(current signal) (isDraining bool) {
 func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.isLimiting, r.startedAt, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now, now
 	r.capacityKbps = float64(s.TotalKbps)
+	current := s.computeSignal(minSampleCount)
+	r.level = current.computeLevel(r.tolerated)
 	r.cutBudget(r.capacityKbps, r.level)
-	if s.computeSignal(minSampleCount)[lossIndex] > 1 && s.hasQueue(minSampleCount) {
+	if current[lossIndex] > 1 && s.hasQueue(minSampleCount) {
 		// A queue that overflows is full, so the throughput is its capacity.
 		r.shiftLowRateShare(catchUpFactor*float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
 	}
@@ -120,8 +126,8 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 		for index, value := range current {
 			r.tolerated[index] = steadyFactor * value
 		}
-		// A queue can stand still by chance while the scope is full, so there the budget returns gradually.
-		if r.isIdle(s) {
+		// In a full scope, a policer looks like radio loss, so there the budget returns gradually.
+		if !r.isFull(s) {
 			*r = regulator{tolerated: r.tolerated}
 		}
 		return
@@ -131,7 +137,7 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	}
 	surplusKbps := r.divideBudget(&s.load)
 	// Below the capacity the limits have had their effect, unless the bottleneck is not a link and feeds are late.
-	isFull := throughput > cutFactor*r.capacityKbps
+	isFull := r.isFull(s)
 	isShort := isFull && (current[lossIndex] > 1 || r.lowRateShare > 0) || s.hasLateFeeds() && (isFull || r.isInCluster)
 	if surplusKbps >= 0 || r.congestedCount == 1 {
 		r.deficitSince = now
@@ -143,13 +149,15 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	}
 }
 
-func (r *regulator) isIdle(s *summary) bool { return float64(s.TotalKbps) < idleShare*r.capacityKbps }
+func (r *regulator) isFull(s *summary) bool { return float64(s.TotalKbps) > cutFactor*r.capacityKbps }
 
-// mayHaveQueue reports whether a queue can explain the level since steadySince. A queue grows, drains or overflows,
-// and keeps the throughput at the capacity. A longer route or radio loss does none of that.
+// mayHaveQueue reports whether a queue can explain the level since steadySince. A queue grows, drains, overflows
+// or keeps the throughput at the capacity. A longer route or radio loss does none of that.
 func (r *regulator) mayHaveQueue(s *summary, current signal) bool {
-	if r.isIdle(s) {
+	if float64(s.TotalKbps) < idleShare*r.capacityKbps {
 		return r.level > steadyFactor*r.steadyLevel+1 || steadyFactor*r.level+1 < r.steadyLevel
 	}
-	return math.Abs(r.level-r.steadyLevel) > 1 || current[lossIndex] > 1 && (s.hasQueue(minSampleCount) || s.hasLateFeeds())
+	hasQueue := s.hasQueue(minSampleCount)
+	isStanding := hasQueue && r.isFull(s) && r.congestedCount < int(drainTimeout/Interval)
+	return math.Abs(r.level-r.steadyLevel) > 1 || isStanding || current[lossIndex] > 1 && (hasQueue || s.hasLateFeeds())
 }
