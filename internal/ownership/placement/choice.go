@@ -84,11 +84,6 @@ func (v *View) ChooseOwner(camera media.CameraID) *Node {
 func (v *View) ChooseReplica(camera media.CameraID, owner *Node) *Node {
 	return v.chooseNode(camera, func(node *Node) (int, int, bool) {
 		load := v.getPairLoad(owner, node)*len(v.nodes) + v.loads[node.Info.ID].Replicated
-		const partnerCount, otherNodeLoad = 4, 1 << 30
-		distance := (slices.Index(v.nodes, node) - slices.Index(v.nodes, owner) + len(v.nodes)) % len(v.nodes)
-		if min(distance, len(v.nodes)-distance) > partnerCount/2 {
-			load += otherNodeLoad
-		}
 		return node.PartnerPenalty(owner), load, node.CanPairWith(owner)
 	})
 }
