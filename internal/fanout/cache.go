@@ -71,6 +71,7 @@ func (c *cache) startsAfterSuccessorOf(sequence media.Sequence) bool {
 }
 
 func (c *cache) appendEntry(added entry) {
+	added.RetainPayload()
 	c.entries = append(c.entries, added)
 	c.byteCount += added.size()
 	c.lastSequence = added.Sequence
@@ -85,6 +86,7 @@ func (c *cache) appendEntry(added entry) {
 // dropOldest removes the first entry and returns its size.
 func (c *cache) dropOldest() int64 {
 	size := c.entries[0].size()
+	c.entries[0].ReleasePayload()
 	c.entries[0], c.skippedUntil = entry{}, 0
 	if c.entries = c.entries[1:]; len(c.entries) == 0 {
 		c.entries = nil

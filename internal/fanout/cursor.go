@@ -73,6 +73,7 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, priority) {
 	}
 	// A frame that two successive owners released may be cached here under the earlier epoch.
 	c.epoch = max(c.epoch, next.epoch)
+	next.RetainPayload()
 	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.epoch, EarliestCapture: next.earliestCapture, SourceDelay: next.sourceDelay}
 	if last := c.lastSent[next.Sequence.Series()]; last != 0 && next.Sequence != last+1 {
 		item.Gap = media.SequenceRange{Start: last + 1, End: next.Sequence}

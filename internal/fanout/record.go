@@ -93,7 +93,8 @@ func parseRecord(data []byte) (parsed record, rest []byte, err error) {
 }
 
 func (h *Hub) handleMessage(from mesh.Member, message []byte) {
-	now := h.config.Now()
+	now, buffer := h.config.Now(), media.NewBuffer(message)
+	defer buffer.Release()
 	for len(message) > 0 {
 		received, rest, err := parseRecord(message)
 		if err != nil {
@@ -104,6 +105,7 @@ func (h *Hub) handleMessage(from mesh.Member, message []byte) {
 		if received.recordType == recordSubscribe {
 			s.handleSubscribe(now, from.Node, &received)
 		} else {
+			received.frame.SetBuffer(buffer)
 			s.handleUpstreamRecord(now, from, &received)
 		}
 		s.mutex.Unlock()

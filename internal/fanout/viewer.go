@@ -35,8 +35,9 @@ type Subscription struct {
 // its epoch is not below that of any previous item.
 type Item struct {
 	Subscription SubscriptionID
-	Frame        media.Frame
-	Epoch        media.Epoch
+	// Frame has a reference of its own to the payload.
+	Frame media.Frame
+	Epoch media.Epoch
 	// Gap is the range between the previous item of the series and this one. If it is not empty, Frame is a keyframe.
 	Gap media.SequenceRange
 	// EarliestCapture less SourceDelay is a lower bound on the capture time, on this process's clock.

@@ -53,6 +53,8 @@ type Frame struct {
 	// zero in streams with B-frames. It is encoded in microseconds.
 	PresentationOffset time.Duration
 	Payload            []byte
+	// buffer is nil except in a node's data plane.
+	buffer *Buffer
 }
 
 // Delivery is a complete frame as the owner received it.

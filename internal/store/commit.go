@@ -64,6 +64,10 @@ func (d *disk) commitQueue() {
 		d.store.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 		d.store.finishBatch(b, err)
 		d.inFlight.Store(nil)
+		// Only the writer releases, because it still reads a batch that was reported as stalled.
+		for i := range b.frames {
+			b.frames[i].ReleasePayload()
+		}
 	}
 	if !d.isFailed.Load() {
 		d.refreshUsage()

@@ -90,6 +90,7 @@ func (s *Store) enqueueFrame(frame queuedFrame, bounds media.TimeRange, limitByt
 	if d.queue == nil {
 		d.queue = &batch{frames: make([]queuedFrame, 0, s.lastBatchLength+s.lastBatchLength/8), done: make(chan struct{})}
 	}
+	frame.RetainPayload()
 	d.queue.frames = append(d.queue.frames, frame)
 	if bounds != (media.TimeRange{}) {
 		if d.queue.copiedBounds == nil {

@@ -51,14 +51,18 @@ type recordWriter struct {
 	stream io.Writer
 	window window
 	// parts refers to the unsent bytes, so a viewer that stalls in a large frame holds no copy of it.
-	parts       [][]byte
+	parts [][]byte
+	// frames holds the references of the frames that were written since the last sendMessages.
+	frames      []media.Frame
 	unsentBytes int
 	lastWriteAt media.Instant
 }
 
+// writeFrame takes over a reference to the payload.
 func (w *recordWriter) writeFrame(now media.Instant, frame *protocol.Frame) {
 	w.writeBytes(frame.AppendPrefix(make([]byte, 0, protocol.FramePrefixSize)))
 	w.writeBytes(frame.Payload)
+	w.frames = append(w.frames, frame.Frame)
 	if w.window.needsAckRequest(now) {
 		w.writeAckRequest(now)
 	}
@@ -109,5 +113,11 @@ func (w *recordWriter) sendMessages(now media.Instant) error {
 		remaining, w.unsentBytes, w.lastWriteAt = remaining-size, w.unsentBytes-size, now
 	}
 	w.parts = slices.Delete(w.parts, 0, len(w.parts)-len(unsent))
+	// While parts remain, they may refer to any of the payloads, which are then left to the garbage collector.
+	for index := 0; len(w.parts) == 0 && index < len(w.frames); index++ {
+		w.frames[index].ReleasePayload()
+	}
+	clear(w.frames)
+	w.frames = w.frames[:0]
 	return nil
 }

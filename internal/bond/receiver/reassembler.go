@@ -8,6 +8,7 @@ import (
 
 	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 )
 
 const (
@@ -106,6 +107,7 @@ func (r *reassembler) addFragment(now media.Instant, fragment *codec.FragmentHea
 			fragment.Sequence, fragment.FrameSize, size, rangeCount, maxRangesPerFrame)
 	}
 	copy(frame.encoded[fragment.Offset:], data)
+	prefetch.SpareCapacity(frame.encoded[:fragment.Offset+len(data)], len(data))
 	frame.received.Add(codec.ByteRange{Start: int32(fragment.Offset), End: int32(fragment.Offset + len(data))})
 	frame.isLive = frame.isLive && fragment.IsLive
 	frame.updatedAt = now
@@ -166,6 +168,7 @@ func (r *reassembler) deliverFrame(index int, isInLiveOrder bool) error {
 		return fmt.Errorf("reassemble frame %d: %w", incoming.sequence, err)
 	}
 	frame.Camera = r.config.Camera
+	frame.SetBuffer(media.NewBuffer(incoming.encoded))
 	delivery := media.Delivery{Frame: frame}
 	// After a gap even positions wait for a keyframe, so any live frame is safe to resume after.
 	if cursor := r.findCursor(frame.Sequence); isInLiveOrder && (!cursor.needsKeyframe || frame.IsKeyframe()) {

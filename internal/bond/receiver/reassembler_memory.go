@@ -66,7 +66,7 @@ func (r *reassembler) newFrame(fragment *codec.FragmentHeader) *incomingFrame {
 	}
 	// A frame whose first fragment comes as backfill has no capture time, and must not look recent.
 	frame.earliestCapture = r.sessionStart.Add(-media.UnknownAge)
-	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, make([]byte, fragment.FrameSize)
+	frame.sequence, frame.isLive, frame.encoded = fragment.Sequence, fragment.IsLive, media.AllocateBytes(fragment.FrameSize)
 	return frame
 }
 

@@ -16,8 +16,8 @@ type Config struct {
 	Budget *Budget
 	// ResumeAfter is the newest frame of each series that an earlier session delivered live.
 	ResumeAfter media.SeriesSequences
-	// Deliver gets each complete frame and owns its payload. A frame that the sender resends for
-	// lack of a durable ack is delivered again, as backfill.
+	// Deliver gets each complete frame with the only reference to its payload. A frame that the sender
+	// resends for lack of a durable ack is delivered again, as backfill.
 	Deliver func(media.Delivery)
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -91,7 +92,7 @@ func readMessages(reader io.Reader, dispatch func(Kind, []byte)) error {
 			reused = slices.Grow(reused[:0], size)
 			message = reused[:size]
 		} else {
-			message = make([]byte, size)
+			message = media.AllocateBytes(size)
 		}
 		if _, err := io.ReadFull(reader, message); err != nil {
 			return err

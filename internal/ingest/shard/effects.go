@@ -40,7 +40,8 @@ type connection struct {
 	isConnected bool
 }
 
-// Outputs are the receivers of a shard's effects. None of them blocks or calls a Shard.
+// Outputs are the receivers of a shard's effects. None of them blocks or calls a Shard. One that keeps a
+// payload calls media.Frame.RetainPayload.
 type Outputs struct {
 	// SendDatagram and SendMessage keep no reference to their data.
 	SendDatagram func(to *udpsocket.Endpoint, data []byte)

@@ -71,6 +71,7 @@ func (s *session) handlePacket(d *datagram, packet wire.Packet) {
 	}
 	for index := range c.shard.deliveries {
 		s.submitFrame(&c.shard.deliveries[index])
+		c.shard.deliveries[index].ReleasePayload()
 	}
 	c.shard.deliveries = truncate(c.shard.deliveries)
 	if message := s.receiver.Message(); message != nil {

@@ -29,6 +29,7 @@ func (r *Replicator) submitBackfill(s *stream, frame media.Frame) error {
 		return ErrOverloaded
 	}
 	r.sendMessage(s, &message{kind: typeBackfill, frame: frame})
+	frame.RetainPayload()
 	s.backfill = append(s.backfill, frame)
 	s.ledger.unacknowledged.AddSequence(frame.Sequence)
 	r.memory.backfillBytes += getFrameBytes(&frame)
@@ -53,6 +54,7 @@ func (r *Replicator) releaseBackfill(s *stream, count int) {
 	for index := range count {
 		r.memory.backfillBytes -= getFrameBytes(&s.backfill[index])
 	}
+	r.effects.expired = append(r.effects.expired, s.backfill[:count]...)
 	clear(s.backfill[:count])
 	s.backfill = s.backfill[count:]
 }

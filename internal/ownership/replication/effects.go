@@ -19,15 +19,20 @@ type Effects struct {
 	// parts backs the Parts of Messages, and headers those parts that are no payloads.
 	parts   [][]byte
 	headers []byte
+	// expired holds references that end once the effects, which may refer to their payloads, have been applied.
+	expired []media.Frame
 }
 
-// Reset empties e and keeps its capacity.
+// Reset empties e and keeps its capacity. The payloads in e are valid until then.
 func (e *Effects) Reset() {
+	for index := range e.expired {
+		e.expired[index].ReleasePayload()
+	}
 	clear(e.Messages)
 	clear(e.parts)
 	clear(e.Appends)
 	clear(e.Publications)
-	*e = Effects{e.Messages[:0], e.Appends[:0], e.Publications[:0], e.Events[:0], e.parts[:0], e.headers[:0]}
+	*e = Effects{e.Messages[:0], e.Appends[:0], e.Publications[:0], e.Events[:0], e.parts[:0], e.headers[:0], e.expired[:0]}
 }
 
 // Message is a mesh message whose body is the concatenation of Parts.

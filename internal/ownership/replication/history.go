@@ -45,6 +45,7 @@ func (h *history) pushFrame(frame retainedFrame, keepsGOP bool) (isTruncated boo
 	if h.getLastSequence()+1 != frame.Sequence {
 		*h = history{}
 	}
+	frame.RetainPayload()
 	h.frames = append(h.frames, frame)
 	h.bytes += frame.bytes
 	switch {
@@ -59,6 +60,7 @@ func (h *history) pushFrame(frame retainedFrame, keepsGOP bool) (isTruncated boo
 	expiredCount := 0
 	for expiredCount < len(h.frames)-h.gopLength && frame.receivedAt.Sub(h.frames[expiredCount].receivedAt) > tailDuration {
 		h.bytes -= h.frames[expiredCount].bytes
+		h.frames[expiredCount].ReleasePayload()
 		expiredCount++
 	}
 	h.frames = slices.Delete(h.frames, 0, expiredCount)
@@ -87,6 +89,7 @@ func (r *Replicator) retainExtent(s *stream, frames []liveFrame, messageBytes in
 			frame.bytes += int64(messageBytes)
 		} else if frame.Sequence.Series() != frames[chargedIndex].Sequence.Series() {
 			frame.Payload, frame.bytes = slices.Clone(frame.Payload), getFrameBytes(&frame.Frame)
+			frame.SetBuffer(nil)
 		}
 		r.retainFrame(s, frame)
 	}

@@ -63,6 +63,8 @@ type message struct {
 	frame        media.Frame
 	// entries is the rest of a parsed live message.
 	entries []byte
+	// buffer holds a received message of the owner.
+	buffer *media.Buffer
 }
 
 // ParseCamera returns the camera of a message, or zero if it is too short.

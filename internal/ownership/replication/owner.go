@@ -83,6 +83,7 @@ func (s *stream) isWithheld(captureTime media.Timestamp) bool {
 }
 
 func (r *Replicator) enqueueLive(s *stream, frame liveFrame) {
+	frame.RetainPayload()
 	s.pending = append(s.pending, frame)
 	s.extendExtent(&frame)
 	s.lastLive[frame.Sequence.Series()] = frame.Sequence
@@ -161,6 +162,7 @@ func (r *Replicator) releaseAccepted(now media.Instant, s *stream, acceptedCount
 		frame := s.pending[count]
 		r.effects.Publications = append(r.effects.Publications, Publication{s.record.Epoch, frame.Delivery})
 		r.storeOnOwner(s, frame.Frame)
+		r.effects.expired = append(r.effects.expired, frame.Frame)
 		r.memory.liveBytes -= getFrameBytes(&frame.Frame)
 		s.countAccepted(&frame.Frame)
 		s.progressAt = now

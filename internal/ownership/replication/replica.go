@@ -38,6 +38,7 @@ func (r *Replicator) acceptLive(now media.Instant, s *stream, m *message) {
 		if delivery.EarliestCapture += clockOffset; !isMapped {
 			delivery.EarliestCapture = now.Add(-media.UnknownAge)
 		}
+		delivery.SetBuffer(m.buffer)
 		s.countAccepted(&delivery.Frame)
 		setStatusField(r, s, &s.Demand, demand)
 		accepted = append(accepted, liveFrame{delivery, now})

@@ -39,7 +39,7 @@ func (r *Replicator) Statistics() Statistics {
 	return r.statistics
 }
 
-// HandleMessage processes the body of a Message. The caller must never modify data afterward.
+// HandleMessage processes the body of a Message. It takes the ownership of data.
 func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
 	m, err := parseMessage(data)
 	s := r.streams[m.camera]
@@ -56,6 +56,9 @@ func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []b
 	case s.role == roleOwner:
 		r.handleReplicaMessage(now, s, &m)
 	default:
+		m.buffer = media.NewBuffer(data)
+		m.frame.SetBuffer(m.buffer)
+		r.effects.expired = append(r.effects.expired, m.frame)
 		r.handleOwnerMessage(now, s, &m)
 	}
 }
