@@ -99,10 +99,10 @@ func (r *Replicator) sendMessage(s *stream, m *message, frames ...liveFrame) {
 	e.Messages = append(e.Messages, Message{s.partner.Node, s.selectKind(m.kind), e.parts[firstPart:]})
 }
 
-// selectKind puts probes and acceptances on the lane of the live frames. A replica's other answers are rare and small.
+// selectKind puts probes on the lane of the live frames. A replica's answers are small, and share the urgent lane's writes.
 func (s *stream) selectKind(t messageType) mesh.Kind {
 	switch t {
-	case typeLive, typeProbe, typeLiveAccepted:
+	case typeLive, typeProbe:
 		return s.selectLiveKind()
 	case typeBackfill:
 		return mesh.KindBackfill
