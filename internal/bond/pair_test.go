@@ -122,6 +122,7 @@ func (p *testPair) startSession(session Session) {
 
 // checkDelivery holds every delivery to the contract of media.Delivery.
 func (p *testPair) checkDelivery(delivery media.Delivery) {
+	delivery.SetBuffer(nil)
 	series := delivery.Sequence.Series()
 	expected := (*p.selectFrames(series))[delivery.Sequence.Counter()]
 	expected.Camera = testCamera

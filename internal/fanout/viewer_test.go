@@ -46,6 +46,7 @@ func requireFrames(t *testing.T, viewer *fanout.Viewer, gapStart, start, end int
 		if offset == 0 && gapStart < start {
 			expectedGap = media.SequenceRange{Start: first + media.Sequence(gapStart), End: first + media.Sequence(start)}
 		}
+		item.Frame.SetBuffer(nil)
 		require.Equal(t, fanouttest.NewDelivery(camera, start+offset).Frame, item.Frame)
 		require.Equal(t, expectedGap, item.Gap)
 	}
@@ -204,5 +205,17 @@ func TestViewerNeedsOtherNodeOnlyIfOneWouldHelp(t *testing.T) {
 		time.Sleep(time.Second)
 		assert.False(t, viewer.NeedsOtherNode(), "no node reaches the owner")
 		assert.True(t, ownerViewer.NeedsOtherNode())
+	})
+}
+
+func TestItemKeepsItsPayloadAfterTheCacheHasDroppedIt(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		c.PublishFrames(camera, 1, 1, 0, 1)
+		frame := takeItems(openViewer(c.Hubs[2], fanout.Subscription{}))[0].Frame
+		time.Sleep(2 * time.Minute)
+		outdatedCopy := frame
+		assert.NotPanics(t, frame.ReleasePayload)
+		assert.Panics(t, outdatedCopy.RetainPayload, "the item had the last reference")
 	})
 }

@@ -132,6 +132,8 @@ func (o *Owner) pollNode(n *node, send func(source uint32, datagram []byte)) (ha
 		AppendFrame: func(frame media.Frame, epoch media.Epoch) error {
 			n.group.HandleCommit([]store.Commit{{Camera: frame.Camera, Epoch: epoch, Range: frame.Sequence.ToRange()}}, nil)
 			if hasInput = true; n == o.nodes[0] {
+				frame.RetainPayload()
+				frame.SetBuffer(nil)
 				o.reportFrame(media.Delivery{Frame: frame, Live: n.published.Contains(frame.Sequence)})
 			}
 			return nil

@@ -60,6 +60,7 @@ func (v *viewer) pollConnection() {
 			v.checkItem(&item)
 			v.subscription.Epoch = item.Epoch
 			v.subscription.After.Advance(item.Frame.Sequence)
+			item.Frame.ReleasePayload()
 		}
 	}
 	if v.pictureCapturedAt != 0 {
