@@ -143,7 +143,7 @@ func (s *stream) trimCache(now media.Instant, cached *cache) {
 				retention /= 2
 			}
 		}
-		if now.Sub(oldest.arrivedAt) < retention {
+		if now.Sub(oldest.arrivedAt) < retention || watched && startsWithRecentLowRateGOP(cached.entries, now.Add(-retention)) {
 			if len(cached.entries) <= minEntryCount || cached.byteCount <= maxStreamBytes && s.hub.cachedBytes.Load() <= limit {
 				return
 			}
@@ -151,6 +151,20 @@ func (s *stream) trimCache(now media.Instant, cached *cache) {
 		}
 		s.hub.cachedBytes.Add(-cached.dropOldest())
 	}
+}
+
+// startsWithRecentLowRateGOP reports whether entries start with a whole low-rate GOP that ended after limit. A viewer
+// whose main video stops within that GOP changes to the low rate about a second later, and then needs its keyframe.
+func startsWithRecentLowRateGOP(entries []entry, limit media.Instant) bool {
+	if entries[0].Track != media.TrackLowVideo || !entries[0].IsKeyframe() {
+		return false
+	}
+	for index := 1; index < len(entries); index++ {
+		if entries[index].IsKeyframe() {
+			return entries[index].arrivedAt > limit
+		}
+	}
+	return false
 }
 
 // expireUnused ends the subscriptions that nobody renews or reads, and drops old frames.
