@@ -12,7 +12,7 @@ const (
 	// The time constants of the moving averages of the ages at arrival.
 	meanTimeConstant, varianceTimeConstant = time.Second, 5 * time.Second
 	// deviationCount is the distance of the target age from the mean age at arrival.
-	deviationCount = 4
+	deviationCount = 3.5
 	// reserveDeviationCount is the further distance on the low rate.
 	reserveDeviationCount = 8
 	// The playout age changes by at most these shares of the capture time that passes.

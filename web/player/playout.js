@@ -8,7 +8,7 @@ export const MAX_PLAYOUT_AGE_MS = 1300;
 const MEAN_TIME_CONSTANT_MS = 1000;
 const VARIANCE_TIME_CONSTANT_MS = 5000;
 /** The distance of the target age from the mean age at arrival. */
-const DEVIATION_COUNT = 4;
+const DEVIATION_COUNT = 3.5;
 /** The further distance on the low rate. */
 const RESERVE_DEVIATION_COUNT = 8;
 /** The playout age changes by at most these shares of the capture time that passes. */
