@@ -28,6 +28,8 @@ type capturedFrame struct {
 	encoder.Frame
 	// liveAt is when the frame reached the viewers, or media.Never.
 	liveAt media.Instant
+	// earliestCapture is the owner's lower bound on the capture time of a live frame.
+	earliestCapture media.Instant
 }
 
 func (f *capturedFrame) isOnTime() bool { return f.liveAt <= f.CaptureTime.Add(bound.OnTimeLimit) }
@@ -136,7 +138,7 @@ func (c *camera) captureFrame() {
 	encoded := c.encoder.NextFrame()
 	series := encoded.Track.Series()
 	sequence := media.NewSequence(incarnation.WithSeries(series), uint32(len(c.frames[series])))
-	c.frames[series] = append(c.frames[series], capturedFrame{encoded, media.Never})
+	c.frames[series] = append(c.frames[series], capturedFrame{Frame: encoded, liveAt: media.Never})
 	if series.IsBackfilled() {
 		c.unacknowledged.AddSequence(sequence)
 		c.spooledBytes += encoded.Size

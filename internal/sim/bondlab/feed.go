@@ -44,7 +44,7 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 		}
 		now := frame.liveAt
 		frame.liveAt = media.Never
-		newest[series] = frame.CaptureTime
+		newest[series] = frame.earliestCapture
 		unsent[series] = append(unsent[series], frame)
 		newestMain := newest[media.SeriesMain]
 		current = media.ChooseVideoSeries(current, media.SeriesMain, newest[media.SeriesLow].Sub(newestMain), now.Sub(newestMain))
@@ -58,7 +58,7 @@ func newFeed(c *camera, interval plan.Interval) *feed {
 func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 	entryIndex, sourceDelay := 0, media.SourceDelay(0).Duration()
 	for index, frame := range frames {
-		if frame.IsKeyframe && frame.CaptureTime.Add(-sourceDelay) <= f.playout.Newest().EarliestCapture {
+		if frame.IsKeyframe && frame.earliestCapture.Add(-sourceDelay) <= f.playout.Newest().EarliestCapture {
 			entryIndex = index
 		}
 	}
@@ -69,7 +69,7 @@ func (f *feed) forwardFrames(now media.Instant, frames []*capturedFrame) {
 			CaptureTime:     media.Timestamp(0).Add(time.Duration(frame.CaptureTime)),
 			IsTimeSettled:   true,
 			SourceDelay:     sourceDelay,
-			EarliestCapture: frame.CaptureTime.Add(-sourceDelay),
+			EarliestCapture: frame.earliestCapture.Add(-sourceDelay),
 			ReceivedAt:      now,
 		}
 		if delay, isDisplayed := f.playout.SchedulePicture(picture); isDisplayed && now >= f.Start.Add(-bound.OnTimeLimit) {

@@ -58,6 +58,8 @@ func ListSweepCases() []SweepCase {
 		{Name: "loss-0", Paths: pair(modem + `,"loss":0`)},
 		{Name: "loss-5", Paths: pair(modem + `,"loss":0.05`)},
 		{Name: "loss-20", Paths: triple(modem + `,"loss":0.2`)},
+		{Name: "loss-20-ample", Paths: pair(`"kbps":10000,"loss":0.2,"delay_ms":[30,60]`)},
+		{Name: "loss-20-delay-250", Paths: []string{`"kbps":20000,"loss":0.2,"delay_ms":250`}},
 		{Name: "loss-10-single", Paths: pair(modem + `,"loss":0.1,"loss_burst":1`)},
 		{Name: "loss-burst-20", Paths: pair(modem + `,"loss":0.03,"loss_burst":20`)},
 		{Name: "reorder-2", Paths: pair(modem + `,"reorder":0.02`)},

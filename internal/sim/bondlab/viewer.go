@@ -71,7 +71,7 @@ func (v *viewer) observeDelivery(delivery *media.Delivery) error {
 		return fmt.Errorf("frame %d has earliest capture %d, after its capture at %d",
 			sequence, delivery.EarliestCapture, frame.CaptureTime)
 	}
-	frame.liveAt = v.camera.now.Add(clusterDelay)
+	frame.liveAt, frame.earliestCapture = v.camera.now.Add(clusterDelay), delivery.EarliestCapture
 	v.lastLive.Advance(sequence)
 	v.liveSequences = append(v.liveSequences, sequence)
 	if frame.Track.IsVideo() {
