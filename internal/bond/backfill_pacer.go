@@ -17,27 +17,32 @@ const (
 )
 
 // backfillPacer makes backfill yield to cross traffic: its share of the link follows additive increase and
-// multiplicative decrease, by whether the cross traffic's queue has stayed long for a whole period.
+// multiplicative decrease, by whether the cross traffic's queue has stayed long for a whole period. It doubles
+// after a period with almost no such queue.
 type backfillPacer struct {
 	share float64
 	// debt is the link time that backfill had used beyond its share at SentAt.
-	debt          time.Duration
-	sentAt        media.Instant
-	periodEnd     media.Instant
-	minCrossDelay time.Duration
+	debt                         time.Duration
+	sentAt                       media.Instant
+	periodEnd                    media.Instant
+	minCrossDelay, maxCrossDelay time.Duration
 }
 
 func (b *backfillPacer) observeCrossDelay(now media.Instant, crossDelay, period, target time.Duration) {
-	if b.minCrossDelay = min(b.minCrossDelay, crossDelay); now < b.periodEnd {
+	b.minCrossDelay, b.maxCrossDelay = min(b.minCrossDelay, crossDelay), max(b.maxCrossDelay, crossDelay)
+	if now < b.periodEnd {
 		return
 	}
-	if b.minCrossDelay > target {
+	switch {
+	case b.minCrossDelay > target:
 		b.share *= backfillShareDecrease
-	} else {
+	case b.maxCrossDelay < target/4:
+		b.share = min(b.share/backfillShareDecrease, 1)
+	default:
 		b.share = min(b.share+backfillShareGrowth*period.Seconds(), 1)
 	}
 	b.periodEnd = now.Add(period)
-	b.minCrossDelay = crossDelay
+	b.minCrossDelay, b.maxCrossDelay = crossDelay, crossDelay
 }
 
 func (s *Sender) selectMinBackfillShare(p *path) float64 {

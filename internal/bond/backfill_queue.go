@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// durableTimeout is the least time that a sent frame waits for its durable ack before a resend.
+	// durableTimeout is the least time, beyond a round trip, that a sent frame waits for its durable ack before a resend.
 	durableTimeout = 10 * time.Second
 	// pinDuration is how long a backfill frame stays on the path that started it.
 	pinDuration = 300 * time.Millisecond
@@ -69,8 +69,8 @@ func (q *backfillQueue) startTimeout(now media.Instant) {
 }
 
 // requeueOverdue returns the frames whose durable ack is overdue to the backlog.
-func (q *backfillQueue) requeueOverdue(now media.Instant, live *liveQueues) {
-	if now < q.nextTimeoutCheck {
+func (q *backfillQueue) requeueOverdue(now media.Instant, roundTrip time.Duration, live *liveQueues) {
+	if now < q.nextTimeoutCheck.Add(roundTrip) {
 		return
 	}
 	for _, sequences := range q.awaited {

@@ -22,11 +22,11 @@ func (s *Sender) buildHeader(p *path) codec.UplinkHeader {
 	if !p.isStalled {
 		header.AckDelay = s.maxAckDelay()
 	}
+	if s.hasLossyLivePath() {
+		header.AckDelay = min(header.AckDelay, s.tuning.LossyAckDelay)
+	}
 	for _, candidate := range s.paths {
 		if !candidate.isStalled && !s.isIneligibleForLive(candidate) {
-			if candidate.isLossy() {
-				header.AckDelay = min(header.AckDelay, s.tuning.LossyAckDelay)
-			}
 			header.AckPaths |= 1 << candidate.id
 		}
 	}

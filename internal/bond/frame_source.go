@@ -101,7 +101,9 @@ func (s *Sender) updateQueues(now media.Instant, firstOutcomeIndex uint16, outco
 	}
 	s.backfill.removeFrames((*outgoingFrame).isAcked)
 	s.applyOutcomeWindow(firstOutcomeIndex, outcomes)
-	s.backfill.requeueOverdue(now, &s.live)
+	if p := s.findFastestPath(); p != nil {
+		s.backfill.requeueOverdue(now, p.delay, &s.live)
+	}
 	s.updateHolds(now)
 }
 

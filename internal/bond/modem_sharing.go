@@ -94,15 +94,17 @@ func (p *path) limitBaseDelay(clockOrigin media.Instant) {
 // divideGoodput sets each path's goodput to the part of its modem's that this sender's live data can get.
 func (s *Sender) divideGoodput(now media.Instant) {
 	demand := liveDemand{modemClaim{s.liveClass(), now.Add(time.Second)}, s.sumHigherRates(now, nil)}
-	total := 0.0
+	total, linkRate := 0.0, 0.0
 	for _, p := range s.paths {
 		if p.demand = demand; !p.isStalled && !s.isIneligibleForLive(p) {
 			total += p.modemGoodput
+			linkRate += p.MeanRate
 		}
 	}
 	for _, p := range s.paths {
 		if total > 0 {
 			p.share = p.findFairRate(now, total) / total
+			p.NeededShare = s.tuning.CrossHeadroom * max(p.modem.sumLiveDemand(now), s.estimateMainRate()) / linkRate
 		}
 		p.goodput = p.modemGoodput * p.share
 	}

@@ -201,8 +201,14 @@ func (p *path) computeLoadPenalty() time.Duration {
 }
 
 // selectLiveQueueTarget allows a longer queue where the predicted one is imprecise, so that the modem is not left idle.
-func (p *path) selectLiveQueueTarget() time.Duration {
-	return min(max(p.Jitter, p.CrossDelay/3, p.tuning.QueueTarget), 2*p.tuning.QueueTarget)
+// A sender with a lossy path keeps shorter queues, since every round of repair passes them, unless the vehicle's other
+// senders would then take the modem.
+func (p *path) selectLiveQueueTarget(hasLossyPath bool) time.Duration {
+	target := p.tuning.QueueTarget
+	if hasLossyPath && len(p.modem.paths) == 1 {
+		target /= 2
+	}
+	return min(max(p.Jitter, p.CrossDelay/3, target), 2*p.tuning.QueueTarget)
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the

@@ -54,11 +54,17 @@ func (s *Sender) NextPacket(now media.Instant, buffer []byte) (wire.Packet, bool
 func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoingFrame, query pendingQuery) {
 	query = pendingQuery{credit: s.feedback.LiveCredit}
 	first := s.findLiveFrame(query)
-	if first == nil && s.duplicateResend(now) {
+	if first == nil && s.duplicateResends(now) {
 		first = s.findLiveFrame(query)
 	}
 	if first == nil || s.isWaitingToFillPacket(now, first) {
 		return nil, nil, query
+	}
+	hasLossyPath := s.hasLossyLivePath()
+	if hasLossyPath && first.pending.FirstOffset() < int(first.sentEnd) {
+		if p := s.selectResendPath(now); p != nil {
+			return p, first, query
+		}
 	}
 	earliestArrival := media.Never
 	var fullPaths codec.PathMask
@@ -66,7 +72,7 @@ func (s *Sender) scheduleLive(now media.Instant) (selected *path, frame *outgoin
 		if p.isStalled || s.isIneligibleForLive(p) {
 			continue
 		}
-		if sendTime := p.claimSendTime(now, s.liveClass(), p.selectLiveQueueTarget()); sendTime == media.Never {
+		if sendTime := p.claimSendTime(now, s.liveClass(), p.selectLiveQueueTarget(hasLossyPath)); sendTime == media.Never {
 			continue
 		} else if sendTime > now {
 			fullPaths |= 1 << p.id

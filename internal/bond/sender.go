@@ -48,6 +48,8 @@ type Sender struct {
 	parity           parityEncoder
 	// hasStandby says that held low-rate frames are sent in idle capacity.
 	hasStandby bool
+	// isBackfillOverdue says that backfill is not limited to standbyBackfillWindow.
+	isBackfillOverdue bool
 	// isBacklogUrgent says that the recording outranks picture quality and other programs' traffic.
 	isBacklogUrgent bool
 

@@ -2,16 +2,13 @@ package bond
 
 import "example.com/fieldcam/internal/media"
 
-// standbyBackfillWindow limits the link bytes of backfill in flight beside a standby. After a collapse of
-// capacity, the low rate waits behind all of them.
-const standbyBackfillWindow = 8000
-
 // isInShortage reports whether the owner has set a rate limit, also one that does not apply to a watched camera.
 func (s *Sender) isInShortage(now media.Instant) bool { return now < s.limiter.expiresAt }
 
 // updateStandby decides how much of a held low-rate video is sent in case the main video is late.
 func (s *Sender) updateStandby(now media.Instant, isUseful bool, goodput float64) {
 	s.hasStandby = isUseful && !s.isBacklogUrgent && !s.isInShortage(now)
+	s.updateBackfillWindow()
 	mainFrames, low := s.live[media.SeriesMain].frames.Items(), &s.live[media.SeriesLow]
 	if !isUseful || len(mainFrames) == 0 {
 		return
@@ -33,20 +30,4 @@ func (s *Sender) findStandbyFrame() *outgoingFrame {
 		}
 	}
 	return nil
-}
-
-func (s *Sender) isBackfillWindowFull(p *path) bool {
-	if !s.hasStandby || p.modem.config.IsUnmetered || s.backfill.isEmpty() {
-		return false
-	}
-	var total int32
-	for _, other := range s.paths {
-		packets := other.packetsInFlight()
-		for index := range packets {
-			if packet := &packets[index]; packet.fragmentCount > 0 && !packet.isRedundant && packet.fragments[0].frame.state == frameBackfill {
-				total += packet.Size
-			}
-		}
-	}
-	return total > standbyBackfillWindow
 }

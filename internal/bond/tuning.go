@@ -20,6 +20,8 @@ type Tuning struct {
 	BackfillQueueTarget time.Duration
 	// CrossLoadPenalty is the share of the service time in flight that the scheduler adds to a path with cross traffic.
 	CrossLoadPenalty float64
+	// CrossHeadroom is the link rate, over the rate of its frames, that live data needs beside cross traffic.
+	CrossHeadroom float64
 	// BackfillLiveAge is the age of unacknowledged live data above which backfill leaves paths with cross traffic alone.
 	BackfillLiveAge time.Duration
 	// BackfillCrossDelay is the lasting wait behind cross traffic above which backfill yields.
@@ -36,6 +38,8 @@ type Tuning struct {
 	OverdueThreshold time.Duration
 	// ReinjectionGain is how much sooner another path must deliver a queued packet to get a copy.
 	ReinjectionGain time.Duration
+	// RepairAge is the frame age by which the copies of a resend on a lossy path aim to have delivered it.
+	RepairAge time.Duration
 	// ParityMargin is how long before the live deadline a resend must be able to arrive. Where the
 	// round trip is too long for that, a watched camera adds parity packets.
 	ParityMargin time.Duration
@@ -68,11 +72,12 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		FallbackTuning:        newFallbackTuning(),
 		Estimator:             estimate.DefaultTuning(),
-		PromotionDelay:        970 * time.Millisecond,
+		PromotionDelay:        time.Second,
 		PromotionAge:          520 * time.Millisecond,
 		QueueTarget:           60 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,
 		CrossLoadPenalty:      0.5,
+		CrossHeadroom:         1.2,
 		BackfillLiveAge:       800 * time.Millisecond,
 		BackfillCrossDelay:    40 * time.Millisecond,
 		BucketShare:           0.75,
@@ -81,10 +86,11 @@ func DefaultTuning() Tuning {
 		LoadPenalty:           0.05,
 		OverdueThreshold:      60 * time.Millisecond,
 		ReinjectionGain:       60 * time.Millisecond,
+		RepairAge:             500 * time.Millisecond,
 		ParityMargin:          200 * time.Millisecond,
 		ParityRatio:           0.2,
 		AckDelay:              30 * time.Millisecond,
-		LossyAckDelay:         10 * time.Millisecond,
+		LossyAckDelay:         4 * time.Millisecond,
 		UnwatchedAckDelay:     120 * time.Millisecond,
 		CapacityProbeInterval: time.Second,
 		LossPenalty:           400 * time.Millisecond,

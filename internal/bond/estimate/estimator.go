@@ -39,6 +39,8 @@ type Estimator struct {
 	Rate, MeanRate         float64
 	serviceRate, TrainRate rateFilter
 	CrossDelay             time.Duration
+	// NeededShare is the part of the link that live data needs. The sender sets it.
+	NeededShare float64
 
 	// DepartureOrigin plus an arrival's session time is when the packet left the queue, on the
 	// sender's clock. It combines the base delay with the offset between the clocks.
@@ -117,7 +119,7 @@ func (e *Estimator) ObserveArrival(packet *Packet, arrivedAt time.Duration, isCo
 	if e.HasCrossTraffic {
 		e.CrossDelay = max(e.LastDeparture().Sub(ownDeparture), 0)
 		e.observeQueue(packet, e.CrossDelay)
-		share := e.computeLiveShare(e.CrossDelay, e.tuning)
+		share := e.computeLiveShare(e.CrossDelay, e.NeededShare, e.tuning)
 		e.Rate, e.MeanRate = max(e.TrainRate.current*share, MinRate), e.TrainRate.mean
 	}
 }

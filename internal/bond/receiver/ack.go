@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// minAckInterval limits the ack rate under heavy loss, and whatever a sender requests.
-	minAckInterval = 10 * time.Millisecond
+	// minAckInterval limits the ack rate under heavy loss. A sender may request less, down to minRequestedAckInterval.
+	minAckInterval          = 10 * time.Millisecond
+	minRequestedAckInterval = 4 * time.Millisecond
 	// outcomeDelay is long enough for an outcome to join an ack that traffic causes anyway.
 	outcomeDelay = 100 * time.Millisecond
 	// maxUnreportedArrivals is the count at which a fast path is acknowledged without delay.
@@ -44,6 +45,9 @@ func (r *Receiver) recordArrival(now media.Instant, packet wire.Packet, header c
 		delay = min(delay, log.ReorderWindow())
 	}
 	r.scheduleAck(now.Add(delay))
+	if header.AckDelay >= minRequestedAckInterval {
+		r.ackDeadline = min(r.ackDeadline, max(now.Add(delay), r.lastAckAt.Add(header.AckDelay)))
+	}
 	if log.unreportedCount() >= maxUnreportedArrivals {
 		r.ackDeadline = min(r.ackDeadline, now)
 	}

@@ -65,3 +65,32 @@ func TestResendCopiesDoNotSustainTheLossesOfAFullSiteLink(t *testing.T) {
 	assert.Greater(t, result.OnTimeRatio(), 0.8)
 	assert.Less(t, result.OverheadRatio(), 1.6)
 }
+
+func TestResendsTakeTheReliableModemBesideALossyOne(t *testing.T) {
+	paths := []string{`"kbps":1800,"loss":0.4`, `"kbps":800,"delay_ms":80,"loss":0`}
+	result := runToDrain(t, buildCase(t, SweepCase{Paths: paths}, 4, 20), Options{})
+	assert.Less(t, result.Delay.Milliseconds(99), int64(820))
+}
+
+func TestAmpleLossyLinksCarryFewResendCopies(t *testing.T) {
+	paths := []string{`"kbps":10000,"loss":0.2`, `"kbps":10000,"loss":0.2`}
+	result := runToDrain(t, buildCase(t, SweepCase{Paths: paths}, 2, 20), Options{})
+	assert.Equal(t, result.FrameCount, result.OnTimeCount)
+	// Headers and single resends take 1.36.
+	assert.Less(t, result.OverheadRatio(), 1.48)
+}
+
+func TestBackfillBesideAStandbyTakesNoLongerThanTheOutage(t *testing.T) {
+	result := runToDrain(t, buildCase(t, SweepCase{
+		Encoder: lowRateAndAudio,
+		Paths:   []string{`"kbps":4000`, `"kbps":4000`},
+		Events:  `{"at_s":1,"type":"link_outage","duration_s":30}`,
+	}, 1, 75), Options{})
+	assert.Less(t, result.AckDelay.Milliseconds(100), int64(35_000))
+}
+
+func TestLiveVideoTakesTheShareThatItNeedsBesideTCPUploads(t *testing.T) {
+	options := Options{CrossTraffic: CrossTraffic{Uploads: []TCPAlgorithm{BBR, BBR}}}
+	spec := buildCase(t, SweepCase{Paths: []string{`"kbps":1500`, `"kbps":1500`}}, 8, 30)
+	assert.Greater(t, runToDrain(t, spec, options).OnTimeRatio(), 0.96)
+}
