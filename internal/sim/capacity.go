@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -59,25 +58,8 @@ func (r *run) prepareMemory(memoryBytes float64) error {
 	if err := r.emulator.ReserveSpoolMemory(int(bytesPerSecond * spooledSeconds)); err != nil {
 		return err
 	}
-	heapBytes := len(r.plan.Cameras) * heapBytesPerCamera
-	hugepage.AdviseHeap(heapBytes)
-	if len(r.plan.Cameras) >= largeFleetSize {
-		reserveHeap(heapBytes)
-	}
+	hugepage.AdviseHeap(len(r.plan.Cameras) * heapBytesPerCamera)
 	return prefaultMemory(memoryBytes)
-}
-
-// reserveHeap prefaults size bytes of heap and postpones the next garbage collection until they are used.
-// Otherwise the heap doubles several times while the agents start, and each collection delays every loop.
-func reserveHeap(size int) {
-	percent := debug.SetGCPercent(-1) // This also stops the runtime from returning free pages.
-	runOnChunks(make([]byte, size), func(chunk []byte) { clear(chunk) })
-	runtime.GC()
-	limit := debug.SetMemoryLimit(int64(size + size/4)) // It includes the live heap and the stacks.
-	runtime.AddCleanup(new(*int), func(struct{}) {
-		debug.SetGCPercent(percent)
-		debug.SetMemoryLimit(limit)
-	}, struct{}{})
 }
 
 func checkFreeSpace(directory string, requiredBytes float64) error {
