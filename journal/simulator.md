@@ -81,3 +81,37 @@ The run is now valid, but the nodes fall behind from warm-up on: 375,000 frames 
 
 `cluster-restart` (4,000 cameras) was invalid in both runs made before the priority change, with lag p99
 of 11.5 s and 206 ms.
+
+## An attempt to halve the cost
+
+The simulator took 12 to 15 of 32 cores in `county-failover`. The aim was half; the gain was 9%. By `perf`, at 1,000 cameras on 8 cores:
+`sendmmsg` 30%, the agents' encryption 8%, the rest of agents and links 29%, viewer clients 12%, Go's scheduler 10%, packet queues 8%.
+The kernel, encryption and viewers alone are half. The shares hardly change in the storms of `county`.
+
+Runs on one machine differed by 25%. The first four rows therefore switch between variants every 630 ms within one run, and sum each
+variant's CPU time over 2 to 2.5 s. Figures are the simulator's cores, in one run each.
+
+| change | 1,000 cameras, 8 cores | 4,000 cameras, 32 cores | kept |
+| --- | --- | --- | --- |
+| A wakeup also runs ahead by the downlink's delay, which doubles a batch | 2.45 to 2.37 | 11.54 to 10.53 | yes |
+| Load a vehicle's 450 cache lines, found by reflection, before its batch | 2.37 to 2.25 | 10.53 to 10.39 | no: too little for unsafe code |
+| `time.Sleep` instead of `nanosleep` | 2.37 to 2.21 | 10.53 to 11.00 | no |
+| That, and half the `GOMAXPROCS` | 2.37 to 2.11 | 10.53 to 10.20 | no: the nodes' cost changed too, from 12.7 to 11.4 |
+| 16 loops instead of 32 (separate runs) | | 10.53 to 11.69; lag p99 7 to 38 ms | no |
+| No heap copy of each packet's route | 0.8% of the profile | | yes |
+| Profile-guided optimization (`BenchmarkLoop`, six pairs) | 1,738 to 1,686 µs | | no |
+
+Not built: segmentation offload joins only packets of one path, which are 4 ms or more apart, and connected sockets save only the route
+lookup, 3.6%, for a system call on each packet.
+
+**Wrong guess: garbage collection causes the lag spikes.** The heap doubles several times during warm-up, and each collection lasts 40 to 100 ms.
+Commit b8ed045 prefaulted 2.6 GB of heap and postponed the first collection until that was used. It was reverted after these alternating runs of
+4,000 steady cameras, with 6 s of warm-up and 6 s measured.
+
+| | lag p99, ms | uplink overhead | simulator cores |
+| --- | --- | --- | --- |
+| reserved heap | 88 (the machine's first run), 7, 57 | 1.37, 1.11, 1.29 | 14.6, 11.9, 14.5 |
+| default | 6, 8, 8 | 1.09, 1.19, 1.16 | 11.3, 12.5, 12.3 |
+| 357f928 | 10; 279 as another machine's first run | 1.20; 1.27 | 13.5; 13.7 |
+
+Lag, resends and cost rise together, as in "Feedback from lag" above. What starts that in a run was not found. On both machines the first run was the worst.
