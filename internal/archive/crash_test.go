@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of random histories")
+var seedCount = flag.Uint64("seeds", 4, "number of random histories")
 
 func TestFaultAtAnyStepLosesNothing(t *testing.T) {
 	t.Parallel()

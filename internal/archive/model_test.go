@@ -45,6 +45,7 @@ type world struct {
 	destroyedKeys        []string
 	captureCount         int
 	history              []string
+	parsedManifests      map[string]manifest
 }
 
 type modelCluster struct {
@@ -56,7 +57,7 @@ type modelCluster struct {
 }
 
 func newWorld(t *testing.T) *world {
-	w := &world{t: t, bucket: &buckettest.Memory{}}
+	w := &world{t: t, bucket: &buckettest.Memory{}, parsedManifests: map[string]manifest{}}
 	w.addCluster(nil)
 	return w
 }
@@ -206,6 +207,15 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 	}
 }
 
+func (w *world) parseManifest(data []byte) manifest {
+	m, isParsed := w.parsedManifests[string(data)]
+	if !isParsed {
+		assert.NoError(w.t, w.nodes[0].cipher.parseDocument(data, &m))
+		w.parsedManifests[string(data)] = m
+	}
+	return m
+}
+
 // listRecoverable returns the frames of the objects of c that stored manifests list. It uses no index, and fails the test
 // if they list an object that is not in the bucket.
 func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
@@ -217,8 +227,7 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 			if err != nil {
 				break
 			}
-			var m manifest
-			assert.NoError(w.t, a.cipher.parseDocument(data, &m))
+			m := w.parseManifest(data)
 			for _, object := range m.Objects {
 				objects[object.ID] = object
 			}
@@ -227,7 +236,7 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 	}
 	var committed manifest
 	if h.Number > 0 {
-		assert.NoError(w.t, a.cipher.parseDocument(h.Manifest, &committed))
+		committed = w.parseManifest(h.Manifest)
 	}
 	recoverable := map[frameID]bool{}
 	for id, object := range objects {

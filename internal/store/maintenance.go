@@ -109,13 +109,15 @@ func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 			return err
 		}
 	}
+	// Frames leave the inventory before the index, so a query of the index has all that a later inventory lists.
+	d.applyDeletion(deleted)
 	if err := d.index.replaceTable(previous, next, deleted); err != nil {
+		d.needsLoad = d.needsLoad || len(deleted.extents) > 0
 		return err
 	}
 	if len(previous.extents) == 0 {
 		return nil
 	}
-	d.applyDeletion(deleted)
 	if len(next.extents) == 0 || next.segment != previous.segment {
 		if err := d.directory.fs.Remove(d.directory.segmentPath(previous.segment)); err != nil {
 			return err
