@@ -12,7 +12,7 @@ import (
 
 func newCameraWithSession(t *testing.T, current *session) *camera {
 	owner := newTestCluster(t).owner
-	c := owner.getOrCreateCamera(owner.entries[testCamera])
+	c := owner.getOrCreateCamera(owner.entries.Get(testCamera))
 	c.session = current
 	return c
 }

@@ -30,7 +30,7 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		return
 	}
 	d := datagram{data: received.Data, header: header, route: route{s.self.Node, received.From}, arrivedAt: received.ArrivedAt}
-	e, kind := s.entries[header.Camera], mesh.KindUrgentUplink
+	e, kind := s.entries.Get(header.Camera), mesh.KindUrgentUplink
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
 	}
@@ -131,7 +131,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	delay := s.now.Sub(d.arrivedAt)
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
-	switch e := s.entries[d.header.Camera]; {
+	switch e := s.entries.Get(d.header.Camera); {
 	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned:
 		s.prepareTakeover(e, d)
 	case s.chooseHandler(e) != s.self.Node:

@@ -115,7 +115,7 @@ func (s *Shard) readQueuedHellos() {
 // refuseUnknownKey tells an agent with another key than the camera's why it is refused. It keeps no state.
 func (s *Shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
 	refusal := wire.RefusalWrongKey
-	if e := s.entries[hello.header.Camera]; e == nil {
+	if e := s.entries.Get(hello.header.Camera); e == nil {
 		refusal = wire.RefusalUnknownCamera
 	} else if e.record.PublicKey == handshake.PublicKey {
 		s.group.CountDrops(DropUnauthenticated, 1)

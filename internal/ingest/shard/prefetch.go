@@ -11,7 +11,7 @@ import (
 func (s *Shard) PrefetchRoutes(datagrams []udpsocket.Datagram) {
 	for index := range datagrams {
 		if header, err := wire.ParseHeader(datagrams[index].Data); err == nil {
-			prefetch.Value(s.entries[header.Camera])
+			prefetch.Value(s.entries.Get(header.Camera))
 		}
 	}
 }
@@ -35,7 +35,7 @@ func (s *Shard) prefetchSessions() {
 		if index > 0 && d.header.Camera == s.dueDatagrams[index-1].header.Camera {
 			continue
 		}
-		if e := s.entries[d.header.Camera]; e != nil && e.camera != nil {
+		if e := s.entries.Get(d.header.Camera); e != nil && e.camera != nil {
 			cameras = append(cameras, e.camera)
 			prefetch.Value(&e.camera.session)
 		}

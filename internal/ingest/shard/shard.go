@@ -32,7 +32,7 @@ type Shard struct {
 	health        mesh.Health
 	isPartitioned bool
 
-	entries map[media.CameraID]*entry
+	entries media.CameraMap[entry]
 	// cameras holds the cameras of entries, sorted by ID.
 	cameras    []*camera
 	replicator *replication.Replicator
@@ -76,7 +76,6 @@ func newShard(g *Group, index int) *Shard {
 		group:           g,
 		config:          config,
 		self:            config.Network.Self(),
-		entries:         map[media.CameraID]*entry{},
 		outboxes:        map[outboxKey]*outbox{},
 		unknownKeyLimit: rate.NewLimiter(unknownKeyHellosPerSecond, unknownKeyHellosPerSecond),
 	}
@@ -142,12 +141,12 @@ func (s *Shard) handleControlInput(in *input) {
 	}
 	s.handleEvents()
 	for _, hint := range in.hints {
-		if e := s.entries[hint.camera]; e != nil {
+		if e := s.entries.Get(hint.camera); e != nil {
 			e.isDeferred = hint.isDeferred
 		}
 	}
 	for _, queued := range in.notices {
-		e := s.entries[queued.camera]
+		e := s.entries.Get(queued.camera)
 		if e != nil && e.camera != nil && e.camera.session != nil {
 			e.camera.session.sendNotice(queued.notice)
 		}
@@ -156,18 +155,18 @@ func (s *Shard) handleControlInput(in *input) {
 
 func (s *Shard) applyUpdate(update coordinator.Update) {
 	s.effects.routes = append(s.effects.routes, update)
-	e := s.entries[update.Camera]
+	e := s.entries.Get(update.Camera)
 	if update.Record == nil {
 		s.replicator.RemoveCamera(update.Camera)
 		if e != nil && e.camera != nil {
 			s.removeCamera(e.camera)
 		}
-		delete(s.entries, update.Camera)
+		s.entries.Set(update.Camera, nil)
 		return
 	}
 	if e == nil {
 		e = &entry{}
-		s.entries[update.Camera] = e
+		s.entries.Set(update.Camera, e)
 	}
 	e.isDeferred = e.isDeferred && e.Pair == update.Record.Pair
 	e.Pair, e.record = update.Record.Pair, update.Record
@@ -180,7 +179,7 @@ func (s *Shard) applyUpdate(update coordinator.Update) {
 // handleEvents consumes the replicator's events.
 func (s *Shard) handleEvents() {
 	for _, event := range s.effects.Events {
-		switch e := s.entries[event.Camera]; {
+		switch e := s.entries.Get(event.Camera); {
 		case e == nil:
 		case event.Kind == replication.EventStatusChanged:
 			s.sendReport(e, coordinator.Report{})

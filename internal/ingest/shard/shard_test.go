@@ -62,7 +62,7 @@ func TestNoFrameOvertakesASeal(t *testing.T) {
 		agent := c.connectAgent()
 		agent.streamFor(batchInterval)
 		member := c.nodes[memberIndex]
-		member.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: member.entries[testCamera].record, IsSealed: true})
+		member.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: member.entries.Get(testCamera).record, IsSealed: true})
 		sequence := agent.sendKeyframe()
 		c.edge.pollShard()
 		c.runFor(batchInterval)

@@ -7,7 +7,7 @@ import (
 
 // HandleCommit processes the store's report of appended frames, which are lost unless isSynced is set.
 func (r *Replicator) HandleCommit(commit store.Commit, isSynced bool) {
-	switch s := r.streams[commit.Camera]; {
+	switch s := r.streams.Get(commit.Camera); {
 	case s == nil || s.IsSealed || s.record.Epoch != commit.Epoch:
 	case s.role == roleOwner && isSynced:
 		r.markSynced(s, roleOwner, commit.Range)

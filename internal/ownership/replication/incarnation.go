@@ -60,7 +60,7 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 
 // IsLastLiveRun reports whether run is known to have sent the camera's newest live frame.
 func (r *Replicator) IsLastLiveRun(camera media.CameraID, run media.RunID) bool {
-	s := r.streams[camera]
+	s := r.streams.Get(camera)
 	return s != nil && s.lastRun == run && run != 0
 }
 

@@ -39,7 +39,7 @@ func (s *stream) countSent() uint64 { return s.acceptedCount + uint64(s.sentCoun
 // EventDropped reports the frame unless the epoch ends first. After an error, neither does. A sealed epoch
 // only queues live frames, for a next epoch with the same owner.
 func (r *Replicator) Submit(now media.Instant, epoch media.Epoch, delivery media.Delivery) error {
-	s := r.streams[delivery.Camera]
+	s := r.streams.Get(delivery.Camera)
 	switch {
 	case s == nil || s.role != roleOwner || s.record.Epoch != epoch:
 		return ErrStaleEpoch

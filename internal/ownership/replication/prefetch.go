@@ -9,7 +9,7 @@ import (
 func (r *Replicator) PrefetchStreams(cameras []media.CameraID) {
 	streams := make([]*stream, 0, 64)
 	for _, camera := range cameras {
-		if s := r.streams[camera]; s != nil {
+		if s := r.streams.Get(camera); s != nil {
 			streams = append(streams, s)
 			prefetch.Value(s)
 		}

@@ -12,7 +12,7 @@ type Replicator struct {
 	config  Config
 	effects *Effects
 
-	streams map[media.CameraID]*stream
+	streams media.CameraMap[stream]
 	// orderedStreams fixes the order of sweeps. It holds removed streams until the next sweep.
 	orderedStreams []*stream
 	memory         memoryBudget
@@ -28,7 +28,6 @@ func New(config Config, effects *Effects) *Replicator {
 	return &Replicator{
 		config:  config,
 		effects: effects,
-		streams: map[media.CameraID]*stream{},
 		memory:  memoryBudget{limitBytes: config.MemoryLimitBytes},
 	}
 }
@@ -42,7 +41,7 @@ func (r *Replicator) Statistics() Statistics {
 // HandleMessage processes the body of a Message. It takes the ownership of data.
 func (r *Replicator) HandleMessage(now media.Instant, from mesh.Member, data []byte) {
 	m, err := parseMessage(data)
-	s := r.streams[m.camera]
+	s := r.streams.Get(m.camera)
 	switch {
 	case err != nil:
 		r.statistics.MalformedMessages++

@@ -54,7 +54,7 @@ func setStatusField[T comparable](r *Replicator, s *stream, field *T, value T) {
 
 // Status returns the zero Status if this process is not a member for camera.
 func (r *Replicator) Status(camera media.CameraID) Status {
-	if s := r.streams[camera]; s != nil {
+	if s := r.streams.Get(camera); s != nil {
 		return s.Status
 	}
 	return Status{}
@@ -76,7 +76,7 @@ func (r *Replicator) SetDemand(now media.Instant, camera media.CameraID, demand 
 // ApplyRecord starts and ends epochs according to a committed record. A camera's records must be
 // applied in the order of their revisions; some may be skipped.
 func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
-	previous := r.streams[committed.Camera]
+	previous := r.streams.Get(committed.Camera)
 	if previous != nil && previous.record.Pair == committed.Pair {
 		previous.record = committed
 		return
@@ -95,7 +95,7 @@ func (r *Replicator) ApplyRecord(now media.Instant, committed *record.Record) {
 		r.inheritFrames(s, previous)
 	}
 	r.RemoveCamera(committed.Camera)
-	r.streams[committed.Camera] = s
+	r.streams.Set(committed.Camera, s)
 	r.orderedStreams = append(r.orderedStreams, s)
 	if s.role == roleOwner {
 		r.sendProbe(now, s)
@@ -135,7 +135,7 @@ func (r *Replicator) inheritFrames(s, previous *stream) {
 // Seal stops the camera's current epoch: this process accepts, publishes and acknowledges nothing
 // more under it. Its frames are kept for the next epoch.
 func (r *Replicator) Seal(camera media.CameraID) {
-	s := r.streams[camera]
+	s := r.streams.Get(camera)
 	if s == nil || s.IsSealed {
 		return
 	}
@@ -147,7 +147,7 @@ func (r *Replicator) Seal(camera media.CameraID) {
 
 // RemoveCamera seals the camera's current epoch and releases its frames.
 func (r *Replicator) RemoveCamera(camera media.CameraID) {
-	s := r.streams[camera]
+	s := r.streams.Get(camera)
 	if s == nil {
 		return
 	}
@@ -158,12 +158,12 @@ func (r *Replicator) RemoveCamera(camera media.CameraID) {
 		r.memory.liveBytes -= getFrameBytes(&s.pending[index].Frame)
 	}
 	s.ownerState, s.isRemoved = ownerState{}, true
-	delete(r.streams, camera)
+	r.streams.Set(camera, nil)
 }
 
 // getOwnedStream returns the camera's stream if this process owns it and it is not sealed.
 func (r *Replicator) getOwnedStream(camera media.CameraID) *stream {
-	if s := r.streams[camera]; s != nil && s.role == roleOwner && !s.IsSealed {
+	if s := r.streams.Get(camera); s != nil && s.role == roleOwner && !s.IsSealed {
 		return s
 	}
 	return nil
