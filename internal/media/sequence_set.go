@@ -25,6 +25,14 @@ func (s *SequenceSet) Add(r SequenceRange) {
 		return
 	}
 	set := *s
+	// Nearly all ranges arrive in order.
+	if last := len(set) - 1; last < 0 || r.Start > set[last].End {
+		*s = append(*s, r)
+		return
+	} else if r.Start == set[last].End {
+		set[last].End = r.End
+		return
+	}
 	first := sort.Search(len(set), func(i int) bool { return set[i].End >= r.Start })
 	last := first
 	for ; last < len(set) && set[last].Start <= r.End; last++ {

@@ -16,13 +16,7 @@ func (r ByteRange) toSequenceRange() media.SequenceRange {
 type ByteSet struct{ Ranges media.SequenceSet }
 
 // Add inserts the offsets of r.
-func (s *ByteSet) Add(r ByteRange) {
-	if last := len(s.Ranges) - 1; last >= 0 && s.Ranges[last].End == media.Sequence(r.Start) {
-		s.Ranges[last].End = media.Sequence(r.End)
-		return
-	}
-	s.Ranges.Add(r.toSequenceRange())
-}
+func (s *ByteSet) Add(r ByteRange) { s.Ranges.Add(r.toSequenceRange()) }
 
 // Remove deletes the offsets of r.
 func (s *ByteSet) Remove(r ByteRange) {
