@@ -1,0 +1,84 @@
+# The archive
+
+## Problem
+
+Two copies of 4,000 cameras are 11.7 PB after 90 days, and a lost node leaves 49 TB with one copy for up to 59 h. A county has
+an S3-compatible store, but little can be assumed of it: Garage ignores `If-None-Match`, listings may be stale, and a request that
+timed out may take effect later. A year is 420 million objects, so nothing may be proportional to their number in memory or at a
+restart.
+
+Except where numbers are given, the options below were compared by reasoning and not built.
+
+## Ordering the manifests
+
+| Option | Verdict |
+| --- | --- |
+| Random names, found by listing | A node cannot know that its index is complete, so it cannot tell a gap from a stale listing. |
+| A numbered log for each writer | Tombstones and additions of different writers have no order, and a deletion needs an intent of its own. |
+| One numbered log, whose newest manifest is in a control row | Chosen. |
+
+An append stores the row's manifest if the bucket lacks it, and then swaps the row. Any node can finish that step, and a key only
+ever gets the same bytes, so a late PUT is harmless. The swap is also the intent of a deletion: it carries the conditions on holds
+and rules. The row's revision tells a reader which state of the archive has the frames that a node has evicted. Nodes get each
+manifest from their watch, with no request to the bucket.
+
+Another node reads an object back *before* its manifest. Every listed object is then verified, and there is no second state.
+
+## Objects and the key
+
+An object is the store's extents and table, in an age file. That reuses the parser, the seek and `Expiry.Covers`, and keeps the
+extents' boundaries, so both tiers start a replay and end a hold at the same frame.
+
+The key is derived from the export key. A new random key would be missing from every earlier backup, and two restores could each
+create one. age's passphrase mode is used without stretching: it is symmetric, so it also authenticates the writer, and the `age`
+command can read the files.
+
+## The index
+
+Each node has a Pebble database of all objects. Queries never list a camera's whole year:
+
+- A replay or timeline gets the spans of its days and one neighbor on each side. All spans of a camera would pass the 4,096 at
+  which a `SpanSet` merges across pauses, and so call a pause `saved`.
+- The comparison of inventories gets a coarse union, and only where it overlaps the nodes' footage.
+- Positions stay in the objects' tables, with a bounding box in the index. The fixes would be 6 KB an object, or 2.5 TB a node.
+  A search skips the objects whose frames the nodes have searched, so recent searches need no bucket.
+
+A node without the setting, the bucket or a current index asks a peer. A node of 8e56d09 cannot, and would call evicted footage
+`lost`. The archive therefore starts only when none runs, and afterward the others refuse its queries, which it reports as
+`unavailable`.
+
+## Expired parts of an object
+
+Trimming entries through manifests would be permanent, as on the disks, but would rewrite each entry about five times. Instead a
+query applies the policy of the node's last deletion to the object's table. The price is that a hidden part returns if the
+period is lengthened or deletion pauses.
+
+## The fault test
+
+`TestFaultAtAnyStepLosesNothing` runs twelve scripts on real stores and archives. At each step of one operation it injects a crash
+before or after a write, a late write, a dropped object, or a pause in which other nodes act. An independent reading of the
+stored manifests must recover every evicted frame after every operation. Each of these 19 edits, made alone, fails it:
+
+| File | Guard removed |
+| --- | --- |
+| `eviction.go` | the backup; the check of the object; storing the manifest; reading the entry again; ownership |
+| `deletion.go`, `object.go` | ownership; the conditions; reading the policy again at the commit; estimated times |
+| `log.go` | the swap's condition; storing the previous manifest; storing the tombstone before the DELETE |
+| `comparison.go`, `index_entries.go` | adopting instead of deleting; repeating a DELETE; ignoring an entry after its tombstone |
+| `publish.go`, `upload.go` | the read-back; random names |
+| `head.go`, `archive.go` | a new generation after a restore; the marker, without which a wrong bucket proves a loss |
+
+## What failed
+
+- The marker was first written when the archive started. A node with a wrong bucket could write it there, and the others then
+  refused the right one. It is now written before the first manifest, whose objects a second node has read.
+- The fault test then found that a drill that crashed before its first manifest had no marker, which blocked every later restore.
+- One of twelve runs of position searches during eviction missed fixes. The store dropped a segment from its index before its
+  inventory, so the search took frames for searched that were not. With the order reversed, 40 runs of 40 passed.
+- Fuzzing found that an authentic manifest with an invalid span counted as damaged, and was skipped instead of reported.
+- Only one node followed the log of a predecessor that was still running. The others lacked its last objects after a take-over.
+
+## Not done
+
+Manifests are never deleted or compacted. They are small beside the footage, but they keep the bounding boxes and events of expired
+objects, and a new index reads all of them.
