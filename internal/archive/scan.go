@@ -3,7 +3,10 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
+	"sync"
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/media"
@@ -37,20 +40,26 @@ func ScanFrames(ctx context.Context, objectStore bucket.Bucket, secret []byte, v
 			isDeleted[id] = true
 		}
 	}
-	for id, object := range objects {
-		if isDeleted[id] {
-			continue
-		}
-		if err := a.usePack(ctx, id, object.Size, func(pack *store.Pack) error {
-			for _, sequences := range object.Spans.ListSequences() {
-				if err := pack.ReadFrames(sequences, func(frame media.Frame) error { visit(frame); return nil }); err != nil {
+	listed := slices.DeleteFunc(slices.Collect(maps.Values(objects)), func(object Object) bool { return isDeleted[object.ID] })
+	var mutex sync.Mutex
+	visitSerially := func(frame media.Frame) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		visit(frame)
+		return nil
+	}
+	return runConcurrently(ctx, len(listed), func(ctx context.Context, i int) error {
+		err := a.usePack(ctx, listed[i].ID, listed[i].Size, func(pack *store.Pack) error {
+			for _, sequences := range listed[i].Spans.ListSequences() {
+				if err := pack.ReadFrames(sequences, visitSerially); err != nil {
 					return err
 				}
 			}
 			return nil
-		}); err != nil && !isLoss(err) {
-			return err
+		})
+		if isLoss(err) {
+			return nil
 		}
-	}
-	return nil
+		return err
+	})
 }
