@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
@@ -22,8 +23,8 @@ import (
 // See journal/archive.md.
 const (
 	// maxConcurrentUploads bounds the memory, since each upload holds one part. Up to maxConcurrentDisks share them.
-	maxConcurrentUploads = 16
-	maxConcurrentDisks   = 4
+	maxConcurrentUploads = 21
+	maxConcurrentDisks   = 7
 	objectsPerManifest   = 64
 )
 
@@ -37,6 +38,9 @@ type Uploader struct {
 	ObjectDuration time.Duration
 	// MemoryBytes, unless zero, limits the buffers of the uploads.
 	MemoryBytes int64
+
+	// publishMutex is held by the one goroutine of UploadNewest that publishes.
+	publishMutex sync.Mutex
 
 	mutex   sync.Mutex
 	pending map[media.CameraID]media.SequenceSet
@@ -92,35 +96,37 @@ func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err erro
 	plansByDisk, planErr := u.Archive.config.Store.PlanPacks(u.pending, u.ObjectDuration+u.ObjectDuration/5)
 	uploadCount := int(min(max(cmp.Or(u.MemoryBytes, math.MaxInt64)/bucket.PartSize, 1), maxConcurrentUploads))
 	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks, uploadCount)
+	queue := planQueue{idleDisks: slices.Clone(plansByDisk)}
+	var publishErr atomic.Pointer[error]
 	var group errgroup.Group
-	group.SetLimit(diskCount)
-	for _, plans := range interleaveGroups(plansByDisk, uploadCount/diskCount) {
-		if err = cmp.Or(*u.Archive.probeErr.Load(), ctx.Err()); err == nil {
-			err = u.publishWritten(ctx, objectsPerManifest)
-		}
-		if err != nil {
-			break
-		}
-		group.Go(func() error { return u.uploadGroup(ctx, plans) })
+	for range diskCount {
+		group.Go(func() (uploadErr error) {
+			for plans := range queue.takeGroups(uploadCount / diskCount) {
+				if err := u.prepareGroup(ctx); err != nil {
+					publishErr.Store(&err)
+				}
+				if publishErr.Load() != nil {
+					break
+				}
+				uploadErr = cmp.Or(uploadErr, u.uploadGroup(ctx, plans))
+			}
+			return uploadErr
+		})
 	}
 	uploadErr := group.Wait()
-	if err == nil {
-		err = u.publishWritten(ctx, 1)
+	if publishErr.Load() == nil {
+		publishErr.Store(new(u.publishWritten(ctx, 1)))
 	}
-	return len(plansByDisk) > 0, cmp.Or(err, uploadErr, planErr)
+	return len(plansByDisk) > 0, cmp.Or(*publishErr.Load(), uploadErr, planErr)
 }
 
-// interleaveGroups divides the plans of each disk into groups of adjacent cameras, and takes the disks in turn.
-func interleaveGroups(plansByDisk [][]store.PackPlan, size int) (groups [][]store.PackPlan) {
-	for start, previousCount := 0, -1; len(groups) > previousCount; start += size {
-		previousCount = len(groups)
-		for _, plans := range plansByDisk {
-			if start < len(plans) {
-				groups = append(groups, plans[start:min(start+size, len(plans))])
-			}
-		}
+// prepareGroup publishes a full manifest unless another goroutine is doing so, and fails if the bucket is unusable.
+func (u *Uploader) prepareGroup(ctx context.Context) error {
+	if err := cmp.Or(*u.Archive.probeErr.Load(), ctx.Err()); err != nil || !u.publishMutex.TryLock() {
+		return err
 	}
-	return groups
+	defer u.publishMutex.Unlock()
+	return u.publishWritten(ctx, objectsPerManifest)
 }
 
 // publishWritten publishes the written objects if there are at least minCount.
