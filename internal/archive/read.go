@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -111,6 +112,17 @@ func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) 
 			}
 		}
 	})
+}
+
+// ListAll returns all spans of camera, merged as in an Inventory, and all its estimates. It sends no request.
+func (a *Archive) ListAll(camera media.CameraID) (summary store.CameraSummary, err error) {
+	err = a.index.viewComplete(func(v *view) {
+		summary.Spans = v.listUnion(camera, media.SequenceRange{End: math.MaxUint64})
+		for object := range v.scanByEnd(prefixException, camera, allTimes) {
+			summary.Estimates = append(summary.Estimates, object.Estimates...)
+		}
+	})
+	return summary, err
 }
 
 // FindSeekPoint is store.Store.FindSeekPoint for the archive.

@@ -25,6 +25,7 @@ type archiveEndpoints struct {
 	summary   endpoint[archiveRequest[coverageQuery], archive.Summary]
 	seek      endpoint[archiveRequest[seekRequest], store.SeekPoint]
 	inventory endpoint[archiveRequest[map[media.CameraID]media.SequenceSet], archive.Inventory]
+	all       endpoint[archiveRequest[media.CameraID], store.CameraSummary]
 	fixes     endpoint[archiveRequest[archivePositionQuery], archive.Positions]
 	readBack  endpoint[archiveRequest[[]archive.Object], []bool]
 }
@@ -78,6 +79,9 @@ func (s *Service) registerArchiveEndpoints() archiveEndpoints {
 			func(_ context.Context, selection map[media.CameraID]media.SequenceSet) (archive.Inventory, error) {
 				return s.archive.ListInventory(selection)
 			}),
+		all: registerArchiveEndpoint(s, "all", diskQueryTimeout, func(_ context.Context, camera media.CameraID) (store.CameraSummary, error) {
+			return s.archive.ListAll(camera)
+		}),
 		fixes:    registerArchiveEndpoint(s, "fixes", searchTimeout, s.handleArchivePositions),
 		readBack: registerArchiveEndpoint(s, "read-back", searchTimeout, s.archive.VerifyObjects),
 	}

@@ -3,7 +3,6 @@ package recording
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"example.com/fieldcam/internal/archive"
@@ -123,10 +122,4 @@ func (s *Service) fetchArchived(ctx context.Context, revision control.Revision, 
 	}
 	archived, _, err := callArchive(ctx, s.endpoints.archive.inventory, s.listArchiveReaders(), revision, selection)
 	return archived, err
-}
-
-// fetchAllArchived returns all archived spans of one camera. Those of all cameras need not fit in memory.
-func (s *Service) fetchAllArchived(ctx context.Context, camera media.CameraID) (store.SpanSet, error) {
-	archived, err := s.fetchArchived(ctx, 0, store.Inventory{camera: {{Sequences: media.SequenceRange{End: math.MaxUint64}}}})
-	return archived.Spans[camera], err
 }

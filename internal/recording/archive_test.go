@@ -252,6 +252,21 @@ func TestRetentionHidesExpiredPartsOfHeldObjectsAndDeletesTheOthers(t *testing.T
 	require.NotEmpty(t, shared.ListKeys("/objects/2/"))
 }
 
+func TestReleaseOfAHoldOnArchivedEstimatesNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 2, Config{}), storetest.NewStream(1)
+	frame := stream.Frame(0)
+	frame.Flags |= media.FlagEstimatedTime
+	c.storeFrames([]media.Frame{frame}, 0, 1)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(100, 200)})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	_, err = c.nodes[0].Service.ReleaseHold(t.Context(), hold.ID, false)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+}
+
 func TestChangeOfHoldsOrRulesFailsTheConditionsOfADeletion(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, Config{})

@@ -101,13 +101,15 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 			// Measured and estimated frames can state the same time, so a time counts if either kind is deleted.
 			previous, next := before(camera), after(camera)
 			measured := listShortenedTimes(previous, next, horizon)
-			previous.Estimates, next.Estimates = estimates[camera], estimates[camera]
-			shortened := subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil)
-			var archivedSpans store.SpanSet
-			if len(shortened) > 0 && archiveErr == nil {
-				archivedSpans, archiveErr = s.fetchAllArchived(ctx, camera)
+			// The archived spans of all cameras need not fit in memory.
+			var summary store.CameraSummary
+			if _, isArchived := archived.ExpiredBefore[camera]; isArchived && len(measured) > 0 && archiveErr == nil {
+				summary, _, archiveErr = callArchive(ctx, s.endpoints.archive.all, s.listArchiveReaders(), s.getArchiveRevision(), camera)
 			}
-			deletion.addCamera(archivedSpans.Remove(spans...).Add(spans...), shortened)
+			previous.Estimates = slices.Concat(estimates[camera], summary.Estimates)
+			next.Estimates = previous.Estimates
+			shortened := subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil)
+			deletion.addCamera(summary.Spans.Remove(spans...).Add(spans...), shortened)
 		}
 		deletion.IsIncomplete = deletion.IsIncomplete || archiveErr != nil
 		if deletion != (Deletion{}) {
