@@ -108,9 +108,11 @@ func (s *Service) handleMessages() {
 }
 
 func (s *Service) updateLimits() {
+	startedAt := media.Now()
 	s.cameras, s.feeds = s.config.TakeCameras(s.cameras[:0]), s.config.TakeFeeds(s.feeds[:0])
 	clusterTime, _ := s.config.Mesh.ClusterTime()
-	effects := s.controller.Update(media.Now(), clusterTime, s.cameras, s.feeds)
+	now := media.Now()
+	effects := s.controller.Update(now, clusterTime, now.Sub(startedAt), s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}

@@ -56,9 +56,13 @@ func New(now media.Instant, self NodeID) *Controller {
 	return &Controller{self: self, scopes: map[Scope]*scopeState{}, cells: newCells(), reports: map[NodeID]*report{}, updatedAt: now}
 }
 
-// Update takes this node's measurements since the previous call, and keeps no reference to them.
-func (c *Controller) Update(now media.Instant, clusterTime media.Timestamp, cameras []Camera, feeds []Feed) (effects Effects) {
+// Update takes this node's measurements since the previous call, and keeps no reference to them. shardWait is
+// the time that it took to collect them. That shows a lack of CPU, and not a pause of the process between two calls.
+func (c *Controller) Update(
+	now media.Instant, clusterTime media.Timestamp, shardWait time.Duration, cameras []Camera, feeds []Feed,
+) (effects Effects) {
 	maps.DeleteFunc(c.reports, func(_ NodeID, r *report) bool { return now.Sub(r.receivedAt) > reportLifetime })
+	c.collectEvidence(shardWait, cameras, feeds)
 	own := c.buildReport(now, cameras, feeds)
 	if c.reports[c.self] = own; len(own.Summaries)+len(own.ViewerCounts) > 0 {
 		effects.addMessage(own)

@@ -22,6 +22,7 @@ type testCluster struct {
 	controllers []*Controller
 	limits      map[media.CameraID]wire.RateLimit
 	messages    [][]byte
+	shardWait   time.Duration
 	// changeFirstCamera, if set, edits the observation of camera 0.
 	changeFirstCamera func(*Camera)
 }
@@ -69,7 +70,7 @@ func (c *testCluster) run(t testing.TB, duration time.Duration, change func(owne
 				}
 				cameras, feeds = append(cameras, camera), append(feeds, feed)
 			}
-			effects := own.Update(c.now, 0, cameras, feeds)
+			effects := own.Update(c.now, 0, c.shardWait, cameras, feeds)
 			maps.Copy(c.limits, effects.Limits)
 			c.messages = append(c.messages, effects.Messages...)
 			for _, message := range effects.Messages {
@@ -110,9 +111,12 @@ func TestLimitsCoverWhatTheLateCamerasHaveInCommonAndEndWithTheShortage(t *testi
 			}
 			c := newTestCluster(t)
 			assert.Empty(t, c.messages)
+			start := c.now
 			c.run(t, 4*Interval, func(owner NodeID, path *Path, feed *Feed) {
 				if moveCarrier(feed.Camera, path); test.isAffected(owner, path) {
 					test.change(path, feed)
+					intervalCount := c.now.Sub(start) / Interval
+					path.Delay, feed.Delay = intervalCount*path.Delay, intervalCount*feed.Delay
 				}
 			})
 			for _, own := range c.controllers {
@@ -146,8 +150,11 @@ func TestDurationOfABriefCongestionLeavesOutTheRecovery(t *testing.T) {
 
 func TestHarmlessOrUnequalDelayAndRadioLossStartNoLimit(t *testing.T) {
 	for name, change := range map[string]func(NodeID, *Path, *Feed){
-		"100 ms on every route": func(_ NodeID, path *Path, feed *Feed) {
-			path.Delay, feed.Delay = 100*time.Millisecond, 100*time.Millisecond
+		"200 ms more on every route": func(_ NodeID, path *Path, feed *Feed) { path.Delay, feed.Delay = time.Second/5, time.Second/5 },
+		"600 ms more on the only carrier of some cameras": func(_ NodeID, path *Path, feed *Feed) {
+			if path.ID == 0 || feed.Camera%10 == 0 {
+				path.Source, path.Delay = netip.AddrFrom4([4]byte{10}), 600*time.Millisecond
+			}
 		},
 		"6% loss with no queue": func(_ NodeID, path *Path, _ *Feed) { path.GapCount = 1 },
 		"separate modem queues": func(_ NodeID, path *Path, feed *Feed) {
@@ -180,6 +187,18 @@ func TestLimitsStartWhileLossFallsAndOutlastACamerasSilence(t *testing.T) {
 		c.run(t, time.Second, func(NodeID, *Path, *Feed) {})
 		assert.Positive(t, c.limits[0].Kbps, name)
 	}
+}
+
+func TestLimitsLastWhileNodesLackCPU(t *testing.T) {
+	c := newTestCluster(t)
+	c.shardWait = 200 * time.Millisecond
+	c.run(t, 20*time.Second, func(NodeID, *Path, *Feed) {})
+	shortages := c.controllers[0].ListShortages()
+	require.Len(t, shortages, 1)
+	assert.True(t, shortages[0].IsOnNode(1))
+	c.shardWait = 0
+	c.run(t, 10*time.Second, func(NodeID, *Path, *Feed) {})
+	assert.Empty(t, c.controllers[0].ListShortages())
 }
 
 func TestLossOfOneCameraStartsNoLimit(t *testing.T) {
@@ -269,7 +288,7 @@ func BenchmarkUpdate(b *testing.B) {
 		for index := range cameras {
 			cameras[index].Paths[0].GapCount = 6 * (own.updateCount / 5 % 2)
 		}
-		for _, message := range own.Update(now, 0, cameras, nil).Messages {
+		for _, message := range own.Update(now, 0, 0, cameras, nil).Messages {
 			require.NoError(b, own.HandleMessage(now, 2, message))
 			require.NoError(b, own.HandleMessage(now, 3, message))
 		}
@@ -292,7 +311,7 @@ func FuzzHandleMessage(f *testing.F) {
 		for index := range 40 {
 			now := media.Instant(time.Duration(index) * Interval)
 			_ = own.HandleMessage(now, 2, [][]byte{first, second, second, first}[index/10])
-			for _, limit := range own.Update(now, 0, []Camera{buildCamera(2)}, nil).Limits {
+			for _, limit := range own.Update(now, 0, 0, []Camera{buildCamera(2)}, nil).Limits {
 				require.True(t, limit == wire.RateLimit{} || min(limit.Kbps, limit.UrgentKbps) >= minLimitKbps, "limit %v", limit)
 			}
 		}

@@ -10,6 +10,8 @@ import (
 const (
 	// startIntervalCount consecutive congested intervals start the limits.
 	startIntervalCount = 2
+	// Delay counts toward them while it grows by 1/minGrowthDivisor in each, or feeds are late.
+	minGrowthDivisor = 16
 	// limitingThreshold is the level that counts as congestion once a shortage is known. Below 1, it ends a probe before
 	// the queue overflows.
 	limitingThreshold = 0.6
@@ -40,6 +42,8 @@ type regulator struct {
 	startedAt  media.Instant
 	level      float64
 	tolerated  signal
+	// delay is the shared delay of the previous interval with no limits.
+	delay time.Duration
 	// congestedCount is the number of consecutive congested intervals.
 	congestedCount int
 	steadyLevel    float64
@@ -66,9 +70,11 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	}
 	// The nodes' intervals overlap, so one brief event shows in two merged summaries, but in one of this node's own.
 	isUnconfirmed := scope.Kind == KindEverything && own.PathCount > 0 && !own.isSuspect(r.tolerated)
-	// Loss falls a little as senders back off, while the queue stays full.
-	isOverflowing := current[lossIndex] > max(1, r.level/steadyFactor)
-	if isDraining := r.updateLevel(current); isDraining && !isOverflowing || isUnconfirmed || s.CameraCount < minSampleCount {
+	// Loss falls a little as senders back off, while the queue stays full. Until it is full it grows, unlike a longer route.
+	delay := max(s.UplinkDelays.findSharedDelay(minSampleCount), s.FeedDelays.findSharedDelay(minSampleCount))
+	isQueueing := max(current[lossIndex], current[shardWaitIndex]) > max(1, r.level/steadyFactor) || delay > r.delay+r.delay/minGrowthDivisor
+	r.delay = delay
+	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
 	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1
@@ -119,7 +125,7 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 		r.capacityKbps = cutFactor * min(r.capacityKbps, r.budgetKbps)
 	}
 	r.capacityKbps = max(r.capacityKbps, throughput)
-	if r.congestedCount == 1 || current[updateDelayIndex] > 0 || r.mayHaveQueue(s, current) {
+	if r.congestedCount == 1 || current[shardWaitIndex] > 0 || r.mayHaveQueue(s, current) {
 		r.steadyLevel, r.steadySince = r.level, now
 	}
 	if now.Sub(r.steadySince) >= verdictTime {

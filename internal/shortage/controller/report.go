@@ -107,7 +107,7 @@ func findSharedGapCount(cameras []Camera) int {
 }
 
 // collectEvidence sorts this node's measurements into their scopes.
-func (c *Controller) collectEvidence(elapsed time.Duration, cameras []Camera, feeds []Feed) {
+func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, feeds []Feed) {
 	for _, state := range c.scopes {
 		state.own = evidence{UplinkDelays: state.own.UplinkDelays[:0]}
 	}
@@ -132,9 +132,9 @@ func (c *Controller) collectEvidence(elapsed time.Duration, cameras []Camera, fe
 			}
 		}
 	}
-	everything.UpdateDelays.addDelay(elapsed - Interval - harmlessDelay)
+	everything.ShardWaits.addDelay(shardWait - harmlessDelay)
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
-	self.FeedDelays, self.UpdateDelays = everything.FeedDelays, everything.UpdateDelays
+	self.FeedDelays, self.ShardWaits = everything.FeedDelays, everything.ShardWaits
 }
 
 func (s *scopeState) updateUsualLoss() {
@@ -176,7 +176,6 @@ func (c *Controller) attributeLoss() {
 
 // buildReport has no summary while no node sees congestion, and then needs no message.
 func (c *Controller) buildReport(now media.Instant, cameras []Camera, feeds []Feed) *report {
-	c.collectEvidence(now.Sub(c.updatedAt), cameras, feeds)
 	c.attributeLoss()
 	own := &report{receivedAt: now, ViewerCounts: map[media.CameraID]uint16{}}
 	for _, scope := range slices.SortedFunc(maps.Keys(c.scopes), compareScopes) {

@@ -67,8 +67,8 @@ type evidence struct {
 	// GapCount counts runs of lost packets, so an outage counts once. ExpectedGapCount is the radio links' usual part.
 	GapCount         uint32 `cbor:"6,keyasint,omitempty"`
 	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
-	// UpdateDelays has a sample for each node: how late its update was, beyond harmlessDelay, for lack of CPU.
-	UpdateDelays delaySamples `cbor:"8,keyasint,omitempty"`
+	// ShardWaits has a sample for each node: its shardWait beyond harmlessDelay.
+	ShardWaits delaySamples `cbor:"8,keyasint,omitempty"`
 }
 
 func (e *evidence) addPath(path *Path, maxGapCount int) {
@@ -84,7 +84,7 @@ func (e *evidence) addPath(path *Path, maxGapCount int) {
 func (e *evidence) addEvidence(other *evidence) {
 	e.UplinkDelays = append(e.UplinkDelays, other.UplinkDelays...)
 	e.FeedDelays = append(e.FeedDelays, other.FeedDelays...)
-	e.UpdateDelays = append(e.UpdateDelays, other.UpdateDelays...)
+	e.ShardWaits = append(e.ShardWaits, other.ShardWaits...)
 	e.PathCount += other.PathCount
 	e.LossyPathCount += other.LossyPathCount
 	e.PacketCount += other.PacketCount
@@ -96,7 +96,7 @@ func (e *evidence) computeExcessLoss() float64 {
 	return (float64(e.GapCount) - float64(e.ExpectedGapCount)) / float64(max(e.PacketCount, 1))
 }
 
-// signal holds a scope's uplink delay, loss, feed delay and update delay, each as a multiple of its threshold.
+// signal holds a scope's uplink delay, loss, feed delay and shard wait, each as a multiple of its threshold.
 type signal [4]float64
 
 // The indexes of a signal.
@@ -104,14 +104,14 @@ const (
 	uplinkDelayIndex = iota
 	lossIndex
 	feedDelayIndex
-	updateDelayIndex
+	shardWaitIndex
 )
 
 // computeSignal leaves out each part that has fewer than minCount samples.
 func (e *evidence) computeSignal(minCount int) (s signal) {
 	s[uplinkDelayIndex] = float64(e.UplinkDelays.findSharedDelay(minCount)) / float64(uplinkDelayThreshold)
 	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
-	s[updateDelayIndex] = float64(e.UpdateDelays.findSharedDelay(1)) / float64(uplinkDelayThreshold)
+	s[shardWaitIndex] = float64(e.ShardWaits.findSharedDelay(1)) / float64(uplinkDelayThreshold)
 	if int(e.LossyPathCount) >= minCount {
 		// Independent gaps are a Poisson process, whose variance equals its mean.
 		expected := float64(e.ExpectedGapCount)
@@ -147,5 +147,5 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 
 // hasQueue tells the loss of a queue that overflows from radio loss.
 func (e *evidence) hasQueue(minCount int) bool {
-	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.UpdateDelays.findSharedDelay(1) > 0
+	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.ShardWaits.findSharedDelay(1) > 0
 }

@@ -45,7 +45,7 @@ func (c *cluster) updateControllers(now media.Instant) (err error) {
 		}
 		c.updateTimes[node] = c.updateTimes[node].Add(controller.Interval)
 		cameras, feeds := c.observeCameras(now, node)
-		effects := own.Update(now, 0, cameras, feeds)
+		effects := own.Update(now, 0, 0, cameras, feeds)
 		for index, limit := range effects.Limits {
 			c.cameras[index].owner.receiver.SendMessage(wire.Notice{RateLimit: &limit}.Encode())
 		}

@@ -46,6 +46,8 @@ func TestFramesAreSavedAsSoonAsWithNoControllerWhenNothingIsShared(t *testing.T)
 		"one watched camera on a bad link": `{"at_s":3,"type":"link_change","duration_s":15,"group":"watched","capacity_factor":0.1,"loss":0.2}`,
 		"tower outage":                     `{"at_s":3,"type":"link_outage","duration_s":10,"count":20,"recover_within_s":5}`,
 		"radio loss on one carrier":        `{"at_s":3,"type":"link_change","duration_s":15,"paths":[0],"loss":[0.3,0.5]}`,
+		"200 ms more on every route":       `{"at_s":3,"type":"link_change","duration_s":15,"extra_delay_ms":200}`,
+		"radio loss everywhere":            `{"at_s":3,"type":"link_change","duration_s":15,"loss":0.08}`,
 		"skew":                             `{"at_s":3,"type":"link_change","duration_s":15,"paths":[0],"extra_delay_ms":600}`,
 	} {
 		t.Run(name, func(t *testing.T) {
