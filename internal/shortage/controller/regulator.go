@@ -57,7 +57,12 @@ type regulator struct {
 
 // detectShortage takes a scope that has no limits, and reports whether it has been congested for long enough.
 func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool {
-	current := s.computeStartSignal(minSampleCount)
+	// Nodes measure at different times, which spreads the merged delays of a queue that grows fast.
+	delays := own.UplinkDelays
+	if len(delays) < minStartSampleCount {
+		delays = s.UplinkDelays
+	}
+	current := s.computeStartSignal(minSampleCount, delays.computeSpread())
 	if scope.Kind == KindCarrier && (20*s.ShortCount < s.CameraCount || !s.hasQueue(minSampleCount)) {
 		// Senders avoid a slow carrier by themselves, for as long as their other paths suffice. Its loss with no queue is radio loss.
 		current = signal{}

@@ -122,8 +122,8 @@ func (e *evidence) computeSignal(minCount int) (s signal) {
 }
 
 // computeStartSignal is the part of the signal that can start limits. Within a known shortage all of it counts.
-func (e *evidence) computeStartSignal(minCount int) signal {
-	s, spread := e.computeSignal(minCount), e.UplinkDelays.computeSpread()
+func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal {
+	s := e.computeSignal(minCount)
 	if !e.hasQueue(minCount) {
 		s[lossIndex] -= harmlessLoss / lossThreshold
 	}
@@ -134,7 +134,7 @@ func (e *evidence) computeStartSignal(minCount int) signal {
 
 // isSuspect reports whether one node's part of the evidence, however small, shows congestion.
 func (e *evidence) isSuspect(tolerated signal) bool {
-	return e.computeStartSignal(1).computeLevel(tolerated) > 1
+	return e.computeStartSignal(1, e.UplinkDelays.computeSpread()).computeLevel(tolerated) > 1
 }
 
 // computeLevel returns the largest excess over tolerated. A scope is congested above 1.
