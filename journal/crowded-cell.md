@@ -69,3 +69,38 @@ so the rule holds under any controller. This one takes the members' capacities f
 `bondlab`, 12 cameras on 6 Mbit/s, two watched, 40 MB spools: beyond a tenth, each unwatched camera uploaded 166-173 kbit/s and now
 430-453. The watched ones fall to the low rate, with over 99.5% on time. When all neighbors are urgent, trials show no gain and the
 zone ends; the cell's scheduler then gives the equal shares.
+
+## A release for good, on a poor estimate
+
+One real run of crowded-cell had 31.8% at full rate. We guessed that a false node shortage had distorted the baselines, but the worst of
+16 traced runs had none. A limited camera's estimate rises late, and a late member's baseline is high, so the trial released one to four
+cameras of the cell as independent. They took full shares, which caused another trial, which released more.
+
+That happened in 12 of 16 real runs of the scenario's seed, and in 6 of 24 seeds of `bondlab`, but not in the scenario's: we had judged by
+one deterministic draw. The lab's controllers also ran nearly in phase; with random phases it is 9 of 24. Batched acks and later viewers made no difference.
+
+Independence is now judged at every update. From the current estimates, that failed on a stalling host: a third of the neighbors were
+released at once, and 79-86% of frames were at full rate. It now compares recent peaks: 94-96%.
+
+## One budget for cells and all other scopes
+
+Cells had their own law: 2.5% more a second, and 30% less (commit 9925abb). They now use the budget of shortage.md, four times slower, on a
+load computed from demands and limits. `bondlab`, 60 s, four seeds, the same start thresholds; percent at full rate / of the cells used:
+
+| cameras, watched, Mbit/s | own law | common budget | on real nodes, one fresh seed |
+| --- | --- | --- | --- |
+| 40, 8, 20 | 98 / 94 | 98 / 96 | |
+| 80, 6, 20 | 98 / 96 | 97 / 96 | 96 / 99 |
+| 60, 12, 40 | 98 / 88 | 97 / 93 | 98 / 95 |
+| 30, 1, 20 | 94 / 65 | 94 / 81 | 92 / 85 |
+| 24, 4, 12 | 98 / 91 | 98 / 94 | 94 / 100 |
+| 14, 8, 20 | 86 / 90 | 86 / 90 | 98 / 94 |
+| 6, 2, 5 | 93 / 96 | 88 / 84 | |
+| 2, 1, 2.4 | 45 / 95 | 64 / 95 | |
+| 40, 8, swinging | 97 / 79 | 96 / 83 | |
+| 30, 4, 16, main video only | 100 / 73 | 100 / 81 | |
+| 40, 12, 16: watched video does not fit | 4 / 100 | 53 / 100 | 56 / 100 |
+| 40, 8, 20 and a site limit | 96 / 90 | 97 / 90 | 91 / 94 |
+
+The second column also has the rule on peaks. The common budget wins, except with six cameras. Its first version had 69% with 80 cameras: it left out
+the 80 kbit/s that each sends beside its limit, and cut by only 12% every 2.5 s. The timeout for a small gain is gone, since the budget outgrows a zone that is not congested.

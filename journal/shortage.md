@@ -9,8 +9,8 @@ narrow ports on the nodes. The cell controller saw only cameras near each other,
 
 Measure at the receiver, so that released agents give the signal too. A congested scope's throughput is its capacity, so the
 controller sets a rate in one step, and every cut brings the nodes' copies back into agreement with no leader.
-docs/shortage.md has the rules. Cells keep their trial (crowded-cell.md), behind the same reports, limits and alarm: a cell
-queues each modem separately, so it shows no common delay.
+docs/shortage.md has the rules. A cell queues each modem separately, so it shows no common delay and is found by a trial
+(crowded-cell.md). It then has the same budget, limits and alarm.
 
 ## What failed
 
@@ -33,7 +33,7 @@ Figures are from `bondlab`, one seed unless stated. "A third" is 100 cameras beh
 
 With no controller, the case in which watched video does not fit had 39% on time and sent 1.99 times the recording. It has 99.9% and 1.20.
 
-## Remaining harm
+## Harm in the first version
 
 A change on all paths of all cameras at once looks like a queue until a trial shows otherwise. 15% loss raised the p99 ack
 delay from 1.2 s to 3.8, and an outage of 0.8 s from 1.2 s to 2.4. Skew, a tower outage and one bad link start no limit.
@@ -59,9 +59,42 @@ The controller sets no limit during capture. The median frame is still saved 120
 without it, which is about the wait for a 240 ms extent. On both seeds it reported a false shortage for about 3 s once all
 cameras had stopped capturing; the cause is not traced. On seed 8102 the slowest skewed frame took 9.4 s, against 3.1 without it.
 
-## Open: a false node shortage in a crowded cell
+## Fewer false starts
 
-At 3633533, `crowded-cell` on real processes was 100% on time but only 31.8% at full rate, where an earlier build gave 96%. A copy cut to
-25 s gave 60%. `bondlab` gives 98% on each of the last ten commits, so it does not show the fault. The shortened run's log has a shortage
-of one node for its first 5 s, and the cell's only 3 s after that. Our untested guess is that the node's limits distort the baselines of
-the cell's trial.
+At 30 ms, limits also started in a crowded cell, under simulator lag, after a paused node resumed and when cameras stopped.
+Watched video absorbs far more, so the start now has its own thresholds. The moving average of the usual delay is gone.
+`bondlab`, 100 cameras, one to four seeds; figures are the p99 ack delay or the share on time.
+
+| change | case | before | after |
+| --- | --- | --- | --- |
+| 90 ms is harmless | 60 ms more on all routes | 2.7 s | 0.9 s, no limit |
+| 10% loss with no queue is harmless | 8% loss, most cameras watched | 3.7 s | 0.8 s, no limit |
+| Unequal delays do not count; 16 samples | Another carrier beside a crowded cell, 13 shapes | up to 5.9 s | at most 0.6 s |
+| Delay must grow | 200 ms more on all routes, most watched; a fifth watched | 3.4 s; 3.3 s | 1.7 s; 2.9 s (1.6 with no controller) |
+| All of these | A site link with a 2 s queue | 99.9% | 99.5% |
+| | With a 1 s queue, and watched video does not fit | 96.6% | 95.8% |
+
+The last two rows are the price. With the default 50 ms queue nothing was lost. What failed:
+
+- **The higher thresholds under limits too.** Probes built long queues: 99.2% behind the 2 s queue.
+- **A verdict on any delay that is steady for 1 s.** We assumed that a queue must grow or drain. Senders' windows hold it still where
+  watched video barely fits: 90% on time, and 78% on one seed. A full scope now waits 5 s.
+- **A late update as the sign of a lack of CPU.** A paused process is late too. A starved one is late in the wait for its shards.
+
+600 ms more on all routes still starts limits until the verdict (p99 ack 7.6 s against 5.1). Stalls of 0.7 s every 3 s
+on two nodes of three still count as a shortage of one node.
+
+## Faults that only real processes showed
+
+- With the higher thresholds, `overload.sh` fell to 86% on a busy host. Updates took 600-900 ms, nearly all of it waiting for one shard's
+  mutex after another, so two updates made a verdict. Rates were wrong by up to twice, since each shard had another interval.
+  The shards are now read at once, each with its own interval, and the wait is evidence. Updates then took 200-400 ms.
+- At the lowest limit a camera is often silent for a second. It then had no path, was in no scope, and lost its limit: 400 of 1,600 cameras.
+- Loss falls by a fifth as senders back off. That counted as a draining queue, and delayed two nodes of three by 400 ms.
+
+With no shared bottleneck (201 cameras as above, seed 8201, one run each), no limit was set, also when capture stopped. Ack delay, p50 / p99 ms:
+
+| build | 40 undisturbed | 40 skewed | 120 behind the tower |
+| --- | --- | --- | --- |
+| 8e56d09 | 650 / 1,057 | 673 / 1,476 | 770 / 19,055 |
+| c4c7994 | 626 / 1,144 | 667 / 1,607 | 802 / 18,973 |
