@@ -33,6 +33,23 @@ The key is derived from the export key. A new random key would be missing from e
 create one. age's passphrase mode is used without stretching: it is symmetric, so it also authenticates the writer, and the `age`
 command can read the files.
 
+## Reading the disks
+
+The plan was to read 16 adjacent cameras of one disk at a time. But each upload holds a 5 MiB part, so 128 MiB allow about 21 in
+all, and half of a disk's cameras are the other holder's to upload. By calculation one such pass gives 64 MB/s, and 500 cameras
+need 94. Fewer cameras on more disks cost seeks and gain throughput. On eight emulated spinning disks, with 1,000 copies arriving
+and scrubbing on, one run each on a busy host:
+
+| Uploads | Disks at a time | Scheduling | MB/s |
+| --- | --- | --- | --- |
+| 16 | 4 | Groups in turn; a manifest blocks the next group | 70 |
+| 16 | 8 | The same | 78 |
+| 20 | 5 | Each goroutine has a disk of its own | 94 |
+| 21 | 7 | The same (chosen) | 111 |
+| 24 | 8 | The same | 111 |
+
+The first two rows are of three nodes, and the others of one pass on one node.
+
 ## The index
 
 Each node has a Pebble database of all objects. Queries never list a camera's whole year:
@@ -42,6 +59,9 @@ Each node has a Pebble database of all objects. Queries never list a camera's wh
 - The comparison of inventories gets a coarse union, and only where it overlaps the nodes' footage.
 - Positions stay in the objects' tables, with a bounding box in the index. The fixes would be 6 KB an object, or 2.5 TB a node.
   A search skips the objects whose frames the nodes have searched, so recent searches need no bucket.
+
+With 16 cameras on an emulated spinning disk, going from 1 to 365 days took the first frame's p99 from 227 to 259 ms, a restart from
+160 to 307 ms, and the Go heap from 0.37 to 0.45 MiB. An object takes 267 bytes, and 99 µs to add.
 
 A node without the setting, the bucket or a current index asks a peer. A node of 8e56d09 cannot, and would call evicted footage
 `lost`. The archive therefore starts only when none runs, and afterward the others refuse its queries, which it reports as
@@ -81,4 +101,4 @@ stored manifests must recover every evicted frame after every operation. Each of
 ## Not done
 
 Manifests are never deleted or compacted. They are small beside the footage, but they keep the bounding boxes and events of expired
-objects, and a new index reads all of them.
+objects, and a new index reads all of them: by extrapolation, 12 hours for each year of 4,000 cameras.
