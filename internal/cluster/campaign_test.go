@@ -3,6 +3,7 @@ package cluster
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/pki"
-	"example.com/fieldcam/internal/wait"
 )
 
 func TestUnhealthyLeaderIsReplacedWithoutItsHelp(t *testing.T) {
@@ -30,57 +30,58 @@ func TestUnhealthyLeaderIsReplacedWithoutItsHelp(t *testing.T) {
 // discardingWriter keeps a stream open and loses its content.
 type discardingWriter struct {
 	http.ResponseWriter
-	flusher http.Flusher
-	flushed chan<- struct{}
-}
-
-func (w discardingWriter) Flush() {
-	w.flusher.Flush()
-	wait.Notify(w.flushed)
+	http.Flusher
 }
 
 func (discardingWriter) Write(data []byte) (int, error) { return len(data), nil }
 
-// withholdEntries reopens the control port, so that target receives this node's heartbeats and none of its log entries.
-// The result receives a value once target has reconnected.
-func (n *testNode) withholdEntries(target control.NodeID) <-chan struct{} {
-	connected := make(chan struct{}, 1)
+// interceptRequests reopens the control port, and serves each request with the writer that intercept returns.
+func (n *testNode) interceptRequests(intercept func(http.ResponseWriter, *http.Request) http.ResponseWriter) {
 	require.NoError(n.t, n.server.Close())
 	n.serving.Wait()
 	listener, err := listenOnControlPort(n.t.Context(), n.config.Cluster.Listen, n.store.credentials)
 	require.NoError(n.t, err)
 	n.server = n.newServer()
 	server, handler := n.server, n.server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if flusher, ok := w.(http.Flusher); ok && pki.PeerNodeID(*r.TLS) == target && strings.HasPrefix(r.URL.Path, "/raft/stream/msgapp") {
-			w = discardingWriter{w, flusher, connected}
-		}
-		handler.ServeHTTP(w, r)
-	})
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.ServeHTTP(intercept(w, r), r) })
 	n.serving.Go(func() { assert.ErrorIs(n.t, server.Serve(listener), http.ErrServerClosed) })
-	return connected
 }
 
-// The follower with the lower node ID starts the election, and lags. Had it campaigned itself, it would have used up
-// the next term. An attempt is repeated because an overloaded machine also causes ordinary elections.
+// The first node starts the election. It receives heartbeats and no log entries, so as the candidate it would depose the
+// leader and lose. The test observes the choice, because a slow fsync causes ordinary elections that hide the result.
 func TestForcedElectionPicksACandidateThatCanWin(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3)
-	for range 5 {
-		leader, followers := c.findLeader()
-		lagging, current := followers[0], followers[1]
-		<-leader.withholdEntries(lagging.Self().ID)
-		current.putValue("key", "sent while the stream opens")
-		current.putValue("key", "withheld")
-		term := current.getStatus().Committed.Term
-		require.Eventually(t, func() bool {
-			return current.getStatus().Committed.Term > term ||
-				lagging.ReplaceUnhealthyLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }) != nil
-		}, testTimeout, 200*time.Millisecond)
-		if status := current.getStatus(); status.View.IsLeader && status.Committed.Term == term+1 {
-			return
-		}
-		leader.withholdEntries(0)
+	lagging := c.nodes[0]
+	var candidate atomic.Pointer[testNode]
+	for _, n := range c.nodes {
+		n.interceptRequests(func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+			if r.URL.Path == campaignMethod.Path {
+				candidate.Store(n)
+			}
+			if flusher, ok := w.(http.Flusher); ok && pki.PeerNodeID(*r.TLS) == 1 && strings.HasPrefix(r.URL.Path, "/raft/stream/msgapp") {
+				return discardingWriter{w, flusher}
+			}
+			return w
+		})
 	}
-	t.Error("the follower with the newest log never won the forced election")
+	var current *testNode
+	require.EventuallyWithT(t, func(precondition *assert.CollectT) {
+		leader, followers := c.findLeader()
+		current = followers[1]
+		if leader == lagging {
+			_, _ = current.serveCampaign(t.Context(), leader.store.endpoints.local.Load().ID()) // The next attempt shows the result.
+			precondition.FailNow()
+		}
+		current.putValue("key", "withheld")
+		currentLog, err := current.serveLog(t.Context(), struct{}{})
+		require.NoError(precondition, err)
+		candidate.Store(nil)
+		require.NoError(precondition, lagging.ReplaceUnhealthyLeader(t.Context(), func(node control.NodeID) bool { return node == leader.Self().ID }))
+		require.NotNil(precondition, candidate.Load(), "no election was started")
+		laggingLog, err := lagging.serveLog(t.Context(), struct{}{})
+		require.NoError(precondition, err)
+		require.Negative(precondition, laggingLog.LastEntry.Compare(currentLog.LastEntry), "entries arrived while the stream was reconnecting")
+	}, testTimeout, 200*time.Millisecond)
+	assert.Equal(t, current.config.Name, candidate.Load().config.Name)
 }

@@ -116,7 +116,11 @@ func (c *testCluster) waitUntilSettled() {
 		return !slices.ContainsFunc(c.listRunning(), func(n *testNode) bool {
 			status := n.getStatus()
 			own, listed := status.View.FindMember(status.MemberName)
-			return !n.IsSettled() || n.Self().Voter != (listed && !own.Learner) || len(n.Nodes().List()) != len(c.listRunning()[0].Nodes().List())
+			// IsSettled dates from the node's last round, which may precede a change to the node table.
+			nodes := n.Nodes().List()
+			voterCount := len(slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter }))
+			return !n.IsSettled() || voterCount != voters.CountRequiredVoters(nodes) ||
+				n.Self().Voter != (listed && !own.Learner) || len(nodes) != len(c.listRunning()[0].Nodes().List())
 		})
 	}, testTimeout, testPollInterval)
 }
