@@ -76,6 +76,15 @@ and sign-in, so a signing service would have protected little, and renewal would
 - A disk copied in the first node's first second knew no other voter, resumed alone and hit the raft panic.
   Such a node waits 2 s for a probe. If it starts first it still elects itself. The others then deleted their members on
   its word; later they read its revision and believed themselves ahead of etcd. They now ignore it, and it stops.
+- That fix was incomplete, and the model starts with all voters, so it could not show that. On a busy machine the stopped fork
+  resumed, answered a read, and its node asked for a restore although no commit was lost. Tests then confirmed four faults:
+
+  | fault | now |
+  | --- | --- |
+  | One round without the peers' logs let the fork resume. | A log with one voter waits for every voter in the node table. Discarding the fork was rejected: an outdated status makes the survivor of two voters look like one. |
+  | A caller inspected only its own member to recognize a fork's answer. The fork also executed writes, each of which brought its revision closer to a credible one. | The answer says that it comes from a sole voter, which executes no transaction whose base it has not reached. |
+  | A fork was recognized only while the others listed its member, which any restart of its node replaces. | Any log of the same lineage with several voters shows it. |
+  | A running voter with no leader took the fork for one, stopped reading its own log, and deleted its member. | It keeps reporting its log. |
 - A stopping node ended its member before its port, looked restarted, and lost its vote just before it became
   absent. The port closes first now.
 - A learner holds no elections, so it reported a dead leader for ever. Only voters report a leader now.

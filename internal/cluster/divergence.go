@@ -24,11 +24,14 @@ func (s *store) isAheadOfEtcd() bool {
 	return revision != 0 && member.GetLineage(revision) == member.GetLineage(s.mirror.Revision())
 }
 
-// predatesSecondVoter reports whether view has one voter and the node table has more. Such a member elects itself,
-// and its state is not the cluster's.
-func (s *store) predatesSecondVoter(view voters.View) bool {
-	listed := slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return !node.Voter })
-	return len(view.ListVoterNames()) == 1 && len(listed) > 1
+func (s *store) listsSeveralVoters() bool {
+	return len(slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return !node.Voter })) > 1
+}
+
+// hasClusterLeader reports whether the member in status has a leader, unless it has one voter and the node table has
+// more. Such a member elects itself, and its state is not the cluster's.
+func (s *store) hasClusterLeader(status voters.Status) bool {
+	return status.View.HasLeader && (len(status.View.ListVoterNames()) > 1 || !s.listsSeveralVoters())
 }
 
 // callEtcd makes a linearizable request, whose revision is at least that of every earlier commit.
@@ -37,15 +40,15 @@ func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (me
 		_ = wait.Sleep(ctx, retryDelay) // Callers repeat a request at once after control.ErrUnavailable.
 		return member.Outcome{}, errAheadOfEtcd
 	}
-	mirrored, running := s.mirror.Revision(), s.endpoints.local.Load()
+	mirrored := s.mirror.Revision()
 	outcome, err := s.endpoints.callAny(ctx, keyCount, call)
 	switch {
 	case err != nil || outcome.Revision >= mirrored:
 		return outcome, err
 	case member.GetLineage(outcome.Revision) != member.GetLineage(mirrored):
 		return member.Outcome{}, fmt.Errorf("%w: the voter that answered has yet to follow the restore", control.ErrUnavailable)
-	case running != nil && s.predatesSecondVoter(running.View()):
-		return member.Outcome{}, fmt.Errorf("%w: this node's etcd member is from an old disk", control.ErrUnavailable)
+	case outcome.HasSoleVoter && s.listsSeveralVoters():
+		return member.Outcome{}, fmt.Errorf("%w: the disk of the voter that answered predates the second voter", control.ErrUnavailable)
 	}
 	s.aheadRevision.Store(int64(mirrored))
 	return member.Outcome{}, errAheadOfEtcd

@@ -79,7 +79,7 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 // recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.
 func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]voters.Status) {
 	p.store.endpoints.setRunning(status.Node, status.State == voters.MemberRunning)
-	if status.View.HasLeader && !p.store.predatesSecondVoter(status.View) {
+	if p.store.hasClusterLeader(status) {
 		p.store.endpoints.recordLeaderSeen()
 	}
 	p.mutex.Lock()

@@ -268,7 +268,8 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotPrevailByStartingFirst(t *testing.T
 	first.start()
 	startTogether(c.joinNode(""), c.joinNode(""))
 	c.waitUntilSettled()
-	first.putValue("key", "acknowledged")
+	second := c.nodes[1]
+	second.putValue("key", "acknowledged")
 	require.NoError(t, first.WaitUntilCopied(t.Context()))
 	crashTogether(c.nodes...)
 
@@ -277,12 +278,41 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotPrevailByStartingFirst(t *testing.T
 	first.waitForRecoveryText("older than its data directories")
 	assert.False(t, first.HasCaughtUp())
 
+	// This store stands for a running node whose requests reach the old member before its probes do.
+	client, err := loadStore(second.config)
+	require.NoError(t, err)
+	defer client.endpoints.client.CloseIdleConnections()
+	_, err = client.Commit(t.Context(), control.Put("key", []byte("forked")))
+	require.ErrorIs(t, err, control.ErrUnavailable)
+	assert.False(t, client.isAheadOfEtcd())
+	assert.Empty(t, first.getValue("key"), "the old member must execute no transaction of the cluster")
+
+	second.start()
+	require.Eventually(t, func() bool { return first.getStatus().State == voters.MemberStored }, testTimeout, testPollInterval)
+	second.crash()
+	first.waitForRecoveryText("waiting for node2, node3")
+
 	startTogether(c.nodes[1:]...)
 	c.waitUntilSettled()
 	for _, n := range c.nodes {
 		require.Eventually(t, n.HasCaughtUp, testTimeout, testPollInterval)
 		assert.Equal(t, "acknowledged", n.getValue("key"))
 	}
+}
+
+func TestVoterWithoutALeaderIgnoresAMemberThatElectedItself(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	forked, intact := c.nodes[0].getStatus(), c.nodes[1]
+	c.nodes[0].crash()
+	intact.cancel() // The test runs the supervisor's next round.
+	intact.tasks.Wait()
+	require.Eventually(t, func() bool { return !intact.getStatus().View.HasLeader }, testTimeout, testPollInterval)
+
+	forked.View = voters.View{HasLeader: true, IsLeader: true, Members: []voters.Member{{Name: forked.MemberName}}, MinIndex: forked.View.MaxIndex}
+	_, err := intact.supervisor.updateOwnMember(t.Context(), map[control.NodeID]voters.Status{forked.Node: forked})
+	require.NoError(t, err)
+	assert.Equal(t, voters.MemberRunning, intact.getStatus().State)
 }
 
 func TestLearnerOfADeadLeaderReportsNoQuorum(t *testing.T) {

@@ -184,7 +184,8 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 	if own.State == voters.MemberAbsent {
 		return s.joinIfAdded(own.MemberName, peers)
 	}
-	logErr := s.local.refreshRunningLog(ctx, !own.View.HasLeader && !hasLeader(peers))
+	peerHasLeader := slices.ContainsFunc(slices.Collect(maps.Values(peers)), s.store.hasClusterLeader)
+	logErr := s.local.refreshRunningLog(ctx, !own.View.HasLeader && !peerHasLeader)
 	statuses := maps.Clone(peers)
 	statuses[own.Node] = s.prober.getOwnStatus()
 	ownMember := voters.OwnMember{

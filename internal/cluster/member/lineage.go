@@ -12,7 +12,7 @@ import (
 // rising when a restore starts etcd's own counters again.
 type Lineage int64
 
-const lineageShift = 36
+const lineageShift = voters.LineageShift
 
 var firstLineageTime = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 

@@ -32,7 +32,11 @@ type Outcome struct {
 	Revision control.Revision
 	// Entries holds the keys that were read, or the keys whose condition failed.
 	Entries []control.Entry
+	// HasSoleVoter is set by a read from an etcd cluster with one voter, which no second disk has confirmed.
+	HasSoleVoter bool
 }
+
+func (m *Member) hasSoleVoter() bool { return len(m.View().ListVoterNames()) == 1 }
 
 // Read reads keys linearizably. With no keys it returns the current revision.
 func (m *Member) Read(ctx context.Context, keys []string) (Outcome, error) {
@@ -43,14 +47,20 @@ func (m *Member) Read(ctx context.Context, keys []string) (Outcome, error) {
 			return Outcome{}, err
 		}
 		entries, err := m.readEntries(ctx, keys, response.Header.Revision)
-		return Outcome{Revision: m.lineage.toRevision(response.Header.Revision), Entries: entries}, err
+		return Outcome{Revision: m.lineage.toRevision(response.Header.Revision), Entries: entries, HasSoleVoter: m.hasSoleVoter()}, err
 	})
 }
 
-// Execute executes transaction, unless a copy of it has been executed.
+// Execute executes transaction, unless a copy of it has been executed. A sole voter that has not reached
+// transaction.Base has been rolled back: it executes nothing, and returns the Outcome of a read.
 func (m *Member) Execute(ctx context.Context, transaction Transaction) (Outcome, error) {
 	if lineage := GetLineage(transaction.Base); lineage != m.lineage {
 		return Outcome{}, fmt.Errorf("the transaction is for lineage %d, and this member has lineage %d", lineage, m.lineage)
+	}
+	if m.hasSoleVoter() {
+		if outcome, err := m.Read(ctx, nil); err != nil || outcome.Revision < transaction.Base {
+			return outcome, err
+		}
 	}
 	return runAttached(ctx, m, func(ctx context.Context) (Outcome, error) {
 		response, err := m.submitRequest(ctx, encodeTransaction(transaction))

@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// LineageShift is the number of bits below the lineage in terms, log indexes and revisions.
+const LineageShift = 36
+
 // LogPosition identifies an entry of the raft log. The high bits of both fields hold the lineage.
 type LogPosition struct{ Term, Index uint64 }
 

@@ -97,10 +97,10 @@ func isRemoved(log Log, statuses map[control.NodeID]Status) bool {
 }
 
 // isFork reports whether log comes from a disk that predates the second voter. Such a member elects itself, so its
-// terms and indexes are not comparable with the cluster's. Plan never returns to one voter.
+// terms and indexes are not comparable with the cluster's. Plan never returns to one voter, and a restore starts a new lineage.
 func isFork(log Log, statuses map[control.NodeID]Status) bool {
 	for _, status := range statuses {
-		if names := status.Log.getCommittedConfiguration().Voters; len(names) > 1 && slices.Contains(names, log.MemberName) {
+		if len(status.Log.getCommittedConfiguration().Voters) > 1 && status.Log.Term>>LineageShift == log.Term>>LineageShift {
 			return log.isSoleVoter()
 		}
 	}

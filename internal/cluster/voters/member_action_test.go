@@ -52,6 +52,9 @@ func TestDecideMemberAction(t *testing.T) {
 		"a leader's view predates it":     {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 9, "2-a", "3-a")}, ActionKeep},
 		"the leader's disk has one voter": {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 30, "2-a")}, ActionKeep},
 		"its own disk has one voter":      {[]Status{newLeaderStatus(1, 30, "1-a"), stored(2, 20, "123")}, ActionStop},
+		"its one voter was replaced":      {[]Status{newLeaderStatus(1, 30, "1-a"), stored(2, 20, "23")}, ActionStop},
+		"the leader was replaced":         {[]Status{stored(1, 20, "13"), newLeaderStatus(2, 30, "2-a")}, ActionKeep},
+		"its one voter is from a restore": {[]Status{newLeaderStatus(1, 1<<LineageShift, "1-a"), stored(2, 20, "23")}, ActionKeep},
 		"the longest log has one voter":   {[]Status{stored(1, 20, "123"), stored(2, 20, "123"), stored(3, 30, "3")}, ActionResume},
 	} {
 		statuses := map[control.NodeID]Status{}
@@ -61,4 +64,14 @@ func TestDecideMemberAction(t *testing.T) {
 		decision := DecideMemberAction(OwnMember{Node: 1, Name: "1-a", JoinIndex: 10}, []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}}, statuses)
 		assert.Equal(t, test.expected, decision.Action, name)
 	}
+}
+
+func TestSoleVoterWaitsForTheVotersInTheNodeTable(t *testing.T) {
+	nodes := []control.NodeInfo{{ID: 1, Voter: true}, {ID: 2, Voter: true}, {ID: 3}}
+	statuses := map[control.NodeID]Status{1: newStoredStatus(1, 20, "1")}
+	assert.Equal(t, Restart{Missing: []control.NodeID{2}}, PlanRestart(nodes, statuses))
+	statuses[2] = Status{Version: StatusVersion, Node: 2, State: MemberRunning}
+	assert.Empty(t, PlanRestart(nodes, statuses).Resumed, "node 2 has not reported its log")
+	statuses[2] = Status{Version: StatusVersion, Node: 2}
+	assert.Equal(t, []string{"1-a"}, PlanRestart(nodes, statuses).Resumed)
 }

@@ -23,6 +23,10 @@ type Restart struct {
 // counterexample for each condition.
 func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) Restart {
 	a := collectAnswers(nodes, statuses)
+	// Only the logs of the other voters in the node table can show that a log with one voter is a fork.
+	if a.newest.isSoleVoter() && a.silentVoters != nil {
+		return Restart{Missing: a.silentVoters}
+	}
 	for _, configuration := range a.newest.Configurations {
 		bound, missing := a.boundCommits(configuration)
 		if missing != nil {
@@ -56,7 +60,8 @@ type answers struct {
 	logs map[control.NodeID]Log
 	// stored is sorted from the newest log to the oldest.
 	running, stored []Log
-	silent          []control.NodeID
+	// silentVoters holds the nodes in silent that are voters in the node table.
+	silent, silentVoters []control.NodeID
 	// candidate is the newest log whose member can campaign.
 	newest, candidate Log
 	maxTerm           uint64
@@ -97,6 +102,9 @@ func collectAnswers(nodes []control.NodeInfo, statuses map[control.NodeID]Status
 	for _, node := range nodes {
 		if _, answered := a.logs[node.ID]; !answered {
 			a.silent = append(a.silent, node.ID)
+			if node.Voter {
+				a.silentVoters = append(a.silentVoters, node.ID)
+			}
 		}
 	}
 	return a

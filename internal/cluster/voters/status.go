@@ -123,7 +123,8 @@ func (s Status) getLog() (log Log, known bool) {
 	return s.Log, s.State == MemberAbsent || s.Log.MemberName != ""
 }
 
-// summarizeView returns a Log that holds only the voters in s.View.
+// summarizeView returns a Log that holds only the lineage and the voters of s.View.
 func (s Status) summarizeView() Log {
-	return Log{MemberName: s.MemberName, Configurations: []Configuration{{Voters: s.View.ListVoterNames()}}}
+	firstTerm := s.View.MinIndex >> LineageShift << LineageShift
+	return Log{MemberName: s.MemberName, Term: firstTerm, Configurations: []Configuration{{Voters: s.View.ListVoterNames()}}}
 }
