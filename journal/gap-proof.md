@@ -22,7 +22,7 @@ except for the overflow.
 | One run in two incarnations | A step of at most 1.75 mean frame intervals hides no frame. This also corrects stored footage. | An exact record from the agent helps only new agents. |
 | Borders of a loss | The same step. A fixed 100 ms covered two waiting frames at 25 frames/s. | |
 | Missing sequences | `lost` only for main video with measured times, and only if their number fills the time. | The camera's report lists no audio backlog, so missing audio needs a loss record. |
-| Two devices with one key | No pause is `never_captured` before the rotation of that key. The ownership record keeps that time; a first version forgot the other device at its approval. | A device ID in each span says who paused, but not whether the other one, which is offline, captured. |
+| Two devices with one key | No pause is `never_captured`, and no missing sequence is `lost` without a loss record, before the rotation of that key. The ownership record keeps that time; a first version forgot the other device at its approval. | A device ID in each span says who paused, but not whether the other one, which is offline, captured. |
 | Pauses below 2 s | The agent reports them as events. | Splitting spans by frame rate depends on the order in which frames arrive. |
 
 ## Wrong guess
@@ -37,5 +37,4 @@ The note is now made after a job's writes are planned, and 60 seeds pass.
   all nodes can still leave one interval `unknown`.
 - An offline agent with a full spool reports no pause, to keep the events' space for alerts.
 - 8e56d09 recorded no approval, so a device that it replaced is unknown.
-- After an approval, missing sequences of the replaced device read `lost`, although it may return and upload them.
 - A timeline reads the events in its range. The cost with thousands of pauses is not measured.

@@ -65,3 +65,15 @@ func TestPauseOfOneDeviceProvesNothingAboutAnother(t *testing.T) {
 	expected := []Interval{{stream.Times(30, 50), StateNotUploaded}, {stream.Times(50, 90), StateNeverCaptured}}
 	assert.Equal(t, expected, c.buildTimeline(stream.Times(30, 90)))
 }
+
+func TestBacklogOfOneDeviceProvesNoLossOfAnother(t *testing.T) {
+	stream := storetest.NewStream(1)
+	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(stream.Frames(0, 20), stream.Frames(100, 120))}
+	c.backlog.ReportedAt = stream.Time(9000)
+	hole := stream.Times(30, 90)
+	assert.Equal(t, []Interval{{hole, StateLost}}, c.buildTimeline(hole))
+	c.registration.SharedKeyEnd = stream.Time(200)
+	assert.Equal(t, []Interval{{hole, StateUnknown}}, c.buildTimeline(hole))
+	c.records.lost[media.SeriesMain] = []media.TimeRange{hole}
+	assert.Equal(t, []Interval{{hole, StateLost}}, c.buildTimeline(hole), "a loss record needs no backlog report")
+}

@@ -76,14 +76,14 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		return hole.End > unreportedFrom || slices.ContainsFunc(c.backlog.Pending, hole.Overlaps)
 	}
 	pendingHoles := slices.DeleteFunc(stored.holes, func(hole media.TimeRange) bool { return !mayBePending(hole) })
-	// The camera no longer has the frames of these holes. Its backlog lists only the main series.
-	abandoned := c.removeEstimated(slices.DeleteFunc(stored.capturedHoles, mayBePending))
+	sharedKeyTimes := listTimesBefore(c.registration.SharedKeyEnd)
+	// The camera no longer has the frames of these holes. Its backlog lists only the main series of one device.
+	abandoned := subtractRanges(times, c.removeEstimated(slices.DeleteFunc(stored.capturedHoles, mayBePending)), sharedKeyTimes)
 	var expired []media.TimeRange
 	if c.deletedBefore != 0 {
 		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
-	sharedKeyTimes := listTimesBefore(c.registration.SharedKeyEnd)
 	paused := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))), sharedKeyTimes)
 	idle := subtractRanges(times, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}, sharedKeyTimes)
 	lost := c.records.lost[series]
