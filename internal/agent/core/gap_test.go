@@ -65,24 +65,26 @@ func TestOverflowIsReportedAsLostAfterRestarts(t *testing.T) {
 
 func TestRefusedFramesAreKeptAndBlockNoOthers(t *testing.T) {
 	f := newFixture(t)
-	origin := f.owner.Origin
-	f.owner.Origin = media.NewTimestamp(time.Date(10_000, 2, 1, 0, 0, 0, 0, time.UTC)) // No node stores a frame of this year.
-	f.startRun()
-	f.advanceTime(2 * time.Second)
-	require.NoError(t, f.core.Close())
-	refusedCount := len(f.frames)
-	f.owner.Origin = origin
-	f.startRun()
-	f.advanceTime(3 * time.Second)
+	_, refusedCount := f.captureRun(true, 0)
+	// While one bit of the first run's key is flipped in the spool's memory, the owner cannot decrypt that run.
+	var wrappedKey []byte
+	f.config.Observer.OnSession = func(media.Instant, SessionInfo) {
+		_, wrappedKey, _ = f.core.spool.Read(f.core.spool.Sendable()[0].Start)
+		require.NotEmpty(t, wrappedKey)
+		wrappedKey[0] ^= 1
+	}
+	f.captureRun(true, 0)
 	f.isOffline, f.isCapturing = false, false
 	f.advanceTime(10 * time.Second)
 	require.Len(t, f.listMissing(), refusedCount)
 	require.EqualValues(t, refusedCount, f.owner.Status.Agent.RefusedFrames)
 
-	f.startRun()
-	f.advanceTime(10 * time.Second)
-	require.Equal(t, refusedCount, f.core.Status(f.now).Spool.RefusedFrames, "the next run offers them again")
-	require.Equal(t, refusedCount, f.core.PendingFrames())
+	wrappedKey[0] ^= 1
+	require.NoError(t, f.core.Close())
+	f.config.Observer.OnSession = nil
+	f.captureRun(false, 0)
+	f.drainSpool()
+	require.Empty(t, f.listMissing())
 }
 
 func TestOnlyBackfilledSeriesSurviveAPowerLoss(t *testing.T) {

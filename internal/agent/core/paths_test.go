@@ -12,13 +12,24 @@ import (
 
 func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
 	const ownerAddress = "owner:1"
-	for name, isReachable := range map[string]bool{"reachable": true, "unreachable": false} {
+	// The owner holds unwatched frames for an extent of 180 ms, which ends with the third batch of 64 ms.
+	const unwatchedDelay = 192 * time.Millisecond
+	for name, test := range map[string]struct {
+		isReachable bool
+		demand      media.Demand
+		maxDelay    time.Duration
+	}{
+		"reachable":              {true, media.DemandWatched, 150 * time.Millisecond},
+		"unreachable":            {false, media.DemandWatched, 150 * time.Millisecond},
+		"reachable, unwatched":   {true, 0, 150*time.Millisecond + unwatchedDelay},
+		"unreachable, unwatched": {false, 0, 150*time.Millisecond + unwatchedDelay},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.owner.Addresses = append([]string{ownerAddress}, f.owner.Key.Addresses...)
-			f.owner.OwnerAddress, f.owner.NodeCount = ownerAddress, 4
+			f.owner.OwnerAddress, f.owner.NodeCount, f.owner.Demand = ownerAddress, 4, test.demand
 			f.isRelayed = func(d Datagram) bool { return d.Address != ownerAddress }
-			if !isReachable {
+			if !test.isReachable {
 				f.deadAddresses = []string{ownerAddress}
 			}
 			f.startRun()
@@ -29,10 +40,10 @@ func TestPathsMoveToTheOwnerOnlyIfItsAddressAnswers(t *testing.T) {
 			f.advanceTime(time.Second)
 
 			for path := range f.delays {
-				assert.Equal(t, isReachable, f.core.routeDatagram(f.now, path, nil).Address == ownerAddress)
+				assert.Equal(t, test.isReachable, f.core.routeDatagram(f.now, path, nil).Address == ownerAddress)
 			}
 			for _, frame := range f.frames[firstIndex:] {
-				assert.Less(t, frame.liveAt.Sub(frame.capturedAt).Abs(), 150*time.Millisecond)
+				assert.Less(t, frame.liveAt.Sub(frame.capturedAt).Abs(), test.maxDelay)
 			}
 		})
 	}
