@@ -101,6 +101,10 @@ variant's CPU time over 2 to 2.5 s. Figures are the simulator's cores, in one ru
 | No heap copy of each packet's route | 0.8% of the profile | | yes |
 | Profile-guided optimization (`BenchmarkLoop`, six pairs) | 1,738 to 1,686 µs | | no |
 
+Running ahead changes no capture, packet or ack time; `TestBatchingChangesNoEventTime` compares them through an outage, a link change and
+a restart. Two effects happen in real time, up to one path delay early or late: the landing draw, and, against a remote cluster, the
+closing of a restarted camera's sockets, which loses its packets in flight.
+
 Not built: segmentation offload joins only packets of one path, which are 4 ms or more apart, and connected sockets save only the route
 lookup, 3.6%, for a system call on each packet.
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,8 +56,9 @@ func (n lockStepNetwork) Receive() []udpsocket.Datagram {
 	return datagrams
 }
 
-func newFleet(t testing.TB, cameraCount int, paths string, observer Observer) *fleet {
-	spec, err := scenario.Parse(fmt.Appendf(nil, `{"warmup_s": 2, "duration_s": 1, "cameras": [{"group": "g", "count": %d, "paths": [%s]}]}`, cameraCount, paths))
+func newFleet(t testing.TB, cameraCount int, paths, events string, observer Observer) *fleet {
+	const template = `{"warmup_s": 2, "duration_s": 30, "cameras": [{"group": "g", "count": %d, "paths": [%s]}], "events": [%s]}`
+	spec, err := scenario.Parse(fmt.Appendf(nil, template, cameraCount, paths, events))
 	require.NoError(t, err)
 	sockets, err := udpsocket.Listen(udpsocket.Config{Network: "udp4", Address: "127.0.0.1:0", Count: 1, MaxDatagramSize: wire.MaxDatagramSize})
 	require.NoError(t, err)
@@ -161,7 +163,7 @@ func (f *fleet) sendAcks() {
 func TestAgentsAreLimitedByLinkCapacity(t *testing.T) {
 	var durableCount, deliveredBytes int
 	observer := Observer{Observer: core.Observer{OnDurable: func(media.Instant, core.FrameID, media.Sequence, media.Epoch) { durableCount++ }}}
-	f := newFleet(t, 2, `{"kbps": 300, "loss": 0}, {"kbps": 500, "loss": 0}`, observer)
+	f := newFleet(t, 2, `{"kbps": 300, "loss": 0}, {"kbps": 500, "loss": 0}`, "", observer)
 	f.runFor(5 * time.Second)
 	f.onFrame = func(delivery media.Delivery) { deliveredBytes += len(delivery.Payload) }
 	f.runFor(20 * time.Second)
@@ -171,26 +173,36 @@ func TestAgentsAreLimitedByLinkCapacity(t *testing.T) {
 	assert.Positive(t, durableCount)
 }
 
-func TestBatchingChangesNoDeliveryOrAckTime(t *testing.T) {
-	listEventTimes := func(batchDelay time.Duration) (deliveries, acks []media.Instant) {
-		onDurable := func(now media.Instant, _ core.FrameID, _ media.Sequence, _ media.Epoch) { acks = append(acks, now) }
-		f := newFleet(t, 1, `{"kbps": 1200, "delay_ms": 20.5, "jitter_ms": 0}, {"kbps": 900, "delay_ms": 45}`, Observer{Observer: core.Observer{OnDurable: onDurable}})
-		f.onFrame = func(media.Delivery) { deliveries = append(deliveries, f.tick) }
+func TestBatchingChangesNoEventTime(t *testing.T) {
+	const paths = `{"kbps": 1200, "delay_ms": 20.5, "jitter_ms": 0}, {"kbps": 900, "delay_ms": 45}`
+	const events = `{"type": "link_outage", "at_s": 3, "duration_s": 2},
+		{"type": "link_change", "at_s": 8, "duration_s": 3, "extra_delay_ms": 70, "capacity_factor": 0.5, "loss": 0.05},
+		{"type": "camera_restart", "at_s": 20, "duration_s": 1}`
+	recordEventTimes := func(batchDelay time.Duration) map[string][]media.Instant {
+		times := map[string][]media.Instant{}
+		record := func(kind string, now media.Instant) { times[kind] = append(times[kind], now) }
+		f := newFleet(t, 1, paths, events, Observer{
+			Observer:  core.Observer{OnDurable: func(now media.Instant, _ core.FrameID, _ media.Sequence, _ media.Epoch) { record("ack", now) }},
+			OnCapture: func(_ core.FrameID, sample core.Sample) { record("capture", sample.Captured) },
+			OnUplink:  func(now media.Instant, _ int) { record("uplink", now) },
+		})
+		f.onFrame = func(media.Delivery) { record("delivery", f.tick) }
 		vehicle := f.loop.emulator.vehicles[0]
 		vehicle.batchDelay = min(vehicle.batchDelay, batchDelay)
 		f.runFor(30 * time.Second)
-		return deliveries, acks
+		for kind := range times { // The last batch ends up to MaxBatchDelay before or after f.tick.
+			times[kind] = slices.DeleteFunc(times[kind], func(at media.Instant) bool { return at.Add(MaxBatchDelay) >= f.tick })
+		}
+		return times
 	}
-	expectedDeliveries, expectedAcks := listEventTimes(0)
-	require.Greater(t, len(expectedAcks), 50)
-	deliveries, acks := listEventTimes(time.Hour)
-	assert.Equal(t, expectedDeliveries, deliveries)
-	assert.Equal(t, expectedAcks, acks)
+	expected := recordEventTimes(0)
+	require.Greater(t, slices.Max(expected["ack"]), media.Instant(25*time.Second), "the restarted agent has no session")
+	assert.Equal(t, expected, recordEventTimes(time.Hour))
 }
 
 func BenchmarkLoop(b *testing.B) {
 	const cameraCount, path = 250, `{"walk": {"step_ms": 100, "step_kbps": 150}, "delay_ms": [30, 60]}`
-	f := newFleet(b, cameraCount, path+","+path+","+path, Observer{})
+	f := newFleet(b, cameraCount, path+","+path+","+path, "", Observer{})
 	f.runFor(4 * time.Second)
 	f.loopTime = 0
 	for b.Loop() {
