@@ -49,14 +49,14 @@ func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, statuses map[co
 	for _, status := range statuses {
 		member, listed := status.View.FindMember(own.Name)
 		listed = listed && (own.ID == 0 || own.ID == member.ID)
-		if status.View.IsLeader && !listed && status.View.MinIndex >= own.JoinIndex && !isFork(status.summarizeView(), statuses) {
+		if status.View.IsLeader && !listed && status.View.MinIndex >= own.JoinIndex && !isFork(status.summarizeView(), nodes, statuses) {
 			return Decision{Action: ActionDiscard, Committed: status.Committed}
 		}
 		leaderExists = leaderExists || status.View.HasLeader
 	}
 	status := statuses[own.Node]
 	switch {
-	case status.State == MemberRunning && isRemoved(status.Log, statuses) || isFork(status.summarizeView(), statuses):
+	case status.State == MemberRunning && isRemoved(status.Log, statuses) || isFork(status.summarizeView(), nodes, statuses):
 		return Decision{Action: ActionStop}
 	case leaderExists || own.AwaitsProbes && status.Log.isSoleVoter():
 		return Decision{}
@@ -98,8 +98,12 @@ func isRemoved(log Log, statuses map[control.NodeID]Status) bool {
 
 // isFork reports whether log comes from a disk that predates the second voter. Such a member elects itself, so its
 // terms and indexes are not comparable with the cluster's. Plan never returns to one voter, and a restore starts a new lineage.
-func isFork(log Log, statuses map[control.NodeID]Status) bool {
-	for _, status := range statuses {
+// Earlier releases could drain a cluster to one voter, so the log of a drained node is no evidence.
+func isFork(log Log, nodes []control.NodeInfo, statuses map[control.NodeID]Status) bool {
+	for id, status := range statuses {
+		if slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.ID == id && node.Draining && !node.Voter }) {
+			continue
+		}
 		if len(status.Log.getCommittedConfiguration().Voters) > 1 && status.Log.Term>>LineageShift == log.Term>>LineageShift {
 			return log.isSoleVoter()
 		}

@@ -75,3 +75,10 @@ func TestSoleVoterWaitsForTheVotersInTheNodeTable(t *testing.T) {
 	statuses[2] = Status{Version: StatusVersion, Node: 2}
 	assert.Equal(t, []string{"1-a"}, PlanRestart(nodes, statuses).Resumed)
 }
+
+func TestLogOfADrainedNodeDoesNotStopTheLastVoter(t *testing.T) {
+	nodes := []control.NodeInfo{{ID: 1, Voter: true}, {ID: 2, Draining: true}}
+	statuses := map[control.NodeID]Status{1: newLeaderStatus(1, 30, "1-a"), 2: newStoredStatus(2, 20, "123")}
+	assert.Equal(t, ActionKeep, DecideMemberAction(OwnMember{Node: 1, Name: "1-a"}, nodes, statuses).Action)
+	assert.Equal(t, ActionDiscard, DecideMemberAction(OwnMember{Node: 2, Name: "2-a"}, nodes, statuses).Action)
+}

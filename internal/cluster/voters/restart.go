@@ -82,7 +82,7 @@ func collectAnswers(nodes []control.NodeInfo, statuses map[control.NodeID]Status
 		case !known:
 		case status.State == MemberRunning:
 			a.logs[id], a.running = log, append(a.running, log)
-		case isFork(log, statuses):
+		case isFork(log, nodes, statuses):
 			a.logs[id] = Log{}
 			continue
 		case isRemoved(log, statuses):
