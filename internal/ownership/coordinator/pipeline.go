@@ -24,8 +24,6 @@ const (
 type Request struct {
 	Cameras   []media.CameraID
 	Proposals []*record.Record
-
-	hasWatchedCamera bool
 }
 
 // Result is the outcome of a Request for one camera.
@@ -72,9 +70,6 @@ type pipeline struct {
 	commitQueue      []*cameraState
 	openRequestCount int
 	outbox           map[mesh.NodeID]*message
-	// watchedRequestCount counts the open requests with a watched camera. Only urgent reads start beside them, because
-	// the control store and every node apply a takeover's records in order.
-	watchedRequestCount int
 }
 
 // evaluateCamera queues a read if the camera's record should change.
@@ -121,9 +116,6 @@ func (c *Coordinator) flushEffects() {
 	}
 	c.commitQueue = nil
 	for index := range c.readQueues {
-		if priority(index) != priorityUrgent && c.watchedRequestCount > 0 {
-			return
-		}
 		for queue := &c.readQueues[index]; len(*queue) > 0 && c.openRequestCount < maxOpenRequests; {
 			count := min(len(*queue), maxRequestCameras)
 			request := &Request{}
@@ -139,10 +131,6 @@ func (c *Coordinator) flushEffects() {
 
 func (c *Coordinator) startRequest(request *Request) {
 	c.openRequestCount++
-	if slices.ContainsFunc(request.Cameras, func(id media.CameraID) bool { return c.cameras[id].isWatched() }) {
-		request.hasWatchedCamera = true
-		c.watchedRequestCount++
-	}
 	c.effects.Requests = append(c.effects.Requests, request)
 }
 
@@ -151,9 +139,6 @@ func (c *Coordinator) startRequest(request *Request) {
 func (c *Coordinator) HandleResponse(now media.Instant, request *Request, results []Result, err error) {
 	c.now = now
 	c.openRequestCount--
-	if request.hasWatchedCamera {
-		c.watchedRequestCount--
-	}
 	if err != nil {
 		c.statistics.FailedRequests++
 	}
