@@ -12,8 +12,6 @@ import (
 type FallbackTuning struct {
 	// FallbackDelay is the predicted delay of the main video above which the low-rate video replaces it.
 	FallbackDelay time.Duration
-	// PredictionHorizon is how far ahead that delay is predicted.
-	PredictionHorizon time.Duration
 	// ReturnDelay is the predicted delay, beyond that of a keyframe, below which the main video may return.
 	ReturnDelay time.Duration
 	// ReturnMargin is the capacity, over the rate of the main video, that its return needs.
@@ -21,27 +19,23 @@ type FallbackTuning struct {
 	// FlapPenalty is added to ReturnMargin at each return, and decays with the time constant FlapMemory.
 	FlapPenalty float64
 	FlapMemory  time.Duration
-	// CapacityWindow is the time constant of the capacity that is compared with ReturnMargin.
-	CapacityWindow time.Duration
 }
 
 func newFallbackTuning() FallbackTuning {
 	return FallbackTuning{
-		FallbackDelay:     1200 * time.Millisecond,
-		PredictionHorizon: 200 * time.Millisecond,
-		ReturnDelay:       400 * time.Millisecond,
-		ReturnMargin:      0.85,
-		FlapPenalty:       0.1,
-		FlapMemory:        time.Minute,
-		CapacityWindow:    200 * time.Millisecond,
+		FallbackDelay: 1250 * time.Millisecond,
+		ReturnDelay:   300 * time.Millisecond,
+		ReturnMargin:  0.85,
+		FlapPenalty:   0.15,
+		FlapMemory:    time.Minute,
 	}
 }
 
 // fallbackController decides when the low-rate video stands in for the main video.
 type fallbackController struct {
-	tuning                FallbackTuning
-	isActive              bool
-	capacity, flapPenalty movingAverage
+	tuning      FallbackTuning
+	isActive    bool
+	flapPenalty movingAverage
 }
 
 // updateHolds decides which of the two videos are sent live.
@@ -90,10 +84,8 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 		capacity -= low.stream.estimateRate(now)
 	}
 	capacity = max(capacity, estimate.MinRate)
-	f.capacity.update(now, capacity, f.tuning.CapacityWindow)
 	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
-	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*f.tuning.PredictionHorizon.Seconds()
 	rate := main.stream.estimateRate(now)
 	switch {
 	case !main.isDecodable || !main.stream.isFlowing(now):
@@ -102,9 +94,9 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 		f.isActive = false
 	case !f.isActive:
 		// A long low-rate GOP brings a switch forward, but is no reason for one.
-		f.isActive = predictedBacklog+min(float64(low.countPendingBytes()), 2*predictedBacklog) > capacity*f.tuning.FallbackDelay.Seconds()
-	case min(capacity, f.capacity.value) > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
-		predictedBacklog < float64(main.stream.keyframeSize)+capacity*f.tuning.ReturnDelay.Seconds():
+		f.isActive = backlog+min(float64(low.countPendingBytes()), 2*backlog) > capacity*f.tuning.FallbackDelay.Seconds()
+	case capacity > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
+		backlog < float64(main.stream.keyframeSize)+capacity*f.tuning.ReturnDelay.Seconds():
 		f.isActive = false
 		f.flapPenalty.value += f.tuning.FlapPenalty
 	}
