@@ -83,3 +83,13 @@ each on a busy host, before and after:
 | weak coverage | 8.48%, 1.53% | 19.0, 20.6 | 2.02, 2.26 | 1,010, 1,111 |
 
 The simulator gave 1.79% on the same weak links.
+
+## The number of deviations
+
+The standby low rate later removed a part of the frozen time, and left the displayed age as the tighter figure: 328 ms of 330 in `two-modems-low`. From `bondlab`, four seeds:
+
+| deviations | two-modems-low | weak-coverage |
+| --- | --- | --- |
+| 4 | 0.97, 298 | 1.73, 717 |
+| **3.5** | 1.10, 281 | 1.96, 695 |
+| 3 | 1.25, 270 | 2.22, 672 |

@@ -29,3 +29,17 @@ With the low rate always present, a main frame that waits 500 ms for a repair ca
 Fan-out now waits until the main picture is 950 ms old.
 
 Sending the held main GOP as standby during a fallback raised weak-coverage from 5.3 to 7.5 switches a minute, and was dropped.
+
+## The window and a long backlog
+
+The window made a 30 s outage take over 80 s to upload. `bondlab`; the collapses are 17 s apart, on two modems of about 1.9 Mbit/s.
+
+| backfill beside the standby | durable ack p99 after the outage, s | on time in two collapses, % | with real video, % |
+| --- | --- | --- | --- |
+| 8 kB in flight | 83 | 99.24 | 99.6-99.96 |
+| Unlimited | 30 | 99.48; 97.8 against 99.3 with a gap of 4 s | 99.3-99.4 |
+| Unlimited while behind a schedule that ends after 25 s | 30 | | 99.0-99.3 |
+| A window that uploads the backlog in 30 s | 32 | 98.98 | |
+| 8 kB until a frame is 30 s old, then unlimited to the end (chosen) | 30 | 99.19 | 99.8-99.96 |
+
+The guess was that the lowest sufficient rate does the least harm. It does the most: it exceeds what a collapse tolerates, and lasts longer than full speed.

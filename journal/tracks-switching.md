@@ -88,3 +88,21 @@ times the main rate it changed neither. Even so, one collapse reached 1,692 ms: 
 keyframe, took 1.4 s to arrive. It was not adopted. The test now cuts the link at a phase in which the mark can stay live.
 
 [tracks-standby.md](tracks-standby.md) later replaced the early policy, and the test cuts the link at any phase again.
+
+## Margin at full rate
+
+`two-modems-low` has 91.8% at full rate over 8 seeds, and 90.1% on its own. Every change moves along one curve of full rate against picture age and switches.
+Three or four seeds; changes from 91.3% and 705 ms, and from 6.2 switches a minute in `weak-coverage`.
+
+| change | full rate, points | picture age p99, ms | switches in weak coverage |
+| --- | --- | --- | --- |
+| The held main GOP is sent 250 ms behind the low rate, so that it can return at any time | +0.5 | +56 | +0.5 |
+| A switch down uses the averaged capacity | +0.3 | +29 | -0.1 |
+| Main frames captured before a switch down are still sent | +0.1 | +16 | 0 |
+| The flap penalty fades in 8 s at full rate | +0.2 | +9 | +1.1 |
+| Return at 75% of the main rate | +0.5 | +22 | +1.5 |
+| Switch down at 1.35 s | +0.5 | +40 | 0 |
+| No prediction of the backlog | +0.3 | +21 | 0 |
+| No averaged capacity for the return | +0.5 | +16 | +0.7 |
+| A flap penalty of 15 points, and a return within 300 ms | -0.3 | -26 | -0.7 |
+| The last three (chosen, with a switch down at 1.25 s) | +0.4 | +12 | -0.3 |

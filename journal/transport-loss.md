@@ -68,3 +68,41 @@ Median time to a live picture, in ms. Probes had slowed to one in 300 ms, and a 
 
 The gap to the lossless bound is then 0.7 s of frames per clean return and 1.1 s per lossy one. Resetting the loss ratio adds 0.2 point in the third case.
 A loss average over time, not packets, gained nothing.
+
+## Where the full rate went
+
+Two rates still had only 81-86% at full rate with real nodes. `bondlab` was a point too kind, because its viewers saw true ages and fan-out sees
+the owner's bound; they now see the bound too. Of the main frames, 8.7% were never live, and 5.4% reached the node on time but were hidden by the
+low rate. With the loss replaced by less capacity, these are 6.2% and 1.5%. The guess was that stalls waste the lossy path: they take 2% of its time.
+The loss is in the duration of each round of repair.
+
+Percent on time and at full rate with two rates, on 2 to 6 seeds. Each pair is its own comparison. Noise is about 0.02 and 0.4 point.
+
+| change | without | with | |
+| --- | --- | --- | --- |
+| Resends take the reliable path, also into a full queue | 99.77, 86.5 | 99.82, 87.6 | kept |
+| New bytes fill queues to 25 ms | 99.82, 87.1 | 99.86, 87.5 | kept, at 30 ms |
+| Acks every 4 ms, not 10 (every 30 ms: 99.78, 86.1) | 99.84, 87.7 | 99.87, 88.4 | kept; 59 acks a second, not 46 |
+| Copies spaced by the frame's age, not every 15 ms | 99.81, 87.4 | 99.84, 87.4 | kept |
+| Copies also while data waits, from 800 ms after the first send (one seed) | 99.67, 84.3 | 99.79, 83.3 | main only: -0.4 point |
+| Copies of low-rate resends while main data waits | 99.84, 87.4 | 99.86, 86.2 | |
+| Copies on the reliable path too | 99.82, 87.6 | 99.84, 87.5 | 6 points of bytes |
+| A longer stall timer on a lossy path | 99.81, 87.5 | 99.82, 87.6 | |
+| A briefly stalled path counts as capacity | 99.82, 87.6 | 99.82, 87.7 | |
+| Sent main frames are repaired after a switch down | 99.82, 87.6 | 99.80, 87.6 | |
+| The standby leads a late main video by at most 150 ms | 99.86, 87.7 | 99.84, 87.7 | a tenth fewer switches |
+| Fan-out waits 1,200 ms, not 950 | 99.81, 87.4 | 99.79, 88.3 | the view is marked degraded first |
+| No promotion of the low rate (one seed) | 99.79, 85.7 | 99.57, 90.9 | |
+
+The commit "Try a limited standby lead, a main standby and a smoothed capacity" has three losing designs of this entry and of
+[tracks-switching.md](tracks-switching.md) as switches. The others were not committed.
+
+On 8 seeds not used in tuning, main only went from 98.32% to 98.75% on time, and two rates from 99.78, 86.8 to 99.87, 89.1, with a quarter less frozen time.
+Bytes fell by 4 points there, and from 1.68 to 1.41 on ample links that lose 20% (`loss-20-ample`; 1.36 with no copies). A sliding-window code was not tried
+again: at most 3 points of full rate remain to the links without loss.
+
+## A fault that only real nodes had
+
+Real runs had up to five times the late frames of `bondlab`. In a history of `two-modems-low`, 47 of the 48 had a low-rate frame that the viewer never got.
+Fan-out dropped a low-rate keyframe 2 s after its arrival, once a newer one existed. A viewer who changed rate in the second after that newer keyframe
+could not decode the pictures before it. The cache now keeps that GOP whole, and the scenario went from 99.95-99.97% on time to 99.997%.
