@@ -33,9 +33,9 @@ func newFallbackTuning() FallbackTuning {
 
 // fallbackController decides when the low-rate video stands in for the main video.
 type fallbackController struct {
-	tuning                FallbackTuning
-	isActive              bool
-	capacity, flapPenalty movingAverage
+	tuning      FallbackTuning
+	isActive    bool
+	flapPenalty movingAverage
 }
 
 // updateHolds decides which of the two videos are sent live.
@@ -84,9 +84,6 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 		capacity -= low.stream.estimateRate(now)
 	}
 	capacity = max(capacity, estimate.MinRate)
-	if f.capacity.update(now, capacity, 200*time.Millisecond); !f.isActive {
-		capacity = max(capacity, min(f.capacity.value, capacity*s.tuning.MaxCapacitySmoothing))
-	}
 	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
 	rate := main.stream.estimateRate(now)

@@ -22,22 +22,11 @@ func (s *Sender) updateStandby(now media.Instant, isUseful bool, goodput float64
 
 // findStandbyFrame returns the first held low-rate frame with bytes to send ahead of a switch, or nil.
 func (s *Sender) findStandbyFrame() *outgoingFrame {
-	main, low := &s.live[media.SeriesMain], &s.live[media.SeriesLow]
-	q, end := low, media.Never
-	switch {
-	case s.fallback.isActive && s.tuning.MainStandbyLag > 0:
-		if end = low.stream.lastFrameAt; low.frames.Len() > 0 {
-			end = low.frames.Items()[0].CapturedAt.Add(-low.stream.frameInterval)
-		}
-		q, end = main, end.Add(-s.tuning.MainStandbyLag)
-	case !s.hasStandby:
-		return nil
-	case s.tuning.StandbyLead > 0 && main.frames.Len() > 0:
-		end = max(main.frames.Items()[0].CapturedAt.Add(s.tuning.StandbyLead), main.stream.lastFrameAt.Add(-s.tuning.PromotionAge))
-	}
-	for _, frame := range q.frames.Items()[len(q.listSendable()):] {
-		if frame.CapturedAt < end && !frame.pending.IsEmpty() && frame.fitsCredit(s.feedback.LiveCredit) {
-			return frame
+	if low := &s.live[media.SeriesLow]; s.hasStandby {
+		for _, frame := range low.frames.Items()[len(low.listSendable()):] {
+			if !frame.pending.IsEmpty() && frame.fitsCredit(s.feedback.LiveCredit) {
+				return frame
+			}
 		}
 	}
 	return nil

@@ -14,12 +14,6 @@ type Tuning struct {
 	// PromotionDelay is the delay of the main video, plus the time to send the held low-rate frames, above which
 	// those older than PromotionAge get priority over it.
 	PromotionDelay, PromotionAge time.Duration
-	// MaxCapacitySmoothing is the factor up to which a switch down believes the averaged capacity over the current one.
-	MaxCapacitySmoothing float64
-	// StandbyLead, if not zero, is how far the standby may lead the oldest unacknowledged main frame.
-	StandbyLead time.Duration
-	// MainStandbyLag, if not zero, sends the held main GOP during a fallback, that far behind the low rate.
-	MainStandbyLag time.Duration
 	// QueueTarget is the modem queue delay up to which a path accepts live data.
 	QueueTarget time.Duration
 	// BackfillQueueTarget is the modem queue delay up to which a path accepts backfill.
