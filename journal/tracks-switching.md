@@ -105,4 +105,4 @@ Three or four seeds; changes from 91.3% and 705 ms, and from 6.2 switches a minu
 | No prediction of the backlog | +0.3 | +21 | 0 |
 | No averaged capacity for the return | +0.5 | +16 | +0.7 |
 | A flap penalty of 15 points, and a return within 300 ms | -0.3 | -26 | -0.7 |
-| The last three (chosen, with a switch down at 1.25 s) | +0.4 | +12 | -0.3 |
+| No averaged capacity, a flap penalty of 15 points and a switch down at 1.27 s (chosen) | +0.4 | +21 | -0.1 |

@@ -99,10 +99,10 @@ The commit "Try a limited standby lead, a main standby and a smoothed capacity" 
 
 On 8 seeds not used in tuning, main only went from 98.32% to 98.75% on time, and two rates from 99.78, 86.8 to 99.87, 89.1, with a quarter less frozen time.
 Bytes fell by 4 points there, and from 1.68 to 1.41 on ample links that lose 20% (`loss-20-ample`; 1.36 with no copies). A sliding-window code was not tried
-again: at most 3 points of full rate remain to the links without loss.
+again: about 4 points of full rate remain to the links without loss.
 
 ## A fault that only real nodes had
 
-Real runs had up to five times the late frames of `bondlab`. In a history of `two-modems-low`, 47 of the 48 had a low-rate frame that the viewer never got.
+Real runs had several times the late frames of `bondlab`. In a history of `two-modems-low`, 47 of the 48 had a low-rate frame that the viewer never got.
 Fan-out dropped a low-rate keyframe 2 s after its arrival, once a newer one existed. A viewer who changed rate in the second after that newer keyframe
 could not decode the pictures before it. The cache now keeps that GOP whole, and the scenario went from 99.95-99.97% on time to 99.997%.

@@ -12,6 +12,8 @@ import (
 type FallbackTuning struct {
 	// FallbackDelay is the predicted delay of the main video above which the low-rate video replaces it.
 	FallbackDelay time.Duration
+	// PredictionHorizon is how far ahead that delay is predicted.
+	PredictionHorizon time.Duration
 	// ReturnDelay is the predicted delay, beyond that of a keyframe, below which the main video may return.
 	ReturnDelay time.Duration
 	// ReturnMargin is the capacity, over the rate of the main video, that its return needs.
@@ -23,11 +25,12 @@ type FallbackTuning struct {
 
 func newFallbackTuning() FallbackTuning {
 	return FallbackTuning{
-		FallbackDelay: 1250 * time.Millisecond,
-		ReturnDelay:   300 * time.Millisecond,
-		ReturnMargin:  0.85,
-		FlapPenalty:   0.15,
-		FlapMemory:    time.Minute,
+		FallbackDelay:     1270 * time.Millisecond,
+		PredictionHorizon: 200 * time.Millisecond,
+		ReturnDelay:       400 * time.Millisecond,
+		ReturnMargin:      0.85,
+		FlapPenalty:       0.15,
+		FlapMemory:        time.Minute,
 	}
 }
 
@@ -86,6 +89,7 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 	capacity = max(capacity, estimate.MinRate)
 	f.flapPenalty.update(now, 0, f.tuning.FlapMemory)
 	backlog := float64(main.countPendingBytes()) + s.sumModemQueues(now)
+	predictedBacklog := backlog + (main.stream.deltaRate()-capacity)*f.tuning.PredictionHorizon.Seconds()
 	rate := main.stream.estimateRate(now)
 	switch {
 	case !main.isDecodable || !main.stream.isFlowing(now):
@@ -94,9 +98,9 @@ func (s *Sender) updateFallback(now media.Instant, goodput float64) {
 		f.isActive = false
 	case !f.isActive:
 		// A long low-rate GOP brings a switch forward, but is no reason for one.
-		f.isActive = backlog+min(float64(low.countPendingBytes()), 2*backlog) > capacity*f.tuning.FallbackDelay.Seconds()
+		f.isActive = predictedBacklog+min(float64(low.countPendingBytes()), 2*predictedBacklog) > capacity*f.tuning.FallbackDelay.Seconds()
 	case capacity > (f.tuning.ReturnMargin+f.flapPenalty.value)*rate &&
-		backlog < float64(main.stream.keyframeSize)+capacity*f.tuning.ReturnDelay.Seconds():
+		predictedBacklog < float64(main.stream.keyframeSize)+capacity*f.tuning.ReturnDelay.Seconds():
 		f.isActive = false
 		f.flapPenalty.value += f.tuning.FlapPenalty
 	}

@@ -72,7 +72,7 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		FallbackTuning:        newFallbackTuning(),
 		Estimator:             estimate.DefaultTuning(),
-		PromotionDelay:        time.Second,
+		PromotionDelay:        970 * time.Millisecond,
 		PromotionAge:          520 * time.Millisecond,
 		QueueTarget:           60 * time.Millisecond,
 		BackfillQueueTarget:   15 * time.Millisecond,

@@ -12,10 +12,8 @@ type Tuning struct {
 	CrossThreshold float64
 	// CrossQueueTarget is the service time of the vehicle's own bytes that live data keeps in a queue with cross traffic.
 	CrossQueueTarget time.Duration
-	// MaxCrossQueue is the limit to which CrossQueueTarget grows while it gives live data less than Estimator.NeededShare.
-	MaxCrossQueue time.Duration
-	// MaxBulkQueue replaces MaxCrossQueue beside a bulk transfer.
-	MaxBulkQueue time.Duration
+	// BulkQueueTarget replaces CrossQueueTarget beside a bulk transfer.
+	BulkQueueTarget time.Duration
 	// PolicerEvidence is the log-likelihood ratio from which losses are attributed to a policer.
 	PolicerEvidence float64
 	// PolicerDrift is the expected relative change of a policer's rate in one second.
@@ -29,8 +27,7 @@ func DefaultTuning() Tuning {
 		RateWindow:       250 * time.Millisecond,
 		CrossThreshold:   0.1,
 		CrossQueueTarget: 150 * time.Millisecond,
-		MaxCrossQueue:    300 * time.Millisecond,
-		MaxBulkQueue:     time.Second,
+		BulkQueueTarget:  time.Second,
 		PolicerEvidence:  12,
 		PolicerDrift:     0.25,
 	}
