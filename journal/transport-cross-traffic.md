@@ -79,3 +79,22 @@ pacer's next send time ran ahead by 2 s each second. Low-rate video, with its si
 | The share returns to 1 when cross traffic is no longer detected | Under 2 s. `bbr-one-modem` drains in 4.4 s, not 6.3. |
 | From a tenth of the spool, the share stays at a half or more | One 1,400 kbit/s modem beside BBR: we send 680 kbit/s, not 420. Two of 800 beside CUBIC: the drain falls only from 129 to 126 s, since late live data keeps backfill waiting. |
 | From a tenth of the spool, backfill does not wait for late live data | That drain is 114 s. On time falls from 40.7% to 34.2%, of a possible 75%. Beside BBR it costs up to 1.5 points. Kept: a full spool loses footage. |
+
+## The share that live video needs
+
+`bbr-one-modem` had fallen to 85% on time. A trace showed Q = 150 ms holding our rate just below the video's, until the bulk transfer was recognized. Then Q = 1 s
+asked for far more than the video needs, and BBR does not yield. Percent on time; `bondlab` on 2 or 3 seeds, and real agents on 10.
+
+| design | bbr-one-modem | bbr-tight | bbr-shallow | cubic-tight | 2 separate agents | 2 real agents |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 85.3 | 87.5 | 96.1 | 74.2 | 98.2 | 95.9 |
+| The queue target follows the whole cross delay, not a third | 92.1 | 89.2 | 96.0 | 72.7 | 98.1 | |
+| Q grows beyond 150 ms only until the share is 1.2 times the live rate | 93.9 | 91.9 | 86.9 | 73.1 | 98.3 | 95.6 |
+| The same, up to 300 ms even without a bulk transfer (commit ff7cb43) | 98.7 | 98.7 | 89.1 | 77.8 | 97.4 | 94.4 |
+| The second and third rows (chosen) | 95.4 | 94.9 | 92.9 | 72.7 | 98.2 | |
+
+The fourth row is the best beside TCP, but two agents in a shortage both claim what they need, and real ones lost twice as much by it as the lab's.
+From the third row on, the figures include [fewer copies of resends](transport-loss.md): `bbr-shallow` takes 1.66 times the bytes, not 1.89.
+
+Backfill took 5 s to regain the link after an upload. Its share now doubles after a round trip with no cross delay, which shortens the drain by 2 s.
+On a 10 s round trip, frames were resent before their durable ack could arrive. Adding the round trip to that timeout lowered the bytes from 1.84 to 1.69.

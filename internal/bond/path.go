@@ -208,7 +208,7 @@ func (p *path) selectLiveQueueTarget(hasLossyPath bool) time.Duration {
 	if hasLossyPath && len(p.modem.paths) == 1 {
 		target /= 2
 	}
-	return min(max(p.Jitter, p.CrossDelay/3, target), 2*p.tuning.QueueTarget)
+	return min(max(p.Jitter, p.CrossDelay, target), 2*p.tuning.QueueTarget)
 }
 
 // findSendTime returns now if the modem queue is within queueTarget. Otherwise it returns when the

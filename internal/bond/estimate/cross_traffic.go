@@ -82,11 +82,11 @@ func (d *bulkDetector) observeQueue(packet *Packet, crossDelay time.Duration) {
 }
 
 // computeLiveShare returns the part of the link that live data may take. A flow's share of a FIFO link is its
-// share of the queue.
+// share of the queue. Beyond CrossQueueTarget it takes at most neededShare: BBR does not yield, and the queue would overflow.
 func (d *bulkDetector) computeLiveShare(crossDelay time.Duration, neededShare float64, tuning *Tuning) float64 {
 	// The fourth power keeps agents that are short of capacity for some seconds from competing as if with a bulk transfer.
 	certainty := math.Pow(min(float64(d.standingTime)/float64(bulkStandingTime), 1), 4)
-	maxQueue := float64(tuning.MaxCrossQueue) + certainty*float64(tuning.MaxBulkQueue-tuning.MaxCrossQueue)
+	maxQueue := float64(tuning.CrossQueueTarget) + certainty*float64(tuning.BulkQueueTarget-tuning.CrossQueueTarget)
 	toShare := func(queue float64) float64 { return queue / (queue + float64(crossDelay)) }
 	return min(max(neededShare, toShare(float64(tuning.CrossQueueTarget))), toShare(maxQueue))
 }

@@ -12,7 +12,7 @@ type Tuning struct {
 	CrossThreshold float64
 	// CrossQueueTarget is the service time of the vehicle's own bytes that live data keeps in a queue with cross traffic.
 	CrossQueueTarget time.Duration
-	// BulkQueueTarget replaces CrossQueueTarget beside a bulk transfer.
+	// BulkQueueTarget is the limit to which CrossQueueTarget grows beside a bulk transfer.
 	BulkQueueTarget time.Duration
 	// PolicerEvidence is the log-likelihood ratio from which losses are attributed to a policer.
 	PolicerEvidence float64
