@@ -231,6 +231,16 @@ The first change alone cut the p99 of body cameras' next session from 659 to 525
 because no node answered before the suspicion. In `bondlab` it moved the on-time ratio of 13 link scenarios by at most 0.06 points, and their
 bytes by at most 0.7 points.
 
+In a run of the county, a body camera with 52 feeds then had its session only at 574 ms, and set the p99 at 1,300 ms. We suspected
+`lateAllowance`, but leaving it out of the new timeout changed nothing. In traces of similar cameras the timeout waited for the second path, which was idle
+or slow. Acks rotate over all usable paths, so one overdue packet is enough. That cut the weak body cameras' next session from
+386 / 459 / 546 ms (p50 / p90 / p99) to 367 / 430 / 495, and their share over 1,100 ms from 13.1% to 10.5% of 460. Its first version
+lowered the sweep case `jitter-600` from 82% on time to 74%. Allowing for the ack's jitter, and ignoring paths with cross traffic, gave 84%.
+
+The watched cameras' commit ended 12-40 ms after the last node's suspicion, beside those of 850 other cameras. Reading the
+others only afterward gave 8-38 ms, and peaks of 1,300, 1,050 and 935 ms (p99) against 1,061, 973 and 888 in alternating runs. It is in
+commit b606b84, and was removed.
+
 Two changes for reconnects are in commit 1e726a4, and were removed. With 640 dash cameras for each role, whose links return within 1.2 s
 around a node's crash:
 

@@ -161,21 +161,27 @@ func (p *path) rebindInterval() time.Duration {
 	return max(min(interval, maxRebindInterval), p.delay*3/2)
 }
 
-// checkAckTimeout stalls every path of a watched camera once the packets of two paths have caused no ack. Two links
-// rarely fail together, and more data for a failed node would only delay the search in the modem queues.
+// checkAckTimeout stalls every path of a watched camera once a packet has caused no ack on two or more usable paths.
+// Acks rotate over the paths, so the node is the likely cause, and more data would delay the search in the modem queues.
 func (s *Sender) checkAckTimeout(now media.Instant) {
 	if !s.feedback.IsWatched {
 		return
 	}
-	first, second := media.Never, media.Never
+	dueAt, usableCount := media.Never, 0
 	for _, p := range s.paths {
-		if !p.isStalled && p.HasBase && p.oldestDeparture != media.Never {
-			dueAt := max(p.oldestDeparture.Add(p.delay+p.Jitter), s.clock.reportedUntil).Add(s.getAckTimeout() + p.getLateAllowance())
-			first, second = min(first, dueAt), min(second, max(first, dueAt))
+		if p.isStalled || !p.HasBase {
+			continue
+		}
+		// Jitter delays both the packet and its ack. Behind cross traffic the arrival is not predictable.
+		if usableCount++; p.oldestDeparture != media.Never && !p.HasCrossTraffic {
+			dueAt = min(dueAt, max(p.oldestDeparture.Add(p.delay+2*p.Jitter), s.clock.reportedUntil).Add(s.getAckTimeout()+p.getLateAllowance()))
 		}
 	}
-	if now < second {
-		s.lowerDeadline(second)
+	if usableCount < 2 {
+		return
+	}
+	if now < dueAt {
+		s.lowerDeadline(dueAt)
 		return
 	}
 	for _, p := range s.paths {
