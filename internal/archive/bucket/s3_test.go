@@ -11,6 +11,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"os"
+	"runtime/debug"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -124,6 +127,23 @@ func TestListSelectsKeysAcrossPagesAndReportsAnIncompleteListing(t *testing.T) {
 		cancel()
 	}
 	assert.ErrorIs(t, lastErr, context.Canceled)
+}
+
+func TestFailedUploadsReleaseTheirBuffersWithoutGarbageCollection(t *testing.T) {
+	b, content := s3test.OpenBucket(t, s3test.Start(t).Options), generateContent(bucket.PartSize-1)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	readResidentBytes := func() int {
+		statm, err := os.ReadFile("/proc/self/statm")
+		require.NoError(t, err)
+		pageCount, err := strconv.Atoi(strings.Fields(string(statm))[1])
+		require.NoError(t, err)
+		return pageCount * os.Getpagesize()
+	}
+	initialBytes := readResidentBytes()
+	for range 20 {
+		require.ErrorIs(t, b.Put(t.Context(), "key", io.MultiReader(bytes.NewReader(content), iotest.ErrReader(io.ErrClosedPipe))), io.ErrClosedPipe)
+	}
+	require.Less(t, readResidentBytes()-initialBytes, 10*bucket.PartSize)
 }
 
 func TestCorruptedOrTruncatedUploadStoresNothing(t *testing.T) {

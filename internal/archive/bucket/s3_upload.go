@@ -16,23 +16,18 @@ func (s *S3) Put(ctx context.Context, key string, content io.Reader) error {
 		}
 	}
 	buffer, err := allocatePart()
-	if err == nil {
-		err = buffer.fill(content)
+	if err != nil {
+		return err
 	}
-	switch {
-	case err != nil:
-	case buffer.getSize() < PartSize:
-		_, err = s.client.PutObject(ctx, s.name, key, buffer.newReader(), buffer.getSize(), buffer.computeMD5(), "",
-			minio.PutObjectOptions{DisableContentSha256: true})
-		err = s.wrapError("put", key, err)
-	default:
-		err = s.putParts(ctx, key, buffer, content)
+	defer buffer.release()
+	if err := buffer.fill(content); err != nil {
+		return err
+	} else if buffer.getSize() == PartSize {
+		return s.putParts(ctx, key, buffer, content)
 	}
-	// After a failed request, the HTTP transport may still be reading the buffer.
-	if err == nil {
-		idleParts.Put(buffer)
-	}
-	return err
+	_, err = s.client.PutObject(ctx, s.name, key, buffer.newReader(), buffer.getSize(), buffer.computeMD5(), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	return s.wrapError("put", key, err)
 }
 
 // putParts uploads buffer, which is full, and then the rest of content through it.
