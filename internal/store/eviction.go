@@ -3,14 +3,15 @@ package store
 import (
 	"context"
 	"maps"
+	"math"
 	"time"
 )
 
 const (
 	// A disk needs space while less than 1/minFreeDivisor of it is free.
 	minFreeDivisor = 20
-	// A segment that could not be evicted whole is examined again after 1/evictionRetryDivisor of its age, which bounds
-	// the cost of a long backlog.
+	// A segment that could not be evicted whole is examined again after 1/evictionRetryDivisor of the time recorded
+	// after it, which bounds the cost of a long backlog. Its age would also count the time for which the disk was full.
 	evictionRetryDivisor = 4
 )
 
@@ -25,18 +26,18 @@ func (s *Store) Evict(ctx context.Context, maxAge time.Duration, confirm func(co
 		// runMaintenance reports an error, which on a full disk must not prevent eviction.
 		_ = d.closeAndIndex(func(active *unindexedSegment) bool { return maxAge != 0 && active.id.computeAge() >= maxAge })
 		maps.DeleteFunc(d.evictionRetries, func(_ segmentID, retryAt time.Time) bool { return !time.Now().Before(retryAt) })
-		for next := segmentID(0); ; next++ {
-			ids, err := d.index.listTables(next, 1)
-			if err != nil || len(ids) == 0 || !isDue(ids[0].segment) {
-				return err
-			}
-			if next = ids[0].segment; d.evictionRetries[next].IsZero() {
-				d.evictionRetries[next] = time.Now().Add(next.computeAge() / evictionRetryDivisor)
-				if err := d.evictSegment(ctx, next, confirm); err != nil {
-					return err
-				}
+		ids, err := d.index.listTables(0, 1)
+		if len(ids) > 0 && isDue(ids[0].segment) {
+			ids, err = d.index.listTables(0, math.MaxInt)
+		}
+		for ; err == nil && len(ids) > 0 && isDue(ids[0].segment); ids = ids[1:] {
+			if id := ids[0].segment; d.evictionRetries[id].IsZero() {
+				recordedAfter := min(id.computeAge(), time.Duration(len(ids)-1)*s.config.SegmentDuration)
+				d.evictionRetries[id] = time.Now().Add(recordedAfter / evictionRetryDivisor)
+				err = d.evictSegment(ctx, id, confirm)
 			}
 		}
+		return err
 	})
 }
 

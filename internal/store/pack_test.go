@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +89,20 @@ func TestOldestConfirmedCopiesAreEvictedWhileSpaceIsNeeded(t *testing.T) {
 	require.Equal(t, media.SequenceSet{confirmed.Sequences(20, 60)}, f.Sequences(1))
 	require.Zero(t, f.SummarizeCamera(1).ExpiredBefore)
 	f.requireFrames(unconfirmed, 0, 60)
+}
+
+func TestEvictionResumesAtOnceOnADiskThatHasBeenFullForHours(t *testing.T) {
+	disk := &nearlyFullDisk{FS: vfs.NewMem()}
+	disk.usedPercent.Store(2)
+	synctest.Test(t, func(t *testing.T) { // Its clock is years behind.
+		openFixture(t, Config{FS: disk}).recordStreams(0, 20, storetest.NewStream(1))
+	})
+	f := openFixture(t, Config{FS: disk})
+	require.NotEmpty(t, f.Sequences(1))
+	for _, archived := range []Inventory{nil, f.Inventory(0)} {
+		require.NoError(t, f.Evict(t.Context(), 0, func(context.Context, Inventory) (Inventory, error) { return archived, nil }))
+	}
+	require.Empty(t, f.Sequences(1))
 }
 
 func FuzzPack(f *testing.F) {
