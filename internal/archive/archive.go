@@ -42,11 +42,11 @@ const (
 	probeTimeout          = 5 * time.Second
 	checkInterval         = time.Hour
 	maxConcurrentRequests = 8
-	maxSuspects           = 1024
 )
 
 // Config configures an Archive.
 type Config struct {
+	// Bucket is nil on a node without the setting, whose index still tells which footage is archived.
 	Bucket bucket.Bucket
 	// CheckBucket fails if the bucket is unfit, as with a lifecycle rule that expires objects. Nothing is evicted then.
 	CheckBucket func(context.Context) error
@@ -69,9 +69,8 @@ type Archive struct {
 	heads   *control.Table[head]
 	backups *control.Table[control.Backup]
 	// indexWriter is held, also during requests, by the one caller that changes the index.
-	indexWriter *semaphore.Weighted
-	// suspects are objects that have failed a read and await InspectSuspects.
-	suspects                      chan ObjectID
+	indexWriter                   *semaphore.Weighted
+	suspects                      suspectSet
 	checkErr, probeErr, followErr atomic.Pointer[error]
 }
 
@@ -88,7 +87,7 @@ func New(config Config) *Archive {
 	a := &Archive{
 		config:      config,
 		index:       index{fs: cmp.Or(config.FS, vfs.Default), store: config.Store, logger: config.Logger},
-		indexWriter: semaphore.NewWeighted(1), suspects: make(chan ObjectID, maxSuspects),
+		indexWriter: semaphore.NewWeighted(1), suspects: suspectSet{failureCounts: map[ObjectID]int{}},
 	}
 	a.root, a.cipher = deriveKeys(config.Secret)
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})
@@ -96,6 +95,10 @@ func New(config Config) *Archive {
 	a.checkErr.Store(new(error))
 	a.probeErr.Store(new(error))
 	a.followErr.Store(new(error))
+	if config.Bucket == nil {
+		a.config.Bucket, a.config.CheckBucket = noBucket{}, func(context.Context) error { return nil }
+		a.probeErr.Store(&ErrNoBucket)
+	}
 	return a
 }
 
@@ -173,6 +176,8 @@ func isLoss(err error) bool {
 // Status is what one node knows of the archive.
 type Status struct {
 	Totals
+	// UnreadableObjectCount counts the objects for which the server keeps failing without stating that they are missing.
+	UnreadableObjectCount int64
 	// HasIndex is set if the node can tell what the archive holds, and IsReadable if it reaches the bucket.
 	HasIndex, IsReadable bool
 	// NeedsComparison is set if the index lacks a manifest, which only Compare on this node repairs.
@@ -184,13 +189,14 @@ type Status struct {
 
 // GetStatus answers from memory.
 func (a *Archive) GetStatus() Status {
-	h, state, probeErr := a.getCachedHead().Value, a.index.getState(), *a.probeErr.Load()
+	h, state, probeErr, followErr := a.getCachedHead().Value, a.index.getState(), *a.probeErr.Load(), *a.followErr.Load()
 	status := Status{
-		Totals: state.Totals, HasIndex: state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
+		Totals: state.Totals, UnreadableObjectCount: a.suspects.countUnreadable(),
+		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
 		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, ComparedAt: h.ComparedAt,
 	}
-	if err := cmp.Or(*a.checkErr.Load(), probeErr, *a.followErr.Load()); err != nil {
+	if err := cmp.Or(*a.checkErr.Load(), probeErr, followErr); err != nil && a.HasBucket() {
 		status.Error = err.Error()
 	}
 	return status

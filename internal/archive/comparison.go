@@ -49,7 +49,12 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 		return err
 	}
 	return a.modifyHead(ctx, func(h *head) error {
-		h.ComparedAt = now
+		if h.ComparedAt = now; h.Policy == "" {
+			return nil
+		}
+		if _, err := a.fetchPolicy(ctx, h.Policy); err != nil {
+			h.PolicyDigest = nil // SavePolicy writes it again.
+		}
 		return nil
 	})
 }
@@ -119,7 +124,7 @@ func (a *Archive) SampleObject(now media.Timestamp) error {
 			for sampled = range v.scanByEnd(prefixObject, camera, media.TimeRange{Start: start, End: allTimes.End}) {
 				break
 			}
-			a.reportSuspect(sampled.ID)
+			a.suspects.addObject(sampled.ID, 0)
 			return
 		}
 	})
@@ -127,15 +132,7 @@ func (a *Archive) SampleObject(now media.Timestamp) error {
 
 // InspectSuspects reads in full the objects that were sampled or have failed a read, and records what they have lost.
 func (a *Archive) InspectSuspects(ctx context.Context, readBack ReadBackFunc) error {
-	ids := map[ObjectID]bool{}
-	for {
-		select {
-		case id := <-a.suspects:
-			ids[id] = true
-		default:
-			return a.inspectObjects(ctx, slices.Collect(maps.Keys(ids)), true, readBack)
-		}
-	}
+	return a.inspectObjects(ctx, a.suspects.listObjects(), true, readBack)
 }
 
 // inspectObjects makes the log agree with what the bucket has of ids. It adopts an unknown object, and deletes one again
@@ -192,6 +189,7 @@ func (a *Archive) inspectObject(ctx context.Context, h head, id ObjectID, readsA
 			replaced = replaced.Add(v.listUnion(id.Camera, span.Sequences)...)
 		}
 	}); err != nil || isDeleted {
+		a.suspects.removeObject(id)
 		return nil, err
 	}
 	key := a.formatObjectKey(id)
@@ -205,11 +203,18 @@ func (a *Archive) inspectObject(ctx context.Context, h head, id ObjectID, readsA
 			return err
 		})
 	}
-	if isLost, err := a.classifyLoss(ctx, h, readErr); err != nil {
-		return nil, err
-	} else if isLost {
+	if readErr != nil {
+		if err := a.probeBucket(ctx, h); err != nil {
+			return nil, err
+		} else if !isLoss(readErr) {
+			if a.suspects.addObject(id, 1) == minUnreadableFailures {
+				a.config.Logger.Error("the server cannot read an archived object", "key", key, "error", readErr)
+			}
+			return nil, nil
+		}
 		actual.Lost = store.SpanSet{}.Add(known.listAllSpans()...)
 	}
+	a.suspects.removeObject(id)
 	// A loss counts until an inspection finds that other objects have its frames.
 	actual.Lost = actual.Lost.Remove(replaced...)
 	if slices.Equal(actual.Spans.ListSequences(), known.Spans.ListSequences()) && slices.Equal(actual.Lost.ListSequences(), known.Lost.ListSequences()) {

@@ -38,7 +38,7 @@ func (a *Archive) confirmArchived(ctx context.Context, stored store.Inventory) (
 	return confirmed, a.index.viewComplete(func(v *view) {
 		for i, object := range objects {
 			if current, _ := v.getObject(object.ID); !isValid[i] {
-				a.reportSuspect(object.ID)
+				a.suspects.addObject(object.ID, 0)
 			} else if row.Value.ownsObject(object.ID) {
 				confirmed[object.ID.Camera] = confirmed[object.ID.Camera].Add(current.Spans...)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -45,6 +46,8 @@ type inheritedLog struct {
 	MinCount uint64 `json:"min_count"`
 	// MergedPolicy names the last of its policies that the control state includes.
 	MergedPolicy string `json:"merged_policy,omitempty"`
+	// MayBeDrill is set for a generation that only the bucket names, unless it is the first.
+	MayBeDrill bool `json:"may_be_drill,omitempty"`
 }
 
 func (h *head) isEmpty() bool { return h.Number == 0 && len(h.Inherited) == 0 }
@@ -64,13 +67,19 @@ func (a *Archive) getCachedHead() control.Row[head] {
 	return row
 }
 
+// endGeneration returns the head that inherits the generation of h, and awaits Start.
+func (h *head) endGeneration() head {
+	next := head{Inherited: slices.Clone(h.Inherited)}
+	if h.Number > 0 {
+		next.Inherited = append(next.Inherited, inheritedLog{Generation: h.Generation, MinCount: h.Number - 1, MergedPolicy: h.Policy})
+	}
+	return next
+}
+
 // AdvanceForRestore returns the head of a restored cluster, which inherits the generation that it wrote before.
 func AdvanceForRestore(entry control.Entry, _ time.Duration) (control.Entry, error) {
 	h, err := control.Codec[head]{Version: headSchema.Version}.Decode(entry.Value)
-	if h.Number > 0 {
-		h.Inherited = append(h.Inherited, inheritedLog{h.Generation, h.Number - 1, h.Policy})
-	}
-	entry.Value = headSchema.PutOp("", head{Inherited: h.Inherited}).Value
+	entry.Value = headSchema.PutOp("", h.endGeneration()).Value
 	return entry, err
 }
 
@@ -93,6 +102,9 @@ func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
 	if err := cmp.Or(a.probeBucket(ctx, h), a.inheritGenerations(ctx, &h, true)); err != nil {
 		return err
 	}
+	for _, log := range h.Inherited {
+		h.Generation = max(h.Generation, (log.Generation>>32+1)<<32|h.Generation&math.MaxUint32) // The clock may be behind.
+	}
 	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", h).IfRevision(row.Revision))
 	if errors.Is(err, control.ErrConflict) {
 		return nil // Another node has started it.
@@ -114,7 +126,7 @@ func (a *Archive) inheritGenerations(ctx context.Context, h *head, isNew bool) e
 			if err := a.putMarker(ctx, g); err != nil {
 				return err
 			}
-			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g}), false
+			h.Inherited, h.IsTakenOver = append(h.Inherited, inheritedLog{Generation: g, MayBeDrill: len(h.Inherited) > 0}), false
 		}
 	}
 	return nil

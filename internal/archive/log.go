@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ type manifest struct {
 	// Objects are added, or replace the entries with their IDs, unless those have a tombstone.
 	Objects    []Object   `cbor:"3,keyasint,omitempty"`
 	Tombstones []ObjectID `cbor:"4,keyasint,omitempty"`
-	// Policy is the key of the generation's new policy.
+	// Policy is the key of the generation's policy. Every manifest repeats it, since one may be lost.
 	Policy string `cbor:"5,keyasint,omitempty"`
 }
 
@@ -36,7 +37,12 @@ type manifest struct {
 func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(*head) ([]control.Op, error)) error {
 	for {
 		row, err := a.syncLog(ctx, false)
-		if err != nil {
+		if err == nil {
+			err = a.checkSoleWriter(ctx, row)
+		}
+		if errors.Is(err, control.ErrConflict) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		h := row.Value
@@ -48,7 +54,7 @@ func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(
 			return err
 		}
 		h.Number++
-		m.Generation, m.Number = h.Generation, h.Number
+		m.Generation, m.Number, m.Policy = h.Generation, h.Number, h.Policy
 		if h.Manifest, err = a.cipher.encodeDocument(m); err != nil {
 			return err
 		}
@@ -59,6 +65,22 @@ func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(
 			return err
 		}
 	}
+}
+
+// checkSoleWriter ends the generation, as a restore does, if the bucket has a manifest beyond the head: the nodes were
+// cloned or rolled back. It returns control.ErrConflict if row is merely stale.
+func (a *Archive) checkSoleWriter(ctx context.Context, row control.Row[head]) error {
+	key := a.formatManifestKey(row.Value.Generation, row.Value.Number+1)
+	_, err := a.config.Bucket.Stat(ctx, key)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	} else if err == nil {
+		_, err = a.config.Control.Commit(ctx, headSchema.PutOp("", row.Value.endGeneration()).IfRevision(row.Revision))
+	}
+	if err == nil {
+		a.config.Logger.Error("the archive has a manifest that this cluster's state lacks; starting a new generation", "key", key)
+	}
+	return cmp.Or(err, ErrNoIndex)
 }
 
 // markBucket binds a generation to the bucket before its first manifest. Until then, the setting may change.

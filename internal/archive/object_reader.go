@@ -95,12 +95,7 @@ func (a *Archive) readObject(ctx context.Context, object *Object, use func(*stor
 	if err := *a.probeErr.Load(); err != nil {
 		return err
 	}
-	err := a.usePack(ctx, object.ID, object.Size, use)
-	// A range beyond the end of a truncated object gives bucket.ErrUnavailable.
-	if isLoss(err) || errors.Is(err, bucket.ErrUnavailable) && ctx.Err() == nil && isLoss(a.checkSize(ctx, object)) {
-		a.reportSuspect(object.ID)
-	}
-	return err
+	return a.reportFailure(ctx, object.ID, a.usePack(ctx, object.ID, object.Size, use))
 }
 
 func (a *Archive) checkSize(ctx context.Context, object *Object) error {
@@ -112,9 +107,10 @@ func (a *Archive) checkSize(ctx context.Context, object *Object) error {
 	return err
 }
 
-func (a *Archive) reportSuspect(id ObjectID) {
-	select {
-	case a.suspects <- id:
-	default: // The next read or comparison finds it again.
+// reportFailure returns err, and has the object inspected if err is the bucket's.
+func (a *Archive) reportFailure(ctx context.Context, id ObjectID, err error) error {
+	if isLoss(err) || ctx.Err() == nil && (errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, bucket.ErrMisconfigured)) {
+		a.suspects.addObject(id, 0)
 	}
+	return err
 }

@@ -29,18 +29,30 @@ func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error
 	if err := a.config.Bucket.Put(ctx, key, bytes.NewReader(encoded)); err != nil {
 		return err
 	}
-	if err := a.appendManifest(ctx, &manifest{Policy: key}, func(h *head) ([]control.Op, error) {
+	if err := a.appendManifest(ctx, &manifest{}, func(h *head) ([]control.Op, error) {
 		previousKey, h.Policy, h.PolicyDigest = h.Policy, key, digest[:]
 		return nil, nil
-	}); err != nil || previousKey == "" {
+	}); err != nil || previousKey == "" || previousKey == key {
 		return err
 	}
 	return a.config.Bucket.Delete(ctx, previousKey)
 }
 
+func (a *Archive) fetchPolicy(ctx context.Context, key string) (entries []control.Entry, _ error) {
+	data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
+	if err == nil {
+		err = a.cipher.parseDocument(data, &entries)
+	}
+	return entries, err
+}
+
+// MergeFunc adds an argument of SavePolicy to the control state. mayBeDrill is set unless its writer is the cluster
+// from which this one was restored.
+type MergeFunc func(ctx context.Context, entries []control.Entry, mayBeDrill bool) error
+
 // MergePolicies follows the inherited logs, and calls merge with each of their policies that the control state does
 // not include yet. With takesOver, it then makes their objects this cluster's own: their clusters must be gone.
-func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge func(context.Context, []control.Entry) error) error {
+func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge MergeFunc) error {
 	row, err := a.syncLog(ctx, true)
 	if err != nil {
 		return err
@@ -55,13 +67,9 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge func(
 		if merged[i].MinCount = cursor.Count; key == "" || key == log.MergedPolicy {
 			continue
 		}
-		var entries []control.Entry
-		data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
+		entries, err := a.fetchPolicy(ctx, key)
 		if err == nil {
-			err = a.cipher.parseDocument(data, &entries)
-		}
-		if err == nil {
-			err = merge(ctx, entries)
+			err = merge(ctx, entries, log.MayBeDrill)
 		}
 		if err != nil {
 			return fmt.Errorf("merge the holds and retention rules in %q: %w", key, err)

@@ -30,7 +30,7 @@ func (a *Archive) VerifyObjects(ctx context.Context, objects []Object) (isValid 
 		err := a.verifyObject(ctx, &objects[i])
 		isValid[i] = err == nil
 		_, err = a.classifyLoss(ctx, h, err)
-		return err
+		return a.reportFailure(ctx, objects[i].ID, err)
 	})
 }
 

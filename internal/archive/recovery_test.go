@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -116,4 +118,74 @@ func TestIndexListsTheUnionOfOverlappingObjects(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected.Contains(media.Sequence(second)), summary.Camera.Spans.ListSequences().Contains(media.Sequence(second)))
 	}
+}
+
+func TestClusterWhoseStateWasRolledBackStartsANewGeneration(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, backup, upload 0")
+	snapshot := control.ListEntries(w.nodes[0].cluster.control, HeadKey)[0]
+	w.runScript("capture, upload 0, evict 0")
+	w.addCluster(nil, control.Put(HeadKey, snapshot.Value))
+	w.runScript("expire 2, delete 2")
+	require.NoError(t, w.nodes[2].Start(t.Context(), 9e6))
+	w.runScript("follow 2, delete 2")
+	require.True(t, w.nodes[2].GetStatus().AwaitsTakeOver)
+	w.nodes[2].requireArchived(0, 2*framesPerCapture)
+}
+
+func TestNewestPolicySurvivesTheLossOfItsObjectOrManifest(t *testing.T) {
+	for kind, lostIndex := range map[string]int{"/manifests/": 2, "/policies/": 0} {
+		t.Run(kind, func(t *testing.T) {
+			w, expected := newWorld(t), []control.Entry{{Key: "hold"}}
+			defer w.close()
+			w.runScript("capture, upload 0")
+			require.NoError(t, w.nodes[0].SavePolicy(t.Context(), nil))
+			w.runScript("restore")
+			require.NoError(t, w.nodes[0].SavePolicy(t.Context(), expected))
+			w.runScript("capture, upload 0")
+			require.NoError(t, w.bucket.Delete(t.Context(), w.bucket.ListKeys(kind)[lostIndex]))
+			w.runScript("compare 0")
+			require.NoError(t, w.nodes[0].SavePolicy(t.Context(), expected))
+
+			w.runScript("compare 2")
+			var merged []control.Entry
+			require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, func(_ context.Context, entries []control.Entry, _ bool) error {
+				merged = entries
+				return nil
+			}))
+			require.Equal(t, expected, merged)
+		})
+	}
+}
+
+// failingObject is a bucket whose server answers for one key with an internal error.
+type failingObject struct {
+	bucket.Bucket
+	key string
+}
+
+func (b failingObject) Stat(ctx context.Context, key string) (int64, error) {
+	if key == b.key {
+		return 0, bucket.ErrUnavailable
+	}
+	return b.Bucket.Stat(ctx, key)
+}
+
+func TestObjectThatTheServerCannotReadIsReportedAndDoesNotStopTheComparison(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("freeze-listing, capture, upload 0")
+	n, keys := w.nodes[0], w.bucket.ListKeys("/objects/")
+	require.NoError(t, w.bucket.Delete(t.Context(), keys[1]))
+	w.destroyedKeys = keys[1:]
+	intact := n.config.Bucket
+	n.config.Bucket = failingObject{intact, keys[0]}
+	w.runScript("compare 0, inspect 0")
+	require.EqualValues(t, 1, n.GetStatus().MissingObjectCount)
+	require.EqualValues(t, 1, n.GetStatus().UnreadableObjectCount)
+	n.requireArchived(framesPerCapture, 2*framesPerCapture)
+	n.config.Bucket = intact
+	w.runScript("inspect 0")
+	require.Zero(t, n.GetStatus().UnreadableObjectCount)
 }

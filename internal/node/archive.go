@@ -13,21 +13,18 @@ import (
 	"example.com/fieldcam/internal/recording"
 )
 
-// buildArchive returns the zero configuration on a node without the archive setting.
 func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	settings := n.settings.Archive
-	if settings.Endpoint == "" {
-		return recording.ArchiveConfig{}, nil
+	archiveConfig := archive.Config{Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Store: n.store, Logger: n.logger}
+	if settings.Endpoint != "" {
+		opened, err := openBucket(settings)
+		if err != nil {
+			return recording.ArchiveConfig{}, err
+		}
+		n.addCleanup(opened.Close)
+		archiveConfig.Bucket, archiveConfig.CheckBucket = opened, opened.Check
 	}
-	opened, err := openBucket(settings)
-	if err != nil {
-		return recording.ArchiveConfig{}, err
-	}
-	n.addCleanup(opened.Close)
-	archived := archive.New(archive.Config{
-		Bucket: opened, CheckBucket: opened.Check, Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(),
-		Store: n.store, Logger: n.logger,
-	})
+	archived := archive.New(archiveConfig)
 	n.addCleanup(archived.Close)
 	return recording.ArchiveConfig{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,

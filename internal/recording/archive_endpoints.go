@@ -17,8 +17,6 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
-var errNoArchive = errors.New("the node has no archive setting")
-
 // archiveEndpoints are the queries that a node answers from the archive. A node that lacks the setting, the bucket or a
 // current index asks another.
 type archiveEndpoints struct {
@@ -51,9 +49,6 @@ func registerArchiveEndpoint[Query, Response any](
 		Path: pathPrefix + "archive/" + name, MaxRequestBytes: maxResponseBytes, MaxResponseBytes: maxResponseBytes,
 	}
 	e.handle = func(ctx context.Context, request archiveRequest[Query]) (response Response, err error) {
-		if s.archive == nil {
-			return response, errNoArchive
-		}
 		if err := s.archive.WaitForIndex(ctx, request.Revision); err != nil {
 			return response, err
 		}
@@ -105,7 +100,7 @@ func (s *Service) getHiddenExpiry(camera media.CameraID) store.Expiry {
 // getArchiveRevision returns the revision of the last known state of the archive, or 0 if the cluster has none.
 func (s *Service) getArchiveRevision() control.Revision {
 	revision := control.Revision(s.archiveRevision.Load())
-	if s.archive != nil && s.hasUnconfirmedRestore.Load() {
+	if s.archive.HasBucket() && s.hasUnconfirmedRestore.Load() {
 		return max(revision, 1) // The backup may be older than the archive.
 	}
 	return revision

@@ -25,7 +25,7 @@ const (
 
 // ArchiveConfig configures the use of the archive.
 type ArchiveConfig struct {
-	// Archive is nil on a node without the setting. Run runs it.
+	// Archive is required. Run runs it.
 	Archive *archive.Archive
 	// ObjectDuration is the time between two uploads of a camera.
 	ObjectDuration time.Duration
@@ -33,7 +33,7 @@ type ArchiveConfig struct {
 	LocalRetention time.Duration
 	// MemoryBytes is archive.Uploader.MemoryBytes.
 	MemoryBytes int64
-	// CameraPrefix and MergeCameras describe the control rows behind Config.FindCamera. They are required with Archive.
+	// CameraPrefix and MergeCameras describe the control rows behind Config.FindCamera. They are required with a bucket.
 	CameraPrefix string
 	MergeCameras control.MergeFunc
 }
@@ -49,6 +49,9 @@ func (s *Service) runArchive(ctx context.Context) {
 	a, config, pollInterval := s.archive, s.config.Archive, s.getArchiveInterval()
 	slowInterval := max(config.ObjectDuration/deletionsPerObject, pollInterval)
 	group.Go(func() { a.Run(ctx, pollInterval) })
+	if !a.HasBucket() {
+		return
+	}
 	group.Go(func() { s.runUploads(ctx) })
 	group.Go(func() {
 		// Expired parts of objects must not reappear until the first pass of retention.
@@ -128,8 +131,8 @@ func (s *Service) TakeOverArchive(ctx context.Context) error {
 }
 
 func (s *Service) administerArchive(verb string, run func() error) error {
-	if s.archive == nil {
-		return fmt.Errorf("%s the archive: %w: %w", verb, ErrInvalidArgument, errNoArchive)
+	if !s.archive.HasBucket() {
+		return fmt.Errorf("%s the archive: %w: %w", verb, ErrInvalidArgument, archive.ErrNoBucket)
 	}
 	if err := run(); err != nil {
 		return fmt.Errorf("%s the archive: %w: %w", verb, ErrUnavailable, err)

@@ -39,7 +39,7 @@ func (s *Service) listPolicyEntries(ctx context.Context) (entries []control.Entr
 
 // mergePolicy changes the control state so that it keeps all footage at least as long as it or archived does. It cannot
 // tell which of the two is newer, so it adds holds and cameras, and takes the longer period of each group.
-func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry) error {
+func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry, mayBeDrill bool) error {
 	entries, err := s.listPolicyEntries(ctx)
 	if err != nil {
 		return err
@@ -50,7 +50,7 @@ func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry) err
 	}
 	var changes [][]control.Op
 	for _, entry := range archived {
-		ops, err := s.mergePolicyEntry(unmatched[entry.Key], entry)
+		ops, err := s.mergePolicyEntry(unmatched[entry.Key], entry, mayBeDrill)
 		if delete(unmatched, entry.Key); err != nil {
 			return err
 		} else if len(ops) > 0 {
@@ -71,7 +71,7 @@ func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry) err
 	return nil
 }
 
-func (s *Service) mergePolicyEntry(current, archived control.Entry) ([]control.Op, error) {
+func (s *Service) mergePolicyEntry(current, archived control.Entry, mayBeDrill bool) ([]control.Op, error) {
 	isAdopted := !current.Exists()
 	switch {
 	case bytes.Equal(current.Value, archived.Value):
@@ -85,7 +85,7 @@ func (s *Service) mergePolicyEntry(current, archived control.Entry) ([]control.O
 			return nil, err
 		}
 		// A first rule shortens the life of footage, so it needs the confirmation that ends the pause after a restore.
-		isAdopted = archivedRule.Value.Period > currentRule.Value.Period && (current.Exists() || s.hasUnconfirmedRestore.Load())
+		isAdopted = archivedRule.Value.Period > currentRule.Value.Period && (current.Exists() || !mayBeDrill && s.hasUnconfirmedRestore.Load())
 	}
 	if !isAdopted {
 		return nil, nil

@@ -18,7 +18,7 @@ type ArchiveStatus struct {
 	// PendingBytes estimates the footage that is on nodes and not archived, and LagSeconds is the age of its oldest capture time.
 	PendingBytes int64   `json:"pending_bytes"`
 	LagSeconds   float64 `json:"lag_seconds"`
-	// MissingObjectCount counts the objects that are missing or damaged.
+	// MissingObjectCount counts the objects that are missing, damaged or unreadable.
 	MissingObjectCount int64 `json:"missing_object_count"`
 	// KeyInBackup is set once a backup has been written. Until then, no object replaces a local copy.
 	KeyInBackup bool `json:"key_in_backup"`
@@ -51,10 +51,7 @@ type archiveReport struct {
 }
 
 func (s *Service) buildArchiveReport() archiveReport {
-	report := archiveReport{IsSupported: true, IsConfigured: s.archive != nil, Revision: s.getArchiveRevision()}
-	if s.archive != nil {
-		report.Status = s.archive.GetStatus()
-	}
+	report := archiveReport{Status: s.archive.GetStatus(), IsSupported: true, IsConfigured: s.archive.HasBucket(), Revision: s.getArchiveRevision()}
 	if upload := s.upload.Load(); upload != nil {
 		if report.IsStalled = time.Since(upload.since) > 2*s.config.Archive.ObjectDuration; upload.err != nil {
 			report.UploadError = upload.err.Error()
@@ -66,7 +63,7 @@ func (s *Service) buildArchiveReport() archiveReport {
 // findArchiveMaintainer returns the lowest node that can use the archive, or 0.
 func (v *clusterView) findArchiveMaintainer() mesh.NodeID {
 	for _, node := range slices.Sorted(maps.Keys(v.archiveReports)) {
-		if report := v.archiveReports[node]; report.HasIndex && report.Error == "" {
+		if report := v.archiveReports[node]; report.IsConfigured && report.HasIndex && report.Error == "" {
 			return node
 		}
 	}
@@ -77,8 +74,10 @@ func (v *clusterView) findArchiveMaintainer() mesh.NodeID {
 func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy, now media.Timestamp) *ArchiveStatus {
 	var nodes []ArchiveNodeStatus
 	var best archiveReport
+	var unreadableCount int64
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[node]
+		unreadableCount = max(unreadableCount, report.UnreadableObjectCount)
 		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled, report.Error, report.UploadError})
 		if computeRank(report.HasIndex, report.IsReadable, report.IsConfigured, report.Revision > best.Revision) >
 			computeRank(best.HasIndex, best.IsReadable, best.IsConfigured, false) {
@@ -89,8 +88,9 @@ func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy
 		return nil
 	}
 	status := &ArchiveStatus{
-		Bytes: best.Bytes, ObjectCount: best.ObjectCount, PendingBytes: result.unarchivedBytes, MissingObjectCount: best.MissingObjectCount,
-		KeyInBackup: best.KeyInBackup, AwaitsTakeOver: best.AwaitsTakeOver, ComparedAt: best.ComparedAt, Nodes: nodes,
+		Bytes: best.Bytes, ObjectCount: best.ObjectCount, PendingBytes: result.unarchivedBytes,
+		MissingObjectCount: best.MissingObjectCount + unreadableCount,
+		KeyInBackup:        best.KeyInBackup, AwaitsTakeOver: best.AwaitsTakeOver, ComparedAt: best.ComparedAt, Nodes: nodes,
 	}
 	if result.unarchivedBytes > 0 {
 		status.LagSeconds = max(now.Sub(result.oldestUnarchived).Seconds(), 0)

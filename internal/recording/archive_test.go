@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,9 +26,6 @@ import (
 
 // configureArchive returns the configuration for node.bucket, and the function that releases it.
 func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
-	if node.bucket == nil {
-		return config.Archive, func() {}
-	}
 	opened := archive.New(archive.Config{
 		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
 		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger,
@@ -154,6 +152,51 @@ func TestAnswersAreTheSameAfterEviction(t *testing.T) {
 		require.Equal(t, expectedDeletion, deletion)
 		require.Zero(t, node.Status().UnavailableBytes)
 	}
+}
+
+// queryCounter counts the reads whose context has it as a key.
+type queryCounter struct {
+	buckettest.Memory
+	readCount atomic.Int64
+}
+
+func (b *queryCounter) Get(ctx context.Context, key string, offset, length int64) ([]byte, error) {
+	if ctx.Value(b) != nil {
+		b.readCount.Add(1)
+	}
+	return b.Memory.Get(ctx, key, offset, length)
+}
+
+func TestReplayOfFootageOnTheNodesDoesNotWaitForTheBucket(t *testing.T) {
+	t.Parallel()
+	c, shared, stream := startCluster(t, 2, Config{}, disableCommitTimer), &queryCounter{}, storetest.NewStream(1)
+	for _, series := range media.SeriesByPriority {
+		c.storeFrames(stream.WithSeries(series).Frames(0, 50), 0, 1)
+	}
+	c.enableArchive(shared, 0, 1)
+	c.waitForArchive(isAllArchived)
+	for _, err := range c.nodes[0].Replay(context.WithValue(t.Context(), shared, true), 1, stream.Times(25, 40), media.SeriesByPriority[:]...) {
+		require.NoError(t, err)
+	}
+	require.Zero(t, shared.readCount.Load())
+}
+
+func TestOnlyEvictedFootageIsUnavailableAfterTheSettingIsRemoved(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 2, Config{}), storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	c.enableArchive(nil, 0, 1)
+	c.storeFrames(stream.Frames(50, 100), 0)
+	c.waitForRepair()
+	for index, node := range c.nodes {
+		fixes, err := node.ListFixes(t.Context(), 1, stream.Times(50, 100))
+		require.NoError(t, err)
+		require.Len(t, fixes, 5)
+		require.Equal(t, []State{StateUnavailable, StateSaved, StateNotUploaded}, c.listStates(index, stream.Times(0, 200)))
+	}
+	require.Equal(t, [2]int{2, 2}, c.countCopies(stream, 50, 100))
 }
 
 func TestAnswersAreCompleteDuringEviction(t *testing.T) {
@@ -319,6 +362,14 @@ func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testi
 	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
 	original.stopNode(0)
 	original.stopNode(1)
+
+	drill := startCluster(t, 1, Config{})
+	drill.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
+	drill.enableArchive(shared, 0)
+	drill.waitUntil("the drill has merged the policy", func() bool { return len(drill.nodes[0].ListRetention()) > 0 })
+	drill.commitOps(ruleSchema.PutOp("tested", RetentionRule{"tested", time.Hour}))
+	drill.waitUntil("its policy is in the bucket", func() bool { return drill.nodes[0].exchangePolicy(t.Context()) == nil })
+	drill.stopNode(0)
 
 	// The backup is older than the archive, the hold and the present rules.
 	c := startCluster(t, 2, Config{})

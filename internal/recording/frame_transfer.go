@@ -89,11 +89,11 @@ func (s *Service) handleReadFrames(w http.ResponseWriter, r *http.Request) {
 		}
 		return err
 	}
-	err := errNoArchive
-	if !request.FromArchive {
-		err = s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, send)
-	} else if s.archive != nil {
+	var err error
+	if request.FromArchive {
 		err = s.archive.ReadFrames(r.Context(), request.Camera, request.Sequences, send)
+	} else {
+		err = s.config.Store.ReadFrames(r.Context(), request.Camera, request.Sequences, request.Priority, send)
 	}
 	if err != nil && !errors.Is(err, errReadEnded) {
 		s.config.Logger.Debug("frame transfer ended early", "camera", request.Camera, "error", err)

@@ -158,7 +158,7 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 
 // updateArchive fetches the archived part of the nodes' inventories and of previous. If no node can tell, the last answer stands.
 func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous catalog) {
-	view.archiveReports = map[mesh.NodeID]archiveReport{}
+	view.archiveReports, m.archive.replacesCopies = map[mesh.NodeID]archiveReport{}, false
 	inventories := []store.Inventory{previous.Readable, previous.Missing}
 	var revision control.Revision
 	for _, node := range m.nodes {
@@ -169,7 +169,7 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 			m.archive.Spans = store.Inventory{}
 		}
 		inventories, revision = append(inventories, node.current), max(revision, node.archive.Revision)
-		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.KeyInBackup
+		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.IsConfigured && node.archive.KeyInBackup
 	}
 	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
 		m.archive.Inventory = archived

@@ -38,7 +38,7 @@ const (
 	DefaultMaxExports           = 4
 )
 
-// Config configures a Service. Store, Mesh, Control, ExportKey and FindCamera are required.
+// Config configures a Service. Store, Mesh, Control, ExportKey, FindCamera and Archive are required.
 type Config struct {
 	Store   *store.Store
 	Mesh    *mesh.Mesh
@@ -116,8 +116,7 @@ type Service struct {
 	latest atomic.Pointer[clusterView]
 
 	// queries has the routes of endpoints.
-	queries *http.ServeMux
-	// archive is nil on a node without the setting.
+	queries            *http.ServeMux
 	archive            *archive.Archive
 	archiveRevision    atomic.Int64
 	stopArchiveWatch   func()
@@ -128,9 +127,9 @@ type Service struct {
 
 // New returns a Service and adds its routes to the mesh.
 func New(config Config) (*Service, error) {
-	if config.Store == nil || config.Mesh == nil || config.Control == nil || config.FindCamera == nil ||
+	if config.Store == nil || config.Mesh == nil || config.Control == nil || config.FindCamera == nil || config.Archive.Archive == nil ||
 		len(config.ExportKey) != ed25519.PrivateKeySize {
-		return nil, errors.New("create recording service: Store, Mesh, Control, ExportKey and FindCamera are required")
+		return nil, errors.New("create recording service: Store, Mesh, Control, ExportKey, FindCamera and Archive are required")
 	}
 	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.RepairBytesPerSecond = cmp.Or(config.RepairBytesPerSecond, DefaultRepairBytesPerSecond)
@@ -189,9 +188,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runRetention(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })
 	group.Go(func() { s.pacer.run(ctx) })
-	if s.archive != nil {
-		group.Go(func() { s.runArchive(ctx) })
-	}
+	group.Go(func() { s.runArchive(ctx) })
 	group.Wait()
 	s.stopArchiveWatch()
 	s.nodes.Close()
