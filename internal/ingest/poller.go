@@ -43,7 +43,6 @@ func (p *poller) pollShard() (hasBacklog bool) {
 func (p *poller) readSocket() (isEmpty bool) {
 	for range maxReadsPerPoll {
 		datagrams := p.socket.Receive()
-		p.shard.PrefetchRoutes(datagrams)
 		for index := range datagrams {
 			p.shard.ReceiveDatagram(&datagrams[index])
 		}

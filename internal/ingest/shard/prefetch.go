@@ -2,19 +2,8 @@ package shard
 
 import (
 	"example.com/fieldcam/internal/bond/receiver"
-	"example.com/fieldcam/internal/eventloop/udpsocket"
 	"example.com/fieldcam/internal/prefetch"
-	"example.com/fieldcam/internal/wire"
 )
-
-// PrefetchRoutes starts to load what ReceiveDatagram reads for each of datagrams.
-func (s *Shard) PrefetchRoutes(datagrams []udpsocket.Datagram) {
-	for index := range datagrams {
-		if header, err := wire.ParseHeader(datagrams[index].Data); err == nil {
-			prefetch.Value(s.entries.Get(header.Camera))
-		}
-	}
-}
 
 // handleDatagrams handles s.dueDatagrams in order, and empties it. wasDeferred says that they waited for a batch.
 func (s *Shard) handleDatagrams(wasDeferred bool) {
