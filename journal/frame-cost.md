@@ -28,6 +28,9 @@ Medians of three alternating runs on a quiet 32-core host.
 | prefetch routes and the inbox's free space | routing | 72 | 65 |
 | request all viewers' acks at once | their requests | 23 | 22 |
 
+Switching off the prefetch of sessions and streams in the final code added about 35. An array in place of the maps of
+cameras took routing from 52 to 44, but the host and the landing differed too.
+
 Of the first row, collection (59), the owner's allocation (45) and the mesh's (40) disappear, and counting references
 and writing to cold memory add about 30. Unprofiled, it took 508, 536 and 533 cameras per core to 537, 579 and 558.
 
@@ -55,6 +58,9 @@ with its capture, with reuse on.
 | One 64 KiB allocation for consecutive frames on the owner (commit a8e51fb) | Allocation fell by 19 and collection by 17, but copying into memory that was zeroed long before added 14. It also pins memory that no budget counts. |
 | Prefetching payloads in the store (commit 339ae6e) | The wait moved into the prefetch: 104 against 98 in `BenchmarkIngest` with the destination prefetched too. |
 | A staging buffer of 512 KiB that stays in the cache | 27 more, in system calls. |
+| Non-temporal stores into the staging buffer | 9 less, for assembly that writes the recording. |
+| Acks of unwatched cameras every 240 ms instead of 120 | 13 less, for slower feedback on every link. |
+| Prefetching routes (commit e9a9bb9) | No gain once an array held them. |
 | Huge pages for the whole heap | No gain. |
 | One record per extent in the replica's history and the store's queue | Not built: their work per frame is about 35 in all. |
 
@@ -62,6 +68,8 @@ We had expected twice the gain from prefetching sessions. A first attempt at pre
 failed because it loaded a whole step and then waited; one datagram ahead overlaps with AES.
 
 ## The durable ack
+
+The first and last rows alternated on one host. The others are single runs on other hosts. The p99 is still 30-40 ms later.
 
 | variant | p50, ms | p99, ms |
 | --- | --- | --- |
@@ -78,3 +86,30 @@ A node whose buffer starts its commits early does not align them, since that wou
 
 A retained frame kept its extent allocated, but was charged only its payload. The replica now charges the whole message to
 the frame that it releases last, and copies the frames of other series, which it keeps for other times.
+
+## Result and roofline
+
+With the changes to the mesh, and unshortened, `quarter-county` gave 615 cameras per core in one run.
+**`quarter-county-direct` gave 611 and 555, and misses its 650.** The two scenarios differ only in their first seconds:
+after the [owner search](owner-search.md), paths land on the owner behind a balancer too.
+
+| cause, with direct landing | µs |
+| --- | --- |
+| `recvmmsg`, 1.5 per datagram; `sendmmsg`, 6 per ack | 225; 80 |
+| routing and the copy into the inbox | 41 |
+| decrypting datagrams | 88 |
+| reassembly, acks, replication and agent statuses | 264 |
+| effects and fan-out, mostly encrypting for the mesh | 172 |
+| mesh system calls and decryption | 243 |
+| viewers: system calls, 12 per write; TLS; selection, framing and requests | 180; 68; 72 |
+| store: one copy, the checksum and the write | 115 |
+| garbage collection | 5 |
+| scheduler and sleep | 81 |
+| the rest: event loop, etcd, shortage controller, metrics and camera directory | 108 |
+| total | 1,742 |
+
+System calls (about 625), AES (300) and the store allow about 960 cameras per core. A write to a viewer includes delivery
+to the simulator's socket and the wake-up of its thread, about half of its cost. The simulator's metrics requests cost about 15.
+
+What is left would cost delay or a risk. Viewer writes every 12 ms would save about 35 by estimate, and add 2 ms. Go's
+AES-GCM does not use the VAES instructions, and we will not write our own.
