@@ -75,6 +75,8 @@ owner, would remove those writes.
 
 ## Not built
 
+[mesh-cost.md](mesh-cost.md) and [frame-cost.md](frame-cost.md) have since built all three, and fewer shards.
+
 | change | most that it could save | reason |
 | --- | --- | --- |
 | encrypt and parse mesh messages in the socket's buffer | 4% | `crypto/tls` has no such interface, and the test kernel has no TLS offload |
