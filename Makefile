@@ -21,8 +21,9 @@ build:
 
 # go build optimizes the code that is hot in this profile. Renew it after a change to the data plane. Tests build
 # without it, since it makes Go compile every dependency again.
-pgo: build
-	bin/fieldcam sim scenarios/quarter-county.json --seed 77 --data-dir /dev/shm --node-cpu-profile cmd/fieldcam/default.pgo
+pgo:
+	CGO_ENABLED=0 go run -trimpath -pgo=off ./cmd/fieldcam \
+		sim scenarios/quarter-county.json --seed 77 --data-dir /dev/shm --node-cpu-profile cmd/fieldcam/default.pgo
 
 test: lint test-go test-browser
 

@@ -65,7 +65,7 @@ from a busy host.
 | 3 nodes | 4.62 | 3.50, 3.62, 3.69 |
 
 The host took 0.6 and 1.9 cores in the last runs on 20 nodes. Runs of 1,000 cameras on this machine are left out: they took 2.4 to 3.6 cores,
-probably because the simulator touches the machine's memory in advance only for larger runs.
+for a reason that we did not find.
 
 ## Why 1.25 is out of reach
 
