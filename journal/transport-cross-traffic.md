@@ -91,7 +91,7 @@ asked for far more than the video needs, and BBR does not yield. Percent on time
 | The queue target follows the whole cross delay, not a third | 92.1 | 89.2 | 96.0 | 72.7 | 98.1 | |
 | Q grows beyond 150 ms only until the share is 1.2 times the live rate | 93.9 | 91.9 | 86.9 | 73.1 | 98.3 | 95.6 |
 | The same, up to 300 ms even without a bulk transfer (commit ff7cb43) | 98.7 | 98.7 | 89.1 | 77.8 | 97.4 | 94.4 |
-| The second and third rows (chosen) | 95.4 | 94.9 | 92.9 | 72.7 | 98.2 | |
+| The second and third rows (chosen) | 95.4 | 94.9 | 92.9 | 72.7 | 98.2 | 95.7 |
 
 The fourth row is the best beside TCP, but two agents in a shortage both claim what they need, and real ones lost twice as much by it as the lab's.
 From the third row on, the figures include [fewer copies of resends](transport-loss.md): `bbr-shallow` takes 1.66 times the bytes, not 1.89.
