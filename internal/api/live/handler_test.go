@@ -1,9 +1,11 @@
 package live_test
 
 import (
+	"net"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,6 +93,42 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 			})
 		})
 	}
+}
+
+// delayedCloseConn stays open for a second after Close, and records the opcode of the last WebSocket frame written.
+type delayedCloseConn struct {
+	net.Conn
+	lastOpcode atomic.Uint32
+	isClosing  atomic.Bool
+}
+
+func (c *delayedCloseConn) Write(frame []byte) (int, error) {
+	c.lastOpcode.Store(uint32(frame[0] & 0xf))
+	return c.Conn.Write(frame)
+}
+
+func (c *delayedCloseConn) Close() error {
+	if !c.isClosing.Swap(true) {
+		time.Sleep(time.Second)
+	}
+	return c.Conn.Close()
+}
+
+// RFC 6455, 5.5.1.
+func TestNoDataFollowsACloseFrame(t *testing.T) {
+	const closeOpcode = 8
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var nodeEnd delayedCloseConn
+		f.listeners["localhost:1"].wrapConn = func(conn net.Conn) net.Conn {
+			nodeEnd.Conn = conn
+			return &nodeEnd
+		}
+		f.startCamera(1)
+		conn := f.sendRequests(protocol.Name, `{"type":"subscribe","subscription":1,"camera":1}`)
+		require.NoError(t, conn.Close(websocket.StatusNormalClosure, ""))
+		time.Sleep(time.Second)
+		assert.EqualValues(t, closeOpcode, nodeEnd.lastOpcode.Load())
+	})
 }
 
 func (f *fixture) sendRequests(subprotocol string, requests ...string) *websocket.Conn {

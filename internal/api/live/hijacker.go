@@ -29,6 +29,8 @@ type attachingHijacker struct {
 	// stream is the connection above TLS, and socket the one below.
 	stream net.Conn
 	socket Socket
+	// libraryOutput is the buffer to which the WebSocket library writes.
+	libraryOutput *bufio.Writer
 }
 
 func (w *attachingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
@@ -39,6 +41,6 @@ func (w *attachingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if w.socket, err = w.config.AttachSocket(w.config.Loop, conn); err != nil {
 		return nil, nil, errors.Join(err, conn.Close())
 	}
-	w.stream = conn
+	w.stream, w.libraryOutput = conn, buffers.Writer
 	return conn, buffers, nil
 }

@@ -47,6 +47,8 @@ type memoryListener struct {
 	accepted chan net.Conn
 	// paused stops all traffic from the node and leaves its connections open.
 	paused atomic.Bool
+	// wrapConn, if set, replaces the node's end of each new connection.
+	wrapConn func(net.Conn) net.Conn
 }
 
 func newMemoryListener(ctx context.Context) *memoryListener {
@@ -73,6 +75,9 @@ func (l *memoryListener) Accept() (net.Conn, error) {
 func (l *memoryListener) dial(link *downlink) (net.Conn, error) {
 	viewerEnd, viewerRelay := net.Pipe()
 	nodeEnd, nodeRelay := net.Pipe()
+	if l.wrapConn != nil {
+		nodeEnd = l.wrapConn(nodeEnd)
+	}
 	select {
 	case l.accepted <- nodeEnd:
 	case <-l.ctx.Done():

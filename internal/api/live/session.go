@@ -74,6 +74,7 @@ func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijac
 		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst),
 		redirectAt:       media.Never,
 	}
+	hijacker.libraryOutput.Reset(controlWriter{s})
 	loop := handler.config.Loop
 	s.frameTask = loop.NewTask(eventloop.PhaseViewerWrite, s.pollFrames)
 	s.replyTask = loop.NewTask(eventloop.PhaseUrgentWrite, s.pollFrames)

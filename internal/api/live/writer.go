@@ -44,10 +44,22 @@ func (b *messageBuffer) prependHeader(size int) []byte {
 
 var messageBuffers = sync.Pool{New: func() any { return new(messageBuffer) }}
 
+// controlWriter orders the WebSocket library's control frames, one per Write, with the session's data frames.
+// No data frame may follow a Close frame (RFC 6455, 5.5.1).
+type controlWriter struct{ session *session }
+
+func (w controlWriter) Write(frame []byte) (int, error) {
+	const finalCloseFrame = 0x88
+	s := w.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopped = s.isStopped || frame[0] == finalCloseFrame
+	return s.writer.stream.Write(frame)
+}
+
 // recordWriter queues records, counts them against the window, and packs them into messages.
 type recordWriter struct {
-	// stream bypasses the locks and the buffer of the WebSocket library, which still writes the control frames.
-	// Either passes a whole frame to each Write, so they do not interleave.
+	// stream bypasses the locks and the buffer of the WebSocket library.
 	stream io.Writer
 	window window
 	// parts refers to the unsent bytes, so a viewer that stalls in a large frame holds no copy of it.
