@@ -55,10 +55,12 @@ func (s *session) prepareFrame(delivery *media.Delivery) media.FrameRefusal {
 		return media.RefusedInvalidTime
 	}
 	if delivery.Flags&media.FlagEncrypted != 0 {
-		var err error
-		if delivery.Payload, err = s.decrypter.Decrypt(delivery.Payload); err != nil {
+		plaintext, err := s.decrypter.Decrypt(delivery.Payload)
+		if err != nil {
 			return media.RefusedUndecryptable
 		}
+		delivery.ReleasePayload()
+		delivery.Payload = plaintext
 	}
 	delivery.SourceDelay = s.hello.SourceDelay
 	delivery.Flags &^= media.FlagEncrypted | media.FlagProvisional | media.FlagContinuous

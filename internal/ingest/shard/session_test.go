@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/rand"
 	"math"
 	"testing"
 	"time"
@@ -17,6 +18,22 @@ func TestCaptureTimeWithoutATextFormIsRefused(t *testing.T) {
 		require.Equal(t, media.RefusedInvalidTime, s.prepareFrame(&media.Delivery{Frame: media.Frame{CaptureTime: captureTime}}))
 	}
 	require.Zero(t, s.prepareFrame(&media.Delivery{}))
+}
+
+// The memory budgets count only a frame's payload.
+func TestDecryptedFrameReleasesItsCiphertext(t *testing.T) {
+	clusterKey, plaintext := wire.NewPrivateKey(), make([]byte, 5000)
+	cipher, err := wire.NewSpoolCipher(testCamera, clusterKey.Public(), rand.Reader)
+	require.NoError(t, err)
+	wrappedKey := cipher.WrappedKey()
+	encrypted := media.Frame{Flags: media.FlagEncrypted, Payload: cipher.Encrypt(wrappedKey[:], 0, plaintext)}
+	encrypted.SetBuffer(media.NewBuffer(encrypted.Payload))
+
+	s := &session{decrypter: wire.BacklogDecrypter{Camera: testCamera, ClusterKey: clusterKey}}
+	delivery := media.Delivery{Frame: encrypted}
+	require.Zero(t, s.prepareFrame(&delivery))
+	require.Equal(t, plaintext, delivery.Payload)
+	require.Panics(t, encrypted.RetainPayload)
 }
 
 func TestFutureFrameDoesNotHideLaterVideo(t *testing.T) {
