@@ -70,6 +70,7 @@ func (b *Buffer) addReferences(delta int64) {
 	case count-delta <= 0:
 		panic("payload buffer is used after its last release")
 	case count == 0:
+		poisonBytes(b.data)
 		freeBuffers[findSizeClass(cap(b.data))].Put(unsafe.SliceData(b.data))
 	}
 }
