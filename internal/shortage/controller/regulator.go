@@ -109,7 +109,10 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 	r.capacityKbps = float64(s.TotalKbps)
 	current := s.computeSignal(minSampleCount)
 	r.level = current.computeLevel(r.tolerated)
-	r.cutBudget(r.capacityKbps, r.level)
+	if r.cutBudget(r.capacityKbps, r.level); s.lacksCPU() {
+		// Watched video costs far more CPU per byte, so the throughput does not tell what it leaves.
+		r.budgetKbps = 0
+	}
 	if current[lossIndex] > 1 && s.hasQueue(minSampleCount) {
 		// A queue that overflows is full, so the throughput is its capacity.
 		r.shiftLowRateShare(catchUpFactor*float64(s.WatchedKbps)-cutFactor*r.capacityKbps, 1, &s.load)
@@ -130,7 +133,7 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 		r.capacityKbps = cutFactor * min(r.capacityKbps, r.budgetKbps)
 	}
 	r.capacityKbps = max(r.capacityKbps, throughput)
-	if r.congestedCount == 1 || current[shardWaitIndex] > 0 || r.mayHaveQueue(s, current) {
+	if r.congestedCount == 1 || s.lacksCPU() || r.mayHaveQueue(s, current) {
 		r.steadyLevel, r.steadySince = r.level, now
 	}
 	if now.Sub(r.steadySince) >= verdictTime {
@@ -146,7 +149,10 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	if !isDraining {
 		r.cutBudget(throughput, r.level)
 	}
+	// The traffic of a congested scope comes in bursts, whose pauses must not raise the limit.
+	previousKbps := r.limitKbps
 	surplusKbps := r.divideBudget(&s.load)
+	r.limitKbps = min(r.limitKbps, previousKbps)
 	// Below the capacity the limits have had their effect, unless the bottleneck is not a link and feeds are late.
 	isFull := r.isFull(s)
 	isShort := isFull && (current[lossIndex] > 1 || r.lowRateShare > 0) || s.hasLateFeeds() && (isFull || r.isInCluster)

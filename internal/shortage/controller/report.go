@@ -132,7 +132,7 @@ func (c *Controller) collectEvidence(shardWait time.Duration, cameras []Camera, 
 			}
 		}
 	}
-	everything.ShardWaits.addDelay(shardWait - harmlessDelay)
+	everything.ShardWaits.addDelay(shardWait)
 	self := &c.getScope(Scope{Kind: KindNode, Node: c.self}).own
 	self.FeedDelays, self.ShardWaits = everything.FeedDelays, everything.ShardWaits
 }

@@ -17,6 +17,8 @@ const (
 	spreadFactor  = 2
 	// minQueueDelay is the uplink delay that shows a queue behind a loss.
 	minQueueDelay = 15 * time.Millisecond
+	// minShardWait is several times the longest poll of a shard that has a CPU.
+	minShardWait = 20 * time.Millisecond
 	// A shared queue delays every frame, and a weak radio link only its own. The delay of a scope is
 	// therefore the one that all but 1/delayRankDivisor of its samples reach.
 	delayRankDivisor = 5
@@ -67,7 +69,7 @@ type evidence struct {
 	// GapCount counts runs of lost packets, so an outage counts once. ExpectedGapCount is the radio links' usual part.
 	GapCount         uint32 `cbor:"6,keyasint,omitempty"`
 	ExpectedGapCount uint32 `cbor:"7,keyasint,omitempty"`
-	// ShardWaits has a sample for each node: its shardWait beyond harmlessDelay.
+	// ShardWaits has a sample for each node: the shardWait of its update.
 	ShardWaits delaySamples `cbor:"8,keyasint,omitempty"`
 }
 
@@ -111,7 +113,7 @@ const (
 func (e *evidence) computeSignal(minCount int) (s signal) {
 	s[uplinkDelayIndex] = float64(e.UplinkDelays.findSharedDelay(minCount)) / float64(uplinkDelayThreshold)
 	s[feedDelayIndex] = float64(e.FeedDelays.findSharedDelay(minCount)) / float64(feedDelayThreshold)
-	s[shardWaitIndex] = float64(e.ShardWaits.findSharedDelay(1)) / float64(uplinkDelayThreshold)
+	s[shardWaitIndex] = float64(e.ShardWaits.findSharedDelay(1)) / float64(feedDelayThreshold)
 	if int(e.LossyPathCount) >= minCount {
 		// Independent gaps are a Poisson process, whose variance equals its mean.
 		expected := float64(e.ExpectedGapCount)
@@ -129,6 +131,7 @@ func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal
 	}
 	s[uplinkDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(uplinkDelayThreshold)
 	s[feedDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(feedDelayThreshold)
+	s[shardWaitIndex] -= float64(harmlessDelay) / float64(feedDelayThreshold)
 	return s
 }
 
@@ -147,5 +150,7 @@ func (s signal) computeLevel(tolerated signal) (level float64) {
 
 // hasQueue tells the loss of a queue that overflows from radio loss.
 func (e *evidence) hasQueue(minCount int) bool {
-	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.ShardWaits.findSharedDelay(1) > 0
+	return e.UplinkDelays.findSharedDelay(minCount) >= minQueueDelay || e.lacksCPU()
 }
+
+func (e *evidence) lacksCPU() bool { return e.ShardWaits.findSharedDelay(1) >= minShardWait }
