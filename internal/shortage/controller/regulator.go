@@ -48,7 +48,7 @@ type regulator struct {
 	congestedCount int
 	steadyLevel    float64
 	steadySince    media.Instant
-	// isInCluster says that the shortage began with no sign of it up to the edges.
+	// isInCluster says that the shortage began with a lack of CPU, or with no sign of it up to the edges.
 	isInCluster bool
 
 	// deficitSince is when the limit last reached its minimum in a congested scope.
@@ -82,7 +82,7 @@ func (r *regulator) detectShortage(scope Scope, s *summary, own *evidence) bool 
 	if isDraining := r.updateLevel(current); !isQueueing && (isDraining || !s.hasLateFeeds()) || isUnconfirmed || s.CameraCount < minSampleCount {
 		r.congestedCount = 0
 	}
-	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1
+	r.isInCluster = max(current[uplinkDelayIndex], current[lossIndex]) <= 1 || s.lacksCPU()
 	// With little to limit, only the low rate can help. Senders choose that by themselves if their uplink is slow.
 	canHelp := minGovernedDivisor*(s.LimitedKbps+s.UrgentKbps) >= s.TotalKbps || current[lossIndex] > 1 || r.isInCluster && s.hasLateFeeds()
 	return canHelp && r.congestedCount >= startIntervalCount
@@ -132,7 +132,12 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 		// One slow interval, as when a host pauses, lowers the estimate only a little.
 		r.capacityKbps = cutFactor * min(r.capacityKbps, r.budgetKbps)
 	}
-	r.capacityKbps = max(r.capacityKbps, throughput)
+	if r.isInCluster {
+		// Nodes handle their queues in bursts, whereas a link never exceeds its capacity.
+		r.capacityKbps += budgetGain * (throughput - r.capacityKbps)
+	} else {
+		r.capacityKbps = max(r.capacityKbps, throughput)
+	}
 	if r.congestedCount == 1 || s.lacksCPU() || r.mayHaveQueue(s, current) {
 		r.steadyLevel, r.steadySince = r.level, now
 	}

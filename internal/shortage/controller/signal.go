@@ -130,7 +130,10 @@ func (e *evidence) computeStartSignal(minCount int, spread time.Duration) signal
 		s[lossIndex] -= harmlessLoss / lossThreshold
 	}
 	s[uplinkDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(uplinkDelayThreshold)
-	s[feedDelayIndex] -= float64(max(harmlessDelay, spread)) / float64(feedDelayThreshold)
+	if !e.lacksCPU() {
+		spread = max(harmlessDelay, spread)
+	}
+	s[feedDelayIndex] -= float64(spread) / float64(feedDelayThreshold)
 	s[shardWaitIndex] -= float64(harmlessDelay) / float64(feedDelayThreshold)
 	return s
 }
