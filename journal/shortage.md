@@ -98,3 +98,17 @@ With no shared bottleneck (201 cameras as above, seed 8201, one run each), no li
 | --- | --- | --- | --- |
 | 8e56d09 | 650 / 1,057 | 673 / 1,476 | 770 / 19,055 |
 | c4c7994 | 626 / 1,144 | 667 / 1,607 | 802 / 18,973 |
+
+## A lack of CPU
+
+`overload.sh BINARY 2 --scale 1.6`, percent on time, one run per figure. Each row of the VM column is another VM, and their speed varies.
+
+| build | busy host | 32-core VM: own seed, seed 5151 |
+| --- | --- | --- |
+| 9149ed1 | 98.5 | 78.2, 93.5 |
+| No verdict and the lowest limit while CPU is short; no rise of the limit in a congestion | 99.78 (27 s) | |
+| An earlier start, and the mean throughput as the capacity in place of the highest | 99.60 | 97.1, 99.97 |
+
+357f928 had 99.89% (27 s) on the host. Between the last two VM runs it had 31%, with 6,030 epoch changes, a peak RSS of 28 GiB and
+violations; that run's logs were not kept. The target of 99.9% is met only sometimes. In the traced VM runs the limit was at its lowest for most of the
+overload, so the watched cameras and their feeds alone fill two slow cores. On one core, earlier builds had 99.999% with 700 cameras and 80% with 1,000.
