@@ -44,14 +44,15 @@ The read pacer's timer was not measured apart.
 The new code also needs fewer ticks there, which is a part of that gain. Encrypting an extent of seven cold frames takes 24-29 µs, and 20-21
 with a prefetch of each next payload.
 
-Cores in 10 s of `quarter-county`, alternating on a busy host. Its noise is as large as each of these changes.
+Cores in `quarter-county`, alternating on a busy host. Its noise is as large as each of these changes. We had expected 4% from Noise
+and as much from the compiler's profile, and neither shows more than 2%.
 
-| variant | cores |
-| --- | --- |
-| Noise, 2 shards | 2.15, 2.53 |
-| TLS records through the new queue | 2.08, 2.22 |
-| 10 shards | 2.33, 2.17 |
-| profile-guided optimization | 2.17, 2.22 |
+| variant | 10 s, before payloads were reused | 6 s, afterwards |
+| --- | --- | --- |
+| Noise, 2 shards | 2.15, 2.53 | 2.12, 2.08, 2.07 |
+| TLS records through the new queue | 2.08, 2.22 | 2.11, 2.15, 2.14 |
+| 10 shards | 2.33, 2.17 | |
+| profile-guided optimization | 2.17, 2.22 | 2.08, 2.04, 2.12 |
 
 ## Together
 
