@@ -104,3 +104,5 @@ load computed from demands and limits. `bondlab`, 60 s, four seeds, the same sta
 
 The second column also has the rule on peaks. The common budget wins, except with six cameras. Its first version had 69% with 80 cameras: it left out
 the 80 kbit/s that each sends beside its limit, and cut by only 12% every 2.5 s. The timeout for a small gain is gone, since the budget outgrows a zone that is not congested.
+
+On seed 8808, one first estimate of 509 kbit/s kept a camera on another carrier limited for 12 s. A first report no longer counts by itself.

@@ -120,8 +120,10 @@ func (c *cells) allowsTrial(now media.Instant, watched cellReport, unassigned []
 // addReports replaces the earlier reports of the same cameras, whichever node they came from.
 func (c *cells) addReports(now media.Instant, reports []cellReport) {
 	for _, report := range reports {
-		previous := c.reports[report.Camera]
-		report.lacksCapacity = report.isBelowCaptureRate() && (previous.isBelowCaptureRate() || report.CapacityKbps < report.CaptureKbps/2)
+		// A camera's first estimate is often far too low.
+		previous, hasPrevious := c.reports[report.Camera]
+		isDeep := hasPrevious && report.CapacityKbps < report.CaptureKbps/2
+		report.lacksCapacity = report.isBelowCaptureRate() && (previous.isBelowCaptureRate() || isDeep)
 		c.reports[report.Camera] = datedReport{report, now}
 	}
 }

@@ -207,6 +207,14 @@ func TestPassingDipOnAnotherCarrierCausesNoLastingLimit(t *testing.T) {
 	}
 }
 
+func TestLowFirstEstimateOnAnotherCarrierCausesNoLimit(t *testing.T) {
+	m := newCellModel()
+	m.cameras[5].isInCell, m.cameras[5].modemKbps = false, 500
+	m.run(cellInterval)
+	m.cameras[5].modemKbps = 3000
+	assert.Zero(t, m.run(20 * time.Second)[5])
+}
+
 func TestCamerasThatCannotTakePartAreNotReported(t *testing.T) {
 	for name, change := range map[string]func(*wire.AgentStatus){
 		"no GPS":                 func(s *wire.AgentStatus) { s.Fix = nil },
