@@ -254,3 +254,19 @@ Considered and not built:
 - A standby port on the replica. The Hello already arrives at about the time of the compare-and-swap, so only an earlier takeover would gain.
 - A takeover on the agent's word and a late heartbeat. It would save about 100 ms, and change epochs at every 130 ms pause of a host.
 - Data before the Welcome. It would save up to 200 ms of link time, but the replica would hold frames for an epoch that does not exist.
+
+### Whole runs
+
+`county-failover` on 32 cores, as peak picture age p50 / p99 in ms. The median delay was 92-95 ms, except where given.
+
+| seed | timeout on two paths | timeout on one packet |
+| --- | --- | --- |
+| 30 | 467 / 1,016 | |
+| 1031 | 483 / 1,068 (delay 101); 434 / 1,061 | 421 / 1,005; 452 / **1,171**; 415 / **1,165** |
+| 2032 | 493 / 973; **1,072 / 1,875** (delay 177, on a starved host) | |
+| 3033 | 457 / 888 | |
+| 4034 | | 519 / **1,150** |
+
+The p99 target of 1,100 ms is thus not met reliably, and these runs do not confirm the gain of the one-packet timeout. In seed 1031 one
+dash camera has 312 feeds. In the run with 1,165 its session began at 383 ms, and a frame then waited 683 ms for its links.
+Cameras that lost neither member have a p99 of 890-1,030 ms themselves. Data before the Welcome is the next step.
