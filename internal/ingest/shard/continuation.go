@@ -26,7 +26,7 @@ func (s *session) awaitsNewReplica() bool {
 	return s.canContinue() && c.entry.Epoch == s.grant.Epoch && c.entry.Owner == c.shard.self && c.shard.findHealth(c.entry.Replica) == nil
 }
 
-// continueSession moves the session to epoch if a handshake would grant it the same incarnation, and else ends it.
+// continueSession moves the session to epoch if a handshake would give it the same grant, and else ends it.
 func (c *camera) continueSession(epoch media.Epoch) {
 	s := c.session
 	if s.canContinue() && s.grant.Epoch+1 == epoch {
@@ -35,10 +35,16 @@ func (c *camera) continueSession(epoch media.Epoch) {
 		if grant, err := c.shard.replicator.GrantSession(c.id, hello); err == nil && grant.Epoch == epoch && grant.Incarnation == hello.Incarnation {
 			s.grant.Epoch, s.grant.Demand, s.startedAt = epoch, grant.Demand, c.shard.now
 			s.sendNotice(wire.Notice{})
-			return
 		}
 	}
-	c.endSession()
+	c.endOutdatedSession()
+}
+
+// endOutdatedSession ends a session whose grant is outdated, or whose epoch is sealed and cannot continue. The agent then handshakes.
+func (c *camera) endOutdatedSession() {
+	if s := c.session; s != nil && (!s.matchesRecord(c.entry.record) || !s.canContinue() && c.shard.replicator.Status(c.id).IsSealed) {
+		c.endSession()
+	}
 }
 
 // acknowledgeFrames sends a durable ack, or withholds it until the agent knows the epoch.

@@ -35,6 +35,7 @@ type testCluster struct {
 	nodes                []*testNode
 	owner, replica, edge *testNode
 	partitioned          *testNode
+	unreachable          *testNode
 
 	// The remaining fields record effects.
 	replies   [][]byte
@@ -96,7 +97,7 @@ func (*testNode) EarliestLocal(_ mesh.Member, instant media.Instant) (media.Inst
 func (n *testNode) Peers() (peers []mesh.PeerState) {
 	for _, other := range n.cluster.nodes {
 		if other != n {
-			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: true})
+			peers = append(peers, mesh.PeerState{Member: other.member, Reachable: other != n.cluster.unreachable})
 		}
 	}
 	return peers

@@ -49,13 +49,9 @@ func (c *camera) sendPriorityHint(edge mesh.NodeID) {
 	}
 }
 
-// applyPolicy ends a session whose grant is outdated, so that the agent handshakes for a new one. Otherwise it
-// sets the session's priority and credit from its viewers and the load.
+// applyPolicy ends an outdated session. Otherwise it sets the session's priority and credit from its viewers and the load.
 func (c *camera) applyPolicy() {
-	if c.session != nil && !c.session.matchesRecord(c.entry.record) {
-		c.endSession()
-	}
-	if c.session == nil {
+	if c.endOutdatedSession(); c.session == nil {
 		return
 	}
 	s, receiver := c.shard, c.session.receiver
