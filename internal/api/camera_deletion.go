@@ -77,6 +77,12 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 				return err
 			}
 		}
+		// Retention does not apply to a camera that is not registered.
+		if hasObjects, err := s.Recording.HasArchivedObjects(ctx, camera.ID); err != nil {
+			return err
+		} else if hasObjects {
+			return apierror.Errorf(apierror.Conflict, "camera %q has archived objects; it can be deleted once retention has deleted them", camera.Name)
+		}
 	}
 	return nil
 }

@@ -33,6 +33,20 @@ func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.
 	c.isExhaustive = c.isExhaustive && err == nil && len(summary.Camera.UnreadableSpans.Remove(c.readable...)) == 0
 }
 
+// fetchArchiveSummary returns the zero summary in a cluster without an archive.
+func (s *Service) fetchArchiveSummary(ctx context.Context, revision control.Revision, query coverageQuery) (summary archive.Summary, err error) {
+	if s.getArchiveRevision() != 0 {
+		summary, _, err = callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, query)
+	}
+	return summary, err
+}
+
+// HasArchivedObjects reports whether the archive lists an object of camera, also one that is lost or has expired.
+func (s *Service) HasArchivedObjects(ctx context.Context, camera media.CameraID) (bool, error) {
+	summary, err := s.fetchArchiveSummary(ctx, s.getArchiveRevision(), coverageQuery{Camera: camera, Times: allTimes})
+	return len(summary.Camera.Spans)+len(summary.Camera.UnreadableSpans)+len(summary.Lost) > 0, err
+}
+
 // needsArchiveSeek reports whether frames that only the archive has may give a better point than best, which is that
 // of the nodes. Footage on the nodes therefore replays without the bucket.
 func (c *coverage) needsArchiveSeek(request seekRequest, best store.SeekPoint) bool {

@@ -267,6 +267,7 @@ func TestArchivedFootageIsUnavailableInAnOutageAndLostOnlyIfDestroyed(t *testing
 		require.NoError(t, shared.Delete(t.Context(), key))
 	}
 	c.waitUntil("all footage is lost", hasStates(StateLost))
+	require.Equal(t, PositionsLost, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(0, 99)))
 	c.waitForArchive(func(status *ArchiveStatus) bool { return status.MissingObjectCount > 0 })
 }
 
@@ -391,8 +392,15 @@ func TestNewClusterRecoversFootageAndHoldsAndDeletesOnlyAfterTakingOver(t *testi
 	c.waitUntil("the cluster's own footage is deleted", func() bool { return len(shared.ListKeys("/objects/5/")) == 0 })
 	require.NotEmpty(t, shared.ListKeys("/objects/3/"))
 	require.True(t, c.nodes[1].Status().Archive.AwaitsTakeOver)
+	requireObjects := func(expected bool) {
+		hasObjects, err := c.nodes[1].HasArchivedObjects(t.Context(), 3)
+		require.NoError(t, err)
+		require.Equal(t, expected, hasObjects)
+	}
+	requireObjects(true)
 	require.NoError(t, c.nodes[1].TakeOverArchive(t.Context()))
 	c.waitUntil("inherited footage is deleted", func() bool { return len(shared.ListKeys("/objects/3/")) == 0 })
+	requireObjects(false)
 	frames, _ = c.collectReplay(0, held.Times(0, 50))
 	require.Equal(t, held.Frames(0, 50), frames)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/fieldcam/internal/archive"
@@ -140,17 +141,19 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	for _, hold := range s.holds.listByCamera(camera) {
 		held = append(held, hold.intactTimes())
 	}
-	deletedBefore := s.latest.Load().catalog.ExpiredBefore[camera]
-	var archived archive.Summary
-	if s.getArchiveRevision() != 0 {
-		// If the archive cannot be read, the search says so.
-		archived, _, _ = callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), 0, coverageQuery{camera, times, true})
-		deletedBefore = max(deletedBefore, archived.Camera.ExpiredBefore)
+	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
+	fetchArchived := sync.OnceValue(func() archive.Summary {
+		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})
+		return summary
+	})
+	hasExpired := func(before media.Timestamp) bool {
+		return times.Start < before && len(subtractRanges(times, listTimesBefore(before), held)) > 0
 	}
 	switch {
 	case times.End <= registration.CreatedAt:
 		return ""
-	case times.Start < deletedBefore && len(subtractRanges(times, listTimesBefore(deletedBefore), held)) > 0:
+	case hasExpired(s.latest.Load().catalog.ExpiredBefore[camera]),
+		s.getArchiveRevision() != 0 && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
 		return PositionsExpired
 	case registration.HasUnusedKey && backlog.ReportedAt == 0:
 		return ""
@@ -159,13 +162,18 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	case slices.ContainsFunc(backlog.Pending, isOverdue):
 		return PositionsNotUploaded
 	}
-	return s.findPositionLoss(ctx, camera, times, archived)
+	return s.findPositionLoss(ctx, camera, times, fetchArchived)
 }
 
 // findPositionLoss checks whether the main series, which has the positions, is lost for a part of times. A search asks this of
 // every camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames.
-func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange, archived archive.Summary) PositionGap {
+func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange, fetchArchived func() archive.Summary) PositionGap {
 	catalog := s.latest.Load().catalog
+	var archived archive.Summary
+	cataloged := listTimesBefore(cmp.Or(catalog.ObservedAt, allTimes.End).Add(-backlogReportDelay))
+	if s.getArchiveRevision() != 0 && len(subtractRanges(times, cataloged, listSpanTimes(catalog.Readable[camera], media.SeriesMain))) > 0 {
+		archived = fetchArchived()
+	}
 	readable := archived.Camera.Spans.Add(catalog.Readable[camera]...)
 	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
 		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(catalog.Missing[camera]...), media.SeriesMain))
