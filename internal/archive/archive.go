@@ -69,7 +69,9 @@ type Archive struct {
 	heads   *control.Table[head]
 	backups *control.Table[control.Backup]
 	// indexWriter is held, also during requests, by the one caller that changes the index.
-	indexWriter                   *semaphore.Weighted
+	indexWriter *semaphore.Weighted
+	// comparison is the progress of an unfinished Compare.
+	comparison                    *comparison
 	suspects                      suspectSet
 	checkErr, probeErr, followErr atomic.Pointer[error]
 }
@@ -122,9 +124,13 @@ func (a *Archive) Run(ctx context.Context, interval time.Duration) {
 	})
 	changed := make(chan struct{}, 1)
 	defer a.config.Control.Watch(HeadKey, func(control.Update) { wait.Notify(changed) })()
-	for ctx.Err() == nil {
+	for synced := control.Revision(0); ctx.Err() == nil; {
 		if row := a.getCachedHead(); row.Value.Generation != 0 {
-			a.followErr.Store(new(a.updateIndex(ctx, row, false)))
+			err := a.updateIndex(ctx, row, false)
+			// After a power loss the bucket may be absent, and only it has the manifests before the newest.
+			if a.followErr.Store(&err); err == nil && synced != row.Revision && a.index.syncWrites() == nil {
+				synced = row.Revision
+			}
 		}
 		select {
 		case <-ctx.Done():

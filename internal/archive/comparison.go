@@ -5,7 +5,9 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/fieldcam/internal/archive/bucket"
@@ -24,8 +26,16 @@ func (a *Archive) RequestComparison(ctx context.Context) error {
 	})
 }
 
+type comparison struct {
+	startedAt media.Timestamp
+	// gapCount is that of the index at the start.
+	gapCount         uint64
+	remainingCameras []media.CameraID
+}
+
 // Compare inspects every object on which the index and a listing of the bucket disagree, or that has lost frames. A
-// listing only selects objects, so a stale one costs requests and decides nothing.
+// listing only selects objects, so a stale one costs requests and decides nothing. It can take hours, so a call after
+// an error continues with the same camera. Calls must not overlap.
 func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack ReadBackFunc) error {
 	if err := a.modifyHead(ctx, func(h *head) error { return a.inheritGenerations(ctx, h, false) }); err != nil {
 		return err
@@ -34,22 +44,31 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 	if err != nil {
 		return err
 	}
-	gapCount := a.index.getState().GapCount
-	for _, g := range row.Value.listGenerations() {
-		if err := a.compareGeneration(ctx, g, readBack); err != nil {
+	generations := row.Value.listGenerations()
+	if a.comparison == nil {
+		if a.comparison, err = a.planComparison(ctx, generations, now); err != nil {
 			return err
 		}
+	}
+	c := a.comparison
+	for ; len(c.remainingCameras) > 0; c.remainingCameras = c.remainingCameras[1:] {
+		if err := a.compareCamera(ctx, generations, c.remainingCameras[0], readBack); err != nil {
+			return err
+		}
+	}
+	a.comparison = nil
+	for _, g := range generations {
 		if row.Value.ownsObject(ObjectID{Generation: g}) {
 			if err := a.config.Bucket.AbortUploads(ctx, a.formatPrefix(g, "objects"), now.Time().Add(-maxUploadAge)); err != nil {
 				a.config.Logger.Warn("discard unfinished uploads to the archive", "error", err)
 			}
 		}
 	}
-	if err := a.closeGaps(ctx, gapCount); err != nil {
+	if err := a.closeGaps(ctx, c.gapCount); err != nil {
 		return err
 	}
 	return a.modifyHead(ctx, func(h *head) error {
-		if h.ComparedAt = now; h.Policy == "" {
+		if h.ComparedAt = c.startedAt; h.Policy == "" {
 			return nil
 		}
 		if _, err := a.fetchPolicy(ctx, h.Policy); err != nil {
@@ -67,48 +86,48 @@ func (a *Archive) closeGaps(ctx context.Context, count uint64) error {
 	return a.index.update(func(t *transaction) { t.state.GapCount -= min(count, t.state.GapCount) })
 }
 
-// compareGeneration keeps the listing of one camera at a time in memory.
-func (a *Archive) compareGeneration(ctx context.Context, g Generation, readBack ReadBackFunc) error {
-	var unlisted map[media.CameraID]cameraRecord
-	if err := a.index.view(func(v *view) { unlisted = v.listCameras() }); err != nil {
+// planComparison selects the cameras of the index and of the bucket.
+func (a *Archive) planComparison(ctx context.Context, generations []Generation, now media.Timestamp) (*comparison, error) {
+	gapCount := a.index.getState().GapCount
+	var cameras map[media.CameraID]cameraRecord
+	if err := a.index.view(func(v *view) { cameras = v.listCameras() }); err != nil {
+		return nil, err
+	}
+	for _, g := range generations {
+		for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(g, "objects"), IsDelimited: true}) {
+			if err != nil {
+				return nil, err
+			} else if camera, err := strconv.ParseUint(path.Base(entry.Key), 10, 32); err == nil {
+				cameras[media.CameraID(camera)] = cameraRecord{}
+			}
+		}
+	}
+	return &comparison{now, gapCount, slices.Sorted(maps.Keys(cameras))}, nil
+}
+
+func (a *Archive) compareCamera(ctx context.Context, generations []Generation, camera media.CameraID, readBack ReadBackFunc) error {
+	sizes := map[ObjectID]int64{}
+	for _, g := range generations {
+		for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatCameraPrefix(g, camera)}) {
+			if err != nil {
+				return err
+			} else if id, isValid := a.parseObjectKey(entry.Key); isValid {
+				sizes[id] = entry.Size
+			}
+		}
+	}
+	var ids []ObjectID
+	if err := a.index.view(func(v *view) {
+		for object := range v.scanByEnd(prefixObject, camera, allTimes) {
+			if sizes[object.ID] != object.Size || len(object.Lost) > 0 {
+				ids = append(ids, object.ID)
+			}
+			delete(sizes, object.ID)
+		}
+	}); err != nil {
 		return err
 	}
-	var camera media.CameraID
-	sizes := map[ObjectID]int64{}
-	compareCamera := func() error {
-		defer clear(sizes)
-		delete(unlisted, camera)
-		var ids []ObjectID
-		if err := a.index.view(func(v *view) {
-			for object := range v.scanByEnd(prefixObject, camera, allTimes) {
-				if object.ID.Generation == g && (sizes[object.ID] != object.Size || len(object.Lost) > 0) {
-					ids = append(ids, object.ID)
-				}
-				delete(sizes, object.ID)
-			}
-		}); err != nil {
-			return err
-		}
-		return a.inspectObjects(ctx, slices.AppendSeq(ids, maps.Keys(sizes)), false, readBack)
-	}
-	for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(g, "objects")}) {
-		id, isValid := a.parseObjectKey(entry.Key)
-		if err == nil && isValid && id.Camera != camera {
-			err, camera = compareCamera(), id.Camera
-		}
-		if err != nil {
-			return err
-		} else if isValid {
-			sizes[id] = entry.Size
-		}
-	}
-	err := compareCamera()
-	for camera = range unlisted {
-		if err == nil {
-			err = compareCamera()
-		}
-	}
-	return err
+	return a.inspectObjects(ctx, slices.AppendSeq(ids, maps.Keys(sizes)), false, readBack)
 }
 
 // SampleObject has one random object inspected by the next call of InspectSuspects.

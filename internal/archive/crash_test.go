@@ -15,18 +15,24 @@ func TestFaultAtAnyStepLosesNothing(t *testing.T) {
 	const archived = "capture, backup, upload 0, follow 1"
 	// others runs during the pause of faulty, or after its crash.
 	for name, test := range map[string]struct{ before, faulty, others, after string }{
-		"upload races backfill":      {"capture, backup", "upload 0", "evict 1, capture, upload 1, evict 1", "evict 0"},
-		"upload races adoption":      {"capture, backup", "upload 0", "compare 1, expire, delete-late 1, hold", "follow 1, evict 1"},
-		"upload precedes a backup":   {"capture", "upload 0", "capture, upload 1, evict 1, backup", "evict 0"},
-		"eviction of a lost object":  {archived + ", destroy", "evict 1", "capture, upload 0", "inspect 1, upload 1"},
-		"eviction races deletion":    {archived, "evict 1", "expire, delete 0, hold", "evict 0"},
-		"deletion races a hold":      {archived + ", evict 0, expire", "delete 0", "hold, evict 1", "compare 1, follow 1, evict 1"},
-		"deletion of estimates":      {"capture, capture, " + archived + ", evict 0, freeze-listing, expire", "delete 0", "compare 1", ""},
-		"comparison races deletion":  {"freeze-listing, " + archived + ", evict 0", "compare 1", "expire, delete 0, hold", "evict 1"},
-		"comparison of wrong bucket": {archived + ", evict 0, misconfigure 1", "compare 1", "", ""},
-		"drill deletes":              {archived + ", evict 0, restore, expire 2", "delete 2", "compare 3", ""},
-		"drill evicts":               {archived + ", restore", "evict 2", "", "expire 0, delete 0"},
-		"drill uploads":              {archived + ", restore, capture 0, capture 2", "upload 2", "upload 0, evict 0", "evict 2"},
+		"upload races backfill":        {"capture, backup", "upload 0", "evict 1, capture, upload 1, evict 1", "evict 0"},
+		"upload races adoption":        {"capture, backup", "upload 0", "compare 1, expire, delete-late 1, hold", "follow 1, evict 1"},
+		"upload precedes a backup":     {"capture", "upload 0", "capture, upload 1, evict 1, backup", "evict 0"},
+		"eviction of a lost object":    {archived + ", destroy", "evict 1", "capture, upload 0", "inspect 1, upload 1"},
+		"eviction races deletion":      {archived, "evict 1", "expire, delete 0, hold", "evict 0"},
+		"deletion races a hold":        {archived + ", evict 0, expire", "delete 0", "hold, evict 1", "compare 1, follow 1, evict 1"},
+		"deletion of estimates":        {"capture, capture, " + archived + ", evict 0, freeze-listing, expire", "delete 0", "compare 1", ""},
+		"comparison races deletion":    {"freeze-listing, " + archived + ", evict 0", "compare 1", "expire, delete 0, hold", "evict 1"},
+		"comparison of wrong bucket":   {archived + ", evict 0, misconfigure 1", "compare 1", "", ""},
+		"eviction of a damaged object": {archived + ", corrupt", "evict 1", "", "evict 1, inspect 1, upload 1"},
+		"eviction to an unfit bucket":  {archived + ", add-lifecycle-rule 1", "evict 1", "", "destroy, destroy"},
+		"eviction of a longer extent":  {"lag 0, " + archived, "evict 1", "", ""},
+		"comparison races an intent":   {"freeze-listing, " + archived + ", expire", "compare 1", "delete-interrupted 0, follow 1", ""},
+		"clone deletes":                {archived + ", clone, capture 0, upload 0, evict 0, expire 2", "delete 2", "", ""},
+		"drill compares":               {archived + ", restore, expire 0, delete-late 0", "compare 2", "", ""},
+		"drill deletes":                {archived + ", evict 0, restore, expire 2", "delete 2", "compare 3", ""},
+		"drill evicts":                 {archived + ", restore", "evict 2", "", "expire 0, delete 0"},
+		"drill uploads":                {archived + ", restore, capture 0, capture 2", "upload 2", "upload 0, evict 0", "evict 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket"
@@ -58,6 +60,8 @@ type faultyNode struct {
 	disk     *vfs.MemFS
 	// excused are the frames of which the node may have neither a copy nor an archived replacement.
 	excused map[frameID]bool
+	// isLagging makes the node receive only the first frame of a capture.
+	isLagging bool
 
 	// mutex is held during a step, so that a pause stops all requests of the node.
 	mutex sync.Mutex
@@ -158,6 +162,7 @@ func (b faultyBucket) Put(_ context.Context, key string, content io.Reader) erro
 }
 
 func (b faultyBucket) Delete(_ context.Context, key string) error {
+	assert.Contains(b.node.world.t, key, fmt.Sprintf("/%016x/", b.node.getCachedHead().Value.Generation), "deletion in another generation")
 	return b.node.sendRequest(true, false, func() error { return b.Memory.Delete(context.Background(), key) })
 }
 

@@ -243,6 +243,11 @@ func (x *index) update(change func(*transaction)) error {
 	return x.monitor.Err()
 }
 
+// syncWrites makes all updates durable. They do not wait for that themselves, since queries wait for them.
+func (x *index) syncWrites() error {
+	return x.view(func(v *view) { v.recordError(x.database.LogData(nil, pebble.Sync)) })
+}
+
 // viewComplete is view for a query that must not take an index that is being rebuilt for an empty archive.
 func (x *index) viewComplete(read func(*view)) error {
 	result := ErrNoIndex

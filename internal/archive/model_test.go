@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"slices"
@@ -91,7 +92,11 @@ func (w *world) storeFrames(c *modelCluster, frames []media.Frame) {
 	c.frames = append(c.frames, frames...)
 	for _, n := range w.nodes {
 		for i := 0; i < len(frames) && n.cluster == c; i++ {
-			assert.NoError(w.t, n.config.Store.Append(frames[i], 1))
+			if n.isLagging && i > 0 {
+				n.excused[frameID{frames[i].Camera, frames[i].Sequence}] = true
+			} else {
+				assert.NoError(w.t, n.config.Store.Append(frames[i], 1))
+			}
 		}
 		n.config.Store.Commit()
 	}
@@ -128,8 +133,11 @@ func (w *world) runOperation(operation string, plan *faultPlan) {
 	verb, indexText, _ := strings.Cut(operation, " ")
 	index, _ := strconv.Atoi(indexText)
 	n := w.nodes[index]
-	if verb == "delete-late" {
+	switch verb {
+	case "delete-late":
 		verb, plan = "delete", &faultPlan{fault: lateWrite, remainingSteps: 2}
+	case "delete-interrupted":
+		verb, plan = "delete", &faultPlan{fault: crashAfter}
 	}
 	if run, isOnNode := nodeOperations[verb]; isOnNode {
 		if n.index.getState().Revision == 0 {
@@ -191,6 +199,20 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 			w.destroyedKeys = append(w.destroyedKeys, keys[0])
 			w.excuseUnrecoverable()
 		}
+	case "corrupt":
+		key := w.bucket.ListKeys("/objects/")[0]
+		data, err := w.bucket.Get(w.t.Context(), key, 0, bucket.ToEnd)
+		require.NoError(w.t, err)
+		data[len(data)/2] ^= 1
+		require.NoError(w.t, w.bucket.Put(w.t.Context(), key, bytes.NewReader(data)))
+		w.destroyedKeys = append(w.destroyedKeys, key)
+	case "add-lifecycle-rule":
+		n.checkErr.Store(&bucket.ErrMisconfigured)
+		w.destroyedKeys = w.bucket.ListKeys("/objects/")
+	case "lag":
+		n.isLagging = true
+	case "clone":
+		w.addCluster(nil, control.Put(HeadKey, control.ListEntries(c.control, HeadKey)[0].Value))
 	case "deliver":
 		for _, send := range w.lateWrites {
 			_ = send() // Nobody waits for the result.
@@ -246,7 +268,7 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 			assert.Contains(w.t, w.destroyedKeys, a.formatObjectKey(id), "a manifest lists an absent object after %q", w.history)
 			continue
 		}
-		if id.Generation != h.Generation || slices.Contains(committed.Tombstones, id) {
+		if id.Generation != h.Generation || slices.Contains(committed.Tombstones, id) || slices.Contains(w.destroyedKeys, a.formatObjectKey(id)) {
 			continue
 		}
 		for _, span := range object.Spans {
@@ -315,7 +337,7 @@ func (w *world) runWithFault(operation string, f fault, step int, others string)
 // requireConvergence runs the first cluster without faults, and requires that it then has evicted everything, that the bucket
 // has no object of it beyond its index, and that a new cluster reads all its frames.
 func (w *world) requireConvergence() {
-	w.runScript("deliver, restart 0, compare 0, delete 0, upload 0, evict 0")
+	w.runScript("deliver, restart 0, compare 0, delete 0, freeze-listing, upload 0, evict 0")
 	n := w.nodes[0]
 	require.Empty(w.t, n.config.Store.Inventory(0), "after %q", w.history)
 	for _, key := range w.bucket.ListKeys(n.formatPrefix(n.getCachedHead().Value.Generation, "objects")) {

@@ -66,9 +66,12 @@ func (a *Archive) formatManifestKey(g Generation, number uint64) string {
 	return fmt.Sprintf("%s%012d", a.formatPrefix(g, "manifests"), number)
 }
 
+func (a *Archive) formatCameraPrefix(g Generation, camera media.CameraID) string {
+	return fmt.Sprintf("%s%d/", a.formatPrefix(g, "objects"), camera)
+}
+
 func (a *Archive) formatObjectKey(id ObjectID) string {
-	return fmt.Sprintf("%s%d/%s/%016x-%016x", a.formatPrefix(id.Generation, "objects"), id.Camera, id.End.Time().Format(time.DateOnly),
-		uint64(id.End), id.Random)
+	return fmt.Sprintf("%s%s/%016x-%016x", a.formatCameraPrefix(id.Generation, id.Camera), id.End.Time().Format(time.DateOnly), uint64(id.End), id.Random)
 }
 
 func (a *Archive) parseObjectKey(key string) (id ObjectID, isValid bool) {

@@ -2,14 +2,18 @@ package archive
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
@@ -123,11 +127,7 @@ func TestIndexListsTheUnionOfOverlappingObjects(t *testing.T) {
 func TestClusterWhoseStateWasRolledBackStartsANewGeneration(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()
-	w.runScript("capture, backup, upload 0")
-	snapshot := control.ListEntries(w.nodes[0].cluster.control, HeadKey)[0]
-	w.runScript("capture, upload 0, evict 0")
-	w.addCluster(nil, control.Put(HeadKey, snapshot.Value))
-	w.runScript("expire 2, delete 2")
+	w.runScript("capture, backup, upload 0, clone, capture, upload 0, evict 0, expire 2, delete 2")
 	require.NoError(t, w.nodes[2].Start(t.Context(), 9e6))
 	w.runScript("follow 2, delete 2")
 	require.True(t, w.nodes[2].GetStatus().AwaitsTakeOver)
@@ -188,4 +188,53 @@ func TestObjectThatTheServerCannotReadIsReportedAndDoesNotStopTheComparison(t *t
 	n.config.Bucket = intact
 	w.runScript("inspect 0")
 	require.Zero(t, n.GetStatus().UnreadableObjectCount)
+}
+
+func TestIndexNeedsNoBucketAfterAPowerLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		defer w.close()
+		w.runScript("capture, upload 0, capture, upload 0")
+		n := w.nodes[1]
+		n.config.CheckBucket = func(context.Context) error { return nil }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		n.Run(ctx, time.Minute)
+		n.crashedDisk = n.disk.CrashClone(vfs.CrashCloneCfg{})
+		n.restart(&buckettest.Memory{})
+		w.runScript("follow 1")
+		n.requireArchived(0, 2*framesPerCapture)
+	})
+}
+
+// interruptedListings is a bucket that lists the objects of one camera and then fails once.
+type interruptedListings struct {
+	bucket.Bucket
+	objectCount int
+}
+
+func (b *interruptedListings) List(ctx context.Context, query bucket.Query) iter.Seq2[bucket.Entry, error] {
+	return func(yield func(bucket.Entry, error) bool) {
+		for entry, err := range b.Bucket.List(ctx, query) {
+			if entry.Size > 0 {
+				if b.objectCount++; b.objectCount%2 == 0 {
+					err = bucket.ErrUnavailable
+				}
+			}
+			if !yield(entry, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestComparisonContinuesAfterAFailedRequest(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0")
+	w.nodes[0].config.Bucket = &interruptedListings{Bucket: w.bucket}
+	w.runScript("compare 0")
+	require.Zero(t, w.nodes[0].GetStatus().ComparedAt)
+	w.runScript("compare 0")
+	require.NotZero(t, w.nodes[0].GetStatus().ComparedAt)
 }
