@@ -210,3 +210,38 @@ func TestEveryArrivalOfAFastPathIsAcknowledged(t *testing.T) {
 	}
 	assert.InDelta(t, packetCount, int(ackedEnd), 100)
 }
+
+// An arrival's encoding grows with its distance from the previous one, as in the queue of a node that lacks CPU.
+func TestAcksReportEveryArrivalAndEndAtAnyArrivalInterval(t *testing.T) {
+	const packetCount = 300
+	fragment := encodeFragment(codec.FragmentHeader{Sequence: firstSequence, FrameSize: 10_000}, []byte{0})
+	for _, interval := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 600 * time.Millisecond, time.Hour} {
+		for _, pathCount := range []wire.PathID{1, 3, wire.MaxPaths} {
+			r, now := receiver.New(0, receiver.Config{Budget: receiver.NewBudget(1 << 20)}), media.Instant(0)
+			for number := range wire.PacketNumber(packetCount) {
+				now = now.Add(interval)
+				r.MarkDurable(now, (firstSequence + 2*media.Sequence(number)).ToRange())
+				for path := range pathCount {
+					require.NoError(t, r.HandlePacket(now, wire.Packet{Path: path, Number: number, Payload: fragment}))
+				}
+			}
+			reported := map[codec.BlockHeader]bool{}
+			requireFiniteOutput(t, now, func(now media.Instant, buffer []byte) (wire.Packet, bool) {
+				packet, isDue := r.NextPacket(now, buffer)
+				input := codec.Decoder{Data: packet.Payload}
+				for range input.ReadAckHeader().OutcomeCount {
+					input.ReadOutcome()
+				}
+				for len(input.Data) > 0 {
+					block, count := input.ReadBlockHeader()
+					for arrivalTime := int64(now.Sub(0) / codec.TimeUnit); count > 0; count-- {
+						arrivalTime, reported[block] = input.ReadArrival(arrivalTime).Time, true
+						block.First++
+					}
+				}
+				return packet, isDue
+			})
+			assert.Len(t, reported, packetCount*int(pathCount), "interval %v, %d paths", interval, pathCount)
+		}
+	}
+}

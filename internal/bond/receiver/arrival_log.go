@@ -79,16 +79,25 @@ func (l *arrivalLog) recordReordered(number int64, entry codec.Arrival) {
 func (l *arrivalLog) appendBlock(buffer []byte, sizeLimit int, path wire.PathID, ackTime int64) []byte {
 	const typicalArrivalSize = 2
 	fittingCount := int64(sizeLimit-codec.MaxBlockHeaderSize) / typicalArrivalSize
-	start := max(l.first, min(l.reportedEnds[0], l.endNumber()-fittingCount))
-	block := codec.BlockHeader{Path: path, First: wire.PacketNumber(start)}
-	buffer, count := codec.AppendArrivalBlock(buffer, len(buffer)+sizeLimit, block, ackTime, l.arrivals.Items()[start-l.first:])
+	firstUnreported, offset := max(l.first, l.reportedEnds[0]), len(buffer)
+	start, count := min(firstUnreported, max(l.first, l.endNumber()-fittingCount)), 0
+	for {
+		block := codec.BlockHeader{Path: path, First: wire.PacketNumber(start)}
+		buffer, count = codec.AppendArrivalBlock(buffer[:offset], offset+sizeLimit, block, ackTime, l.arrivals.Items()[start-l.first:])
+		omittedCount := l.endNumber() - start - int64(count)
+		if omittedCount == 0 || start == firstUnreported {
+			break
+		}
+		// Arrivals that are far apart exceed the typical size. If repeats displaced the unreported ones, another ack would always be due.
+		start = min(start+omittedCount, firstUnreported)
+	}
 
 	// On a fast path every ack counts, since a log that overflows loses its unreported arrivals.
 	if time.Duration(ackTime-l.countedAckTime)*codec.TimeUnit >= minRepeatInterval || l.arrivals.Len() > maxLoggedArrivals/2 {
 		copy(l.reportedEnds[1:], l.reportedEnds[:])
 		l.countedAckTime = ackTime
 	}
-	l.reportedEnds[0] = max(l.reportedEnds[0], start+int64(count))
+	l.reportedEnds[0] = start + int64(count)
 	if expiredCount := l.reportedEnds[ackRepeatCount-1] - l.first; expiredCount > 0 {
 		l.arrivals.DropFirst(int(expiredCount))
 		l.first += expiredCount
