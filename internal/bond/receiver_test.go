@@ -245,3 +245,25 @@ func TestAcksReportEveryArrivalAndEndAtAnyArrivalInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestAckRateIsBoundedForEveryRequestedDelay(t *testing.T) {
+	// The largest delay that the header can encode.
+	const maxAckDelay = 126 * time.Millisecond
+	ackCounts := map[time.Duration]int{}
+	for ackDelay := time.Duration(0); ackDelay <= maxAckDelay; ackDelay += 2 * time.Millisecond {
+		owner := receiver.New(0, receiver.Config{Budget: receiver.NewBudget(1 << 20)})
+		probe := codec.UplinkHeader{AckDelay: ackDelay}.Append(nil)
+		// For one second, a packet arrives each millisecond, and the one before it is lost.
+		for index := range 1000 {
+			now := media.Instant(time.Duration(index) * time.Millisecond)
+			require.NoError(t, owner.HandlePacket(now, wire.Packet{Number: wire.PacketNumber(2 * index), Payload: probe}))
+			if _, isDue := owner.NextPacket(now, nil); isDue {
+				ackCounts[ackDelay]++
+			}
+		}
+		assert.LessOrEqual(t, ackCounts[ackDelay], 250, "AckDelay %v", ackDelay)
+	}
+	assert.InDelta(t, 250, ackCounts[DefaultTuning().LossyAckDelay], 1)
+	assert.LessOrEqual(t, ackCounts[DefaultTuning().AckDelay], 100)
+	assert.LessOrEqual(t, ackCounts[0], 100, "AckDelay 0, as in the probes of a stalled path")
+}
