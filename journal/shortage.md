@@ -84,6 +84,10 @@ The last two rows are the price. With the default 50 ms queue nothing was lost. 
 600 ms more on all routes still starts limits until the verdict (p99 ack 7.6 s against 5.1). Stalls of 0.7 s every 3 s
 on two nodes of three still count as a shortage of one node.
 
+The alarm used to count 3 s from the first congestion to the latest. On real nodes two such stalls reached that, and
+600 ms on all routes came to 2.6 s. It now leaves out intervals under 60% of the capacity, and a congestion that awaits its verdict.
+Three stalls on a busy host still came to 3.4 s, so the alarm needs 5 s.
+
 ## Faults that only real processes showed
 
 - With the higher thresholds, `overload.sh` fell to 86% on a busy host. Updates took 600-900 ms, nearly all of it waiting for one shard's

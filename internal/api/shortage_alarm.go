@@ -15,8 +15,8 @@ import (
 	"example.com/fieldcam/internal/shortage/controller"
 )
 
-// minShortageDuration exceeds the time in which the controller usually lifts limits that do not help.
-const minShortageDuration = 3 * time.Second
+// minShortageDuration exceeds the controller.Shortage.Duration of a few brief stalls.
+const minShortageDuration = 5 * time.Second
 
 // listShortageAlarms returns at most one alarm, which names every bottleneck.
 func (s *Server) listShortageAlarms(role auth.Role) (alarms alarmList) {

@@ -42,7 +42,7 @@ type Shortage struct {
 	IsInCluster bool
 	// ReducesQuality says that some watched cameras are held at their low rate.
 	ReducesQuality bool
-	// Duration is the time from the start of the limits to the latest sign of the bottleneck.
+	// Duration is the time from the start of the limits to the latest sign of the bottleneck, less any with spare capacity.
 	Duration time.Duration
 }
 
@@ -118,7 +118,7 @@ func (c *Controller) ListShortages() (shortages []Shortage) {
 	for scope, s := range c.scopes {
 		if s.isLimiting {
 			shortages = append(shortages, Shortage{
-				Scope: scope, IsInCluster: s.isInCluster, ReducesQuality: s.lowRateShare > 0, Duration: s.congestedAt.Sub(s.startedAt),
+				Scope: scope, IsInCluster: s.isInCluster, ReducesQuality: s.lowRateShare > 0, Duration: s.duration,
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"maps"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,6 +147,41 @@ func TestDurationOfABriefCongestionLeavesOutTheRecovery(t *testing.T) {
 	shortages := c.controllers[0].ListShortages()
 	require.Len(t, shortages, 1)
 	assert.Less(t, shortages[0].Duration, time.Second)
+}
+
+func TestDurationCountsOnlyABottleneck(t *testing.T) {
+	const periodCount = 15
+	for name, test := range map[string]struct {
+		change       func(intervalIndex int, path *Path)
+		isBottleneck bool
+	}{
+		"longer route":      {func(_ int, path *Path) { path.Delay = 600 * time.Millisecond }, false},
+		"overflowing queue": {func(_ int, path *Path) { path.GapCount, path.Delay = 6, 200*time.Millisecond }, true},
+		"probes of a full link": {func(intervalIndex int, path *Path) {
+			if intervalIndex%periodCount < 3 {
+				path.GapCount = 6
+			}
+		}, true},
+		"bursts after node stalls": {func(intervalIndex int, path *Path) {
+			if intervalIndex%periodCount < 3 {
+				path.GapCount, path.LinkBytes = 6, 2*path.LinkBytes
+			}
+		}, false},
+	} {
+		c := newTestCluster(t)
+		var durations []time.Duration
+		for intervalIndex := range 3 * periodCount {
+			c.run(t, Interval, func(_ NodeID, path *Path, feed *Feed) {
+				test.change(intervalIndex, path)
+				feed.Delay = path.Delay
+			})
+			for _, shortage := range c.controllers[0].ListShortages() {
+				durations = append(durations, shortage.Duration)
+			}
+		}
+		isLasting := slices.ContainsFunc(durations, func(duration time.Duration) bool { return duration >= 3*time.Second })
+		assert.Equal(t, test.isBottleneck, isLasting, name)
+	}
 }
 
 func TestHarmlessOrUnequalDelayAndRadioLossStartNoLimit(t *testing.T) {

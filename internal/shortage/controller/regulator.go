@@ -39,7 +39,6 @@ const (
 type regulator struct {
 	budget
 	isLimiting bool
-	startedAt  media.Instant
 	level      float64
 	tolerated  signal
 	// delay is the shared delay of the previous interval with no limits.
@@ -51,6 +50,8 @@ type regulator struct {
 	// isInCluster says that the shortage began with a lack of CPU, or with no sign of it up to the edges.
 	isInCluster bool
 
+	// busyTime is the time under limits in which the scope was not idle, and duration its value at the latest sign of a bottleneck.
+	busyTime, duration time.Duration
 	// deficitSince is when the limit last reached its minimum in a congested scope.
 	deficitSince media.Instant
 }
@@ -105,8 +106,8 @@ func (r *regulator) updateLevel(current signal) (isDraining bool) {
 }
 
 func (r *regulator) startLimits(now media.Instant, s *summary) {
-	r.isLimiting, r.startedAt, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now, now
-	r.capacityKbps = float64(s.TotalKbps)
+	r.isLimiting, r.congestedAt, r.steadySince, r.deficitSince = true, now, now, now
+	r.capacityKbps, r.busyTime, r.duration = float64(s.TotalKbps), 0, 0
 	current := s.computeSignal(minSampleCount)
 	r.level = current.computeLevel(r.tolerated)
 	if r.cutBudget(r.capacityKbps, r.level); s.lacksCPU() {
@@ -124,7 +125,7 @@ func (r *regulator) startLimits(now media.Instant, s *summary) {
 func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	current, throughput := s.computeSignal(minSampleCount), float64(s.TotalKbps)
 	isDraining := r.updateLevel(current)
-	if r.congestedCount == 0 {
+	if r.updateDuration(s); r.congestedCount == 0 {
 		r.isLimiting = r.raiseBudget(now, returnTime, &s.load)
 		return
 	}
@@ -171,12 +172,24 @@ func (r *regulator) adjustLimits(now media.Instant, s *summary) {
 	}
 }
 
+// updateDuration takes a congestion as a sign of a bottleneck if it has returned, or has outlasted the wait for a verdict.
+func (r *regulator) updateDuration(s *summary) {
+	if r.congestedCount > 0 || !r.isIdle(s) {
+		r.busyTime += Interval
+	}
+	if r.congestedCount == 1 || r.congestedCount > int((drainTimeout+verdictTime)/Interval) {
+		r.duration = r.busyTime
+	}
+}
+
+func (r *regulator) isIdle(s *summary) bool { return float64(s.TotalKbps) < idleShare*r.capacityKbps }
+
 func (r *regulator) isFull(s *summary) bool { return float64(s.TotalKbps) > cutFactor*r.capacityKbps }
 
 // mayHaveQueue reports whether a queue can explain the level since steadySince. A queue grows, drains, overflows
 // or keeps the throughput at the capacity. A longer route or radio loss does none of that.
 func (r *regulator) mayHaveQueue(s *summary, current signal) bool {
-	if float64(s.TotalKbps) < idleShare*r.capacityKbps {
+	if r.isIdle(s) {
 		return r.level > steadyFactor*r.steadyLevel+1 || steadyFactor*r.level+1 < r.steadyLevel
 	}
 	hasQueue := s.hasQueue(minSampleCount)
