@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	takeoverScenario = `{"name": "takeover", "seed": %d, "warmup_s": 2, "duration_s": 11, "viewers": [], "cameras": [%s]}`
+	takeoverScenario = `{"name": "takeover", "seed": %d, "warmup_s": 2, "duration_s": 15, "viewers": [], "cameras": [%s]}`
 	takeoverFaultAt  = 7500 * time.Millisecond
 	goodPath         = `{"walk": {"min_kbps": 1000, "step_ms": 100, "step_kbps": 150}, "delay_ms": [30, 60]}`
 	countyPath       = `{"walk": {"step_ms": 100, "step_kbps": 150}, "delay_ms": [30, 60]}`
@@ -38,11 +38,13 @@ func BenchmarkTakeover(b *testing.B) {
 	for _, test := range []struct {
 		name, group string
 		// maxKbps selects the cameras by their capacity 1 s after the fault.
-		maxKbps float64
+		maxKbps     float64
+		injectFault func(*Simulation)
 	}{
-		{"good", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000},
-		{"weak-fixed", fmt.Sprintf(`{"group": "a", "count": 1800, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 2400},
-		{"weak-adaptive", fmt.Sprintf(`{"group": "a", "count": 320, "min_bitrate_kbps": 400, "paths": [%s, %[1]s]}`, countyPath), 2400},
+		{"no-majority", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, stallMajority},
+		{"good", fmt.Sprintf(`{"group": "a", "count": 80, "paths": [%s, %[1]s, %[1]s]}`, goodPath), 9000, hangNode},
+		{"weak-fixed", fmt.Sprintf(`{"group": "a", "count": 1800, "paths": [%s, %[1]s, %[1]s]}`, countyPath), 2400, hangNode},
+		{"weak-adaptive", fmt.Sprintf(`{"group": "a", "count": 320, "min_bitrate_kbps": 400, "paths": [%s, %[1]s]}`, countyPath), 2400, hangNode},
 	} {
 		b.Run(test.name, func(b *testing.B) {
 			peaks := map[string][]time.Duration{}
@@ -52,7 +54,7 @@ func BenchmarkTakeover(b *testing.B) {
 				planned := slices.DeleteFunc(plan.Build(spec).Cameras, func(c *plan.Camera) bool {
 					return sumCapacity(c, media.Instant(takeoverFaultAt+time.Second)) > scenario.BytesPerSecond(test.maxKbps)
 				})
-				require.NoError(b, measureTakeover(uint64(seed), planned, peaks))
+				require.NoError(b, measureTakeover(uint64(seed), planned, test.injectFault, peaks))
 			}
 			for role, ages := range peaks {
 				slices.Sort(ages)
@@ -61,6 +63,21 @@ func BenchmarkTakeover(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func hangNode(s *Simulation) {
+	s.nodes[0].pauseProcess()
+	s.runFor(5 * time.Second)
+}
+
+// stallMajority pauses two nodes three times. No takeover is possible, so the sessions resume.
+func stallMajority(s *Simulation) {
+	for range 3 {
+		for _, n := range s.nodes[:2] {
+			s.scheduleAt(s.now.Add(700*time.Millisecond), n.pauseProcess())
+		}
+		s.runFor(3 * time.Second)
 	}
 }
 
@@ -73,7 +90,7 @@ func sumCapacity(c *plan.Camera, at media.Instant) (bytesPerSecond float64) {
 }
 
 // measureTakeover appends each camera's peak picture age to peaks.
-func measureTakeover(seed uint64, planned []*plan.Camera, peaks map[string][]time.Duration) error {
+func measureTakeover(seed uint64, planned []*plan.Camera, injectFault func(*Simulation), peaks map[string][]time.Duration) error {
 	s := newSimulation(Config{Seed: seed, NodeCount: 3})
 	failed, connection := s.nodes[0], s.nodes[1].process.hub.NewViewer(func() {})
 	cameras := make([]*modeledCamera, len(planned))
@@ -108,8 +125,7 @@ func measureTakeover(seed uint64, planned []*plan.Camera, peaks map[string][]tim
 			roles[index] = "neither"
 		}
 	}
-	failed.pauseProcess()
-	s.runFor(5 * time.Second)
+	injectFault(s)
 	for index, c := range cameras {
 		peaks[roles[index]] = append(peaks[roles[index]], max(c.peakAge, s.now.Sub(c.pictureCapturedAt)))
 	}
@@ -198,9 +214,8 @@ func (c *modeledCamera) sendDatagrams() {
 		binary.BigEndian.PutUint32(received.From[:], uint32(datagram.Port))
 		if transit := c.paths[datagram.Path].SendUplink(s.now, len(datagram.Payload)); transit.Copies > 0 {
 			s.scheduleAt(transit.Arrival, func() {
-				if received.ArrivedAt = s.now; edge.isRunning() {
-					edge.process.shards.SelectShard(c.id).ReceiveDatagram(&received)
-				}
+				received.ArrivedAt = s.now
+				edge.process.deliverInput(func() { edge.process.shards.SelectShard(c.id).ReceiveDatagram(&received) })
 			})
 		}
 	}
