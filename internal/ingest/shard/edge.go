@@ -125,6 +125,15 @@ func (e *entry) hasSession(id wire.SessionID) bool {
 	return e != nil && e.camera != nil && e.camera.session != nil && e.camera.session.keys.ID() == id
 }
 
+// isHandler reports whether this node answers d. When a partition ends, the data that other edges have queued arrives
+// before the next tick clears isPartitioned, so a session accepts it.
+func (s *Shard) isHandler(e *entry, d *datagram) bool {
+	if s.isPartitioned {
+		return d.header.Type == wire.TypeData && e.hasSession(d.header.Session)
+	}
+	return s.chooseHandler(e) == s.self.Node
+}
+
 // handleDatagram answers a datagram whose edge chose this node. wasDeferred says that it waited for a batch.
 func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	d.arrivedAt = min(d.arrivedAt, s.now)
@@ -134,7 +143,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	switch e := s.entries.Get(d.header.Camera); {
 	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned:
 		s.prepareTakeover(e, d)
-	case s.chooseHandler(e) != s.self.Node:
+	case !s.isHandler(e, d):
 		s.group.CountDrops(DropNoOwner, 1)
 	case d.header.Type == wire.TypeHello:
 		s.handleHello(e, d)

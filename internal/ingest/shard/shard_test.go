@@ -165,6 +165,20 @@ func TestOnlyTheNodeWithTheSessionAnswersAnOwnerQuery(t *testing.T) {
 	}
 }
 
+func TestPartitionedOwnerAcceptsRelayedDataOfItsSession(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand = media.DemandWatched
+	agent := c.connectAgent()
+	agent.streamFor(batchInterval)
+	c.partitioned = c.owner
+	c.runFor(PollInterval)
+	sequence := agent.sendKeyframe()
+	c.runFor(10 * PollInterval)
+	c.partitioned = nil
+	c.runFor(10 * PollInterval)
+	assert.Contains(t, c.published, sequence)
+}
+
 func TestPartitionedNodeSendsAWatchedCameraElsewhere(t *testing.T) {
 	c := newTestCluster(t)
 	c.demand = media.DemandWatched
