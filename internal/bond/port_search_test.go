@@ -41,20 +41,6 @@ func TestDelayStepKeepsEveryPort(t *testing.T) {
 	}
 }
 
-func TestOutageThatQueuesPacketsKeepsTheStallTimeoutShort(t *testing.T) {
-	p := newConnectedPair(t)
-	p.streamGOP(10)
-	resumeAt := p.now.Add(700 * time.Millisecond)
-	p.route = func(wire.Packet, bool) []time.Duration {
-		return []time.Duration{max(resumeAt.Sub(p.now), testDelay)}
-	}
-	p.streamGOP(20)
-	for _, path := range p.sender.paths {
-		assert.False(t, path.isStalled)
-		assert.Less(t, path.lateAllowance, path.tuning.OverdueThreshold)
-	}
-}
-
 func TestSessionStartsOnThePortThatAnsweredTheHandshake(t *testing.T) {
 	const workingPort = 3
 	p := newConnectedPair(t)

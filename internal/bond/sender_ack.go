@@ -94,10 +94,7 @@ func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus
 	}
 	p.observeAckedPort(packet)
 	p.sampleLoss(0)
-	// After an outage, a higher lateAllowance would only delay the repairs of a watched camera's backlog.
-	if p.isStalled && (!p.isDown || p.isUnwatched) && number == p.ackedEnd && packet.fragmentCount > 0 {
-		p.isStallSpurious = true
-	}
+	p.isStallSpurious = p.isStallSpurious || p.isStalled && number == p.ackedEnd && packet.fragmentCount > 0
 	p.lateAllowance -= p.lateAllowance / lateAllowanceDecayPackets
 	if isLowered := p.mtu.ObserveDelivery(&packet.Packet); isLowered {
 		// The packet size explains the losses so far.
