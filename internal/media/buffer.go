@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 // freeBuffers holds, for each size class, pointers to the first byte of arrays of at least that size.
 var freeBuffers [sizeClassCount]sync.Pool
 
+func isReusedSize(size int) bool { return size > minReusedSize && size <= maxReusedSize }
+
 func getClassSize(class int) int { return (8 + class%8) * (minReusedSize / 8) << (class / 8) }
 
 // findSizeClass returns the largest class whose size is at most size, which is at least minReusedSize.
@@ -27,7 +30,7 @@ func findSizeClass(size int) int {
 
 // AllocateBytes returns size bytes of arbitrary content, which the caller must overwrite completely.
 func AllocateBytes(size int) []byte {
-	if size <= minReusedSize || size > maxReusedSize {
+	if !isReusedSize(size) {
 		return make([]byte, size)
 	}
 	class := findSizeClass(size-1) + 1
@@ -49,7 +52,7 @@ type Buffer struct {
 
 // NewBuffer takes the ownership of data, up to its capacity. The caller holds one reference.
 func NewBuffer(data []byte) *Buffer {
-	if cap(data) <= minReusedSize || cap(data) > maxReusedSize {
+	if !isReusedSize(cap(data)) && !poisonsReleasedBytes {
 		return nil
 	}
 	b := &Buffer{data: data}
@@ -70,7 +73,15 @@ func (b *Buffer) addReferences(delta int64) {
 	case count-delta <= 0:
 		panic("payload buffer is used after its last release")
 	case count == 0:
-		poisonBytes(b.data)
+		b.freeData()
+	}
+}
+
+func (b *Buffer) freeData() {
+	if poisonsReleasedBytes {
+		copy(b.data, bytes.Repeat([]byte{0xdb}, len(b.data)))
+	}
+	if isReusedSize(cap(b.data)) {
 		freeBuffers[findSizeClass(cap(b.data))].Put(unsafe.SliceData(b.data))
 	}
 }

@@ -2,4 +2,4 @@
 
 package media
 
-func poisonBytes([]byte) {}
+const poisonsReleasedBytes = false

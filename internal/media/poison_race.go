@@ -2,10 +2,6 @@
 
 package media
 
-import "bytes"
-
-var poison = bytes.Repeat([]byte{0xdb}, maxReusedSize)
-
-// poisonBytes overwrites released memory. A holder that did not call RetainPayload then gets a race report or a
-// wrong payload on every read, and not only after a reuse.
-func poisonBytes(data []byte) { copy(data, poison) }
+// poisonsReleasedBytes makes a Buffer count the references to memory of every size, and overwrite it at the last
+// release. A holder that did not call RetainPayload then gets a race report or a wrong payload without any reuse.
+const poisonsReleasedBytes = true
