@@ -49,7 +49,9 @@ the kernel and AES. A reused buffer that reached a disk or a viewer would be fal
 - The counter is never reused. Retaining or releasing after the last release panics.
 
 A new holder that never retains is not detected by the counter. Both simulators compare every viewed and stored payload
-with its capture, with reuse on.
+with its capture, with reuse on. A build with `-race` also overwrites payloads of every size at their last release. With
+the store's reference removed, `TestShortRunKeepsPromises` then reported 356 corrupt frames. A test of `test/faults` still
+passed: a missing reference shows only if the other holders release before the read.
 
 ## What failed
 
@@ -86,6 +88,9 @@ A node whose buffer starts its commits early does not align them, since that wou
 
 A retained frame kept its extent allocated, but was charged only its payload. The replica now charges the whole message to
 the frame that it releases last, and copies the frames of other series, which it keeps for other times.
+
+After a promotion, fan-out charges only the payloads of the inherited GOP. Until the cache drops it, the rest of its extents
+is uncounted: the other series, and under 128 KiB before the keyframe. A copy of every GOP would delay the takeover.
 
 ## Result and roofline
 
