@@ -34,7 +34,7 @@ type ArchiveStatus struct {
 type ArchiveNodeStatus struct {
 	Node       uint16 `json:"node"`
 	Configured bool   `json:"configured"`
-	// Stalled is set when uploads have not succeeded for twice ArchiveConfig.ObjectDuration.
+	// Stalled is set when uploads have not succeeded for twice ArchiveConfig.ObjectDuration, or keep falling behind.
 	Stalled bool `json:"stalled"`
 	// Error says why the node cannot use the bucket or its index, and UploadError why its last upload failed.
 	Error       string `json:"error,omitempty"`
@@ -45,13 +45,16 @@ type ArchiveNodeStatus struct {
 type archiveReport struct {
 	archive.Status
 	// IsSupported is false for a release without the archive.
-	IsSupported, IsConfigured, IsStalled bool
-	Revision                             control.Revision
-	UploadError                          string
+	IsSupported, IsConfigured, IsStalled, IsTooSlow bool
+	Revision                                        control.Revision
+	UploadError                                     string
 }
 
 func (s *Service) buildArchiveReport() archiveReport {
 	report := archiveReport{Status: s.archive.GetStatus(), IsSupported: true, IsConfigured: s.archive.HasBucket(), Revision: s.getArchiveRevision()}
+	if report.IsTooSlow = s.isUploadTooSlow.Load(); report.IsTooSlow {
+		report.UploadError = "uploads are slower than recording"
+	}
 	if upload := s.upload.Load(); upload != nil {
 		if report.IsStalled = time.Since(upload.since) > 2*s.config.Archive.ObjectDuration; upload.err != nil {
 			report.UploadError = upload.err.Error()
@@ -78,7 +81,7 @@ func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[node]
 		unreadableCount = max(unreadableCount, report.UnreadableObjectCount)
-		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled, report.Error, report.UploadError})
+		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled || report.IsTooSlow, report.Error, report.UploadError})
 		if computeRank(report.HasIndex, report.IsReadable, report.IsConfigured, report.Revision > best.Revision) >
 			computeRank(best.HasIndex, best.IsReadable, best.IsConfigured, false) {
 			best = report

@@ -2,12 +2,14 @@ package recording
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +38,7 @@ func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 
 // enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.
 func (c *testCluster) enableArchive(shared bucket.Bucket, indexes ...int) {
-	c.config.Archive = ArchiveConfig{ObjectDuration: time.Second, LocalRetention: time.Nanosecond}
+	c.config.Archive = ArchiveConfig{ObjectDuration: cmp.Or(c.config.Archive.ObjectDuration, time.Second), LocalRetention: time.Nanosecond}
 	for _, index := range indexes {
 		c.stopNode(index)
 		c.nodes[index].bucket = shared
@@ -329,6 +331,40 @@ func TestChangeOfHoldsOrRulesFailsTheConditionsOfADeletion(t *testing.T) {
 		_, err = c.control.Commit(t.Context(), conditions...)
 		require.ErrorIs(t, err, control.ErrConflict)
 	}
+}
+
+// slowUploads is a bucket that delays the PUT of each object.
+type slowUploads struct {
+	buckettest.Memory
+	delay atomic.Int64
+}
+
+func (b *slowUploads) Put(ctx context.Context, key string, content io.Reader) error {
+	if strings.Contains(key, "/objects/") {
+		time.Sleep(time.Duration(b.delay.Load()))
+	}
+	return b.Memory.Put(ctx, key, content)
+}
+
+func TestUploadsThatKeepFallingBehindRaiseAnAlarm(t *testing.T) {
+	t.Parallel()
+	c, shared, stream := startCluster(t, 2, Config{Archive: ArchiveConfig{ObjectDuration: 200 * time.Millisecond}}), &slowUploads{}, storetest.NewStream(1)
+	shared.delay.Store(int64(250 * time.Millisecond))
+	c.enableArchive(shared, 0, 1)
+	frameCount := 0
+	c.waitUntil("the status reports slow uploads", func() bool {
+		c.storeFrames(stream.Frames(frameCount, frameCount+1), 0, 1)
+		frameCount++
+		for _, node := range c.nodes {
+			node.config.Store.CloseSegments()
+		}
+		status := c.nodes[0].Status().Archive
+		return status != nil && slices.ContainsFunc(status.Nodes, func(node ArchiveNodeStatus) bool {
+			return node.Stalled && strings.Contains(node.UploadError, "slower")
+		})
+	})
+	shared.delay.Store(0)
+	c.waitForArchive(func(status *ArchiveStatus) bool { return !status.Nodes[0].Stalled && !status.Nodes[1].Stalled })
 }
 
 func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {

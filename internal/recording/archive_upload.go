@@ -18,18 +18,43 @@ type uploadState struct {
 	err   error
 }
 
+// minGrowingPeriods is the number of consecutive periods with a growing backlog after which uploads are too slow.
+const minGrowingPeriods = 3
+
+// backlogTrend follows the footage that a node has to upload at the start of each period.
+type backlogTrend struct {
+	// previousBytes is zero once that backlog has been uploaded.
+	previousBytes int64
+	growthCount   int
+}
+
+func (t *backlogTrend) startPeriod(backlog store.Inventory) (isTooSlow bool) {
+	var bytes int64
+	for _, spans := range backlog {
+		bytes += spans.Bytes()
+	}
+	if t.growthCount++; t.previousBytes == 0 || bytes <= t.previousBytes {
+		t.growthCount = 0
+	}
+	t.previousBytes = bytes
+	return t.growthCount >= minGrowingPeriods
+}
+
 // runUploads takes this node's share of the frames that the archive lacks once per ObjectDuration. It uploads the
 // newest of every camera first, and older ones for as long as the period lasts.
 func (s *Service) runUploads(ctx context.Context) {
 	duration := s.config.Archive.ObjectDuration
 	uploader := archive.Uploader{Archive: s.archive, ReadBack: s.readBackObjects, ObjectDuration: duration, MemoryBytes: s.config.Archive.MemoryBytes}
 	var nextPeriod time.Time
+	var trend backlogTrend
 	for pause := s.getArchiveInterval(); wait.Sleep(ctx, pause) == nil; {
 		s.upload.CompareAndSwap(nil, &uploadState{since: time.Now()})
 		var hasUploaded bool
 		var err error
 		if view := s.latest.Load(); time.Now().After(nextPeriod) && view.status.CheckedAt != 0 && !view.awaitsNode {
-			if err = uploader.SetPending(s.selectUploads(ctx, view)); err == nil {
+			backlog := s.selectUploads(ctx, view)
+			if err = uploader.SetPending(backlog); err == nil {
+				s.isUploadTooSlow.Store(trend.startPeriod(backlog))
 				nextPeriod = time.Now().Add(duration)
 			}
 		}
@@ -43,6 +68,8 @@ func (s *Service) runUploads(ctx context.Context) {
 			}
 		} else if s.upload.Store(nil); hasUploaded {
 			pause = 0
+		} else {
+			trend.previousBytes = 0
 		}
 	}
 }
@@ -66,8 +93,8 @@ func (s *Service) selectUploads(ctx context.Context, view *clusterView) store.In
 	return selected
 }
 
-// scoreUploader orders the holders of a camera by hash, except that one that is absent or stalled yields to the other.
+// scoreUploader orders the holders of a camera by hash, except that one that is absent, stalled or building its index yields.
 func (v *clusterView) scoreUploader(node mesh.NodeID, camera media.CameraID) float64 {
 	report, hash := v.archiveReports[node], store.ScorePlacement(camera, uint64(node)<<16|1, 1)
-	return float64(computeRank(report.IsConfigured, !report.IsStalled)) + hash/(1+hash)
+	return float64(computeRank(report.IsConfigured, report.HasIndex, !report.IsStalled)) + hash/(1+hash)
 }

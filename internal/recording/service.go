@@ -122,7 +122,8 @@ type Service struct {
 	stopArchiveWatch   func()
 	lastDeletionPolicy atomic.Pointer[store.Policy]
 	// upload is nil between successful uploads.
-	upload atomic.Pointer[uploadState]
+	upload          atomic.Pointer[uploadState]
+	isUploadTooSlow atomic.Bool
 }
 
 // New returns a Service and adds its routes to the mesh.
