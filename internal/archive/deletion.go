@@ -21,7 +21,7 @@ type PolicyLoader func(context.Context) (store.Policy, []control.Op, error)
 
 // DeleteExpired deletes the objects of which every frame has expired: it commits their tombstones on the conditions of
 // the policy, stores that manifest, and only then deletes. Compare finishes what a crash interrupts.
-func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) error {
+func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (purgeErr error) {
 	var cameras []media.CameraID
 	if err := a.index.viewComplete(func(v *view) { cameras = slices.Sorted(maps.Keys(v.listCameras())) }); err != nil {
 		return err
@@ -41,11 +41,11 @@ func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) er
 		if err == nil && len(expired) > 0 {
 			err = a.deleteObjects(ctx, expired, loadPolicy)
 		}
-		if err != nil && !errors.Is(err, errNothingExpired) {
+		if purgeErr = a.purgeManifests(ctx); err != nil && !errors.Is(err, errNothingExpired) {
 			return err
 		}
 	}
-	return nil
+	return purgeErr
 }
 
 // appendExpired appends expired objects of camera until there are tombstonesPerManifest. It skips those that end within
@@ -88,6 +88,7 @@ func (a *Archive) deleteObjects(ctx context.Context, candidates []*Object, loadP
 		for _, object := range candidates {
 			if h.mayDelete(object, policy(object.ID.Camera)) {
 				m.Tombstones = append(m.Tombstones, object.ID)
+				h.addUnpurged(object.Manifests)
 			}
 		}
 		if len(m.Tombstones) == 0 {

@@ -31,6 +31,8 @@ type head struct {
 	// Number is that of Manifest, which may not be in the bucket yet. All earlier ones are. The first is 1.
 	Number   uint64 `json:"number"`
 	Manifest []byte `json:"manifest,omitempty"`
+	// Unpurged are the manifests that may still have entries of deleted objects.
+	Unpurged []manifestID `json:"unpurged,omitempty"`
 	// Inherited are the generations before a restore. Their clusters may still run, until IsTakenOver is set.
 	Inherited   []inheritedLog `json:"inherited,omitempty"`
 	IsTakenOver bool           `json:"is_taken_over,omitempty"`

@@ -92,12 +92,16 @@ func (t *transaction) applyManifest(g Generation, m *manifest) {
 	}
 	for _, object := range m.Objects {
 		if !t.hasTombstone(object.ID, period) {
-			t.removeObject(object.ID, false)
+			object.Manifests = t.removeObject(object.ID).Manifests
+			object.Manifests = append(object.Manifests, manifestID{Generation: g, Number: cursor.Count})
 			t.addObject(&object)
 		}
 	}
 	for _, id := range m.Tombstones {
-		t.removeObject(id, true)
+		t.removeObject(id)
+		record := t.getCamera(id.Camera)
+		record.ExpiredBefore = max(record.ExpiredBefore, id.End)
+		t.setValue(encodeKey(prefixCamera, uint64(id.Camera)), record)
 		t.setValue(id.encodeKey(prefixTombstone, period), true)
 	}
 }
@@ -146,10 +150,11 @@ func (t *transaction) addObject(object *Object) {
 	t.setValue(encodeKey(prefixCamera, camera), record)
 }
 
-func (t *transaction) removeObject(id ObjectID, isExpired bool) {
+// removeObject returns the entry that it has removed, or the zero Object.
+func (t *transaction) removeObject(id ObjectID) Object {
 	object, exists := t.getObject(id)
 	if !exists {
-		return
+		return object
 	}
 	t.countObject(&object, -1)
 	t.deleteKey(id.encodeKey(prefixObject))
@@ -167,12 +172,7 @@ func (t *transaction) removeObject(id ObjectID, isExpired bool) {
 			}
 		}
 	}
-	if record := t.getCamera(id.Camera); isExpired {
-		for _, span := range object.listAllSpans() {
-			record.ExpiredBefore = max(record.ExpiredBefore, span.Time.End)
-		}
-		t.setValue(encodeKey(prefixCamera, uint64(id.Camera)), record)
-	}
+	return object
 }
 
 func listDayKeys(camera media.CameraID, span store.Span) (keys [][]byte) {

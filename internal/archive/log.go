@@ -20,8 +20,14 @@ const manifestsPerBatch = 32
 // ErrNoIndex means that this node cannot tell what the archive holds.
 var ErrNoIndex = errors.New("the archive has not started, or the node is building its index")
 
-// A manifest is one atomic change of the archive. Its key is only ever written with the same bytes, so a late or
-// repeated PUT changes nothing.
+type manifestID struct {
+	_          struct{}   `cbor:",toarray"`
+	Generation Generation `json:"generation"`
+	Number     uint64     `json:"number"`
+}
+
+// A manifest is one atomic change of the archive. Its versions differ only in entries that a later tombstone removes,
+// so a late or repeated PUT changes no index.
 type manifest struct {
 	Generation Generation `cbor:"1,keyasint"`
 	Number     uint64     `cbor:"2,keyasint"`

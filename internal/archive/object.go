@@ -30,6 +30,8 @@ type Object struct {
 	// Size is that of the encrypted file.
 	Size int64 `cbor:"11,keyasint"`
 	store.PackSummary
+	// Manifests are those that have an entry with ID. Only the index sets it.
+	Manifests []manifestID `cbor:"12,keyasint,omitempty"`
 }
 
 func (o *Object) listAllSpans() []store.Span { return slices.Concat(o.Spans, o.Lost) }

@@ -238,3 +238,28 @@ func TestComparisonContinuesAfterAFailedRequest(t *testing.T) {
 	w.runScript("compare 0")
 	require.NotZero(t, w.nodes[0].GetStatus().ComparedAt)
 }
+
+func TestEntriesOfDeletedObjectsLeaveTheManifestsDespiteACrash(t *testing.T) {
+	for step, hasStruck := 0, true; hasStruck; step++ {
+		w := newWorld(t)
+		w.runScript("capture, upload 0, capture, upload 0, expire, hold")
+		hasStruck = w.runWithFault("delete 0", crashBefore, step, "delete 0")
+		var listed []Object
+		for _, key := range w.bucket.ListKeys("/manifests/") {
+			data, err := w.bucket.Get(t.Context(), key, 0, bucket.ToEnd)
+			require.NoError(t, err)
+			listed = append(listed, w.parseManifest(data).Objects...)
+		}
+		require.Len(t, listed, 2, "only the held object of each camera remains after a crash at step %d", step)
+
+		w.runScript("follow 1")
+		for _, camera := range []media.CameraID{1, 2} {
+			expected, _ := w.nodes[0].SummarizeCamera(t.Context(), camera, allTimes, store.Expiry{})
+			rebuilt, err := w.nodes[1].SummarizeCamera(t.Context(), camera, allTimes, store.Expiry{})
+			require.NoError(t, err)
+			require.Equal(t, expected, rebuilt)
+			require.NotZero(t, rebuilt.Camera.ExpiredBefore)
+		}
+		w.close()
+	}
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+)
+
+// maxUnpurged bounds the head if the server refuses to replace manifests.
+const maxUnpurged = 2 * tombstonesPerManifest
+
+func (h *head) addUnpurged(ids []manifestID) {
+	for _, id := range ids {
+		if len(h.Unpurged) < maxUnpurged && h.ownsObject(ObjectID{Generation: id.Generation}) && !slices.Contains(h.Unpurged, id) {
+			h.Unpurged = append(h.Unpurged, id)
+		}
+	}
+}
+
+// purgeManifests removes the entries of deleted objects, which have positions and events, from head.Unpurged. A
+// manifest that fails stays listed, and delays no other.
+func (a *Archive) purgeManifests(ctx context.Context) error {
+	if len(a.getCachedHead().Value.Unpurged) == 0 {
+		return nil
+	}
+	row, err := a.syncLog(ctx, false)
+	if err != nil {
+		return err
+	}
+	ids := row.Value.Unpurged
+	errs := make([]error, len(ids))
+	if err := runConcurrently(ctx, len(ids), func(ctx context.Context, i int) error {
+		errs[i] = a.purgeManifest(ctx, row.Value, ids[i])
+		return nil
+	}); err != nil {
+		return err
+	}
+	return cmp.Or(cmp.Or(errs...), a.modifyHead(ctx, func(h *head) error {
+		h.Unpurged = slices.DeleteFunc(h.Unpurged, func(id manifestID) bool {
+			index := slices.Index(ids, id)
+			return index >= 0 && errs[index] == nil
+		})
+		return nil
+	}))
+}
+
+func (a *Archive) purgeManifest(ctx context.Context, h head, id manifestID) error {
+	key := a.formatManifestKey(id.Generation, id.Number)
+	m, err := a.fetchManifest(ctx, h, id.Generation, id.Number)
+	if m == nil {
+		return err
+	}
+	if err := a.index.view(func(v *view) {
+		period := a.index.getState().getTombstonePeriod()
+		m.Objects = slices.DeleteFunc(m.Objects, func(object Object) bool { return v.hasTombstone(object.ID, period) })
+	}); err != nil {
+		return err
+	}
+	data, err := a.cipher.encodeDocument(m)
+	if err != nil {
+		return err
+	}
+	return a.config.Bucket.Put(ctx, key, bytes.NewReader(data))
+}
