@@ -17,8 +17,8 @@ Except where numbers are given, the options below were compared by reasoning and
 | A numbered log for each writer | Tombstones and additions of different writers have no order, and a deletion needs an intent of its own. |
 | One numbered log, whose newest manifest is in a control row | Chosen. |
 
-An append stores the row's manifest if the bucket lacks it, and then swaps the row. Any node can finish that step, and a key only
-ever gets the same bytes, so a late PUT is harmless. The swap is also the intent of a deletion: it carries the conditions on holds
+An append stores the row's manifest if the bucket lacks it, and then swaps the row. Any node can finish that step, and all versions
+of a key give the same index, so a late PUT is harmless. The swap is also the intent of a deletion: it carries the conditions on holds
 and rules. The row's revision tells a reader which state of the archive has the frames that a node has evicted. Nodes get each
 manifest from their watch, with no request to the bucket.
 
@@ -73,19 +73,34 @@ Trimming entries through manifests would be permanent, as on the disks, but woul
 query applies the policy of the node's last deletion to the object's table. The price is that a hidden part returns if the
 period is lengthened or deletion pauses.
 
+## Entries of deleted objects
+
+An entry has events and the bounds of positions, which must not outlive the footage.
+
+| Option | Verdict |
+| --- | --- |
+| Append all live entries as a checkpoint, and delete the log before it | 100 GB through the control row. |
+| Delete the oldest manifests, and append their live entries again | Beside a period of 1 day, a year's entries move 365 times. |
+| Replace each manifest with a version that lacks the entry | Chosen, although manifests are then not immutable. No reader changes. |
+
+The commit of a tombstone lists those manifests in the control row, so any node finishes the work. With 4,000 cameras, a deleted
+object costs a new index 12 µs, instead of 97 to add it and 156 to remove it.
+
 ## The fault test
 
-`TestFaultAtAnyStepLosesNothing` runs twelve scripts on real stores and archives. At each step of one operation it injects a crash
+`TestFaultAtAnyStepLosesNothing` runs 18 scripts on real stores and archives. At each step of one operation it injects a crash
 before or after a write, a late write, a dropped object, or a pause in which other nodes act. An independent reading of the
-stored manifests must recover every evicted frame after every operation. Each of these 19 edits, made alone, fails it:
+stored manifests must recover every evicted frame after every operation. Each of these 30 edits, made alone, fails it:
 
 | File | Guard removed |
 | --- | --- |
-| `eviction.go` | the backup; the check of the object; storing the manifest; reading the entry again; ownership |
-| `deletion.go`, `object.go` | ownership; the conditions; reading the policy again at the commit; estimated times |
-| `log.go` | the swap's condition; storing the previous manifest; storing the tombstone before the DELETE |
-| `comparison.go`, `index_entries.go` | adopting instead of deleting; repeating a DELETE; ignoring an entry after its tombstone |
-| `publish.go`, `upload.go` | the read-back; random names |
+| `eviction.go` | the backup; the check of the object; storing the manifest; reading the entry again; ownership; the lifecycle check |
+| `store/eviction.go` | that an extent is confirmed; that all of it is |
+| `deletion.go`, `object.go` | ownership; the conditions; reading the policy again at the commit; estimated times; that all spans have expired |
+| `log.go` | the swap's condition; storing the previous manifest; storing the tombstone before the DELETE; the check for a clone; looking beyond a listing |
+| `comparison.go`, `index_entries.go` | adopting instead of deleting; repeating a DELETE, with ownership and a stored tombstone; distrusting a listing; ignoring an entry after its tombstone |
+| `purge.go` | the tombstone |
+| `publish.go`, `upload.go` | the read-back, and of more than the size; random names |
 | `head.go`, `archive.go` | a new generation after a restore; the marker, without which a wrong bucket proves a loss |
 
 ## What failed
@@ -97,8 +112,12 @@ stored manifests must recover every evicted frame after every operation. Each of
   inventory, so the search took frames for searched that were not. With the order reversed, 40 runs of 40 passed.
 - Fuzzing found that an authentic manifest with an invalid span counted as damaged, and was skipped instead of reported.
 - Only one node followed the log of a predecessor that was still running. The others lacked its last objects after a take-over.
+- A clone of the nodes shared their generation. It took the original's manifest for its own, and deleted without a tombstone. An
+  append now looks for a manifest beyond the row first, and starts a new generation if the row is still current.
+- The index was not synced, since it is derived. After a power loss, no timeline was complete until the bucket answered.
+- Only one manifest named each policy. Its loss hid the newest holds from a take-over.
 
 ## Not done
 
-Manifests are never deleted or compacted. They are small beside the footage, but they keep the bounding boxes and events of expired
-objects, and a new index reads all of them: by extrapolation, 12 hours for each year of 4,000 cameras.
+Tombstones are never deleted. By extrapolation, a new index of 4,000 cameras takes 12 hours for each year that is kept, and 1.4 for
+each year that has expired.
