@@ -29,7 +29,13 @@ func BenchmarkArchiveCost(b *testing.B) {
 			require.NoError(b, err)
 			require.Empty(b, result.ViolationExamples)
 			b.ReportMetric(result.Cost.NodeCores/float64(spec.Nodes), "cores/node")
-			b.ReportMetric(result.Cost.NodePeakRSSMiB, "peak-RSS-MiB")
+			var peakRSSMiB float64 // Cost.NodePeakRSSMiB includes the replays of the verification.
+			for _, node := range result.Nodes {
+				for _, sample := range node.Samples {
+					peakRSSMiB = max(peakRSSMiB, sample.RSSMiB)
+				}
+			}
+			b.ReportMetric(peakRSSMiB, "peak-RSS-MiB")
 			b.ReportMetric(result.Live.DelayMs.P50, "delay-p50-ms")
 			b.ReportMetric(result.Live.DelayMs.P99, "delay-p99-ms")
 			b.ReportMetric(result.Simulator.LagMs.P99, "simulator-lag-p99-ms")
