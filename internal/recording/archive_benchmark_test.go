@@ -41,14 +41,9 @@ func (d *discardingBucket) Stat(ctx context.Context, key string) (int64, error) 
 
 // BenchmarkArchiveOnSpinningDisks runs three nodes in real time, each with 500 full-rate cameras, the replicas of 500 more
 // and eight emulated disks. It reports the time from capture to archived for two periods. Late in the third it stops
-// a node, and gives the others the load of 4,000 cameras on seven nodes. It takes about five periods.
+// a node, and gives the others the load of 4,000 cameras on seven nodes. It takes about 30 minutes.
 func BenchmarkArchiveOnSpinningDisks(b *testing.B) {
-	for _, period := range []time.Duration{time.Minute, DefaultObjectDuration} {
-		b.Run(period.String(), func(b *testing.B) { benchmarkArchiveOnSpinningDisks(b, period) })
-	}
-}
-
-func benchmarkArchiveOnSpinningDisks(b *testing.B, period time.Duration) {
+	const period = DefaultObjectDuration
 	const nodeCount, diskCount, cameraCount, remainingCameraCount = 3, 8, 1500, 2 * 4000 / 7
 	objectStore := &discardingBucket{Bucket: s3test.OpenBucket(b, s3test.Start(b).Options)}
 	c := startCluster(b, nodeCount, Config{}, func(config *store.Config) {
