@@ -44,11 +44,24 @@ and scrubbing on, one run each on a busy host:
 | --- | --- | --- | --- |
 | 16 | 4 | Groups in turn; a manifest blocks the next group | 70 |
 | 16 | 8 | The same | 78 |
-| 20 | 5 | Each goroutine has a disk of its own | 94 |
+| 16 | 4 | Each goroutine has a disk of its own | 75 |
+| 20 | 5 | The same | 94 |
 | 21 | 7 | The same (chosen) | 111 |
 | 24 | 8 | The same | 111 |
 
-The first two rows are of three nodes, and the others of one pass on one node.
+The first two rows are of three nodes, and the others of one pass on one node. The chosen row gives 126 MB/s without scrubbing, and 162
+with commits of 1 s. Three nodes with objects of a minute reached only 88 while the host's load average was 85, and fell behind.
+With objects of five minutes, capture to archived took 303 s at the median and 546 s at p99.
+
+With 16 parts on the Go heap, a node's peak RSS rose by 304 MiB, and the guess was that the collector tripled them. With 21 parts
+in mapped memory it still rose by 274, or by 111 in a run that left out the final replays. The peak without an archive varied
+from 1,414 to 1,947 MiB, so these runs prove neither the guess nor the gain.
+
+## A lost node
+
+One of three nodes stopped 270 s into a period. Its footage had two copies or was archived after 615 s, against a target of 600.
+Each survivor has half of that footage, where in a cluster of eight it would have a seventh. Repair and uploads then compete for the
+same seeks, and uploads take the newest footage first, although that has two copies. Uploading single copies first is not built.
 
 ## The index
 
