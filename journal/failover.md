@@ -270,3 +270,38 @@ Considered and not built:
 The p99 target of 1,100 ms is thus not met reliably, and these runs do not confirm the gain of the one-packet timeout. In seed 1031 one
 dash camera has 312 feeds. In the run with 1,165 its session began at 383 ms, and a frame then waited 683 ms for its links.
 Cameras that lost neither member have a p99 of 890-1,030 ms themselves. Data before the Welcome is the next step.
+
+### Whole distributions
+
+One camera sets a run's p99, so we compared variants on `BenchmarkTakeover`'s weak cameras, with equal seeds. Each role has about 820 body
+cameras. The figures are the mean peak in ms and the share over 1,100 ms, whose standard error is about one point for owners.
+
+| variant | owner hangs | replica hangs | neither |
+| --- | --- | --- | --- |
+| unchanged | 790, 10.3% | 548, 1.2% | 485, 1.2% |
+| timeout on two paths | 802, 11.4% | 545, 1.1% | 483, 1.2% |
+| no resend path, short queues or fast acks for lossy paths | 787, 10.3% | 545, 0.9% | 483, 1.0% |
+| every resend may fill a queue to twice its target | 786, 10.2% | 550, 1.0% | 482, 1.3% |
+| reinjection counts at most 100 ms of backlog | 791, 11.4% | 548, 1.1% | 480, 1.1% |
+| reinjection counts at most 20 ms of backlog | 787, 10.1% | 546, 1.2% | 484, 0.9% |
+| 10 ms modem queues until a session's first ack | 797, 10.3% | 545, 1.0% | 481, 1.0% |
+| the port search starts with the stall | 787, 11.3% | 548, 1.1% | 484, 1.2% |
+| that, and a timeout 40 ms shorter | 761, 9.2% | 548, 0.9% | 488, 1.5% |
+
+With 515 dash cameras whose owner hangs, the one-packet timeout gave 884 ms and 22.5%, and the two-path timeout 893 ms and 21.9%.
+Neither it nor the repairs on lossy paths explain the slower whole runs, so both stay. No variant was kept. Only the last gains, and
+it halves the allowance for lost acks. In the traces the slow cameras' links are full of live data from the Welcome on.
+
+## A stalled majority
+
+`repeated-stalls` pauses two of three nodes. No takeover can commit, so every peak is at least 700 ms plus the picture's age before the pause.
+Most of the slowest cameras belonged to the node that kept running. It was still marked as partitioned when the others resumed, and dropped the packets that they had
+queued for it. The agents had to send these again, and one loss among them added 300 ms. Peaks of 1,600 cameras in `BenchmarkTakeover/no-majority`:
+
+| a partitioned owner | p50 / p90 / p99, ms | over 1,100 ms |
+| --- | --- | --- |
+| drops relayed data | 855 / 989 / 1,141 | 1.6% |
+| accepts it for an existing session (chosen) | 831 / 955 / 1,061 | 0.5% |
+
+A pause also raises `lateAllowance` by 200 ms, which delays repairs. Exempting watched cameras cut the share over 1,100 ms from 1.2% to 0.6% of
+another 800 cameras. But `TestPausedNodesCauseNoResendStorm` then sent 1.87 times the video's bytes, against a limit of 1.8. It is in commit 0851447, and was removed.
