@@ -25,11 +25,15 @@ type ArchiveStatus struct {
 
 // CompareArchive starts the daily comparison of the index with the bucket now. ArchiveStatus has the result.
 func (c *Client) CompareArchive(ctx context.Context) error {
-	return c.sendCommand(ctx, newRequest(http.MethodPost, "/archive/compare", nil))
+	r := newRequest(http.MethodPost, "/archive/compare", nil)
+	r.idempotent = true
+	return c.sendCommand(ctx, r)
 }
 
 // TakeOverArchive declares that the cluster from whose backup this one was restored is gone, so that retention
 // applies to its objects. It always needs ConfirmDeletion.
 func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) error {
-	return c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/archive/take-over", nil), options)
+	r := newRequest(http.MethodPost, "/archive/take-over", nil)
+	r.idempotent = true
+	return c.sendPolicyChange(ctx, r, options)
 }

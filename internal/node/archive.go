@@ -16,7 +16,7 @@ import (
 func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	settings := n.settings.Archive
 	archiveConfig := archive.Config{Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Store: n.store, Logger: n.logger}
-	if settings.Endpoint != "" {
+	if settings.Endpoint != "" && !n.settings.VoterOnly {
 		opened, err := openBucket(settings)
 		if err != nil {
 			return recording.ArchiveConfig{}, err

@@ -44,6 +44,9 @@ func (s *Service) getArchiveInterval() time.Duration {
 
 // runArchive runs each task in its own goroutine, since any of them may wait for the bucket or take hours.
 func (s *Service) runArchive(ctx context.Context) {
+	if node, _ := s.nodes.Get(s.self); node.VoterOnly {
+		return // No node queries its index, for which its disk is not sized.
+	}
 	var group sync.WaitGroup
 	defer group.Wait()
 	a, config, pollInterval := s.archive, s.config.Archive, s.getArchiveInterval()
@@ -132,7 +135,10 @@ func (s *Service) TakeOverArchive(ctx context.Context) error {
 
 func (s *Service) administerArchive(verb string, run func() error) error {
 	if !s.archive.HasBucket() {
-		return fmt.Errorf("%s the archive: %w: %w", verb, ErrInvalidArgument, archive.ErrNoBucket)
+		if s.getArchiveRevision() == 0 {
+			return fmt.Errorf("%s the archive: %w: %w", verb, ErrInvalidArgument, archive.ErrNoBucket)
+		}
+		run = func() error { return archive.ErrNoBucket }
 	}
 	if err := run(); err != nil {
 		return fmt.Errorf("%s the archive: %w: %w", verb, ErrUnavailable, err)

@@ -367,6 +367,19 @@ func TestUploadsThatKeepFallingBehindRaiseAnAlarm(t *testing.T) {
 	c.waitForArchive(func(status *ArchiveStatus) bool { return !status.Nodes[0].Stalled && !status.Nodes[1].Stalled })
 }
 
+func TestVoterOnlyNodeKeepsNoArchiveIndex(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 3, Config{}), storetest.NewStream(1)
+	c.control.PutNode(control.NodeInfo{ID: 3, Name: "node2", VoterOnly: true})
+	c.storeFrames(stream.Frames(0, 20), 0, 1)
+	c.enableArchive(nil, 2)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	require.Equal(t, []State{StateSaved}, c.listStates(2, stream.Times(0, 19)))
+	require.Zero(t, c.nodes[2].archive.GetStatus().ObjectCount)
+	require.ErrorIs(t, c.nodes[2].TakeOverArchive(t.Context()), ErrUnavailable, "a client tries another node")
+}
+
 func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
 	t.Parallel()
 	c, shared, wrong := startCluster(t, 3, Config{}), &buckettest.Memory{}, &buckettest.Memory{}
