@@ -4,5 +4,5 @@ package fanout
 func (h *Hub) StreamCount() int {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return max(len(h.streams), len(h.streamList))
+	return max(h.streams.CountValues(), len(h.streamList))
 }

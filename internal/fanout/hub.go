@@ -58,7 +58,7 @@ type Hub struct {
 
 	// mutex is locked after a stream's mutex.
 	mutex   sync.RWMutex
-	streams map[media.CameraID]*stream
+	streams media.CameraMap[stream]
 	// streamList holds the values of streams. Its elements are never overwritten, so a copy needs no lock.
 	streamList []*stream
 }
@@ -71,7 +71,7 @@ func New(config Config) (*Hub, error) {
 	if config.Now == nil {
 		config.Now = media.Now
 	}
-	h := &Hub{config: config, self: config.Mesh.Self().Node, streams: map[media.CameraID]*stream{}}
+	h := &Hub{config: config, self: config.Mesh.Self().Node}
 	h.metrics = newMetrics(config.Registerer, &h.cachedBytes)
 	// An owner may still hold the subscription IDs of this node's previous process.
 	h.lastSubscriptionID.Store(rand.Uint32())
@@ -214,7 +214,7 @@ func (h *Hub) isReachedOnlyByPeers(node mesh.NodeID) bool {
 func (h *Hub) findStream(camera media.CameraID) *stream {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.streams[camera]
+	return h.streams.Get(camera)
 }
 
 // lockStream returns camera's stream, which it creates if needed, with its mutex locked.
@@ -235,11 +235,13 @@ func (h *Hub) getOrCreateStream(camera media.CameraID) *stream {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.streams[camera] == nil {
-		h.streams[camera] = &stream{hub: h, camera: camera}
-		h.streamList = append(h.streamList, h.streams[camera])
+	s := h.streams.Get(camera)
+	if s == nil {
+		s = &stream{hub: h, camera: camera}
+		h.streams.Set(camera, s)
+		h.streamList = append(h.streamList, s)
 	}
-	return h.streams[camera]
+	return s
 }
 
 // removeStream requires the mutex of removed, so either mutex suffices to read isRemoved.
@@ -247,7 +249,7 @@ func (h *Hub) removeStream(removed *stream) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	removed.isRemoved = true
-	delete(h.streams, removed.camera)
+	h.streams.Set(removed.camera, nil)
 }
 
 func (h *Hub) compactStreamList() {

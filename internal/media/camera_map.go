@@ -18,6 +18,17 @@ func (m *CameraMap[T]) Get(camera CameraID) *T {
 	return m.others[camera]
 }
 
+// CountValues returns the number of cameras that have a value.
+func (m *CameraMap[T]) CountValues() int {
+	count := len(m.others)
+	for _, value := range m.indexed {
+		if value != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // Set replaces the value of camera. A nil value removes it.
 func (m *CameraMap[T]) Set(camera CameraID, value *T) {
 	switch {
