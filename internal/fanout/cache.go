@@ -35,7 +35,9 @@ func (e *entry) priority() priority {
 
 // cache holds the recent frames of one series in rising sequence order. It need not start at a keyframe.
 type cache struct {
-	entries   []entry
+	entries []entry
+	// array is the backing array of entries, from its start.
+	array     []entry
 	byteCount int64
 	// lastSequence and lastKeyframe are the newest that were appended, even if they have been dropped.
 	lastSequence media.Sequence
@@ -72,6 +74,9 @@ func (c *cache) startsAfterSuccessorOf(sequence media.Sequence) bool {
 
 func (c *cache) appendEntry(added entry) {
 	added.RetainPayload()
+	if len(c.entries) == cap(c.entries) {
+		c.reserveCapacity()
+	}
 	c.entries = append(c.entries, added)
 	c.byteCount += added.size()
 	c.lastSequence = added.Sequence
@@ -83,13 +88,24 @@ func (c *cache) appendEntry(added entry) {
 	}
 }
 
+// reserveCapacity moves the entries, which end where the array ends, to the start of an array of at least twice their count.
+func (c *cache) reserveCapacity() {
+	const minArrayLength, maxReusedArrayLength = 4, 512
+	if length := max(2*len(c.entries), minArrayLength); len(c.array) < length || len(c.array) > maxReusedArrayLength {
+		c.array = make([]entry, length)
+	}
+	count := copy(c.array, c.entries)
+	clear(c.entries)
+	c.entries = c.array[:count]
+}
+
 // dropOldest removes the first entry and returns its size.
 func (c *cache) dropOldest() int64 {
 	size := c.entries[0].size()
 	c.entries[0].ReleasePayload()
 	c.entries[0], c.skippedUntil = entry{}, 0
 	if c.entries = c.entries[1:]; len(c.entries) == 0 {
-		c.entries = nil
+		c.entries, c.array = nil, nil
 	}
 	c.byteCount -= size
 	return size
