@@ -26,9 +26,10 @@ type cursor struct {
 	id      SubscriptionID
 	stream  *stream
 	options Options
-	// epoch and lastSent are those of the frames that the viewer has.
-	epoch    media.Epoch
-	lastSent media.SeriesSequences
+	// epoch, sourceDelay and lastSent are those of the frames that the viewer has.
+	epoch       media.Epoch
+	sourceDelay media.SourceDelay
+	lastSent    media.SeriesSequences
 	// enteredAt is when the cursor was opened or changed its video series. No frame has waited longer.
 	enteredAt media.Instant
 	video     videoChoice
@@ -75,6 +76,7 @@ func (c *cursor) takeItem(now media.Instant, lowest priority) (Item, priority) {
 	c.epoch = max(c.epoch, next.epoch)
 	next.RetainPayload()
 	item := Item{Subscription: c.id, Frame: next.Frame, Epoch: c.epoch, EarliestCapture: next.earliestCapture, SourceDelay: next.sourceDelay}
+	item.HasNewSourceDelay, c.sourceDelay = next.sourceDelay != c.sourceDelay, next.sourceDelay
 	if last := c.lastSent[next.Sequence.Series()]; last != 0 && next.Sequence != last+1 {
 		item.Gap = media.SequenceRange{Start: last + 1, End: next.Sequence}
 		c.stream.hub.metrics.gaps.Inc()

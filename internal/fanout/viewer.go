@@ -43,6 +43,8 @@ type Item struct {
 	// EarliestCapture less SourceDelay is a lower bound on the capture time, on this process's clock.
 	EarliestCapture media.Instant
 	SourceDelay     media.SourceDelay
+	// HasNewSourceDelay is set if SourceDelay differs from that of the subscription's previous item, or at first from zero.
+	HasNewSourceDelay bool
 }
 
 // Viewer is the set of subscriptions that share one connection. One goroutine at a time uses it.

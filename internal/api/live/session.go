@@ -32,9 +32,8 @@ const (
 
 // feed is one subscription, with the state that the viewer was last told.
 type feed struct {
-	camera      media.CameraID
-	offline     bool
-	sourceDelay media.SourceDelay
+	camera  media.CameraID
+	offline bool
 }
 
 // session is one connection.
@@ -166,8 +165,7 @@ func (s *session) queueFrames(now media.Instant) {
 			break
 		}
 		sourceDelay := item.SourceDelay.Duration()
-		if f := s.feeds[item.Subscription]; f.sourceDelay != item.SourceDelay {
-			f.sourceDelay = item.SourceDelay
+		if item.HasNewSourceDelay {
 			s.writer.writeNotice(protocol.Notice{
 				Type: protocol.NoticeSourceDelay, Subscription: item.Subscription, DelayMs: sourceDelay.Milliseconds(),
 			})
