@@ -31,7 +31,12 @@ func Last[T any](items []T) {
 
 // SpareCapacity prefetches up to count elements after the end of items.
 func SpareCapacity[T any](items []T, count int) {
-	if spare := items[len(items):min(len(items)+count, cap(items))]; len(spare) > 0 {
-		loadLines(unsafe.Pointer(&spare[0]), uintptr(len(spare))*unsafe.Sizeof(spare[0]))
+	Elements(items[len(items):min(len(items)+count, cap(items))])
+}
+
+// Elements prefetches all elements of items.
+func Elements[T any](items []T) {
+	if len(items) > 0 {
+		loadLines(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
 	}
 }

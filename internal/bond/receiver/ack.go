@@ -5,6 +5,7 @@ import (
 
 	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/prefetch"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -96,6 +97,7 @@ func (r *Receiver) appendAck(now media.Instant, buffer []byte) []byte {
 	blockCount := 0
 	for _, log := range r.paths {
 		if log != nil && log.arrivals.Len() > 0 {
+			prefetch.Elements(log.arrivals.Items())
 			blockCount++
 		}
 	}
