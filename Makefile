@@ -14,16 +14,10 @@ UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PA
 # Each package or file of tests that starts clusters gets at least three cores, or the whole machine.
 CLUSTER_JOBS := $(shell cores=$$(nproc); echo $$((cores >= 16 ? 4 : cores >= 6 ? 2 : 1)))
 
-.PHONY: build pgo test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
+.PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/fieldcam ./cmd/fieldcam
-
-# go build optimizes the code that is hot in this profile. Renew it after a change to the data plane. Tests build
-# without it, since it makes Go compile every dependency again.
-pgo:
-	CGO_ENABLED=0 go run -trimpath -pgo=off ./cmd/fieldcam \
-		sim scenarios/quarter-county.json --seed 77 --data-dir /dev/shm --node-cpu-profile cmd/fieldcam/default.pgo
 
 test: lint test-go test-browser
 
@@ -50,7 +44,7 @@ test-cluster: bin/versitygw
 	go test -race -p $(CLUSTER_JOBS) -count 1 $(CLUSTER_PACKAGES)
 
 test-browser: bin/versitygw node_modules/.package-lock.json
-	go build -buildvcs=false -pgo=off -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster
+	go build -buildvcs=false -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster
 	TEST_JOBS=$(CLUSTER_JOBS) npm test
 
 dist:

@@ -142,27 +142,22 @@ func (c *Client) RemoveNode(ctx context.Context, name string, force bool, option
 
 // GetMetrics returns the metrics of the node at baseURL in the Prometheus text format.
 func (c *Client) GetMetrics(ctx context.Context, baseURL string) ([]byte, error) {
-	return c.fetchFromNode(ctx, baseURL, "/metrics", nil)
-}
-
-// GetCPUProfile profiles the node at baseURL for the next seconds, fewer than 60. The result is in the pprof format.
-func (c *Client) GetCPUProfile(ctx context.Context, baseURL string, seconds int) ([]byte, error) {
-	return c.fetchFromNode(ctx, baseURL, "/debug/pprof/profile", url.Values{"seconds": {strconv.Itoa(seconds)}})
+	return c.fetchFromNode(ctx, baseURL, "/metrics")
 }
 
 // CheckReady returns nil if the node at baseURL is ready for cameras and viewers.
 func (c *Client) CheckReady(ctx context.Context, baseURL string) error {
-	_, err := c.fetchFromNode(ctx, baseURL, "/readyz", nil)
+	_, err := c.fetchFromNode(ctx, baseURL, "/readyz")
 	return err
 }
 
-func (c *Client) fetchFromNode(ctx context.Context, address, path string, query url.Values) ([]byte, error) {
+func (c *Client) fetchFromNode(ctx context.Context, address, path string) ([]byte, error) {
 	baseURL, err := parseBaseURL(address)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path, query: query})
+	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path})
 	if result.err != nil {
 		return nil, result.err
 	}

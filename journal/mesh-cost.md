@@ -23,7 +23,7 @@ goal is 1.25. With 1,000 cameras on 20 nodes, `perf` gave these millicores, of 5
   A node whose loop is blocked now acts as a paused one, which replaced a separate timeout.
 - **Shards** number half the cores, with 512 MiB each: 2 instead of 10 in `quarter-county`.
 - **The loop yields before it sleeps,** so the runtime does not preempt it. The coordinator and the read pacer wake only with work.
-- **Profile-guided optimization,** with the profile of one node in `quarter-county` on another seed (`make pgo`).
+- **Profile-guided optimization,** with the profile of one node in `quarter-county` on another seed. It was [removed](county-cost.md).
 
 ## Each change by itself
 

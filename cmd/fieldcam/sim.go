@@ -54,7 +54,6 @@ is invalid because it did not finish or the simulator fell behind its schedule.`
 	flags.StringVar(&values.DataDirectory, "data-dir", os.TempDir(), "keep the nodes' data under `DIR` until the run ends")
 	flags.StringVar(&values.LogDirectory, "log-dir", "", "keep the nodes' logs and metrics in `DIR`")
 	flags.StringVar(&values.CPUProfilePath, "cpu-profile", "", "write the simulator's own CPU profile to `FILE`")
-	flags.StringVar(&values.NodeProfilePath, "node-cpu-profile", "", "write the first node's CPU profile of up to 50 measured seconds to `FILE`")
 	return command
 }
 

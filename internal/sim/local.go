@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/netip"
 	"os"
@@ -30,8 +29,8 @@ type Options struct {
 	Binary string
 	// DataDirectory is where Run creates, and later removes, a directory for the nodes.
 	DataDirectory string
-	// HistoryDirectory, LogDirectory, CPUProfilePath and NodeProfilePath name optional outputs.
-	HistoryDirectory, LogDirectory, CPUProfilePath, NodeProfilePath string
+	// HistoryDirectory, LogDirectory and CPUProfilePath name optional outputs.
+	HistoryDirectory, LogDirectory, CPUProfilePath string
 	// ArchiveObjectDuration replaces the nodes' default archive.object_duration, unless it is 0.
 	ArchiveObjectDuration time.Duration
 	// Progress receives lines of text from several goroutines.
@@ -160,23 +159,11 @@ func (r *localRun) monitorNodes(ctx context.Context) error {
 	if !r.clock.waitUntil(ctx, r.plan.Measured.Start) {
 		return nil
 	}
-	if err := errors.Join(r.snapshotDisksOnce(), r.writeNodeProfile(ctx)); err != nil {
+	if err := r.snapshotDisksOnce(); err != nil {
 		return err
 	}
 	<-ctx.Done()
 	return nil
-}
-
-func (r *localRun) writeNodeProfile(ctx context.Context) error {
-	const maxSeconds = 50
-	if r.options.NodeProfilePath == "" {
-		return nil
-	}
-	profile, err := r.api.GetCPUProfile(context.WithoutCancel(ctx), r.nodes[0].baseURL, min(int(r.plan.Scenario.Duration), maxSeconds))
-	if err != nil {
-		return fmt.Errorf("fetch the CPU profile of node 0: %w", err)
-	}
-	return os.WriteFile(r.options.NodeProfilePath, profile, 0o644)
 }
 
 // listRunningNodes returns the indexes of the nodes that have a process that is not paused.

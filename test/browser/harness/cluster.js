@@ -26,7 +26,7 @@ export class Cluster {
     const cluster = new Cluster();
     cluster.directory = await mkdtemp(join(tmpdir(), "fieldcam-browser-"));
     cluster.binary = join(BINARY_DIRECTORY, "fieldcam");
-    const flags = ["-buildvcs=false", "-pgo=off", "-o", BINARY_DIRECTORY];
+    const flags = ["-buildvcs=false", "-o", BINARY_DIRECTORY];
     await runCommand("go", ["build", ...flags, "./cmd/fieldcam", "./test/browser/testcluster"], { cwd: REPOSITORY_ROOT });
     cluster.#child = spawn(join(BINARY_DIRECTORY, "testcluster"), [cluster.binary, cluster.directory, scheme], { stdio: ["pipe", "pipe", "inherit"] });
     cluster.#lines = createInterface({ input: cluster.#child.stdout })[Symbol.asyncIterator]();

@@ -53,7 +53,7 @@ func buildFieldcam(name, raceFlag string) (string, error) {
 	if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-pgo=off", raceFlag, "-o", path, "example.com/fieldcam/cmd/fieldcam")
+	build := exec.Command("go", "build", "-buildvcs=false", raceFlag, "-o", path, "example.com/fieldcam/cmd/fieldcam")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build fieldcam: %w\n%s", err, output)
 	}

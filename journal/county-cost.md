@@ -1,0 +1,43 @@
+# The cost of the whole county
+
+## Problem
+
+`quarter-county` reached about 600 cameras per core, and `county` about 390 of its 480. **It still misses that target.**
+
+## Where the difference is
+
+The method and the unit, µs per camera-second, are those of [frame-cost.md](frame-cost.md). The target is 2,083. One quiet
+host ran `quarter-county-direct` on ext4, and `county` on tmpfs with its events compressed into 13 s.
+
+| cause | direct | `county` |
+| --- | --- | --- |
+| store, with the kernel's work for tmpfs | 121 | 494 |
+| shards, with their sockets | 786 | 919 |
+| mesh reads and writes | 235 | 345 |
+| viewers | 242 | 253 |
+| the rest: audit pushes, inventories, statuses, scheduler | 291 | 448 |
+| total | 1,675 | 2,459 |
+
+tmpfs costs about 200, in work per page. The other 190 of its share came in the last three seconds, when allocating a page
+became fifty times slower, probably because that virtual machine returns free memory to its host.
+
+## Each change by itself
+
+Means of four alternating runs of `quarter-county-direct` cut to 12 s, on a slower host, by the stacks of each cause.
+
+| change | before | after |
+| --- | --- | --- |
+| reuse the array of a fan-out cache | 19 | 7 |
+| prefetch the arrivals that an ack reports | 24 | 13 |
+| keep a feed's source delay in its cursor, not in a map | 12 | 3 |
+| index the fan-out's streams by camera ID | 21 | 15 |
+| check in each poll only the timers that cannot wait for a batch | 14 | 9 |
+| all causes | 2,335 | 2,263 |
+
+Unshortened and alternating, with seed 4417, `county` gave 375 and 392 cameras per core before, and 383 and 396 after.
+
+## What failed
+
+Profile-guided optimization (commit 0a0afa5) gave 441, 423, 434 and 405 cameras per core, against 451, 431, 421 and 412
+without. One pair with 4,000 cameras gave 373 against 356. Relative to system calls, AES and copies, which it cannot affect,
+it saved 1.9% and 2.6%. It made a build compile every dependency again, so it was removed.
