@@ -1,9 +1,14 @@
 package config
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
@@ -29,6 +34,24 @@ type Archive struct {
 	ObjectDuration time.Duration `yaml:"object_duration"`
 }
 
+// ReadSecretAccessKey returns the secret from either of its settings.
+func (a Archive) ReadSecretAccessKey() (string, error) {
+	if a.SecretAccessKeyFile == "" {
+		return a.SecretAccessKey, nil
+	}
+	text, err := readText(a.SecretAccessKeyFile)
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		err = pathError.Err // The path may be the secret itself, which can start with "/".
+	}
+	if err != nil {
+		return "", fmt.Errorf("archive.secret_access_key_file: %w", err)
+	}
+	if text = strings.TrimSpace(text); text == "" || strings.ContainsAny(text, "\r\n\x00") {
+		return "", fmt.Errorf("archive.secret_access_key_file: %q must hold only the secret, on one line", a.SecretAccessKeyFile)
+	}
+	return text, nil
+}
+
 // validateArchive quotes neither the credentials nor the endpoint, which may contain them.
 func (d *decoder) validateArchive(archive *Archive) {
 	if *archive == NewDefault().Archive {
@@ -38,7 +61,10 @@ func (d *decoder) validateArchive(archive *Archive) {
 	if parsed := parseHTTPURL(archive.Endpoint); parsed == nil || archive.Endpoint != parsed.Scheme+"://"+parsed.Host {
 		d.reportProblem("archive.endpoint", "expected the server's URL with no user, bucket or path, such as https://s3.example.org")
 	}
-	for _, setting := range [][2]string{{"bucket", archive.Bucket}, {"region", archive.Region}, {"access_key_id", archive.AccessKeyID}} {
+	if s3utils.CheckValidBucketName(archive.Bucket) != nil {
+		d.reportProblem("archive.bucket", "expected only the bucket's name, with no s3:// or path, such as footage")
+	}
+	for _, setting := range [][2]string{{"region", archive.Region}, {"access_key_id", archive.AccessKeyID}} {
 		if setting[1] == "" {
 			d.reportProblem("archive."+setting[0], "not set; the archive requires it")
 		}
@@ -50,9 +76,6 @@ func (d *decoder) validateArchive(archive *Archive) {
 		if setting[1] != "" && !filepath.IsAbs(setting[1]) {
 			d.reportProblem("archive."+setting[0], "the value is not an absolute path; start it with /")
 		}
-	}
-	if archive.LocalRetention < 0 {
-		d.reportProblem("archive.local_retention", "%v is negative; use 0s to keep footage until its space is needed", archive.LocalRetention)
 	}
 	if duration := archive.ObjectDuration; duration < minObjectDuration || duration > maxObjectDuration {
 		d.reportProblem("archive.object_duration", "%v is out of range; use %v to %v", duration, minObjectDuration, maxObjectDuration)

@@ -68,7 +68,8 @@ func TestErrorsNameTheLocationAndTheFix(t *testing.T) {
 		{"host: a\narchive:\n  endpoint: https://id:secret@s3.example.org", "", "f:3: archive.endpoint: expected the server's URL"},
 		{"host: a\narchive:\n  endpoint: https://s3.example.org", "", "f:2: archive.access_key_id: not set"},
 		{"host: a\narchive:\n  secret_access_key: s\n  secret_access_key_file: /s", "", "f:3: archive.secret_access_key: set either"},
-		{"host: a\narchive:\n  local_retention: -1h", "", "f:3: archive.local_retention: -1h0m0s is negative"},
+		{"host: a\narchive:\n  local_retention: -1h", "", "f:3: archive.local_retention: expected a duration"},
+		{"host: a\narchive:\n  bucket: s3://footage", "", "f:3: archive.bucket: expected only the bucket's name"},
 		{"host: a\narchive:\n  object_duration: 1h", "", "f:3: archive.object_duration: 1h0m0s is out of range"},
 		{"host: a", "FIELDCAM_NODE_ARCHIVE_SECRET_ACCESS_KEY=s", "archive.secret_access_key: can be set only in the file"},
 		{"host: a", "FIELDCAM_NODE_VOTER_ONLY=maybe", "environment variable FIELDCAM_NODE_VOTER_ONLY: voter_only: expected true or false"},
@@ -78,6 +79,23 @@ func TestErrorsNameTheLocationAndTheFix(t *testing.T) {
 	} {
 		_, err := Parse("f", test.text, []string{test.variable})
 		assert.ErrorContains(t, err, test.expected, "text %.60q", test.text)
+	}
+}
+
+func TestDurationsTakeTheUnitsOfTheCommands(t *testing.T) {
+	for text, expected := range map[string]time.Duration{"3d": 72 * time.Hour, "2 Days": 48 * time.Hour, "90 min": 90 * time.Minute, "0": 0} {
+		node, err := Parse("f", "host: a\narchive: {endpoint: 'https://a', bucket: footage, access_key_id: a, secret_access_key: b, "+
+			"local_retention: 1h}", []string{"FIELDCAM_NODE_ARCHIVE_LOCAL_RETENTION=" + text})
+		require.NoError(t, err)
+		assert.Equal(t, expected, node.Archive.LocalRetention, text)
+	}
+}
+
+func TestErrorsOmitAnUnquotedSecret(t *testing.T) {
+	for _, first := range "|>*&!@{[\"'" {
+		_, err := Parse("f", "host: a\narchive:\n  secret_access_key: "+string(first)+"hunter2\n  bucket: footage\n", nil)
+		require.Error(t, err)
+		assert.NotContains(t, err.Error(), "hunter2")
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/goccy/go-yaml/parser"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/timetext"
 )
 
 // maxTokenCount bounds the nesting depth, in which the parser's memory use is quadratic.
@@ -40,8 +41,9 @@ func (d *decoder) decodeFile(text string, root reflect.Value) {
 	}
 	file, err := parser.Parse(tokens, 0)
 	if syntaxError, ok := errors.AsType[yaml.Error](err); ok && syntaxError.GetToken() != nil {
+		message, _, _ := strings.Cut(syntaxError.GetMessage(), `: "`) // The quoted value may be a secret.
 		err = fmt.Errorf("%d: %s; write each setting once, as `name: value`, and indent with spaces",
-			syntaxError.GetToken().Position.Line, syntaxError.GetMessage())
+			syntaxError.GetToken().Position.Line, message)
 	}
 	if err != nil {
 		d.problems = append(d.problems, fmt.Errorf("%s:%w", d.fileName, err))
@@ -166,7 +168,9 @@ func (d *decoder) assignText(path, text string, target reflect.Value) {
 	case *float64:
 		*pointer, err = strconv.ParseFloat(text, 64)
 	case *time.Duration:
-		*pointer, err = time.ParseDuration(strings.ToLower(strings.ReplaceAll(text, " ", "")))
+		if *pointer = 0; text != "0" {
+			*pointer, err = timetext.ParseDuration(text)
+		}
 	case *[]string:
 		*pointer = nil
 		for item := range strings.SplitSeq(text, ",") {
@@ -185,7 +189,7 @@ func (d *decoder) assignText(path, text string, target reflect.Value) {
 
 func describeType(target reflect.Type) string {
 	if target == reflect.TypeFor[time.Duration]() {
-		return "a duration with a unit, such as 30s, 5m or 16h"
+		return "a duration with a unit, such as 30s, 5m, 16h or 3d"
 	}
 	if target == reflect.TypeFor[SpoolLimit]() {
 		return spoolLimitForm

@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
-	"strings"
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
@@ -34,15 +33,12 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 
 // openBucket reads the files that settings name. It sends no request. The caller closes the result.
 func openBucket(settings config.Archive) (*bucket.S3, error) {
-	options := bucket.Options{Endpoint: settings.Endpoint, Bucket: settings.Bucket, Region: settings.Region,
-		AccessKeyID: settings.AccessKeyID, SecretAccessKey: settings.SecretAccessKey}
-	if settings.SecretAccessKeyFile != "" {
-		text, err := os.ReadFile(settings.SecretAccessKeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("archive.secret_access_key_file: %w", err)
-		}
-		options.SecretAccessKey = strings.TrimSpace(string(text))
+	secret, err := settings.ReadSecretAccessKey()
+	if err != nil {
+		return nil, err
 	}
+	options := bucket.Options{Endpoint: settings.Endpoint, Bucket: settings.Bucket, Region: settings.Region,
+		AccessKeyID: settings.AccessKeyID, SecretAccessKey: secret}
 	if settings.CAFile != "" {
 		text, err := os.ReadFile(settings.CAFile)
 		if err != nil {
