@@ -44,10 +44,11 @@ type Options struct {
 
 // S3 is a Bucket on an S3-compatible server.
 type S3 struct {
-	client     *minio.Core
-	httpClient *http.Client
-	name       string
-	region     string
+	client      *minio.Core
+	httpClient  *http.Client
+	name        string
+	region      string
+	accessKeyID string
 	// isChecked reports whether the last conclusive Check succeeded.
 	isChecked atomic.Bool
 }
@@ -88,7 +89,7 @@ func New(options Options) (*S3, error) {
 	}
 	// Otherwise the library replaces a configured Amazon host with its dual-stack one.
 	client.SetS3EnableDualstack(false)
-	return &S3{client: client, httpClient: httpClient, name: options.Bucket, region: options.Region}, nil
+	return &S3{client: client, httpClient: httpClient, name: options.Bucket, region: options.Region, accessKeyID: options.AccessKeyID}, nil
 }
 
 // ParseEndpoint parses a server's URL. Its error omits the text, which may contain a password.

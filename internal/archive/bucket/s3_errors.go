@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 )
@@ -54,6 +55,11 @@ func (s *S3) wrapError(operation, key string, err error) error {
 	}
 	for wrapper := new(url.Error); errors.As(err, &wrapper); { // It would repeat the endpoint and the key.
 		err = wrapper.Err
+	}
+	if response, isResponse := errors.AsType[minio.ErrorResponse](err); isResponse {
+		// Some servers repeat an unknown ID, which is the secret if the two settings were swapped.
+		response.Message = strings.ReplaceAll(response.Message, s.accessKeyID, "ACCESS_KEY_ID")
+		err = response
 	}
 	if key != "" {
 		operation = fmt.Sprintf("%s %q", operation, key)

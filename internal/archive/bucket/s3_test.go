@@ -216,6 +216,7 @@ func TestWrongSettingIsNamedAndNeverReportedAsAMissingObject(t *testing.T) {
 		{"bucket", "check the bucket's name", func(o *bucket.Options) { o.Bucket = "other" }},
 		{"access key ID", "check the credentials", func(o *bucket.Options) { o.AccessKeyID = "GK" + strings.Repeat("0", 24) }},
 		{"secret", "check the credentials", func(o *bucket.Options) { o.SecretAccessKey += "0" }},
+		{"swapped", "check the credentials", func(o *bucket.Options) { o.AccessKeyID, o.SecretAccessKey = o.SecretAccessKey, o.AccessKeyID }},
 		{"certificate", "certificate authority", func(o *bucket.Options) { o.Endpoint = webServer.URL }},
 		{"web server", "no S3 response", func(o *bucket.Options) { o.Endpoint, o.RootCAs = webServer.URL, authorities }},
 	} {
@@ -233,6 +234,18 @@ func TestWrongSettingIsNamedAndNeverReportedAsAMissingObject(t *testing.T) {
 	if err := s3test.OpenBucket(t, options).Check(t.Context()); err != nil { // SeaweedFS accepts any region.
 		assert.ErrorContains(t, err, `check the endpoint and the region "other"`)
 	}
+}
+
+// Garage answers in this way. The ID is the secret if the two settings were swapped.
+func TestErrorOmitsAnAccessKeyIDThatTheServerRepeats(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "<Error><Code>AccessDenied</Code><Message>No such key: hunter2</Message></Error>", http.StatusForbidden)
+	}))
+	defer server.Close()
+	err := s3test.OpenBucket(t, bucket.Options{Endpoint: server.URL, Bucket: "footage", Region: "local", AccessKeyID: "hunter2",
+		SecretAccessKey: "id"}).Check(t.Context())
+	require.ErrorContains(t, err, "No such key")
+	assert.NotContains(t, err.Error(), "hunter2")
 }
 
 func TestInvalidEndpointIsRefusedWithoutRepeatingItsPassword(t *testing.T) {
