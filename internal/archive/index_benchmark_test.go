@@ -24,6 +24,7 @@ import (
 const (
 	syntheticCameraCount    = 16
 	syntheticObjectDuration = 5 * time.Minute
+	restartCount            = 13
 	objectsPerDay           = 288
 	objectsPerRun           = objectsPerDay / 3
 	framesPerObject         = 300 * storetest.FullRateFramesPerSecond
@@ -112,7 +113,7 @@ func readFirstFrame(ctx context.Context, a *Archive, camera media.CameraID, star
 }
 
 // BenchmarkArchivedFootage restarts a node's archive with a synthetic index, and starts replays from a real server.
-// The index is on an emulated spinning disk with no page cache.
+// The index is on an emulated spinning disk with no page cache. Each object is read once per restart, so no replay is a cache hit.
 func BenchmarkArchivedFootage(b *testing.B) {
 	for _, dayCount := range []int{1, 365} {
 		b.Run(fmt.Sprint(dayCount, "days"), func(b *testing.B) {
@@ -124,23 +125,28 @@ func BenchmarkArchivedFootage(b *testing.B) {
 				Store: local, FS: disk, Logger: logger}
 			realTimes := synthesizeArchive(b, config, dayCount*objectsPerDay)
 			disk.IsEnabled.Store(true)
-			baselineMiB, start, a := measureHeapMiB(), time.Now(), New(config)
-			defer a.Close()
-			_, err = a.syncLog(b.Context(), false)
-			require.NoError(b, err)
-			b.ReportMetric(1000*time.Since(start).Seconds(), "restart-ms")
-			delays := make([]time.Duration, 400)
-			for i := range delays {
-				start, target := time.Now(), realTimes[i%len(realTimes)].Start.Add(rand.N(syntheticObjectDuration-time.Second))
-				frame, err := readFirstFrame(b.Context(), a, media.CameraID(1+i%len(realTimes)), target)
-				delays[i] = time.Since(start)
-				require.ErrorIs(b, err, context.Canceled)
-				require.InDelta(b, time.Second, target.Sub(frame.CaptureTime), float64(time.Second))
+			baselineMiB := measureHeapMiB()
+			var restarts, delays []time.Duration
+			for range restartCount {
+				start, a := time.Now(), New(config)
+				_, err = a.syncLog(b.Context(), false)
+				require.NoError(b, err)
+				restarts = append(restarts, time.Since(start))
+				for _, i := range rand.Perm(len(realTimes)) {
+					start, target := time.Now(), realTimes[i].Start.Add(rand.N(syntheticObjectDuration-time.Second))
+					frame, err := readFirstFrame(b.Context(), a, media.CameraID(1+i), target)
+					delays = append(delays, time.Since(start))
+					require.ErrorIs(b, err, context.Canceled)
+					require.InDelta(b, time.Second, target.Sub(frame.CaptureTime), float64(time.Second))
+				}
+				b.ReportMetric(measureHeapMiB()-baselineMiB, "heap-MiB")
+				a.Close()
 			}
-			b.ReportMetric(1000*slices.Max(delays[:len(realTimes)]).Seconds(), "cold-max-ms")
+			slices.Sort(restarts)
 			slices.Sort(delays)
+			b.ReportMetric(1000*restarts[restartCount/2].Seconds(), "restart-p50-ms")
+			b.ReportMetric(1000*delays[len(delays)/2].Seconds(), "first-frame-p50-ms")
 			b.ReportMetric(1000*delays[len(delays)*99/100].Seconds(), "first-frame-p99-ms")
-			b.ReportMetric(measureHeapMiB()-baselineMiB, "heap-MiB")
 		})
 	}
 }
