@@ -50,7 +50,7 @@ test-browser: bin/versitygw node_modules/.package-lock.json
 dist:
 	packaging/build.sh
 
-release-check: dist $(S3_SERVERS)/bin/weed node_modules/.package-lock.json
+release-check: dist bin/versitygw $(S3_SERVERS)/bin/weed node_modules/.package-lock.json
 	packaging/check.sh
 	npm run test:firefox
 
