@@ -26,7 +26,7 @@ var stateLabels = map[string]string{
 	stateLowRate:      "at the low rate only",
 	"lost":            "lost",
 	"expired":         "expired",
-	"unavailable":     "on nodes that do not answer",
+	"unavailable":     "in an archive or on nodes that do not answer",
 	"unknown":         "without a recording",
 }
 

@@ -84,7 +84,7 @@ func (in invocation) warnOfIncompletePositions(cameras []client.IncompleteCamera
 	const maxNameCount = 20
 	labels := map[string]string{
 		"not_uploaded": "still uploading", "no_contact": "out of contact", "expired": "with expired positions",
-		"lost": "with lost positions", "unavailable": "stored on nodes that do not answer",
+		"lost": "with lost positions", "unavailable": "stored in an archive or on nodes that do not answer",
 	}
 	namesByReason := map[string][]string{}
 	for _, camera := range cameras {

@@ -69,7 +69,7 @@ func TestCommandsThatCollectTheFootageOfAnIncident(t *testing.T) {
 		w.writeFile("admin.token", f.Administrator.APIToken)
 		require.NoError(t, f.Kill(detail.OwnerNode-1))
 		require.NoError(t, f.Kill(detail.ReplicaNode-1))
-		assert.Regexp(t, "Warning: 214 has no video in this period: .* on nodes that do not answer",
+		assert.Regexp(t, "Warning: 214 has no video in this period: .* in an archive or on nodes that do not answer",
 			w.runRedirected("export 214 --start 1h -o unavailable.zip --token-file admin.token", "output.txt"))
 	})
 }

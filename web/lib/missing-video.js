@@ -16,7 +16,7 @@ const STATE_LABELS = {
   never_captured: "not recorded",
   never_connected: "before its first connection",
   low_rate: "at the low rate only",
-  unavailable: "on nodes that do not answer",
+  unavailable: "in an archive or on nodes that do not answer",
   unknown: "without a recording",
 };
 

@@ -23,7 +23,7 @@ const POLL_INTERVAL_MS = 500;
 const REPLAY_STEP_MS = 5000;
 const INCOMPLETE_LABELS = {
   not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions",
-  lost: "with lost positions", unavailable: "stored on nodes that do not answer",
+  lost: "with lost positions", unavailable: "stored in an archive or on nodes that do not answer",
 };
 
 /**
