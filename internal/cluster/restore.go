@@ -146,8 +146,8 @@ func findNewestRevision(ctx context.Context, restored *store, options RestoreOpt
 		status, err := statusMethod.Call(attempt, restored.endpoints.client, node.ControlAddress, statusRequest{})
 		cancel()
 		if err == nil && status.View.HasLeader {
-			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first",
-				node.Name)
+			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first. "+
+				"A drill must never reach the cluster's nodes, since they would follow it", node.Name)
 		}
 		if err == nil && status.Revision > newest {
 			newest, newestNode = status.Revision, node.Name
