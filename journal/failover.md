@@ -305,3 +305,9 @@ queued for it. The agents had to send these again, and one loss among them added
 
 A pause also raises `lateAllowance` by 200 ms, which delays repairs. Exempting watched cameras cut the share over 1,100 ms from 1.2% to 0.6% of
 another 800 cameras. But `TestPausedNodesCauseNoResendStorm` then sent 1.87 times the video's bytes, against a limit of 1.8. It is in commit 0851447, and was removed.
+
+Alternating runs of `repeated-stalls` on 32 cores, with seeds 29, 1029 and 2029, gave a p99 of 1,070, 1,020 and **1,125** ms before the chosen change, and
+1,054, 1,060 and 1,020 after. That difference is within the spread of the runs.
+
+`county-failover` still missed its target: 518 / **1,189** ms (p50 / p99) with seed 5035. Seeds 1031 and 4034 gave 701 / **1,652** and 761 / **2,011**, with a
+median delay of 149 and 160 ms and a simulator lag of 55 ms (p99). The host was contended in all three.
