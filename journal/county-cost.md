@@ -21,6 +21,10 @@ host ran `quarter-county-direct` on ext4, and `county` on tmpfs with its events 
 tmpfs costs about 200, in work per page. The other 190 of its share came in the last three seconds, when allocating a page
 became fifty times slower, probably because that virtual machine returns free memory to its host.
 
+Half the county for 40 s, on a like machine, had the same step from 20 to about 1,000. It came before the node kill, with 16 GB
+recorded. It made about 550 of that run's 2,830. Copies of the control state cost 70 in its last 21 s, with the takeovers.
+The unshortened runs below had free page reporting off, and also cost more in their second half. That cause is not known.
+
 ## Each change by itself
 
 Means of four alternating runs of `quarter-county-direct` cut to 12 s, on a slower host, by the stacks of each cause.
