@@ -45,3 +45,5 @@ Unshortened and alternating, with seed 4417, `county` gave 375 and 392 cameras p
 Profile-guided optimization (commit 0a0afa5) gave 441, 423, 434 and 405 cameras per core, against 451, 431, 421 and 412
 without. One pair with 4,000 cameras gave 373 against 356. Relative to system calls, AES and copies, which it cannot affect,
 it saved 1.9% and 2.6%. It made a build compile every dependency again, so it was removed.
+
+The list of cameras whose timers cannot wait (commit da24e8b) saved 0.2%, and five places had to invalidate it. It was removed.

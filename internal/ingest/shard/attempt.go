@@ -52,7 +52,6 @@ func (c *camera) addAttempt(a *attempt) {
 		c.attempts = slices.Delete(c.attempts, 0, 1)
 	}
 	c.attempts = append(c.attempts, a)
-	c.shard.arePolledCamerasCurrent = false
 	c.deadline = min(c.deadline, a.expiresAt)
 }
 

@@ -50,7 +50,6 @@ func (s *Shard) getOrCreateCamera(e *entry) *camera {
 			helloLimit: rate.NewLimiter(cameraHellosPerSecond, cameraHellosPerSecond),
 		}
 		s.cameras = slices.Insert(s.cameras, s.findCameraIndex(e.camera.id), e.camera)
-		s.arePolledCamerasCurrent = false
 	}
 	return e.camera
 }
@@ -71,20 +70,6 @@ func (s *Shard) removeCamera(c *camera) {
 	c.entry.camera = nil
 	index := s.findCameraIndex(c.id)
 	s.cameras = slices.Delete(s.cameras, index, index+1)
-	s.arePolledCamerasCurrent = false
-}
-
-// needsEveryPoll reports whether the timers cannot wait for a batch. Whatever makes it true clears arePolledCamerasCurrent.
-func (c *camera) needsEveryPoll() bool { return !c.isDeferred || len(c.attempts) > 0 }
-
-// listPolledCameras spares each poll a cache miss per deferred camera.
-func (s *Shard) listPolledCameras() []*camera {
-	if !s.arePolledCamerasCurrent {
-		s.polledCameras = append(truncate(s.polledCameras), s.cameras...)
-		s.polledCameras = slices.DeleteFunc(s.polledCameras, func(c *camera) bool { return !c.needsEveryPoll() })
-		s.arePolledCamerasCurrent = true
-	}
-	return s.polledCameras
 }
 
 // handleData passes d to the session that it belongs to, or returns false if there is none.
@@ -132,7 +117,6 @@ func (c *camera) endSession() {
 	if c.session != nil {
 		c.session.receiver.Close()
 		c.session, c.isDeferred = nil, false
-		c.shard.arePolledCamerasCurrent = false
 	}
 }
 

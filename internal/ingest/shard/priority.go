@@ -67,7 +67,7 @@ func (c *camera) applyPolicy() {
 
 	// An agent expects prompt acks until the first one tells it that nobody watches.
 	if isDeferred := !isWatched && c.session.hasSentPacket; isDeferred != c.isDeferred {
-		c.isDeferred, s.arePolledCamerasCurrent = isDeferred, false
+		c.isDeferred = isDeferred
 		for path := range c.session.routes {
 			c.sendPriorityHint(c.session.routes[path].edge)
 		}

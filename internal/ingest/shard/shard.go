@@ -34,11 +34,7 @@ type Shard struct {
 
 	entries media.CameraMap[entry]
 	// cameras holds the cameras of entries, sorted by ID.
-	cameras []*camera
-	// polledCameras includes every camera for which needsEveryPoll holds, while arePolledCamerasCurrent is set.
-	polledCameras           []*camera
-	arePolledCamerasCurrent bool
-
+	cameras    []*camera
 	replicator *replication.Replicator
 	input      input
 	batch      batch
@@ -114,8 +110,8 @@ func (s *Shard) Poll(now media.Instant) *Effects {
 	s.handleDatagrams(false)
 	s.input.reset()
 	s.readQueuedHellos()
-	for _, c := range s.listPolledCameras() {
-		if c.deadline <= now && c.needsEveryPoll() {
+	for _, c := range s.cameras {
+		if c.deadline <= now && (!c.isDeferred || len(c.attempts) > 0) {
 			c.runTimers()
 		}
 	}
