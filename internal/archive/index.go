@@ -27,6 +27,8 @@ const (
 	indexMemTableBytes = 2 << 20
 	indexCacheBytes    = 4<<20 + 2*indexMemTableBytes
 	indexMaxOpenFiles  = 128
+	// indexBlockBytes lets a replay read a camera's day in about one seek. Each level inherits it from the first.
+	indexBlockBytes = 64 << 10
 )
 
 // Totals counts the objects of the archive.
@@ -127,8 +129,10 @@ func (x *index) openDatabase() (err error) {
 		return err == nil
 	}))]
 	x.monitor = pebblemonitor.New(x.logger.With("database", "archive index"))
-	x.database, err = x.monitor.OpenDatabase(x.fs, x.path,
-		&pebble.Options{CacheSize: indexCacheBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles})
+	x.database, err = x.monitor.OpenDatabase(x.fs, x.path, &pebble.Options{
+		CacheSize: indexCacheBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
+		Levels: [7]pebble.LevelOptions{{BlockSize: indexBlockBytes, IndexBlockSize: indexBlockBytes}},
+	})
 	x.mutex.Unlock()
 	if err != nil {
 		return fmt.Errorf("open the archive index %q: %w", x.path, err)
