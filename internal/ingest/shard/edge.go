@@ -7,6 +7,10 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
+// maxSocketDelay limits the age of what a poll leaves in the socket, the one queue that watched cameras share with the
+// others. Beyond it, the video of unwatched cameras is dropped and not relayed. Probes and other small packets pass.
+const maxSocketDelay = 8 * PollInterval
+
 // route is the way back to the sender of a datagram. The zero value means none.
 type route struct {
 	edge     mesh.NodeID
@@ -45,6 +49,8 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 		s.sendReset(&d, wire.ResetPartitioned, 0)
 	case handler == 0 || handler != s.self.Node && s.health.Degraded:
 		s.group.CountDrops(DropNoOwner, 1)
+	case kind == mesh.KindUplink && len(d.data) > wire.HelloSize && s.now.Sub(d.arrivedAt) > maxSocketDelay:
+		s.group.CountDrops(DropQueueFull, 1)
 	default:
 		s.forwardDatagram(handler, kind, &d)
 		// The replica needs only probes and Hellos, so full packets are not copied.

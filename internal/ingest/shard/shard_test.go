@@ -55,6 +55,32 @@ func TestWatchedFrameOvertakesTheBatch(t *testing.T) {
 	assert.Contains(t, c.published, sequence)
 }
 
+func TestEdgeWithASocketBacklogDropsOnlyUnwatchedVideo(t *testing.T) {
+	for name, test := range map[string]struct {
+		demand    media.Demand
+		size      int
+		age       time.Duration
+		isRelayed bool
+	}{
+		"unwatched video":        {0, 1000, maxSocketDelay + PollInterval, false},
+		"recent unwatched video": {0, 1000, maxSocketDelay, true},
+		"unwatched probe":        {0, 10, time.Second, true},
+		"watched video":          {media.DemandWatched, 1000, time.Second, true},
+	} {
+		c := newTestCluster(t)
+		c.demand = test.demand
+		agent := c.connectAgent()
+		agent.streamFor(time.Second)
+		c.runFor(2 * batchInterval)
+		handledCount := c.owner.Statistics().HandledDatagrams
+		data, err := agent.keys.Encrypt(nil, wire.Packet{Number: 1000, Payload: make([]byte, test.size)})
+		require.NoError(t, err)
+		c.edge.ReceiveDatagram(&udpsocket.Datagram{Data: data, ArrivedAt: c.now.Add(-test.age)})
+		c.runFor(2 * batchInterval)
+		assert.Equal(t, test.isRelayed, c.owner.Statistics().HandledDatagrams > handledCount, name)
+	}
+}
+
 func TestNoFrameOvertakesASeal(t *testing.T) {
 	for memberIndex := range 2 {
 		c := newTestCluster(t)
