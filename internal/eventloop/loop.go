@@ -2,13 +2,12 @@ package eventloop
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/media"
@@ -16,13 +15,15 @@ import (
 
 // Loop polls the scheduled tasks in each tick.
 type Loop struct {
-	extraWorkers errgroup.Group
+	extraWorkers     sync.WaitGroup
+	extraWorkerCount atomic.Int64
 
-	mutex      sync.Mutex // A leaf lock.
-	readiness  readiness
-	phases     [phaseCount]phaseState
-	runQueue   []*Task
-	nextTickAt media.Instant
+	mutex       sync.Mutex // A leaf lock.
+	readiness   readiness
+	phases      [phaseCount]phaseState
+	runQueue    []*Task
+	nextTickAt  media.Instant
+	workerLimit workerLimit
 	// tickedDuration is TickInterval times the number of ticks.
 	tickedDuration time.Duration
 }
@@ -48,13 +49,14 @@ func (l *Loop) Close() error { return unix.Close(l.readiness.descriptor) }
 // Run polls tasks until ctx ends, and calls sleep between ticks. Each tick that finds earlier work unfinished starts
 // another worker, which ends when the run queue is empty, so the number of threads follows the load.
 func (l *Loop) Run(ctx context.Context, sleep func(time.Duration)) error {
-	l.extraWorkers.SetLimit(runtime.GOMAXPROCS(0) - 1)
 	l.nextTickAt = media.Now()
+	l.workerLimit.sampledAt = l.nextTickAt
 	for ctx.Err() == nil {
 		nextTickAt := l.runWorker(ctx)
 		sleep(nextTickAt.Sub(media.Now()))
 	}
-	return l.extraWorkers.Wait()
+	l.extraWorkers.Wait()
+	return nil
 }
 
 // CountTicks returns the number of ticks that have started.
@@ -105,6 +107,7 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 	if len(l.runQueue) > 0 {
 		overrunCount++
 	}
+	l.workerLimit.updateLimit(now, readProcessCPUTime)
 	for overrunCount > 0 && l.startWorker(ctx) {
 		overrunCount--
 	}
@@ -122,10 +125,15 @@ func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 }
 
 func (l *Loop) startWorker(ctx context.Context) (hasStarted bool) {
-	return l.extraWorkers.TryGo(func() error {
+	if l.extraWorkerCount.Load() >= l.workerLimit.extraCount {
+		return false
+	}
+	l.extraWorkerCount.Add(1)
+	l.extraWorkers.Go(func() {
+		defer l.extraWorkerCount.Add(-1)
 		l.runWorker(ctx)
-		return nil
 	})
+	return true
 }
 
 // popTask returns nil if the run queue is empty.
