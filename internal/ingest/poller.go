@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"sync"
+	"time"
 
 	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/eventloop/udpsocket"
@@ -20,11 +21,15 @@ type poller struct {
 	outputs shard.Outputs
 	task    *eventloop.Task
 
-	// observations is the buffer of Service.TakeObservations.
-	observations []controller.Camera
+	// These are the results of Service.TakeObservations.
+	observedPollInterval time.Duration
+	observations         []controller.Camera
 
 	mutex sync.Mutex // Held during a poll, and taken before the locks of the outputs.
 	shard *shard.Shard
+	// pollInterval is the time between the starts of the last two polls.
+	polledAt     media.Instant
+	pollInterval time.Duration
 }
 
 // pollShard runs in every tick.
@@ -33,7 +38,9 @@ func (p *poller) pollShard() (hasBacklog bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isSocketEmpty := p.readSocket()
-	p.shard.ApplyEffects(p.shard.Poll(media.Now()), &p.outputs)
+	now := media.Now()
+	p.polledAt, p.pollInterval = now, now.Sub(p.polledAt)
+	p.shard.ApplyEffects(p.shard.Poll(now), &p.outputs)
 	if errorCount := p.socket.Flush(); errorCount > 0 {
 		p.group.CountDrops(shard.DropSendError, errorCount)
 	}

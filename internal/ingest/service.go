@@ -53,7 +53,7 @@ func New(config Config) (*Service, error) {
 	for index, socket := range sockets {
 		outputs := config.Outputs
 		outputs.SendDatagram, outputs.SendMessage = socket.Send, config.Mesh.Send
-		p := &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs}
+		p := &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs, polledAt: media.Now()}
 		p.task = config.Loop.NewTask(eventloop.PhaseShard, p.pollShard)
 		p.task.Schedule()
 		s.pollers = append(s.pollers, p)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -28,7 +29,7 @@ const maxQueuedBytes = 4 << 20
 type Config struct {
 	Mesh *mesh.Mesh
 	// TakeCameras and TakeFeeds append the measurements since their previous call.
-	TakeCameras func([]controller.Camera) []controller.Camera
+	TakeCameras func([]controller.Camera) (cameras []controller.Camera, pollInterval time.Duration)
 	TakeFeeds   func([]controller.Feed) []controller.Feed
 	SendNotice  func(media.CameraID, wire.Notice)
 	Logger      *slog.Logger
@@ -109,10 +110,11 @@ func (s *Service) handleMessages() {
 
 func (s *Service) updateLimits() {
 	startedAt := media.Now()
-	s.cameras, s.feeds = s.config.TakeCameras(s.cameras[:0]), s.config.TakeFeeds(s.feeds[:0])
+	cameras, pollInterval := s.config.TakeCameras(s.cameras[:0])
+	s.cameras, s.feeds = cameras, s.config.TakeFeeds(s.feeds[:0])
 	clusterTime, _ := s.config.Mesh.ClusterTime()
 	now := media.Now()
-	effects := s.controller.Update(now, clusterTime, now.Sub(startedAt), s.cameras, s.feeds)
+	effects := s.controller.Update(now, clusterTime, now.Sub(startedAt)+pollInterval, s.cameras, s.feeds)
 	for camera, limit := range effects.Limits {
 		s.config.SendNotice(camera, wire.Notice{RateLimit: &limit})
 	}

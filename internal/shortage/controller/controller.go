@@ -57,7 +57,7 @@ func New(now media.Instant, self NodeID) *Controller {
 }
 
 // Update takes this node's measurements since the previous call, and keeps no reference to them. shardWait is
-// the time that it took to collect them. That shows a lack of CPU, and not a pause of the process between two calls.
+// the time that it took to collect them, plus a poll interval. That shows a lack of CPU, and not an earlier pause of the process.
 func (c *Controller) Update(
 	now media.Instant, clusterTime media.Timestamp, shardWait time.Duration, cameras []Camera, feeds []Feed,
 ) (effects Effects) {
