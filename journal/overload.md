@@ -31,7 +31,9 @@ are from a 27 s copy of the scenario, side by side.
 | + one worker more than the cores in use | 99.77, 99.99, 99.95 | 99.40 |
 | + the poll interval counts as a wait for the shards | | 99.98* |
 
-The worker limit alone is harmful. The controller's sign of a lack of CPU was its wait for a shard's mutex, which the surplus
+With all three, the whole script gave 99.97, 99.98 and 99.98% on a quiet host, with seeds 14, 5151 and 6203.
+
+The worker limit without the last row is harmful. The controller's sign of a lack of CPU was its wait for a shard's mutex, which the surplus
 threads had caused. Without that sign the limits ended during the overload, after 5 and 12 s in two runs.
 
 Starting limits after one interval, and smaller batch steps in a late poll, were tried only on a busy host, whose noise hid any gain.

@@ -114,5 +114,5 @@ With no shared bottleneck (201 cameras as above, seed 8201, one run each), no li
 | An earlier start, and the mean throughput as the capacity in place of the highest | 99.60 | 97.1, 99.97 |
 
 357f928 had 99.89% (27 s) on the host. Between the last two VM runs it had 31%, with 6,030 epoch changes, a peak RSS of 28 GiB and
-violations; that run's logs were not kept. The target of 99.9% is met only sometimes. In the traced VM runs the limit was at its lowest for most of the
+violations; overload.md has the cause. These builds met the target of 99.9% only sometimes. In the traced VM runs the limit was at its lowest for most of the
 overload, so the watched cameras and their feeds alone fill two slow cores. On one core, earlier builds had 99.999% with 700 cameras and 80% with 1,000.
