@@ -132,6 +132,8 @@ func (x *index) openDatabase() (err error) {
 	x.database, err = x.monitor.OpenDatabase(x.fs, x.path, &pebble.Options{
 		CacheSize: indexCacheBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
 		Levels: [7]pebble.LevelOptions{{BlockSize: indexBlockBytes, IndexBlockSize: indexBlockBytes}},
+		// Opening a table costs several seeks, so the upper levels have few.
+		TargetFileSizes: [7]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
 	})
 	x.mutex.Unlock()
 	if err != nil {
