@@ -73,8 +73,19 @@ Each node has a Pebble database of all objects. Queries never list a camera's wh
 - Positions stay in the objects' tables, with a bounding box in the index. The fixes would be 6 KB an object, or 2.5 TB a node.
   A search skips the objects whose frames the nodes have searched, so recent searches need no bucket.
 
-With 16 cameras on an emulated spinning disk, going from 1 to 365 days took the first frame's p99 from 227 to 259 ms, a restart from
-160 to 307 ms, and the Go heap from 0.37 to 0.45 MiB. An object takes 267 bytes, and 99 µs to add.
+The first benchmark, of 16 cameras and 365 days on an emulated spinning disk, gave the first frame a p99 of 259 ms, but 384 of its
+400 replays were cache hits. With each object read once per restart, one run each:
+
+| Blocks | Tables of level 0 | First frame, p50 / p99 |
+| --- | --- | --- |
+| 4 KiB | 2 MiB | 222 / 432 ms |
+| 16 KiB | 2 MiB | 150 / 363 ms |
+| 64 KiB | 2 MiB | 148 / 328 ms |
+| 64 KiB | 2 MiB, compacted twice as early | 171 / 460 ms |
+| 64 KiB (chosen) | 16 MiB | 61 / 248 ms |
+
+The last median is low because so small an index has few tables to open; 4,000 cameras will be nearer the p99. An object takes
+240 bytes, and 76 µs to add.
 
 A node without the setting, the bucket or a current index asks a peer. A node of 8e56d09 cannot, and would call evicted footage
 `lost`. The archive therefore starts only when none runs, and afterward the others refuse its queries, which it reports as
