@@ -13,6 +13,10 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+// hungPollTimeout limits the ticks that start during one poll. The whole loop then waits for that poll, as a single worker
+// would, so that peers and viewers leave the node. It counts ticks, which a pause of the process does not advance.
+const hungPollTimeout = 250 * TickInterval
+
 // Loop polls the scheduled tasks in each tick.
 type Loop struct {
 	extraWorkers     sync.WaitGroup
@@ -26,6 +30,8 @@ type Loop struct {
 	workerLimit workerLimit
 	// tickedDuration is TickInterval times the number of ticks.
 	tickedDuration time.Duration
+	// pollStarts holds the tickedDuration at which each running poll started, oldest first.
+	pollStarts []time.Duration
 }
 
 type phaseState struct {
@@ -91,18 +97,30 @@ func (l *Loop) runWorker(ctx context.Context) (nextTickAt media.Instant) {
 		if task == nil {
 			break
 		}
-		l.mutex.Unlock()
-		hasBacklog := task.poll()
-		l.mutex.Lock()
-		task.finishPoll(hasBacklog)
+		l.pollTask(task)
 	}
 	defer l.mutex.Unlock()
 	return l.nextTickAt
 }
 
+// pollTask requires the mutex, and releases it during the poll.
+func (l *Loop) pollTask(task *Task) {
+	start := l.tickedDuration
+	l.pollStarts = append(l.pollStarts, start)
+	l.mutex.Unlock()
+	hasBacklog := task.poll()
+	l.mutex.Lock()
+	index := slices.Index(l.pollStarts, start)
+	l.pollStarts = slices.Delete(l.pollStarts, index, index+1)
+	task.finishPoll(hasBacklog)
+}
+
 func (l *Loop) startTick(ctx context.Context, now media.Instant) {
 	overrunCount := now.Sub(l.nextTickAt) / TickInterval
 	l.nextTickAt = l.nextTickAt.Add((overrunCount + 1) * TickInterval)
+	if len(l.pollStarts) > 0 && l.tickedDuration-l.pollStarts[0] >= hungPollTimeout {
+		return
+	}
 	l.tickedDuration += TickInterval
 	if len(l.runQueue) > 0 {
 		overrunCount++

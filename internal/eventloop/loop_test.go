@@ -97,3 +97,26 @@ func TestControlTaskPrecedesUnfinishedWork(t *testing.T) {
 		require.LessOrEqual(t, <-delay, eventloop.TickInterval)
 	})
 }
+
+func TestTicksStopWhileAPollHangsOnAnExtraWorker(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		loop := eventlooptest.StartLoop(t)
+		countTicksDuring := func(duration time.Duration) int64 {
+			initialCount := loop.CountTicks()
+			time.Sleep(duration)
+			return loop.CountTicks() - initialCount
+		}
+		time.Sleep(time.Second)
+		// The first poll overruns its tick, which starts an extra worker. That runs the third poll during the second.
+		for _, duration := range []time.Duration{3 * eventloop.TickInterval, time.Millisecond, 3 * time.Second} {
+			loop.NewTask(eventloop.PhaseShard, func() bool {
+				time.Sleep(duration)
+				return false
+			}).Schedule()
+		}
+		assert.InDelta(t, 250, countTicksDuring(time.Second), 5, "a slow poll stops no tick")
+		assert.InDelta(t, 0, countTicksDuring(2*time.Second), 10, "a hung poll stops the ticks")
+		assert.InDelta(t, 250, countTicksDuring(time.Second), 10, "ticks resume when it returns")
+	})
+}
