@@ -3,11 +3,14 @@ package ingest
 import (
 	"bytes"
 	"crypto/rand"
+	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/eventloop"
 	"example.com/fieldcam/internal/ingest/shard"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
@@ -67,6 +70,29 @@ func TestReplicaAnswersForADeadOwner(t *testing.T) {
 	p.sendUntilDropped(first.firstPacket, replicaIndex, shard.DropUnknownSession)
 	f.assignPair(replicaIndex, edgeIndex)
 	require.Equal(t, media.Epoch(2), p.completeHandshake(f.key, enrolledHello).welcome.Epoch)
+}
+
+func TestObservedPollIntervalIncludesTheWaitForAWorker(t *testing.T) {
+	const pollDuration = 100 * time.Millisecond
+	f := newFixture(t)
+	var hasLoadEnded atomic.Bool
+	// The loop has at most GOMAXPROCS workers.
+	for range 2 * runtime.GOMAXPROCS(0) {
+		f.meshes.Loops[ownerIndex].NewTask(eventloop.PhaseViewerWrite, func() (hasBacklog bool) {
+			if hasLoadEnded.Load() {
+				return false
+			}
+			time.Sleep(pollDuration)
+			return true
+		}).Schedule()
+	}
+	isIntervalLong := func() bool {
+		_, pollInterval := f.services[ownerIndex].TakeObservations(nil)
+		return pollInterval >= pollDuration
+	}
+	require.Eventually(t, isIntervalLong, testTimeout, retryInterval)
+	hasLoadEnded.Store(true)
+	require.Eventually(t, func() bool { return !isIntervalLong() }, testTimeout, retryInterval)
 }
 
 func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
