@@ -29,6 +29,8 @@ const (
 	AlarmArchiveMissing  AlarmKind = "archive_missing"   // Only administrators get it.
 	AlarmArchiveNoBackup AlarmKind = "archive_no_backup" // Only administrators get it.
 	AlarmArchiveTakeOver AlarmKind = "archive_take_over" // Only administrators get it.
+
+	AlarmArchiveComparisonOverdue AlarmKind = "archive_comparison_overdue" // Only administrators get it.
 )
 
 // Alarm is one active condition that needs an operator.

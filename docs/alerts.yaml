@@ -71,6 +71,11 @@ groups:
         expr: max(fieldcam_recording_archive_missing_objects) > 0
         labels: {severity: critical}
         annotations: {summary: "Missing or damaged objects in the archive: {{ $value }}."}
+      - alert: FieldcamArchiveComparisonOverdue
+        expr: max(fieldcam_api_alarm{kind="archive_comparison_overdue"}) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The daily comparison of the archive is overdue."}
       - alert: FieldcamArchiveKeyNotInBackup
         expr: max(fieldcam_api_alarm{kind="archive_no_backup"}) == 1
         for: 1h

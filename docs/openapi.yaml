@@ -1435,6 +1435,7 @@ components:
             - archive_missing
             - archive_no_backup
             - archive_take_over
+            - archive_comparison_overdue
           type: string
         message:
           type: string

@@ -56,6 +56,8 @@ func (l *alarmList) addArchiveFaults(status *recording.ArchiveStatus, nodes []cl
 	})
 	l.add(isAdministrator && status.MissingObjectCount > 0, client.AlarmArchiveMissing, "The archive has %s.",
 		english.Plural(int(status.MissingObjectCount), "missing or damaged object", ""))
+	l.add(isAdministrator && status.ComparisonOverdue, client.AlarmArchiveComparisonOverdue,
+		"The daily comparison of the archive with its index is more than a day overdue, so missing objects may be undetected.")
 	l.add(isAdministrator && !status.KeyInBackup, client.AlarmArchiveNoBackup,
 		`The archive's key is in no backup, so all footage also stays on the nodes. Run "fieldcam cluster backup".`)
 	l.add(isAdministrator && status.AwaitsTakeOver, client.AlarmArchiveTakeOver,

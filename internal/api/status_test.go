@@ -97,6 +97,7 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 		{func(s *recording.ArchiveStatus) { s.Nodes[1].Configured = false }, client.AlarmArchiveError, unusable, "no archive section"},
 		{func(s *recording.ArchiveStatus) { s.MissingObjectCount = 2 },
 			client.AlarmArchiveMissing, "", "The archive has 2 missing or damaged objects."},
+		{func(s *recording.ArchiveStatus) { s.ComparisonOverdue = true }, client.AlarmArchiveComparisonOverdue, "", "overdue"},
 		{func(s *recording.ArchiveStatus) { s.KeyInBackup = false }, client.AlarmArchiveNoBackup, "", "fieldcam cluster backup"},
 		{func(s *recording.ArchiveStatus) { s.AwaitsTakeOver = true }, client.AlarmArchiveTakeOver, "", "fieldcam archive take-over"},
 	} {

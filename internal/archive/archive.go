@@ -190,7 +190,9 @@ type Status struct {
 	NeedsComparison             bool
 	KeyInBackup, AwaitsTakeOver bool
 	ComparedAt                  media.Timestamp
-	Error                       string
+	// UncomparedSince is the start of the last complete comparison, even while another is requested, or of the generation.
+	UncomparedSince media.Timestamp
+	Error           string
 }
 
 // GetStatus answers from memory.
@@ -200,7 +202,10 @@ func (a *Archive) GetStatus() Status {
 		Totals: state.Totals, UnreadableObjectCount: a.suspects.countUnreadable(),
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
-		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, ComparedAt: h.ComparedAt,
+		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: h.getUncomparedSince(),
+	}
+	if !h.IsComparisonRequested {
+		status.ComparedAt = h.ComparedAt
 	}
 	if err := cmp.Or(*a.checkErr.Load(), probeErr, followErr); err != nil && a.HasBucket() {
 		status.Error = err.Error()

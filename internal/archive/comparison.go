@@ -21,7 +21,7 @@ const maxUploadAge = 24 * time.Hour
 // RequestComparison sets Status.ComparedAt to zero on every node.
 func (a *Archive) RequestComparison(ctx context.Context) error {
 	return a.modifyHead(ctx, func(h *head) error {
-		h.ComparedAt = 0
+		h.IsComparisonRequested = true
 		return nil
 	})
 }
@@ -68,7 +68,7 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 		return err
 	}
 	return a.modifyHead(ctx, func(h *head) error {
-		if h.ComparedAt = c.startedAt; h.Policy == "" {
+		if h.ComparedAt, h.IsComparisonRequested = c.startedAt, false; h.Policy == "" {
 			return nil
 		}
 		if _, err := a.fetchPolicy(ctx, h.Policy); err != nil {

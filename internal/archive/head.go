@@ -40,6 +40,8 @@ type head struct {
 	Policy       string          `json:"policy,omitempty"`
 	PolicyDigest []byte          `json:"policy_digest,omitempty"`
 	ComparedAt   media.Timestamp `json:"compared_at,omitzero"`
+	// IsComparisonRequested hides ComparedAt from Status until the next comparison has finished.
+	IsComparisonRequested bool `json:"is_comparison_requested,omitempty"`
 }
 
 type inheritedLog struct {
@@ -56,6 +58,11 @@ func (h *head) isEmpty() bool { return h.Number == 0 && len(h.Inherited) == 0 }
 
 // ownsObject reports whether this cluster alone decides on the deletion of an object.
 func (h *head) ownsObject(id ObjectID) bool { return id.Generation == h.Generation || h.IsTakenOver }
+
+// getUncomparedSince returns the start of the last complete comparison or else of the generation, or 0 before Start.
+func (h *head) getUncomparedSince() media.Timestamp {
+	return cmp.Or(h.ComparedAt, media.Timestamp(0).Add(time.Duration(h.Generation>>32)*time.Second))
+}
 
 func (h *head) listGenerations() (generations []Generation) {
 	for _, log := range h.Inherited {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,9 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 )
+
+// ErrNothingInherited refuses a take-over by a cluster that has inherited no generation.
+var ErrNothingInherited = errors.New("there is nothing to take over: this cluster was not restored from one that had an archive")
 
 // SavePolicy writes the control entries on which expiry depends to the bucket, unless they are unchanged. A cluster
 // that is restored from an older backup gets them from MergePolicies.
@@ -82,6 +86,9 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 	return a.modifyHead(ctx, func(h *head) error {
 		if !slices.Equal(h.listGenerations(), row.Value.listGenerations()) {
 			return control.ErrConflict
+		}
+		if len(merged) == 0 {
+			return ErrNothingInherited
 		}
 		h.Inherited, h.IsTakenOver = merged, h.IsTakenOver || takesOver
 		return nil

@@ -239,6 +239,18 @@ func TestComparisonContinuesAfterAFailedRequest(t *testing.T) {
 	require.NotZero(t, w.nodes[0].GetStatus().ComparedAt)
 }
 
+func TestRequestForAComparisonDoesNotResetTheUncomparedPeriod(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0")
+	require.NotZero(t, w.nodes[0].GetStatus().UncomparedSince, "the period starts with the generation")
+	w.runScript("compare 0")
+	comparedAt := w.nodes[0].GetStatus().ComparedAt
+	require.NoError(t, w.nodes[0].RequestComparison(t.Context()))
+	require.Zero(t, w.nodes[0].GetStatus().ComparedAt)
+	require.Equal(t, comparedAt, w.nodes[0].GetStatus().UncomparedSince)
+}
+
 func TestEntriesOfDeletedObjectsLeaveTheManifestsDespiteACrash(t *testing.T) {
 	for step, hasStruck := 0, true; hasStruck; step++ {
 		w := newWorld(t)

@@ -140,7 +140,9 @@ func (s *Service) administerArchive(verb string, run func() error) error {
 		}
 		run = func() error { return archive.ErrNoBucket }
 	}
-	if err := run(); err != nil {
+	if err := run(); errors.Is(err, archive.ErrNothingInherited) {
+		return fmt.Errorf("%w: %w", ErrInvalidArgument, err)
+	} else if err != nil {
 		return fmt.Errorf("%s the archive: %w: %w", verb, ErrUnavailable, err)
 	}
 	return nil

@@ -26,6 +26,8 @@ type ArchiveStatus struct {
 	AwaitsTakeOver bool `json:"awaits_take_over"`
 	// ComparedAt is the start of the last complete comparison of the index with the bucket, or zero while one is requested.
 	ComparedAt media.Timestamp `json:"compared_at"`
+	// ComparisonOverdue is set when no comparison that started within twice comparisonInterval has finished.
+	ComparisonOverdue bool `json:"comparison_overdue"`
 	// Nodes has the reachable storage nodes.
 	Nodes []ArchiveNodeStatus `json:"nodes"`
 }
@@ -94,6 +96,7 @@ func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy
 		Bytes: best.Bytes, ObjectCount: best.ObjectCount, PendingBytes: result.unarchivedBytes,
 		MissingObjectCount: best.MissingObjectCount + unreadableCount,
 		KeyInBackup:        best.KeyInBackup, AwaitsTakeOver: best.AwaitsTakeOver, ComparedAt: best.ComparedAt, Nodes: nodes,
+		ComparisonOverdue: best.UncomparedSince != 0 && now.Sub(best.UncomparedSince) > 2*comparisonInterval,
 	}
 	if result.unarchivedBytes > 0 {
 		status.LagSeconds = max(now.Sub(result.oldestUnarchived).Seconds(), 0)

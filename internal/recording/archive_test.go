@@ -21,6 +21,7 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
@@ -378,6 +379,29 @@ func TestVoterOnlyNodeKeepsNoArchiveIndex(t *testing.T) {
 	require.Equal(t, []State{StateSaved}, c.listStates(2, stream.Times(0, 19)))
 	require.Zero(t, c.nodes[2].archive.GetStatus().ObjectCount)
 	require.ErrorIs(t, c.nodes[2].TakeOverArchive(t.Context()), ErrUnavailable, "a client tries another node")
+}
+
+func TestTakeOverIsRefusedWithoutARestore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2, Config{})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	err := c.nodes[0].TakeOverArchive(t.Context())
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.ErrorContains(t, err, "was not restored")
+}
+
+func TestComparisonIsOverdueAfterTwoIntervals(t *testing.T) {
+	const since = media.Timestamp(1)
+	for _, test := range []struct {
+		uncomparedSince media.Timestamp
+		elapsed         time.Duration
+		expected        bool
+	}{{since, 2 * day, false}, {since, 2*day + time.Second, true}, {0, 3 * day, false}} {
+		reports := map[mesh.NodeID]archiveReport{1: {IsConfigured: true, Status: archive.Status{UncomparedSince: test.uncomparedSince}}}
+		require.Equal(t, test.expected, buildArchiveStatus(reports, redundancy{}, since.Add(test.elapsed)).ComparisonOverdue, "%+v", test)
+	}
 }
 
 func TestOtherHolderUploadsForANodeWithAWrongBucket(t *testing.T) {
