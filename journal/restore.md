@@ -36,3 +36,20 @@ unreachable, and the coordinators seal it.
 | Ask every node to save, and wait 100 ms | Built in 64c31ff and removed. It ignored errors and timeouts, so a reply proved no more than without it. |
 | Wait for a majority or all of the copies | Not built: a second commit protocol beside etcd's. It cannot fail a request either, since the change has taken effect and the reply may hold a key that is shown once. |
 | Wait for the answering node's copy; the others write when their watch delivers the commit | Chosen. Writes take at most 1/50 of the time, averaged over a minute, so only a sustained series of commits delays one. |
+
+## Which nodes follow
+
+Every node followed any later lineage that it heard of. A drill has the cluster's keys, so one probe from it replaced the state of a
+working cluster.
+
+| option | outcome |
+| --- | --- |
+| A drill option for `restore` | Not built: forgetting it would cause the same loss. |
+| Follow only without a quorum | Not enough: a drill that is still running takes over at the next power failure. |
+| Also follow only an answer from an address in the node's own table | Chosen. Only an administrator's `restore` or `join` on one of the cluster's hosts produces such an answer. |
+
+Statuses, reads and snapshots of another lineage are ignored. Peer certificates name the lineage, and the mesh refuses another one, since a
+drill's node has the ID of a running node. A restored cluster gives clients a node's address only once that node has followed.
+
+Limits: a restore on one of the cluster's own hosts cannot be told from a recovery, so a node that reaches it and no quorum follows it.
+Voters that regain their quorum before they reach a restored node run beside it until an administrator stops them.

@@ -52,7 +52,7 @@ A forced election first reads the logs of a majority, and the newest campaigns. 
 a lagging log it deposed the leader and lost.
 
 A restore founds a new etcd cluster. Its lineage, the minute of the restore, is the high part of every
-revision, so revisions keep rising, and nodes of the old cluster recognize the newer state and follow it.
+revision, so revisions keep rising, and nodes of the old cluster recognize the newer state and [may follow it](restore.md#which-nodes-follow).
 
 Every node holds the authority's key and issues its own certificates. It already holds the keys for cameras
 and sign-in, so a signing service would have protected little, and renewal would have needed a quorum.

@@ -64,7 +64,8 @@ func newRestoreCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
 Start %s with %s.
-Nodes that still have their state_directory follow it. On the others, run "fieldcam cluster join"
+Then start the other nodes. Those that still have their state_directory, know this node at this
+address and have no quorum follow it. On the others, run "fieldcam cluster join"
 with a new token from "fieldcam cluster token". Earlier join tokens are invalid.
 Later holds, revocations and other changes return from each node's data directories when it starts.
 No footage is deleted until an administrator runs "fieldcam retention confirm".

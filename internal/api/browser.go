@@ -14,11 +14,12 @@ import (
 const basePolicy = "default-src 'self'; img-src 'self' data: blob:; object-src 'none'; base-uri 'none'; " +
 	"form-action 'self'; frame-ancestors 'none'; connect-src 'self'"
 
-// ListAddresses returns the distinct base URLs of the nodes that take viewers.
+// ListAddresses returns the distinct base URLs of the nodes that take viewers. It omits those of the cluster before
+// a restore, which accept the same credentials and would execute the requests of a drill.
 func ListAddresses(nodes []control.NodeInfo) []string {
 	addresses := make([]string, 0, len(nodes))
 	for _, node := range nodes {
-		if node.IsServing() && !slices.Contains(addresses, node.APIURL) {
+		if node.IsServing() && !node.PredatesRestore && !slices.Contains(addresses, node.APIURL) {
 			addresses = append(addresses, node.APIURL)
 		}
 	}

@@ -119,6 +119,11 @@ func TestArchiveAlarmsNameTheNodesAndShowTheCauseOnlyToAdministrators(t *testing
 	}
 }
 
+func TestClientsAreNotSentToNodesThatPredateARestore(t *testing.T) {
+	nodes := []control.NodeInfo{{APIURL: "https://production", PredatesRestore: true}, {APIURL: "https://drill"}}
+	require.Equal(t, []string{"https://drill"}, ListAddresses(nodes))
+}
+
 func TestSummaryKeepsTheLargestBacklogsInOrder(t *testing.T) {
 	var cameras []client.Camera
 	for index := range int64(23) {

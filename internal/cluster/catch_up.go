@@ -84,7 +84,7 @@ func (s *supervisor) describeRecovery() string {
 	const command = "stop one running node, run `fieldcam cluster restore` on it, and start it again."
 	if self, _ := s.store.nodes.Get(s.store.endpoints.self); s.store.isAheadOfEtcd() {
 		return fmt.Sprintf("The voters have lost confirmed changes that %[1]s still has, so deletion is paused. "+
-			"Stop all nodes, run `fieldcam cluster restore` on %[1]s, and start them again.", self.Name)
+			"Stop all nodes, run `fieldcam cluster restore` on %[1]s, start it, and then start the others.", self.Name)
 	}
 	if s.isBehindCopies.Load() {
 		return "Its state_directory is older than its data directories. Start the other nodes. To go on without them, " + command

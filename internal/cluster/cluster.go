@@ -197,20 +197,28 @@ func (c *Cluster) IsLeader() bool { return c.supervisor.prober.getOwnStatus().Vi
 // Removed is closed once the node has been removed from the cluster. It should then stop.
 func (c *Cluster) Removed() <-chan struct{} { return c.removed }
 
-// ServerTLS returns a configuration that accepts only nodes of this cluster.
+// ServerTLS returns a configuration that accepts only nodes of this cluster and lineage.
 func (c *Cluster) ServerTLS() *tls.Config {
 	tlsConfig := c.store.credentials.NewServerTLS()
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		if peer := pki.PeerNodeID(state); c.isRemovedNode(peer) {
 			return fmt.Errorf("node %d has been removed from the cluster", peer)
 		}
-		return nil
+		return c.checkPeerLineage(state)
 	}
 	return tlsConfig
 }
 
-// ClientTLS returns a configuration for connecting to any node of this cluster.
-func (c *Cluster) ClientTLS() *tls.Config { return c.store.credentials.NewClientTLS() }
+// ClientTLS returns a configuration for connecting to any node of this cluster and lineage.
+func (c *Cluster) ClientTLS() *tls.Config {
+	tlsConfig := c.store.credentials.NewClientTLS()
+	tlsConfig.VerifyConnection = c.checkPeerLineage
+	return tlsConfig
+}
+
+func (c *Cluster) checkPeerLineage(state tls.ConnectionState) error {
+	return pki.CheckPeerLineage(state, int64(c.store.getLineage()))
+}
 
 // GetHTTPSCertificate returns the default HTTPS certificate, which the cluster's authority signs.
 // It is a value for tls.Config.GetCertificate.

@@ -21,8 +21,10 @@ var errAheadOfEtcd = fmt.Errorf("%w: etcd has lost commits that this node's mirr
 // for a restore, and the node makes no request to etcd. A new lineage ends that.
 func (s *store) isAheadOfEtcd() bool {
 	revision := control.Revision(s.aheadRevision.Load())
-	return revision != 0 && member.GetLineage(revision) == member.GetLineage(s.mirror.Revision())
+	return revision != 0 && member.GetLineage(revision) == s.getLineage()
 }
+
+func (s *store) getLineage() member.Lineage { return member.GetLineage(s.mirror.Revision()) }
 
 func (s *store) listsSeveralVoters() bool {
 	return len(slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return !node.Voter })) > 1
@@ -41,12 +43,16 @@ func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (me
 		return member.Outcome{}, errAheadOfEtcd
 	}
 	mirrored := s.mirror.Revision()
-	outcome, err := s.endpoints.callAny(ctx, keyCount, call)
+	outcome, err := s.endpoints.callAny(ctx, keyCount, func(ctx context.Context, service memberService) (member.Outcome, error) {
+		outcome, err := call(ctx, service)
+		if lineage := member.GetLineage(outcome.Revision); err == nil && lineage != s.getLineage() {
+			return member.Outcome{}, fmt.Errorf("a restore separates the voter, of lineage %d, from this node, of lineage %d", lineage, s.getLineage())
+		}
+		return outcome, err
+	})
 	switch {
 	case err != nil || outcome.Revision >= mirrored:
 		return outcome, err
-	case member.GetLineage(outcome.Revision) != member.GetLineage(mirrored):
-		return member.Outcome{}, fmt.Errorf("%w: the voter that answered has yet to follow the restore", control.ErrUnavailable)
 	case outcome.HasSoleVoter && s.listsSeveralVoters():
 		return member.Outcome{}, fmt.Errorf("%w: the disk of the voter that answered predates the second voter", control.ErrUnavailable)
 	}

@@ -50,10 +50,12 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 			continue
 		}
 		changes, err := candidate.service.WaitForChanges(ctx, s.mirror.Revision())
-		if err != nil {
+		// A member of another lineage sends a snapshot, which only supervisor.followRestore may accept.
+		isValid := err == nil && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == s.getLineage())
+		if !isValid {
 			s.endpoints.recordFailure(candidate.node)
 		}
-		succeeded := err == nil && s.applyChanges(changes)
+		succeeded := isValid && s.applyChanges(changes)
 		followed.Delete(candidate.node)
 		return succeeded
 	}

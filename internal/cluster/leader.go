@@ -50,7 +50,7 @@ func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member
 	if errors.Is(err, member.ErrLearnerBehind) {
 		err = nil
 	}
-	return changed, errors.Join(err, d.publishVoters(ctx, leader.View()), d.compactIfDue(ctx, leader))
+	return changed, errors.Join(err, d.publishMembership(ctx, leader.View(), statuses), d.compactIfDue(ctx, leader))
 }
 
 func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.NodeID]voters.Status) voters.Step {
@@ -68,11 +68,12 @@ func isVoter(view voters.View, node control.NodeID) bool {
 	return slices.ContainsFunc(view.Members, func(m voters.Member) bool { return !m.Learner && m.Node() == node })
 }
 
-// publishVoters makes NodeInfo.Voter agree with etcd.
-func (d *leaderDuties) publishVoters(ctx context.Context, view voters.View) error {
+// publishMembership makes NodeInfo.Voter agree with etcd, and clears NodeInfo.PredatesRestore of the nodes in statuses.
+func (d *leaderDuties) publishMembership(ctx context.Context, view voters.View, statuses map[control.NodeID]voters.Status) error {
 	var ops []control.Op
 	for _, node := range d.store.nodes.List() {
-		if node.Voter == isVoter(view, node.ID) {
+		predatesRestore := node.PredatesRestore && statuses[node.ID].Node == 0
+		if node.Voter == isVoter(view, node.ID) && node.PredatesRestore == predatesRestore {
 			continue
 		}
 		row, err := control.NodeSchema.DecodeEntry(d.store.lookUpNodeEntry(node.ID))
@@ -80,6 +81,7 @@ func (d *leaderDuties) publishVoters(ctx context.Context, view voters.View) erro
 			return err
 		}
 		row.Value.Voter = isVoter(view, node.ID)
+		row.Value.PredatesRestore = row.Value.PredatesRestore && predatesRestore
 		ops = append(ops, control.NodeSchema.PutOp(row.Name, row.Value).IfRevision(row.Revision))
 	}
 	_, err := d.store.CommitEach(ctx, ops) // The next round repeats a write that met a conflict.

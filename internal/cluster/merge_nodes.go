@@ -31,7 +31,7 @@ func planNodeMerge(current, surviving *stateHistory, lastNodeID control.NodeID) 
 		})
 		// An ID above lastNodeID is from another restore of the same state, and this lineage may issue it again.
 		if !isInUse && !current.hasCarried(key) && !current.includes(row.Revision) && node.ID <= lastNodeID {
-			node.Voter = false
+			node.Voter, node.PredatesRestore = false, true
 			ops = append(ops, mergeOp{control.NodeSchema.PutOp(row.Name, node).IfRevision(0), row.Revision})
 		}
 	}

@@ -70,7 +70,7 @@ func (s *store) exportState() statedir.State {
 // renewCertificates renews the certificates when they are due, and keeps etcd's files equal to them.
 func (c *Cluster) renewCertificates() error {
 	credentials := c.store.credentials
-	if err := credentials.RenewIfDue(time.Now()); err != nil {
+	if err := credentials.RenewIfDue(time.Now(), int64(c.store.getLineage())); err != nil {
 		return err
 	}
 	keyPair, err := credentials.EncodePeerKeyPair()

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/voters"
 	"example.com/fieldcam/internal/wait"
@@ -28,8 +29,10 @@ type prober struct {
 	startedAt time.Time
 	// wake asks the supervisor for an early round.
 	wake chan struct{}
-	// refusedAsRemoved is set once a peer has answered that this node was removed.
+	// refusedAsRemoved is set if a peer has answered in this round that this node was removed.
 	refusedAsRemoved atomic.Bool
+	// restoredNode is a target of probeNodes that has answered in this round with a later lineage, or nil.
+	restoredNode atomic.Pointer[control.NodeInfo]
 
 	mutex sync.Mutex // A leaf lock.
 	// received holds the statuses in the requests since the last round.
@@ -76,8 +79,12 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 	return p.getOwnStatus(), nil
 }
 
-// recordStatus notes a peer's status and adds it to statuses, which p.mutex guards.
+// recordStatus notes a peer's status and adds it to statuses, which p.mutex guards. It ignores a peer of another
+// lineage, which may be a drill that uses the ID of a running node.
 func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]voters.Status) {
+	if member.GetLineage(status.Revision) != p.store.getLineage() {
+		return
+	}
 	p.store.endpoints.setRunning(status.Node, status.State == voters.MemberRunning)
 	if p.store.hasClusterLeader(status) {
 		p.store.endpoints.recordLeaderSeen()
@@ -99,6 +106,9 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 		group.Go(func() {
 			if status, err := p.probeNode(ctx, target, isUrgent(target)); err == nil {
 				p.recordStatus(status, answers)
+				if member.GetLineage(status.Revision) > p.store.getLineage() {
+					p.restoredNode.Store(&target)
+				}
 			}
 		})
 	}

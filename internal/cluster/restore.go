@@ -35,7 +35,7 @@ type RestoreOptions struct {
 }
 
 // Restore makes the stopped node the only voter of a cluster that has lost its quorum for good.
-// The other nodes follow it when they reach it, and each node merges the later changes that its data
+// The other nodes follow it as supervisor.followRestore describes, and each node merges the later changes that its data
 // directories hold. All join tokens become invalid. Restore returns the time of the restored state.
 func Restore(ctx context.Context, node config.Node, options RestoreOptions) (savedAt time.Time, err error) {
 	directory, err := statedir.Open(node.ControlDirectory())
@@ -146,8 +146,7 @@ func findNewestRevision(ctx context.Context, restored *store, options RestoreOpt
 		status, err := statusMethod.Call(attempt, restored.endpoints.client, node.ControlAddress, statusRequest{})
 		cancel()
 		if err == nil && status.View.HasLeader {
-			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first. "+
-				"A drill must never reach the cluster's nodes, since they would follow it", node.Name)
+			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
 		}
 		if err == nil && status.Revision > newest {
 			newest, newestNode = status.Revision, node.Name
@@ -180,7 +179,7 @@ func (b *bootstrapper) adoptNodes(restored *store) ([]control.Op, error) {
 			b.self.ID = row.ID
 			continue
 		}
-		row.Voter = false
+		row.Voter, row.PredatesRestore = false, true
 		ops = append(ops, control.NodeSchema.PutOp(row.ID.String(), row))
 	}
 	return ops, nil

@@ -1,7 +1,12 @@
 package cluster
 
 import (
+	"crypto/tls"
+	"errors"
+	"net"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
 )
 
 func (n *testNode) restoreState(backupFile string, overwrite bool) error {
@@ -39,7 +45,7 @@ func TestRestoreFromBackupIsFollowedByTheOtherNodes(t *testing.T) {
 	c.nodes[1].stop()
 	restoring.eraseDisk()
 	require.NoError(t, restoring.restoreState(backupFile, false))
-	startTogether(c.nodes[0], c.nodes[1]) // They form a quorum of the old lineage again.
+	startTogether(c.nodes[0], c.nodes[1]) // They wait for the third voter.
 	restoring.start()
 	for _, n := range c.nodes {
 		require.Eventually(t, func() bool { return n.getCachedValue("key") == "saved, advanced" }, testTimeout, testPollInterval)
@@ -68,4 +74,117 @@ func TestLastNodeRecoversFromItsOwnState(t *testing.T) {
 	replacement.start()
 	assert.Equal(t, "value, advanced", replacement.getValue("key"))
 	assert.Equal(t, control.NodeID(2), replacement.Self().ID)
+}
+
+// runMeshHandshake returns the result of a TLS handshake on each side.
+func runMeshHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (clientErr, serverErr error) {
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", serverConfig)
+	require.NoError(t, err)
+	defer listener.Close()
+	var group sync.WaitGroup
+	group.Go(func() {
+		var conn net.Conn
+		if conn, serverErr = listener.Accept(); serverErr == nil {
+			defer conn.Close()
+			serverErr = conn.(*tls.Conn).HandshakeContext(t.Context())
+		}
+	})
+	conn, clientErr := (&tls.Dialer{Config: clientConfig}).DialContext(t.Context(), "tcp", listener.Addr().String())
+	if group.Wait(); clientErr == nil {
+		conn.Close()
+	}
+	return clientErr, serverErr
+}
+
+// exchangeProbes returns once each of nodes has completed a round that began after a probe from restored.
+func exchangeProbes(restored *testNode, nodes ...*testNode) {
+	for _, n := range nodes {
+		const markerNode = control.NodeID(60000) // A round removes its status from prober.received.
+		prober := n.supervisor.prober
+		for range 3 {
+			_, _ = restored.supervisor.prober.probeNode(n.t.Context(), n.Self(), true)
+			prober.mutex.Lock()
+			prober.received[markerNode] = voters.Status{}
+			prober.mutex.Unlock()
+			require.Eventually(n.t, func() bool {
+				prober.mutex.Lock()
+				defer prober.mutex.Unlock()
+				_, isPending := prober.received[markerNode]
+				return !isPending
+			}, testTimeout, testPollInterval)
+		}
+	}
+}
+
+func TestRestoreOnAnotherHostIsNotFollowedWithOrWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	live, backupFile := slices.Clone(c.nodes), filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, Backup(t.Context(), live[0].config, backupFile))
+	crashTogether(live...)
+	drill := c.configureNode("")
+	drill.config.Name = live[0].config.Name
+	require.NoError(t, drill.restoreState(backupFile, false))
+	startTogether(live...)
+	drill.start()
+	exchangeProbes(drill, live...)
+	require.Equal(t, "seeded", live[1].getValue("seed"))
+
+	// Each side must refuse by itself, so the other side uses a configuration that checks only the authority.
+	_, serverErr := runMeshHandshake(t, drill.store.credentials.NewClientTLS(), live[1].ServerTLS())
+	require.ErrorContains(t, serverErr, "lineage")
+	clientErr, _ := runMeshHandshake(t, live[1].ClientTLS(), drill.store.credentials.NewServerTLS())
+	require.ErrorContains(t, clientErr, "lineage")
+
+	crashTogether(live...)
+	live[1].start()
+	exchangeProbes(drill, live[1])
+	require.False(t, live[1].HasQuorum())
+	startTogether(live[0], live[2])
+	for _, n := range live {
+		assert.Equal(t, "seeded", n.getValue("seed"))
+	}
+	assert.Equal(t, "seeded, advanced", drill.getValue("seed"))
+	countFollowers := func() int {
+		return len(slices.DeleteFunc(slices.Clone(drill.Nodes().List()), func(node control.NodeInfo) bool { return node.PredatesRestore })) - 1
+	}
+	assert.Zero(t, countFollowers())
+
+	// An administrator moves a node to the restored cluster by joining it.
+	live[1].putValue("later", "not saved")
+	require.NoError(t, live[1].WaitUntilCopied(t.Context()))
+	crashTogether(live...)
+	live[1].eraseDisk()
+	require.NoError(t, live[1].join(drill.getJoinToken()))
+	startTogether(live[1], live[2])
+	require.Eventually(t, func() bool { return live[2].getCachedValue("seed") == "seeded, advanced" }, testTimeout, testPollInterval)
+	require.Eventually(t, func() bool { return drill.getCachedValue("later") == "not saved" && countFollowers() == 2 }, testTimeout, testPollInterval)
+}
+
+func TestQuorumFollowsARestoreOnOneOfItsNodesOnlyAfterItHasBeenStopped(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	live, restored := c.nodes[:3], c.nodes[3]
+	crashTogether(c.nodes...)
+	require.NoError(t, restored.restoreState("", false))
+	startTogether(live...)
+	live[0].putValue("later", "not saved")
+	restored.start()
+	exchangeProbes(restored, live...)
+	live[0].stop()
+	live[0].start()
+	exchangeProbes(restored, live[0])
+	for _, n := range live {
+		require.Equal(t, "seeded", n.getValue("seed"))
+		require.NoError(t, n.WaitUntilCopied(t.Context()))
+	}
+
+	crashTogether(live...)
+	startTogether(live...)
+	for _, n := range live {
+		require.Eventually(t, func() bool {
+			return errors.Join(runMeshHandshake(t, n.ClientTLS(), restored.ServerTLS())) == nil &&
+				n.getCachedValue("seed") == "seeded, advanced" && n.getCachedValue("later") == "not saved"
+		}, testTimeout, testPollInterval)
+	}
 }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -61,8 +62,10 @@ func (s *supervisor) run(ctx context.Context) error {
 			quorumWarnings.Do(func() { s.logger.Warn("the control state is unavailable", "recovery", recovery) })
 		}
 		status := s.prober.getOwnStatus()
+		// A refusal may come from another lineage. If this node was removed, all peers refuse it and it loses the quorum.
+		isRefused := s.prober.refusedAsRemoved.Swap(false) && !s.store.endpoints.hasQuorum()
 		// A voter keeps voting until the leader has taken it out of the quorum.
-		if (!s.store.lookUpNodeEntry(status.Node).Exists() || s.prober.refusedAsRemoved.Load()) && !status.View.HasLeader {
+		if (!s.store.lookUpNodeEntry(status.Node).Exists() || isRefused) && !status.View.HasLeader {
 			return ErrRemoved
 		}
 		switch interval = min(interval*3/2, maxRoundInterval); {
@@ -85,7 +88,7 @@ func (s *supervisor) run(ctx context.Context) error {
 // runRound reports whether it changed a member.
 func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	answers, heard := s.probePeers(ctx)
-	copyErr := s.adoptNewerState(ctx, heard)
+	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx))
 	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
 	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
@@ -154,18 +157,32 @@ func (s *supervisor) probePeers(ctx context.Context) (answers, heard map[control
 	})
 }
 
+// followRestore moves a node with no quorum to a later lineage that answers at an address in its own node table.
+// A restore on any other host is a separate cluster, whatever it sends.
+func (s *supervisor) followRestore(ctx context.Context) error {
+	restored := s.prober.restoredNode.Swap(nil)
+	if restored == nil {
+		return nil
+	}
+	if s.store.endpoints.hasQuorum() {
+		return fmt.Errorf("node %q runs a restored cluster, and this one has a quorum; to follow the restore, stop all nodes that log "+
+			"this and then start them; to undo it, stop that node, delete its control directory and join it again", restored.Name)
+	}
+	s.logger.Warn("following a restore", "restored_node", restored.Name)
+	return s.store.copyFrom(ctx, restored.ControlAddress)
+}
+
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a
-// quorum, after a restore has started a new lineage, and when the node table lacks that peer.
+// quorum, and when the node table lacks that peer.
 func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.NodeID]voters.Status) error {
-	revision := s.store.mirror.Revision()
-	newest := voters.Status{Revision: revision}
+	newest := voters.Status{Revision: s.store.mirror.Revision()}
 	for _, status := range peers {
 		if status.Revision > newest.Revision {
 			newest = status
 		}
 	}
 	_, listed := s.store.nodes.Get(newest.Node)
-	if newest.Node == 0 || listed && s.store.endpoints.hasQuorum() && member.GetLineage(newest.Revision) == member.GetLineage(revision) {
+	if newest.Node == 0 || listed && s.store.endpoints.hasQuorum() {
 		return nil
 	}
 	return s.store.copyFrom(ctx, newest.Address)
@@ -173,7 +190,7 @@ func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.Node
 
 // updateOwnMember starts, stops or discards this node's member, and reports whether it did.
 func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.NodeID]voters.Status) (bool, error) {
-	lineage := member.GetLineage(s.store.mirror.Revision())
+	lineage := s.store.getLineage()
 	for id, peer := range peers {
 		if member.GetLineage(peer.View.MinIndex) != lineage {
 			peer.View = voters.View{}

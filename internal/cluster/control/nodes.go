@@ -29,6 +29,8 @@ type NodeInfo struct {
 	IngestAddress string `json:"ingest_address"`
 	// APIURL is the base URL that browsers and clients use, such as "https://a.example:8443".
 	APIURL string `json:"api_url"`
+	// PredatesRestore is set from a restore until the node follows it. Meanwhile the node may serve the old cluster.
+	PredatesRestore bool `json:"predates_restore,omitempty"`
 	// Voter reports whether the node is a voting member of etcd.
 	Voter bool `json:"voter,omitempty"`
 	// VoterOnly marks a node that takes no cameras, recordings or viewers.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"fmt"
 	"net"
 	"strconv"
 	"strings"
@@ -37,30 +38,34 @@ type certificates struct {
 	// refuses a certificate if any of its names is outside the constraints of the root.
 	https    map[string]*tls.Certificate
 	issuedAt time.Time
+	lineage  int64
 }
 
 // NewCredentials issues certificates for node. httpsHosts are the IP addresses and DNS names of
 // its HTTPS certificate.
 func NewCredentials(authority *Authority, node control.NodeID, httpsHosts []string, now time.Time) (*Credentials, error) {
 	c := &Credentials{authority: authority, node: node, httpsHosts: httpsHosts}
-	if err := c.issueCertificates(now); err != nil {
+	if err := c.issueCertificates(now, 0); err != nil {
 		return nil, err
 	}
 	return c, nil
 }
 
 // RenewIfDue issues new keys and certificates if the wall clock has moved by the renewal interval,
-// in either direction, since the current ones were issued.
-func (c *Credentials) RenewIfDue(now time.Time) error {
-	if now.Round(0).Sub(c.current.Load().issuedAt).Abs() < renewalInterval {
+// in either direction, since the current ones were issued, or if the lineage of the node's control state has changed.
+func (c *Credentials) RenewIfDue(now time.Time, lineage int64) error {
+	if current := c.current.Load(); now.Round(0).Sub(current.issuedAt).Abs() < renewalInterval && lineage == current.lineage {
 		return nil
 	}
-	return c.issueCertificates(now)
+	return c.issueCertificates(now, lineage)
 }
 
-func (c *Credentials) issueCertificates(now time.Time) error {
+func (c *Credentials) issueCertificates(now time.Time, lineage int64) error {
 	peer, err := createCertificate(&x509.Certificate{
-		Subject:   pkix.Name{CommonName: "fieldcam node " + c.node.String(), SerialNumber: c.node.String()},
+		Subject: pkix.Name{
+			CommonName: "fieldcam node " + c.node.String(), SerialNumber: c.node.String(),
+			OrganizationalUnit: []string{strconv.FormatInt(lineage, 10)},
+		},
 		DNSNames:  []string{PeerServerName},
 		NotBefore: beginningOfTime, NotAfter: now.Add(certificateLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -73,7 +78,7 @@ func (c *Credentials) issueCertificates(now time.Time) error {
 	if err != nil {
 		return err
 	}
-	c.current.Store(&certificates{peer: peer, https: https, issuedAt: now})
+	c.current.Store(&certificates{peer: peer, https: https, issuedAt: now, lineage: lineage})
 	return nil
 }
 
@@ -130,6 +135,14 @@ func (c *Credentials) NewClientTLS() *tls.Config {
 		MinVersion: tls.VersionTLS13, RootCAs: c.authority.pool, ServerName: PeerServerName,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current.Load().peer, nil },
 	}
+}
+
+// CheckPeerLineage fails if the verified peer's certificate names another lineage. Those of earlier releases name none.
+func CheckPeerLineage(state tls.ConnectionState, lineage int64) error {
+	if units := state.PeerCertificates[0].Subject.OrganizationalUnit; len(units) > 0 && units[0] != strconv.FormatInt(lineage, 10) {
+		return fmt.Errorf("a restore separates node %d, of lineage %s, from this node, of lineage %d", PeerNodeID(state), units[0], lineage)
+	}
+	return nil
 }
 
 // PeerNodeID returns the node that the other end of a connection proved to be, or 0.
