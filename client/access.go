@@ -47,6 +47,8 @@ type Session struct {
 	HasPassword bool `json:"has_password"`
 	// Addresses are the base URLs of the cluster, at each of which Token is valid.
 	Addresses []string `json:"addresses"`
+	// PendingAddresses are the base URLs of the nodes that have yet to follow a restore, and may serve the old cluster.
+	PendingAddresses []string `json:"pending_addresses,omitempty"`
 }
 
 // SignInMethods lists the ways to sign in besides a password.

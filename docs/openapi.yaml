@@ -2623,6 +2623,10 @@ components:
           type: string
         has_password:
           type: boolean
+        pending_addresses:
+          items:
+            type: string
+          type: array
         renew_within_s:
           type: integer
         token:

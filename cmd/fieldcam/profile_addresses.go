@@ -34,6 +34,11 @@ func refreshProfile(ctx context.Context, connection profile, apiClient *client.C
 		return err
 	}
 	saved, err := loadProfile()
+	for _, address := range session.PendingAddresses {
+		if slices.Contains(saved.AnnouncedAddresses, address) { // The node has not been removed.
+			session.Addresses = append(session.Addresses, address)
+		}
+	}
 	if err == nil && saved.Token == connection.Token && !slices.Equal(saved.AnnouncedAddresses, session.Addresses) {
 		saved.replaceAnnounced(session.Addresses)
 		_, _ = saveProfile(saved) // A read-only profile still works.

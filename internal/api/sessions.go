@@ -96,6 +96,11 @@ func (s *Server) describeSession(session auth.Session) client.Session {
 		HasPassword: session.HasPassword,
 		Addresses:   ListAddresses(s.Nodes.List()),
 	}
+	for _, node := range s.Nodes.List() {
+		if node.PredatesRestore {
+			description.PendingAddresses = append(description.PendingAddresses, node.APIURL)
+		}
+	}
 	if session.IsExtendable() {
 		description.RenewWithinSeconds = int64(time.Until(session.SessionExpiry()) / time.Second)
 	}
