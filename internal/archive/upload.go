@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -22,10 +21,10 @@ import (
 
 // See journal/archive.md.
 const (
-	// maxConcurrentUploads bounds the memory, since each upload holds one part. Up to maxConcurrentDisks share them.
-	maxConcurrentUploads = 21
-	maxConcurrentDisks   = 7
-	objectsPerManifest   = 64
+	// maxPartBytes bounds the unsent parts of all uploads. Up to maxConcurrentDisks share it.
+	maxPartBytes       = 68 << 20
+	maxConcurrentDisks = 7
+	objectsPerManifest = 64
 )
 
 var errEmptyObject = errors.New("the frames of the object are no longer stored")
@@ -38,6 +37,8 @@ type Uploader struct {
 	ObjectDuration time.Duration
 	// MemoryBytes, unless zero, limits the buffers of the uploads.
 	MemoryBytes int64
+	// IsPreempted, unless nil, makes UploadNewest start no further object while it returns true. Calls may be concurrent.
+	IsPreempted func() bool
 
 	// publishMutex is held by the one goroutine of UploadNewest that publishes.
 	publishMutex sync.Mutex
@@ -94,21 +95,22 @@ func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err erro
 		return false, err
 	}
 	plansByDisk, planErr := u.Archive.config.Store.PlanPacks(u.pending, u.ObjectDuration+u.ObjectDuration/5)
-	uploadCount := int(min(max(cmp.Or(u.MemoryBytes, math.MaxInt64)/bucket.PartSize, 1), maxConcurrentUploads))
-	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks, uploadCount)
+	partBytes := min(max(cmp.Or(u.MemoryBytes, maxPartBytes), bucket.PartSize), maxPartBytes)
+	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks, int(partBytes/bucket.PartSize))
+	budget, groupSize := newPartBudget(partBytes, diskCount)
 	queue := planQueue{idleDisks: slices.Clone(plansByDisk)}
 	var publishErr atomic.Pointer[error]
 	var group errgroup.Group
-	for range diskCount {
+	for groupIndex := range diskCount {
 		group.Go(func() (uploadErr error) {
-			for plans := range queue.takeGroups(uploadCount / diskCount) {
+			for plans := range queue.takeGroups(groupSize) {
 				if err := u.prepareGroup(ctx); err != nil {
 					publishErr.Store(&err)
 				}
-				if publishErr.Load() != nil {
+				if publishErr.Load() != nil || u.IsPreempted != nil && u.IsPreempted() {
 					break
 				}
-				uploadErr = cmp.Or(uploadErr, u.uploadGroup(ctx, plans))
+				uploadErr = cmp.Or(uploadErr, u.uploadGroup(ctx, plans, groupBudget{budget, groupIndex}))
 			}
 			return uploadErr
 		})
@@ -146,8 +148,8 @@ func (u *Uploader) publishWritten(ctx context.Context, minCount int) error {
 	return err
 }
 
-func (u *Uploader) uploadGroup(ctx context.Context, plans []store.PackPlan) error {
-	objects, err := u.Archive.writeObjects(ctx, plans)
+func (u *Uploader) uploadGroup(ctx context.Context, plans []store.PackPlan, budget groupBudget) error {
+	objects, err := u.Archive.writeObjects(ctx, plans, budget)
 	if err != nil {
 		return err
 	}
@@ -160,20 +162,8 @@ func (u *Uploader) uploadGroup(ctx context.Context, plans []store.PackPlan) erro
 	return nil
 }
 
-// countingReader adds the bytes that pass through it to size.
-type countingReader struct {
-	io.Reader
-	size *int64
-}
-
-func (r countingReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	*r.size += int64(count)
-	return count, err
-}
-
 // writeObjects streams one object for each of plans, which are of one disk, under new names.
-func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan) ([]Object, error) {
+func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan, budget groupBudget) ([]Object, error) {
 	generation := a.index.getState().Generation
 	if generation == 0 {
 		return nil, ErrNoIndex
@@ -188,7 +178,10 @@ func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan) ([]O
 		uploads.Go(func() error {
 			encrypted, err := age.EncryptReader(plaintext, a.cipher.recipient)
 			if err == nil {
-				err = a.config.Bucket.Put(ctx, a.formatObjectKey(object.ID), countingReader{encrypted, &object.Size})
+				content := &budgetedReader{content: encrypted, budget: budget}
+				err = a.config.Bucket.Put(ctx, a.formatObjectKey(object.ID), content)
+				content.releasePart()
+				object.Size = content.size
 			}
 			if plaintext.CloseWithError(err); errors.Is(err, errEmptyObject) {
 				return nil

@@ -28,7 +28,8 @@ const ToEnd = -1
 // Bucket stores objects by key.
 type Bucket interface {
 	// Put stores everything that content yields before io.EOF, atomically. Any other error of content stores
-	// nothing and is returned. A call holds one buffer of PartSize, and does not read content while it sends a part.
+	// nothing and is returned. A call buffers only what it has read since the last multiple of PartSize: it does not
+	// read content while it sends a part.
 	Put(ctx context.Context, key string, content io.Reader) error
 	// Get returns exactly length bytes from offset, or all from offset if length is ToEnd.
 	Get(ctx context.Context, key string, offset, length int64) ([]byte, error)

@@ -51,6 +51,7 @@ type S3 struct {
 	accessKeyID string
 	// isChecked reports whether the last conclusive Check succeeded.
 	isChecked atomic.Bool
+	chunks    chunkPool
 }
 
 var _ Bucket = (*S3)(nil)

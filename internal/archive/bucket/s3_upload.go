@@ -15,17 +15,16 @@ func (s *S3) Put(ctx context.Context, key string, content io.Reader) error {
 			return err
 		}
 	}
-	buffer, err := allocatePart()
-	if err != nil {
-		return err
-	}
+	s.chunks.addUser()
+	defer s.chunks.removeUser()
+	buffer := &part{pool: &s.chunks}
 	defer buffer.release()
 	if err := buffer.fill(content); err != nil {
 		return err
-	} else if buffer.getSize() == PartSize {
+	} else if buffer.size == PartSize {
 		return s.putParts(ctx, key, buffer, content)
 	}
-	_, err = s.client.PutObject(ctx, s.name, key, buffer.newReader(), buffer.getSize(), buffer.computeMD5(), "",
+	_, err := s.client.PutObject(ctx, s.name, key, buffer.newReader(), buffer.size, buffer.computeMD5(), "",
 		minio.PutObjectOptions{DisableContentSha256: true})
 	return s.wrapError("put", key, err)
 }
@@ -43,9 +42,9 @@ func (s *S3) putParts(ctx context.Context, key string, buffer *part, content io.
 		}
 	}()
 	var parts []minio.CompletePart
-	for buffer.getSize() > 0 {
+	for buffer.size > 0 {
 		stored, err := s.client.PutObjectPart(ctx, s.name, key, uploadID, len(parts)+1, buffer.newReader(),
-			buffer.getSize(), minio.PutObjectPartOptions{Md5Base64: buffer.computeMD5(), DisableContentSha256: true})
+			buffer.size, minio.PutObjectPartOptions{Md5Base64: buffer.computeMD5(), DisableContentSha256: true})
 		if err != nil {
 			return s.wrapError("put", key, err)
 		}
