@@ -41,18 +41,26 @@ func (t *backlogTrend) startPeriod(backlog store.Inventory) (isTooSlow bool) {
 }
 
 // runUploads takes this node's share of the frames that the archive lacks once per ObjectDuration. It uploads the
-// newest of every camera first, and older ones for as long as the period lasts.
+// newest of every camera first, and older ones for as long as the period lasts. The loss of a node preempts that: the frames
+// that have no other copy are uploaded at once, and the next period starts after them.
 func (s *Service) runUploads(ctx context.Context) {
 	duration := s.config.Archive.ObjectDuration
 	uploader := archive.Uploader{Archive: s.archive, ReadBack: s.readBackObjects, ObjectDuration: duration, MemoryBytes: s.config.Archive.MemoryBytes}
 	var nextPeriod time.Time
 	var trend backlogTrend
+	var lostNodeCount int
+	var selectsSingleCopies bool
+	uploader.IsPreempted = func() bool { return s.latest.Load().countLostNodes(lostNodeCount) > lostNodeCount }
 	for pause := s.getArchiveInterval(); wait.Sleep(ctx, pause) == nil; {
 		s.upload.CompareAndSwap(nil, &uploadState{since: time.Now()})
 		var hasUploaded bool
 		var err error
-		if view := s.latest.Load(); time.Now().After(nextPeriod) && view.status.CheckedAt != 0 && !view.awaitsNode {
-			backlog := s.selectUploads(ctx, view)
+		view, previousCount := s.latest.Load(), lostNodeCount
+		if lostNodeCount = view.countLostNodes(previousCount); lostNodeCount > previousCount {
+			selectsSingleCopies, nextPeriod = true, time.Time{}
+		}
+		if time.Now().After(nextPeriod) && view.status.CheckedAt != 0 && !view.awaitsNode {
+			backlog := s.selectUploads(ctx, view, selectsSingleCopies)
 			if err = uploader.SetPending(backlog); err == nil {
 				s.isUploadTooSlow.Store(trend.startPeriod(backlog))
 				nextPeriod = time.Now().Add(duration)
@@ -63,24 +71,36 @@ func (s *Service) runUploads(ctx context.Context) {
 		}
 		pause = s.getArchiveInterval()
 		if previous := s.upload.Load(); err != nil {
+			selectsSingleCopies = false // Otherwise one frame that keeps failing would exclude the others from all later periods.
 			if s.upload.Store(&uploadState{previous.since, err}); previous.err == nil && ctx.Err() == nil && s.getArchiveRevision() != 0 {
 				s.config.Logger.Warn("upload to the archive failed and will be repeated", "error", err)
 			}
 		} else if s.upload.Store(nil); hasUploaded {
 			pause = 0
-		} else {
-			trend.previousBytes = 0
+		} else if trend.previousBytes = 0; selectsSingleCopies {
+			selectsSingleCopies, nextPeriod = false, time.Time{}
 		}
 	}
 }
 
-// selectUploads returns the unexpired frames for which this node is the preferred holder.
-func (s *Service) selectUploads(ctx context.Context, view *clusterView) store.Inventory {
+// countLostNodes returns the number of nodes that have been absent for Config.RepairDelay, or previousCount while one
+// is still expected back.
+func (v *clusterView) countLostNodes(previousCount int) int {
+	if v.expectsNode {
+		return previousCount
+	}
+	return len(v.currentInventories) - len(v.archiveReports)
+}
+
+// selectUploads returns the unexpired frames for which this node is the preferred holder or, with
+// selectsSingleCopies, the only present one.
+func (s *Service) selectUploads(ctx context.Context, view *clusterView, selectsSingleCopies bool) store.Inventory {
 	selected, policy, histories := store.Inventory{}, s.buildPolicy(), s.config.Store.ListHistories()
 	for camera, spans := range view.inventories[s.self] {
 		spans = slices.Clone(spans).Remove(view.archived[camera]...)
 		for node, inventory := range view.currentInventories {
-			if view.scoreUploader(node, camera) > view.scoreUploader(s.self, camera) {
+			_, isPresent := view.archiveReports[node]
+			if selectsSingleCopies && isPresent && node != s.self || view.scoreUploader(node, camera) > view.scoreUploader(s.self, camera) {
 				spans = spans.Remove(inventory[camera]...)
 			}
 		}
