@@ -32,6 +32,8 @@ type disk struct {
 	index         *index
 	logger        *slog.Logger
 	readSlots     [priorityCount]*semaphore.Weighted
+	// packReaderCount counts the calls of WritePacks that are reading the disk.
+	packReaderCount atomic.Int32
 
 	// commitMutex serializes commits and guards the fields below.
 	commitMutex         sync.Mutex

@@ -16,8 +16,6 @@ var (
 	bulkReads = readLimits{maxReadSize, 64 << 10}
 	// Replays are many, and each keeps its buffer for as long as its client takes.
 	replayReads = readLimits{512 << 10, 64 << 10}
-	// A spinning disk transfers the gap of packReads in the time of one seek.
-	packReads = readLimits{2 * maxReadSize, 1 << 20}
 )
 
 // extentVisitor receives the frames of one extent, or an error that wraps ErrCorrupt. An error that

@@ -108,6 +108,11 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 			entries[entry.table] = append(entries[entry.table], entry.firstIndex, entry.firstIndex+entry.extentCount)
 		}
 	}
+	reader, err := d.openPackReader(len(writers))
+	if err != nil {
+		return err
+	}
+	defer reader.close()
 	for _, id := range slices.SortedFunc(maps.Keys(entries), func(a, b tableID) int { return cmp.Compare(a.segment, b.segment) }) {
 		first := slices.Min(entries[id])
 		extents, err := d.readTableEntries(ctx, id, first, slices.Max(entries[id])-first, PriorityBackground)
@@ -118,7 +123,10 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 					!slices.ContainsFunc(w.runs, func(entry runEntry) bool { return entry.table == id })
 			})
 			sortByOffset(extents)
-			err = d.readSegment(ctx, id.segment, extents, PriorityBackground, packReads, func(e extent, frames []media.Frame, _ error) error {
+			err = reader.readSegment(ctx, id.segment, extents, func(e extent, frames []media.Frame, corruption error) error {
+				if corruption != nil {
+					d.reportCorruption(id.segment, e)
+				}
 				return byCamera[e.camera].addExtent(frames)
 			})
 		}

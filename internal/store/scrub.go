@@ -15,6 +15,9 @@ import (
 // scrubber among the oldest segments.
 const scrubPositionFile = "scrub-position"
 
+// packScrubSlowdown divides the scrubber's rate while a packReader, which also verifies what it reads, needs the disk.
+const packScrubSlowdown = 4
+
 // runScrubber verifies the indexed segments in turn, for ever.
 func (d *disk) runScrubber(ctx context.Context) {
 	for next := d.readScrubPosition(); wait.Sleep(ctx, d.store.config.ScrubPause) == nil; next = 0 {
@@ -76,6 +79,9 @@ func (d *disk) scrubSegment(ctx context.Context, id segmentID) error {
 		}
 		pause := time.Duration(unthrottledBytes) * time.Second / time.Duration(d.store.config.ScrubBytesPerSecond)
 		unthrottledBytes = 0
+		if d.packReaderCount.Load() > 0 {
+			pause *= packScrubSlowdown
+		}
 		return wait.Sleep(ctx, pause)
 	})
 }
