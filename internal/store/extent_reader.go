@@ -10,12 +10,16 @@ import (
 const maxReadSize = 2 << 20
 
 // readLimits bound the size of one read of adjacent extents, and the gap between two that is read instead of skipped.
-type readLimits struct{ size, gap int64 }
+type readLimits struct {
+	size, gap int64
+	// buffer, which must be aligned, is used for the reads that fit in it.
+	buffer []byte
+}
 
 var (
-	bulkReads = readLimits{maxReadSize, 64 << 10}
+	bulkReads = readLimits{size: maxReadSize, gap: 64 << 10}
 	// Replays are many, and each keeps its buffer for as long as its client takes.
-	replayReads = readLimits{512 << 10, 64 << 10}
+	replayReads = readLimits{size: 512 << 10, gap: 64 << 10}
 )
 
 // extentVisitor receives the frames of one extent, or an error that wraps ErrCorrupt. An error that
@@ -32,7 +36,7 @@ type extentRead struct {
 // readExtents reads and verifies extents in the given order. The payloads are valid only during the
 // call of visit.
 func readExtents(file io.ReaderAt, extents []extent, limits readLimits, visit extentVisitor) error {
-	var read extentRead
+	read := extentRead{buffer: limits.buffer}
 	for len(extents) > 0 {
 		read.extents, extents = splitAdjacent(extents, limits)
 		read.fillBuffer(file)

@@ -5,12 +5,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/internal/media"
 )
@@ -20,6 +23,10 @@ const (
 	maxPackExtents = 1 << 13
 	// packBlockBytes is how much of one series a pack keeps contiguous, so that reading audio skips the video.
 	packBlockBytes = 128 << 10
+	// packReadBytes limits a read, with its alignment, for each pack that shares it.
+	packReadBytes = 384 << 10
+	// A spinning disk transfers packReadGap in the time of one seek.
+	packReadGap = 1 << 20
 )
 
 // PackPlan selects frames of one camera on one disk for a Pack.
@@ -108,11 +115,15 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 			entries[entry.table] = append(entries[entry.table], entry.firstIndex, entry.firstIndex+entry.extentCount)
 		}
 	}
-	reader, err := d.openPackReader(len(writers))
+	// On the Go heap, the collector would let twice the buffer's size in garbage accumulate.
+	buffer, err := unix.Mmap(-1, 0, len(writers)*packReadBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
-		return err
+		return fmt.Errorf("allocate a read buffer for %d packs: %w", len(writers), err)
 	}
-	defer reader.close()
+	defer func() { _ = unix.Munmap(buffer) }() // It fails only for an invalid range.
+	limits := readLimits{size: int64(len(buffer) - 2*blockSize), gap: packReadGap, buffer: buffer}
+	d.packReaderCount.Add(1)
+	defer d.packReaderCount.Add(-1)
 	for _, id := range slices.SortedFunc(maps.Keys(entries), func(a, b tableID) int { return cmp.Compare(a.segment, b.segment) }) {
 		first := slices.Min(entries[id])
 		extents, err := d.readTableEntries(ctx, id, first, slices.Max(entries[id])-first, PriorityBackground)
@@ -123,10 +134,7 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 					!slices.ContainsFunc(w.runs, func(entry runEntry) bool { return entry.table == id })
 			})
 			sortByOffset(extents)
-			err = reader.readSegment(ctx, id.segment, extents, func(e extent, frames []media.Frame, corruption error) error {
-				if corruption != nil {
-					d.reportCorruption(id.segment, e)
-				}
+			err = d.readSegment(ctx, id.segment, extents, PriorityBackground, limits, func(e extent, frames []media.Frame, _ error) error {
 				return byCamera[e.camera].addExtent(frames)
 			})
 		}

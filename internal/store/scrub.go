@@ -15,7 +15,7 @@ import (
 // scrubber among the oldest segments.
 const scrubPositionFile = "scrub-position"
 
-// packScrubSlowdown divides the scrubber's rate while a packReader, which also verifies what it reads, needs the disk.
+// packScrubSlowdown divides the scrubber's rate while WritePacks, which also verifies what it reads, needs the disk.
 const packScrubSlowdown = 4
 
 // runScrubber verifies the indexed segments in turn, for ever.
