@@ -134,6 +134,8 @@ func (x *index) openDatabase() (err error) {
 		Levels: [7]pebble.LevelOptions{{BlockSize: indexBlockBytes, IndexBlockSize: indexBlockBytes}},
 		// Opening a table costs several seeks, so the upper levels have few.
 		TargetFileSizes: [7]int64{16 << 20, 32 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20, 64 << 20},
+		// Opening replays every flush and compaction in Pebble's MANIFEST, which by default grows to 128 MiB.
+		MaxManifestFileSize: 32 << 10,
 	})
 	x.mutex.Unlock()
 	if err != nil {
