@@ -22,7 +22,7 @@ import (
 // See journal/archive.md.
 const (
 	// maxPartBytes bounds the unsent parts of all uploads. Up to maxConcurrentDisks share it.
-	maxPartBytes       = 68 << 20
+	maxPartBytes       = 70 << 20
 	maxConcurrentDisks = 7
 	objectsPerManifest = 64
 )

@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"strings"
@@ -51,7 +52,7 @@ func (b *partCounter) Put(ctx context.Context, key string, content io.Reader) er
 	for {
 		size, err := io.CopyN(io.MultiWriter(&object, b), content, bucket.PartSize)
 		switch b.addBytes(-size); {
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return b.Memory.Put(ctx, key, &object)
 		case err != nil:
 			return err

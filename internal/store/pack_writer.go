@@ -105,6 +105,29 @@ type PackWriter struct {
 	}
 }
 
+// mapPackBuffers allocates the blocks of writers and their read buffer outside the Go heap, where the collector would let
+// twice their size in garbage accumulate.
+func mapPackBuffers(writers []*PackWriter) (readBuffer []byte, unmapBuffers func(), _ error) {
+	const blockCapacity = packBlockBytes + packBlockBytes/4
+	memory, err := unix.Mmap(-1, 0, len(writers)*(packReadBytes+int(media.SeriesCount)*blockCapacity),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		return nil, nil, fmt.Errorf("allocate the buffers of %d packs: %w", len(writers), err)
+	}
+	readBuffer = memory
+	for _, w := range writers {
+		for series := range w.blocks {
+			w.blocks[series].data, readBuffer = readBuffer[:0:blockCapacity], readBuffer[blockCapacity:]
+		}
+	}
+	return readBuffer, func() {
+		for _, w := range writers {
+			clear(w.blocks[:])
+		}
+		_ = unix.Munmap(memory) // It fails only for an invalid range.
+	}, nil
+}
+
 // WritePacks completes writers, whose plans are of one disk, in one pass over their segments. Commits are sorted by
 // camera, so adjacent cameras share each read. It leaves out frames that are corrupt or were deleted since planning.
 func WritePacks(ctx context.Context, writers []*PackWriter) error {
@@ -115,12 +138,11 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 			entries[entry.table] = append(entries[entry.table], entry.firstIndex, entry.firstIndex+entry.extentCount)
 		}
 	}
-	// On the Go heap, the collector would let twice the buffer's size in garbage accumulate.
-	buffer, err := unix.Mmap(-1, 0, len(writers)*packReadBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	buffer, unmapBuffers, err := mapPackBuffers(writers)
 	if err != nil {
-		return fmt.Errorf("allocate a read buffer for %d packs: %w", len(writers), err)
+		return err
 	}
-	defer func() { _ = unix.Munmap(buffer) }() // It fails only for an invalid range.
+	defer unmapBuffers()
 	limits := readLimits{size: int64(len(buffer) - 2*blockSize), gap: packReadGap, buffer: buffer}
 	d.packReaderCount.Add(1)
 	defer d.packReaderCount.Add(-1)
