@@ -57,11 +57,46 @@ With 16 parts on the Go heap, a node's peak RSS rose by 304 MiB, and the guess w
 in mapped memory it still rose by 274, or by 111 in a run that left out the final replays. The peak without an archive varied
 from 1,414 to 1,947 MiB, so these runs prove neither the guess nor the gain.
 
+## Memory
+
+A model in virtual time runs the real uploader and store on the eight emulated disks, beside the I/O of commits and scrubbing. Its
+bucket takes 3 ms a MB to fill a part and 60 ms to send it. For the chosen row above it gives 109 MB/s, where 111 were measured.
+
+A part is half full on average, so the uploads now share a budget of bytes. With objects of about two minutes, one run each:
+
+| Uploads | Disks at a time | MiB for parts | Other changes | MB/s |
+| --- | --- | --- | --- | --- |
+| 21 | 7 | 105 | | 109 |
+| 21 | 7 | 64; 48 | | 99; 49 |
+| 28 | 7 | 80; 64 | | 109; 60 |
+| 21 | 7 | 79; 72 | Scrubbing pauses four times as long during an upload | 120; 118 |
+| 16 | 8 | 67 | The same | 98 |
+| 21 | 7 | 72 | Also one read ahead (5966dcb, removed) | 123 |
+
+The guess that waiting groups would stagger themselves was wrong. Below half a part for each upload and a reserve for one group, they
+fill evenly and then run one at a time. The size of a group is therefore derived from the budget. The chosen 70 MiB give 115 MB/s with
+objects of five minutes, and 117 with audio and rates from 0.3 to 2.7 Mbit/s. Scrubbing is slower, but the footage has a third copy.
+
+| With audio, MiB | Before | After | Source |
+| --- | --- | --- | --- |
+| Parts, mapped | 105 | 71 | Limit |
+| Read buffers | 5 on the heap | 5 to 8, mapped | Profile; limit |
+| Blocks of packs | 6.5 on the heap | 5.5, mapped | Difference of two runs; calculation |
+| age's buffers, tables and plans, on the heap | 7 | 7 | Profile |
+| The index's cache and memtables, on the heap | 8 | 8 | Limit |
+| HTTP connections, on the heap | 1 | 1 | Estimate |
+| Total | 133 | 98 to 101 | |
+| Total with the heap tripled, as just before a collection | 188 | 130 to 133 | |
+
 ## A lost node
 
 One of three nodes stopped 270 s into a period. Its footage had two copies or was archived after 615 s, against a target of 600.
 Each survivor has half of that footage, where in a cluster of eight it would have a seventh. Repair and uploads then compete for the
-same seeks, and uploads take the newest footage first, although that has two copies. Uploading single copies first is not built.
+same seeks, and uploads take the newest footage first, although that has two copies.
+
+The loss of a node now preempts the period, and the single copies are uploaded first. In the model, repair's reads take uploads from 115 to
+73 MB/s, and copy 32. A survivor of three has at most 28 GB of single copies, so by calculation that takes 425 s with the repair delay,
+even if repair contributes nothing. Pausing repair would give 285 s, but would leave single copies to a store that may be slow.
 
 ## The index
 
@@ -86,6 +121,11 @@ The first benchmark, of 16 cameras and 365 days on an emulated spinning disk, ga
 
 The last median is low because so small an index has few tables to open; 4,000 cameras will be nearer the p99. An object takes
 240 bytes, and 76 µs to add.
+
+The index opens in the background, but not in constant time: Pebble replays its MANIFEST, which had 1.4 MB after 16 days of 500 cameras
+and is rotated only at 128 MiB. The first opening, from the files of a running index, took 205 ms for one day and 371 for 16. Rotated at
+32 KiB, and with the larger tables, it takes 211, 187 and 186 ms for 1, 2 and 4 days of 4,000 cameras, and 17 seeks each time. After
+a clean stop with no writes it takes 105 ms.
 
 A node without the setting, the bucket or a current index asks a peer. A node of 8e56d09 cannot, and would call evicted footage
 `lost`. The archive therefore starts only when none runs, and afterward the others refuse its queries, which it reports as
