@@ -51,5 +51,10 @@ working cluster.
 Statuses, reads and snapshots of another lineage are ignored. Peer certificates name the lineage, and the mesh refuses another one, since a
 drill's node has the ID of a running node. A restored cluster gives clients a node's address only once that node has followed.
 
+| case | cause | fix |
+| --- | --- | --- |
+| A node that joined after the backup erased its state. | Its ID is among those that a restore skips, so it was told that it had been removed. | Only a node that the restored cluster has listed is told so. One that was removed while down, before the backup, therefore keeps its keys. |
+| A node of an abandoned restore brought its released holds and shortened retention to the working cluster. | Its copy descends from the working state, so each of its changes won the merge. | Such a copy is merged without a common ancestor, and deletion pauses. Discarding it would lose its holds and reissue its epochs. |
+
 Limits: a restore on one of the cluster's own hosts cannot be told from a recovery, so a node that reaches it and no quorum follows it.
 Voters that regain their quorum before they reach a restored node run beside it until an administrator stops them.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
@@ -58,13 +60,13 @@ func mergeSurvivingState(ctx context.Context, store *store, snapshot control.Upd
 		return err
 	}
 	for {
-		if err := tryMerge(ctx, store, surviving, mergeEntry); !errors.Is(err, control.ErrConflict) {
+		if err := tryMerge(ctx, store, *surviving, mergeEntry); !errors.Is(err, control.ErrConflict) {
 			return err
 		}
 	}
 }
 
-func tryMerge(ctx context.Context, store *store, surviving *stateHistory, mergeEntry control.MergeFunc) error {
+func tryMerge(ctx context.Context, store *store, surviving stateHistory, mergeEntry control.MergeFunc) error {
 	if err := store.Sync(ctx); err != nil {
 		return err
 	}
@@ -72,13 +74,20 @@ func tryMerge(ctx context.Context, store *store, surviving *stateHistory, mergeE
 	if err != nil || current.includes(surviving.revision) {
 		return err
 	}
+	var pauseOps []mergeOp
+	if surviving.revision > current.revision && surviving.included[member.GetLineage(current.revision)] != 0 {
+		// surviving is a restore of this lineage that was abandoned, such as a drill. Without a common ancestor, the
+		// merge ignores its deletions and treats its changes as conflicts. Its new entries may be retention rules.
+		surviving.included = map[member.Lineage]control.Revision{member.GetLineage(surviving.revision): surviving.revision}
+		pauseOps = []mergeOp{{Op: control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()})}}
+	}
 	record, recordErr := readClusterRecord(store.mirror)
-	nodeOps, nodeErr := planNodeMerge(current, surviving, record.Value.LastNodeID)
-	ops, err := planMerge(current, surviving, mergeEntry)
+	nodeOps, nodeErr := planNodeMerge(current, &surviving, record.Value.LastNodeID)
+	ops, err := planMerge(current, &surviving, mergeEntry)
 	if err := errors.Join(recordErr, nodeErr, err); err != nil {
 		return err
 	}
-	for ops = append(ops, nodeOps...); len(ops) > 0; {
+	for ops = slices.Concat(pauseOps, ops, nodeOps); len(ops) > 0; {
 		source := stateSource{Revision: surviving.revision, Target: member.GetLineage(current.revision)}
 		var batch []control.Op
 		for size := 0; len(ops) > 0 && len(batch) < opsPerMerge && size < control.MaxCommitBytes/2; ops = ops[1:] {

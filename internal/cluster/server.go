@@ -76,6 +76,10 @@ func (c *Cluster) newServer() *http.Server {
 			case peer == 0:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
+			case c.isRemovedNode(peer) && c.checkPeerLineage(*r.TLS) != nil && !c.hasCarriedNode(peer):
+				// A restore skips the IDs of nodes that joined after its backup. StatusGone would make them erase their state.
+				c.metrics.refusedRequests.Inc()
+				http.Error(w, fmt.Sprintf("node %d is not in the restored state", peer), http.StatusServiceUnavailable)
 			case c.isRemovedNode(peer):
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d has been removed from the cluster", peer), http.StatusGone)
@@ -120,4 +124,10 @@ func (c *Cluster) isRemovedNode(id control.NodeID) bool {
 	// The row is read after LastNodeID, because one commit writes both.
 	record, err := readClusterRecord(c.store.mirror)
 	return err == nil && id <= record.Value.LastNodeID && !c.store.lookUpNodeEntry(id).Exists()
+}
+
+// hasCarriedNode reports whether a restore or a merge has carried the row of id into this lineage.
+func (c *Cluster) hasCarriedNode(id control.NodeID) bool {
+	history, err := readHistory(c.store.mirror.Snapshot(sourceSchema.Prefix))
+	return err == nil && history.hasCarried(control.NodeSchema.Key(id.String()))
 }
