@@ -311,3 +311,42 @@ Alternating runs of `repeated-stalls` on 32 cores, with seeds 29, 1029 and 2029,
 
 `county-failover` still missed its target: 518 / **1,189** ms (p50 / p99) with seed 5035. Seeds 1031 and 4034 gave 701 / **1,652** and 761 / **2,011**, with a
 median delay of 149 and 160 ms and a simulator lag of 55 ms (p99). The host was contended in all three.
+
+## The tail on good links
+
+`node-faults` with seed 8 gave a peak picture age of 477 / **860** / 879 ms (p50 / p99 / max), against a p99 target of 800. We have no history of that run.
+The figures below are from debugging runs of shortened copies, on 6 shared cores and ext4. They explain the tail and are not results.
+
+One camera has 101 of the 300 feeds, and `busiest` selects its owner, so the p99 is at least its worst peak. With this seed it usually captures a
+keyframe of 41-50 KB about 65 ms before the kill and before the partition, and must send it again in the next session. A packet trace of one kill:
+
+| ms | step |
+| --- | --- |
+| -65 | The keyframe is captured. |
+| 118 | The ack timeout starts the port search. The takeover has committed already. |
+| 213 | The first Reset arrives. |
+| 311 | The Welcome arrives, and the keyframe is sent on all three paths. |
+| 472 | An ack reports three of its packets as lost, and they are sent again. |
+| 563 | All 101 viewers have it. The peak is 659 ms. |
+
+Two copies with all three faults gave that camera 719 and **804** ms in the partition. Its sessions began at 393 and 367 ms, and the keyframe took another 228 and 339 ms.
+We infer one and two rounds of repair; these runs have no packet trace. A kill gave **942** ms, but a compiler shared the cores at that time.
+Seven copies with one fault gave a p99 of 641-716 ms.
+
+These do not cause the tail:
+
+- **The etcd election and fsync.** When the leader was killed, the election began after 30 ms, and cameras that lost their replica knew the next epoch after 87 ms (p50).
+- **Viewers' reconnection and resubscription.** The peaks of that camera's 101 viewers were within 9 ms of each other, and within 20 ms in the disturbed run.
+- **Extra loss in a new session.** Of 7,157 data packets in sessions' first 50 ms, 71 were lost, which is the links' 1%.
+
+`BenchmarkTakeover/good`, with 556-588 cameras whose owner hangs:
+
+| variant | peak p50 / p90 / p99, ms | cameras over 800 ms |
+| --- | --- | --- |
+| unchanged | 507 / 640 / 760 | 5 |
+| links without loss | 492 / 566 / 675 | 0 |
+| no backfill in a session's first 500 ms | 507 / 632 / 785 | 5 |
+| 30 ms modem queues at all times, instead of 60 | 506 / 616 / 724 | 1 |
+
+No variant was kept. Shorter queues gain about 25 ms at p90, but raised the p99 of cameras that lose neither member from 404 to 450 ms, and were not tested
+on weak links. Shorter queues only during the catch-up, and data before the Welcome, are the next steps.
