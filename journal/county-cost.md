@@ -47,3 +47,24 @@ without. One pair with 4,000 cameras gave 373 against 356. Relative to system ca
 it saved 1.9% and 2.6%. It made a build compile every dependency again, so it was removed.
 
 The list of cameras whose timers cannot wait (commit da24e8b) saved 0.2%, and five places had to invalidate it. It was removed.
+
+## Alternating with 8e56d09, unshortened
+
+The county runs are of commit 9ebcc90, before the worker limit of [overload.md](overload.md). The others are of 2678ad8, and the host was
+busy from the second run of the new code on.
+
+| figure | 8e56d09 | new |
+| --- | --- | --- |
+| `quarter-county`, cameras per core | 289, 315, 279 | 539, 567, 554 |
+| its durable ack, p50, ms | 676, 590, 675 | 614, 609, 667 |
+| its durable ack, p99, ms | 1,155, 1,074, 1,123 | 1,139, 1,136, 1,294 |
+| `quarter-county-direct`, cameras per core | 328, 367, 321 | 561, 531, 518 |
+| its join, p99, ms | 14, 11, 14 | 27, 31, 29 |
+| `county-failover`, peak picture age, p99, ms | 1,611, 1,539, 1,911 | 870, 987, 909 |
+| `county`, cameras per core | 295, 299, 302 | 410, 414, 413 |
+| its reconnect to live, p99, ms | 2,099, 2,012, 2,220 | 1,137, 1,200, 1,092 |
+| its replay to first frame, p99, ms | 112, 81, 120 | 140, 172, 186 |
+| 2,000 cameras for 20 s, cores on 3 nodes; on 20 | | 4.22, 4.14; 7.65, 8.41 |
+
+With 2,000 cameras on three nodes, a join took 1.5 and 1.3 s at p99, against 36 and 29 ms on 20 nodes. We have not traced it. One guess is
+that 667 cameras' GOPs exceed a node's fan-out cache, so that a join waits for a keyframe.

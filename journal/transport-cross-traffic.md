@@ -98,3 +98,8 @@ From the third row on, the figures include [fewer copies of resends](transport-l
 
 Backfill took 5 s to regain the link after an upload. Its share now doubles after a round trip with no cross delay, which shortens the drain by 2 s.
 On a 10 s round trip, frames were resent before their durable ack could arrive. Adding the round trip to that timeout lowered the bytes from 1.84 to 1.69.
+
+## BBR on every modem is not reliably above 80%
+
+Real agents beside a BBR upload on each modem were 79.4% on time at ff7cb43. The sender of 55d3357 gave 82.7% in one run of ten seeds, and
+commit 87a701b 78.8% in another, with an emulator lag of 3.6 ms at p99. 8e56d09 gave 82.9% in its one run. The cause of the spread is not known.
