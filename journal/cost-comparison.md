@@ -51,6 +51,9 @@ failed the recording check by 2 frames of 464,064.
 MediaMTX is cheaper when idle, and needs less memory for ingest: 223 to 268 MiB for 240 cameras, against
 869 to 1,003 MiB on the three nodes. With 240 feeds it had 1,237 MiB (WHEP) or 275 MiB (RTMPS), against 1,109 MiB.
 
+Commit 87a701b, on an otherwise idle host and with every check passed, took 1.51 millicores per added camera against MediaMTX's 15.62.
+A feed took 1.68 and 1.18 at the two sizes, against 5.25 and 5.44 with WHEP. The fixed costs were 237 and 56.
+
 ## Limits
 
 - The two baselines of one size differ by up to 16%, which for MediaMTX is nearly the cost of 80 feeds.

@@ -101,5 +101,6 @@ On a 10 s round trip, frames were resent before their durable ack could arrive. 
 
 ## BBR on every modem is not reliably above 80%
 
-Real agents beside a BBR upload on each modem were 79.4% on time at ff7cb43. The sender of 55d3357 gave 82.7% in one run of ten seeds, and
+Real agents beside a BBR upload on each modem were 81.6% on time at 357f928, and 79.4% and 82.1% at ff7cb43.
+The sender of 55d3357 gave 82.7% in one run of ten seeds, and
 commit 87a701b 78.8% in another, with an emulator lag of 3.6 ms at p99. 8e56d09 gave 82.9% in its one run. The cause of the spread is not known.
