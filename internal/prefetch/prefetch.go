@@ -9,9 +9,6 @@ import (
 	"unsafe"
 )
 
-// Bytes prefetches data.
-func Bytes(data []byte) { loadLines(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data))) }
-
 // Value prefetches the variable at pointer, which may be nil.
 func Value[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 

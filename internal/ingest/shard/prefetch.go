@@ -10,7 +10,7 @@ func (s *Shard) handleDatagrams(wasDeferred bool) {
 	s.prefetchSessions()
 	for index, d := range s.dueDatagrams {
 		if index+1 < len(s.dueDatagrams) {
-			prefetch.Bytes(s.dueDatagrams[index+1].data)
+			prefetch.Elements(s.dueDatagrams[index+1].data)
 		}
 		s.handleDatagram(d, wasDeferred)
 	}
