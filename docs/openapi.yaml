@@ -635,6 +635,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path.node"
         - $ref: "#/components/parameters/query.force"
+        - $ref: "#/components/parameters/query.confirm_deletion"
       responses:
         "204":
           description: Success.

@@ -106,6 +106,6 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},
 		{"GET /api/v1/status", viewer, serveJSON(s.getStatus)},
 		{"PUT /api/v1/nodes/{node}/draining", administrator, exchangeJSON(s.drainNode)},
-		{"DELETE /api/v1/nodes/{node}", administrator, serveJSON(s.removeNode, "force")},
+		{"DELETE /api/v1/nodes/{node}", administrator, serveJSON(s.removeNode, "force", confirmationParameter)},
 	}
 }
