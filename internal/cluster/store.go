@@ -100,6 +100,10 @@ func (s *store) waitForRevision(ctx context.Context, revision control.Revision) 
 
 // Commit implements control.Store.
 func (s *store) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
+	return control.CommitInContext(ctx, s, ops, s.commitOps)
+}
+
+func (s *store) commitOps(ctx context.Context, ops []control.Op) (control.Revision, error) {
 	outcome, err := s.executeOps(ctx, ops, false)
 	if err != nil {
 		return 0, err

@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,20 @@ var cameraSchema = control.Schema[Camera]{Prefix: CameraKeyPrefix, Version: 1}
 func formatRowName(id media.CameraID) string { return strconv.FormatUint(uint64(id), 10) }
 
 func (c Camera) newPutOp() control.Op { return cameraSchema.PutOp(formatRowName(c.ID), c) }
+
+// ParseCameraOp returns the camera that op writes, or only its ID if op deletes it.
+func ParseCameraOp(op control.Op) (camera Camera, isCameraOp bool) {
+	name, isCameraKey := strings.CutPrefix(op.Key, CameraKeyPrefix)
+	if !isCameraKey || op.Action == control.ActionCheck {
+		return Camera{}, false
+	}
+	if op.Action == control.ActionDelete {
+		id, err := strconv.ParseUint(name, 10, 32)
+		return Camera{ID: media.CameraID(id)}, err == nil
+	}
+	camera, err := control.Codec[Camera]{Version: cameraSchema.Version}.Decode(op.Value)
+	return camera, err == nil
+}
 
 func (c *Camera) moveToGroup(group string, now media.Timestamp) {
 	if c.Group != "" && c.Group != group {

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -34,6 +35,12 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 		for index, proposal := range request.Proposals {
 			ops[index] = record.NewSwapOp(proposal)
 		}
+		if caller, isEdit := request.Origin.(context.Context); isEdit {
+			caller, cancel := context.WithCancel(caller)
+			defer cancel()
+			defer context.AfterFunc(ctx, cancel)()
+			return s.commitEdits(caller, ops)
+		}
 		return s.config.Control.CommitEach(ctx, ops)
 	}
 	keys := make([]string, len(request.Cameras))
@@ -44,6 +51,36 @@ func (s *Service) callControlStore(ctx context.Context, request *coordinator.Req
 	results := make([]control.Result, len(entries))
 	for index, entry := range entries {
 		results[index].Entry = entry
+	}
+	return results, err
+}
+
+// commitEdits has the result of CommitEach, but applies all ops whose conditions hold in one Commit, together with the
+// preconditions and the outbox of ctx.
+func (s *Service) commitEdits(ctx context.Context, ops []control.Op) ([]control.Result, error) {
+	keys, results := make([]string, len(ops)), make([]control.Result, len(ops))
+	for index, op := range ops {
+		keys[index], results[index].Applied = op.Key, true
+	}
+	revision, err := s.config.Control.Commit(ctx, ops...)
+	for errors.Is(err, control.ErrConflict) {
+		var entries []control.Entry
+		entries, err = s.config.Control.Get(ctx, keys...)
+		var remaining []control.Op
+		for index, entry := range entries {
+			results[index] = control.Result{Applied: entry.Revision == ops[index].ExpectedRevision, Entry: entry}
+			if results[index].Applied {
+				remaining = append(remaining, ops[index])
+			}
+		}
+		if len(remaining) > 0 {
+			revision, err = s.config.Control.Commit(ctx, remaining...)
+		}
+	}
+	for index, op := range ops {
+		if results[index].Applied {
+			results[index].Entry = control.Entry{Key: op.Key, Value: op.Value, Revision: revision}
+		}
 	}
 	return results, err
 }

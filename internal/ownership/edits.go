@@ -42,16 +42,23 @@ func (s *Service) ApproveWithheld(ctx context.Context, camera media.CameraID) er
 }
 
 // applyEdit waits for edit on every camera and returns, in rising order, those with unsealed epochs.
-// The edits go on if ctx ends, so that no camera is left sealed.
+// Its commits run under ctx, and no seal or commit starts after ctx has ended. The members replace an epoch that is
+// left sealed.
 func (s *Service) applyEdit(ctx context.Context, edit record.Edit, cameras ...media.CameraID) ([]media.CameraID, error) {
 	type outcome struct {
 		record *Record
 		err    error
 	}
+	editUntilDone := func(r *Record) (bool, error) {
+		if ctx.Err() != nil {
+			return false, fmt.Errorf("%w: %w", control.ErrUnavailable, ctx.Err())
+		}
+		return edit(r)
+	}
 	outcomes := make(chan outcome, len(cameras))
 	s.applyInput(func(now media.Instant) {
 		for _, camera := range cameras {
-			s.coordinator.SubmitEdit(now, camera, edit, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
+			s.coordinator.SubmitEditFrom(now, ctx, camera, editUntilDone, func(edited *Record, err error) { outcomes <- outcome{edited, err} })
 		}
 	})
 	wait.Notify(s.wakeup)

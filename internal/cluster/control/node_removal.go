@@ -29,12 +29,17 @@ func (t *NodeTable) SetDraining(ctx context.Context, name string, draining bool)
 	})
 }
 
-// Remove deletes the node called name, which must be draining or a voter only. The caller checks
-// that its recordings have been copied. Another node takes over its vote.
-func (t *NodeTable) Remove(ctx context.Context, name string) error {
+// Remove deletes the node called name, which must be draining or a voter only. Another node takes over its vote.
+// checks verify that its recordings have been copied. No row changes between their start and the deletion.
+func (t *NodeTable) Remove(ctx context.Context, name string, checks ...func() error) error {
 	return t.changeNode(ctx, name, func(node NodeInfo, _ int) (Op, error) {
 		if node.IsServing() {
 			return Op{}, ErrNotDraining
+		}
+		for _, check := range checks {
+			if err := check(); err != nil {
+				return Op{}, err
+			}
 		}
 		return NodeSchema.DeleteOp(node.ID.String()), nil
 	})
@@ -48,17 +53,21 @@ func (t *NodeTable) changeNode(ctx context.Context, name string, change func(nod
 		}
 		var target Row[NodeInfo]
 		var ops []Op
+		otherServingCount := 0
 		for _, row := range t.table.Rows() {
 			if row.Value.Name == name {
 				target = row
-			} else if row.Value.IsServing() {
-				ops = append(ops, Check(NodeSchema.Key(row.Name), row.Revision))
+				continue
+			}
+			ops = append(ops, Check(NodeSchema.Key(row.Name), row.Revision))
+			if row.Value.IsServing() {
+				otherServingCount++
 			}
 		}
 		if !target.Exists() {
 			return fmt.Errorf("node %q: %w", name, ErrUnknownNode)
 		}
-		op, err := change(target.Value, len(ops))
+		op, err := change(target.Value, otherServingCount)
 		if err != nil {
 			return fmt.Errorf("node %q: %w", name, err)
 		}

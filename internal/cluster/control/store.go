@@ -103,7 +103,8 @@ type Store interface {
 	// Get reads keys linearizably and returns one Entry for each, in order.
 	Get(ctx context.Context, keys ...string) ([]Entry, error)
 	// Commit applies all of ops or, with ErrConflict, none. A key may occur only once. When it
-	// succeeds, this node's watchers have received the changes, unless ctx ended first.
+	// succeeds, this node's watchers have received the changes, unless ctx ended first. It honors
+	// WithPrecondition and WithOutbox.
 	Commit(ctx context.Context, ops ...Op) (Revision, error)
 	// CommitEach applies each of ops independently, in one round trip, and returns one Result for
 	// each, in order. A key may occur only once. It does not wait for the watchers.

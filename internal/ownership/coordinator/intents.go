@@ -26,6 +26,7 @@ type intents struct {
 }
 
 type command struct {
+	origin any
 	edit   record.Edit
 	onDone func(*record.Record, error)
 }
@@ -39,16 +40,21 @@ func (c *Coordinator) requestPair(camera *cameraState, pair record.Pair, reason 
 // SubmitEdit applies edit to a camera's record. onDone receives a committed record that includes the
 // edit, or an error. After an error from the control store, the edit may still take effect.
 func (c *Coordinator) SubmitEdit(now media.Instant, id media.CameraID, edit record.Edit, onDone func(*record.Record, error)) {
+	c.SubmitEditFrom(now, nil, id, edit, onDone)
+}
+
+// SubmitEditFrom is SubmitEdit for an edit whose commit has the given Request.Origin, which must be comparable.
+func (c *Coordinator) SubmitEditFrom(now media.Instant, origin any, id media.CameraID, edit record.Edit, onDone func(*record.Record, error)) {
 	c.now = now
 	camera := c.getOrCreateCamera(id)
-	camera.commands = append(camera.commands, command{edit, onDone})
+	camera.commands = append(camera.commands, command{origin, edit, onDone})
 	c.evaluateCamera(camera)
 }
 
 // completeCommands ends the commands that a linearizable response settles: all of them if it is an
 // error, and otherwise those that fail or have nothing left to change.
 func (c *Coordinator) completeCommands(camera *cameraState, exists bool, responseErr error) {
-	for ; camera.readCommandCount > 0; camera.readCommandCount-- {
+	for camera.readCommandCount > 0 {
 		first, err := camera.commands[0], responseErr
 		if err == nil && (!exists || camera.record == nil) {
 			err = fmt.Errorf("camera %d: %w", camera.id, ErrUnknownCamera)
@@ -59,8 +65,21 @@ func (c *Coordinator) completeCommands(camera *cameraState, exists bool, respons
 				return
 			}
 		}
-		camera.commands = camera.commands[1:]
-		result := camera.record
-		c.effects.Completions = append(c.effects.Completions, func() { first.onDone(result, err) })
+		c.completeFirstCommand(camera, camera.record, err)
 	}
+}
+
+func (c *Coordinator) completeFirstCommand(camera *cameraState, result *record.Record, err error) {
+	first := camera.commands[0]
+	camera.commands = camera.commands[1:]
+	camera.readCommandCount--
+	c.effects.Completions = append(c.effects.Completions, func() { first.onDone(result, err) })
+}
+
+// getOrigin returns the Request.Origin of the camera's proposal.
+func (s *cameraState) getOrigin() any {
+	if s.reason != ReasonEdit {
+		return nil
+	}
+	return s.commands[0].origin
 }

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -24,6 +23,8 @@ const (
 type Request struct {
 	Cameras   []media.CameraID
 	Proposals []*record.Record
+	// Origin is the argument of SubmitEditFrom that all Proposals share, or nil.
+	Origin any
 }
 
 // Result is the outcome of a Request for one camera.
@@ -107,12 +108,15 @@ func (c *Coordinator) finishChange(camera *cameraState) {
 // flushEffects sends the queued messages and starts the queued requests.
 func (c *Coordinator) flushEffects() {
 	c.sendOutbox()
-	for cameras := range slices.Chunk(c.commitQueue, maxRequestCameras) {
-		request := &Request{}
-		for _, camera := range cameras {
-			request.Cameras, request.Proposals = append(request.Cameras, camera.id), append(request.Proposals, camera.proposal)
+	commitByOrigin := map[any]*Request{}
+	for _, camera := range c.commitQueue {
+		request := commitByOrigin[camera.getOrigin()]
+		if request == nil || len(request.Cameras) == maxRequestCameras {
+			request = &Request{Origin: camera.getOrigin()}
+			commitByOrigin[request.Origin] = request
+			c.startRequest(request)
 		}
-		c.startRequest(request)
+		request.Cameras, request.Proposals = append(request.Cameras, camera.id), append(request.Proposals, camera.proposal)
 	}
 	c.commitQueue = nil
 	for index := range c.readQueues {
@@ -146,7 +150,11 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 		camera := c.cameras[id]
 		if err != nil {
 			camera.retryAt = now.Add(retryInterval)
-			c.completeCommands(camera, false, err)
+			if request.Origin != nil {
+				c.completeFirstCommand(camera, camera.record, err) // The error may concern only this origin.
+			} else {
+				c.completeCommands(camera, false, err)
+			}
 			c.finishChange(camera)
 			continue
 		}
@@ -156,6 +164,10 @@ func (c *Coordinator) HandleResponse(now media.Instant, request *Request, result
 		} else {
 			// The watch has yet to deliver the deletion.
 			camera.retryAt = now.Add(retryInterval)
+		}
+		if result.IsApplied && camera.reason == ReasonEdit {
+			// A later record may have undone the edit already, which must not apply it again.
+			c.completeFirstCommand(camera, result.Record, nil)
 		}
 		c.completeCommands(camera, result.Record != nil, nil)
 		switch {

@@ -76,6 +76,10 @@ func (s *Store) Get(ctx context.Context, keys ...string) ([]control.Entry, error
 
 // Commit implements control.Store.
 func (s *Store) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
+	return control.CommitInContext(ctx, s, ops, s.commitOps)
+}
+
+func (s *Store) commitOps(ctx context.Context, ops []control.Op) (control.Revision, error) {
 	if err := control.ValidateCommit(ops); err != nil {
 		return 0, err
 	}
