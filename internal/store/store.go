@@ -122,18 +122,34 @@ func (s *Store) listWorkingDisks() iter.Seq[*disk] {
 	}
 }
 
-// Inventory returns the durable frames of all cameras, from memory. It leaves out the data
-// directories that have failed or whose commit has been stalled for longer than maxStall.
-func (s *Store) Inventory(maxStall time.Duration) Inventory {
-	inventory := Inventory{}
+// Contents is what a store holds of all cameras.
+type Contents struct {
+	// Readable are the durable frames that count as copies.
+	Readable Inventory
+	// Unreadable are the frames whose files may be intact, but whose disk has failed or stalled, or whose last read has
+	// failed. A frame can be in both.
+	Unreadable Inventory
+	// IsIncomplete is set if a disk may hold frames that neither inventory lists.
+	IsIncomplete bool
+}
+
+// ListContents answers from memory. A data directory is unreadable once it has failed, or has been stalled for longer
+// than maxStall.
+func (s *Store) ListContents(maxStall time.Duration) Contents {
+	contents := Contents{Readable: Inventory{}, Unreadable: Inventory{}}
 	for _, d := range s.disks {
 		if d.isFailed.Load() || d.isStalled.Load() && d.getBusyDuration() > maxStall {
-			continue
+			d.addToInventory(contents.Unreadable)
+			contents.IsIncomplete = true
+		} else {
+			d.addToInventory(contents.Readable)
 		}
-		d.addToInventory(inventory)
 	}
-	return inventory
+	return contents
 }
+
+// Inventory returns Contents.Readable.
+func (s *Store) Inventory(maxStall time.Duration) Inventory { return s.ListContents(maxStall).Readable }
 
 func (d *disk) addToInventory(inventory Inventory) {
 	d.mutex.RLock()
