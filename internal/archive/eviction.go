@@ -12,11 +12,11 @@ func (a *Archive) Evict(ctx context.Context, localRetention time.Duration) error
 	if status := a.GetStatus(); !status.KeyInBackup || !status.HasIndex || status.Error != "" {
 		return nil
 	}
-	return a.config.Store.Evict(ctx, localRetention, a.confirmArchived)
+	return a.config.Store.Evict(ctx, localRetention, a.ConfirmArchived)
 }
 
-// confirmArchived returns the frames of the objects that overlap stored and may replace a local copy now.
-func (a *Archive) confirmArchived(ctx context.Context, stored store.Inventory) (store.Inventory, error) {
+// ConfirmArchived returns the frames of the objects that overlap stored and may replace a local copy now.
+func (a *Archive) ConfirmArchived(ctx context.Context, stored store.Inventory) (store.Inventory, error) {
 	var objects []Object
 	if err := a.index.viewComplete(func(v *view) {
 		for camera, spans := range stored {
