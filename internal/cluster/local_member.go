@@ -150,7 +150,7 @@ func (l *localMember) createMember(name string, leader voters.View) error {
 	}); err != nil {
 		return err
 	}
-	return l.startMember(leader.Members)
+	return l.startMember(leader)
 }
 
 // resumeMember starts the stored member. Generation 0 thus marks a first node that has never run.
@@ -161,13 +161,13 @@ func (l *localMember) resumeMember(term uint64) error {
 	if err := l.updateRecord(func(record *statedir.Membership) { record.Position.Generation++ }); err != nil {
 		return err
 	}
-	return l.startMember(nil)
+	return l.startMember(voters.View{})
 }
 
-// startMember starts the member in the record. peers is nil for one that has run before.
-func (l *localMember) startMember(peers []voters.Member) error {
+// startMember starts the member in the record. leader is zero for one that has run before.
+func (l *localMember) startMember(leader voters.View) error {
 	memberConfig := l.getConfig()
-	memberConfig.Peers = peers
+	memberConfig.Peers, memberConfig.JoinIndex = leader.Members, leader.MaxIndex
 	started, err := member.Start(memberConfig)
 	if err == nil {
 		l.running.Store(started)

@@ -331,3 +331,24 @@ func TestLearnerOfADeadLeaderReportsNoQuorum(t *testing.T) {
 	leader.start()
 	assert.Equal(t, "seeded", learner.getValue("seed"), "the learner must not keep the voter from resuming")
 }
+
+func TestJoiningMemberIsALearnerBeforeItHasAppliedItsAddition(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	leader, learner := c.nodes[0], c.joinNode("")
+	leader.cancel()
+	leader.tasks.Wait()
+	learner.start()
+	learner.cancel()
+	learner.tasks.Wait()
+	added := voters.Member{Name: learner.getStatus().MemberName, Address: learner.config.Cluster.Advertise, Learner: true}
+	require.NoError(t, leader.store.endpoints.local.Load().ApplyStep(t.Context(), voters.Step{Action: voters.ActionAddLearner, Member: added}))
+	joined := leader.getStatus().View
+	require.NoError(t, learner.supervisor.local.joinAsLearner(added.Name, joined))
+	require.Eventually(t, func() bool {
+		view := learner.getStatus().View
+		assert.False(t, view.HasLeader)
+		assert.NotContains(t, view.ListVoterNames(), added.Name)
+		return t.Failed() || view.MinIndex >= joined.MaxIndex
+	}, testTimeout, 100*time.Microsecond)
+}

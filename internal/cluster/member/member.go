@@ -64,8 +64,10 @@ type Config struct {
 	SourceIP net.IP
 	// Peers lists all members, this one included, when it joins with an empty Directory. With an
 	// empty Directory and no Peers, the member bootstraps a new etcd cluster.
-	Peers   []voters.Member
-	Lineage Lineage
+	Peers []voters.Member
+	// JoinIndex, if Peers is set, is a log index between the addition of this member and its promotion.
+	JoinIndex uint64
+	Lineage   Lineage
 	// MaxDatabaseBytes is etcd's quota for its database file. The default is 4 GiB.
 	MaxDatabaseBytes int64
 	// KeyPairFile and AuthorityFile are PEM files. etcd reads KeyPairFile for each connection.
@@ -80,6 +82,8 @@ type Member struct {
 	handler http.Handler
 	lineage Lineage
 	changes *changeLog
+	// joinIndex is Config.JoinIndex.
+	joinIndex uint64
 }
 
 // Exists reports whether directory holds a member that Start can resume.
@@ -95,7 +99,7 @@ func Start(c Config) (*Member, error) {
 	server.Start()
 	m := &Member{
 		server: server, handler: etcdhttp.NewPeerHandler(serverConfig.Logger, server), lineage: c.Lineage,
-		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())),
+		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex,
 	}
 	server.GoAttach(m.recordChanges)
 	server.GoAttach(func() { m.maintainSpace(c.Logger) })

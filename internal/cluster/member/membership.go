@@ -22,11 +22,14 @@ func (m *Member) View() voters.View {
 	view := voters.View{IsLeader: leader == m.server.MemberID()}
 	view.MinIndex = m.lineage.FirstIndex() + m.server.AppliedIndex()
 	for _, member := range m.server.Cluster().Members() {
-		if member.ID == m.server.MemberID() && !member.IsLearner {
+		// etcd lists a joining member as a voter until it has applied its own addition.
+		isSelf := member.ID == m.server.MemberID()
+		isLearner := member.IsLearner || isSelf && view.MinIndex < m.joinIndex
+		if isSelf && !isLearner {
 			view.HasLeader = leader != 0
 		}
 		view.Members = append(view.Members, voters.Member{
-			ID: uint64(member.ID), Name: member.Name, Learner: member.IsLearner,
+			ID: uint64(member.ID), Name: member.Name, Learner: isLearner,
 			Address: strings.TrimPrefix(member.PeerURLs[0], "https://"),
 		})
 	}
