@@ -92,6 +92,8 @@ type Registry struct {
 	byName       map[string]*Camera
 	rowsByName   map[string][]*Camera
 	countByGroup map[string]int
+	// highestID is that of any row so far. A camera that returns from the archive may be above the allocator.
+	highestID media.CameraID
 
 	// sortMutex is taken before mutex. It is separate so that a sort delays no viewer's lookup.
 	sortMutex  sync.Mutex
@@ -144,6 +146,7 @@ func (r *Registry) replaceCamera(id media.CameraID, camera *Camera) {
 	if camera != nil {
 		r.indexRows(camera.storedNameKey, append(r.rowsByName[camera.storedNameKey], camera))
 		r.countByGroup[camera.Group]++
+		r.highestID = max(r.highestID, id)
 	}
 	r.hasChanged.Store(true)
 }

@@ -33,6 +33,9 @@ func (r *Registry) runTransaction(ctx context.Context, change func(*transaction)
 		if err := r.config.Store.Sync(ctx); err != nil {
 			return err
 		}
+		r.mutex.RLock()
+		row.Value.LastID = max(row.Value.LastID, r.highestID)
+		r.mutex.RUnlock()
 		if err := change(&transaction{r.config.Store, row}); !errors.Is(err, control.ErrConflict) {
 			return err
 		}

@@ -34,14 +34,20 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 	merged.inheritSharedKeyEnd(present)
 	merged.inheritSharedKeyEnd(earlier)
 	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
-	if reflect.DeepEqual(merged, present) {
+	// A copy may lack the last epochs of its cluster. Half of the margin covers those, and the other half lets the
+	// copies of one cluster return without each ending the epoch.
+	if reflect.DeepEqual(merged, present) && present.Epoch+restoreEpochMargin/2 >= earlier.Epoch {
 		return current.Value, nil
 	}
-	// Nobody has sealed the present epoch, so the coordinators must.
-	merged.Unsealed = append(merged.Unsealed, present.ListRunningPairs()...)
-	merged.clearMembers()
-	merged.Epoch = max(merged.Epoch, earlier.Epoch)
+	merged.skipToEpoch(earlier.Epoch)
 	return NewSwapOp(merged).Value, nil
+}
+
+// skipToEpoch ends the epoch outside a coordinator. Nobody has sealed it, so the coordinators must.
+func (r *Record) skipToEpoch(minEpoch media.Epoch) {
+	r.Unsealed = append(r.Unsealed, r.ListRunningPairs()...)
+	r.clearMembers()
+	r.Epoch = max(r.Epoch, minEpoch)
 }
 
 // inheritSharedKeyEnd makes r account for the spools of other, which the merge may have dropped.

@@ -103,3 +103,20 @@ func TestMergeAfterARestoreWithholdsFromTheRevocationToTheRotation(t *testing.T)
 	require.Len(t, merged.Withheld, 1)
 	assert.GreaterOrEqual(t, merged.Withheld[0].End, start, "without RotatedAt the range ends at the merge")
 }
+
+func TestMergeAfterARestorePassesTheEpochOfEveryCopyOnce(t *testing.T) {
+	mergeEpochs := func(current, surviving media.Epoch) media.Epoch {
+		entry := newEntry(&Record{Camera: 1, Revision: 1000, Pair: Pair{Epoch: current}})
+		var err error
+		entry.Value, err = MergeSurviving(entry, newEntry(&Record{Camera: 1, Revision: 1, Pair: Pair{Epoch: surviving}}), true)
+		require.NoError(t, err)
+		merged, err := Decode(entry)
+		require.NoError(t, err)
+		return merged.Epoch
+	}
+	for _, surviving := range []media.Epoch{1025, 1026, 1027, 5000} {
+		raised := mergeEpochs(1026, surviving)
+		assert.Greater(t, raised, surviving+restoreEpochMargin)
+		assert.Equal(t, raised, mergeEpochs(raised, surviving+3), "a slightly newer copy must not end the epoch again")
+	}
+}

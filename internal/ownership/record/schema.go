@@ -65,11 +65,25 @@ func AdvanceForRestore(entry control.Entry, age time.Duration) (control.Entry, e
 	if err != nil {
 		return entry, err
 	}
-	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
-	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
-	restored.Epoch += media.Epoch(min(skipped, int64(media.MaxEpoch-min(restored.Epoch, media.MaxEpoch))/2))
-	restored.clearMembers()
+	restored.skipEpochs(age)
 	restored.Unsealed = nil
 	entry.Value = NewSwapOp(restored).Value
 	return entry, nil
+}
+
+// AdvanceForRollback is AdvanceForRestore for the entry of a record whose members may be running.
+func AdvanceForRollback(entry control.Entry, age time.Duration) (control.Entry, error) {
+	rolledBack, err := Decode(entry)
+	if err == nil {
+		rolledBack.skipEpochs(age)
+		entry.Value = NewSwapOp(rolledBack).Value
+	}
+	return entry, err
+}
+
+// skipEpochs passes the epochs that a cluster can have used in the given time.
+func (r *Record) skipEpochs(age time.Duration) {
+	skipped := restoreEpochMargin + int64(max(age, 0)/restoreEpochInterval)
+	// Half of the remaining epochs are kept, so that a wrong clock cannot exhaust them.
+	r.skipToEpoch(r.Epoch + 1 + media.Epoch(min(skipped, int64(media.MaxEpoch-min(r.Epoch, media.MaxEpoch))/2)))
 }

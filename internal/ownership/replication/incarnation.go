@@ -35,8 +35,9 @@ func (r *Replicator) GrantSession(camera media.CameraID, hello wire.Hello) (Gran
 	if s.record.Epoch > media.MaxEpoch {
 		return Grant{}, fmt.Errorf("epoch %d exceeds the limit of %d: %w", s.record.Epoch, media.MaxEpoch, ErrEpochLimit)
 	}
-	// Either this process's record is stale, which the coordinator's read shows, or the control state was restored.
-	if seen := max(hello.HighestEpoch, hello.Incarnation.Epoch()); seen > s.record.Epoch {
+	// Either this process's record is stale, which the coordinator's read shows, or the control state was restored or
+	// rolled back. That can also repeat the agent's epoch, whose incarnations another process has then issued.
+	if seen := max(hello.HighestEpoch, hello.Incarnation.Epoch()); seen > s.record.Epoch || seen == s.record.Epoch && s.lastGranted == 0 {
 		if seen >= maxRequestedEpoch {
 			return Grant{}, fmt.Errorf("agent's epoch %d exceeds the limit of %d: %w", seen, maxRequestedEpoch, ErrEpochLimit)
 		}

@@ -78,3 +78,16 @@ func TestHelloThatTheEpochCannotServeNamesTheEpochThatCan(t *testing.T) {
 	_, err = owner.GrantSession(watchedCamera, wire.Hello{Run: 1000})
 	assert.Equal(t, EpochTooLowError{2}, err)
 }
+
+func TestEpochThatTheAgentHasFromAnotherProcessIsNotGranted(t *testing.T) {
+	c := newTestCluster(t)
+	c.first.ApplyRecord(c.now, newRecord(watchedCamera, 7, c.first, c.second))
+	for _, hello := range []wire.Hello{{Run: 1, HighestEpoch: 7}, {Run: 1, Incarnation: media.NewIncarnation(7, 0)}} {
+		_, err := c.first.GrantSession(watchedCamera, hello)
+		assert.Equal(t, EpochTooLowError{8}, err)
+	}
+	for _, highestEpoch := range []media.Epoch{6, 7} {
+		_, err := c.first.GrantSession(watchedCamera, wire.Hello{Run: 1, HighestEpoch: highestEpoch})
+		assert.NoError(t, err)
+	}
+}
