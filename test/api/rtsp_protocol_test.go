@@ -66,3 +66,13 @@ func checkEndlessHeaderIsRefused(t *testing.T, address string) {
 	require.Error(t, err)
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }
+
+// setUpTrack sends a SETUP request on a new connection.
+func setUpTrack(t *testing.T, address, token string, track int, header string) (net.Conn, *base.Response) {
+	socket := dialTCP(t, address)
+	fmt.Fprintf(socket, "SETUP rtsp://%s/cameras/1?token=%s/trackID=%d RTSP/1.0\r\nCSeq: 1\r\nTransport: RTP/AVP/TCP;unicast\r\n%s\r\n",
+		address, token, track, header)
+	response, err := conn.NewConn(bufio.NewReader(socket), socket).ReadResponse()
+	require.NoError(t, err)
+	return socket, response
+}

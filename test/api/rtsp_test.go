@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -74,6 +75,19 @@ func TestRTSPServesFeedsUnderTheAccessOfTheAPI(t *testing.T) {
 		output, _ := newRTSPReader(ctx, fmt.Sprintf("rtsp://any:%s@%s:8554/cameras/1", refusedToken, host), "-t", "1").CombinedOutput()
 		require.Contains(t, string(output), "DESCRIBE failed: "+status)
 	}
+	t.Run("a session is refused on a second connection", func(t *testing.T) {
+		_, response := setUpTrack(t, host+":8554", token, 0, "")
+		session, _, _ := strings.Cut(response.Header["Session"][0], ";")
+		_, response = setUpTrack(t, host+":8554", token, 1, "Session: "+session+"\r\n")
+		require.Equal(t, base.StatusSessionNotFound, response.StatusCode)
+	})
+	t.Run("a revocation closes a connection that does not play", func(t *testing.T) {
+		socket, response := setUpTrack(t, host+":8554", createToken("idle", "patrol"), 0, "")
+		require.Equal(t, base.StatusOK, response.StatusCode)
+		require.NoError(t, f.admin.RevokeToken(ctx, "idle"))
+		_, err := io.ReadAll(socket)
+		require.NoError(t, err)
+	})
 
 	reader := newRTSPReader(ctx, fmt.Sprintf("rtsp://any:%s@%s:8554/cameras/2", token, host))
 	frames, err := reader.StdoutPipe()

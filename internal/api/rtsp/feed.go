@@ -40,6 +40,28 @@ type feed struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	playOnce sync.Once
+	// playRequests receives the session of the first PLAY request.
+	playRequests chan *gortsplib.ServerSession
+}
+
+func (f *feed) checkAccessAndHealth() error {
+	return errors.Join(f.access.Authorize(f.camera), f.hub.CheckHealth())
+}
+
+// serveReader waits for the PLAY request, sends frames, and returns why the connection must close.
+func (f *feed) serveReader() error {
+	for {
+		select {
+		case session := <-f.playRequests:
+			return f.sendFrames(session)
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		case <-time.After(checkInterval):
+			if err := f.checkAccessAndHealth(); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // followFrames passes the feed's video and audio to handleFrame until that fails or ctx ends.
@@ -59,7 +81,7 @@ func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) 
 		now := media.Now()
 		if now >= checkAt {
 			checkAt = now.Add(checkInterval)
-			if err := errors.Join(f.access.Authorize(f.camera), f.hub.CheckHealth()); err != nil {
+			if err := f.checkAccessAndHealth(); err != nil {
 				return err
 			}
 		}

@@ -90,10 +90,7 @@ func createAudioEncoder(packet media.AudioPacket) (format.Format, func([]byte) (
 	case media.CodecOpus:
 		opus := &format.Opus{PayloadTyp: audioPayloadType, ChannelCount: int(packet.ChannelCount)}
 		encoder, err := opus.CreateEncoder()
-		return opus, func(data []byte) ([]*rtp.Packet, error) {
-			encoded, err := encoder.Encode(data)
-			return []*rtp.Packet{encoded}, err
-		}, err
+		return opus, func(data []byte) ([]*rtp.Packet, error) { return packetizeOpus(encoder, data) }, err
 	default:
 		g711 := &format.G711{
 			PayloadTyp:   aLawPayloadType,

@@ -70,7 +70,10 @@ func Serve(ctx context.Context, config Config) error {
 		RTSPAddress:              config.Listener.Addr().String(),
 		TLSConfig:                config.TLS,
 		DisableRTCPSenderReports: true,
-		Listen:                   func(string, string) (net.Listener, error) { return listener, nil },
+		Listen:                   func(string, string) (net.Listener, error) { return upgradeFilter{listener}, nil },
+		TLSListen: func(_, _ string, config *tls.Config) (net.Listener, error) {
+			return upgradeFilter{tls.NewListener(listener, config)}, nil
+		},
 	}
 	if err := s.library.Start(); err != nil {
 		return err
@@ -121,20 +124,27 @@ func (s *server) OnDescribe(c *gortsplib.ServerHandlerOnDescribeCtx) (*base.Resp
 }
 
 func (s *server) OnSetup(c *gortsplib.ServerHandlerOnSetupCtx) (*base.Response, *gortsplib.ServerStream, error) {
+	// gortsplib panics if a session gets a second stream.
+	if c.Session.Stream() != nil && findSessionFeed(c.Conn, c.Session) == nil {
+		return &base.Response{StatusCode: base.StatusSessionNotFound}, nil, nil
+	}
 	return s.openStream(c.Conn, c.Request, c.Path, c.Query)
 }
 
+// findSessionFeed returns the feed of conn, or nil unless session was set up on conn.
+func findSessionFeed(conn *gortsplib.ServerConn, session *gortsplib.ServerSession) *feed {
+	if f, _ := conn.UserData().(*feed); f != nil && f.stream == session.Stream() {
+		return f
+	}
+	return nil
+}
+
 func (s *server) OnPlay(c *gortsplib.ServerHandlerOnPlayCtx) (*base.Response, error) {
-	f, _ := c.Conn.UserData().(*feed)
-	if f == nil || f.stream != c.Session.Stream() {
+	f := findSessionFeed(c.Conn, c.Session)
+	if f == nil {
 		return &base.Response{StatusCode: base.StatusSessionNotFound}, nil
 	}
-	f.playOnce.Do(func() {
-		s.feeds.Go(func() {
-			s.Logger.Debug("RTSP feed ended", "camera", f.camera, "error", f.sendFrames(c.Session))
-			c.Conn.Close()
-		})
-	})
+	f.playOnce.Do(func() { f.playRequests <- c.Session })
 	return &base.Response{StatusCode: base.StatusOK}, nil
 }
 
@@ -176,7 +186,7 @@ func (s *server) openStream(
 		return refuseRequest(base.StatusNotFound, "the path is not /cameras/ID or /cameras/ID/low")
 	}
 	id, _ := strconv.Atoi(match[1]) // The pattern allows only a number.
-	f := &feed{hub: s.Hub, camera: media.CameraID(id), track: media.TrackVideo}
+	f := &feed{hub: s.Hub, camera: media.CameraID(id), track: media.TrackVideo, playRequests: make(chan *gortsplib.ServerSession, 1)}
 	if match[2] != "" {
 		f.track = media.TrackLowVideo
 	}
@@ -203,6 +213,10 @@ func (s *server) openStream(
 	}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
 	conn.SetUserData(f)
+	s.feeds.Go(func() {
+		s.Logger.Debug("RTSP feed ended", "camera", f.camera, "error", f.serveReader())
+		conn.Close()
+	})
 	return &base.Response{StatusCode: base.StatusOK}, f.stream, nil
 }
 

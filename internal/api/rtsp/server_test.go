@@ -3,6 +3,7 @@ package rtsp
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"testing"
@@ -78,4 +79,19 @@ func TestOnlyAuthenticatedConnectionsOutlastTheTimeoutUntilRefused(t *testing.T)
 			require.Error(t, err, "a connection that was refused a feed is still open")
 		})
 	}
+}
+
+func TestWebSocketUpgradeIsRefused(t *testing.T) {
+	url := startServer(t.Context(), t)
+	for _, earlyData := range []string{"\r\n", ""} {
+		conn, err := net.Dial("tcp", url.Host)
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"+
+			"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Protocol: rtsp.onvif.org\r\n\r\n"+earlyData)
+		require.NoError(t, err)
+		response, _ := io.ReadAll(conn)
+		require.Contains(t, string(response), "400 Bad Request")
+	}
+	connectReader(t, url, gortsplib.TunnelNone)
 }
