@@ -31,7 +31,7 @@ type Marker struct {
 func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 	frame.Flags &^= media.FlagContinuous
 	m.hasJump, m.nextSequence = m.hasJump || frame.Sequence != m.nextSequence, frame.Sequence+1
-	if frame.Track != media.TrackVideo {
+	if !frame.Track.IsVideo() {
 		return false
 	}
 	isConsecutive, step := m.references.AddPicture(frame.Payload), frame.CaptureTime.Sub(m.captureTime)

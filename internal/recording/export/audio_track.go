@@ -52,13 +52,28 @@ func (m *movieWriter) writeAudio(frame *media.Frame) (isWritten bool, err error)
 	return true, m.flushIfDue(frame.CaptureTime)
 }
 
+// parseAudioFrame also returns the part of the payload before the packet's data.
+func parseAudioFrame(frame *media.Frame) (packet media.AudioPacket, formatHeader []byte, isValid bool) {
+	packet, err := media.ParseAudioPacket(frame.Payload)
+	return packet, frame.Payload[:len(frame.Payload)-len(packet.Data)], err == nil && len(packet.Data) > 0 && packet.SampleCount() > 0
+}
+
+// changesAudioFormat reports whether frame is valid and has another format than the movie's audio.
+func (m *movieWriter) changesAudioFormat(frame *media.Frame) bool {
+	packet, header, isValid := parseAudioFrame(frame)
+	if !isValid || len(m.audio) == 0 || bytes.Equal(header, m.audio[0].formatHeader) {
+		return false
+	}
+	_, err := newAudioCodec(packet)
+	return err == nil
+}
+
 // selectAudioTrack returns the last track if frame continues it, and else a new one, or nil for an invalid frame.
 func (m *movieWriter) selectAudioTrack(frame *media.Frame) *audioTrack {
-	packet, err := media.ParseAudioPacket(frame.Payload)
-	if err != nil || len(packet.Data) == 0 || packet.SampleCount() == 0 {
+	packet, header, isValid := parseAudioFrame(frame)
+	if !isValid {
 		return nil
 	}
-	header := frame.Payload[:len(frame.Payload)-len(packet.Data)]
 	if len(m.audio) > 0 {
 		t := m.audio[len(m.audio)-1]
 		gap := t.measureGap(frame)

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"time"
 
@@ -32,7 +33,7 @@ type seriesWriter struct {
 	track      media.Track
 	filter     PictureFilter
 	parameters parameterSets
-	// file and movie are nil before the first frame.
+	// file and movie are nil while no file is open.
 	file  *fileWriter
 	movie *movieWriter
 	// pending is empty except during a split of continuous video.
@@ -58,7 +59,12 @@ func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Fram
 	}
 	w.filter.Restart()
 	if track == media.TrackVideo {
-		if err := w.writeAudioWhile(func(*media.Frame) bool { return true }); err != nil {
+		isDue := func(*media.Frame) bool { return true }
+		if err := w.writeAudioWhile(isDue); err != nil {
+			return err
+		}
+		// What remains has another format than the last file.
+		if err := errors.Join(w.finishFile(), w.writeAudioWhile(isDue)); err != nil {
 			return err
 		}
 	}
@@ -86,12 +92,18 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 		if err := w.writeAudioUntil(frame, -maxAudioLead); err != nil {
 			return false, err
 		}
+		// The audio format may yet change within maxAudioLead.
+		if !w.needsNewFile(frame) {
+			if err := w.writeAudioUntil(frame, 0); err != nil {
+				return false, err
+			}
+		}
 		if w.needsNewFile(frame) {
 			if isContinuous := frame.Sequence != w.filter.firstKeyframe.Sequence; isContinuous {
 				w.pending.addFrame(frame)
 				return true, nil
 			}
-			if err := w.startFile(frame); err != nil {
+			if err := w.startVideoFile(frame); err != nil {
 				return false, err
 			}
 		}
@@ -125,6 +137,7 @@ func (w *seriesWriter) writeAudioUntil(picture *media.Frame, offset time.Duratio
 	})
 }
 
+// writeAudioWhile stops at a change of format within a file of video, which can end only at a keyframe.
 func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 	for {
 		if w.nextAudio == nil {
@@ -134,7 +147,7 @@ func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 			}
 			w.nextAudio = &frame
 		}
-		if !isDue(w.nextAudio) {
+		if !isDue(w.nextAudio) || w.isAtAudioFormatChange() && w.file.Track != media.TrackAudio {
 			return nil
 		}
 		if err := w.writeAudio(w.nextAudio); err != nil {
@@ -142,6 +155,10 @@ func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 		}
 		w.nextAudio = nil
 	}
+}
+
+func (w *seriesWriter) isAtAudioFormatChange() bool {
+	return w.file != nil && w.nextAudio != nil && w.movie.changesAudioFormat(w.nextAudio)
 }
 
 func (w *seriesWriter) writeAudio(frame *media.Frame) error {
@@ -182,9 +199,17 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 	}
 	// Players play only the first audio track unless told otherwise.
 	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries || movie.size >= maxFileBytes ||
-		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1
+		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1 || w.isAtAudioFormatChange()
 	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
 		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep
+}
+
+// startVideoFile first writes the audio that is too early for keyframe's file and has another format than the current one.
+func (w *seriesWriter) startVideoFile(keyframe *media.Frame) error {
+	if err := errors.Join(w.finishFile(), w.writeAudioUntil(keyframe, -maxAudioLead)); err != nil {
+		return err
+	}
+	return w.startFile(keyframe)
 }
 
 func (w *seriesWriter) startFile(first *media.Frame) (err error) {
@@ -203,5 +228,6 @@ func (w *seriesWriter) finishFile() error {
 	}
 	err := w.movie.finish()
 	w.camera.addFile(w.file)
+	w.file, w.movie = nil, nil
 	return err
 }

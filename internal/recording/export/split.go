@@ -43,7 +43,7 @@ func (w *seriesWriter) finishSplit() error {
 		}
 	}
 	w.filter.firstKeyframe, w.filter.refresh = frames[0], h264.RefreshTracker{}
-	err := w.startFile(&frames[0])
+	err := w.startVideoFile(&frames[0])
 	for index := 0; err == nil && index < len(frames); index++ {
 		if !isLeadingPicture(&frames[index], &frames[0]) {
 			err = w.writeAudioAndPicture(&frames[index])

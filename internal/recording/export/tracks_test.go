@@ -178,3 +178,40 @@ func TestEntriesOfUnknownSizeAreDeflated(t *testing.T) {
 		require.Equal(t, zip.Deflate, file.Method, file.Name)
 	}
 }
+
+func TestLowRateFileHasThePicturesBetweenKeyframes(t *testing.T) {
+	frames, _ := encodeClip(t, "160x96", "keyint=25:bframes=0", 5*time.Second)
+	for index := range frames {
+		frames[index].Track, frames[index].Sequence = media.TrackLowVideo, media.SeriesLow.Sequences().Start+media.Sequence(index)
+	}
+	gap := Gap{testRequest.Range, StateNotUploaded, media.TrackVideo}
+	_, manifest := extractArchive(t, buildArchive(t, frames, gap))
+	require.Equal(t, len(frames), manifest.Cameras[0].Files[0].FrameCount)
+	require.Equal(t, []Gap{gap}, manifest.Cameras[0].Gaps)
+}
+
+func TestEachFileHasOneAudioFormat(t *testing.T) {
+	video, _ := encodeClip(t, "160x96", "keyint=25:bframes=0", 0)
+	const packetCount = 400 // of 20 ms each, so 50 per GOP
+	for _, changeIndex := range []int{10, 40, 50, packetCount - 10} {
+		frames := slices.Clone(video)
+		for index := range packetCount {
+			packet := media.AudioPacket{Codec: media.CodecOpus, ChannelCount: 1, SampleRate: 48000, Data: []byte{0xf8}}
+			if index >= changeIndex {
+				packet.ChannelCount = 2
+			}
+			captureTime := testStart.Add(time.Duration(index) * 20 * time.Millisecond)
+			frames = append(frames, media.Frame{Track: media.TrackAudio, Flags: media.FlagKeyframe, CaptureTime: captureTime, Payload: packet.Append(nil)})
+		}
+		directory, manifest := extractArchive(t, buildArchive(t, frames))
+		var audioCount, pictureCount int
+		for _, file := range manifest.Cameras[0].Files {
+			tracks := runTool(t, "ffprobe", "-select_streams a -show_entries stream=index -of csv=p=0", filepath.Join(directory, file.Name))
+			require.Len(t, bytes.Fields(tracks), 1, "change at packet %d", changeIndex)
+			if audioCount += file.AudioFrameCount; file.Track == media.TrackVideo {
+				pictureCount += file.FrameCount
+			}
+		}
+		require.Equal(t, []int{packetCount, len(video)}, []int{audioCount, pictureCount}, "change at packet %d", changeIndex)
+	}
+}

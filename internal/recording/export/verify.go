@@ -32,8 +32,8 @@ func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	var names []string
 	if info.IsDir() {
+		var names []string
 		entries, err := os.ReadDir(path)
 		if err != nil {
 			return Manifest{}, err
@@ -45,15 +45,30 @@ func Verify(path string, trustedKey ed25519.PublicKey) (Manifest, error) {
 		}
 		return verifyFiles(os.DirFS(path), names, trustedKey)
 	}
-	archive, err := zip.OpenReader(path)
+	input, err := os.Open(path)
+	if err != nil {
+		return Manifest{}, err
+	}
+	defer input.Close()
+	return verifyZIP(io.NewSectionReader(input, 0, info.Size()), trustedKey)
+}
+
+func verifyZIP(input *io.SectionReader, trustedKey ed25519.PublicKey) (Manifest, error) {
+	archive, err := zip.NewReader(input, input.Size())
 	if err != nil {
 		return Manifest{}, fmt.Errorf("the file is not an export archive, or its download is incomplete: %w", err)
 	}
-	defer archive.Close()
+	archive.RegisterDecompressor(zip.Deflate, newExactInflater)
+	var names []string
 	for _, file := range archive.File {
 		names = append(names, file.Name)
 	}
-	return verifyFiles(archive, names, trustedKey)
+	manifest, err := verifyFiles(archive, names, trustedKey)
+	if layoutErr := checkZIPLayout(input, archive.File); layoutErr != nil {
+		err = errors.Join(err, fmt.Errorf("the archive was altered, so programs may extract other files from it: %w; "+
+			"extract it and verify the directory", layoutErr))
+	}
+	return manifest, err
 }
 
 // ReadManifest returns the manifest of the archive at path. It checks neither the signer nor the files.
