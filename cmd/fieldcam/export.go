@@ -114,7 +114,7 @@ func saveDownload(in invocation, path string, startDownload func() (*client.Down
 		return path, err
 	}
 	var size int64
-	err = writeFileAtomically(path, func(file io.Writer) (err error) {
+	err = createFileAtomically(path, func(file io.Writer) (err error) {
 		size, err = copyWithProgress(in, file, download)
 		return err
 	})
