@@ -75,7 +75,7 @@ func (in invocation) drainNode(name string) error {
 		switch {
 		case err != nil:
 			return err
-		case node.Draining && (node.Evacuated || node.VoterOnly) && !node.Voter:
+		case node.Draining && node.Evacuated && !node.Voter:
 			return nil
 		case status.Storage.UnderReplicatedBytes > 0:
 			progress.Do(func() { in.PrintErrf("%s left to copy.\n", formatByteCount(status.Storage.UnderReplicatedBytes)) })

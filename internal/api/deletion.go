@@ -24,10 +24,15 @@ func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deleti
 	}
 	deletion, err := change(isConfirmed)
 	if errors.Is(err, recording.ErrUnconfirmed) {
-		refusal := apierror.Errorf(apierror.Conflict, "within %s this change would permanently delete %s; nothing is changed until it is confirmed",
-			english.Plural(int(math.Ceil(deletion.Horizon.Hours()/24)), "day", ""), formatDeletion(deletion))
+		var horizon string
+		if deletion.Horizon != 0 {
+			horizon = "within " + english.Plural(int(math.Ceil(deletion.Horizon.Hours()/24)), "day", "") + " "
+		}
+		refusal := apierror.Errorf(apierror.Conflict, "%sthis change would permanently delete %s; nothing is changed until it is confirmed",
+			horizon, formatDeletion(deletion))
 		refusal.Deletion = &apierror.Deletion{
-			CameraCount: deletion.CameraCount, Bytes: deletion.Bytes, VideoSeconds: int64(math.Ceil(deletion.VideoSeconds)), Incomplete: deletion.IsIncomplete,
+			CameraCount: deletion.CameraCount, Bytes: deletion.Bytes, VideoSeconds: int64(math.Ceil(deletion.VideoSeconds)),
+			Incomplete: deletion.IsIncomplete || deletion.MayLoseEvents,
 		}
 		return "", refusal
 	}
@@ -49,6 +54,9 @@ func formatDeletion(deletion recording.Deletion) string {
 	}
 	if deletion.IsIncomplete {
 		parts = append(parts, "an unknown amount of footage on nodes that do not answer")
+	}
+	if deletion.MayLoseEvents {
+		parts = append(parts, "any alerts, bookmarks and audit events that the node has confirmed while it was unreachable")
 	}
 	return strings.Join(parts, ", and ")
 }

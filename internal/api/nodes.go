@@ -1,8 +1,13 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"syscall"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -10,6 +15,8 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/recording"
 )
+
+const portProbeTimeout = time.Second
 
 // describeNodes joins the node table, the failure detector and the storage status.
 func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
@@ -58,30 +65,65 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 	if err := c.requireAllGroups(); err != nil {
 		return noContent{}, err
 	}
-	nodes := s.describeNodes(s.Recording.Status())
-	index := slices.IndexFunc(nodes, func(node client.NodeStatus) bool { return node.Name == name })
-	var suffix string
-	switch {
-	case index < 0:
+	nodes := s.Nodes.List()
+	index := slices.IndexFunc(nodes, func(node control.NodeInfo) bool { return node.Name == name })
+	if index < 0 {
 		return noContent{}, fmt.Errorf("node %q: %w", name, control.ErrUnknownNode)
-	case isForced:
-		var err error
-		if !nodes[index].VoterOnly {
-			suffix, err = c.applyPolicyChange(func(isConfirmed bool) (recording.Deletion, error) {
-				return s.Recording.CheckNodeRemoval(c.ctx, mesh.NodeID(nodes[index].ID), isConfirmed)
-			})
-		}
-		if err != nil {
+	}
+	var suffix string
+	checkRemoval := func() (err error) {
+		suffix, err = s.checkNodeRemoval(c, nodes[index], isForced)
+		return err
+	}
+	if isForced {
+		// A refusal must leave the node in service. Remove repeats the check, on condition that no other node leaves meanwhile.
+		if err := checkRemoval(); err != nil {
 			return noContent{}, err
 		}
 		if err := s.Nodes.SetDraining(c.ctx, name, true); err != nil {
 			return noContent{}, err
 		}
-	case !nodes[index].VoterOnly && !nodes[index].Evacuated:
-		return noContent{}, apierror.Errorf(apierror.Conflict, "node %q holds footage that lacks two copies on other nodes; drain it first",
-			name)
 	}
-	return c.auditSuccess(s.Nodes.Remove(c.ctx, name), "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced)+suffix)
+	err := s.Nodes.Remove(c.ctx, name, checkRemoval)
+	return c.auditSuccess(err, "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced)+suffix)
+}
+
+// checkNodeRemoval refuses a removal that loses a copy unless isForced is set, and one that may lose footage or events unless it is confirmed.
+func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool) (auditSuffix string, err error) {
+	return c.applyPolicyChange(func(isConfirmed bool) (deletion recording.Deletion, err error) {
+		if isForced {
+			deletion, err = s.Recording.CheckNodeRemoval(c.ctx, node.ID, true)
+		} else if status := s.Recording.CheckEvacuation(c.ctx, node.ID); status.IsEvacuationStuck {
+			err = apierror.Errorf(apierror.Conflict, "node %q is not evacuated: %s; restore the missing nodes and disks, or remove it with --force",
+				node.Name, status.EvacuationBlocker)
+		} else if !status.Evacuated {
+			err = apierror.Errorf(apierror.Conflict, "node %q is not evacuated: %s; drain it first", node.Name, status.EvacuationBlocker)
+		}
+		if err != nil {
+			return deletion, err
+		}
+		if deletion.MayLoseEvents = !s.collectEvents(c.ctx, node); deletion != (recording.Deletion{}) && !isConfirmed {
+			err = recording.ErrUnconfirmed
+		}
+		return deletion, err
+	})
+}
+
+// collectEvents waits until another node has the alerts and audit events of node. It returns false if node does not answer and
+// may be running: it then confirms events that only its own disk has.
+func (s *Server) collectEvents(ctx context.Context, node control.NodeInfo) bool {
+	if node.ID == s.Mesh.Self().Node {
+		s.Audit.WaitUntilDurable(ctx)
+		return slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
+	}
+	if unreachable, err := s.Audit.WaitUntilCaughtUp(ctx); err == nil && !slices.Contains(unreachable, node.ID) {
+		return true
+	}
+	connection, err := (&net.Dialer{Timeout: portProbeTimeout}).DialContext(ctx, "tcp", node.MeshAddress)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // listNodeNames leaves out the nodes that were removed.

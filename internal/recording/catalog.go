@@ -4,10 +4,12 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
@@ -25,6 +27,10 @@ type catalog struct {
 	Missing  store.Inventory `cbor:"3,keyasint"`
 	// ExpiredBefore has the end of the newest footage that any node has deleted. It outlives that node's index.
 	ExpiredBefore map[media.CameraID]media.Timestamp `cbor:"4,keyasint"`
+	// Lost is the part of Missing that was missing while all disks of all nodes were readable.
+	Lost store.Inventory `cbor:"5,keyasint"`
+	// Nodes are those whose whole inventory the catalog has included at any time.
+	Nodes []mesh.NodeID `cbor:"6,keyasint"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
@@ -69,7 +75,12 @@ func (s *Service) removeDeleted(
 			deleted.Holds = append(deleted.Holds, hold.TimeRange)
 		}
 	}
-	return removeExpired(missing, deleted)
+	return slices.DeleteFunc(missing, func(span store.Span) bool {
+		// The times of a span that was cut reach to the frames on either side, which a hold may have kept.
+		step, expiry := computeMaxStep(span.Time.End.Sub(span.Time.Start)/time.Duration(span.Sequences.Len())), deleted
+		expiry.Holds = widenRanges(deleted.Holds, -min(step, store.MaxFrameInterval))
+		return len(removeExpired(store.SpanSet{span}, expiry)) == 0
+	})
 }
 
 // mergeExpiredBefore returns the next catalog's ExpiredBefore.

@@ -26,6 +26,8 @@ type endpoints struct {
 	sightings endpoint[sightingsRequest, store.Sightings]
 	holdings  endpoint[fixesRequest, holdingsResponse]
 	archive   archiveEndpoints
+	// confirmArchived is archive.Archive.ConfirmArchived.
+	confirmArchived endpoint[archiveRequest[store.Inventory], store.Inventory]
 }
 
 type summaryResponse struct {
@@ -51,6 +53,14 @@ type inventoryResponse struct {
 	// Catalog has no Readable. It tells a node with a new disk what was lost or deleted.
 	Catalog catalog
 	Archive archiveReport
+	// Unreadable and IsIncomplete are those of store.Contents.
+	Unreadable   store.Inventory
+	IsIncomplete bool
+	// Expired are the frames of Inventory that repair has found to need no copy.
+	Expired store.Inventory
+	// Unlocated is the footage that the node's catalog lists as missing and not as lost.
+	Unlocated    store.Inventory
+	Verification archiveVerification
 }
 
 type fixesRequest struct {
@@ -79,16 +89,22 @@ func (s *Service) registerEndpoints() {
 				return inventoryResponse{}, err
 			}
 			view := s.latest.Load()
-			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore}
+			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore, Lost: view.catalog.Lost, Nodes: view.catalog.Nodes}
 			if view.hasAllNodes {
 				known.Missing = view.catalog.Missing
 			}
+			contents := local.ListContents(s.config.RepairDelay)
 			return inventoryResponse{
-				Inventory: local.Inventory(s.config.RepairDelay),
-				Histories: local.ListHistories(),
-				Disks:     local.Disks(),
-				Catalog:   known,
-				Archive:   s.buildArchiveReport(),
+				Inventory:    contents.Readable,
+				Histories:    local.ListHistories(),
+				Disks:        local.Disks(),
+				Catalog:      known,
+				Archive:      s.buildArchiveReport(),
+				Unreadable:   contents.Unreadable,
+				IsIncomplete: contents.IsIncomplete,
+				Expired:      s.expiredFrames.getInventory(),
+				Unlocated:    view.listUnlocated(),
+				Verification: *s.verification.Load(),
 			}, nil
 		}),
 		fixes: registerEndpoint(s, "fixes", searchTimeout, func(_ context.Context, r fixesRequest) ([]Fix, error) {
@@ -99,6 +115,8 @@ func (s *Service) registerEndpoints() {
 		}),
 		holdings: registerEndpoint(s, "holdings", memoryQueryTimeout, s.handleHoldings),
 		archive:  s.registerArchiveEndpoints(),
+
+		confirmArchived: registerArchiveEndpoint(s, "confirm", verificationTimeout, s.handleConfirmArchived),
 	}
 	m.Mux().HandleFunc("POST "+pathPrefix, s.handleQuery)
 	m.Mux().HandleFunc("POST "+pathPrefix+readFramesName, s.handleReadFrames)

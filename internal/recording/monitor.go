@@ -21,6 +21,13 @@ type nodeState struct {
 	catalog catalog
 	archive archiveReport
 	disks   []store.DiskStatus
+	// These are the fields of the inventoryResponse of the last round.
+	unreadable, expired, unlocated store.Inventory
+	verification                   archiveVerification
+	isIncomplete                   bool
+	// isAccountedFor is set if the node holds no frame that it has not listed and that lacks copies. isReleased is set if that
+	// stays true in its absence, because it was evacuated and takes no cameras.
+	isAccountedFor, isReleased bool
 	// isPresent is set if the node answered in the last round, and isExpectedBack if it has not answered
 	// for less than the repair delay.
 	isPresent, isExpectedBack bool
@@ -30,7 +37,20 @@ type nodeState struct {
 func (n *nodeState) id() mesh.NodeID { return n.info.ID }
 
 // isPermanent reports whether the node's copies count toward the required two.
-func (n *nodeState) isPermanent() bool { return n.isPresent && !n.info.Draining }
+func (n *nodeState) isPermanent() bool { return n.isPresent && n.info.IsServing() }
+
+func (n *nodeState) hasFootage() bool { return len(n.current)+len(n.unreadable) > 0 }
+
+// mayHoldFootage is false for a node that only votes, unless it is known to have recorded before that was set.
+func (n *nodeState) mayHoldFootage() bool { return !n.info.VoterOnly || n.hasFootage() }
+
+func cloneNodeStates(nodes []*nodeState) []*nodeState {
+	clones := make([]*nodeState, len(nodes))
+	for i, node := range nodes {
+		clones[i] = new(*node)
+	}
+	return clones
+}
 
 // participant is a reachable storage node. Any change among them may call for repair.
 type participant struct {
@@ -47,7 +67,7 @@ func (s *Service) listParticipants(nodes []control.NodeInfo) (participants []par
 	}
 	for _, node := range nodes {
 		if member, isReachable := members[node.ID]; isReachable {
-			participants = append(participants, participant{member, node.Draining})
+			participants = append(participants, participant{member, !node.IsServing()})
 		}
 	}
 	return participants
@@ -58,6 +78,8 @@ type clusterView struct {
 	status       Status
 	participants []participant
 	catalog      catalog
+	// nodes includes those that only vote. It is nil before the first round.
+	nodes []*nodeState
 	// inventories has the nodeState.previous of each node. Frames that old have had time to reach their second node.
 	inventories map[mesh.NodeID]store.Inventory
 	// currentInventories has the nodeState.current of each node.
@@ -78,6 +100,17 @@ func (v *clusterView) isEvacuated(node mesh.NodeID) bool {
 	return slices.ContainsFunc(v.status.Nodes, func(status NodeStatus) bool { return status.Node == uint16(node) && status.Evacuated })
 }
 
+// listUnlocated returns the footage of the catalog that this process has not found on a node, and that a silent node may hold.
+func (v *clusterView) listUnlocated() store.Inventory {
+	unlocated := subtractInventory(v.catalog.Missing, v.catalog.Lost)
+	if v.nodes == nil {
+		for camera, spans := range v.catalog.Readable {
+			unlocated[camera] = unlocated[camera].Add(spans...)
+		}
+	}
+	return unlocated
+}
+
 // Status returns the result of the last comparison of inventories. Its slices must not be modified.
 func (s *Service) Status() Status {
 	view := s.latest.Load()
@@ -87,8 +120,8 @@ func (s *Service) Status() Status {
 	}
 	if !slices.Equal(view.participants, s.listParticipants(s.listStorageNodes())) {
 		status.RepairComplete, status.Nodes = false, slices.Clone(status.Nodes)
-		for i := range status.Nodes {
-			status.Nodes[i].Evacuated = false
+		for i, node := range status.Nodes {
+			status.Nodes[i] = NodeStatus{Node: node.Node, Reachable: node.Reachable, Disks: node.Disks, EvacuationBlocker: blockerComparison}
 		}
 	}
 	return status
@@ -97,7 +130,8 @@ func (s *Service) Status() Status {
 // monitor fetches and compares the inventories of all nodes, in rounds. One goroutine uses it.
 type monitor struct {
 	service *Service
-	nodes   []*nodeState
+	// nodes are those of allNodes that may hold footage.
+	nodes, allNodes []*nodeState
 	// previousRoundAt is the cluster time at which the previous round began.
 	previousRoundAt          media.Timestamp
 	peakUnderReplicatedBytes int64
@@ -115,7 +149,8 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	s := m.service
 	previous, infos, startedAt := s.latest.Load(), s.listStorageNodes(), s.getClusterTime()
 	view := &clusterView{participants: s.listParticipants(infos)}
-	presentCount := m.fetchInventories(ctx, infos)
+	members := s.nodes.List()
+	presentCount := m.applyResponses(members, s.endpoints.inventory.callNodes(ctx, listNodeIDs(members), struct{}{}))
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -138,14 +173,18 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	isUnknown := func(node *nodeState) bool { return node.current == nil }
 	view.expectsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isExpectedBack })
 	view.awaitsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
-	view.catalog, view.hasAllNodes = result.catalog, presentCount == len(infos)
+	view.catalog, view.hasAllNodes = result.catalog, presentCount == len(m.nodes)
 	if view.catalog.ObservedAt = startedAt; view.awaitsNode {
 		view.catalog.ObservedAt = previous.catalog.ObservedAt // That node may know of deletions since then.
 	}
-	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete && !slices.ContainsFunc(m.nodes, isUnknown)
+	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete &&
+		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })
+	view.nodes = cloneNodeStates(m.allNodes)
 	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
-		view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
+		if !node.info.VoterOnly {
+			view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
+		}
 	}
 	m.previousRoundAt = startedAt
 	s.latest.Store(view)
@@ -162,7 +201,7 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 	inventories := []store.Inventory{previous.Readable, previous.Missing}
 	var revision control.Revision
 	for _, node := range m.nodes {
-		if node.isPresent {
+		if node.isPresent && !node.info.VoterOnly {
 			view.archiveReports[node.id()] = node.archive
 		}
 		if node.archive.IsConfigured && m.archive.Spans == nil {
@@ -177,29 +216,45 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 	view.archived = m.archive.Spans
 }
 
-// fetchInventories updates m.nodes and returns the number of nodes that answered.
-func (m *monitor) fetchInventories(ctx context.Context, infos []control.NodeInfo) int {
-	responses := m.service.endpoints.inventory.callNodes(ctx, listNodeIDs(infos), struct{}{})
-	nodes := make([]*nodeState, len(infos))
+// applyResponses updates m.allNodes and m.nodes, and returns how many of the latter answered.
+func (m *monitor) applyResponses(infos []control.NodeInfo, responses map[mesh.NodeID]inventoryResponse) (presentCount int) {
+	known := m.allNodes
+	m.nodes, m.allNodes = nil, make([]*nodeState, len(infos))
 	for i, info := range infos {
 		node := &nodeState{absentSince: time.Now()}
-		if index := slices.IndexFunc(m.nodes, func(known *nodeState) bool { return known.info.ID == info.ID }); index >= 0 {
-			node = m.nodes[index]
+		if index := slices.IndexFunc(known, func(other *nodeState) bool { return other.info.ID == info.ID }); index >= 0 {
+			node = known[index]
 		}
-		if node.isPresent {
-			node.absentSince = time.Now()
+		response, isPresent := responses[info.ID]
+		node.applyResponse(info, response, isPresent)
+		node.isExpectedBack = !isPresent && info.IsServing() && time.Since(node.absentSince) < m.service.config.RepairDelay
+		if m.allNodes[i] = node; !node.mayHoldFootage() {
+			continue
 		}
-		node.info, node.previous = info, node.current
-		var response inventoryResponse
-		if response, node.isPresent = responses[node.id()]; node.isPresent {
-			node.current, node.histories, node.disks = response.Inventory, response.Histories, response.Disks
+		if m.nodes = append(m.nodes, node); isPresent {
+			presentCount++
 		}
-		node.catalog, node.archive = response.Catalog, response.Archive
-		node.isExpectedBack = !node.isPresent && !info.Draining && time.Since(node.absentSince) < m.service.config.RepairDelay
-		nodes[i] = node
 	}
-	m.nodes = nodes
-	return len(responses)
+	return presentCount
+}
+
+func (n *nodeState) applyResponse(info control.NodeInfo, response inventoryResponse, isPresent bool) {
+	if n.isPresent {
+		n.absentSince = time.Now()
+	}
+	n.info, n.previous, n.isReleased = info, n.current, n.isReleased && !info.IsServing()
+	if isPresent {
+		// A disk gains no frame while it is unreadable.
+		unreadableDisks := listUnreadableDisks(response.Disks)
+		hasSameFault := n.isPresent && n.isIncomplete && slices.Equal(unreadableDisks, listUnreadableDisks(n.disks))
+		n.isIncomplete = response.IsIncomplete || len(unreadableDisks) > 0
+		n.isAccountedFor = !n.isIncomplete || n.isAccountedFor && hasSameFault
+		n.current, n.histories, n.disks = response.Inventory, response.Histories, response.Disks
+	} else {
+		n.isAccountedFor = n.isReleased
+	}
+	n.isPresent, n.catalog, n.archive, n.verification = isPresent, response.Catalog, response.Archive, response.Verification
+	n.unreadable, n.expired, n.unlocated = response.Unreadable, response.Expired, response.Unlocated
 }
 
 func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
@@ -221,15 +276,8 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 			unknownCount++
 		}
 	}
-	for _, node := range m.nodes {
-		isEvacuated := isStable && !node.isPermanent() && !result.isNeeded[node.id()]
-		if !node.isPresent {
-			// An absent node may hold more than its last inventory, and one that was never seen may hold the
-			// only copy of a frame.
-			isEvacuated = isEvacuated && status.RepairComplete && node.current != nil
-		}
-		status.Nodes = append(status.Nodes, NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent, Disks: node.disks,
-			Evacuated: isEvacuated})
+	for _, node := range m.allNodes {
+		status.Nodes = append(status.Nodes, m.updateEvacuation(node, result, isStable))
 	}
 	if isStable && unknownCount <= 1 {
 		m.growth.addSample(time.Now(), result.uniqueBytes+status.UnavailableBytes)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
@@ -32,6 +31,8 @@ type Deletion struct {
 	Times media.TimeRange
 	// IsIncomplete is set if nodes that did not answer may have more.
 	IsIncomplete bool
+	// MayLoseEvents is set for the removal of a node that may have the only copy of alerts and audit events.
+	MayLoseEvents bool
 }
 
 // policyChange is a write to the control state and its effect on expiry.
@@ -119,32 +120,6 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 			return deletion
 		}
 	}
-}
-
-// CheckNodeRemoval returns the footage that only node has among the nodes that answer, with ErrUnconfirmed if there
-// is any and isConfirmed is not set.
-func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConfirmed bool) (deletion Deletion, err error) {
-	view := s.latest.Load()
-	inventory := view.inventories[node]
-	responses := s.endpoints.inventory.callNodes(s.outages.includeSuspects(ctx), listNodeIDs(s.listStorageNodes()), struct{}{})
-	if own, hasAnswered := responses[node]; inventory == nil && hasAnswered {
-		inventory = own.Inventory
-	} else if inventory == nil {
-		inventory = view.catalog.Missing
-	}
-	delete(responses, node)
-	archived, _ := s.fetchArchived(ctx, 0, inventory) // Without an answer, nothing counts as archived.
-	for camera, spans := range inventory {
-		spans = slices.Clone(spans).Remove(archived.Spans[camera]...)
-		for _, response := range responses {
-			spans = spans.Remove(response.Inventory[camera]...)
-		}
-		deletion.addCamera(spans, []media.TimeRange{allTimes})
-	}
-	if deletion != (Deletion{}) && !isConfirmed {
-		err = ErrUnconfirmed
-	}
-	return deletion, err
 }
 
 func (d *Deletion) addCamera(spans store.SpanSet, deleted []media.TimeRange) {

@@ -20,8 +20,10 @@ type redundancy struct {
 	oldestUnarchived media.Timestamp
 	// toCopy holds the frames that this node must send to another, unless they have expired.
 	toCopy store.Inventory
-	// isNeeded is set for the nodes that hold a frame without two copies on other nodes. It is computed
-	// for draining and absent nodes only.
+	// unlocated is the footage that any node's catalog lists, that no node can read, and that is not known to be lost.
+	unlocated store.Inventory
+	// isNeeded is set for the nodes that hold a readable frame without two copies on other nodes. It is computed
+	// only for nodes that are absent or out of service.
 	isNeeded map[mesh.NodeID]bool
 }
 
@@ -43,51 +45,101 @@ func compareInventories(
 ) redundancy {
 	holdersByCamera := map[media.CameraID][]*nodeState{}
 	known := []store.Inventory{previous.Readable, previous.Missing}
+	// A node that does not reach all others may report footage that they have deleted, so that enters no catalog.
+	var reported []store.Inventory
 	for _, node := range nodes {
-		known = append(known, node.catalog.Missing)
+		known, reported = append(known, node.catalog.Missing), append(reported, node.unlocated)
 	}
-	for _, inventory := range known {
+	for _, inventory := range slices.Concat(known, reported) {
 		for camera := range inventory {
 			holdersByCamera[camera] = nil
 		}
 	}
 	for _, node := range nodes {
-		for camera := range node.current {
-			holdersByCamera[camera] = append(holdersByCamera[camera], node)
-		}
+		node.addToHolders(holdersByCamera)
 	}
 	result := redundancy{
 		catalog:  catalog{Readable: store.Inventory{}, Missing: store.Inventory{}, ExpiredBefore: mergeExpiredBefore(previous, nodes)},
 		toCopy:   store.Inventory{},
 		isNeeded: map[mesh.NodeID]bool{},
 	}
+	result.Lost, result.unlocated, result.Nodes = store.Inventory{}, store.Inventory{}, listWitnessedNodes(previous, nodes)
 	for camera, end := range archived.ExpiredBefore {
 		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
 	}
 	for camera, holders := range holdersByCamera {
 		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera)}
 		if archived.replacesCopies {
-			c.replaced = archived.Spans[camera]
+			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
 		deleted := store.Expiry{Before: result.ExpiredBefore[camera], Inherited: c.expiry.Inherited}
-		for _, node := range nodes {
-			c.expiry.Estimates = append(c.expiry.Estimates, node.histories[camera].Estimates...)
-		}
-		atRisk := result.addCopies(c, self)
-		var missing store.SpanSet
-		for _, inventory := range known {
-			missing = missing.Add(inventory[camera]...)
-		}
-		missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
+		c.expiry.Estimates = listEstimates(nodes, camera)
+		result.markNeededNodes(c, result.addCopies(c, self))
 		if archived.Spans != nil {
 			result.addUnarchived(removeExpired(slices.Clone(result.Readable[camera]).Remove(archived.Spans[camera]...), c.expiry))
 		}
-		if missing = filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt); len(missing) > 0 {
-			result.Missing[camera] = missing
+		findMissing := func(inventories []store.Inventory) (missing store.SpanSet) {
+			for _, inventory := range inventories {
+				missing = missing.Add(inventory[camera]...)
+			}
+			missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
+			return filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt)
 		}
-		result.markNeededNodes(c, atRisk.Add(missing...))
+		result.addMissing(camera, findMissing(known), findMissing(reported), previous, nodes)
 	}
 	return result
+}
+
+func (n *nodeState) addToHolders(holdersByCamera map[media.CameraID][]*nodeState) {
+	for _, inventory := range []store.Inventory{n.current, n.unreadable} {
+		for camera := range inventory {
+			if !slices.Contains(holdersByCamera[camera], n) {
+				holdersByCamera[camera] = append(holdersByCamera[camera], n)
+			}
+		}
+	}
+}
+
+func listEstimates(nodes []*nodeState, camera media.CameraID) (estimates store.Estimates) {
+	for _, node := range nodes {
+		estimates = append(estimates, node.histories[camera].Estimates...)
+	}
+	return estimates
+}
+
+// listWitnessedNodes returns the next catalog's Nodes.
+func listWitnessedNodes(previous catalog, nodes []*nodeState) (ids []mesh.NodeID) {
+	for _, node := range nodes {
+		if !node.isSilent() || slices.Contains(previous.Nodes, node.id()) {
+			ids = append(ids, node.id())
+		}
+	}
+	return ids
+}
+
+// addMissing divides the frames that no node can read into those that are lost and those that a disk may still hold.
+func (r *redundancy) addMissing(camera media.CameraID, missing, reported store.SpanSet, previous catalog, nodes []*nodeState) {
+	if len(missing)+len(reported) == 0 {
+		return
+	}
+	unlocated, lost := reported.Add(missing...), slices.Clone(previous.Lost[camera])
+	for _, node := range nodes {
+		lost = lost.Add(node.catalog.Lost[camera]...)
+	}
+	if !slices.ContainsFunc(nodes, (*nodeState).isSilent) {
+		lost = lost.Add(unlocated...)
+	}
+	for _, node := range nodes {
+		lost = lost.Remove(node.unreadable[camera]...)
+	}
+	setSpans := func(inventory store.Inventory, spans store.SpanSet) {
+		if len(spans) > 0 {
+			inventory[camera] = spans
+		}
+	}
+	setSpans(r.Missing, missing)
+	setSpans(r.Lost, intersectSpans(missing, lost))
+	setSpans(r.unlocated, unlocated.Remove(lost...))
 }
 
 // cameraCopies is the input of the comparison for one camera.
@@ -97,6 +149,16 @@ type cameraCopies struct {
 	expiry  store.Expiry
 	// replaced are the frames that need no copy because they are archived.
 	replaced store.SpanSet
+}
+
+// removeUnverified returns archived without the frames whose object a holder that is out of service could not verify.
+func (c cameraCopies) removeUnverified(archived store.SpanSet) store.SpanSet {
+	for _, holder := range c.holders {
+		if unverified := holder.verification.Unverified[c.camera]; len(unverified) > 0 {
+			archived = slices.Clone(archived).Remove(unverified...)
+		}
+	}
+	return archived
 }
 
 func (r *redundancy) addUnarchived(spans store.SpanSet) {
@@ -136,7 +198,10 @@ func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.S
 func (r *redundancy) markNeededNodes(c cameraCopies, atRisk store.SpanSet) {
 	isAtRisk := func(span store.Span) bool { return len(atRisk.Overlapping(span.Sequences)) > 0 }
 	for _, holder := range c.holders {
-		if !holder.isPermanent() && (slices.ContainsFunc(holder.current[c.camera], isAtRisk) || len(c.findUnsettled(holder)) > 0) {
+		if holder.isPermanent() {
+			continue
+		}
+		if slices.ContainsFunc(slices.Concat(holder.current[c.camera], holder.unreadable[c.camera]), isAtRisk) || len(c.findUnsettled(holder)) > 0 {
 			r.isNeeded[holder.id()] = true
 		}
 	}
@@ -156,7 +221,7 @@ func (c cameraCopies) findSettled(holder *nodeState) store.SpanSet {
 // the only permanent copy and, if there is none, those of which it is the draining holder with the
 // lowest ID. Each frame has one responsible node, so repair needs no coordination.
 func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
-	deficit := c.findSettled(holder).Remove(c.replaced...)
+	deficit := c.findSettled(holder).Remove(c.replaced...).Remove(holder.expired[c.camera]...)
 	for _, other := range c.holders {
 		switch {
 		case other == holder || !other.isPresent:

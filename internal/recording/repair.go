@@ -27,26 +27,46 @@ const (
 	// leaves a round every maxInventoryInterval.
 	inventoryIntervalFactor = 50
 	maxInventoryInterval    = 10 * time.Second
+	// maxRoundsPerPass is how many times Config.InventoryInterval a comparison waits for a pass.
+	maxRoundsPerPass = maxInventoryInterval / DefaultInventoryInterval
 	// The first rounds are more frequent, since gaps have no definite state until a node has caught up.
 	startupRoundCount  = 20
 	startupSpeedFactor = 4
 )
 
-// runRepair alternates between comparing inventories and copying what this node is responsible for.
+// runRepair alternates between comparing inventories and copying what this node is responsible for. The
+// comparisons continue while a slow disk or target prolongs a pass.
 func (s *Service) runRepair(ctx context.Context) {
 	m := monitor{service: s, missingAtStart: s.latest.Load().catalog.Missing}
 	r := repairer{
 		service: s, failedTargets: map[mesh.NodeID]bool{},
 		limiter: rate.NewLimiter(rate.Limit(s.config.RepairBytesPerSecond), maxRepairChunkBytes),
 	}
+	var passes sync.WaitGroup
+	defer passes.Wait()
+	var passDone chan struct{} // nil while no pass runs
 	for round := 0; ; round++ {
 		toCopy, interval := m.runRound(ctx), s.config.InventoryInterval
 		if round < startupRoundCount && !s.latest.Load().isCaughtUp {
 			interval /= startupSpeedFactor
 		}
 		nextRound := time.After(max(interval, min(inventoryIntervalFactor*m.comparisonTime, maxInventoryInterval)))
-		if len(toCopy) > 0 {
-			r.runPass(ctx, r.planTasks(ctx, toCopy, m.nodes))
+		if passDone == nil {
+			done, nodes := make(chan struct{}), s.latest.Load().nodes
+			passDone = done
+			passes.Go(func() {
+				defer close(done)
+				s.pruneExpiredFrames(ctx)
+				if len(toCopy) > 0 {
+					r.runPass(ctx, r.planTasks(ctx, toCopy, nodes))
+				}
+			})
+		}
+		select {
+		case <-passDone:
+			passDone = nil
+		case <-ctx.Done():
+		case <-time.After(maxRoundsPerPass * s.config.InventoryInterval):
 		}
 		select {
 		case <-ctx.Done():
@@ -141,7 +161,7 @@ func selectTarget(
 		}
 		rank := computeRank(
 			!avoided[node.id()],
-			source.info.Draining || node.info.FailureDomain != source.info.FailureDomain,
+			!source.info.IsServing() || node.info.FailureDomain != source.info.FailureDomain,
 			len(node.current[camera].Overlapping(media.SequenceRange{Start: max(sequences.Start, 1) - 1, End: sequences.End + 1})) > 0,
 		)
 		if score := store.ScorePlacement(camera, uint64(node.id())<<16, float64(freeBytes)); rank > bestRank || rank == bestRank &&
@@ -190,7 +210,8 @@ func (r *repairer) copyChunk(ctx context.Context, chunk repairTask) error {
 	sentBytes := 0
 	sourceErr, targetErr := s.copyToNode(ctx, chunk.target, func(writer *bufio.Writer) error {
 		return s.config.Store.ReadFrames(ctx, chunk.camera, chunk.Sequences, store.PriorityBackground, func(frame media.Frame) error {
-			if chunk.expiry.Covers(store.NewSpan(&frame)) {
+			if span := store.NewSpan(&frame); chunk.expiry.Covers(span) {
+				s.expiredFrames.addFrame(chunk.camera, span, chunk.expiry)
 				return nil
 			}
 			sentBytes += frame.EncodedSize()

@@ -114,6 +114,9 @@ type Service struct {
 	startingReplays atomic.Int64
 	// latest is the result of the last comparison of inventories. It is never nil.
 	latest atomic.Pointer[clusterView]
+	// verification is never nil.
+	verification  atomic.Pointer[archiveVerification]
+	expiredFrames expiredFrames
 
 	// queries has the routes of endpoints.
 	queries            *http.ServeMux
@@ -177,6 +180,7 @@ func New(config Config) (*Service, error) {
 		}
 	})
 	s.latest.Store(&clusterView{catalog: parseNewestCatalog(config.Store.LoadCatalogs())})
+	s.verification.Store(&archiveVerification{IsPending: true})
 	s.metrics = newMetrics(s)
 	s.registerEndpoints()
 	return s, nil
@@ -186,6 +190,7 @@ func New(config Config) (*Service, error) {
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.runRepair(ctx) })
+	group.Go(func() { s.runDrainVerification(ctx) })
 	group.Go(func() { s.runRetention(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })
 	group.Go(func() { s.pacer.run(ctx) })
@@ -202,7 +207,10 @@ func (s *Service) Run(ctx context.Context) error {
 
 // listStorageNodes returns the nodes that may hold recordings, sorted by ID.
 func (s *Service) listStorageNodes() []control.NodeInfo {
-	return slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return node.VoterOnly })
+	states := s.latest.Load().nodes
+	return slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool {
+		return node.VoterOnly && !slices.ContainsFunc(states, func(state *nodeState) bool { return state.id() == node.ID && state.hasFootage() })
+	})
 }
 
 func listNodeIDs(nodes []control.NodeInfo) []mesh.NodeID {

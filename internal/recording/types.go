@@ -128,7 +128,10 @@ type NodeStatus struct {
 	Node      uint16             `json:"node"`
 	Reachable bool               `json:"reachable"`
 	Disks     []store.DiskStatus `json:"disks"`
-	// Evacuated is set when the node is draining or unreachable and all of its known footage has two
-	// copies on other nodes, so that removing it loses no copy.
+	// Evacuated is set when the node is out of service or unreachable and all of its footage has two
+	// copies on other nodes or a verified object, so that removing it loses no copy.
 	Evacuated bool `json:"evacuated"`
+	// EvacuationBlocker is a clause that says why such a node is not Evacuated. IsEvacuationStuck is set if repair cannot change that.
+	EvacuationBlocker string `json:"evacuation_blocker,omitempty"`
+	IsEvacuationStuck bool   `json:"evacuation_stuck,omitempty"`
 }

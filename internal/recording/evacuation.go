@@ -1,0 +1,192 @@
+package recording
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/wait"
+)
+
+// blockerComparison is the NodeStatus.EvacuationBlocker until two rounds have had the same nodes.
+const blockerComparison = "the copies of the nodes have not been compared yet"
+
+// isSilent reports whether the node may hold frames that it did not list in the last round.
+func (n *nodeState) isSilent() bool { return !n.isPresent || n.isIncomplete }
+
+func listUnreadableDisks(disks []store.DiskStatus) (indexes []int) {
+	for index, disk := range disks {
+		if disk.Failed || disk.Stalled {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// unlistedFootage is the footage that no node can read, and of which one node may have the last copy.
+type unlistedFootage struct {
+	spans store.Inventory
+	// doubt says why there may be more than spans, or is "". isTransient is set if that cause is expected to end.
+	doubt       string
+	isTransient bool
+}
+
+// findUnlistedFootage returns what node may hold beyond the inventories of the last round. Every acknowledged
+// frame had a second node, which lists it, or has lost it so that a catalog lists it, or is silent too.
+func (m *monitor) findUnlistedFootage(node *nodeState, result redundancy) unlistedFootage {
+	if !node.isSilent() {
+		return unlistedFootage{spans: intersectInventories(node.unreadable, result.unlocated)}
+	}
+	unlisted := unlistedFootage{spans: result.unlocated, isTransient: true}
+	var silentNames []string
+	hasWitness := node.info.VoterOnly || slices.Contains(result.Nodes, node.id())
+	for _, other := range m.nodes {
+		hasWitness = hasWitness || slices.Contains(other.catalog.Nodes, node.id())
+		if other != node && !other.isAccountedFor {
+			silentNames, unlisted.isTransient = append(silentNames, other.info.Name), unlisted.isTransient && other.isExpectedBack
+		}
+	}
+	switch {
+	case node.isAccountedFor:
+	case len(silentNames) > 0:
+		unlisted.doubt = "it may share footage with nodes that are unreachable or have a failed disk: " + strings.Join(silentNames, ", ")
+	case !hasWitness:
+		unlisted.doubt, unlisted.isTransient = "no running node has a record of the footage that it holds", false
+	}
+	return unlisted
+}
+
+// updateEvacuation returns the status of node, and records what later rounds may assume of it.
+func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable bool) NodeStatus {
+	status := NodeStatus{Node: uint16(node.id()), Reachable: node.isPresent}
+	if node.mayHoldFootage() {
+		status.Disks = node.disks
+	}
+	unlisted := m.findUnlistedFootage(node, result)
+	// Any frame that lacks a copy can be among those that a silent node does not list.
+	isNeeded := result.isNeeded[node.id()] || node.isSilent() && result.underReplicatedBytes > 0
+	switch {
+	case !node.mayHoldFootage() && node.isAccountedFor:
+	case !isStable:
+		status.EvacuationBlocker = blockerComparison
+		return status
+	case isNeeded:
+		status.EvacuationBlocker = "it holds footage that lacks two copies on other nodes"
+	case len(unlisted.spans) > 0:
+		status.EvacuationBlocker, status.IsEvacuationStuck = "it may hold the last copy of footage that no node can read", true
+	case unlisted.doubt != "":
+		status.EvacuationBlocker, status.IsEvacuationStuck = unlisted.doubt, !unlisted.isTransient
+	case node.isPresent && !node.isPermanent() && node.verification.IsPending && m.archive.replacesCopies:
+		status.EvacuationBlocker = "the archived objects that replace its footage have not been verified yet"
+	}
+	isReplaced := status.EvacuationBlocker == ""
+	node.isAccountedFor = node.isAccountedFor || isReplaced
+	node.isReleased = !node.info.IsServing() && (isReplaced || node.isReleased && !node.isPresent)
+	status.Evacuated = isReplaced && !node.isPermanent()
+	return status
+}
+
+// CheckEvacuation returns the status of node, after it has waited a few rounds for a comparison of the present nodes.
+func (s *Service) CheckEvacuation(ctx context.Context, node mesh.NodeID) NodeStatus {
+	const maxRoundCount = 3
+	for start := time.Now(); ; {
+		status, nodes := NodeStatus{EvacuationBlocker: blockerComparison}, s.Status().Nodes
+		if index := slices.IndexFunc(nodes, func(other NodeStatus) bool { return other.Node == uint16(node) }); index >= 0 {
+			status = nodes[index]
+		}
+		if status.EvacuationBlocker != blockerComparison || time.Since(start) > maxRoundCount*s.config.InventoryInterval ||
+			wait.Sleep(ctx, partitionPollInterval) != nil {
+			return status
+		}
+	}
+}
+
+// CheckNodeRemoval returns the footage that no other running node has and node has or may have, with ErrUnconfirmed if there
+// is any and isConfirmed is not set.
+func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConfirmed bool) (Deletion, error) {
+	ctx = s.outages.includeSuspects(ctx)
+	// The node answers first, so that the other nodes have had time to commit its newest frames.
+	own, err := s.endpoints.inventory.callNode(ctx, node, struct{}{})
+	deletion := s.measureRemoval(ctx, node, own, err == nil)
+	if deletion != (Deletion{}) && err == nil {
+		deletion = s.measureRemoval(ctx, node, own, true) // A frame may have been in transit to its second node.
+	}
+	if ctx.Err() != nil {
+		return Deletion{}, fmt.Errorf("compare the copies of node %d: %w", node, ctx.Err())
+	}
+	if deletion != (Deletion{}) && !isConfirmed {
+		return deletion, ErrUnconfirmed
+	}
+	return deletion, nil
+}
+
+// measureRemoval compares own, the response of the node with ID id, with new inventories of the other nodes.
+func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own inventoryResponse, hasAnswered bool) (deletion Deletion) {
+	view, infos := s.latest.Load(), s.nodes.List()
+	others := slices.DeleteFunc(listNodeIDs(infos), func(other mesh.NodeID) bool { return other == id })
+	responses := s.endpoints.inventory.callNodes(ctx, others, struct{}{})
+	onlyCopies := store.Inventory{}
+	for camera, spans := range own.Inventory {
+		spans = slices.Clone(spans)
+		for _, response := range responses {
+			spans = spans.Remove(response.Inventory[camera]...)
+		}
+		if len(spans) > 0 {
+			onlyCopies[camera] = spans
+		}
+	}
+	if hasAnswered {
+		responses[id] = own
+	}
+	m := monitor{service: s, allNodes: cloneNodeStates(view.nodes)}
+	m.applyResponses(infos, responses)
+	index := slices.IndexFunc(m.allNodes, func(node *nodeState) bool { return node.id() == id })
+	if index < 0 || !m.allNodes[index].mayHoldFootage() && m.allNodes[index].isAccountedFor {
+		return deletion
+	}
+	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
+	policy := s.buildPolicy()
+	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.removeDeleted))
+	verifyCtx, cancel := context.WithTimeout(ctx, memoryQueryTimeout)
+	defer cancel()
+	onlyCopies = s.removeVerified(verifyCtx, onlyCopies)
+	for camera, spans := range unlisted.spans {
+		onlyCopies[camera] = onlyCopies[camera].Add(spans...)
+	}
+	for camera, spans := range onlyCopies {
+		expiry := policy(camera)
+		expiry.Estimates = listEstimates(m.nodes, camera)
+		deletion.addCamera(removeExpired(spans.Remove(own.Expired[camera]...), expiry), []media.TimeRange{allTimes})
+	}
+	deletion.IsIncomplete = unlisted.doubt != ""
+	return deletion
+}
+
+func intersectSpans(a, b store.SpanSet) store.SpanSet {
+	return slices.Clone(a).Remove(slices.Clone(a).Remove(b...)...)
+}
+
+func intersectInventories(a, b store.Inventory) store.Inventory {
+	shared := store.Inventory{}
+	for camera, spans := range a {
+		if spans = intersectSpans(spans, b[camera]); len(spans) > 0 {
+			shared[camera] = spans
+		}
+	}
+	return shared
+}
+
+func subtractInventory(a, b store.Inventory) store.Inventory {
+	rest := store.Inventory{}
+	for camera, spans := range a {
+		if spans = slices.Clone(spans).Remove(b[camera]...); len(spans) > 0 {
+			rest[camera] = spans
+		}
+	}
+	return rest
+}
