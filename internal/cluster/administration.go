@@ -57,7 +57,26 @@ func GetJoinToken(ctx context.Context, node config.Node, rotate bool) (token str
 			}
 		}
 	})
+	if !rotate && errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil {
+		return getSavedJoinToken(node)
+	}
 	return token, err
+}
+
+// getSavedJoinToken needs no quorum, which may itself be waiting for a node to join. The node commits the audit event later.
+func getSavedJoinToken(node config.Node) (string, error) {
+	s, err := loadStore(node)
+	if err != nil {
+		return "", err
+	}
+	record, err := readClusterRecord(s.mirror)
+	if err != nil {
+		return "", err
+	}
+	if err := statedir.AddPendingOp(node.ControlDirectory(), newCommandEventOp(node, ActionShowToken, "without a quorum")); err != nil {
+		return "", fmt.Errorf("save the audit event: %w", err)
+	}
+	return formatJoinToken(record.Value, s.nodes.List())
 }
 
 // ReadSecrets returns the cluster's secrets.

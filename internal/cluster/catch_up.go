@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/wait"
 )
@@ -26,6 +28,9 @@ func (c *Cluster) catchUp(ctx context.Context) {
 			err = control.ErrUnavailable
 		}
 		if err == nil {
+			err = c.mergeFork(ctx)
+		}
+		if err == nil {
 			c.copies.start(ctx, &c.tasks)
 		}
 		if err == nil || errors.Is(err, errDuplicateNode) {
@@ -35,6 +40,32 @@ func (c *Cluster) catchUp(ctx context.Context) {
 		}
 		if wait.Sleep(ctx, minRoundInterval) != nil {
 			return
+		}
+	}
+}
+
+// publishPeriodically commits what commands have saved without a quorum, and rewrites this node's row after a restore has
+// replaced it, until ctx ends.
+func (c *Cluster) publishPeriodically(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: warningInterval}
+	for publishedLineage := c.store.getLineage(); wait.Sleep(ctx, saveInterval) == nil; {
+		if !c.HasCaughtUp() || !c.HasQuorum() {
+			continue
+		}
+		var err error
+		if lineage := c.store.getLineage(); lineage != publishedLineage {
+			if err = c.publishSelf(ctx); err == nil {
+				publishedLineage = lineage
+			}
+		}
+		err = errors.Join(err, c.directory.CommitPendingOps(func(op control.Op) error {
+			_, err := c.store.Commit(ctx, op)
+			return err
+		}))
+		if err != nil && ctx.Err() == nil {
+			warnings.Do(func() {
+				c.config.Logger.Warn("cannot publish this node's row or saved audit events; retrying", "error", err)
+			})
 		}
 	}
 }

@@ -33,8 +33,12 @@ type Config struct {
 	Node config.Node
 	// MergeEntry carries the changes in the data directories across a restore.
 	MergeEntry control.MergeFunc
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// ShortensRetention reports whether a change of the existing entry before to after can end the life of footage.
+	ShortensRetention func(before, after control.Entry) bool
+	// ListRequiredKeys returns the keys that a merge must keep together with an entry.
+	ListRequiredKeys func(control.Entry) []string
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
 }
 
 // Cluster is one node's membership of a cluster.
@@ -47,6 +51,7 @@ type Cluster struct {
 	server     *http.Server
 	metrics    metrics
 	removed    chan struct{}
+	rolledBack chan struct{}
 	cancel     context.CancelFunc
 	tasks      sync.WaitGroup
 	serving    sync.WaitGroup
@@ -55,9 +60,14 @@ type Cluster struct {
 	catchUpDone  chan struct{}
 	catchUpError error
 
-	// These fields belong to persistPeriodically while it runs.
+	// openedRevision is that of the state from which the node started.
+	openedRevision control.Revision
+
+	// saveMutex serializes saveState and guards savedRevision.
+	saveMutex     sync.Mutex
 	savedRevision control.Revision
-	savedKeyPair  []byte
+	// savedKeyPair belongs to persistPeriodically while it runs.
+	savedKeyPair []byte
 }
 
 // Open starts the node's part in the cluster, which runs until Close. A node with no control state
@@ -71,7 +81,10 @@ func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{config: clusterConfig, directory: directory, removed: make(chan struct{}), catchUpDone: make(chan struct{})}
+	c := &Cluster{
+		config: clusterConfig, directory: directory,
+		removed: make(chan struct{}), rolledBack: make(chan struct{}), catchUpDone: make(chan struct{}),
+	}
 	if err := c.loadState(ctx); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
@@ -92,7 +105,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.savedRevision = state.Snapshot.Revision
+	c.savedRevision, c.openedRevision = state.Snapshot.Revision, state.Snapshot.Revision
 	if c.store, err = newStore(state, node, logger); err != nil {
 		return err
 	}
@@ -114,7 +127,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	c.store.aheadRevision.Store(int64(local.getRecord().AheadRevision))
 	prober := newProber(c.store, local)
 	c.supervisor = &supervisor{
-		store: c.store, local: local, prober: prober, logger: logger,
+		store: c.store, local: local, prober: prober, logger: logger, leaveFork: c.leaveFork,
 		leader: &leaderDuties{store: c.store, prober: prober, logger: logger},
 	}
 	return nil
@@ -138,6 +151,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 	c.tasks.Go(func() { c.store.followChanges(ctx) })
 	c.tasks.Go(func() { c.persistPeriodically(ctx) })
 	c.tasks.Go(func() { c.catchUp(ctx) })
+	c.tasks.Go(func() { c.publishPeriodically(ctx) })
 	c.tasks.Go(func() { c.store.checkDivergencePeriodically(ctx) })
 	c.tasks.Go(func() {
 		if errors.Is(c.supervisor.run(ctx), ErrRemoved) {
@@ -152,6 +166,10 @@ func (c *Cluster) isRemoved() bool { return isClosed(c.removed) }
 func (c *Cluster) Close() error {
 	c.cancel()
 	c.tasks.Wait()
+	isRemoved := c.isRemoved() || c.supervisor.checkRemovalOnce()
+	if isClosed(c.rolledBack) {
+		c.copies.removeForked() // A write may have been in progress.
+	}
 	if running := c.store.endpoints.local.Load(); running != nil {
 		if err := handOverLeadership(running, c.Self().ID, c.supervisor.prober.measureSilences(c.store.nodes.List())); err != nil {
 			c.config.Logger.Info("stopping as the etcd leader", "error", err)
@@ -163,7 +181,7 @@ func (c *Cluster) Close() error {
 	c.serving.Wait()
 	c.supervisor.local.stopMember()
 	c.store.endpoints.client.CloseIdleConnections()
-	if c.isRemoved() {
+	if isRemoved {
 		return errors.Join(err, c.eraseSecrets(), c.directory.Close())
 	}
 	return errors.Join(err, c.supervisor.saveAheadRevision(), c.saveState(), c.directory.Close())
@@ -217,7 +235,8 @@ func (c *Cluster) ClientTLS() *tls.Config {
 }
 
 func (c *Cluster) checkPeerLineage(state tls.ConnectionState) error {
-	return pki.CheckPeerLineage(state, int64(c.store.getLineage()))
+	lineage := c.store.getLineageState()
+	return pki.CheckPeerLineage(state, int64(lineage.Number), lineage.RestoreID)
 }
 
 // GetHTTPSCertificate returns the default HTTPS certificate, which the cluster's authority signs.

@@ -30,6 +30,7 @@ type stateCopies struct {
 	store       *store
 	codec       statedir.CopyCodec
 	directories []*copyDirectory
+	isStarted   atomic.Bool
 
 	// mutex serializes merges and guards the encoding that the directories share.
 	mutex           sync.Mutex
@@ -70,6 +71,7 @@ func (c *stateCopies) readNewestRevision() (newest control.Revision) {
 
 // start first merges the copies, so that a node serves no request from a state older than its disks'.
 func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
+	c.isStarted.Store(true)
 	for _, directory := range c.directories {
 		// keepCurrent retries and logs other errors, so that a failed disk does not keep the node down.
 		for err := control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
@@ -116,28 +118,31 @@ func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) er
 }
 
 func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirectory) error {
-	revision := c.store.mirror.Revision()
-	if directory.isMergedInto(revision) {
+	lineage := c.store.getLineageState()
+	if int64(lineage.Number) == directory.mergedLineage.Load() {
 		return nil
 	}
-	lineage := member.GetLineage(revision)
-	surviving, err := c.codec.Read(directory.path)
+	var surviving *stateHistory
+	snapshot, err := c.codec.Read(directory.path)
+	if err == nil {
+		surviving, err = readHistory(snapshot)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged):
 	case err != nil:
 		return err
-	case member.GetLineage(surviving.Revision) == lineage:
+	case member.GetLineage(snapshot.Revision) == lineage.Number && surviving.restoreIDs[lineage.Number] == lineage.RestoreID:
 		// A node that starts from an old state_directory must not replace a newer copy.
-		directory.savedRevision.Store(int64(surviving.Revision))
+		directory.savedRevision.Store(int64(snapshot.Revision))
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if err := mergeSurvivingState(ctx, c.store, surviving, c.config.MergeEntry); err != nil {
+		if err := mergeSurvivingState(ctx, c.store, surviving, c.config); err != nil {
 			return err
 		}
 		c.config.Logger.Info("merged the control state from before the restore", "data_directory", directory.path)
 	}
-	directory.mergedLineage.Store(int64(lineage))
+	directory.mergedLineage.Store(int64(lineage.Number))
 	return nil
 }
 

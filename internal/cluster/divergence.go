@@ -26,8 +26,10 @@ func (s *store) isAheadOfEtcd() bool {
 
 func (s *store) getLineage() member.Lineage { return member.GetLineage(s.mirror.Revision()) }
 
-func (s *store) listsSeveralVoters() bool {
-	return len(slices.DeleteFunc(slices.Clone(s.nodes.List()), func(node control.NodeInfo) bool { return !node.Voter })) > 1
+func (s *store) listsSeveralVoters() bool { return hasSeveralVoters(s.nodes.List()) }
+
+func hasSeveralVoters(nodes []control.NodeInfo) bool {
+	return len(slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter })) > 1
 }
 
 // hasClusterLeader reports whether the member in status has a leader, unless it has one voter and the node table has

@@ -2,9 +2,13 @@ package cluster
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/wait"
 )
@@ -49,9 +53,10 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 		if _, busy := followed.LoadOrStore(candidate.node, true); busy {
 			continue
 		}
-		changes, err := candidate.service.WaitForChanges(ctx, s.mirror.Revision())
+		revision := s.mirror.Revision()
+		changes, err := candidate.service.WaitForChanges(ctx, revision)
 		// A member of another lineage sends a snapshot, which only supervisor.followRestore may accept.
-		isValid := err == nil && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == s.getLineage())
+		isValid := err == nil && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == member.GetLineage(revision))
 		if !isValid {
 			s.endpoints.recordFailure(candidate.node)
 		}
@@ -83,11 +88,23 @@ func (s *store) applyChanges(changes member.Changes) bool {
 
 // copyFrom catches up with another node's copy of the control state. It needs no quorum.
 func (s *store) copyFrom(ctx context.Context, address string) error {
+	snapshot, err := fetchCopy(ctx, s.endpoints.client, address)
+	if err != nil {
+		return err
+	}
+	self, isListed := s.nodes.Get(s.endpoints.self)
+	for _, node := range listNodes(snapshot) {
+		if isListed && node.ID == self.ID && !strings.EqualFold(node.Name, self.Name) {
+			return fmt.Errorf("the restored cluster at %s has given this node's ID to %q; delete this node's control directory and join it again",
+				address, node.Name)
+		}
+	}
+	s.applyChanges(member.Changes{Snapshot: &snapshot})
+	return nil
+}
+
+func fetchCopy(ctx context.Context, client *http.Client, address string) (control.Update, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	snapshot, err := copyMethod.Call(ctx, s.endpoints.client, address, struct{}{})
-	if err == nil {
-		s.applyChanges(member.Changes{Snapshot: &snapshot})
-	}
-	return err
+	return copyMethod.Call(ctx, client, address, struct{}{})
 }

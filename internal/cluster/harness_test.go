@@ -161,7 +161,9 @@ func (n *testNode) join(token string) error {
 func (n *testNode) open() (err error) {
 	ctx, cancel := context.WithTimeout(n.t.Context(), testTimeout)
 	defer cancel()
-	n.Cluster, err = Open(ctx, Config{Node: n.config, MergeEntry: preferLaterChange, Logger: n.logger})
+	n.Cluster, err = Open(ctx, Config{
+		Node: n.config, MergeEntry: preferLaterChange, ShortensRetention: releasesTestHold, ListRequiredKeys: listKeysOfTestHold, Logger: n.logger,
+	})
 	return err
 }
 

@@ -25,6 +25,12 @@ type stateSource struct {
 	IsSeed bool `json:"seed,omitempty"`
 	// IsComplete marks a record without entries, written once all changes of that state are included.
 	IsComplete bool `json:"complete,omitempty"`
+	// Restore is set with IsSeed, except by earlier releases.
+	Restore control.Restore `json:"restore,omitzero"`
+	// IsForeign is set with IsComplete if the state came from a lineage that is no ancestor, such as a drill.
+	IsForeign bool `json:"foreign,omitempty"`
+	// RestoreID is set with IsComplete to the lineageState.RestoreID of Revision, if that is known.
+	RestoreID string `json:"restore_id,omitempty"`
 	// KeyHashes tells a key that was deleted since from one that never arrived.
 	KeyHashes []keyHash `json:"key_hashes,omitempty"`
 	// Origins has, for each of KeyHashes, the revision that wrote the carried value. A key may be repeated
@@ -45,14 +51,32 @@ type carriedKey struct {
 	hash   keyHash
 }
 
+// revisionSet holds the revisions of each lineage up to the given one.
+type revisionSet map[member.Lineage]control.Revision
+
+func (s revisionSet) add(revision control.Revision) {
+	s[member.GetLineage(revision)] = max(s[member.GetLineage(revision)], revision)
+}
+
+func (s revisionSet) includes(revision control.Revision) bool {
+	return revision <= s[member.GetLineage(revision)]
+}
+
+func (s revisionSet) hasLineageOf(revision control.Revision) bool {
+	return s[member.GetLineage(revision)] != 0
+}
+
 // stateHistory is a snapshot with what it includes of other lineages.
 type stateHistory struct {
 	revision control.Revision
 	// entries lacks the node rows. nodes is empty in a copy that an earlier release wrote.
 	entries, nodes map[string]control.Entry
-	// included has the newest revision of each lineage whose changes the snapshot includes.
-	included map[member.Lineage]control.Revision
-	origins  map[carriedKey]control.Revision
+	// included has the revisions whose changes the snapshot includes. ancestors lacks those that only a foreign state brought.
+	included, ancestors revisionSet
+	restoreIDs          map[member.Lineage]string
+	// restore is that of the seed, or zero.
+	restore control.Restore
+	origins map[carriedKey]control.Revision
 	// firstOrigins has the lowest origin of each key that was ever carried.
 	firstOrigins map[keyHash]control.Revision
 	seedCommit   control.Revision
@@ -63,7 +87,9 @@ func readHistory(snapshot control.Update) (*stateHistory, error) {
 		revision:     snapshot.Revision,
 		entries:      map[string]control.Entry{},
 		nodes:        map[string]control.Entry{},
-		included:     map[member.Lineage]control.Revision{member.GetLineage(snapshot.Revision): snapshot.Revision},
+		included:     revisionSet{member.GetLineage(snapshot.Revision): snapshot.Revision},
+		ancestors:    revisionSet{member.GetLineage(snapshot.Revision): snapshot.Revision},
+		restoreIDs:   map[member.Lineage]string{},
 		origins:      map[carriedKey]control.Revision{},
 		firstOrigins: map[keyHash]control.Revision{},
 	}
@@ -74,7 +100,7 @@ func readHistory(snapshot control.Update) (*stateHistory, error) {
 			if err != nil {
 				return nil, err
 			}
-			history.addSource(row.Value, row.Revision)
+			history.addSource(row)
 		case strings.HasPrefix(entry.Key, control.NodeSchema.Prefix):
 			history.nodes[entry.Key] = entry
 		case isCopied(entry.Key):
@@ -84,15 +110,20 @@ func readHistory(snapshot control.Update) (*stateHistory, error) {
 	return history, nil
 }
 
-func (h *stateHistory) addSource(source stateSource, commit control.Revision) {
+func (h *stateHistory) addSource(row control.Row[stateSource]) {
+	source, commit := row.Value, row.Revision
 	if lineage := member.GetLineage(source.Revision); source.IsComplete {
-		h.included[lineage] = max(h.included[lineage], source.Revision)
+		h.included.add(source.Revision)
+		h.restoreIDs[lineage] = cmp.Or(h.restoreIDs[lineage], source.RestoreID)
+		if !source.IsForeign {
+			h.ancestors.add(source.Revision)
+		}
 	}
 	if source.Target != member.GetLineage(h.revision) {
 		return
 	}
 	if source.IsSeed {
-		h.seedCommit = commit
+		h.seedCommit, h.restore, h.restoreIDs[source.Target] = commit, source.Restore, row.Name
 	}
 	for index, hash := range source.KeyHashes {
 		origin, key := source.Revision, carriedKey{commit, hash}
@@ -104,8 +135,35 @@ func (h *stateHistory) addSource(source stateSource, commit control.Revision) {
 	}
 }
 
-func (h *stateHistory) includes(revision control.Revision) bool {
-	return revision <= h.included[member.GetLineage(revision)]
+func (h *stateHistory) includes(revision control.Revision) bool { return h.included.includes(revision) }
+
+func (h *stateHistory) getEntry(key string) control.Entry {
+	entry := h.entries[key]
+	entry.Key = key
+	return entry
+}
+
+func (h *stateHistory) getTombstone(key string) control.Entry {
+	return h.entries[formatTombstoneKey(hashKey(key))]
+}
+
+// findLastChange returns the origin of the value or the deletion of key. For a deletion without a tombstone it is h.revision.
+func (h *stateHistory) findLastChange(key string) control.Revision {
+	for _, entry := range []control.Entry{h.entries[key], h.getTombstone(key)} {
+		if entry.Exists() {
+			return h.findOrigin(entry)
+		}
+	}
+	return h.revision
+}
+
+// hasDeletedConcurrently reports whether h lacks key because of a deletion that other does not include. Without a
+// tombstone, only the deletion of a carried key is known.
+func (h *stateHistory) hasDeletedConcurrently(key string, other *stateHistory) bool {
+	if tombstone := h.getTombstone(key); tombstone.Exists() {
+		return !other.includes(h.findOrigin(tombstone))
+	}
+	return h.hasCarried(key)
 }
 
 func (h *stateHistory) hasCarried(key string) bool { return h.firstOrigins[hashKey(key)] != 0 }
@@ -122,9 +180,15 @@ func (h *stateHistory) findOrigin(entry control.Entry) control.Revision {
 
 // listInheritedOps returns the records by which a later lineage includes all that h includes.
 func (h *stateHistory) listInheritedOps() (ops []control.Op) {
-	for _, revision := range h.included {
-		source := stateSource{Revision: revision, IsComplete: true}
-		ops = append(ops, source.newPutOp())
+	for lineage, revision := range h.included {
+		source := stateSource{Revision: h.ancestors[lineage], IsComplete: true, RestoreID: h.restoreIDs[lineage]}
+		if source.Revision != 0 {
+			ops = append(ops, source.newPutOp())
+		}
+		if source.Revision < revision {
+			source.Revision, source.IsForeign = revision, true
+			ops = append(ops, source.newPutOp())
+		}
 	}
 	return ops
 }

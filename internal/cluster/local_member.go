@@ -113,6 +113,19 @@ func (l *localMember) refreshRunningLog(ctx context.Context, isNeeded bool) (err
 	return err
 }
 
+// isFirstVoterAlone is voters.Log.IsFirstVoterAlone for the stored or running member.
+func (l *localMember) isFirstVoterAlone(ctx context.Context) bool {
+	running := l.running.Load()
+	if running == nil {
+		return l.getStatus().Log.IsFirstVoterAlone()
+	}
+	if len(running.View().ListVoterNames()) > 1 {
+		return false
+	}
+	log, err := running.ReadLog(ctx) // The view lags while the member replays its log.
+	return err == nil && log.IsFirstVoterAlone()
+}
+
 // updateRecord writes the record as changed by change, and only then publishes the change.
 func (l *localMember) updateRecord(change func(*statedir.Membership)) error {
 	record := l.getRecord()
@@ -154,8 +167,11 @@ func (l *localMember) createMember(name string, leader voters.View) error {
 }
 
 // resumeMember starts the stored member. Generation 0 thus marks a first node that has never run.
-func (l *localMember) resumeMember(term uint64) error {
+func (l *localMember) resumeMember(term uint64, peers map[control.NodeID]voters.Status) error {
 	if err := member.RaiseTerm(l.getConfig(), term); err != nil {
+		return err
+	}
+	if err := member.UpdatePeerAddresses(l.getConfig(), peers); err != nil {
 		return err
 	}
 	if err := l.updateRecord(func(record *statedir.Membership) { record.Position.Generation++ }); err != nil {

@@ -1,11 +1,8 @@
 package cluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -15,80 +12,81 @@ import (
 // opsPerMerge keeps a commit small enough to succeed while cameras change owners.
 const opsPerMerge = 256
 
-// mergeOp is a write of a merge. origin is 0 for a value that resolves a conflict, which is a new change.
-type mergeOp struct {
-	control.Op
-	origin control.Revision
-}
-
-// planMerge is a three-way merge of surviving's entries into current.
-func planMerge(current, surviving *stateHistory, mergeEntry control.MergeFunc) (ops []mergeOp, err error) {
-	addValue := func(entry, survivor control.Entry, origin control.Revision) {
-		value, mergeErr := mergeEntry(entry, survivor, origin == 0)
-		if mergeErr != nil {
-			err = fmt.Errorf("merge key %q: %w", survivor.Key, mergeErr)
-		} else if !bytes.Equal(value, entry.Value) {
-			ops = append(ops, mergeOp{control.Put(survivor.Key, value).IfRevision(entry.Revision), origin})
-		}
-	}
-	for key, entry := range current.entries {
-		switch {
-		case surviving.entries[key].Exists():
-		case surviving.includes(current.findOrigin(entry)):
-			ops = append(ops, mergeOp{control.Delete(key).IfRevision(entry.Revision), surviving.revision})
-		case surviving.hasHeld(key, current):
-			addValue(entry, control.Entry{Key: key}, 0)
-		}
-	}
-	for key, survivor := range surviving.entries {
-		entry, origin := current.entries[key], surviving.findOrigin(survivor)
-		switch {
-		case current.includes(origin) || !entry.Exists() && current.hasCarried(key):
-		case entry.Exists() && !surviving.includes(current.findOrigin(entry)):
-			addValue(entry, survivor, 0)
-		default:
-			addValue(entry, survivor, origin)
-		}
-	}
-	return ops, err
-}
-
 // mergeSurvivingState commits what a state of another lineage has changed since the restored one.
-func mergeSurvivingState(ctx context.Context, store *store, snapshot control.Update, mergeEntry control.MergeFunc) error {
-	surviving, err := readHistory(snapshot)
-	if err != nil {
-		return err
-	}
+func mergeSurvivingState(ctx context.Context, store *store, surviving *stateHistory, config Config) error {
 	for {
-		if err := tryMerge(ctx, store, *surviving, mergeEntry); !errors.Is(err, control.ErrConflict) {
+		if err := tryMerge(ctx, store, *surviving, config); !errors.Is(err, control.ErrConflict) {
 			return err
 		}
 	}
 }
 
-func tryMerge(ctx context.Context, store *store, surviving stateHistory, mergeEntry control.MergeFunc) error {
+func tryMerge(ctx context.Context, store *store, surviving stateHistory, config Config) error {
 	if err := store.Sync(ctx); err != nil {
 		return err
 	}
-	current, err := readHistory(store.mirror.Snapshot(""))
-	if err != nil || current.includes(surviving.revision) {
-		return err
-	}
-	var pauseOps []mergeOp
-	if surviving.revision > current.revision && surviving.included[member.GetLineage(current.revision)] != 0 {
-		// surviving is a restore of this lineage that was abandoned, such as a drill. Without a common ancestor, the
-		// merge ignores its deletions and treats its changes as conflicts. Its new entries may be retention rules.
-		surviving.included = map[member.Lineage]control.Revision{member.GetLineage(surviving.revision): surviving.revision}
-		pauseOps = []mergeOp{{Op: control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()})}}
-	}
 	record, recordErr := readClusterRecord(store.mirror)
-	nodeOps, nodeErr := planNodeMerge(current, &surviving, record.Value.LastNodeID)
-	ops, err := planMerge(current, &surviving, mergeEntry)
-	if err := errors.Join(recordErr, nodeErr, err); err != nil {
+	current, err := readHistory(store.mirror.Snapshot(""))
+	if err := errors.Join(recordErr, err); err != nil {
 		return err
 	}
-	for ops = slices.Concat(pauseOps, ops, nodeOps); len(ops) > 0; {
-		source := stateSource{Revision: surviving.revision, Target: member.GetLineage(current.revision)}
+	surviving.separateLineagesFrom(current)
+	plan := &mergePlan{current: current, surviving: &surviving, config: config, ops: map[string]mergeOp{}}
+	isAncestor := current.ancestors.hasLineageOf(surviving.revision)
+	if current.ancestors.includes(surviving.revision) || !isAncestor && current.includes(surviving.revision) {
+		return plan.pauseDeletionIfNeeded(ctx, store)
+	}
+	if plan.isAbandoned = !isAncestor && isAbandoned(&surviving, current); plan.isAbandoned {
+		// Without a common ancestor, the merge ignores its deletions and treats its changes as conflicts.
+		surviving.included = revisionSet{member.GetLineage(surviving.revision): surviving.revision}
+	}
+	plan.planEntries()
+	plan.protectFootage()
+	if err := errors.Join(plan.err, plan.planNodes(record, isAncestor)); err != nil {
+		return err
+	}
+	if err := plan.pauseDeletionIfNeeded(ctx, store); err != nil {
+		return err
+	}
+	if err := plan.commitOps(ctx, store); err != nil {
+		return err
+	}
+	if !isAncestor {
+		surviving.ancestors = nil
+	}
+	_, err = store.Commit(ctx, surviving.listInheritedOps()...)
+	return err
+}
+
+// isAbandoned reports whether restored, which is no ancestor of current, began while current or its ancestor was in use.
+// Otherwise it may be a drill or the cluster's real state between two restores of one backup.
+func isAbandoned(restored, current *stateHistory) bool {
+	if restored.included.hasLineageOf(current.revision) {
+		return true
+	}
+	restoredAt := restored.restore.RestoredAt
+	if restoredAt.IsZero() || current.restore.RestoredAt.IsZero() {
+		return restored.revision > current.revision
+	}
+	return restoredAt.Before(current.restore.StateSavedAt) || restoredAt.After(current.restore.RestoredAt)
+}
+
+func (p *mergePlan) pauseDeletionIfNeeded(ctx context.Context, store *store) error {
+	if !p.needsConfirmation() {
+		return nil
+	}
+	_, err := control.RestoreSchema.Modify(ctx, store, "", func(pause *control.Restore, exists bool) error {
+		if !exists {
+			pause.RestoredAt = time.Now()
+		}
+		return nil
+	})
+	return err
+}
+
+func (p *mergePlan) commitOps(ctx context.Context, store *store) error {
+	for ops := p.listOps(); len(ops) > 0; {
+		source := stateSource{Revision: p.surviving.revision, Target: member.GetLineage(p.current.revision)}
 		var batch []control.Op
 		for size := 0; len(ops) > 0 && len(batch) < opsPerMerge && size < control.MaxCommitBytes/2; ops = ops[1:] {
 			batch, size = append(batch, ops[0].Op), size+ops[0].Size()
@@ -96,10 +94,9 @@ func tryMerge(ctx context.Context, store *store, surviving stateHistory, mergeEn
 				source.addKey(hashKey(ops[0].Key), ops[0].origin)
 			}
 		}
-		if _, err := store.Commit(ctx, append(batch, source.newPutOp())...); err != nil {
+		if _, err := store.commitOps(ctx, append(batch, source.newPutOp())); err != nil {
 			return err
 		}
 	}
-	_, err = store.Commit(ctx, surviving.listInheritedOps()...)
-	return err
+	return nil
 }

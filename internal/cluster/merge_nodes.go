@@ -8,18 +8,20 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
-// planNodeMerge removes the nodes that surviving has removed, unless they have joined again, and adds those
+// planNodes removes the nodes that surviving has removed, unless they have joined again, and adds those
 // that it has admitted. Each node maintains its own row, so no other change is merged.
-func planNodeMerge(current, surviving *stateHistory, lastNodeID control.NodeID) (ops []mergeOp, err error) {
+func (p *mergePlan) planNodes(record control.Row[clusterRecord], isAncestor bool) error {
+	current, surviving := p.current, p.surviving
 	rows, currentErr := decodeNodeRows(current)
 	survivors, err := decodeNodeRows(surviving)
 	if err := errors.Join(currentErr, err); err != nil || len(survivors) == 0 {
-		return nil, err
+		return err
 	}
 	var remaining []control.NodeInfo
 	for key, row := range rows {
-		if !survivors[key].Exists() && surviving.hasHeld(key, current) && surviving.includes(row.Value.JoinRevision) {
-			ops = append(ops, mergeOp{control.Delete(key).IfRevision(row.Revision), surviving.revision})
+		isRemoved := !survivors[key].Exists() && surviving.hasHeld(key, current) && surviving.includes(row.Value.JoinRevision)
+		if isRemoved && (isAncestor || row.Value.PredatesRestore) { // A drill must not remove a node that runs in this lineage.
+			p.deleteEntry(current.nodes[key])
 		} else {
 			remaining = append(remaining, row.Value)
 		}
@@ -29,13 +31,19 @@ func planNodeMerge(current, surviving *stateHistory, lastNodeID control.NodeID) 
 		isInUse := slices.ContainsFunc(remaining, func(other control.NodeInfo) bool {
 			return other.ID == node.ID || strings.EqualFold(other.Name, node.Name) || other.ControlAddress == node.ControlAddress
 		})
-		// An ID above lastNodeID is from another restore of the same state, and this lineage may issue it again.
-		if !isInUse && !current.hasCarried(key) && !current.includes(row.Revision) && node.ID <= lastNodeID {
+		// The hosts that only an abandoned restore has admitted are no part of this cluster.
+		isAbandoned := p.isAbandoned && !current.ancestors.hasLineageOf(node.JoinRevision)
+		if !isInUse && !isAbandoned && !current.hasDeletedConcurrently(key, surviving) && !current.includes(row.Revision) {
 			node.Voter, node.PredatesRestore = false, true
-			ops = append(ops, mergeOp{control.NodeSchema.PutOp(row.Name, node).IfRevision(0), row.Revision})
+			p.ops[key] = mergeOp{control.NodeSchema.PutOp(row.Name, node).IfRevision(0), row.Revision}
+		}
+		if node.ID > record.Value.LastNodeID { // Another restore of the same state has issued it.
+			record.Value.LastNodeID = node.ID
+			op := clusterSchema.PutOp(clusterRecordName, record.Value).IfRevision(record.Revision)
+			p.ops[op.Key] = mergeOp{Op: op}
 		}
 	}
-	return ops, nil
+	return nil
 }
 
 func decodeNodeRows(history *stateHistory) (rows map[string]control.Row[control.NodeInfo], err error) {

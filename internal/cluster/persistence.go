@@ -52,6 +52,8 @@ func (c *Cluster) persistPeriodically(ctx context.Context) {
 
 // saveState writes the copy of the control state, from which the node starts without a quorum.
 func (c *Cluster) saveState() error {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
 	if c.store.mirror.Revision() == c.savedRevision {
 		return nil
 	}
@@ -69,8 +71,8 @@ func (s *store) exportState() statedir.State {
 
 // renewCertificates renews the certificates when they are due, and keeps etcd's files equal to them.
 func (c *Cluster) renewCertificates() error {
-	credentials := c.store.credentials
-	if err := credentials.RenewIfDue(time.Now(), int64(c.store.getLineage())); err != nil {
+	credentials, lineage := c.store.credentials, c.store.getLineageState()
+	if err := credentials.RenewIfDue(time.Now(), int64(lineage.Number), lineage.RestoreID); err != nil {
 		return err
 	}
 	keyPair, err := credentials.EncodePeerKeyPair()
@@ -90,5 +92,6 @@ func (c *Cluster) eraseSecrets() error {
 		c.supervisor.local.discardMember(voters.LogPosition{}),
 		c.directory.WriteState(statedir.State{Removed: true, SavedAt: time.Now()}),
 		c.directory.WriteCertificates(nil, nil),
+		c.directory.RemoveFork(),
 	)
 }

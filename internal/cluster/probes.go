@@ -40,6 +40,11 @@ type prober struct {
 	heardAt  map[control.NodeID]time.Time
 	// joinRequestedAt holds the nodes that have asked to join again and have sent no status since.
 	joinRequestedAt map[control.NodeID]time.Time
+	// movedPeers holds the addresses that peers have reported for themselves and that the node table lacks.
+	// reportedAddresses holds those that peers have reported for others.
+	movedPeers, reportedAddresses map[control.NodeID]string
+	// collision is the answer in this round of a node that runs another restore with this lineage number.
+	collision error
 	// probedAt is the last round in which a peer had probed this node, or no peer answered.
 	probedAt time.Time
 }
@@ -49,17 +54,42 @@ func newProber(store *store, local *localMember) *prober {
 		store: store, local: local, startedAt: time.Now(), probedAt: time.Now(), wake: make(chan struct{}, 1),
 		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
 		joinRequestedAt: map[control.NodeID]time.Time{},
+		movedPeers:      map[control.NodeID]string{}, reportedAddresses: map[control.NodeID]string{},
 	}
 }
 
 func (p *prober) getOwnStatus() voters.Status {
 	status := p.local.getStatus()
 	status.Address, status.Revision = p.local.template.Address, p.store.mirror.Revision()
+	lineage := p.store.getLineageState()
+	status.ListsSeveralVoters = lineage.ListsSeveralVoters && lineage.Number == member.GetLineage(status.Revision)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.movedPeers, p.isListedAddress)
+	maps.DeleteFunc(p.reportedAddresses, p.isListedAddress)
+	status.MovedPeers = maps.Clone(p.movedPeers)
 	maps.DeleteFunc(p.joinRequestedAt, func(_ control.NodeID, at time.Time) bool { return time.Since(at) > joinAttemptTimeout })
 	status.EmptyNodes = slices.Collect(maps.Keys(p.joinRequestedAt))
 	return status
+}
+
+func (p *prober) isListedAddress(node control.NodeID, address string) bool {
+	row, _ := p.store.nodes.Get(node)
+	return row.ControlAddress == address
+}
+
+// listMovedNodes returns those of nodes that have been reported at another address, with that address.
+func (p *prober) listMovedNodes(nodes []control.NodeInfo) (moved []control.NodeInfo) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, node := range nodes {
+		for _, address := range slices.Compact([]string{p.movedPeers[node.ID], p.reportedAddresses[node.ID]}) {
+			if node.ControlAddress = address; address != "" {
+				moved = append(moved, node)
+			}
+		}
+	}
+	return moved
 }
 
 // recordJoinRequest notes that a listed node has lost its control directory.
@@ -93,6 +123,13 @@ func (p *prober) recordStatus(status voters.Status, statuses map[control.NodeID]
 	defer p.mutex.Unlock()
 	statuses[status.Node], p.heardAt[status.Node] = status, time.Now()
 	delete(p.joinRequestedAt, status.Node)
+	if !p.isListedAddress(status.Node, status.Address) {
+		p.movedPeers[status.Node] = status.Address
+	} else {
+		delete(p.movedPeers, status.Node)
+	}
+	delete(p.reportedAddresses, status.Node)
+	maps.Copy(p.reportedAddresses, status.MovedPeers)
 }
 
 // probeNodes sends this node's status to targets. It returns their answers, and also those answers
@@ -112,6 +149,15 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 			}
 		})
 	}
+	if !p.store.endpoints.hasQuorum() { // With a quorum, each node publishes its address.
+		for _, target := range p.listMovedNodes(targets) {
+			group.Go(func() {
+				if status, err := p.probeNode(ctx, target, false); err == nil {
+					p.recordStatus(status, answers)
+				}
+			})
+		}
+	}
 	group.Wait()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -128,6 +174,10 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, statusRequest{p.getOwnStatus(), urgent})
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
+	} else if ok && refusal.StatusCode == http.StatusConflict {
+		p.mutex.Lock()
+		p.collision = err
+		p.mutex.Unlock()
 	}
 	if err == nil && status.Node != target.ID {
 		err = fmt.Errorf("node %d answered at %s instead of node %d", status.Node, target.ControlAddress, target.ID)
@@ -149,6 +199,13 @@ func (p *prober) isRunningElsewhere(ctx context.Context, row control.NodeInfo, a
 		return false
 	}
 	return os.IsTimeout(err) && row.ControlAddress != address
+}
+
+func (p *prober) takeCollision() (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	err, p.collision = p.collision, nil
+	return err
 }
 
 // checkInbound reports a node that reaches its peers while they do not reach it.

@@ -288,7 +288,7 @@ func TestDiskFromBeforeTheOthersJoinedDoesNotPrevailByStartingFirst(t *testing.T
 	assert.Empty(t, first.getValue("key"), "the old member must execute no transaction of the cluster")
 
 	second.start()
-	require.Eventually(t, func() bool { return first.getStatus().State == voters.MemberStored }, testTimeout, testPollInterval)
+	require.Eventually(t, func() bool { return first.getStatus().State == voters.MemberAbsent }, testTimeout, testPollInterval)
 	second.crash()
 	first.waitForRecoveryText("waiting for node2, node3")
 

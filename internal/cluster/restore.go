@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/rpc"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/config"
 )
@@ -47,16 +49,18 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
+	state.Node = math.MaxUint16 // Running nodes answer an ID that is not yet issued. They may have removed that of the state.
 	restored, err := newStore(state, node, options.Logger)
 	if err != nil {
 		return time.Time{}, err
 	}
-	defer restored.endpoints.client.CloseIdleConnections()
-	newest, err := findNewestRevision(ctx, restored, options)
+	local, _ := statedir.ReadState(directory.Path())                                // A missing or damaged state has revision 0.
+	client := rpc.NewClient(restored.credentials.NewClientTLS(), getSourceIP(node)) // Nodes of any lineage answer it.
+	defer client.CloseIdleConnections()
+	newest, err := findNewestRevision(ctx, client, state.Snapshot, local.Snapshot, options)
 	if err != nil {
 		return time.Time{}, err
 	}
-	local, _ := statedir.ReadState(directory.Path()) // A missing or damaged state has revision 0.
 	copies, err := newStateCopies(Config{Node: node}, restored)
 	if err != nil {
 		return time.Time{}, err
@@ -86,7 +90,9 @@ func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOpti
 		return nil, err
 	}
 	elapsed := max(0, time.Since(state.SavedAt))
-	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true}
+	restore := control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt}
+	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true, Restore: restore}
+	history.addMissingTombstones()
 	unlisted := maps.Clone(history.firstOrigins)
 	for key, entry := range history.entries {
 		advanced, err := options.Advance(entry, elapsed)
@@ -109,7 +115,7 @@ func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOpti
 	if options.BackupFile != "" && !history.entries[control.BackupSchema.Key("")].Exists() {
 		ops = append(ops, control.BackupSchema.PutOp("", control.Backup{SavedAt: state.SavedAt}))
 	}
-	pending := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt})
+	pending := control.RestoreSchema.PutOp("", restore)
 	return slices.Concat(ops, history.listInheritedOps(), []control.Op{pending, source.newPutOp()}), nil
 }
 
@@ -138,24 +144,49 @@ func chooseRestoredState(directory *statedir.Directory, options RestoreOptions) 
 
 // findNewestRevision returns the newest revision on any running node. It refuses a restore that would
 // split a working cluster or lose a newer state unasked.
-func findNewestRevision(ctx context.Context, restored *store, options RestoreOptions) (control.Revision, error) {
-	newest := restored.mirror.Revision()
+func findNewestRevision(ctx context.Context, client *http.Client, restored, local control.Update, options RestoreOptions) (control.Revision, error) {
+	newest := restored.Revision
 	var newestNode string
-	for _, node := range restored.nodes.List() {
+	nodes := appendNewAddresses(appendNewAddresses(nil, restored), local)
+	for index := 0; index < len(nodes); index++ {
+		node := nodes[index]
 		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
-		status, err := statusMethod.Call(attempt, restored.endpoints.client, node.ControlAddress, statusRequest{})
+		status, err := statusMethod.Call(attempt, client, node.ControlAddress, statusRequest{})
 		cancel()
-		if err == nil && status.View.HasLeader {
+		if err != nil {
+			continue
+		}
+		if status.View.HasLeader {
 			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
 		}
-		if err == nil && status.Revision > newest {
+		if status.Revision > newest {
 			newest, newestNode = status.Revision, node.Name
+			// The voters may have joined or moved after the restored state was saved.
+			newer, err := fetchCopy(ctx, client, node.ControlAddress)
+			if err != nil {
+				return 0, fmt.Errorf("read the newer state of node %q: %w", node.Name, err)
+			}
+			nodes = appendNewAddresses(nodes, newer)
 		}
 	}
 	if newestNode != "" && !options.Overwrite {
 		return 0, fmt.Errorf("node %q has a newer state; restore on that node without a file, or pass --overwrite", newestNode)
 	}
 	return newest, ctx.Err()
+}
+
+// appendNewAddresses appends the node rows of snapshot whose control addresses are not in nodes.
+func appendNewAddresses(nodes []control.NodeInfo, snapshot control.Update) []control.NodeInfo {
+	for _, node := range listNodes(snapshot) {
+		if !slices.ContainsFunc(nodes, func(other control.NodeInfo) bool { return other.ControlAddress == node.ControlAddress }) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func listNodes(snapshot control.Update) []control.NodeInfo {
+	return control.NewNodeTable(&store{mirror: loadMirror(snapshot)}, nil, nil).List()
 }
 
 // adoptNodes sets the bootstrapper's cluster record and row, and returns the rows of the other nodes.

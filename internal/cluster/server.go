@@ -59,6 +59,7 @@ func (c *Cluster) newServer() *http.Server {
 	logMethod.Handle(nodesOnly, c.serveLog)
 	campaignMethod.Handle(nodesOnly, c.serveCampaign)
 	nodesOnly.HandleFunc("/", c.serveEtcdPeer)
+	sameHistoryOnly := c.refuseOtherHistories(nodesOnly)
 	server := &http.Server{
 		ReadHeaderTimeout: requestReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxRequestsPerPeer, MaxReadFrameSize: preauth.MaxFrameSize},
@@ -76,7 +77,7 @@ func (c *Cluster) newServer() *http.Server {
 			case peer == 0:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
-			case c.isRemovedNode(peer) && c.checkPeerLineage(*r.TLS) != nil && !c.hasCarriedNode(peer):
+			case c.isRemovedNode(peer) && c.checkPeerLineage(*r.TLS) != nil && !c.store.hasRemovedNode(peer):
 				// A restore skips the IDs of nodes that joined after its backup. StatusGone would make them erase their state.
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d is not in the restored state", peer), http.StatusServiceUnavailable)
@@ -84,7 +85,7 @@ func (c *Cluster) newServer() *http.Server {
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d has been removed from the cluster", peer), http.StatusGone)
 			default:
-				nodesOnly.ServeHTTP(w, r)
+				sameHistoryOnly.ServeHTTP(w, r)
 			}
 		}),
 	}
@@ -105,7 +106,7 @@ func bindToMember[Request, Response any](e *endpoints, method func(memberService
 }
 
 func (c *Cluster) serveEtcdPeer(w http.ResponseWriter, r *http.Request) {
-	if running := c.store.endpoints.local.Load(); running != nil {
+	if running := c.store.endpoints.local.Load(); running != nil && running.AcceptsPeer(pki.PeerNodeID(*r.TLS)) {
 		running.Handler().ServeHTTP(w, r)
 		return
 	}
@@ -118,16 +119,10 @@ func (c *Cluster) isRemovedNode(id control.NodeID) bool {
 	if _, listed := c.store.nodes.Get(id); listed {
 		return false
 	}
-	if running := c.store.endpoints.local.Load(); running != nil && isVoter(running.View(), id) {
+	if c.supervisor.local.getStatus().CountsVoteOf(id) {
 		return false
 	}
 	// The row is read after LastNodeID, because one commit writes both.
 	record, err := readClusterRecord(c.store.mirror)
 	return err == nil && id <= record.Value.LastNodeID && !c.store.lookUpNodeEntry(id).Exists()
-}
-
-// hasCarriedNode reports whether a restore or a merge has carried the row of id into this lineage.
-func (c *Cluster) hasCarriedNode(id control.NodeID) bool {
-	history, err := readHistory(c.store.mirror.Snapshot(sourceSchema.Prefix))
-	return err == nil && history.hasCarried(control.NodeSchema.Key(id.String()))
 }

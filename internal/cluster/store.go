@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type store struct {
 	applyMutex sync.Mutex
 	// aheadRevision is the mirror's revision when it was found to be ahead of etcd, or 0.
 	aheadRevision atomic.Int64
+	// restoreID holds lineageState.RestoreID.
+	restoreID atomic.Value
 }
 
 func loadMirror(snapshot control.Update) *control.Mirror {
@@ -54,7 +57,10 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 	}
 	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials}
 	s.nodes = control.NewNodeTable(s, logger, nil)
-	s.endpoints = newEndpoints(state.Node, s.nodes, rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node)))
+	s.Watch(sourceSchema.Prefix, s.trackRestoreID)
+	client := rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node))
+	client.Transport = lineageTransport{client.Transport.(*http.Transport), s}
+	s.endpoints = newEndpoints(state.Node, s.nodes, client)
 	return s, nil
 }
 
@@ -100,7 +106,9 @@ func (s *store) waitForRevision(ctx context.Context, revision control.Revision) 
 
 // Commit implements control.Store.
 func (s *store) Commit(ctx context.Context, ops ...control.Op) (control.Revision, error) {
-	return control.CommitInContext(ctx, s, ops, s.commitOps)
+	return control.CommitInContext(ctx, s, ops, func(ctx context.Context, ops []control.Op) (control.Revision, error) {
+		return s.commitOps(ctx, addTombstones(ops))
+	})
 }
 
 func (s *store) commitOps(ctx context.Context, ops []control.Op) (control.Revision, error) {

@@ -39,6 +39,10 @@ type supervisor struct {
 	prober *prober
 	leader *leaderDuties
 	logger *slog.Logger
+	// leaveFork is Cluster.leaveFork.
+	leaveFork func(context.Context, map[control.NodeID]voters.Status) error
+	// listedLineage is the last lineage in which a round has found this node's row.
+	listedLineage member.Lineage
 	// settled is true while etcd has a leader and a complete set of voters.
 	settled atomic.Bool
 	// converged is also true if only nodes that are down could complete the set.
@@ -63,9 +67,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		status := s.prober.getOwnStatus()
 		// A refusal may come from another lineage. If this node was removed, all peers refuse it and it loses the quorum.
-		isRefused := s.prober.refusedAsRemoved.Swap(false) && !s.store.endpoints.hasQuorum()
-		// A voter keeps voting until the leader has taken it out of the quorum.
-		if (!s.store.lookUpNodeEntry(status.Node).Exists() || isRefused) && !status.View.HasLeader {
+		if s.isRemoved(s.prober.refusedAsRemoved.Swap(false) && !s.store.endpoints.hasQuorum()) {
 			return ErrRemoved
 		}
 		switch interval = min(interval*3/2, maxRoundInterval); {
@@ -85,9 +87,36 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 }
 
+// isRemoved reports whether this node has been removed. A voter keeps its log until the others no longer count its vote.
+func (s *supervisor) isRemoved(isRefused bool) bool {
+	status, lineage := s.prober.getOwnStatus(), s.store.getLineage()
+	isListed := s.store.lookUpNodeEntry(status.Node).Exists()
+	if isListed {
+		s.listedLineage = lineage
+	}
+	isDeleted := !isListed && s.listedLineage == s.store.getLineage() || s.store.hasRemovedNode(status.Node)
+	return !status.View.HasLeader && (isRefused || isDeleted && !status.CountsVoteOf(status.Node))
+}
+
+// checkRemovalOnce is the last check of a node that stops. It may have missed a removal of the last moments.
+func (s *supervisor) checkRemovalOnce() bool {
+	if self, isListed := s.store.nodes.Get(s.store.endpoints.self); isListed && self.IsServing() {
+		return false
+	}
+	peers := slices.DeleteFunc(slices.Clone(s.store.nodes.List()), func(node control.NodeInfo) bool { return node.ID == s.store.endpoints.self })
+	answers, _ := s.prober.probeNodes(context.Background(), peers, func(control.NodeInfo) bool { return false })
+	// A refusal may come from another lineage, which an answer of this lineage's leader shows.
+	return s.isRemoved(s.prober.refusedAsRemoved.Load() && !slices.ContainsFunc(slices.Collect(maps.Values(answers)), isLeader))
+}
+
+func isLeader(status voters.Status) bool { return status.View.IsLeader }
+
 // runRound reports whether it changed a member.
 func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	answers, heard := s.probePeers(ctx)
+	if err := s.leaveFork(ctx, heard); err != nil {
+		return false, err
+	}
 	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx))
 	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
@@ -107,7 +136,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, nodes, answers))
 	available := slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
 	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, available, answers))
-	return changed, errors.Join(copyErr, memberErr, leaderErr, s.saveAheadRevision(), s.prober.checkInbound())
+	return changed, errors.Join(copyErr, memberErr, leaderErr, s.saveAheadRevision(), s.prober.checkInbound(), s.prober.takeCollision())
 }
 
 // saveAheadRevision keeps a divergence known after etcd's revision has passed the mirror's.
@@ -173,7 +202,7 @@ func (s *supervisor) followRestore(ctx context.Context) error {
 }
 
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a
-// quorum, and when the node table lacks that peer.
+// quorum, and when the node table lacks that peer or its address.
 func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.NodeID]voters.Status) error {
 	newest := voters.Status{Revision: s.store.mirror.Revision()}
 	for _, status := range peers {
@@ -181,8 +210,7 @@ func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.Node
 			newest = status
 		}
 	}
-	_, listed := s.store.nodes.Get(newest.Node)
-	if newest.Node == 0 || listed && s.store.endpoints.hasQuorum() {
+	if newest.Node == 0 || s.prober.isListedAddress(newest.Node, newest.Address) && s.store.endpoints.hasQuorum() {
 		return nil
 	}
 	return s.store.copyFrom(ctx, newest.Address)
@@ -225,7 +253,7 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 		return false, logErr
 	case voters.ActionResume:
 		s.logger.Info("etcd has no leader; resuming the member on disk", "member", record.MemberName)
-		err = s.local.resumeMember(decision.Term)
+		err = s.local.resumeMember(decision.Term, peers)
 	case voters.ActionStop:
 		s.logger.Info("stopping an etcd member that has been removed or rolled back, or has lost the other voter", "member", record.MemberName)
 		s.local.stopMember()

@@ -67,17 +67,27 @@ type node struct {
 
 // Run serves until ctx ends, and then hands the node's cameras to other nodes before it returns. It
 // returns cluster.ErrRemoved if the node no longer belongs to the cluster.
-func Run(ctx context.Context, settings config.Node, version string, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, settings config.Node, version string, logger *slog.Logger) error {
+	for {
+		if err := runOnce(ctx, settings, version, logger); !errors.Is(err, cluster.ErrRolledBack) {
+			return err
+		}
+	}
+}
+
+func runOnce(ctx context.Context, settings config.Node, version string, logger *slog.Logger) (err error) {
 	n := &node{settings: settings, version: version, logger: logger, registry: prometheus.NewRegistry(), budget: divideMemory(settings)}
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.budget.configureRuntime()
 
 	defer func() { err = errors.Join(err, n.closeAll()) }()
 	n.cluster, err = cluster.Open(ctx, cluster.Config{
-		Node:       settings,
-		MergeEntry: bootstrap.MergeEntry,
-		Logger:     logger,
-		Registerer: n.registry,
+		Node:              settings,
+		MergeEntry:        bootstrap.MergeEntry,
+		ShortensRetention: bootstrap.ShortensRetention,
+		ListRequiredKeys:  bootstrap.ListRequiredKeys,
+		Logger:            logger,
+		Registerer:        n.registry,
 	})
 	if err != nil {
 		return err
@@ -105,6 +115,8 @@ func Run(ctx context.Context, settings config.Node, version string, logger *slog
 		return err
 	case <-n.cluster.Removed():
 		return cluster.ErrRemoved
+	case <-n.cluster.RolledBack():
+		return cluster.ErrRolledBack
 	case <-ctx.Done():
 		n.handOver()
 		return nil

@@ -4,10 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
-// minServingNodes is the number of nodes that can hold both copies of a frame.
-const minServingNodes = 2
+const (
+	// minServingNodes is the number of nodes that can hold both copies of a frame.
+	minServingNodes = 2
+	// voteTransferTimeout is how long a removal waits for the node's vote to move.
+	voteTransferTimeout = 6 * time.Second
+	votePollInterval    = 20 * time.Millisecond
+)
+
+// errVoteNeeded is a kind of ErrTooFewNodes.
+var errVoteNeeded error = voteNeededError{}
+
+type voteNeededError struct{}
+
+func (voteNeededError) Error() string {
+	return "the quorum still needs its vote; start the nodes that are down, or add a node, and then repeat the removal"
+}
+
+func (voteNeededError) Unwrap() error { return ErrTooFewNodes }
 
 var (
 	// ErrUnknownNode reports a node name that is not in the node table.
@@ -29,11 +46,35 @@ func (t *NodeTable) SetDraining(ctx context.Context, name string, draining bool)
 	})
 }
 
-// Remove deletes the node called name, which must be draining or a voter only. Another node takes over its vote.
+// Remove deletes the node called name, which must be draining or a voter only. It first waits for its vote to move.
 // checks verify that its recordings have been copied. No row changes between their start and the deletion.
-func (t *NodeTable) Remove(ctx context.Context, name string, checks ...func() error) error {
-	return t.changeNode(ctx, name, func(node NodeInfo, _ int) (Op, error) {
-		if node.IsServing() {
+func (t *NodeTable) Remove(ctx context.Context, name string, checks ...func() error) (err error) {
+	node, err := t.removeNonVoter(ctx, name, checks)
+	if !errors.Is(err, errVoteNeeded) {
+		return err
+	}
+	if !node.Draining { // Only a drain moves the vote of a voter-only node.
+		draining := WithOutbox(ctx, nil)
+		defer func() {
+			if err != nil {
+				err = errors.Join(err, t.SetDraining(context.WithoutCancel(draining), name, false))
+			}
+		}()
+		if err := t.SetDraining(draining, name, true); err != nil {
+			return err
+		}
+	}
+	for start := time.Now(); node.Voter && ctx.Err() == nil && time.Since(start) < voteTransferTimeout; node, _ = t.Get(node.ID) {
+		time.Sleep(votePollInterval)
+	}
+	_, err = t.removeNonVoter(ctx, name, checks)
+	return err
+}
+
+// removeNonVoter also returns the row that it found.
+func (t *NodeTable) removeNonVoter(ctx context.Context, name string, checks []func() error) (found NodeInfo, err error) {
+	err = t.changeNode(ctx, name, func(node NodeInfo, _ int) (Op, error) {
+		if found = node; node.IsServing() {
 			return Op{}, ErrNotDraining
 		}
 		for _, check := range checks {
@@ -41,8 +82,12 @@ func (t *NodeTable) Remove(ctx context.Context, name string, checks ...func() er
 				return Op{}, err
 			}
 		}
+		if node.Voter {
+			return Op{}, errVoteNeeded
+		}
 		return NodeSchema.DeleteOp(node.ID.String()), nil
 	})
+	return found, err
 }
 
 // changeNode commits the operation that change returns, provided that no row has changed since.

@@ -3,15 +3,19 @@ package member
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 
+	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
@@ -67,4 +71,33 @@ func (s memberSet) getConfiguration() voters.Configuration {
 	}
 	slices.Sort(configuration.Voters)
 	return configuration
+}
+
+// UpdatePeerAddresses gives the stopped member that c describes the addresses in peers. The log can change an address only
+// after an election, which two members that have both moved could not hold.
+func UpdatePeerAddresses(c Config, peers map[control.NodeID]voters.Status) error {
+	path := datadir.ToBackendFileName(c.Directory)
+	stored, err := readStoredMemberSet(path)
+	maps.DeleteFunc(stored.members, func(_ string, member *membership.Member) bool {
+		address := peers[voters.Member{Name: member.Name}.Node()].Address
+		urls := newPeerURLs(address).StringSlice()
+		isCurrent := address == "" || member.Name == c.Name || slices.Equal(member.PeerURLs, urls)
+		member.PeerURLs = urls
+		return isCurrent
+	})
+	if err != nil || len(stored.members) == 0 {
+		return err
+	}
+	database, err := bolt.Open(path, 0o600, &bolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	err = database.Update(func(transaction *bolt.Tx) (err error) {
+		for id, member := range stored.members {
+			value, encodeErr := json.Marshal(member)
+			err = errors.Join(err, encodeErr, transaction.Bucket(schema.Members.Name()).Put([]byte(id), value))
+		}
+		return err
+	})
+	return errors.Join(err, database.Close())
 }

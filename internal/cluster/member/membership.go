@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
@@ -65,4 +67,12 @@ func (m *Member) ApplyStep(ctx context.Context, step voters.Step) error {
 		return fmt.Errorf("%s, etcd member %q: %w", step.Action, step.Member.Name, err)
 	}
 	return nil
+}
+
+// AcceptsPeer reports whether node may send raft messages. The only voter knows every member, so any other sender has a
+// later history of this member, whose messages would make raft panic on either side.
+func (m *Member) AcceptsPeer(node control.NodeID) bool {
+	view := m.View()
+	return !slices.Equal(view.ListVoterNames(), []string{m.server.Cfg.Name}) ||
+		slices.ContainsFunc(view.Members, func(member voters.Member) bool { return member.Node() == node })
 }

@@ -45,7 +45,7 @@ type certificates struct {
 // its HTTPS certificate.
 func NewCredentials(authority *Authority, node control.NodeID, httpsHosts []string, now time.Time) (*Credentials, error) {
 	c := &Credentials{authority: authority, node: node, httpsHosts: httpsHosts}
-	if err := c.issueCertificates(now, 0); err != nil {
+	if err := c.issueCertificates(now, 0, ""); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -53,18 +53,18 @@ func NewCredentials(authority *Authority, node control.NodeID, httpsHosts []stri
 
 // RenewIfDue issues new keys and certificates if the wall clock has moved by the renewal interval,
 // in either direction, since the current ones were issued, or if the lineage of the node's control state has changed.
-func (c *Credentials) RenewIfDue(now time.Time, lineage int64) error {
+func (c *Credentials) RenewIfDue(now time.Time, lineage int64, restoreID string) error {
 	if current := c.current.Load(); now.Round(0).Sub(current.issuedAt).Abs() < renewalInterval && lineage == current.lineage {
 		return nil
 	}
-	return c.issueCertificates(now, lineage)
+	return c.issueCertificates(now, lineage, restoreID)
 }
 
-func (c *Credentials) issueCertificates(now time.Time, lineage int64) error {
+func (c *Credentials) issueCertificates(now time.Time, lineage int64, restoreID string) error {
 	peer, err := createCertificate(&x509.Certificate{
 		Subject: pkix.Name{
 			CommonName: "fieldcam node " + c.node.String(), SerialNumber: c.node.String(),
-			OrganizationalUnit: []string{strconv.FormatInt(lineage, 10)},
+			OrganizationalUnit: []string{strconv.FormatInt(lineage, 10)}, Organization: strings.Fields(restoreID),
 		},
 		DNSNames:  []string{PeerServerName},
 		NotBefore: beginningOfTime, NotAfter: now.Add(certificateLifetime),
@@ -138,9 +138,12 @@ func (c *Credentials) NewClientTLS() *tls.Config {
 }
 
 // CheckPeerLineage fails if the verified peer's certificate names another lineage. Those of earlier releases name none.
-func CheckPeerLineage(state tls.ConnectionState, lineage int64) error {
+func CheckPeerLineage(state tls.ConnectionState, lineage int64, restoreID string) error {
 	if units := state.PeerCertificates[0].Subject.OrganizationalUnit; len(units) > 0 && units[0] != strconv.FormatInt(lineage, 10) {
 		return fmt.Errorf("a restore separates node %d, of lineage %s, from this node, of lineage %d", PeerNodeID(state), units[0], lineage)
+	}
+	if ids := state.PeerCertificates[0].Subject.Organization; len(ids) > 0 && ids[0] != restoreID {
+		return fmt.Errorf("node %d and this node run different restores with lineage %d", PeerNodeID(state), lineage)
 	}
 	return nil
 }

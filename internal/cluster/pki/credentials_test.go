@@ -73,7 +73,7 @@ func TestRenewalReachesExistingConfigurations(t *testing.T) {
 	_, err := runHandshake(t, server, client, later)
 	require.ErrorContains(t, err, "expired")
 
-	require.NoError(t, credentials.RenewIfDue(later, 0))
+	require.NoError(t, credentials.RenewIfDue(later, 0, ""))
 	_, err = runHandshake(t, server, client, later)
 	require.NoError(t, err)
 	renewed := credentials.current.Load()
@@ -84,6 +84,6 @@ func TestRenewalReachesExistingConfigurations(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	require.NoError(t, credentials.RenewIfDue(later.Add(renewalInterval/2), 0))
+	require.NoError(t, credentials.RenewIfDue(later.Add(renewalInterval/2), 0, ""))
 	assert.Same(t, renewed, credentials.current.Load())
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,4 +62,9 @@ func (c CopyCodec) Read(dataDirectory string) (snapshot control.Update, err erro
 	}
 	err = decodeFile(data, &snapshot)
 	return snapshot, err
+}
+
+// Remove deletes the copy in dataDirectory.
+func (c CopyCodec) Remove(dataDirectory string) error {
+	return errors.Join(os.Remove(filepath.Join(dataDirectory, c.fileName)), syncDirectory(dataDirectory))
 }

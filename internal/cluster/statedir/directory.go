@@ -4,6 +4,8 @@
 //	membership     the node's etcd member, and the last commit that it knew when it discarded one
 //	node.pem       the node's certificate and key, which etcd reads from a file
 //	authority.pem  the certificate of the cluster's authority
+//	fork           changes made on an old disk image, until they are merged
+//	pending-*      audit events of commands that ran without a quorum, until they are committed
 //	reserve        preallocated space that is released to etcd when the disk fills
 //	etcd/          the etcd member, on a voter
 //

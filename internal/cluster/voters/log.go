@@ -71,3 +71,8 @@ func (l Log) countsVoteOf(voter Log) bool {
 func (l Log) isSoleVoter() bool {
 	return l.countsVoteOf(l) && !slices.ContainsFunc(l.Configurations, func(c Configuration) bool { return len(c.Voters) > 1 })
 }
+
+// IsFirstVoterAlone reports whether the log has never had a second voter.
+func (l Log) IsFirstVoterAlone() bool {
+	return l.isSoleVoter() && l.getCommittedConfiguration().RemovedCount == 0
+}

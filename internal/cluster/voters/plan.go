@@ -91,7 +91,7 @@ func Plan(s LeaderState) Step {
 	for _, node := range s.Nodes {
 		member, exists := s.findMember(node.ID)
 		switch {
-		case exists && member.Address != node.ControlAddress && s.isHealthy(member):
+		case exists && s.isHealthy(member) && s.hasMoved(member, node.ControlAddress):
 			member.Address = node.ControlAddress
 			return Step{ActionUpdateAddress, member}
 		case chosen[node.ID] && !exists:
@@ -141,6 +141,12 @@ func (s LeaderState) findMember(node control.NodeID) (Member, bool) {
 		}
 	}
 	return Member{}, false
+}
+
+// hasMoved also checks the member's own view, because the leader may have the address from outside the log.
+func (s LeaderState) hasMoved(member Member, address string) bool {
+	own, isListed := s.Statuses[member.Node()].View.FindMember(member.Name)
+	return member.Address != address || isListed && own.Address != address
 }
 
 func (s LeaderState) isHealthy(member Member) bool {

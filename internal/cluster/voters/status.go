@@ -113,6 +113,22 @@ type Status struct {
 	EmptyNodes []control.NodeID
 	// Revision is that of the node's copy of the control state.
 	Revision control.Revision
+	// ListsSeveralVoters describes the node table of that copy. Earlier releases do not set it.
+	ListsSeveralVoters bool
+	// MovedPeers holds the addresses that peers have reported to the node and that its node table lacks.
+	MovedPeers map[control.NodeID]string
+}
+
+// KnowsSeveralVoters reports whether s proves that its lineage has had a second voter.
+func (s Status) KnowsSeveralVoters() bool {
+	isLeader := s.View.IsLeader && s.View.MinIndex>>LineageShift == uint64(s.Revision)>>LineageShift
+	return s.ListsSeveralVoters || isLeader && len(s.View.ListVoterNames()) > 1
+}
+
+// CountsVoteOf reports whether the running or stored member has a voter on node.
+func (s Status) CountsVoteOf(node control.NodeID) bool {
+	names := append(s.View.ListVoterNames(), s.Log.getCommittedConfiguration().Voters...)
+	return slices.ContainsFunc(names, func(name string) bool { return Member{Name: name}.Node() == node })
 }
 
 // getLog returns the log of the node's member, and whether the status counts as an answer for PlanRestart.

@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+// ErrRolledBack reports that the node has served a state from an old disk, and has now replaced it with the cluster's.
+var ErrRolledBack = errors.New("this node has run from a disk image that predates the second voter")
+
+// RolledBack is closed on ErrRolledBack. Revisions may have fallen, so the caller must close the Cluster and all users of
+// its Store, and open them again.
+func (c *Cluster) RolledBack() <-chan struct{} { return c.rolledBack }
+
+// leaveFork replaces this node's member and state if a peer knows of a second voter and the member's log has never had one.
+// Such a member elects itself, and issues the cluster's revisions again for other changes.
+func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters.Status) error {
+	var witness voters.Status
+	for _, peer := range peers {
+		if peer.KnowsSeveralVoters() && peer.Revision > witness.Revision && member.GetLineage(peer.Revision) == c.store.getLineage() {
+			witness = peer
+		}
+	}
+	local := c.supervisor.local
+	if witness.Node == 0 || local.getConfig().Lineage != c.store.getLineage() || !local.isFirstVoterAlone(ctx) {
+		return nil
+	}
+	snapshot, err := fetchCopy(ctx, c.store.endpoints.client, witness.Address)
+	if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() {
+		return err
+	}
+	c.config.Logger.Warn("replacing the control state with that of another node", "error", ErrRolledBack, "address", witness.Address)
+	local.stopMember()
+	local.loadStoredLog()
+	if forked := c.store.mirror.Snapshot(""); !c.store.listsSeveralVoters() {
+		if forked.Revision > c.openedRevision {
+			if err := c.directory.WriteFork(statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: forked}); err != nil {
+				return err
+			}
+		}
+		c.store.applyMutex.Lock()
+		c.store.mirror.Replace(snapshot)
+		c.store.aheadRevision.Store(0)
+		c.store.applyMutex.Unlock()
+		c.saveMutex.Lock()
+		c.savedRevision = 0 // Both states may have one revision.
+		c.saveMutex.Unlock()
+		if c.copies.isStarted.Load() && !isClosed(c.rolledBack) {
+			close(c.rolledBack)
+		}
+	}
+	// The member is deleted last, so that an interrupted call is repeated.
+	if err := c.saveState(); err != nil {
+		return err
+	}
+	c.copies.removeForked()
+	return local.discardMember(voters.LogPosition{})
+}
+
+// removeForked deletes the copies of this lineage that list one voter. Their revisions may be above the cluster's.
+func (c *stateCopies) removeForked() {
+	for _, directory := range c.directories {
+		snapshot, err := c.codec.Read(directory.path)
+		if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(snapshot)) {
+			continue
+		}
+		if err := c.codec.Remove(directory.path); err != nil {
+			c.config.Logger.Error("cannot delete an outdated copy of the control state", "data_directory", directory.path, "error", err)
+		}
+	}
+}
+
+// mergeFork merges the changes that leaveFork has saved, as those of an abandoned restore.
+func (c *Cluster) mergeFork(ctx context.Context) error {
+	fork, err := c.directory.ReadFork()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	history, err := readHistory(fork.Snapshot)
+	if err != nil {
+		return err
+	}
+	history.moveToOwnLineage(fork.Base, fork.ID)
+	history.included.add(fork.Base)
+	if err := mergeSurvivingState(ctx, c.store, history, c.config); err != nil {
+		return err
+	}
+	return c.directory.RemoveFork()
+}

@@ -1,0 +1,227 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+const (
+	testHoldKey   = "recording/holds/1"
+	testTokenKey  = "auth/tokens/vendor"
+	testCameraKey = "fleet/cameras/1"
+)
+
+var pauseKey = control.RestoreSchema.Key("")
+
+func releasesTestHold(before, after control.Entry) bool {
+	return before.Key == testHoldKey && !after.Exists()
+}
+
+// listKeysOfTestHold takes the hold's value for the key of its camera.
+func listKeysOfTestHold(entry control.Entry) []string {
+	if entry.Key != testHoldKey {
+		return nil
+	}
+	return []string{string(entry.Value)}
+}
+
+func (n *testNode) writeBackup() string {
+	backupFile := filepath.Join(n.t.TempDir(), "backup")
+	require.NoError(n.t, Backup(n.t.Context(), n.config, backupFile))
+	return backupFile
+}
+
+// keepOnlyDataDirectory stops the node, with all commits in its data directory.
+func (n *testNode) keepOnlyDataDirectory() {
+	require.NoError(n.t, n.WaitUntilCopied(n.t.Context()))
+	n.loseStateDirectory()
+}
+
+func (n *testNode) restoreAndStart(backupFile string) {
+	require.NoError(n.t, n.restoreState(backupFile, false))
+	n.start()
+	require.Eventually(n.t, n.HasCaughtUp, testTimeout, testPollInterval)
+}
+
+func (n *testNode) joinAndStart(other *testNode) {
+	n.config.Cluster.JoinAddresses = []string{other.config.Cluster.Advertise}
+	require.NoError(n.t, n.join(other.getJoinToken()))
+	n.start()
+	require.Eventually(n.t, n.HasCaughtUp, testTimeout, testPollInterval)
+}
+
+func TestDrillRemovesNothingFromAClusterThatIsRestoredLater(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	live, drill := c.nodes[0], c.configureNode("")
+	live.putValue(testHoldKey, "live")
+	live.putValue(testTokenKey, "live")
+	backupFile := live.writeBackup()
+	live.stop()
+	drill.restoreAndStart(backupFile)
+	drill.deleteKey(testHoldKey)
+	drill.deleteKey(testTokenKey)
+	drill.keepOnlyDataDirectory()
+
+	live.start()
+	live.putValue("key", "after the drill")
+	for range 2 { // The second restore has a lineage above the drill's even in the same minute.
+		live.stop()
+		live.restoreAndStart("")
+	}
+	live.deleteKey(pauseKey)
+	drill.joinAndStart(live)
+	for _, key := range []string{testHoldKey, testTokenKey, pauseKey} {
+		assert.NotEmpty(t, live.getValue(key), key)
+	}
+}
+
+func TestEarlierRestoreOfTheSameBackupRevokesTokensAndReleasesNoHold(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	first, second := c.nodes[0], c.configureNode("")
+	first.putValue(testHoldKey, "saved")
+	first.putValue(testTokenKey, "saved")
+	backupFile := first.writeBackup()
+	first.keepOnlyDataDirectory()
+	first.restoreAndStart(backupFile)
+	first.deleteKey(testHoldKey)
+	first.deleteKey(testTokenKey)
+	first.putValue("added", "first")
+	first.keepOnlyDataDirectory()
+
+	second.restoreAndStart(backupFile) // Both restores have one lineage number.
+	first.joinAndStart(second)
+	assert.NotEmpty(t, second.getValue(testHoldKey))
+	assert.Empty(t, second.getValue(testTokenKey))
+	assert.Equal(t, "first", second.getValue("added"))
+}
+
+func TestReturningDiskDoesNotReviveAKeyThatWasCreatedAndDeletedAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	returning, restored := c.nodes[0], c.configureNode("")
+	backupFile := returning.writeBackup()
+	returning.putValue(testTokenKey, "before")
+	returning.keepOnlyDataDirectory()
+	restored.restoreAndStart(backupFile)
+	restored.putValue(testTokenKey, "after")
+	restored.deleteKey(testTokenKey)
+	returning.joinAndStart(restored)
+	assert.Empty(t, restored.getValue(testTokenKey))
+}
+
+func TestKeyThatWasCreatedAgainAfterTheBackupSurvivesASecondRestore(t *testing.T) {
+	t.Parallel()
+	n := startTestCluster(t, 1).nodes[0]
+	keys := []string{testTokenKey, "key without a tombstone"}
+	for _, key := range keys {
+		n.putValue(key, "first")
+	}
+	n.stop()
+	n.restoreAndStart("")
+	for _, key := range keys {
+		n.deleteKey(key)
+	}
+	backupFile := n.writeBackup()
+	for _, key := range keys {
+		n.putValue(key, "second")
+	}
+	n.keepOnlyDataDirectory()
+	n.restoreAndStart(backupFile)
+	for _, key := range keys {
+		assert.Equal(t, "second", n.getValue(key), key)
+	}
+}
+
+func TestMergedHoldBringsBackItsDeletedCamera(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	returning, restored := c.nodes[0], c.configureNode("")
+	returning.putValue(testCameraKey, "saved")
+	backupFile := returning.writeBackup()
+	returning.putValue(testHoldKey, testCameraKey)
+	returning.keepOnlyDataDirectory()
+	restored.restoreAndStart(backupFile)
+	restored.deleteKey(testCameraKey)
+	returning.joinAndStart(restored)
+	assert.Equal(t, "saved", restored.getValue(testCameraKey))
+}
+
+func TestNodeThatFollowsARestoreWithoutOneOfItsHoldsPausesDeletion(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	drill, follower := c.nodes[0], c.nodes[1]
+	drill.putValue(testHoldKey, "live")
+	require.NoError(t, follower.WaitUntilCopied(t.Context()))
+	crashTogether(c.nodes...)
+	drill.restoreAndStart("")
+	drill.deleteKey(testHoldKey)
+	drill.deleteKey(pauseKey)
+	follower.start()
+	require.Eventually(t, follower.HasCaughtUp, testTimeout, testPollInterval)
+	assert.NotEmpty(t, follower.getCachedValue(pauseKey))
+}
+
+func TestNodeThatJoinedAfterOneRestoreReturnsAfterARestoreOfAnEarlierBackup(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	restored, added := c.nodes[0], c.configureNode("")
+	backupFile := restored.writeBackup()
+	restored.stop()
+	restored.restoreAndStart("")
+	added.joinAndStart(restored)
+	addedID := added.Self().ID
+	restored.keepOnlyDataDirectory()
+	added.crash()
+
+	restored.restoreAndStart(backupFile)
+	added.start()
+	require.Eventually(t, added.HasCaughtUp, testTimeout, testPollInterval)
+	assert.Len(t, added.Nodes().List(), 2)
+	record, err := readClusterRecord(added.store.mirror)
+	require.NoError(t, err)
+	assert.GreaterOrEqual(t, record.Value.LastNodeID, addedID)
+}
+
+func TestTwoRestoresWithOneLineageNumberStaySeparate(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	crashTogether(c.nodes...)
+	for _, n := range c.nodes {
+		require.NoError(t, n.restoreState("", false))
+	}
+	startTogether(c.nodes...)
+	for _, n := range c.nodes {
+		n.putValue("key", n.config.Name)
+	}
+	first, second := c.nodes[0], c.nodes[1]
+	exchangeProbes(first, second)
+	exchangeProbes(second, first)
+	for _, n := range c.nodes {
+		assert.Equal(t, n.config.Name, n.getValue("key"))
+	}
+	clientErr, _ := runMeshHandshake(t, first.ClientTLS(), second.ServerTLS())
+	assert.ErrorContains(t, clientErr, "lineage")
+}
+
+func TestRestoreFindsAQuorumOfNodesThatReplacedThoseOfTheBackup(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	author, remaining := c.nodes[0], c.nodes[1]
+	backupFile := author.writeBackup()
+	c.joinNode("").start()
+	c.waitUntilSettled()
+	require.NoError(t, remaining.Nodes().SetDraining(t.Context(), author.config.Name, true))
+	require.NoError(t, remaining.Nodes().Remove(t.Context(), author.config.Name))
+	require.Eventually(t, author.isRemoved, testTimeout, testPollInterval)
+	author.stop()
+	require.NoError(t, os.RemoveAll(author.config.Storage.DataDirectories[0]))
+	assert.ErrorContains(t, author.restoreState(backupFile, false), "still has a quorum")
+}
