@@ -29,7 +29,10 @@ func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters
 		}
 	}
 	local := c.supervisor.local
-	if witness.Node == 0 || local.getConfig().Lineage != c.store.getLineage() || !local.isFirstVoterAlone(ctx) {
+	if witness.Node == 0 || local.getConfig().Lineage != c.store.getLineage() {
+		return nil
+	}
+	if isAlone, _ := local.isFirstVoterAlone(ctx); !isAlone {
 		return nil
 	}
 	snapshot, err := fetchCopy(ctx, c.store.endpoints.client, witness.Address)

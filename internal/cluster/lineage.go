@@ -67,7 +67,7 @@ func (c *Cluster) refuseOtherHistories(next http.Handler) http.Handler {
 			http.Error(w, "it runs another restore of this cluster; to abandon one of the two, stop its nodes, "+
 				"delete their control directories and join them to the other", http.StatusConflict)
 		case own.Number == sender.Number && sender.ListsSeveralVoters && !own.ListsSeveralVoters && r.URL.Path != statusMethod.Path &&
-			c.supervisor.local.isFirstVoterAlone(r.Context()):
+			c.supervisor.local.mayBeFirstVoterAlone(r.Context()):
 			http.Error(w, "its disk predates the second voter", http.StatusServiceUnavailable)
 		default:
 			next.ServeHTTP(w, r)

@@ -113,17 +113,23 @@ func (l *localMember) refreshRunningLog(ctx context.Context, isNeeded bool) (err
 	return err
 }
 
-// isFirstVoterAlone is voters.Log.IsFirstVoterAlone for the stored or running member.
-func (l *localMember) isFirstVoterAlone(ctx context.Context) bool {
+// isFirstVoterAlone is voters.Log.IsFirstVoterAlone for the stored or running member. It is unknown while the member stops.
+func (l *localMember) isFirstVoterAlone(ctx context.Context) (isAlone, isKnown bool) {
 	running := l.running.Load()
 	if running == nil {
-		return l.getStatus().Log.IsFirstVoterAlone()
+		status := l.getStatus()
+		return status.Log.IsFirstVoterAlone(), status.State == voters.MemberAbsent || status.Log.MemberName != ""
 	}
 	if len(running.View().ListVoterNames()) > 1 {
-		return false
+		return false, true
 	}
 	log, err := running.ReadLog(ctx) // The view lags while the member replays its log.
-	return err == nil && log.IsFirstVoterAlone()
+	return err == nil && log.IsFirstVoterAlone(), err == nil
+}
+
+func (l *localMember) mayBeFirstVoterAlone(ctx context.Context) bool {
+	isAlone, isKnown := l.isFirstVoterAlone(ctx)
+	return isAlone || !isKnown
 }
 
 // updateRecord writes the record as changed by change, and only then publishes the change.
