@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/agent/gpsd"
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -60,6 +61,8 @@ func (c *camera) runSource(ctx context.Context, location string, videoTrack medi
 			c.loop.postEvent(ctx, func(now media.Instant) { c.captureFrame(now, frame) })
 			return nil
 		},
+		MaxPayloadSize: wire.MaxSpooledPayloadSize,
+		OnDiscard:      func() { c.loop.postEvent(ctx, func(media.Instant) { c.core.CountDiscardedFrame(videoTrack) }) },
 		OnError: func(err error) {
 			c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) })
 		},
@@ -75,7 +78,10 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 		Keyframe:           frame.Keyframe,
 		Damaged:            frame.Damaged,
 		Captured:           frame.Captured,
-		Uncertainty:        c.config.SourceDelay.Duration(),
+		Uncertainty:        c.config.SourceDelay.Duration() + frame.Uncertainty,
+		ExtraAge:           frame.ExtraAge,
+		IsTimeEstimated:    frame.IsTimeEstimated,
+		FollowsLoss:        frame.FollowsLoss,
 		PresentationOffset: frame.PresentationOffset,
 		Payload:            frame.Payload,
 	})

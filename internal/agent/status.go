@@ -71,7 +71,7 @@ func (c *camera) checkFinished(status control.Status) (bool, error) {
 		return true, fmt.Errorf("%d frames that the cluster refused (%s) stay in the spool %q",
 			status.RefusedFrames, status.FrameRefusal, c.spoolDirectory)
 	case status.LostFrames > 0:
-		return true, fmt.Errorf("%d frames were lost in the spool %q; all others are acknowledged", status.LostFrames, c.spoolDirectory)
+		return true, fmt.Errorf("%d frames were too large or were lost in the spool %q; all others are acknowledged", status.LostFrames, c.spoolDirectory)
 	default:
 		return true, nil
 	}

@@ -55,7 +55,13 @@ type Sample struct {
 	// passes the sample.
 	Captured media.Instant
 	// Uncertainty bounds the error of Captured.
-	Uncertainty        time.Duration
+	Uncertainty time.Duration
+	// ExtraAge is how long before Captured the sample may have been captured. It adds to Uncertainty and to the age that viewers see.
+	ExtraAge time.Duration
+	// IsTimeEstimated sets media.FlagEstimatedTime, however well the clock is measured.
+	IsTimeEstimated bool
+	// FollowsLoss says that samples of the track were lost since the previous one.
+	FollowsLoss        bool
 	PresentationOffset time.Duration
 	// Payload must not be modified after it has been passed to Capture.
 	Payload []byte

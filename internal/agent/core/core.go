@@ -116,12 +116,15 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	if sample.Damaged {
 		frame.Flags |= media.FlagDamaged
 	}
+	if sample.IsTimeEstimated {
+		frame.Flags |= spool.FlagEstimatedBySource
+	}
 	c.clock.stampFrame(sample.Captured, &frame)
-	frame.TimeUncertainty += sample.Uncertainty
+	frame.TimeUncertainty += sample.Uncertainty + sample.ExtraAge
 	c.report.observeSample(sample)
-	index, err := c.submitFrame(frame, sample.Captured)
+	index, err := c.submitFrame(frame, sample.Captured.Add(-sample.ExtraAge))
 	if err == nil {
-		err = c.reportPause(frame)
+		err = c.reportPause(frame, sample.FollowsLoss)
 	}
 	return FrameID{c.run, index, sample.Track.Series()}, err
 }

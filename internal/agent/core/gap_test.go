@@ -114,3 +114,31 @@ func TestOnlyBackfilledSeriesSurviveAPowerLoss(t *testing.T) {
 	}
 	require.ElementsMatch(t, expected, received)
 }
+
+func TestLostInputIsReportedAsALossNotAPause(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	for index, step := range []time.Duration{frameInterval, frameInterval, 3 * time.Second} {
+		f.advanceTime(step)
+		_, err := f.core.Capture(f.now, Sample{Track: media.TrackAudio, Keyframe: true, Captured: f.now, FollowsLoss: index == 2, Payload: []byte("sound")})
+		require.NoError(t, err)
+	}
+	lostAt := f.owner.ToClusterTime(f.now.Add(-time.Second))
+	f.drainSpool()
+	require.True(t, containsTime(f.listReportedLosses(), lostAt))
+}
+
+func TestTimeThatTheSourceEstimatedStaysEstimatedAfterTheFirstContact(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(true, 0)
+	_, err := f.core.Capture(f.now, Sample{
+		Track: media.TrackAudio, Keyframe: true, Captured: f.now, IsTimeEstimated: true, Uncertainty: time.Minute, Payload: []byte("sound"),
+	})
+	require.NoError(t, err)
+	f.drainSpool()
+	require.Len(t, f.otherFrames, 1)
+	for _, frame := range f.otherFrames {
+		require.Equal(t, media.FlagKeyframe|media.FlagEstimatedTime, frame.Flags)
+		require.GreaterOrEqual(t, frame.TimeUncertainty, time.Minute)
+	}
+}

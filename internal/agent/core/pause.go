@@ -23,8 +23,9 @@ type pauseDetector struct {
 	meanStep time.Duration
 }
 
-// reportPause submits a media.Pause if frame ends one. The cluster's index shows none below media.MaxFrameInterval.
-func (c *Core) reportPause(frame media.Frame) error {
+// reportPause submits a media.Pause if frame ends one, or a media.Loss if the frames before it were lost.
+// The cluster's index shows none below media.MaxFrameInterval.
+func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 	if frame.Track != media.TrackVideo && frame.Track != media.TrackAudio {
 		return nil
 	}
@@ -42,12 +43,17 @@ func (c *Core) reportPause(frame media.Frame) error {
 	if step <= limit || c.spool.IsBlocked(series) && c.now >= c.onlineUntil {
 		return nil
 	}
+	times := media.TimeRange{Start: frame.CaptureTime.Add(-step) + 1, End: frame.CaptureTime}
+	payload := media.Pause{Series: series, Times: times}.Encode()
+	if followsLoss {
+		payload = media.Loss{Series: series, Times: times, FrameCount: uint32((step+meanStep/2)/meanStep - 1)}.Encode()
+	}
 	_, err := c.submitFrame(media.Frame{
 		Track:           media.TrackEvent,
-		Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime,
+		Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource,
 		CaptureTime:     frame.CaptureTime - 1,
 		TimeUncertainty: frame.TimeUncertainty,
-		Payload:         media.Pause{Series: series, Times: media.TimeRange{Start: frame.CaptureTime.Add(-step) + 1, End: frame.CaptureTime}}.Encode(),
+		Payload:         payload,
 	}, c.now)
 	return err
 }

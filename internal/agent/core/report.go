@@ -27,6 +27,8 @@ type report struct {
 	usage                       [wire.MaxPaths]wire.ModemUsage
 	// headerSizes has the size of the IP and UDP headers of each path's latest datagram.
 	headerSizes [wire.MaxPaths]int
+	// discardedCount is the number of frames that were lost before they reached the spool.
+	discardedCount int
 	// statusCount is the number of statuses sent since the session began or a source's error changed.
 	statusCount int
 }
@@ -69,6 +71,13 @@ func (c *Core) SetSourceError(track media.Track, err error) {
 	}
 	if *target != text {
 		*target, c.report.statusCount = text, 0
+	}
+}
+
+// CountDiscardedFrame counts a frame of track that was too large for Capture as lost, if that track is recorded in full.
+func (c *Core) CountDiscardedFrame(track media.Track) {
+	if track.Series().IsBackfilled() {
+		c.report.discardedCount++
 	}
 }
 

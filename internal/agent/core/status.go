@@ -48,7 +48,7 @@ func (c *Core) Status(now media.Instant) Status {
 			BacklogFrames:     uint64(backlog.PendingFrames),
 			Pending:           c.spool.PendingTimes(wire.MaxRanges),
 			SpoolFull:         backlog.Full,
-			LostFrames:        uint64(backlog.LostFrames),
+			LostFrames:        uint64(backlog.LostFrames + c.report.discardedCount),
 			RefusedFrames:     uint64(backlog.RefusedFrames),
 			CaptureAgeSeconds: uint32(max(now.Sub(c.report.videoCapturedAt), 0) / time.Second),
 			CaptureKbps:       uint32(uplink.CaptureRate / 1000),

@@ -19,11 +19,14 @@ type audioOutput struct {
 	// lastStart is the timestamp of the latest written packet, if hasStarted is set, and position its corrected value.
 	lastStart, position time.Duration
 	hasStarted          bool
+	// followsLoss is set from a loss of input to the next packet.
+	followsLoss bool
 }
 
 // reportAudioError logs that audio is skipped. That never affects the video.
 func (s *stream) reportAudioError(err error) {
 	if err != nil && !s.config.NoAudio {
+		s.audio.followsLoss = true
 		s.audioLog.Do(func() { s.config.Logger.Warn("skipped audio that cannot be recorded", "error", err) })
 	}
 }
@@ -45,7 +48,8 @@ func (s *stream) writeOffsetAudio(packets []media.AudioPacket, start time.Durati
 			continue
 		}
 		packet.Data = bytes.Clone(packet.Data)
-		audio := timedAudio{packet: packet, start: start, arrived: s.config.Now()}
+		audio := timedAudio{packet: packet, start: start, arrived: s.config.Now(), followsLoss: s.audio.followsLoss}
+		s.audio.followsLoss = false
 		if videoOffset != nil {
 			audio.videoTime = new(start + *videoOffset)
 		}
@@ -100,7 +104,7 @@ func (s *stream) flushAudio() {
 		}
 		a.position, a.lastStart = a.position+rate.scaleInterval(audio.start-a.lastStart), audio.start
 		s.writeFrame(&timedFrame{
-			Frame:      Frame{Track: media.TrackAudio, Keyframe: true, Payload: audio.packet.Append(nil)},
+			Frame:      Frame{Track: media.TrackAudio, Keyframe: true, FollowsLoss: audio.followsLoss, Payload: audio.packet.Append(nil)},
 			decodeTime: a.position,
 			arrived:    audio.arrived,
 			isFirst:    !a.hasStarted,

@@ -21,9 +21,10 @@ var standardSampleRates = []int{8000, 11_025, 12_000, 16_000, 22_050, 24_000, 32
 
 // timedAudio is an audio packet as the source declares it.
 type timedAudio struct {
-	packet  media.AudioPacket
-	start   time.Duration
-	arrived media.Instant
+	followsLoss bool
+	packet      media.AudioPacket
+	start       time.Duration
+	arrived     media.Instant
 	// videoTime is start on the video's clock, or nil if that is unknown.
 	videoTime *time.Duration
 }

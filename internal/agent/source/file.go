@@ -23,6 +23,12 @@ func readFile(ctx context.Context, path string, s *stream) error {
 		return err
 	}
 	defer file.Close()
+	if info.Mode()&os.ModeNamedPipe != 0 {
+		// Closing interrupts its read. No read may outlive this call and take the data of the next.
+		defer context.AfterFunc(ctx, func() { file.Close() })()
+		s.isPiped = true
+		return readMPEGTS(ctx, file, s)
+	}
 	if !info.Mode().IsRegular() {
 		return readPipe(ctx, file, s)
 	}
@@ -52,6 +58,10 @@ func readPipe(ctx context.Context, input io.Reader, s *stream) error {
 		_, err := io.Copy(writer, input)
 		writer.CloseWithError(err)
 	}()
-	s.isPiped = true
+	if file, ok := input.(*os.File); ok {
+		info, err := file.Stat()
+		s.isRecorded = err == nil && info.Mode().IsRegular()
+	}
+	s.isPiped = !s.isRecorded
 	return readMPEGTS(ctx, reader, s)
 }

@@ -15,10 +15,10 @@ import (
 // reader is a resolved location.
 type reader struct {
 	// name holds no secret.
-	name      string
-	read      readFunc
-	isNetwork bool
-	endpoint  endpoint
+	name                   string
+	read                   readFunc
+	isNetwork, isNamedPipe bool
+	endpoint               endpoint
 }
 
 var (
@@ -69,7 +69,7 @@ func newFileReader(path string) (reader, error) {
 		return reader{name: "(not shown)"}, fmt.Errorf("it is neither a URL that starts like rtsp:// nor a file: %w", err)
 	}
 	if status.Mode&unix.S_IFMT == unix.S_IFIFO {
-		resolved.endpoint.identity = fmt.Sprint("pipe ", status.Dev, status.Ino)
+		resolved.isNamedPipe, resolved.endpoint.identity = true, fmt.Sprint("pipe ", status.Dev, status.Ino)
 	}
 	return resolved, nil
 }

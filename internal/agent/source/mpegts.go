@@ -166,7 +166,7 @@ func (d *tsDemuxer) selectProgram(program tsProgram) {
 
 // flushTracks outputs what remains at the end of the input. isRegularEnd is false if the input was cut off.
 func (d *tsDemuxer) flushTracks(isRegularEnd bool) {
-	d.video.packets.flushPES(isRegularEnd)
+	d.video.packets.flushPES(false) // An input may be cut at a packet boundary.
 	d.video.flushPictures(isRegularEnd)
 	d.audio.packets.flushPES(isRegularEnd)
 }

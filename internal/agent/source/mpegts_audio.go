@@ -26,7 +26,7 @@ type tsAudio struct {
 	nextTime time.Duration
 }
 
-func (a *tsAudio) markLoss() { a.unparsed = nil }
+func (a *tsAudio) markLoss() { a.unparsed, a.stream.audio.followsLoss = nil, true }
 
 func (a *tsAudio) addPES(packet pesPacket) {
 	for a.unparsed = append(a.unparsed, packet.data...); len(a.unparsed) > 0; {

@@ -3,9 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp"
@@ -36,22 +34,19 @@ func unwrapTimestamp(previous int64, packet *rtp.Packet) int64 {
 // rtpVideo extracts NAL units from RTP packets (RFC 6184) and derives decoding timestamps. gortsplib's decoder
 // refuses more than 50 NAL units, and does not report every fragment that it discards.
 type rtpVideo struct {
-	stream    *stream
-	pictures  pictureAssembler
-	sequence  rtpSequence
-	extractor codec.DTSExtractor
+	stream   *stream
+	pictures pictureAssembler
+	sequence rtpSequence
 
 	fragment []byte
 	// presentationTicks is the unwrapped RTP timestamp of the latest packet, and times has it as both times.
 	presentationTicks int64
 	times             pictureTimes
-	decodeTicks       int64
 }
 
 func newRTPVideo(s *stream) *rtpVideo {
 	v := &rtpVideo{stream: s}
-	v.pictures = pictureAssembler{stream: s, deriveDecodeTime: v.deriveDecodeTime}
-	v.extractor.Initialize()
+	v.pictures = pictureAssembler{stream: s, deriveDecodeTime: new(decodeClock).deriveDecodeTime}
 	return v
 }
 
@@ -123,23 +118,4 @@ func (v *rtpVideo) abandonFragment() {
 func (v *rtpVideo) endInput() {
 	v.abandonFragment()
 	v.pictures.endInput()
-}
-
-// deriveDecodeTime computes the decoding timestamp, which RTP does not carry, from the picture order
-// count. Where the extractor cannot follow a stream, pictures keep their presentation times and
-// decoding times only rise, until the next IDR picture.
-func (v *rtpVideo) deriveDecodeTime(payload []byte, presentationTime time.Duration) time.Duration {
-	units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize) // the normalizer wrote the lengths
-	presentationTicks := int64(math.Round(presentationTime.Seconds() * videoClockRate))
-	ticks, err := v.extractor.Extract(units, presentationTicks)
-	if err != nil {
-		v.extractor = codec.DTSExtractor{}
-		v.extractor.Initialize()
-		ticks = presentationTicks
-	}
-	if behind := v.decodeTicks - ticks; v.stream.frameCount > 0 && behind >= 0 && behind < videoClockRate {
-		ticks = v.decodeTicks + videoClockRate/1000
-	}
-	v.decodeTicks = ticks
-	return convertTicks(ticks, videoClockRate)
 }

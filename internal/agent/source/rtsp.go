@@ -209,6 +209,7 @@ func (r *rtspSession) setUpAudio(session *description.Session, sdp []byte) (err 
 
 func (r *rtspSession) receiveAudio(track *description.Media, audioFormat format.Format, decode rtpAudioDecoder) {
 	var ticks int64
+	var sequence rtpSequence
 	r.handlePackets(track, audioFormat, func(packet *rtp.Packet, sentAt time.Time) {
 		ticks = unwrapTimestamp(ticks, packet)
 		start := convertTicks(ticks, int64(audioFormat.ClockRate()))
@@ -216,6 +217,7 @@ func (r *rtspSession) receiveAudio(track *description.Media, audioFormat format.
 		if !sentAt.IsZero() && !r.videoEpoch.IsZero() {
 			videoOffset = new(sentAt.Sub(r.videoEpoch) - start)
 		}
+		r.stream.audio.followsLoss = sequence.detectLoss(packet) || r.stream.audio.followsLoss
 		packets, err := decode(packet)
 		r.stream.reportAudioError(err)
 		r.stream.writeOffsetAudio(packets, start, videoOffset)

@@ -38,7 +38,13 @@ type Frame struct {
 	Keyframe           bool
 	// Damaged stands for media.FlagDamaged.
 	Damaged bool
-	Payload []byte
+	// FollowsLoss is set if input was lost since the previous frame of the track, so the time between them is no pause.
+	FollowsLoss bool
+	// IsTimeEstimated is set if the arrival times did not show when the frame was captured.
+	IsTimeEstimated bool
+	// The frame may have been captured ExtraAge before Captured. Uncertainty is any further error.
+	ExtraAge, Uncertainty time.Duration
+	Payload               []byte
 }
 
 // Config configures Run.
@@ -59,7 +65,11 @@ type Config struct {
 	// OnError, if set, receives the reason why the source gives no usable video, and nil once it does again. The
 	// error holds no secret. Calls come from one goroutine.
 	OnError func(error)
-	Logger  *slog.Logger
+	// MaxPayloadSize is the size above which a picture is discarded. Zero means media.MaxPayloadSize.
+	MaxPayloadSize int
+	// OnDiscard, if set, is called for each such picture.
+	OnDiscard func()
+	Logger    *slog.Logger
 }
 
 // CodecError reports video that is not H.264.
@@ -77,7 +87,7 @@ var errNoVideo = errors.New("it has no video track")
 // readFunc opens a source and passes its pictures and audio to a stream until it ends.
 type readFunc func(context.Context, *stream) error
 
-// Run emits the source's frames in real time. It reopens a network source that fails, and returns nil
+// Run emits the source's frames in real time. It reopens a network source or a named pipe that fails, and returns nil
 // at the end of a file or of standard input.
 func Run(ctx context.Context, config Config) error {
 	resolved, err := resolveLocation(config)
@@ -97,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		// The error must not cancel ctx, so that the frames before it are still emitted.
 		defer close(queue)
-		if resolved.isNetwork {
+		if resolved.isNetwork || resolved.isNamedPipe {
 			readError = readAndReopen(ctx, resolved.read, s)
 		} else {
 			readError = readToEnd(ctx, resolved.read, s)

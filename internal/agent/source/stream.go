@@ -117,10 +117,12 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 		}
 	}
 	picture := s.normalizer.Normalize(units, isComplete)
-	if size := len(picture.Payload); size > media.MaxPayloadSize {
+	if size, limit := len(picture.Payload), cmp.Or(s.config.MaxPayloadSize, media.MaxPayloadSize); size > limit {
 		s.normalizer.MarkLoss()
-		s.reportDamage(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate",
-			size, media.MaxPayloadSize))
+		s.reportDamage(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate", size, limit))
+		if s.config.OnDiscard != nil {
+			s.config.OnDiscard()
+		}
 		return h264.Picture{}
 	}
 	if picture.IsDamaged {
@@ -141,6 +143,7 @@ func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
 		PresentationOffset: times.presentationTime - times.decodeTime,
 		Keyframe:           picture.IsKeyframe,
 		Damaged:            picture.IsDamaged,
+		FollowsLoss:        picture.FollowsLoss,
 		Payload:            picture.Payload,
 	}
 	s.writeFrame(&timedFrame{Frame: frame, decodeTime: times.decodeTime, arrived: times.arrived, isFirst: s.frameCount == 1})

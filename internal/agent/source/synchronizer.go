@@ -16,6 +16,8 @@ const (
 	readAhead = time.Second
 	// maxQueuedFrames limits the frames of one track that wait for their capture time, or for the first picture.
 	maxQueuedFrames = 1024
+	// catchUpSpeed is the multiple of real time at which frames that were held are emitted, so that the spool's disk keeps up.
+	catchUpSpeed = 8
 )
 
 // synchronizer dates both tracks and orders them by capture time.
@@ -32,6 +34,12 @@ type synchronizer struct {
 	audioShift time.Duration
 	// nextAudioAt is the earliest capture time of the next audio frame, or nil before the first.
 	nextAudioAt *media.Instant
+	// emitted has the capture time of the latest emitted frame, and when it was due. It is nil while no frame waits.
+	emitted *emission
+}
+
+type emission struct {
+	captured, dueAt media.Instant
 }
 
 type anchoredAudio struct {
@@ -59,9 +67,9 @@ func (s *synchronizer) addFrame(frame *timedFrame) {
 }
 
 // endInput dates the frames that are still held.
-func (s *synchronizer) endInput(isRecorded bool) {
-	s.video.endBurst(isRecorded)
-	s.audio.endBurst(isRecorded)
+func (s *synchronizer) endInput(hasEnded bool) {
+	s.video.flushFrames(hasEnded)
+	s.audio.flushFrames(hasEnded)
 	s.dateAudio(0)
 }
 
@@ -101,6 +109,7 @@ func (s *synchronizer) alignAudio(frame anchoredAudio) {
 	}
 	if isPlausible {
 		s.audioShift = captured.Sub(frame.Captured)
+		frame.IsTimeEstimated, frame.ExtraAge, frame.Uncertainty = frame.picture.IsTimeEstimated, frame.picture.ExtraAge, frame.picture.Uncertainty
 	}
 }
 
@@ -115,16 +124,26 @@ func (s *synchronizer) peekFrame() (next *Frame) {
 	return next
 }
 
-// emitDueFrames emits the frames whose capture time has come, and returns the next one, or nil.
-func (s *synchronizer) emitDueFrames(config Config) (*Frame, error) {
+// emitDueFrames emits the frames that are due, and returns when the next one is, or media.Never. Unless isPaced is set,
+// a frame is due at its capture time.
+func (s *synchronizer) emitDueFrames(config Config, isPaced bool) (media.Instant, error) {
 	for {
-		next := s.peekFrame()
-		if next == nil || next.Captured > config.Now() {
-			return next, nil
+		next, now := s.peekFrame(), config.Now()
+		if next == nil {
+			s.emitted = nil
+			return media.Never, nil
+		}
+		dueAt := max(next.Captured, now)
+		if s.emitted != nil && isPaced {
+			dueAt = max(next.Captured, s.emitted.dueAt.Add(min(next.Captured.Sub(s.emitted.captured), stallTolerance)/catchUpSpeed))
+		}
+		if dueAt > now {
+			return dueAt, nil
 		}
 		if err := config.Emit(*next); err != nil {
-			return nil, err
+			return media.Never, err
 		}
+		s.emitted = &emission{next.Captured, dueAt}
 		if next.Track == media.TrackAudio {
 			s.datedAudio = removeFirst(s.datedAudio)
 		} else {
@@ -149,16 +168,19 @@ func removeFirst[T any](queue []T) []T {
 func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) error {
 	var s synchronizer
 	for {
-		next, err := s.emitDueFrames(config)
-		if err != nil || next == nil && queue == nil {
+		dueAt, err := s.emitDueFrames(config, true)
+		if err != nil || dueAt == media.Never && queue == nil {
 			return err
 		}
 		input := queue
-		var due <-chan time.Time
-		if next != nil {
-			if due = time.After(next.Captured.Sub(config.Now())); s.isFull(config.Now()) {
+		var due, silence <-chan time.Time
+		if dueAt != media.Never {
+			if due = time.After(dueAt.Sub(config.Now())); s.isFull(config.Now()) {
 				input = nil
 			}
+		}
+		if input != nil && (s.video.hasHeldFrames() || s.audio.hasHeldFrames()) {
+			silence = time.After(readTimeout)
 		}
 		select {
 		case frame, isOpen := <-input:
@@ -167,13 +189,27 @@ func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) er
 				s.addFrame(frame)
 			case isOpen:
 				s.endInput(false)
-			default: // A pipe that ends within its first burst carried a recording.
-				s.endInput(true)
+			default:
+				s.endInput(ctx.Err() == nil)
 				queue = nil
 			}
 		case <-due:
+		case <-silence:
+			s.endInput(false)
 		case <-ctx.Done():
-			return ctx.Err()
+			return cmp.Or(s.emitRemainingFrames(queue, config), ctx.Err())
 		}
 	}
+}
+
+// emitRemainingFrames emits what has been captured by the time that the source is stopped. queue may be nil.
+func (s *synchronizer) emitRemainingFrames(queue <-chan *timedFrame, config Config) error {
+	for range len(queue) {
+		if frame := <-queue; frame != nil {
+			s.addFrame(frame)
+		}
+	}
+	s.endInput(false)
+	_, err := s.emitDueFrames(config, false)
+	return err
 }

@@ -8,32 +8,33 @@ import (
 )
 
 const (
-	// A stream has reached its live edge once its timestamps have gained less than probeTolerance on
-	// the clock for probeWindow, and for probeWaitCount waits, so that one stall does not decide it.
-	probeWaitCount = 4
-	probeWindow    = 200 * time.Millisecond
-	probeTolerance = 40 * time.Millisecond
-	// A stream that starts with a longer or larger burst is a recording that is being piped in.
-	maxBurstDuration = 15 * time.Second
-	maxBurstBytes    = 8 << 20
-
 	// A timestamp that jumps further ahead than this is a discontinuity.
 	maxLiveTimestampJump     = time.Second
 	maxRecordedTimestampJump = time.Minute
 	minFrameInterval         = 100 * time.Microsecond
 	// slewDivisor limits a correction for clock drift to that fraction of a frame interval.
 	slewDivisor = 10
-	// If every frame of a driftWindow is later than driftTolerance, the source's clock is slow. If
-	// every one is later than stallTolerance, its clock has stopped for a while.
+	// If every frame of a driftWindow is later than driftTolerance, the source's clock is slow.
 	driftWindow    = 2 * time.Second
 	driftTolerance = 50 * time.Millisecond
+	// A frame that is later than stallTolerance was delayed, or follows a pause that its timestamp omits.
 	stallTolerance = 500 * time.Millisecond
+	// maxHeldBytes limits the frames of one track that wait for their capture time to be decided.
+	maxHeldBytes = 32 << 20
+	// frameOverhead is the memory that a held frame takes besides its payload.
+	frameOverhead = 256
 )
 
 // timeline maps the timestamps of one track to capture instants. It keeps the intervals that the encoder
 // gave, so that arrival jitter does not reach the recording, and follows the drift of its clock.
+//
+// An arrival time is only an upper bound of a capture time. It sets the origin only while frames arrive at the
+// real-time rate. Until then they are held, in burst or late, and those that cannot wait get estimated times.
 type timeline struct {
+	// isRecorded is set while frames are paced by their timestamps.
 	isRecorded bool
+	// pacedAge is the Frame.ExtraAge of a paced pipe, which may be a live source with a backlog.
+	pacedAge time.Duration
 	// previous is the latest dated frame, and position its capture time before that was made to rise.
 	previous *timedFrame
 	position media.Instant
@@ -42,91 +43,64 @@ type timeline struct {
 	restartAt media.Instant
 	clockRate clockRateEstimator
 
-	// burst holds a stream's first frames until its live edge is found. Cameras and ffmpeg start with
-	// buffered video, which must be dated back, not played late.
-	burst      []burstFrame
-	burstBytes int
-	gainedAt   media.Instant
-	gainOrigin media.Instant
-	waitCount  int
+	burst burst
+	late  lateFrames
 
 	windowEnd   media.Instant
 	minLateness time.Duration
 	pendingSlew time.Duration
 }
 
-type burstFrame struct {
+// heldFrames are consecutive frames that are not dated yet.
+type heldFrames struct {
+	frames    []heldFrame
+	byteCount int
+}
+
+type heldFrame struct {
 	*timedFrame
-	// elapsed is the source's time since the first frame of the burst, without discontinuities.
+	// elapsed is the source's time without discontinuities: in a burst since its first frame, otherwise since timeline.previous.
 	elapsed time.Duration
+}
+
+func (h *heldFrames) addFrame(frame *timedFrame, elapsed time.Duration) {
+	h.frames = append(h.frames, heldFrame{frame, elapsed})
+	h.byteCount += len(frame.Payload) + frameOverhead
 }
 
 // addFrame dates frame now or during a later call. The capture time may be in the future.
 func (t *timeline) addFrame(frame *timedFrame) {
 	if frame.isFirst {
-		t.endBurst(false)
-		t.isRecorded, t.clockRate = frame.isRecorded, clockRateEstimator{}
+		t.flushFrames(false)
+		t.isRecorded, t.clockRate, frame.FollowsLoss = frame.isRecorded, clockRateEstimator{}, false
 	}
 	switch {
-	case t.isRecorded:
+	case t.isRecorded && (frame.isRecorded || frame.arrived.Sub(t.position) <= t.interval+stallTolerance):
 		t.dateRecordedFrame(frame, frame.arrived)
-	case frame.isFirst || t.burst != nil:
+	case t.isRecorded || frame.isFirst || t.burst.frames != nil: // A paced pipe that has no data ahead may be live.
+		t.isRecorded = false
 		t.extendBurst(frame)
 	default:
 		t.dateLiveFrame(frame)
 	}
 }
 
-func (t *timeline) extendBurst(frame *timedFrame) {
-	var elapsed time.Duration
-	if count := len(t.burst); count > 0 {
-		last := t.burst[count-1]
-		interval, waited := frame.decodeTime-last.decodeTime, frame.arrived.Sub(last.arrived)
-		if interval < 0 || interval-waited > maxLiveTimestampJump {
-			interval = waited
-		}
-		if waited > interval/2 {
-			t.waitCount++
-		}
-		t.clockRate.addInterval(interval, waited)
-		elapsed = last.elapsed + interval
-	}
-	t.burst = append(t.burst, burstFrame{frame, elapsed})
-	t.burstBytes += len(frame.Payload)
-	if origin := frame.arrived.Add(-elapsed); frame.isFirst || t.gainOrigin.Sub(origin) > probeTolerance {
-		t.gainOrigin, t.gainedAt, t.waitCount = origin, frame.arrived, 0
-	}
-	if elapsed > maxBurstDuration || t.burstBytes > maxBurstBytes {
-		t.endBurst(frame.isPiped)
-	} else if frame.arrived.Sub(t.gainedAt) >= probeWindow && t.waitCount >= probeWaitCount {
-		t.clockRate = clockRateEstimator{} // The gain came from buffered frames, not from a fast clock.
-		t.endBurst(false)
-	}
-}
+func (t *timeline) hasHeldFrames() bool { return len(t.burst.frames)+len(t.late.frames) > 0 }
 
-// endBurst dates the held frames: up to now if they are live, or from now on if they are recorded.
-func (t *timeline) endBurst(isRecorded bool) {
-	if t.burst == nil {
+// flushFrames dates all held frames because the input is silent, or has ended for good.
+func (t *timeline) flushFrames(hasEnded bool) {
+	t.releaseLateFrames(len(t.late.frames), true)
+	if t.burst.frames == nil {
 		return
 	}
-	now := t.burst[len(t.burst)-1].arrived
-	origin := now
-	for _, frame := range t.burst {
-		origin = min(origin, frame.arrived.Add(-t.clockRate.scaleInterval(frame.elapsed)))
-	}
-	for _, frame := range t.burst {
-		if isRecorded {
-			t.dateRecordedFrame(frame.timedFrame, now)
-		} else {
-			t.setCaptureTime(frame.timedFrame, origin.Add(t.clockRate.scaleInterval(frame.elapsed)))
-		}
-	}
-	t.isRecorded = isRecorded
-	t.windowEnd, t.minLateness, t.pendingSlew = now.Add(driftWindow), 0, 0
-	t.burst, t.burstBytes = nil, 0
+	// A pipe that ends within a burst, or gives more video than time has passed, carried a recording.
+	isTooLong := t.previous != nil && t.position.Sub(t.findBurstOrigin()) > stallTolerance
+	t.pacedAge = 0
+	t.abandonBurst(t.burst.frames[0].isPiped && (hasEnded || isTooLong))
 }
 
 func (t *timeline) dateRecordedFrame(frame *timedFrame, now media.Instant) {
+	frame.IsTimeEstimated, frame.ExtraAge = !frame.isRecorded, t.pacedAge
 	if t.previous == nil {
 		t.setCaptureTime(frame, now)
 		return
@@ -142,16 +116,39 @@ func (t *timeline) dateRecordedFrame(frame *timedFrame, now media.Instant) {
 }
 
 func (t *timeline) dateLiveFrame(frame *timedFrame) {
-	sourceInterval := frame.decodeTime - t.previous.decodeTime
-	interval := t.clockRate.scaleInterval(sourceInterval)
-	captured := t.position.Add(interval)
-	isDiscontinuous := interval < 0 || captured.Sub(frame.arrived) > maxLiveTimestampJump
-	if isDiscontinuous || t.clockRate.addInterval(sourceInterval, frame.arrived.Sub(t.previous.arrived)) {
-		t.minLateness, t.pendingSlew = 0, 0
-		t.setCaptureTime(frame, frame.arrived)
-		return
+	t.closeLateWindow(frame.arrived)
+	last := heldFrame{timedFrame: t.previous}
+	if count := len(t.late.frames); count > 0 {
+		last = t.late.frames[count-1]
 	}
-	t.setCaptureTime(frame, captured.Add(t.correctDrift(frame.arrived, frame.arrived.Sub(captured), interval)))
+	sourceInterval, waited := frame.decodeTime-last.decodeTime, frame.arrived.Sub(last.arrived)
+	interval := t.clockRate.scaleInterval(sourceInterval)
+	captured := t.position.Add(last.elapsed + interval)
+	lateness := frame.arrived.Sub(captured)
+	isDiscontinuous := interval < 0 || -lateness > maxLiveTimestampJump
+	isCatchingUp := len(t.late.frames) > 0 && t.late.isCatchingUp // Such frames say nothing about the clock's rate.
+	switch {
+	case isDiscontinuous || !isCatchingUp && t.clockRate.addInterval(sourceInterval, waited):
+		mayBeBuffered := isDiscontinuous && (frame.isPiped || frame.arrived.Sub(t.position) > stallTolerance)
+		t.releaseLateFrames(len(t.late.frames), true)
+		if t.minLateness, t.pendingSlew, frame.FollowsLoss = 0, 0, false; mayBeBuffered {
+			t.extendBurst(frame)
+		} else {
+			t.setLiveCaptureTime(frame, frame.arrived)
+		}
+	case lateness > stallTolerance:
+		t.holdLateFrame(frame, last.elapsed+interval)
+	default:
+		t.releaseLateFrames(len(t.late.frames), false) // The input has caught up, so they were only delayed.
+		t.setLiveCaptureTime(frame, captured.Add(t.correctDrift(frame.arrived, lateness, interval)))
+	}
+}
+
+func (t *timeline) setLiveCaptureTime(frame *timedFrame, captured media.Instant) {
+	t.setCaptureTime(frame, captured)
+	if excess := frame.Captured.Sub(min(captured, frame.arrived)); excess > probeTolerance {
+		frame.ExtraAge = excess
+	}
 }
 
 func (t *timeline) setCaptureTime(frame *timedFrame, captured media.Instant) {
@@ -165,11 +162,8 @@ func (t *timeline) setCaptureTime(frame *timedFrame, captured media.Instant) {
 // correctDrift returns how far to move the origin at a frame that arrived lateness after its time.
 func (t *timeline) correctDrift(now media.Instant, lateness, interval time.Duration) time.Duration {
 	t.minLateness = min(t.minLateness, lateness)
-	var correction time.Duration
 	if now >= t.windowEnd {
-		if t.minLateness > stallTolerance {
-			correction = t.minLateness
-		} else if t.minLateness > driftTolerance {
+		if t.minLateness > driftTolerance {
 			t.pendingSlew = t.minLateness
 		}
 		t.windowEnd, t.minLateness = now.Add(driftWindow), math.MaxInt64
@@ -178,7 +172,7 @@ func (t *timeline) correctDrift(now media.Instant, lateness, interval time.Durat
 		t.pendingSlew = 0
 		return max(lateness, -interval/slewDivisor)
 	}
-	slew := min(t.pendingSlew, interval/slewDivisor, lateness-correction)
+	slew := min(t.pendingSlew, interval/slewDivisor, lateness)
 	t.pendingSlew -= slew
-	return correction + slew
+	return slew
 }

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,16 +28,21 @@ type TimeCorrection struct {
 	FromWallClock bool `cbor:"4,keyasint,omitempty"`
 }
 
+// FlagEstimatedBySource marks a frame whose time is an estimate whatever the clock's correction. It exists only in
+// the spool: Read and Resolve replace it with media.FlagEstimatedTime.
+const FlagEstimatedBySource media.Flags = 1 << 7
+
 func (c *TimeCorrection) apply(frame *media.Frame) {
-	if c == nil || frame.Flags&media.FlagEstimatedTime == 0 {
-		return
+	uncertainty := frame.TimeUncertainty
+	if c != nil && frame.Flags&media.FlagEstimatedTime != 0 {
+		frame.CaptureTime, frame.TimeUncertainty = frame.CaptureTime.Add(c.Offset), cmp.Or(c.Uncertainty, uncertainty)
+		if c.Measured {
+			frame.Flags &^= media.FlagEstimatedTime
+		}
 	}
-	frame.CaptureTime = frame.CaptureTime.Add(c.Offset)
-	if c.Uncertainty != 0 {
-		frame.TimeUncertainty = c.Uncertainty
-	}
-	if c.Measured {
-		frame.Flags &^= media.FlagEstimatedTime
+	if frame.Flags&FlagEstimatedBySource != 0 {
+		frame.Flags = frame.Flags&^FlagEstimatedBySource | media.FlagEstimatedTime
+		frame.TimeUncertainty = max(frame.TimeUncertainty, uncertainty)
 	}
 }
 

@@ -32,6 +32,8 @@ type Picture struct {
 	IsKeyframe bool
 	// IsDamaged is set if the picture is incomplete, or may refer to a missing or incomplete picture.
 	IsDamaged bool
+	// FollowsLoss is set if pictures may be missing between the previous one and this one.
+	FollowsLoss bool
 }
 
 // Normalizer turns one stream's access units into frame payloads, so that every keyframe can be
@@ -48,6 +50,8 @@ type Normalizer struct {
 	leading [][]byte
 	// started is set from the first keyframe on, and isIntact from each keyframe to the next loss.
 	started, isIntact bool
+	// followsLoss is set from a loss to the next picture.
+	followsLoss bool
 	// intraHoldoff is the number of pictures for which an intra picture is not yet taken as a keyframe.
 	intraHoldoff int
 	// initialFailureCount is the number of pictures that checkSliceData refused before hasValidSliceData was set.
@@ -56,7 +60,7 @@ type Normalizer struct {
 }
 
 // MarkLoss reports that pictures may be missing before the next access unit.
-func (n *Normalizer) MarkLoss() { n.isIntact = false }
+func (n *Normalizer) MarkLoss() { n.isIntact, n.followsLoss = false, true }
 
 // Normalize returns the picture that the NAL units of one access unit make. isComplete is false if a part of
 // them may be missing. A keyframe's payload starts with every known SPS and PPS. Delimiters and filler are
@@ -94,7 +98,9 @@ func (n *Normalizer) Normalize(units [][]byte, isComplete bool) Picture {
 	if !n.started {
 		return Picture{}
 	}
-	return Picture{Payload: joinLengthPrefixed(units), IsKeyframe: isKeyframe, IsDamaged: !n.isIntact}
+	picture := Picture{Payload: joinLengthPrefixed(units), IsKeyframe: isKeyframe, IsDamaged: !n.isIntact, FollowsLoss: n.followsLoss}
+	n.followsLoss = false
+	return picture
 }
 
 // AddParameterSets stores each SPS and PPS among units for the following keyframes.

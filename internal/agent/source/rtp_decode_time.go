@@ -1,0 +1,67 @@
+package source
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"example.com/fieldcam/internal/media/h264"
+)
+
+const (
+	// maxReorderedPictures is the number of frame intervals by which a picture can be decoded before it is shown.
+	maxReorderedPictures = 17
+	// presentationHistoryLength covers several groups of reordered pictures.
+	presentationHistoryLength = 4 * maxReorderedPictures
+)
+
+// decodeClock computes decoding timestamps, which RTP does not carry.
+type decodeClock struct {
+	extractor *codec.DTSExtractor
+	// presentationTicks has the latest timestamps in decoding order.
+	presentationTicks []int64
+	decodeTicks       int64
+}
+
+// deriveDecodeTime uses the picture order count. Where the extractor cannot follow a stream, it estimates the
+// decoding times until the next IDR picture. Pictures always keep their presentation times.
+func (c *decodeClock) deriveDecodeTime(payload []byte, presentationTime time.Duration) time.Duration {
+	units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize) // the normalizer wrote the lengths
+	presentationTicks := int64(math.Round(presentationTime.Seconds() * videoClockRate))
+	c.presentationTicks = append(c.presentationTicks[max(0, len(c.presentationTicks)+1-presentationHistoryLength):], presentationTicks)
+	if c.extractor == nil {
+		c.extractor = &codec.DTSExtractor{}
+		c.extractor.Initialize()
+	}
+	ticks, err := c.extractor.Extract(units, presentationTicks)
+	if err != nil {
+		c.extractor, ticks = nil, c.estimateDecodeTicks(presentationTicks)
+	}
+	if behind := c.decodeTicks - ticks; len(c.presentationTicks) > 1 && behind >= 0 && behind < videoClockRate {
+		ticks = c.decodeTicks + videoClockRate/1000
+	}
+	c.decodeTicks = ticks
+	return convertTicks(ticks, videoClockRate)
+}
+
+// estimateDecodeTicks advances by the median frame interval if pictures are reordered, since the steps of their
+// presentation times would read as pauses. It follows a step that reordering cannot explain.
+func (c *decodeClock) estimateDecodeTicks(presentationTicks int64) int64 {
+	if slices.IsSorted(c.presentationTicks) {
+		return presentationTicks
+	}
+	sorted := slices.Sorted(slices.Values(c.presentationTicks))
+	intervals := make([]int64, len(sorted)-1)
+	for index := range intervals {
+		intervals[index] = sorted[index+1] - sorted[index]
+	}
+	slices.Sort(intervals)
+	interval := intervals[len(intervals)/2]
+	ticks := min(c.decodeTicks+interval, sorted[len(sorted)-1])
+	if limit := maxReorderedPictures * interval; presentationTicks-ticks > limit || ticks-presentationTicks > limit {
+		return presentationTicks
+	}
+	return ticks
+}
