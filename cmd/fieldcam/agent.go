@@ -82,7 +82,7 @@ func (f *agentFlags) buildVehicleFlags() *pflag.FlagSet {
 	flags.IntVar(&camera.MinBitrateKbps, "min-bitrate-kbps", config.DefaultMinBitrateKbps, "lowest bitrate target for the encoder")
 	flags.IntVar(&camera.MaxBitrateKbps, "max-bitrate-kbps", config.DefaultMaxBitrateKbps, "highest bitrate target for the encoder")
 	flags.StringVar(&camera.ControlSocket, "control-socket", "",
-		"`path` of the local interface's Unix socket (default agent.sock in the spool directory)")
+		"`path` of a Unix socket for the local interface, besides agent.sock in the spool directory")
 	flags.StringSliceVar(&f.interfaces, "interface", nil,
 		"`name` of a modem's network interface; repeat it for each modem (default: the routing table's choice)")
 	flags.StringSliceVar(&f.unmeteredInterfaces, "unmetered", nil, "`name` of an --interface whose data is free, such as station Wi-Fi")

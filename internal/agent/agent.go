@@ -12,13 +12,12 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"example.com/fieldcam/internal/agent/control"
 	"example.com/fieldcam/internal/agent/gpsd"
 	"example.com/fieldcam/internal/agent/spool"
-	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 )
@@ -46,25 +45,38 @@ func Run(ctx context.Context, settings Config) error {
 	if err := validateVehicle(settings.Vehicle); err != nil {
 		return err
 	}
+	if settings.UploadOnly {
+		if err := checkSpoolExists(settings.SpoolDirectory, settings.Cameras); err != nil {
+			return err
+		}
+	}
 	loop := &eventLoop{
-		config:         settings,
-		events:         make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
-		diskJobs:       make(chan func(media.Instant)),
-		cancelWatchers: func() {},
+		config:   settings,
+		events:   make(chan func(media.Instant), eventsPerCamera*len(settings.Cameras)),
+		diskJobs: make(chan func(media.Instant)),
+		budget:   spool.NewBudget(0),
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	err := loop.startVehicle(ctx, settings.Vehicle)
-	if err == nil {
-		loop.goroutines.Go(func() { loop.serveReloads(ctx) })
-		err = loop.processEvents(ctx)
+	loop.config.Vehicle = config.Vehicle{}
+	change, err := loop.prepareChange(settings.Vehicle)
+	if err != nil {
+		return err
 	}
+	control.RemoveStaleSockets(settings.SpoolDirectory)
+	runContext, cancel := context.WithCancel(ctx)
+	loop.applyChange(runContext, readClock(), change)
+	loop.restartWatchers(runContext)
+	loop.goroutines.Go(func() { loop.serveReloads(runContext) })
+	err = loop.processEvents(runContext)
+	isFinished := err == nil && ctx.Err() == nil
 	cancel()
-	loop.goroutines.Wait()
-	for _, c := range loop.cameras {
-		c.goroutines.Wait()
-	}
 	loop.drainEvents()
-	return errors.Join(err, loop.closeCameras(slices.Clone(loop.cameras)))
+	if err = errors.Join(err, closeCameras(loop.cameras)); isFinished {
+		err = errors.Join(err, checkSecondSpools(settings.SpoolDirectory, loop.cameras))
+	}
+	if isFinished && err == nil {
+		settings.Logger.Info("every frame is acknowledged")
+	}
+	return err
 }
 
 func listModems(vehicle config.Vehicle) []config.Modem {
@@ -74,37 +86,15 @@ func listModems(vehicle config.Vehicle) []config.Modem {
 	return vehicle.Modems
 }
 
-// startVehicle starts the cameras of vehicle that are not running. If any is, the modems, DSCP and spool limit must be unchanged.
-func (l *eventLoop) startVehicle(ctx context.Context, vehicle config.Vehicle) error {
-	l.config.Cameras, l.config.GPSDAddress = vehicle.Cameras, vehicle.GPSDAddress
-	if len(l.cameras) == 0 {
-		l.config.Modems, l.config.SpoolLimit, l.config.DSCP = listModems(vehicle), vehicle.SpoolLimit, vehicle.DSCP
-		l.budget, l.modems = spool.NewBudget(int64(vehicle.SpoolLimit)), nil
-		for _, modem := range l.config.Modems {
-			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
-		}
-	}
-	for _, settings := range vehicle.Cameras {
-		if slices.ContainsFunc(l.cameras, func(c *camera) bool { return c.config == settings }) {
-			continue
-		}
-		if err := l.startCamera(ctx, settings); err != nil {
-			return nameError(settings, err)
-		}
-	}
-	if !l.config.UploadOnly {
-		l.restartWatchers(ctx)
-	}
-	return nil
-}
-
+// restartWatchers runs outside the event loop, on the goroutine that changes the configuration.
 func (l *eventLoop) restartWatchers(ctx context.Context) {
-	l.cancelWatchers()
-	ctx, l.cancelWatchers = context.WithCancel(ctx)
-	cameras := slices.Clone(l.cameras)
-	l.goroutines.Go(func() { l.watchOrphanedSpools(ctx, cameras) })
+	if stopTasks(l.watchers); l.config.UploadOnly {
+		return
+	}
+	cameras := l.cameras
+	l.watchers = []*task{l.startTask(ctx, func(ctx context.Context) { l.watchOrphanedSpools(ctx, cameras) })}
 	if address := l.config.GPSDAddress; address != "" {
-		l.goroutines.Go(func() { l.watchPosition(ctx, address) })
+		l.watchers = append(l.watchers, l.startTask(ctx, func(ctx context.Context) { l.watchPosition(ctx, address) }))
 	}
 }
 

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,12 +22,11 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-const cameraDirectoryPrefix = "camera-"
-
 // camera is one Core with its own spool, sockets and local interface.
 type camera struct {
-	loop           *eventLoop
-	config         config.Camera
+	loop   *eventLoop
+	config config.Camera
+	// key is the camera's first key. Later ones are for the same camera of the same cluster.
 	key            wire.StreamKey
 	logger         *slog.Logger
 	spoolDirectory string
@@ -38,59 +35,35 @@ type camera struct {
 	control        *control.Server
 	modems         []*modem.Modem
 	reporter       *statusReporter
-	// cancel ends goroutines.
-	cancel          context.CancelFunc
-	goroutines      sync.WaitGroup
-	runningJobCount int
-	orphanedSpools  []control.OrphanedSpool
+	orphanedSpools []control.OrphanedSpool
+	isRemoved      bool
 
-	lastCaptured media.Instant
-	videoUntil   media.Instant
-	finishedAt   media.Instant
-	sourceEnded  bool
-	sourceError  error
-	refusalCount int
+	modemTasks []*task
+	// sources is indexed by video track, and sockets by path.
+	sources  map[media.Track]runningSource
+	sockets  map[string]*task
+	diskJobs sync.WaitGroup
+
+	lastCaptured  media.Instant
+	nextCaptureAt [media.TrackCount]media.Instant
+	videoUntil    media.Instant
+	finishedAt    media.Instant
+	// wasInterrupted says that the main source was giving video when a reload last stopped it.
+	wasInterrupted bool
+	sourceEnded    bool
+	sourceError    error
+	refusalCount   int
 }
 
-func (l *eventLoop) startCamera(ctx context.Context, settings config.Camera) error {
-	c, err := l.openCamera(settings)
-	if err != nil {
-		return err
+// openCamera returns a camera that shares nothing with the event loop until applyChange.
+func (l *eventLoop) openCamera(settings config.Camera, key wire.StreamKey) (_ *camera, err error) {
+	c := &camera{
+		loop: l, key: key, reporter: newStatusReporter(readClock()), sourceEnded: l.config.UploadOnly,
+		spoolDirectory: selectSpoolDirectory(l.config.SpoolDirectory, settings.Name, key),
+		sources:        map[media.Track]runningSource{}, sockets: map[string]*task{},
 	}
-	l.cameras = append(l.cameras, c)
-	ctx, c.cancel = context.WithCancel(ctx)
-	c.startModems(ctx)
-	if err := c.startControl(ctx); err != nil {
-		return err
-	}
-	if !l.config.UploadOnly {
-		c.startSources(ctx)
-	}
-	return nil
-}
-
-// closeCameras removes cameras, whose goroutines must have ended, from the loop.
-func (l *eventLoop) closeCameras(cameras []*camera) (err error) {
-	for _, c := range cameras {
-		for c.runningJobCount > 0 {
-			(<-l.diskJobs)(readClock())
-		}
-		err = errors.Join(err, c.core.Close(), c.spoolLock.Close())
-		l.cameras = slices.DeleteFunc(l.cameras, func(other *camera) bool { return other == c })
-	}
-	return err
-}
-
-func (l *eventLoop) openCamera(settings config.Camera) (_ *camera, err error) {
-	c := &camera{loop: l, config: settings, logger: l.config.Logger, sourceEnded: l.config.UploadOnly}
-	if settings.Name != "" {
-		c.logger = c.logger.With("name", settings.Name)
-	}
-	c.reporter, c.control = newStatusReporter(c.logger, readClock()), control.NewServer(settings.MaxBitrateKbps, c.recordMarker)
-	if c.key, err = wire.ParseStreamKey(settings.Key); err != nil {
-		return nil, err
-	}
-	c.spoolDirectory = c.selectSpoolDirectory()
+	c.setConfig(settings)
+	c.control = control.NewServer(settings.MaxBitrateKbps, c.recordMarker)
 	if c.spoolLock, err = spool.Lock(vfs.Default, c.spoolDirectory); err != nil {
 		return nil, err
 	}
@@ -100,30 +73,37 @@ func (l *eventLoop) openCamera(settings config.Camera) (_ *camera, err error) {
 	return c, nil
 }
 
-// selectSpoolDirectory finds a spool by the camera's key, so that the backlog and the device's
-// identity survive a new name, and the change from the command line to a vehicle file.
-func (c *camera) selectSpoolDirectory() string {
-	directory := c.loop.config.SpoolDirectory
-	if c.config.Name != "" && spool.ReadCamera(vfs.Default, directory) != c.key.DescribeCamera() {
-		return filepath.Join(directory, fmt.Sprint(cameraDirectoryPrefix, c.key.Camera))
+// closeCameras closes cameras that the event loop does not use any more. It waits for the disk.
+func closeCameras(cameras []*camera) error {
+	var cores []*core.Core
+	for _, c := range cameras {
+		c.diskJobs.Wait()
+		cores = append(cores, c.core)
 	}
-	return directory
+	err := core.CloseAll(cores...)
+	for _, c := range cameras {
+		err = errors.Join(err, c.spoolLock.Close())
+	}
+	return err
+}
+
+func (c *camera) setConfig(settings config.Camera) {
+	if settings.Key != c.config.Key {
+		c.refusalCount = 0
+	}
+	if c.config, c.logger = settings, c.loop.config.Logger; settings.Name != "" {
+		c.logger = c.logger.With("name", settings.Name)
+	}
+	c.reporter.logger = c.logger
 }
 
 func (c *camera) buildCoreConfig() core.Config {
-	var names []string
-	for _, settings := range c.loop.config.Modems {
-		names = append(names, nameModem(settings))
-	}
 	return core.Config{
 		Key:         c.config.Key,
 		Version:     c.loop.config.Version,
 		FS:          vfs.Default,
 		Directory:   c.spoolDirectory,
-		Budget:      c.loop.budget,
-		PathCount:   len(names),
-		PathNames:   names,
-		Modems:      c.loop.modems,
+		PathCount:   1,
 		MinBitrate:  c.config.MinBitrateKbps * 1000,
 		MaxBitrate:  c.config.MaxBitrateKbps * 1000,
 		SourceDelay: c.config.SourceDelay,
@@ -136,37 +116,37 @@ func (c *camera) buildCoreConfig() core.Config {
 	}
 }
 
+// buildSharedCoreConfig adds the budget and the modems, which only the event loop may use.
+func (c *camera) buildSharedCoreConfig() core.Config {
+	settings := c.buildCoreConfig()
+	settings.Budget, settings.Modems, settings.PathCount = c.loop.budget, c.loop.modems, len(c.loop.modems)
+	for _, modem := range c.loop.config.Modems {
+		settings.PathNames = append(settings.PathNames, nameModem(modem))
+	}
+	return settings
+}
+
 func nameModem(settings config.Modem) string { return cmp.Or(settings.Interface, "default") }
 
 func (c *camera) startDiskJob(job *spool.Job) {
-	c.runningJobCount++
+	c.loop.runningJobCount++
+	c.diskJobs.Add(1)
 	go func() { // closeCameras waits for it
 		job.Execute()
 		c.loop.diskJobs <- func(now media.Instant) {
-			c.runningJobCount--
 			c.core.CompleteDiskJob(now, job)
+			c.loop.runningJobCount--
+			c.diskJobs.Done()
 		}
 	}()
 }
 
-func (c *camera) startControl(ctx context.Context) error {
-	listener, err := control.Listen(cmp.Or(c.config.ControlSocket, control.PrepareSocketPath(c.loop.config.SpoolDirectory, c.config.Name)))
-	if err != nil && c.config.ControlSocket != "" {
-		return err
-	}
-	c.goroutines.Go(func() {
-		if err == nil {
-			err = c.control.Serve(ctx, listener)
-		}
-		if err != nil {
-			// A spool on a FAT memory card cannot hold a socket, and video does not depend on one.
-			c.logger.Warn("the local interface is unavailable; give another path with --control-socket or control_socket", "error", err)
-		}
-	})
-	return nil
-}
-
+// startModems opens the camera's sockets on each modem, unless they are open.
 func (c *camera) startModems(ctx context.Context) {
+	if c.modemTasks != nil {
+		return
+	}
+	c.modems = nil
 	for path, settings := range c.loop.config.Modems {
 		added := modem.New(modem.Config{
 			Interface:     settings.Interface,
@@ -180,8 +160,7 @@ func (c *camera) startModems(ctx context.Context) {
 				c.loop.postEvent(ctx, func(now media.Instant) { c.core.SetPathUp(now, path, isUp) })
 			},
 		})
-		c.modems = append(c.modems, added)
-		c.goroutines.Go(func() { added.Run(ctx) })
+		c.modems, c.modemTasks = append(c.modems, added), append(c.modemTasks, c.loop.startTask(ctx, added.Run))
 	}
 }
 

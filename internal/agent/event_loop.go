@@ -19,10 +19,11 @@ type eventLoop struct {
 	config Config
 	events chan func(now media.Instant)
 	// diskJobs carries the completions of the spools' jobs.
-	diskJobs   chan func(now media.Instant)
-	goroutines sync.WaitGroup
-	// cancelWatchers ends the goroutines that restartWatchers started.
-	cancelWatchers context.CancelFunc
+	diskJobs        chan func(now media.Instant)
+	goroutines      sync.WaitGroup
+	runningJobCount int
+	// watchers belongs to restartWatchers.
+	watchers []*task
 	// modems are the views of the modems that the cameras share.
 	modems          []*bond.Modem
 	budget          *spool.Budget
@@ -53,6 +54,16 @@ func (l *eventLoop) callInLoop(ctx context.Context, function func(media.Instant)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// runInLoop runs function on the loop's goroutine, also during the shutdown. Only one of l.goroutines may call it.
+func (l *eventLoop) runInLoop(function func(media.Instant)) {
+	done := make(chan struct{})
+	l.events <- func(now media.Instant) {
+		function(now)
+		close(done)
+	}
+	<-done
 }
 
 func (l *eventLoop) processEvents(ctx context.Context) error {
@@ -106,15 +117,24 @@ func (l *eventLoop) updateStatuses(now media.Instant) (isFinished bool, err erro
 		isFinished = isCameraFinished && c.flushFinalStatus(now, status) && isFinished
 		err = errors.Join(err, nameError(c.config, errors.Join(c.sourceError, uploadError)))
 	}
-	if isFinished && err == nil {
-		l.config.Logger.Info("every frame is acknowledged")
-	}
 	return isFinished, err
 }
 
-// drainEvents applies what the other goroutines posted before they ended.
+// drainEvents applies what the other goroutines post until they and all disk jobs have ended.
 func (l *eventLoop) drainEvents() {
-	for len(l.events) > 0 {
-		(<-l.events)(readClock())
+	ended := make(chan struct{})
+	go func() {
+		l.goroutines.Wait()
+		close(ended)
+	}()
+	for waiting := ended; waiting != nil || len(l.events) > 0 || l.runningJobCount > 0; {
+		select {
+		case event := <-l.events:
+			event(readClock())
+		case event := <-l.diskJobs:
+			event(readClock())
+		case <-waiting:
+			waiting = nil
+		}
 	}
 }

@@ -3,13 +3,28 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"slices"
 
+	"example.com/fieldcam/internal/agent/core"
+	"example.com/fieldcam/internal/bond"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
 )
 
-// serveReloads is the only cause of changes to l.config and l.cameras after the start, so it may read them.
+// vehicleChange is a configuration whose spools and sockets are open, so that applying it cannot fail.
+type vehicleChange struct {
+	vehicle config.Vehicle
+	// cameras has the running or newly opened camera of each of vehicle.Cameras.
+	cameras     []*camera
+	socketPaths map[*camera][]string
+	// listeners has the new control sockets by path.
+	listeners    map[string]net.Listener
+	hasNewModems bool
+}
+
+// serveReloads is the only cause of changes to l.config, l.cameras and the cameras' settings after the start, so it may read them.
 func (l *eventLoop) serveReloads(ctx context.Context) {
 	for {
 		select {
@@ -25,41 +40,114 @@ func (l *eventLoop) serveReloads(ctx context.Context) {
 	}
 }
 
+// reloadVehicle restarts only the sources and sockets whose settings have changed. A camera that stays keeps its Core, and
+// the spools of the others open and close outside the event loop.
 func (l *eventLoop) reloadVehicle(ctx context.Context) error {
-	previous := l.config.Vehicle
 	next, err := l.config.LoadVehicle()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(validateVehicle(next), validateSources(next)); err != nil {
+	if err := errors.Join(validateVehicle(next), validateNewSources(next, l.config.Vehicle)); err != nil {
 		return err
 	}
-	if err = l.replaceVehicle(ctx, next); err == nil || ctx.Err() != nil {
+	change, err := l.prepareChange(next)
+	if err != nil {
 		return err
 	}
-	// Only the attempt shows whether a spool or a socket opens.
-	if rollbackError := l.replaceVehicle(ctx, previous); rollbackError != nil {
-		l.postEvent(ctx, func(media.Instant) { l.err = rollbackError })
+	removed := subtractCameras(l.cameras, change.cameras)
+	var obsolete []*task
+	l.runInLoop(func(now media.Instant) { obsolete = l.takeObsoleteTasks(now, change) })
+	stopTasks(obsolete)
+	l.openReleasedSockets(change)
+	l.runInLoop(func(now media.Instant) { l.applyChange(ctx, now, change) })
+	if err := closeCameras(removed); err != nil {
+		l.config.Logger.Error("a spool was not closed in order", "error", err)
 	}
-	return err
+	l.restartWatchers(ctx)
+	return nil
 }
 
-// replaceVehicle restarts the cameras whose settings differ in next. The others do not lose a frame.
-func (l *eventLoop) replaceVehicle(ctx context.Context, next config.Vehicle) error {
-	isSharedUnchanged := slices.Equal(listModems(next), l.config.Modems) && next.SpoolLimit == l.config.SpoolLimit && next.DSCP == l.config.DSCP
-	changed := slices.DeleteFunc(slices.Clone(l.cameras), func(c *camera) bool {
-		return isSharedUnchanged && slices.Contains(next.Cameras, c.config)
-	})
-	for _, c := range changed {
-		c.cancel()
+func subtractCameras(cameras, excluded []*camera) []*camera {
+	return slices.DeleteFunc(slices.Clone(cameras), func(c *camera) bool { return slices.Contains(excluded, c) })
+}
+
+// prepareChange does all that can fail or wait for a disk, and does not affect the running cameras.
+func (l *eventLoop) prepareChange(vehicle config.Vehicle) (*vehicleChange, error) {
+	vehicle.Modems = listModems(vehicle)
+	change := &vehicleChange{
+		vehicle: vehicle, socketPaths: map[*camera][]string{}, listeners: map[string]net.Listener{},
+		hasNewModems: !slices.Equal(vehicle.Modems, l.config.Modems) || vehicle.DSCP != l.config.DSCP,
 	}
-	for _, c := range changed {
-		c.goroutines.Wait()
-	}
-	return l.callInLoop(ctx, func(media.Instant) error {
-		if err := l.closeCameras(changed); err != nil {
-			l.config.Logger.Error("a spool was not closed in order", "error", err)
+	for _, settings := range vehicle.Cameras {
+		c, err := l.findOrOpenCamera(settings)
+		if err == nil {
+			change.cameras = append(change.cameras, c)
+			err = l.openSockets(change, settings)
 		}
-		return l.startVehicle(ctx, next)
-	})
+		if err != nil {
+			for _, listener := range change.listeners {
+				listener.Close()
+			}
+			return nil, errors.Join(nameError(settings, err), closeCameras(subtractCameras(change.cameras, l.cameras)))
+		}
+	}
+	return change, nil
+}
+
+func (l *eventLoop) findOrOpenCamera(settings config.Camera) (*camera, error) {
+	key, err := core.ParseKey(settings.Key)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range l.cameras {
+		if c.key.DescribeCamera() == key.DescribeCamera() {
+			return c, nil
+		}
+		if settings.Name == "" {
+			return nil, fmt.Errorf("the stream key is for %s, but the spool is in use for %s; restart the agent to change its camera",
+				key.DescribeCamera(), c.key.DescribeCamera())
+		}
+	}
+	return l.openCamera(settings, key)
+}
+
+// takeObsoleteTasks returns the tasks that must end before change is applied.
+func (l *eventLoop) takeObsoleteTasks(now media.Instant, change *vehicleChange) (obsolete []*task) {
+	for _, c := range l.cameras {
+		var settings config.Camera
+		index := slices.Index(change.cameras, c)
+		if index >= 0 {
+			settings = change.vehicle.Cameras[index]
+		}
+		if index < 0 || change.hasNewModems {
+			obsolete, c.modemTasks = append(obsolete, c.modemTasks...), nil
+		}
+		obsolete = slices.Concat(obsolete, c.takeObsoleteSources(now, settings, change.vehicle.Modems), c.takeObsoleteSockets(change.socketPaths[c]))
+	}
+	return obsolete
+}
+
+// applyChange starts whatever of change is not running.
+func (l *eventLoop) applyChange(ctx context.Context, now media.Instant, change *vehicleChange) {
+	for _, c := range subtractCameras(l.cameras, change.cameras) {
+		c.isRemoved = true
+		c.core.Detach()
+	}
+	l.config.Vehicle, l.cameras = change.vehicle, change.cameras
+	l.budget.SetMaxLimit(int64(l.config.SpoolLimit))
+	if change.hasNewModems {
+		l.modems = nil
+		for _, modem := range l.config.Modems {
+			l.modems = append(l.modems, bond.NewModem(bond.ModemConfig{IsUnmetered: modem.IsUnmetered}))
+		}
+	}
+	for index, c := range l.cameras {
+		c.setConfig(l.config.Cameras[index])
+		l.err = errors.Join(l.err, nameError(c.config, c.core.Reconfigure(now, c.buildSharedCoreConfig())))
+		c.startModems(ctx)
+		c.serveSockets(ctx, change)
+		if !l.config.UploadOnly {
+			c.startSources(ctx)
+		}
+	}
 }

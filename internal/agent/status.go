@@ -70,6 +70,8 @@ func (c *camera) checkFinished(status control.Status) (bool, error) {
 	case status.RefusedFrames > 0:
 		return true, fmt.Errorf("%d frames that the cluster refused (%s) stay in the spool %q",
 			status.RefusedFrames, status.FrameRefusal, c.spoolDirectory)
+	case c.core.GetScanError() != nil:
+		return true, fmt.Errorf("frames may stay in the spool %q, a part of which could not be read: %w", c.spoolDirectory, c.core.GetScanError())
 	case status.LostFrames > 0:
 		return true, fmt.Errorf("%d frames were too large or were lost in the spool %q; all others are acknowledged", status.LostFrames, c.spoolDirectory)
 	default:
@@ -93,8 +95,8 @@ type statusReporter struct {
 	loggedLostFrames uint64
 }
 
-func newStatusReporter(logger *slog.Logger, now media.Instant) *statusReporter {
-	return &statusReporter{logger: logger, nextOfflineLogAt: now.Add(contactTimeout)}
+func newStatusReporter(now media.Instant) *statusReporter {
+	return &statusReporter{nextOfflineLogAt: now.Add(contactTimeout)}
 }
 
 func (r *statusReporter) logChanges(now media.Instant, status control.Status) {

@@ -49,11 +49,15 @@ func validateCamera(camera config.Camera, names map[media.CameraID]string) error
 	return nil
 }
 
-// validateSources applies only to a reload. At the start, a bad source must not keep the other cameras from streaming.
-func validateSources(vehicle config.Vehicle) (err error) {
+// validateNewSources applies only to a reload. A source that was bad at the start must not keep the other cameras from
+// streaming, or from getting new keys.
+func validateNewSources(vehicle, previous config.Vehicle) (err error) {
 	for _, camera := range vehicle.Cameras {
 		for _, location := range []string{camera.Source, camera.LowSource} {
-			if location != "" {
+			isKnown := slices.ContainsFunc(previous.Cameras, func(other config.Camera) bool {
+				return (other.Source == location || other.LowSource == location) && other.Loop == camera.Loop
+			})
+			if location != "" && !isKnown {
 				err = errors.Join(err, nameError(camera, source.CheckLocation(source.Config{Location: location, Loop: camera.Loop})))
 			}
 		}

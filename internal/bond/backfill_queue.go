@@ -23,8 +23,8 @@ const (
 
 // backfillQueue tracks every frame without a durable ack, and sends those that are not live.
 //
-// Invariant: a frame leaves unacknowledged only by a durable ack, and requeueOverdue returns any
-// frame that stays there to backlog. No other bookkeeping is needed for delivery.
+// Invariant: a frame leaves unacknowledged only by a durable ack, a refusal or an UnsendableError, and requeueOverdue
+// returns any frame that stays there to backlog. No other bookkeeping is needed for delivery.
 type backfillQueue struct {
 	readFrame      func(media.Sequence) (media.Frame, error)
 	unacknowledged media.SequenceSet
@@ -164,6 +164,11 @@ func (q *backfillQueue) loadLowestFrame(series media.Series) *outgoingFrame {
 			return nil
 		}
 		q.backlog.Remove(sequence.ToRange())
+		if unsendable, ok := errors.AsType[UnsendableError](err); ok {
+			q.backlog.Remove(unsendable.Sequences)
+			q.unacknowledged.Remove(unsendable.Sequences)
+			q.awaited.Remove(unsendable.Sequences)
+		}
 		if err == nil {
 			frame := newOutgoingFrame(LiveFrame{Frame: source}, frameBackfill)
 			q.frames = append(q.frames, frame)

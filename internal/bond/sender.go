@@ -2,6 +2,7 @@ package bond
 
 import (
 	"errors"
+	"fmt"
 
 	"example.com/fieldcam/internal/bond/codec"
 	"example.com/fieldcam/internal/bond/estimate"
@@ -10,6 +11,12 @@ import (
 
 // ErrFramePending is returned by SenderConfig.ReadFrame while the frame is being read.
 var ErrFramePending = errors.New("frame read is in progress")
+
+// UnsendableError is returned by SenderConfig.ReadFrame for the frame at the start of Sequences. The sender forgets all of
+// them until RequeueFrames or a later Session lists them.
+type UnsendableError struct{ Sequences media.SequenceRange }
+
+func (e UnsendableError) Error() string { return fmt.Sprintf("frames %v cannot be sent", e.Sequences) }
 
 // SenderConfig holds a Sender's dependencies. Only ReadFrame and OnDurable are required.
 type SenderConfig struct {
@@ -91,6 +98,28 @@ func (s *Sender) Submit(now media.Instant, frame LiveFrame) {
 	s.applyDeadlinePolicy(now)
 	live.trimRecent(now, s.backfill.unacknowledged)
 	s.updateBitrateTarget(now)
+}
+
+// RequeueFrames has the current session send those of sequences that it does not know as unacknowledged.
+func (s *Sender) RequeueFrames(sequences media.SequenceSet) {
+	added := media.NewSequenceSet(sequences...)
+	for _, known := range s.backfill.unacknowledged {
+		added.Remove(known)
+	}
+	for _, sequences := range added {
+		s.backfill.unacknowledged.Add(sequences)
+		s.backfill.backlog.Add(sequences)
+	}
+}
+
+// DiscardLiveFrames forgets the submitted frames, so that the next session sends them only as backfill, if it lists them.
+func (s *Sender) DiscardLiveFrames() {
+	for series := range s.live {
+		live := &s.live[series]
+		live.removeFrames(0, live.frames.Len(), nil)
+		live.recent.DropFirst(live.recent.Len())
+		live.isDecodable = false
+	}
 }
 
 // Deadline returns when NextPacket next has work, or media.Never. It is valid once NextPacket has

@@ -57,6 +57,9 @@ func TestVehicleFileChanges(t *testing.T) {
 	runConcurrently(t, map[string]func(*testing.T){
 		"reload restarts only changed cameras":    func(t *testing.T) { checkReload(t, api) },
 		"backlog of a removed camera is reported": func(t *testing.T) { checkOrphanedBacklog(t, api) },
+		"reloads do not interrupt a file":         func(t *testing.T) { checkReloadsDuringFile(t, api) },
+		"blocked spool delays no other camera":    func(t *testing.T) { checkReloadWithBlockedSpool(t, api) },
+		"alert reaches every camera":              func(t *testing.T) { checkAlertAfterSocketChanges(t, api) },
 	})
 }
 
@@ -115,4 +118,52 @@ func checkOrphanedBacklog(t *testing.T, api *client.Client) {
 	v.reloadFile(frontEntry, "the configuration is reloaded")
 	waitForReports(false)
 	assert.NotEmpty(t, v.rear.replayFrames())
+}
+
+func checkReloadsDuringFile(t *testing.T, api *client.Client) {
+	v := startTwoCameraVehicle(t, api, "")
+	v.rear.waitForTrack(media.TrackVideo, 0)
+	v.reloadFile(frontEntry+strings.Replace(rearEntry, "loop", "control_socket: /missing/rear.sock, loop", 1), "the configuration is unchanged")
+	rotated, err := api.RotateKey(t.Context(), v.rear.id)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(v.joinPath("rear.key"), []byte(rotated.StreamKey), 0o600))
+	v.reloadFile("modems: [lo]\nspool_limit: 1GB\n"+frontEntry+strings.Replace(rearEntry, "name: rear", "name: cabin", 1), "the configuration is reloaded")
+	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()))
+	var frames []client.Frame
+	waitUntil(t, "the recording has no gap", func() bool {
+		frames = v.rear.replayFrames()
+		first, last := frames[0], frames[len(frames)-1]
+		require.Equal(t, first.Run, last.Run)
+		interval := frames[1].CaptureTime.Sub(first.CaptureTime)
+		return last.CaptureTime.Sub(first.CaptureTime) < time.Duration(len(frames))*interval-interval/2
+	})
+	for index, frame := range frames {
+		require.Equal(t, frames[index%clipFrameCount].Payload, frame.Payload, "frame %d", index)
+	}
+}
+
+func checkReloadWithBlockedSpool(t *testing.T, api *client.Client) {
+	v := startTwoCameraVehicle(t, api, "")
+	v.rear.waitForTrack(media.TrackVideo, 0)
+	v.reloadFile(frontEntry, "the configuration is reloaded")
+	// Opening a named pipe blocks as a hung disk does.
+	statePath := v.joinPath(fmt.Sprint("spool/camera-", v.rear.id, "/state.0"))
+	require.NoError(t, os.Remove(statePath))
+	require.NoError(t, syscall.Mkfifo(statePath, 0o600))
+	v.writeFile(frontEntry + rearEntry)
+	require.NoError(t, v.command.Process.Signal(syscall.SIGHUP))
+	v.front.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()).Add(2*time.Second))
+}
+
+func checkAlertAfterSocketChanges(t *testing.T, api *client.Client) {
+	v := startTwoCameraVehicle(t, api, "")
+	v.rear.waitForTrack(media.TrackVideo, 0)
+	require.NoError(t, v.command.Process.Kill())
+	require.Error(t, v.waitForExit())
+	v.writeFile(frontEntry + strings.Replace(rearEntry, "name: rear", "name: cabin, control_socket: "+v.joinPath("encoder.sock"), 1))
+	v.agentProcess = v.startAgentWithoutKey("--config", v.joinPath("vehicle.yaml"))
+	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()).Add(time.Second))
+	v.runLocalCommand("alert")
+	v.front.waitForEvents(1)
+	v.rear.waitForEvents(1)
 }

@@ -70,8 +70,8 @@ func (s *Server) PublishCommand(command EncoderCommand) {
 	}
 }
 
-// Listen opens the Unix socket at path. It replaces a socket that an earlier process left behind.
-func Listen(path string) (net.Listener, error) {
+// removeStaleSocket removes the socket at path if no process listens on it.
+func removeStaleSocket(path string) {
 	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
 		connection, err := net.DialTimeout("unix", path, requestTimeout)
 		if err == nil {
@@ -80,6 +80,11 @@ func Listen(path string) (net.Listener, error) {
 			os.Remove(path)
 		}
 	}
+}
+
+// Listen opens the Unix socket at path. It replaces a socket that an earlier process left behind.
+func Listen(path string) (net.Listener, error) {
+	removeStaleSocket(path)
 	listener, err := net.Listen("unix", path)
 	if err != nil {
 		return nil, fmt.Errorf("open the control socket: %w", err)

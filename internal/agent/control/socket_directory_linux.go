@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -39,4 +40,14 @@ func FindSocketDirectory(spoolDirectory string) string {
 		}
 	}
 	return spoolDirectory
+}
+
+// RemoveStaleSockets removes the default sockets that a killed agent left for cameras that have since been renamed or removed.
+func RemoveStaleSockets(spoolDirectory string) {
+	for _, directory := range []string{FindSocketDirectory(spoolDirectory), spoolDirectory} {
+		names, _ := fs.Glob(os.DirFS(directory), SocketPath("", "*")) // It fails only for a malformed pattern.
+		for _, name := range names {
+			removeStaleSocket(filepath.Join(directory, name))
+		}
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
+	"math"
 	"slices"
 
 	"example.com/fieldcam/internal/agent/spool"
@@ -12,8 +12,6 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
-
-var errNotSendable = errors.New("the frame is acknowledged, withheld or unreadable")
 
 // spoolCipher implements spool.Cipher. Disk jobs encrypt with a copy of their own, because a
 // wire.SpoolCipher is not safe for concurrent use.
@@ -32,18 +30,22 @@ func (c *spoolCipher) Decrypt(ciphertext []byte) ([]byte, error) {
 	return c.decrypter.Decrypt(nil, ciphertext)
 }
 
+func computeKeyID(key wire.StreamKey) uint64 {
+	digest := sha256.Sum256(key.Private[:])
+	return binary.BigEndian.Uint64(digest[:])
+}
+
 func (c *Core) openSpool(newID media.SpoolID) error {
 	cipher, err := wire.NewSpoolCipher(c.key.Camera, c.key.Cluster, c.config.Random)
 	if err != nil {
 		return err
 	}
-	keyDigest := sha256.Sum256(c.key.Private[:])
 	c.spool, err = spool.Open(spool.Config{
 		FS:          c.config.FS,
 		Directory:   c.config.Directory,
 		Budget:      cmp.Or(c.config.Budget, spool.NewBudget(c.config.SpoolLimit)),
 		Camera:      c.key.DescribeCamera(),
-		StreamKeyID: binary.BigEndian.Uint64(keyDigest[:]),
+		StreamKeyID: computeKeyID(c.key),
 		SourceDelay: c.config.SourceDelay.Duration(),
 		NewID:       newID,
 		Run:         c.run,
@@ -59,8 +61,12 @@ func (c *Core) readFrame(sequence media.Sequence) (media.Frame, error) {
 	switch {
 	case !ok && c.spool.Sendable().Contains(sequence):
 		return media.Frame{}, bond.ErrFramePending
-	case !ok:
-		return media.Frame{}, errNotSendable
+	case !ok: // It is acknowledged, withheld or unreadable.
+		unsendable := media.SequenceRange{Start: sequence, End: math.MaxUint64}
+		if later := c.spool.Sendable().Intersect(unsendable); len(later) > 0 {
+			unsendable.End = later[0].Start
+		}
+		return media.Frame{}, bond.UnsendableError{Sequences: unsendable}
 	case wrappedKey != nil:
 		frame.Flags |= media.FlagEncrypted
 		frame.Payload = slices.Concat(wrappedKey, frame.Payload)

@@ -61,15 +61,9 @@ type Core struct {
 
 // New opens the spool and starts a run.
 func New(now media.Instant, config Config) (*Core, error) {
-	key, err := wire.ParseStreamKey(config.Key)
+	key, err := parseConfig(config)
 	if err != nil {
 		return nil, err
-	}
-	if len(key.Addresses) == 0 {
-		return nil, errors.New("the stream key has no ingest address")
-	}
-	if config.PathCount < 1 || config.PathCount > wire.MaxPaths {
-		return nil, fmt.Errorf("path count %d is outside the range of 1 to %d", config.PathCount, wire.MaxPaths)
 	}
 	if config.Random == nil {
 		config.Random = rand.Reader
@@ -190,6 +184,9 @@ func (c *Core) NextDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) {
 	c.now = now
 	c.spool.Poll(now)
+	if c.spool.TakeReadRetry() && c.session != nil {
+		c.sender.RequeueFrames(c.spool.Sendable())
+	}
 	c.notifyDurabilityWaiters()
 	c.advanceHandshake(now)
 	c.checkRebindTimers(now)
@@ -255,15 +252,21 @@ func (c *Core) TakeKeyframeRequest() bool {
 // PendingFrames returns the number of frames, of all runs, that have no durable acknowledgement.
 func (c *Core) PendingFrames() int { return c.spool.PendingFrames() }
 
+// GetScanError returns why PendingFrames may be too low, or nil.
+func (c *Core) GetScanError() error { return c.spool.GetScanError() }
+
 // Close writes and syncs what the spool holds in memory and releases its files, budget and modems.
 // No disk job may be running. To simulate a crash, abandon the Core instead.
-func (c *Core) Close() error {
-	c.clock.saveOffset(c.now)
-	for path := range c.paths {
-		c.SetPathUp(c.now, path, false)
+func (c *Core) Close() error { return CloseAll(c) }
+
+// CloseAll closes Cores that share a budget. Each counts against it until all have written their frames.
+func CloseAll(cores ...*Core) (err error) {
+	for _, c := range cores {
+		c.clock.saveOffset(c.now)
+		err = errors.Join(err, c.spool.Close())
 	}
-	if c.config.Budget != nil {
-		defer c.config.Budget.RemoveSpool(c.spool)
+	for _, c := range cores {
+		c.Detach()
 	}
-	return c.spool.Close()
+	return err
 }

@@ -39,12 +39,14 @@ type Fix struct {
 	Time time.Time
 }
 
-// Watch passes about one fix a second to emit until ctx ends. It reconnects whenever gpsd is away.
+// Watch passes about one current fix a second to emit until ctx ends. It reconnects whenever gpsd is away.
 func Watch(ctx context.Context, address string, logger *slog.Logger, emit func(Fix)) {
-	for shouldLog := true; ; {
+	var delays delayFilter
+	for start, shouldLog := time.Now(), true; ; {
 		err := readFixes(ctx, address, func(fix Fix) {
-			shouldLog = true
-			emit(fix)
+			if shouldLog = true; delays.addFix(time.Since(start), fix.Time) {
+				emit(fix)
+			}
 		})
 		if shouldLog && ctx.Err() == nil {
 			logger.Warn("gpsd is unavailable; no position is recorded until it returns", "address", address, "error", err)

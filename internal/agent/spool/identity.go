@@ -1,6 +1,10 @@
 package spool
 
 import (
+	"errors"
+	"io/fs"
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.com/fieldcam/internal/media"
@@ -13,6 +17,18 @@ func ReadCamera(fileSystem vfs.FS, directory string) string {
 		return ""
 	}
 	return s.state.Camera
+}
+
+// MayBelongTo reports whether directory holds a spool of camera, or one whose camera cannot be read.
+func MayBelongTo(fileSystem vfs.FS, directory, camera string) bool {
+	if owner := ReadCamera(fileSystem, directory); owner != "" {
+		return owner == camera
+	}
+	names, err := fileSystem.List(directory)
+	return err != nil && !errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(names, func(name string) bool {
+		_, isSegment := parseSegmentName(name)
+		return isSegment || slices.Contains(stateFileNames, name)
+	})
 }
 
 // ReadBacklog returns the Config.Camera, the ID and the pending bytes of the spool in directory, which it does not modify.

@@ -79,6 +79,7 @@ func (s *Spool) recoverSpool() error {
 	s.startRun()
 	s.pruneRuns()
 	s.config.Budget.addSpool(s)
+	defer s.job.disk.reserveStateSpace(len(s.state.encode()))
 	defer s.job.disk.fillReserve()
 	if !isNew {
 		return nil
@@ -120,16 +121,15 @@ func (s *Spool) recoverSegments() error {
 		if !ok {
 			continue
 		}
-		info, err := s.config.FS.Stat(s.job.disk.joinPath(name))
-		if err != nil {
-			return err
+		if info, err := s.config.FS.Stat(s.job.disk.joinPath(name)); err == nil { // A lasting error recurs when the file is read.
+			found.size = info.Size()
 		}
 		index := slices.IndexFunc(s.state.Runs, func(r *run) bool { return r.ID == found.log.run.ID })
 		if index < 0 {
 			index = len(s.state.Runs)
 			s.state.Runs = append(s.state.Runs, found.log.run.linkLogs())
 		}
-		found.log, found.size = &s.state.Runs[index].Logs[found.log.series], info.Size()
+		found.log = &s.state.Runs[index].Logs[found.log.series]
 		found.log.segments = append(found.log.segments, found)
 		s.diskBytes += found.size
 	}
@@ -165,6 +165,10 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 			found.omittedCount = min(saved[1], uint32(l.listReleased(found.indexes()).Count()))
 		}
 	}
+	if !l.unscanned {
+		s.lostFrames += max(int(l.StoredCount)-int(l.pending.Count()), 0)
+	}
+	s.stateDirty, l.StoredCount = s.stateDirty || l.StoredCount > 0, 0
 	l.Gaps, l.Unwritten = append(l.Gaps, l.Unwritten...), nil
 	if l.run.WrappedKey == nil {
 		s.loseUndatedFrames(l, newIndexRange(0, l.FrameCount))

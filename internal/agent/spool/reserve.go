@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// eventAllowance is the size up to which the segments of events grow whatever the Budget has left.
+	// Events may exceed the limit by eventAllowance. They can always take that much, also after the limit has fallen.
 	eventAllowance = 1 << 20
 	// A reserve file holds a block of the file system until it becomes a segment of events, so that an event
 	// is written although other programs have filled the disk.
 	reserveFileCount = 8
 	reserveFileSize  = 4096
+	// stateReserve lets the state record several hundred further runs after other programs have filled the disk.
+	stateReserve = 64 << 10
 )
 
 func formatReserveFileName(index int) string { return "reserve." + strconv.Itoa(index) }
@@ -35,6 +37,20 @@ func (d *disk) fillReserve() {
 		info, err := d.fs.Stat(d.joinPath(name))
 		if (err != nil || info.Size() != reserveFileSize) && d.createFile(name, make([]byte, reserveFileSize), false) != nil {
 			return
+		}
+	}
+}
+
+// reserveStateSpace pads the state files to stateReserve beyond stateSize, as far as the disk has space.
+func (d *disk) reserveStateSpace(stateSize int) {
+	for _, name := range stateFileNames {
+		info, err := d.fs.Stat(d.joinPath(name))
+		if err != nil || info.Size() >= int64(stateSize+stateReserve) {
+			continue
+		}
+		if file, err := d.fs.OpenReadWrite(d.joinPath(name), vfs.WriteCategoryUnspecified); err == nil {
+			_, _ = file.WriteAt(make([]byte, int64(stateSize+stateReserve)-info.Size()), info.Size()) // The next Open tries again.
+			file.Close()
 		}
 	}
 }

@@ -18,6 +18,8 @@ type run struct {
 	// cluster time at which it, or a run before it, had a session.
 	StreamKeyID uint64          `cbor:"9,keyasint"`
 	LastContact media.Timestamp `cbor:"10,keyasint"`
+	// FormerKeys are the keys before that one, oldest first.
+	FormerKeys []formerKey `cbor:"21,keyasint,omitempty"`
 	// EndedBefore is the start of the first later run that reached the cluster, in cluster time, or zero.
 	// Stored states may have the keys 11 and 15 to 17 with other meanings.
 	EndedBefore media.Timestamp `cbor:"12,keyasint"`
@@ -43,6 +45,9 @@ type frameLog struct {
 	// Unwritten describes the pending frames that a full or failed disk kept in memory when the state was saved.
 	Unwritten         []gap `cbor:"19,keyasint,omitempty"`
 	Version2Unwritten gap   `cbor:"16,keyasint,omitzero"`
+	// StoredCount is the number of pending frames in segments when the spool was closed. It is zero in any other save, since
+	// segments are removed without one.
+	StoredCount uint32 `cbor:"22,keyasint,omitempty"`
 
 	run    *run
 	series media.Series
@@ -93,6 +98,14 @@ func (l *frameLog) listReleased(indexes media.SequenceRange) media.SequenceSet {
 		released.Remove(pending)
 	}
 	return released
+}
+
+// countStoredFrames returns the number of pending frames that segments hold.
+func (l *frameLog) countStoredFrames() (count uint32) {
+	for _, stored := range l.segments {
+		count += uint32(l.pending.Intersect(stored.indexes()).Count())
+	}
+	return count
 }
 
 // searchSegments returns the position of the first segment that ends after index.

@@ -25,6 +25,7 @@ type schedule struct {
 	obsoleteFiles []string
 	loadRequest   *segment
 	unreadable    []*segment
+	hasReadRetry  bool
 	compactable   []*segment
 
 	retryStateAt      media.Instant // valid while stateError is set
@@ -39,7 +40,7 @@ type schedule struct {
 func (s *Spool) Poll(now media.Instant) {
 	s.now = now
 	if s.readError != nil && now >= s.retryReadAt {
-		s.readError, s.unreadable, s.sendableStale = nil, nil, true
+		s.readError, s.unreadable, s.sendableStale, s.hasReadRetry = nil, nil, true, true
 	}
 	for !s.jobRunning && s.planJob() {
 		s.jobRunning = true
@@ -50,6 +51,13 @@ func (s *Spool) Poll(now media.Instant) {
 		s.job.Execute()
 		s.CompleteJob(now, &s.job)
 	}
+}
+
+// TakeReadRetry reports, once, that frames whose read had failed are in Sendable again.
+func (s *Spool) TakeReadRetry() bool {
+	hasRetry := s.hasReadRetry
+	s.hasReadRetry = false
+	return hasRetry
 }
 
 // Deadline returns when Poll next has work that no other call triggers.
@@ -170,6 +178,9 @@ func (s *Spool) Close() error {
 	// Closing an acknowledged segment can make room for more frames.
 	err := errors.Join(s.flushSegments(), s.flushSegments())
 	// Only a state that is saved after the last write lists the right unwritten frames.
+	for l := range s.state.allLogs {
+		l.StoredCount = l.countStoredFrames()
+	}
 	s.stateDirty = true
 	s.Poll(s.now)
 	err = errors.Join(err, s.stateError)

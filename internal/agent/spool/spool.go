@@ -107,6 +107,14 @@ func (s *Spool) SetMetadata(metadata Metadata) {
 	s.stateDirty = true
 }
 
+// SetSourceDelay replaces Config.SourceDelay if delay is longer, since a correction applies to the whole run.
+func (s *Spool) SetSourceDelay(delay time.Duration) {
+	s.config.SourceDelay = max(s.config.SourceDelay, delay)
+}
+
+// GetScanError returns the error of a segment that Open could not read, and whose frames are thus not known.
+func (s *Spool) GetScanError() error { return s.openError }
+
 // Append adds a frame to the current run and returns its index. A frame with FlagEstimatedTime is
 // dated again by CorrectTime. A frame of a series that is not backfilled is only numbered.
 func (s *Spool) Append(frame media.Frame) (uint32, error) {

@@ -106,8 +106,8 @@ func (s *Spool) takeRecords(w *writer) (records []Record, segmentFull bool) {
 }
 
 func (s *Spool) hasRoom(record *Record) bool {
-	return s.diskBytes+s.job.plannedBytes+int64(record.EncodedSize()+maxRecordOverhead) <= s.config.Budget.computeLimit(s) ||
-		record.Track == media.TrackEvent && s.sumEventBytes() < eventAllowance
+	excess := s.diskBytes + s.job.plannedBytes + int64(record.EncodedSize()+maxRecordOverhead) - s.config.Budget.computeLimit(s)
+	return excess <= 0 || record.Track == media.TrackEvent && (excess <= eventAllowance || s.sumEventBytes() < eventAllowance)
 }
 
 func (s *Spool) isFull(w *writer) bool {

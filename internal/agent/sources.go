@@ -1,0 +1,101 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"example.com/fieldcam/internal/agent/source"
+	"example.com/fieldcam/internal/config"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// runningSource is a source that was started with settings. It may have ended since.
+type runningSource struct {
+	*task
+	settings source.Config
+}
+
+// buildSourceSettings returns what the configuration says about the source of videoTrack.
+func buildSourceSettings(camera config.Camera, modems []config.Modem, videoTrack media.Track) source.Config {
+	settings := source.Config{Location: camera.Source, Loop: camera.Loop, NoAudio: camera.NoAudio}
+	if videoTrack == media.TrackLowVideo {
+		settings.Location, settings.NoAudio = camera.LowSource, true
+	}
+	if strings.Contains(settings.Location, "://") { // A file or a pipe must not restart with the modems.
+		for _, modem := range modems {
+			settings.ModemInterfaces = append(settings.ModemInterfaces, modem.Interface)
+		}
+	}
+	return settings
+}
+
+// takeObsoleteSources returns the sources whose settings differ in next. A main source that never worked is tried again.
+func (c *camera) takeObsoleteSources(now media.Instant, next config.Camera, modems []config.Modem) (obsolete []*task) {
+	for track, running := range c.sources {
+		old, settings := running.settings, buildSourceSettings(next, modems, track)
+		hasFailed := c.sourceEnded && (track == media.TrackLowVideo || c.videoUntil == 0)
+		if !hasFailed && old.Location == settings.Location && old.Loop == settings.Loop && old.NoAudio == settings.NoAudio &&
+			slices.Equal(old.ModemInterfaces, settings.ModemInterfaces) {
+			continue
+		}
+		obsolete = append(obsolete, running.task)
+		if delete(c.sources, track); track == media.TrackVideo {
+			c.wasInterrupted = now < c.videoUntil && !c.sourceEnded
+		}
+	}
+	return obsolete
+}
+
+// startSources starts those of the camera's sources that are not running. The low one lasts as long as the main one.
+func (c *camera) startSources(ctx context.Context) {
+	for _, track := range []media.Track{media.TrackVideo, media.TrackLowVideo} {
+		if _, isRunning := c.sources[track]; isRunning {
+			continue
+		}
+		if c.core.SetSourceError(track, nil); track == media.TrackVideo {
+			c.sourceEnded, c.sourceError, c.finishedAt = false, nil, 0
+		}
+		settings, followsLoss := buildSourceSettings(c.config, c.loop.config.Modems, track), c.wasInterrupted
+		if settings.Logger = c.logger; settings.Location != "" && !c.sourceEnded {
+			c.sources[track] = runningSource{c.loop.startTask(ctx, func(ctx context.Context) { c.runSource(ctx, settings, track, followsLoss) }), settings}
+		}
+	}
+}
+
+// runSource captures the pictures of a source as videoTrack. followsLoss says that it replaces one that was giving video.
+func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, followsLoss bool) {
+	settings.Stdin, settings.Now, settings.MaxPayloadSize = c.loop.config.Stdin, readClock, wire.MaxSpooledPayloadSize
+	var hasStarted [media.TrackCount]bool
+	settings.Emit = func(frame source.Frame) error {
+		if frame.Track == media.TrackVideo {
+			frame.Track = videoTrack
+		}
+		frame.FollowsLoss, hasStarted[frame.Track] = frame.FollowsLoss || followsLoss && !hasStarted[frame.Track], true
+		c.loop.events <- func(now media.Instant) { c.captureFrame(now, frame) } // also after ctx has ended
+		return nil
+	}
+	settings.OnDiscard = func() { c.loop.postEvent(ctx, func(media.Instant) { c.core.CountDiscardedFrame(videoTrack) }) }
+	settings.OnError = func(err error) { c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) }) }
+	if err := source.Run(ctx, settings); ctx.Err() == nil {
+		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err) })
+	}
+}
+
+func (c *camera) endSource(videoTrack media.Track, err error) {
+	if c.core.SetSourceError(videoTrack, err); videoTrack == media.TrackLowVideo {
+		if err != nil {
+			c.logger.Error("the low source has failed; the main video goes on", "error", err)
+		}
+		return
+	}
+	if low, exists := c.sources[media.TrackLowVideo]; exists {
+		low.cancel()
+	}
+	if c.sourceEnded, c.sourceError = true, err; err != nil {
+		c.logger.Error("the source has failed", "error", err)
+	} else {
+		c.logger.Info("the source has ended; waiting for acknowledgements", "frames", c.core.PendingFrames())
+	}
+}
