@@ -19,12 +19,16 @@ const catchUpPollInterval = coalescingInterval / 4
 
 // WaitUntilCaughtUp precedes a search. It waits until this node's copy has every event that any peer had at
 // the call, and fails if that takes too long, as it does while an empty or old disk is refilled. It returns
-// the peers that did not answer: the copy may still lack events that only they have.
+// the peers that did not answer: the copy may still lack events that only they have. It adds this node while
+// events exist only in the unreadable part of a damaged copy.
 func (l *Log) WaitUntilCaughtUp(ctx context.Context) (unreachable []mesh.NodeID, err error) {
 	requiredCounts, unreachable := l.fetchPeerCounts(ctx)
+	l.addQueuedCount(requiredCounts)
+	var requests sync.WaitGroup
+	defer requests.Wait()
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	for {
+	for needsRelay := len(unreachable) > 0; ; needsRelay = false {
 		localCounts, err := l.database.readCounts()
 		if err != nil {
 			return nil, fmt.Errorf("search the audit log: %w", err)
@@ -35,7 +39,15 @@ func (l *Log) WaitUntilCaughtUp(ctx context.Context) (unreachable []mesh.NodeID,
 		}
 		hasMergedCopies := l.hasMergedCopies.Load()
 		if missingCount == 0 && hasMergedCopies {
+			if l.hasUnreadableEvents.Load() {
+				unreachable = append(unreachable, l.config.Mesh.Self().Node)
+			}
 			return unreachable, nil
+		}
+		if needsRelay {
+			for _, peer := range l.listReachablePeers() {
+				requests.Go(func() { _, _ = l.pushBatch(ctx, peer.Node, eventBatch{RequestsRelay: true}) })
+			}
 		}
 		if wait.Sleep(ctx, catchUpPollInterval) != nil {
 			if !hasMergedCopies {

@@ -50,7 +50,7 @@ func TestSearchFailsIfTheCopyIsReplacedMidway(t *testing.T) {
 	for _, err := range log.Search(t.Context(), Query{}) {
 		if eventCount++; eventCount == 1 {
 			log.database.monitor.ReportFailure(errors.New("checksum mismatch"))
-			waitForDetails(t, log)
+			require.Eventually(t, func() bool { return log.database.openCount.Load() > 1 }, waitTimeout, pollInterval)
 		} else if eventCount > keysPerScan {
 			require.ErrorIs(t, err, errReopened)
 		}
@@ -66,6 +66,8 @@ type hangingPeers struct {
 func (p *hangingPeers) Peers() []mesh.PeerState {
 	return []mesh.PeerState{{Member: mesh.Member{Node: 2}, Reachable: !p.hasRequest.Load()}}
 }
+
+func (*hangingPeers) Self() mesh.Member { return mesh.Member{Node: 1} }
 
 func (*hangingPeers) Mux() *http.ServeMux { return http.NewServeMux() }
 

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
@@ -33,6 +34,7 @@ import (
 //	'm' length, camera name, camera  -> empty; each folded name that a camera has had
 //	'x' process, number              -> time at which a viewing ended
 //	'd' process, number              -> the latest Detail of a viewing
+//	'w' process, number              -> time of that Detail
 //	'h' process                      -> time of the process's last record about a viewing
 //	'k' camera, marker number        -> ID of the event that added the marker
 //	'q' camera, marker number        -> ID of the event that acknowledged it
@@ -55,6 +57,7 @@ const (
 	keyViewingEnd    = 'x'
 	keyHeartbeat     = 'h'
 	keyViewingDetail = 'd'
+	keyDetailTime    = 'w'
 
 	keyMarker          = 'k'
 	keyAcknowledgement = 'q'
@@ -80,6 +83,8 @@ type eventBatch struct {
 	Origin     originID `json:"origin"`
 	FirstIndex uint64   `json:"first_index"`
 	Events     []Event  `json:"events"`
+	// RequestsRelay, in an empty batch, says that the sender lacks events and does not reach every node.
+	RequestsRelay bool `json:"requests_relay,omitempty"`
 }
 
 // database stores the events of all origins, with their indexes.
@@ -87,6 +92,8 @@ type database struct {
 	fs        vfs.FS
 	directory string
 	logger    *slog.Logger
+	// isReadOnly is set for the source of a merge, whose intact blocks stay readable after a failed read.
+	isReadOnly bool
 
 	// Lock order: closeMutex, which each operation holds for reading, then insertMutex.
 	closeMutex  sync.RWMutex
@@ -103,6 +110,9 @@ type database struct {
 func (d *database) runOperation(operation func(*pebble.DB) error) error {
 	d.closeMutex.RLock()
 	defer d.closeMutex.RUnlock()
+	if d.pebble != nil && d.isReadOnly {
+		return operation(d.pebble)
+	}
 	if d.pebble == nil || d.monitor.Err() != nil {
 		return cmp.Or(d.monitor.Err(), errClosed)
 	}
@@ -177,6 +187,9 @@ func (d *database) readBatch(origin originID, firstIndex, endIndex uint64) (even
 		encodeIntegers([]byte{keyOrigin}, uint64(origin), endIndex)
 	err := d.scanRange(lower, upper, func(db *pebble.DB, iterator *pebble.Iterator) error {
 		for iterator.First(); iterator.Valid(); iterator.Next() {
+			if index := firstIndex + uint64(len(batch.Events)); !bytes.HasSuffix(iterator.Key(), encodeIntegers(nil, index)) {
+				return fmt.Errorf("audit event %d of origin %x is missing", index, origin)
+			}
 			event, err := readEvent(db, iterator.Value())
 			if err != nil {
 				return err

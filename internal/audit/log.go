@@ -4,7 +4,7 @@
 // under a random origin ID and pushes them to all peers; peers also relay each other's events. The
 // log therefore needs no quorum, is searched locally, and survives as long as any node does.
 //
-// It imports media, mesh, pebblemonitor and textmatch. Run owns the goroutines that write, sync, merge other
+// It imports diskcall, media, mesh, pebblemonitor and textmatch. Run owns the goroutines that write, sync, scrub, merge other
 // copies and record heartbeats, and one per peer. The other methods of a Log are safe for concurrent use.
 package audit
 
@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
@@ -42,6 +44,7 @@ const (
 
 // Peers is the part of a mesh.Mesh that replication uses.
 type Peers interface {
+	Self() mesh.Member
 	Peers() []mesh.PeerState
 	Mux() *http.ServeMux
 	SendRequest(ctx context.Context, node mesh.NodeID, method, path string, body io.Reader, readBody func(io.Reader) error) error
@@ -69,8 +72,10 @@ type Log struct {
 	origin   originID
 	database *database
 	viewings viewingSet
-	// hasMergedCopies is set once mergeOtherCopies has run to its end.
+	// hasMergedCopies is set once mergeOtherCopies has tried every copy.
 	hasMergedCopies atomic.Bool
+	// hasUnreadableEvents is set while a damaged copy on this node lists events that the open one lacks.
+	hasUnreadableEvents atomic.Bool
 
 	recordedEvents, droppedEvents prometheus.Counter
 
@@ -82,11 +87,16 @@ type Log struct {
 	advanced chan struct{}
 }
 
-// Open opens the log and registers its replication route. Run closes it.
+// Open opens the log and registers its replication route. Run closes it. If no disk works, Run opens the log later.
 func Open(config Config) (*Log, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
+	var disks []string
+	for _, directory := range slices.Concat(config.Directories, config.FormerDirectories) {
+		disks = append(disks, config.FS.PathDir(directory))
+	}
+	config.FS = diskcall.WrapFS(config.FS, diskcall.DefaultTimeout, disks)
 	database := newDatabase(config.FS, config.Logger)
-	if err := database.openAny(config); err != nil {
+	if err := database.openAny(config); errors.Is(err, errUnsupportedVersion) || len(config.Directories) == 0 {
 		return nil, err
 	}
 	metrics := promauto.With(config.Registerer)
@@ -126,19 +136,49 @@ func (l *Log) Run(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		for err != nil && ctx.Err() == nil {
-			_ = wait.Sleep(ctx, reopenInterval)
-			err = l.database.openAny(l.config)
-		}
-		if err != nil {
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			for _, event := range l.queue {
-				l.dropEvent(event)
-			}
-			return fmt.Errorf("store %d audit events: %w", len(l.queue), err)
+		if err := l.reopenDatabase(ctx, err); err != nil {
+			return l.dropQueue(err)
 		}
 	}
+}
+
+// reopenDatabase returns nil once the database is open, or the last failure when ctx ends. Meanwhile the peers get the queue.
+func (l *Log) reopenDatabase(ctx context.Context, failure error) error {
+	var replication sync.WaitGroup
+	defer replication.Wait()
+	replicating, stopReplication := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopReplication()
+	replication.Go(func() { l.replicateEvents(replicating) })
+	for wait.Sleep(ctx, reopenInterval) == nil {
+		if failure = l.database.openAny(l.config); failure == nil {
+			return nil
+		}
+		l.releaseReplicatedEvents()
+	}
+	l.WaitUntilDurable(replicating)
+	l.releaseReplicatedEvents()
+	return failure
+}
+
+// releaseReplicatedEvents frees the queue of a closed database, which will get these events back from the peers.
+func (l *Log) releaseReplicatedEvents() {
+	l.updateProgress(func(p *progress) {
+		if p.replicated > p.synced {
+			l.queue, p.synced = slices.Clone(l.queue[p.replicated-p.synced:]), p.replicated
+		}
+	})
+}
+
+func (l *Log) dropQueue(cause error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) == 0 {
+		return nil
+	}
+	for _, event := range l.queue {
+		l.dropEvent(event)
+	}
+	return fmt.Errorf("store %d audit events: %w", len(l.queue), cause)
 }
 
 func (l *Log) dropEvent(event Event) {

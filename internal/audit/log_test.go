@@ -177,3 +177,8 @@ func BenchmarkRecord(b *testing.B) {
 		})
 	}
 }
+
+func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*database, error) {
+	d := newDatabase(fileSystem, logger)
+	return d, d.openOrReplace(directory)
+}

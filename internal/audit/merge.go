@@ -4,46 +4,83 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
 	"slices"
+	"strings"
 	"time"
+
+	"example.com/fieldcam/internal/wait"
 )
 
-// mergeOtherCopies adds the events of every other copy on this node to the open one: the copy of an
-// earlier release, or the one on a disk that has returned. It can be interrupted and repeated.
+const (
+	corruptInfix          = ".corrupt-"
+	mergedInfix           = ".merged-"
+	maxMergeRetryInterval = time.Minute
+)
+
+var errUnreadableEvents = errors.New("events that this node lacks are unreadable")
+
+// mergeOtherCopies adds the events of every other copy on this node to the open one: the copy of an earlier release, a
+// corrupt one, or the one on a disk that has returned. It retries, because a disk may recover and a peer may supply an
+// unreadable event. It can be interrupted and repeated.
 func (l *Log) mergeOtherCopies(ctx context.Context) {
-	for _, directory := range l.config.listExisting(slices.Concat(l.config.FormerDirectories, l.config.Directories)) {
-		if directory == l.database.directory {
-			continue
+	for delay := reopenInterval; ; delay = min(2*delay, maxMergeRetryInterval) {
+		directories, failure := l.listOtherCopies()
+		for _, directory := range directories {
+			if err := l.mergeCopy(ctx, directory); err != nil {
+				failure = errors.Join(failure, fmt.Errorf("merge %q: %w", directory, err))
+			}
 		}
-		err := l.mergeCopy(ctx, directory)
 		if ctx.Err() != nil {
 			return
 		}
-		if err != nil {
-			l.config.Logger.Error("cannot merge a copy of the audit log", "directory", directory, "error", err)
+		l.hasUnreadableEvents.Store(errors.Is(failure, errUnreadableEvents))
+		l.hasMergedCopies.Store(true)
+		if failure == nil {
+			return
+		}
+		l.config.Logger.Error("cannot merge a copy of the audit log", "error", failure)
+		_ = wait.Sleep(ctx, delay)
+	}
+}
+
+func (l *Log) listOtherCopies() (copies []string, failure error) {
+	disk := l.config.FS
+	for _, directory := range slices.Concat(l.config.FormerDirectories, l.config.Directories) {
+		names, err := disk.List(disk.PathDir(directory))
+		if !errors.Is(err, fs.ErrNotExist) {
+			failure = errors.Join(failure, err)
+		}
+		for _, name := range names {
+			suffix, isCopy := strings.CutPrefix(name, disk.PathBase(directory))
+			isCorrupt := strings.HasPrefix(suffix, corruptInfix) && !strings.Contains(suffix, mergedInfix)
+			if isCopy && (isCorrupt || suffix == "" && directory != l.database.directory) {
+				copies = append(copies, directory+suffix)
+			}
 		}
 	}
-	l.hasMergedCopies.Store(true)
+	return copies, failure
 }
 
 func (l *Log) mergeCopy(ctx context.Context, directory string) error {
-	source, err := openDatabase(directory, l.config.FS, l.config.Logger)
-	if err != nil {
+	source := newDatabase(l.config.FS, slog.New(slog.DiscardHandler))
+	source.isReadOnly = true
+	if err := source.open(directory); err != nil {
 		return err
 	}
+	defer l.requestRelay()
 	if err := errors.Join(copyEvents(ctx, source, l.database), source.close()); err != nil {
 		return err
 	}
-	keptDirectory := fmt.Sprintf("%s.merged-%d", directory, time.Now().UnixMilli())
+	keptDirectory := fmt.Sprint(directory, mergedInfix, time.Now().UnixMilli())
 	l.config.Logger.Info("merged a copy of the audit log", "directory", l.database.directory, "kept_directory", keptDirectory)
 	return l.config.FS.Rename(directory, keptDirectory)
 }
 
+// copyEvents copies each origin up to its first unreadable event.
 func copyEvents(ctx context.Context, source, target *database) error {
-	counts, err := source.readCounts()
-	if err != nil {
-		return err
-	}
+	counts, failure := source.readCounts()
 	for origin, count := range counts {
 		// The first batch is empty, and only finds how many events target has.
 		for batch := (eventBatch{Origin: origin}); ctx.Err() == nil; {
@@ -54,10 +91,11 @@ func copyEvents(ctx context.Context, source, target *database) error {
 			if copiedCount >= count {
 				break
 			}
-			if batch, err = source.readBatch(origin, copiedCount, min(count, copiedCount+maxEventsPerPush)); err != nil {
-				return err
+			if batch, err = source.readBatch(origin, copiedCount, min(count, copiedCount+maxEventsPerPush)); len(batch.Events) == 0 {
+				failure = errors.Join(errUnreadableEvents, err)
+				break
 			}
 		}
 	}
-	return errors.Join(ctx.Err(), target.sync())
+	return errors.Join(failure, ctx.Err(), target.sync())
 }

@@ -7,6 +7,8 @@ type progress struct {
 	queued, written, synced uint64
 	// replicated events are on the disk of at least one peer.
 	replicated uint64
+	// relayCount changes when every peer must be compared before the end of relayInterval.
+	relayCount uint64
 }
 
 func (l *Log) getProgress() (progress, <-chan struct{}) {

@@ -36,11 +36,6 @@ func newDatabase(fileSystem vfs.FS, logger *slog.Logger) *database {
 	}
 }
 
-func openDatabase(directory string, fileSystem vfs.FS, logger *slog.Logger) (*database, error) {
-	d := newDatabase(fileSystem, logger)
-	return d, d.openOrReplace(directory)
-}
-
 // listExisting returns those of directories that exist.
 func (c Config) listExisting(directories []string) []string {
 	return slices.DeleteFunc(slices.Clone(directories), func(directory string) bool {
@@ -82,7 +77,7 @@ func (d *database) open(directory string) error {
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
 	if d.directory == directory && isCorruption(d.monitor.Err()) {
-		keptDirectory := fmt.Sprintf("%s.corrupt-%d", d.directory, time.Now().UnixMilli())
+		keptDirectory := fmt.Sprint(d.directory, corruptInfix, time.Now().UnixMilli())
 		if err := d.fs.Rename(d.directory, keptDirectory); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -90,7 +85,7 @@ func (d *database) open(directory string) error {
 	}
 	d.directory = directory
 	d.monitor = pebblemonitor.New(d.logger)
-	options := &pebble.Options{MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTables, CacheSize: cacheSize}
+	options := &pebble.Options{MemTableSize: memTableSize, MemTableStopWritesThreshold: maxMemTables, CacheSize: cacheSize, ReadOnly: d.isReadOnly}
 	options.Levels[0].BlockSize = blockSize // The other levels inherit it.
 	db, err := d.monitor.OpenDatabase(d.fs, directory, options)
 	if err != nil {

@@ -72,28 +72,29 @@ func (l *Log) replicateToPeer(ctx context.Context, peer mesh.NodeID) {
 	}
 }
 
-// runRelayRound sends peer what it lacks of every origin, and this process's new events for
-// relayInterval. New events go first, since no other node has them.
+// runRelayRound sends peer what it lacks of every origin, and this process's new events for relayInterval
+// or until requestRelay. New events go first, since no other node has them, and need no local disk.
 func (l *Log) runRelayRound(ctx context.Context, peer mesh.NodeID) error {
+	start, _ := l.getProgress()
 	peerCounts, err := l.pushBatch(ctx, peer, eventBatch{})
 	if err != nil {
 		return err
 	}
-	localCounts, err := l.database.readCounts()
-	if err != nil {
-		return err
-	}
+	l.updateProgress(func(p *progress) { p.replicated = max(p.replicated, peerCounts[l.origin]) })
+	localCounts, _ := l.database.readCounts() // A failed database has nothing to relay.
 	round, cancel := context.WithTimeout(ctx, relayInterval)
 	defer cancel()
 	for round.Err() == nil {
 		current, _ := l.getProgress()
-		localCounts[l.origin] = current.written
+		localCounts[l.origin] = current.queued
 		origin, isBehind := findMissingOrigin(l.origin, localCounts, peerCounts)
-		if !isBehind {
-			l.waitForProgress(round, func(p progress) bool { return p.written > current.written })
+		if !isBehind && current.relayCount != start.relayCount {
+			return wait.Sleep(ctx, coalescingInterval)
+		} else if !isBehind {
+			l.waitForProgress(round, func(p progress) bool { return p.queued > current.queued || p.relayCount != start.relayCount })
 			continue
 		}
-		batch, err := l.database.readBatch(origin, peerCounts[origin], min(localCounts[origin], peerCounts[origin]+maxEventsPerPush))
+		batch, err := l.readBatch(origin, peerCounts[origin], min(localCounts[origin], peerCounts[origin]+maxEventsPerPush))
 		if err != nil {
 			return err
 		}
@@ -108,6 +109,29 @@ func (l *Log) runRelayRound(ctx context.Context, peer mesh.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// readBatch reads from the queue if that has the events, and else from the database.
+func (l *Log) readBatch(origin originID, firstIndex, endIndex uint64) (eventBatch, error) {
+	l.mutex.Lock()
+	queue, queueStart := l.queue, l.progress.synced
+	l.mutex.Unlock()
+	if origin != l.origin || firstIndex < queueStart {
+		return l.database.readBatch(origin, firstIndex, endIndex)
+	}
+	return eventBatch{Origin: origin, FirstIndex: firstIndex, Events: queue[firstIndex-queueStart : endIndex-queueStart]}, nil
+}
+
+// requestRelay serves the peers that cannot reach the origin of an event.
+func (l *Log) requestRelay() { l.updateProgress(func(p *progress) { p.relayCount++ }) }
+
+// addQueuedCount raises counts to include the events that this process has not yet written.
+func (l *Log) addQueuedCount(counts map[originID]uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.progress.queued > 0 {
+		counts[l.origin] = l.progress.queued
+	}
 }
 
 func findMissingOrigin(preferred originID, localCounts, peerCounts map[originID]uint64) (originID, bool) {
@@ -141,11 +165,19 @@ func (l *Log) handlePush(_ context.Context, batch eventBatch) (pushResponse, err
 
 func (l *Log) acceptBatch(batch eventBatch) (map[originID]uint64, error) {
 	if len(batch.Events) == 0 {
-		return l.database.readCounts()
+		if batch.RequestsRelay {
+			l.requestRelay()
+		}
+		counts, err := l.database.readCounts()
+		l.addQueuedCount(counts)
+		return counts, err
 	}
 	count, err := l.database.insertBatch(batch)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(batch.Events, func(event Event) bool { return event.Marker != MarkerReference{} }) {
+		l.requestRelay()
 	}
 	return map[originID]uint64{batch.Origin: count}, l.database.sync()
 }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -107,7 +108,7 @@ func (id viewingID) detailKey() []byte {
 
 func (id viewingID) heartbeatKey() []byte { return encodeIntegers([]byte{keyHeartbeat}, id.Process) }
 
-// indexViewing relies on a process's records arriving in the order of their recording.
+// indexViewing takes a process's records in any order, because a disk fault divides them among origins.
 func indexViewing(writes *pebble.Batch, event *Event) error {
 	if event.Viewing == (viewingID{}) {
 		return nil
@@ -118,6 +119,16 @@ func indexViewing(writes *pebble.Batch, event *Event) error {
 	if event.Action == actionViewingEnd {
 		_ = writes.Set(event.Viewing.endKey(), encodeIntegers(nil, uint64(event.Time)), nil)
 	} else if event.Action == actionHeartbeat && event.Detail != "" {
+		return errors.Join(err, indexViewingDetail(writes, event))
+	}
+	return err
+}
+
+func indexViewingDetail(writes *pebble.Batch, event *Event) error {
+	timeKey := encodeIntegers([]byte{keyDetailTime}, event.Viewing.Process, event.Viewing.Number)
+	latest, err := pebblemonitor.ReadInteger(writes, timeKey)
+	if uint64(event.Time) >= latest {
+		_ = writes.Set(timeKey, encodeIntegers(nil, uint64(event.Time)), nil)
 		_ = writes.Set(event.Viewing.detailKey(), []byte(event.Detail), nil)
 	}
 	return err

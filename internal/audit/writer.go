@@ -13,6 +13,9 @@ import (
 // writeEvents returns nil when ctx has ended and the queue is written, and an error when the database fails.
 func (l *Log) writeEvents(ctx context.Context) error {
 	err := l.rewindQueue()
+	if err != nil {
+		return err
+	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workerContext, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
@@ -23,6 +26,7 @@ func (l *Log) writeEvents(ctx context.Context) error {
 	workers.Go(func() { l.replicateEvents(workerContext) })
 	workers.Go(func() { l.mergeOtherCopies(workerContext) })
 	workers.Go(func() { l.runIncidentBackfill(workerContext) })
+	workers.Go(func() { l.database.runScrubber(workerContext) })
 	workers.Go(func() { l.sendHeartbeats(workerContext) })
 	workers.Go(func() {
 		select {
@@ -57,8 +61,7 @@ func (l *Log) rewindQueue() error {
 	return nil
 }
 
-// writeQueue makes the queued events visible to searches and to replication without waiting for
-// the disk, so a stalled local disk does not keep them from the peers.
+// writeQueue makes the queued events visible to searches without waiting for a sync.
 func (l *Log) writeQueue() error {
 	l.mutex.Lock()
 	batch := eventBatch{Origin: l.origin, FirstIndex: l.progress.written, Events: l.queue[l.progress.written-l.progress.synced:]}

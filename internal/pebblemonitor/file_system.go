@@ -12,6 +12,18 @@ import (
 type monitoredFS struct {
 	vfs.FS
 	monitor *Monitor
+	// flushedTables receives the flushes after a failure. Pebble retries a failed flush for ever, and Open waits for it.
+	flushedTables *vfs.MemFS
+}
+
+// flushCategory is what Pebble passes to Create for the tables of a flush.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
+func (m monitoredFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if file, err := m.flushedTables.Open(m.PathBase(name)); err == nil {
+		return file, nil
+	}
+	return m.FS.Open(name, options...)
 }
 
 func (m monitoredFS) OpenDir(name string) (vfs.File, error) {
@@ -23,6 +35,9 @@ func (m monitoredFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (m monitoredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == flushCategory && m.monitor.Err() != nil {
+		return m.flushedTables.Create(m.PathBase(name), category)
+	}
 	if base := m.PathBase(name); !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.") && !strings.HasSuffix(base, ".log") {
 		return m.FS.Create(name, category)
 	}

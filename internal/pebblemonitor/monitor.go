@@ -34,7 +34,13 @@ func New(logger *slog.Logger) *Monitor {
 
 // OpenDatabase is pebble.Open under m. It modifies options. Its error is also m's failure.
 func (m *Monitor) OpenDatabase(fileSystem vfs.FS, directory string, options *pebble.Options) (*pebble.DB, error) {
-	options.FS, options.Logger = monitoredFS{fileSystem, m}, pebbleLogger{m}
+	if !options.ReadOnly {
+		if err := checkManifest(fileSystem, directory); err != nil {
+			m.ReportFailure(err)
+			return nil, m.Err()
+		}
+	}
+	options.FS, options.Logger = monitoredFS{fileSystem, m, vfs.NewMem()}, pebbleLogger{m}
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: m.ReportFailure,
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { m.ReportFailure(info.Details) },
