@@ -15,17 +15,20 @@ import (
 
 // catchUp brings the node up to date with a quorum, once, and then closes c.catchUpDone.
 func (c *Cluster) catchUp(ctx context.Context) {
-	copiedRevision := c.copies.readNewestRevision()
+	copied := c.copies.readNewestCopy()
 	for {
 		err := control.ErrUnavailable
-		if c.HasQuorum() {
+		if c.HasQuorum() && c.store.isVerified() {
 			err = c.publishSelf(ctx)
 		}
 		// A disk from before the second voter has a quorum by itself. Only the data directories can show its age.
 		isOutdated := err == nil && len(c.supervisor.local.getStatus().View.ListVoterNames()) == 1 &&
-			copiedRevision > c.store.mirror.Revision()
+			copied.Revision > c.store.mirror.Revision()
 		if c.supervisor.isBehindCopies.Store(isOutdated); isOutdated {
 			err = control.ErrUnavailable
+		}
+		if err == nil {
+			err = c.store.adoptCopyIfAhead(copied)
 		}
 		if err == nil {
 			err = c.mergeFork(ctx)

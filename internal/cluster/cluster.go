@@ -150,6 +150,7 @@ func (c *Cluster) startTasks(listener net.Listener) {
 	})
 	c.tasks.Go(func() { c.store.followChanges(ctx) })
 	c.tasks.Go(func() { c.persistPeriodically(ctx) })
+	c.tasks.Go(func() { c.supervisor.local.disk.probePeriodically(ctx) })
 	c.tasks.Go(func() { c.catchUp(ctx) })
 	c.tasks.Go(func() { c.publishPeriodically(ctx) })
 	c.tasks.Go(func() { c.store.checkDivergencePeriodically(ctx) })

@@ -60,11 +60,12 @@ func newStateCopies(config Config, store *store) (*stateCopies, error) {
 	return copies, err
 }
 
-// readNewestRevision lets a restore choose a lineage above that of an earlier restore on this host.
-func (c *stateCopies) readNewestRevision() (newest control.Revision) {
+func (c *stateCopies) readNewestCopy() (newest control.Update) {
 	for _, directory := range c.directories {
 		snapshot, _ := c.codec.Read(directory.path) // An unreadable copy has revision 0.
-		newest = max(newest, snapshot.Revision)
+		if snapshot.Revision > newest.Revision {
+			newest = snapshot
+		}
 	}
 	return newest
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,39 @@ var errAheadOfEtcd = fmt.Errorf("%w: etcd has lost commits that this node's mirr
 func (s *store) isAheadOfEtcd() bool {
 	revision := control.Revision(s.aheadRevision.Load())
 	return revision != 0 && member.GetLineage(revision) == s.getLineage()
+}
+
+// resumeMarkerPrefix precedes a random name. A leader that was resumed from disk writes such a key, which is never deleted. If
+// its disk was old, the key contradicts every state that has the lost commits.
+const resumeMarkerPrefix = "restore/resumes/"
+
+// isPrefixOf reports whether the commits of earlier can be the first ones of later.
+func isPrefixOf(earlier *control.Mirror, later control.Update) bool {
+	revision := earlier.Revision()
+	return revision <= later.Revision && !slices.ContainsFunc(later.Entries, func(entry control.Entry) bool {
+		known := earlier.Lookup(entry.Key)
+		return entry.Revision <= revision && isCopied(entry.Key) && (known.Revision != entry.Revision || !bytes.Equal(known.Value, entry.Value))
+	})
+}
+
+// adoptCopyIfAhead makes a data directory's copy the source for a restore, if etcd has lost some of its commits.
+func (s *store) adoptCopyIfAhead(copied control.Update) error {
+	history, err := readHistory(copied)
+	lineage := s.getLineageState()
+	if err != nil || member.GetLineage(copied.Revision) != lineage.Number || history.restoreIDs[lineage.Number] != lineage.RestoreID ||
+		!hasSeveralVoters(listNodes(copied)) {
+		return nil
+	}
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	current := s.mirror.Snapshot("")
+	if isPrefixOf(loadMirror(copied), current) {
+		return nil
+	}
+	copied.Entries = slices.Concat(copied.Entries, slices.DeleteFunc(current.Entries, func(entry control.Entry) bool { return isCopied(entry.Key) }))
+	s.aheadRevision.Store(int64(copied.Revision))
+	s.mirror.Replace(copied)
+	return errAheadOfEtcd
 }
 
 func (s *store) getLineage() member.Lineage { return member.GetLineage(s.mirror.Revision()) }

@@ -67,6 +67,9 @@ type endpoints struct {
 	// local is this node's running member, or nil.
 	local atomic.Pointer[member.Member]
 
+	// quorumPeriod counts the times that this process has gained the quorum.
+	quorumPeriod atomic.Int64
+
 	mutex sync.Mutex // A leaf lock.
 	// running holds the nodes that reported a member, which an outdated node table may not show.
 	running      map[control.NodeID]bool
@@ -93,6 +96,9 @@ func (e *endpoints) recordFailure(node control.NodeID) {
 func (e *endpoints) recordLeaderSeen() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if time.Since(e.leaderSeenAt) >= quorumTimeout {
+		e.quorumPeriod.Add(1)
+	}
 	e.leaderSeenAt = time.Now()
 }
 

@@ -30,7 +30,7 @@ func (s *store) followChanges(ctx context.Context) {
 		group.Go(func() {
 			for timeout := minPollTimeout; ctx.Err() == nil; {
 				start := time.Now()
-				succeeded := s.endpoints.hasSeenLeader() && s.pollOneMember(ctx, timeout, &followed)
+				succeeded := s.endpoints.hasSeenLeader() && !s.isAheadOfEtcd() && s.pollOneMember(ctx, timeout, &followed)
 				if time.Since(start) < timeout || timeout >= maxPollTimeout {
 					timeout = minPollTimeout
 				} else if s.endpoints.hasQuorum() {
@@ -53,16 +53,39 @@ func (s *store) pollOneMember(ctx context.Context, timeout time.Duration, follow
 		if _, busy := followed.LoadOrStore(candidate.node, true); busy {
 			continue
 		}
-		revision := s.mirror.Revision()
-		changes, err := candidate.service.WaitForChanges(ctx, revision)
+		revision, period := s.mirror.Revision(), s.endpoints.quorumPeriod.Load()
+		after := revision
+		if !s.isVerified() {
+			after = 0 // This requests a snapshot.
+		}
+		changes, err := candidate.service.WaitForChanges(ctx, after)
 		// A member of another lineage sends a snapshot, which only supervisor.followRestore may accept.
 		isValid := err == nil && (changes.Snapshot == nil || member.GetLineage(changes.Snapshot.Revision) == member.GetLineage(revision))
-		if !isValid {
+		succeeded := isValid && (changes.Snapshot == nil || s.verifySnapshot(*changes.Snapshot, period)) && s.applyChanges(changes)
+		if !succeeded {
 			s.endpoints.recordFailure(candidate.node)
 		}
-		succeeded := isValid && s.applyChanges(changes)
 		followed.Delete(candidate.node)
 		return succeeded
+	}
+	return false
+}
+
+// isVerified reports whether etcd is known to continue the mirror's history. Its voters may have been rolled back while this
+// node had no quorum.
+func (s *store) isVerified() bool { return s.verifiedPeriod.Load() == s.endpoints.quorumPeriod.Load() }
+
+// verifySnapshot reports whether a member's snapshot continues the mirror's history, and records the result.
+func (s *store) verifySnapshot(snapshot control.Update, period int64) bool {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if isPrefixOf(s.mirror, snapshot) {
+		s.verifiedPeriod.Store(period)
+		return true
+	}
+	// A member may lag. One that has lost the second voter runs from an old image.
+	if revision := s.mirror.Revision(); snapshot.Revision >= revision && (hasSeveralVoters(listNodes(snapshot)) || !s.listsSeveralVoters()) {
+		s.aheadRevision.Store(int64(revision))
 	}
 	return false
 }
@@ -76,6 +99,9 @@ func (s *store) applyChanges(changes member.Changes) bool {
 		return false
 	}
 	if changes.Snapshot != nil && changes.Snapshot.Revision > s.mirror.Revision() {
+		if member.GetLineage(changes.Snapshot.Revision) == s.getLineage() && !isPrefixOf(s.mirror, *changes.Snapshot) {
+			return false
+		}
 		s.mirror.Replace(*changes.Snapshot)
 	}
 	for _, update := range changes.Updates {

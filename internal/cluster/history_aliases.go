@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
+	"math"
+	"strings"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
@@ -10,13 +13,31 @@ import (
 // firstAliasLineage starts the upper half of the lineages, which the minutes of real restores reach in the year 2152.
 const firstAliasLineage = 1 << 26
 
-// separateLineagesFrom renumbers each lineage of h whose number stands for another restore in other.
+// separateLineagesFrom renumbers each lineage of h whose number stands for another restore in other, and the
+// commits that a rollback has given the revisions of other's.
 func (h *stateHistory) separateLineagesFrom(other *stateHistory) {
 	for lineage, id := range h.restoreIDs {
 		if otherID := other.restoreIDs[lineage]; id != "" && otherID != "" && id != otherID {
 			h.moveToOwnLineage(control.Revision(lineage.FirstIndex()), id)
 		}
 	}
+	ownKey, ownOrigin := h.findUnsharedMarker(other)
+	otherKey, otherOrigin := other.findUnsharedMarker(h)
+	if key := cmp.Or(ownKey, otherKey); key != "" {
+		h.moveToOwnLineage(min(ownOrigin, otherOrigin)-1, key)
+	}
+}
+
+// findUnsharedMarker returns the first resume marker of h at whose revision other has a different commit, if any.
+func (h *stateHistory) findUnsharedMarker(other *stateHistory) (firstKey string, firstOrigin control.Revision) {
+	firstOrigin = math.MaxInt64
+	for key, entry := range h.entries {
+		origin := h.findOrigin(entry)
+		if strings.HasPrefix(key, resumeMarkerPrefix) && origin < firstOrigin && other.includes(origin) && other.findOrigin(other.entries[key]) != origin {
+			firstKey, firstOrigin = key, origin
+		}
+	}
+	return firstKey, firstOrigin
 }
 
 // moveToOwnLineage moves the revisions that follow base in its lineage to a lineage that derives from id. It replaces the

@@ -24,6 +24,7 @@ const joinRetryDelay = 2 * time.Second
 type localMember struct {
 	node      control.NodeID
 	directory *statedir.Directory
+	disk      *stateDisk
 	template  member.Config
 	running   *atomic.Pointer[member.Member]
 
@@ -50,6 +51,7 @@ func loadLocalMember(node control.NodeID, directory *statedir.Directory, templat
 		record.MemberName = ""
 	}
 	l := &localMember{node: node, directory: directory, template: template, running: running, record: record, offeredName: newMemberName(node)}
+	l.disk = &stateDisk{directory: directory}
 	if record.MemberName != "" {
 		l.loadStoredLog()
 	}
@@ -70,9 +72,10 @@ func (l *localMember) getConfig() member.Config {
 
 // getStatus returns the part of the node's status that describes its member.
 func (l *localMember) getStatus() voters.Status {
+	lacksSpace := l.running.Load() == nil && !l.directory.HasFreeBytes(minJoiningBytes)
 	l.mutex.Lock()
 	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
-	if time.Since(l.joinFailedAt) < joinRetryDelay {
+	if time.Since(l.joinFailedAt) < joinRetryDelay || lacksSpace {
 		status.MemberName = ""
 	}
 	storedName, isUnreadable, running := l.record.MemberName, l.isUnreadable, l.running.Load()

@@ -106,6 +106,9 @@ func (p *prober) serveStatus(_ context.Context, request statusRequest) (voters.S
 	if request.Urgent {
 		wait.Notify(p.wake)
 	}
+	if p.local.disk.isStalled() {
+		return voters.Status{}, errDiskStalled
+	}
 	return p.getOwnStatus(), nil
 }
 
@@ -171,7 +174,11 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 }
 
 func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent bool) (voters.Status, error) {
-	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, statusRequest{p.getOwnStatus(), urgent})
+	request := statusRequest{Urgent: urgent}
+	if !p.local.disk.isStalled() {
+		request.Sender = p.getOwnStatus()
+	}
+	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, request)
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
 	} else if ok && refusal.StatusCode == http.StatusConflict {

@@ -67,7 +67,7 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	}
 	b := bootstrapper{
 		directory: directory, node: node, logger: options.Logger,
-		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.readNewestRevision())).Next(time.Now()),
+		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.readNewestCopy().Revision)).Next(time.Now()),
 	}
 	ops, err := b.adoptNodes(restored)
 	if err != nil {

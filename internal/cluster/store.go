@@ -34,6 +34,8 @@ type store struct {
 	applyMutex sync.Mutex
 	// aheadRevision is the mirror's revision when it was found to be ahead of etcd, or 0.
 	aheadRevision atomic.Int64
+	// verifiedPeriod is the last endpoints.quorumPeriod in which the mirror was compared with a snapshot of etcd.
+	verifiedPeriod atomic.Int64
 	// restoreID holds lineageState.RestoreID.
 	restoreID atomic.Value
 }

@@ -121,7 +121,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
 	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
-	if own.View.HasLeader && (len(heard) > 0 || len(own.View.Members) == 1) {
+	if own.View.HasLeader && !s.local.disk.isStalled() && (len(heard) > 0 || len(own.View.Members) == 1) {
 		s.store.endpoints.recordLeaderSeen()
 	}
 	answers[own.Node], heard[own.Node] = own, own
@@ -246,6 +246,13 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 		decision = voters.Decision{Action: voters.ActionDiscard}
 	} else if running != nil && running.HasStopped() && decision.Action == voters.ActionKeep {
 		decision.Action = voters.ActionStop // Only a leader's status provides Decision.Committed.
+	}
+	if decision.Action != voters.ActionDiscard && !s.local.directory.HasFreeBytes(minRunningBytes) {
+		if running != nil {
+			s.local.stopMember()
+			s.local.loadStoredLog()
+		}
+		return false, errors.New("the etcd member is stopped, because state_directory is full")
 	}
 	var err error
 	switch decision.Action {

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,6 +23,22 @@ const (
 	fullPercent   = 90
 	shrunkPercent = 80
 )
+
+// DatabaseHeadroomBytes is the preallocated space beyond the end of etcd's database. etcd preallocates only its log.
+const DatabaseHeadroomBytes = 8 << 20
+
+// PreallocateDatabase lets the member in directory write on for a while after the disk has filled. It does nothing without
+// a database, free space or support by the file system.
+func PreallocateDatabase(directory string) {
+	file, err := os.OpenFile(datadir.ToBackendFileName(directory), os.O_WRONLY, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, info.Size()+DatabaseHeadroomBytes)
+	}
+}
 
 // maintainSpace runs until the member stops. etcd raises its space alarm when any member's file reaches the
 // quota, refuses all writes from then on, and neither shrinks the file nor clears the alarm by itself.

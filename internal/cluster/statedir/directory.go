@@ -6,6 +6,7 @@
 //	authority.pem  the certificate of the cluster's authority
 //	fork           changes made on an old disk image, until they are merged
 //	pending-*      audit events of commands that ran without a quorum, until they are committed
+//	probe          a byte that is rewritten to detect a failed or stalled disk
 //	reserve        preallocated space that is released to etcd when the disk fills
 //	etcd/          the etcd member, on a voter
 //
@@ -141,6 +142,25 @@ func (d *Directory) WriteMembership(membership Membership) error {
 // WriteCertificates replaces the files at KeyPairPath and AuthorityPath.
 func (d *Directory) WriteCertificates(keyPairPEM, authorityPEM []byte) error {
 	return errors.Join(replaceFile(d.KeyPairPath(), keyPairPEM), replaceFile(d.AuthorityPath(), authorityPEM))
+}
+
+// WriteProbe makes one synced write.
+func (d *Directory) WriteProbe() error {
+	file, err := os.OpenFile(filepath.Join(d.path, "probe"), os.O_CREATE|os.O_WRONLY|unix.O_DSYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte{0})
+	return errors.Join(err, file.Close())
+}
+
+// HasFreeBytes reports whether the disk has byteCount free bytes, including those that AdjustReserve would release.
+func (d *Directory) HasFreeBytes(byteCount int64) bool {
+	if info, err := os.Stat(filepath.Join(d.path, reserveName)); err == nil {
+		byteCount -= info.Size()
+	}
+	var usage unix.Statfs_t
+	return unix.Statfs(d.path, &usage) == nil && int64(usage.Bavail*uint64(usage.Bsize)) >= byteCount
 }
 
 // AdjustReserve releases the reserved space when the disk is nearly full, and reserves it again

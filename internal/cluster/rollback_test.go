@@ -1,0 +1,93 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// rollBackVoters returns the three voters' control directories to the time before testHoldKey was written.
+func (c *testCluster) rollBackVoters() {
+	var rollBacks []func()
+	for _, n := range c.nodes[:3] {
+		rollBacks = append(rollBacks, n.copyDisk())
+	}
+	for range 2 {
+		c.nodes[0].putValue(testHoldKey, "acknowledged")
+	}
+	for _, n := range c.nodes {
+		require.NoError(c.t, n.WaitUntilCopied(c.t.Context()))
+	}
+	crashTogether(c.nodes...)
+	for _, rollBack := range rollBacks {
+		rollBack()
+	}
+}
+
+func (c *testCluster) restoreAsAdvised(ahead *testNode) {
+	ahead.waitForRecoveryText("lost confirmed changes that " + ahead.config.Name + " still has")
+	assert.False(c.t, ahead.HasCaughtUp())
+	crashTogether(c.nodes...)
+	require.NoError(c.t, ahead.restoreState("", false))
+	ahead.start()
+	for _, n := range c.nodes {
+		if n != ahead {
+			n.start()
+		}
+		require.Eventually(c.t, n.HasCaughtUp, testTimeout, testPollInterval)
+	}
+	assert.NotEmpty(c.t, ahead.getValue(testHoldKey))
+}
+
+func TestDataDirectoriesRevealThatAllVotersWereRolledBack(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	c.rollBackVoters()
+	startTogether(c.nodes...)
+	c.restoreAsAdvised(c.nodes[0])
+}
+
+func TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	c.rollBackVoters()
+	for _, n := range c.nodes[:3] {
+		require.NoError(t, os.RemoveAll(n.config.Storage.DataDirectories[0]))
+	}
+	startTogether(c.nodes[:3]...)
+	for index := range 30 {
+		c.nodes[0].putValue(fmt.Sprint(index), "after the rollback")
+	}
+	require.NoError(t, c.nodes[0].WaitUntilCopied(t.Context()))
+	c.nodes[3].start()
+	c.restoreAsAdvised(c.nodes[3])
+	for index := range 30 {
+		assert.Equal(t, "after the rollback", c.nodes[3].getValue(fmt.Sprint(index)))
+	}
+}
+
+func TestNodeWithAStalledStateDiskReportsItAndCountsAsSilent(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	observer, stalled := c.nodes[0], c.nodes[1]
+	// A named pipe blocks its writer until it has a reader.
+	pipe, probe := filepath.Join(stalled.config.StateDirectory, "pipe"), filepath.Join(stalled.config.ControlDirectory(), "probe")
+	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
+	require.NoError(t, os.Rename(pipe, probe))
+	defer func() {
+		reader, err := os.OpenFile(probe, os.O_RDWR, 0)
+		require.NoError(t, err)
+		defer reader.Close()
+		require.NoError(t, os.Remove(probe))
+		require.Eventually(t, func() bool { return stalled.GetDiskError() == nil }, testTimeout, testPollInterval)
+	}()
+	require.Eventually(t, func() bool {
+		return observer.supervisor.prober.measureSilences(observer.Nodes().List())[stalled.Self().ID] > quorumTimeout
+	}, testTimeout, testPollInterval)
+	assert.ErrorIs(t, stalled.GetDiskError(), errDiskStalled)
+}
