@@ -77,7 +77,9 @@ func findHeader(text []byte) (header, error) {
 			}
 			line, _ := reader.FieldPos(0)
 			candidate := header{separator, line, fields, findColumns(fields, nameHeadings), findColumns(fields, groupHeadings)}
-			if len(candidate.nameColumns) > 0 && candidate.countKnownColumns() > best.countKnownColumns() {
+			// Headings match without their punctuation, so "#;Name" also matches as one field.
+			splitsFurther := line == best.line && len(fields) > len(best.headings) && candidate.countKnownColumns() == best.countKnownColumns()
+			if len(candidate.nameColumns) > 0 && (candidate.countKnownColumns() > best.countKnownColumns() || splitsFurther) {
 				best = candidate
 			}
 		}

@@ -89,3 +89,11 @@ func FuzzParseCSV(f *testing.F) {
 		}
 	})
 }
+
+func TestHeadingsWithoutLettersDoNotHideTheSeparator(t *testing.T) {
+	for _, text := range []string{"#;Name\n1;Unit 1\n", "#\tName\n1\tUnit 1\n", "Name;\nUnit 1;\n", "|Name\n1|Unit 1\n"} {
+		rows, err := importSheet(t, text)
+		require.NoError(t, err)
+		require.Equal(t, []string{"Unit 1/default"}, rows, text)
+	}
+}
