@@ -25,6 +25,8 @@ type balancer struct {
 	handOverTokens int
 	// isRebalancing is set by an imbalance, and stays set until no move improves the balance.
 	isRebalancing bool
+	// activeDeficit is the number of active cameras by which the moves so far fall short of their share.
+	activeDeficit float64
 }
 
 // planHandOver returns a pair without this member's working partner if a fitter node can replace it.
@@ -85,14 +87,29 @@ func (c *Coordinator) runBalancer() {
 			return
 		}
 		move := moves[index]
-		camera := movable[move.Replica.Member][0]
-		movable[move.Replica.Member] = movable[move.Replica.Member][1:]
+		var camera *cameraState
+		camera, movable[move.Replica.Member] = c.takeMovableCamera(movable[move.Replica.Member])
 		if move.NewReplica == nil {
 			c.requestPair(camera, c.completePair(camera, move.Replica), ReasonRebalance)
 		} else {
 			c.requestPair(camera, camera.newPair(c.view.Node(c.self.Node), move.NewReplica), ReasonRebalance)
 		}
 	}
+}
+
+// takeMovableCamera takes the first active or idle one of cameras, so that both kinds move in proportion. The view counts
+// them alike, because only their members know which cameras are active.
+func (b *balancer) takeMovableCamera(cameras []*cameraState) (taken *cameraState, remaining []*cameraState) {
+	for _, camera := range cameras {
+		if camera.status.IsActive {
+			b.activeDeficit += 1 / float64(len(cameras))
+		}
+	}
+	index := max(0, slices.IndexFunc(cameras, func(camera *cameraState) bool { return camera.status.IsActive == (b.activeDeficit >= 0.5) }))
+	if taken = cameras[index]; taken.status.IsActive {
+		b.activeDeficit--
+	}
+	return taken, slices.Delete(cameras, index, index+1)
 }
 
 // findMovableCameras returns, by replica, the cameras of this owner that can move with no gap,

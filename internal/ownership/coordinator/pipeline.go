@@ -25,6 +25,8 @@ type Request struct {
 	Proposals []*record.Record
 	// Origin is the argument of SubmitEditFrom that all Proposals share, or nil.
 	Origin any
+
+	startedAt media.Instant
 }
 
 // Result is the outcome of a Request for one camera.
@@ -70,6 +72,7 @@ type pipeline struct {
 	sealingCameras   []*cameraState
 	commitQueue      []*cameraState
 	openRequestCount int
+	outage           controlOutage
 	outbox           map[mesh.NodeID]*message
 }
 
@@ -135,6 +138,7 @@ func (c *Coordinator) flushEffects() {
 
 func (c *Coordinator) startRequest(request *Request) {
 	c.openRequestCount++
+	request.startedAt = c.now
 	c.effects.Requests = append(c.effects.Requests, request)
 }
 
@@ -143,6 +147,7 @@ func (c *Coordinator) startRequest(request *Request) {
 func (c *Coordinator) HandleResponse(now media.Instant, request *Request, results []Result, err error) {
 	c.now = now
 	c.openRequestCount--
+	c.outage.observeResponse(request.startedAt, now, err)
 	if err != nil {
 		c.statistics.FailedRequests++
 	}

@@ -22,6 +22,23 @@ const (
 	startupTimeout = 2 * time.Second
 )
 
+// controlOutage tracks the last period in which the control state did not answer. This process may then have been the one
+// that was cut off, so the silence of others proves nothing.
+type controlOutage struct {
+	endedAt media.Instant
+	// wasSlow and hasFailed describe the last response.
+	wasSlow, hasFailed bool
+}
+
+// observeResponse takes a series of slow responses for one outage, which the first of them ends.
+func (o *controlOutage) observeResponse(startedAt, now media.Instant, err error) {
+	isSlow := now.Sub(startedAt) > sealTimeout/2
+	if err == nil && (o.hasFailed || isSlow && !o.wasSlow) {
+		o.endedAt = now
+	}
+	o.wasSlow, o.hasFailed = isSlow, err != nil
+}
+
 // needsTakeover reports whether this member should seal the epoch and continue with another partner.
 func (c *Coordinator) needsTakeover(camera *cameraState) bool {
 	roleFactor := time.Duration(1)
@@ -75,6 +92,9 @@ func (c *Coordinator) planRecovery(camera *cameraState) record.Pair {
 	deadline := lastFailedAt
 	if !c.reachesAnyNode(current) {
 		deadline = deadline.Add(sealTimeout)
+		if !c.view.ReachesMajority() { // The mesh reconnects later than the control state.
+			deadline = max(deadline, c.outage.endedAt.Add(recoveryDelay))
+		}
 	}
 	if !c.view.IsResponsible(camera.id) {
 		deadline = deadline.Add(recoveryDelay)

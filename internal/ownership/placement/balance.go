@@ -51,7 +51,11 @@ func (v *View) ChooseMoves(now media.Instant) []Move {
 	if !slices.Contains(nodes, own) {
 		return nil
 	}
-	partners := slices.DeleteFunc(nodes, func(node *Node) bool { return !node.CanPairWith(own) || node.PartnerPenalty(own) > 0 })
+	partners := slices.DeleteFunc(nodes, func(node *Node) bool { return !node.CanPairWith(own) })
+	// Partners of the same failure domain count only if there is no other.
+	if slices.ContainsFunc(partners, func(node *Node) bool { return node.PartnerPenalty(own) == 0 }) {
+		partners = slices.DeleteFunc(partners, func(node *Node) bool { return node.PartnerPenalty(own) > 0 })
+	}
 	if len(partners) == 0 {
 		return nil
 	}

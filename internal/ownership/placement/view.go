@@ -98,6 +98,9 @@ func (v *View) Node(id mesh.NodeID) *Node { return v.nodesByID[id] }
 // MajorityReachedAt returns when this process last began to reach a majority of the nodes.
 func (v *View) MajorityReachedAt() media.Instant { return v.majorityReachedAt }
 
+// ReachesMajority reports whether this process reaches a majority of the nodes.
+func (v *View) ReachesMajority() bool { return v.reachesMajority }
+
 // IsAlive reports whether the process member is reachable.
 func (v *View) IsAlive(member mesh.Member) bool {
 	node := v.Node(member.Node)
