@@ -2,11 +2,11 @@ package api
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
@@ -40,7 +40,8 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	if err := s.checkDeletable(c.ctx, cameras); err != nil {
 		return noContent{}, err
 	}
-	if err := s.Fleet.DeleteCameras(c.ctx, ids, c.principal); err != nil {
+	ctx := control.WithPrecondition(c.ctx, recording.LastHoldKey, func(control.Entry) error { return s.checkUnheld(c.ctx, cameras) })
+	if err := s.Fleet.DeleteCameras(ctx, ids, c.principal); err != nil {
 		return noContent{}, err
 	}
 	for _, camera := range cameras {
@@ -49,8 +50,7 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	return noContent{}, nil
 }
 
-// checkDeletable refuses cameras that are in use or that footage or a hold refers to.
-func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) error {
+func (s *Server) checkUnheld(ctx context.Context, cameras []*fleet.Camera) error {
 	if err := s.Store.Sync(ctx); err != nil {
 		return err
 	}
@@ -64,18 +64,34 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 		if caseNumber, isHeld := caseByCamera[camera.ID]; isHeld {
 			return apierror.Errorf(apierror.Conflict, "camera %q is in a legal hold of case %q", camera.Name, caseNumber)
 		}
+	}
+	return nil
+}
+
+// checkDeletable refuses cameras that are in use or that footage or a hold refers to.
+func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) error {
+	if err := s.checkUnheld(ctx, cameras); err != nil {
+		return err
+	}
+	if restore, err := control.RestoreSchema.Read(ctx, s.Store, ""); err != nil {
+		return err
+	} else if restore.Exists() {
+		return apierror.Errorf(apierror.Conflict, "a camera may have footage or a hold on a disk that has not returned since the restore; "+
+			`once all have, run "fieldcam retention confirm"`)
+	}
+	// After a restore, the archive or a node may have footage from a connection that a record does not show.
+	trustsRecords := s.Recording.Status().Archive == nil &&
+		!slices.ContainsFunc(s.Nodes.List(), func(node control.NodeInfo) bool { return node.PredatesRestore })
+	for _, camera := range cameras {
 		record, exists := s.Ownership.Lookup(camera.ID)
 		if exists && record.EnrolledSpool != 0 && !record.Revoked {
 			return apierror.Errorf(apierror.Conflict, "camera %q has a device; revoke its key first", camera.Name)
 		}
-		// After a restore, the archive may have footage from a connection that the record does not show.
-		if exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 && s.Recording.Status().Archive == nil {
+		if trustsRecords && exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 && !s.Recording.IsInCatalog(camera.ID) {
 			continue // It has never connected.
 		}
-		for _, series := range media.SeriesByPriority {
-			if err := s.checkNoFootage(ctx, camera, series); err != nil {
-				return err
-			}
+		if err := s.checkNoFootage(ctx, camera); err != nil {
+			return err
 		}
 		// Retention does not apply to a camera that is not registered.
 		if hasObjects, err := s.Recording.HasArchivedObjects(ctx, camera.ID); err != nil {
@@ -87,20 +103,17 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 	return nil
 }
 
-func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera, series media.Series) error {
-	timeline, err := s.Recording.Timeline(ctx, camera.ID, media.TimeRange{End: math.MaxInt64}, series)
-	hasState := func(state recording.State) bool {
-		return slices.ContainsFunc(timeline, func(interval recording.Interval) bool { return interval.State == state })
-	}
+func (s *Server) checkNoFootage(ctx context.Context, camera *fleet.Camera) error {
+	state, err := s.Recording.FindStoredFootage(ctx, camera.ID)
 	switch {
 	case err != nil:
 		return err
-	case hasState(recording.StateSaved):
+	case state == recording.StateSaved:
 		return apierror.Errorf(apierror.Conflict,
 			"camera %q has saved footage; it can be deleted once the retention of group %q has expired that footage",
 			camera.Name, camera.Group)
-	case hasState(recording.StateUnavailable):
-		return apierror.Errorf(apierror.Conflict, "camera %q may have footage on a node that does not answer", camera.Name)
+	case state == recording.StateUnavailable:
+		return apierror.Errorf(apierror.Conflict, "camera %q may have footage on a node that does not answer or has a failed disk", camera.Name)
 	}
 	return nil
 }

@@ -17,9 +17,9 @@ import (
 const maxRadiusMeters = 1_000_000
 
 func (s *Server) listPositions(c *call) (client.FeatureCollection, error) {
-	features := []client.Feature{}
+	features, hasExpired := []client.Feature{}, s.Recording.BuildExpiryCheck()
 	for camera := range s.describeCameras(c.ctx, s.Fleet.ListCameras(), c.principal.CoversGroup) {
-		if camera.Position != nil {
+		if camera.Position != nil && !hasExpired(recording.Fix{Camera: camera.ID, Time: camera.PositionTime}) {
 			properties := client.FeatureProperties{
 				Camera: camera.ID,
 				Name:   camera.Name,

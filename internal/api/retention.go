@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording"
@@ -119,7 +120,14 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 	if err != nil {
 		return client.Hold{}, err
 	}
-	hold, err := s.Recording.AddHold(c.ctx, recording.Hold{
+	ctx := control.WithPrecondition(c.ctx, fleet.GetRevisionKey(), func(control.Entry) error {
+		if err := s.Store.Sync(c.ctx); err != nil {
+			return err
+		}
+		_, err := c.findCameras(request.Cameras)
+		return err
+	})
+	hold, err := s.Recording.AddHold(ctx, recording.Hold{
 		CaseNumber: request.CaseNumber, Cameras: convertSlice(cameras, getCameraID), TimeRange: request.TimeRange,
 		Note: request.Note, CreatedBy: c.principal.Name,
 	})

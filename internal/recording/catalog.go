@@ -46,6 +46,12 @@ func parseNewestCatalog(encoded [][]byte) (newest catalog) {
 	return newest
 }
 
+// IsInCatalog reports whether the last comparison of inventories knew of any footage of camera.
+func (s *Service) IsInCatalog(camera media.CameraID) bool {
+	known := s.latest.Load().catalog
+	return len(known.Readable[camera])+len(known.Missing[camera]) > 0
+}
+
 // runCatalogWriter saves the latest catalog periodically and when ctx ends. A stalled disk blocks only
 // this goroutine.
 func (s *Service) runCatalogWriter(ctx context.Context) {
@@ -71,10 +77,13 @@ func (s *Service) removeDeleted(
 		return missing
 	}
 	for _, hold := range s.holds.listByCamera(camera) {
-		if hold.CreatedAt < observedAt {
-			deleted.Holds = append(deleted.Holds, hold.TimeRange)
+		if intact := hold.intactTimes(); intact.Start < intact.End {
+			deleted.Holds = append(deleted.Holds, intact)
 		}
 	}
+	deleted.Inherited = slices.DeleteFunc(slices.Clone(deleted.Inherited), func(inherited media.TimeRange) bool {
+		return inherited.End.Add(-store.MaxFrameInterval) > observedAt // The camera left that group later.
+	})
 	return slices.DeleteFunc(missing, func(span store.Span) bool {
 		// The times of a span that was cut reach to the frames on either side, which a hold may have kept.
 		step, expiry := computeMaxStep(span.Time.End.Sub(span.Time.Start)/time.Duration(span.Sequences.Len())), deleted

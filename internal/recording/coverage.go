@@ -56,6 +56,8 @@ type coverage struct {
 	registration Camera
 	backlog      Backlog
 	records      captureRecords
+	// isBacklogAfterDeletion is set if all deleted footage had already expired when backlog was reported.
+	isBacklogAfterDeletion bool
 }
 
 // isAnswerComplete reports whether the nodes that answered a query hold a copy of every acknowledged
@@ -103,10 +105,27 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 	c.missing = c.missing.Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
 	s.addArchive(ctx, c, archiveRevision)
 	if c.missing = c.missing.Remove(c.readable...); len(c.missing) > 0 {
-		deleted := store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(camera).Inherited}
-		c.missing = s.removeDeleted(camera, c.missing, deleted, view.catalog.ObservedAt)
+		c.missing = s.removeDeleted(camera, c.missing, s.buildPastExpiry(c), view.catalog.ObservedAt)
 	}
 	return c, ctx.Err()
+}
+
+// buildPastExpiry returns what retention can have deleted of the camera of c, apart from its holds.
+func (s *Service) buildPastExpiry(c *coverage) store.Expiry {
+	return store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(c.camera).Inherited}
+}
+
+// FindStoredFootage returns StateSaved if any frame of camera can be read, StateUnavailable if a node or a disk that cannot be
+// searched may have one, even an expired one or a third copy, and otherwise "".
+func (s *Service) FindStoredFootage(ctx context.Context, camera media.CameraID) (State, error) {
+	c, err := s.fetchCoverage(s.outages.includeSuspects(ctx), coverageQuery{Camera: camera, Times: media.TimeRange{End: allTimes.End}, HidesExpired: true})
+	switch {
+	case len(c.readable) > 0:
+		return StateSaved, err
+	case !c.isExhaustive || len(c.byNode) < len(s.listStorageNodes()):
+		return StateUnavailable, err
+	}
+	return "", err
 }
 
 // waitForCoverage is fetchCoverage, repeated for up to maxPartitionWait while this node is partitioned, and

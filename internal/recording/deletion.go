@@ -22,7 +22,7 @@ func (s *Service) describeDeletionPause(checkpoint clockCheckpoint) string {
 	case s.hasUnconfirmedRestore.Load():
 		return "Deletion of expired footage is paused because the cluster was restored from a backup."
 	case checkpoint.SteppedTo != 0:
-		return fmt.Sprintf("Deletion of expired footage is paused because cluster time jumped from %v to %v, or no node ran in between.",
+		return fmt.Sprintf("Deletion of expired footage is paused because cluster time jumped from %v to %v, or no node ran with a quorum in between.",
 			checkpoint.Time.Time().Format(time.RFC3339), checkpoint.SteppedTo.Time().Format(time.RFC3339))
 	}
 	return ""

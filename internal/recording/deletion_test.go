@@ -83,6 +83,12 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 			clock.advanceTime(0, 2*time.Hour)
 			c.restartNode(0, c.nodes[0].storeConfig.FS)
 		},
+		"outage that one node outlasts": func(c *testCluster, clock *virtualClock) {
+			c.control.SetQuorum(false)
+			require.Error(c.t, c.nodes[0].deleteExpired(c.t.Context()))
+			clock.advanceTime(2*time.Hour, 0)
+			c.control.SetQuorum(true)
+		},
 		"step backward and forward": func(c *testCluster, clock *virtualClock) {
 			clock.advanceTime(0, -time.Hour)
 			c.deleteExpired()

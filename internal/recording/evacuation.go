@@ -119,10 +119,7 @@ func (s *Service) CheckNodeRemoval(ctx context.Context, node mesh.NodeID, isConf
 	if ctx.Err() != nil {
 		return Deletion{}, fmt.Errorf("compare the copies of node %d: %w", node, ctx.Err())
 	}
-	if deletion != (Deletion{}) && !isConfirmed {
-		return deletion, ErrUnconfirmed
-	}
-	return deletion, nil
+	return deletion, deletion.CheckConfirmation(ctx, isConfirmed)
 }
 
 // measureRemoval compares own, the response of the node with ID id, with new inventories of the other nodes.
@@ -161,7 +158,7 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	for camera, spans := range onlyCopies {
 		expiry := policy(camera)
 		expiry.Estimates = listEstimates(m.nodes, camera)
-		deletion.addCamera(removeExpired(spans.Remove(own.Expired[camera]...), expiry), []media.TimeRange{allTimes})
+		deletion.addCamera(camera, removeExpired(spans.Remove(own.Expired[camera]...), expiry), []media.TimeRange{allTimes})
 	}
 	deletion.IsIncomplete = unlisted.doubt != ""
 	return deletion

@@ -84,7 +84,8 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
-	paused := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))), sharedKeyTimes)
+	paused := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))),
+		slices.Concat(sharedKeyTimes, c.records.lost[series]))
 	idle := subtractRanges(times, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}, sharedKeyTimes)
 	lost := c.records.lost[series]
 	if c.isExhaustive {
@@ -97,7 +98,8 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateNeverCaptured, isBackfilled, paused},
 		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
 		{StateUnavailable, !c.isComplete, always},
-		// A report can be old or coarse, and list frames that have been uploaded and have expired.
+		{StateNotUploaded, isBackfilled && c.isBacklogAfterDeletion, c.backlog.Pending},
+		// An earlier report can list frames that have since been uploaded and have expired.
 		{StateNotUploaded, isBackfilled, subtractRanges(times, c.backlog.Pending, expired)},
 		{StateLost, isBackfilled, lost},
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},

@@ -32,7 +32,10 @@ const maxConcurrentTimelines = 16
 var holdSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
 
 // lastHoldSchema has one row, which changes with every new hold, so that a commit can require that there is none.
-var lastHoldSchema = control.Schema[string]{Prefix: "recording/last-hold", Version: 1}
+var lastHoldSchema = control.Schema[string]{Prefix: LastHoldKey, Version: 1}
+
+// LastHoldKey is the control key that changes with every new hold.
+const LastHoldKey = "recording/last-hold"
 
 // holdTable caches the holds. Unlike a control.Table it keeps track of rows that it cannot decode,
 // because ignoring a hold would delete evidence.
@@ -168,7 +171,8 @@ func (s *Service) ListDeletedFootage(ctx context.Context, hold Hold) [][]Gap {
 	group.SetLimit(maxConcurrentTimelines)
 	for i, camera := range hold.Cameras {
 		mayHaveLoss := s.getArchiveRevision() != 0 || len(view.catalog.Missing[camera]) > 0 ||
-			slices.ContainsFunc(listSpanTimes(view.catalog.Readable[camera], media.SeriesEvent), hold.Overlaps)
+			slices.ContainsFunc(listSpanTimes(view.catalog.Readable[camera], media.SeriesEvent), hold.Overlaps) ||
+			slices.ContainsFunc(classifySpans(view.catalog.Readable[camera].Overlapping(media.SeriesMain.Sequences()), nil).holes, hold.Overlaps)
 		if !mayHaveLoss && max(policy(camera).Before, view.catalog.ExpiredBefore[camera]) <= hold.Start {
 			continue
 		}

@@ -2,10 +2,14 @@ package recording
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -33,6 +37,35 @@ type Deletion struct {
 	IsIncomplete bool
 	// MayLoseEvents is set for the removal of a node that may have the only copy of alerts and audit events.
 	MayLoseEvents bool
+	// basis is a digest of the cameras, holds and periods from which the amount follows. Further recording does not change it.
+	basis uint64
+}
+
+// Token identifies d for WithShownDeletion.
+func (d *Deletion) Token() string {
+	return strconv.FormatUint(computeDigest(d.basis, d.IsIncomplete, d.MayLoseEvents), 16)
+}
+
+// computeDigest gives the same result on all nodes. The sum of digests is one of a set.
+func computeDigest(values ...any) uint64 {
+	sum := sha256.Sum256(fmt.Appendln(nil, values...))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+type shownDeletionKey struct{}
+
+// WithShownDeletion returns a context in which a confirmation applies only to a Deletion that has token, unless that is "".
+func WithShownDeletion(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, shownDeletionKey{}, token)
+}
+
+// CheckConfirmation returns ErrUnconfirmed unless d is zero or is the Deletion that the caller has confirmed.
+func (d *Deletion) CheckConfirmation(ctx context.Context, isConfirmed bool) error {
+	token, _ := ctx.Value(shownDeletionKey{}).(string)
+	if *d == (Deletion{}) || isConfirmed && (token == "" || token == d.Token()) {
+		return nil
+	}
+	return ErrUnconfirmed
 }
 
 // policyChange is a write to the control state and its effect on expiry.
@@ -67,8 +100,11 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 		if change.mayDelete && len(change.after.periods) > 0 {
 			deletion = s.measureDeletion(ctx, s.derivePolicy(change.before), s.derivePolicy(change.after), change.maxHorizon)
 		}
-		if deletion != (Deletion{}) && !isConfirmed {
-			return deletion, ErrUnconfirmed
+		if deletion.CameraCount > 0 {
+			deletion.basis += computeDigest(change.before.periods, change.after.periods) // fmt sorts the keys.
+		}
+		if err := deletion.CheckConfirmation(ctx, isConfirmed); err != nil {
+			return deletion, err
 		}
 		// The checkpoint's revision serializes changes, two of which can delete what neither does alone. The
 		// write also starts the checkpoint, which no node updates while there is no rule.
@@ -110,7 +146,7 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 			previous.Estimates = slices.Concat(estimates[camera], summary.Estimates)
 			next.Estimates = previous.Estimates
 			shortened := subtractRanges(allTimes, append(measured, listShortenedTimes(previous, next, horizon)...), nil)
-			deletion.addCamera(summary.Spans.Remove(spans...).Add(spans...), shortened)
+			deletion.addCamera(camera, summary.Spans.Remove(spans...).Add(spans...), shortened, next.Holds...)
 		}
 		deletion.IsIncomplete = deletion.IsIncomplete || archiveErr != nil
 		if deletion != (Deletion{}) {
@@ -122,7 +158,7 @@ func (s *Service) measureDeletion(ctx context.Context, before, after store.Polic
 	}
 }
 
-func (d *Deletion) addCamera(spans store.SpanSet, deleted []media.TimeRange) {
+func (d *Deletion) addCamera(camera media.CameraID, spans store.SpanSet, deleted []media.TimeRange, holds ...media.TimeRange) {
 	previousBytes := d.Bytes
 	for _, times := range deleted {
 		for _, span := range spans {
@@ -142,6 +178,10 @@ func (d *Deletion) addCamera(spans store.SpanSet, deleted []media.TimeRange) {
 	}
 	if d.Bytes > previousBytes {
 		d.CameraCount++
+		d.basis += computeDigest(uint64(camera))
+		for _, hold := range holds {
+			d.basis += computeDigest(uint64(camera), int64(hold.Start), int64(hold.End))
+		}
 	}
 }
 

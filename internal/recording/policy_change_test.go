@@ -62,7 +62,8 @@ func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
 	expectSeconds(0)(setPeriod("other", time.Second))
 	expectSeconds(20)(setPeriod("current", time.Second))
 	expectSeconds(20)(setPeriod("current", 2*time.Hour))
-	expectSeconds(0)(setPeriod("current", 72*time.Hour))
+	expectSeconds(20)(setPeriod("current", 72*time.Hour))
+	require.NoError(t, c.nodes[0].SetRetention(ctx, RetentionRule{"current", 72 * time.Hour}))
 	expectSeconds(20)(setPeriod("current", 71*time.Hour))
 	outer, inner, duplicate := addHold(150, 250), addHold(150, 180), addHold(150, 180)
 	expectSeconds(10)(setPeriod("current", 2*time.Hour))
@@ -91,15 +92,28 @@ func TestUnconfirmedChangeStatesItsDeletionAndHasNoEffect(t *testing.T) {
 	require.True(t, deletion.IsIncomplete)
 }
 
-func TestFirstRuleNeedsConfirmationForFootagePastHalfOfItsPeriod(t *testing.T) {
+func TestFirstRuleNeedsConfirmationForRecentFootage(t *testing.T) {
 	t.Parallel()
-	const month = 30 * 24 * time.Hour
 	stream := storetest.NewStream(1)
-	stream.Start = media.NewTimestamp(time.Now().Add(-6 * month))
+	stream.Start = media.NewTimestamp(time.Now().Add(-time.Hour))
 	c := startCluster(t, 1, Config{})
 	c.storeFrames(stream.Frames(0, 30), 0)
-	_, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", 7 * month}, false)
+	_, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", 90 * time.Hour}, false)
 	require.ErrorIs(t, err, ErrUnconfirmed)
-	_, err = c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", 7 * 12 * month}, false)
+	_, err = c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"even", 90 * time.Hour}, false)
 	require.NoError(t, err)
+}
+
+func TestShorterPeriodOfAFormerGroupNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	stream.Start = media.NewTimestamp(time.Now().Add(-time.Hour))
+	moved := Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(100)}}
+	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", 2500 * day}))
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"current", 30 * day}))
+	c.storeFrames(stream.Frames(0, 30), 0)
+	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"former", 7 * day}, false)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.Equal(t, 30*day, deletion.Horizon)
 }

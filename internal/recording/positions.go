@@ -89,7 +89,7 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if err != nil {
 		return nil, err
 	}
-	fixes := slices.Concat(archived.Fixes, reported)
+	fixes := slices.Concat(archived.Fixes, slices.DeleteFunc(slices.Clone(reported), s.BuildExpiryCheck()))
 	for node, sightings := range responses {
 		for camera, sighting := range sightings {
 			fixes = append(fixes, sighting.First, sighting.Last, sighting.Closest)
@@ -117,6 +117,14 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 		byDistance := cmp.Compare(area.MeasureDistance(a.Closest.Position), area.MeasureDistance(b.Closest.Position))
 		return cmp.Or(byDistance, cmp.Compare(a.First.Camera, b.First.Camera))
 	}), checkReadable(archived)
+}
+
+// BuildExpiryCheck returns a function that reports whether a fix has expired. A camera's status keeps its last fix for ever.
+func (s *Service) BuildExpiryCheck() func(Fix) bool {
+	policy := s.buildPolicy()
+	return func(fix Fix) bool {
+		return policy(fix.Camera).Covers(store.Span{Time: media.TimeRange{Start: fix.Time, End: fix.Time + 1}})
+	}
 }
 
 // PositionGap is the reason for which a search may lack positions that a camera has recorded.
@@ -162,12 +170,15 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	case slices.ContainsFunc(backlog.Pending, isOverdue):
 		return PositionsNotUploaded
 	}
-	return s.findPositionLoss(ctx, camera, times, fetchArchived)
+	return s.findPositionLoss(ctx, camera, times, listTimesBefore(registration.SharedKeyEnd), fetchArchived)
 }
 
 // findPositionLoss checks whether the main series, which has the positions, is lost for a part of times. A search asks this of
 // every camera, so it reads the timeline only if the catalog shows missing sequences, or events beyond the stored frames.
-func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, times media.TimeRange, fetchArchived func() archive.Summary) PositionGap {
+// Within sharedKeyTimes, another device than the one that reports may have what is not stored.
+func (s *Service) findPositionLoss(
+	ctx context.Context, camera media.CameraID, times media.TimeRange, sharedKeyTimes []media.TimeRange, fetchArchived func() archive.Summary,
+) PositionGap {
 	catalog := s.latest.Load().catalog
 	var archived archive.Summary
 	cataloged := listTimesBefore(cmp.Or(catalog.ObservedAt, allTimes.End).Add(-backlogReportDelay))
@@ -176,7 +187,7 @@ func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, t
 	}
 	readable := archived.Camera.Spans.Add(catalog.Readable[camera]...)
 	candidates := slices.Concat(classifySpans(readable.Overlapping(media.SeriesMain.Sequences()), nil).holes,
-		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(catalog.Missing[camera]...), media.SeriesMain))
+		listSpanTimes(readable, media.SeriesEvent), listSpanTimes(archived.Lost.Add(catalog.Missing[camera]...), media.SeriesMain), sharedKeyTimes)
 	if !slices.ContainsFunc(candidates, times.Overlaps) || len(subtractRanges(times, candidates, listSpanTimes(readable, media.SeriesMain))) == 0 {
 		return ""
 	}
@@ -185,6 +196,8 @@ func (s *Service) findPositionLoss(ctx context.Context, camera media.CameraID, t
 		return PositionsUnavailable
 	case len(listTimes(timeline, StateLost)) > 0:
 		return PositionsLost
+	case slices.ContainsFunc(listTimes(timeline, StateUnknown), sharedKeyTimes[0].Overlaps):
+		return PositionsNoContact
 	}
 	return ""
 }

@@ -82,18 +82,18 @@ type replay struct {
 func (r *replay) readRanges(ctx context.Context, ranges []media.TimeRange) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		r.yield = yield
-		var previous store.Span
-		for _, span := range r.coverage.readable.Overlapping(r.series.Sequences()) {
+		spans := r.coverage.readable.Overlapping(r.series.Sequences())
+		for index := 0; index < len(spans); index++ {
 			for _, r.times = range ranges {
-				if !span.Time.Overlaps(r.times) || r.isStopped {
+				if !spans[index].Time.Overlaps(r.times) || r.isStopped {
 					continue
 				}
-				if err := r.seekAndReadSpan(ctx, previous, span); err != nil && !r.isStopped {
+				var err error
+				if index, err = r.seekAndReadSpan(ctx, spans, index); err != nil && !r.isStopped {
 					yield(Item{}, err)
 					return
 				}
 			}
-			previous = span
 		}
 		r.yieldGapsBefore(math.MaxInt64)
 	}
@@ -121,7 +121,8 @@ func (r *replay) yieldGapsBefore(end media.Timestamp) {
 
 // findStart returns the frame of span at which to start reading.
 func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoint, error) {
-	if span.Time.Start >= r.times.Start {
+	// An event starts where the time that it describes does, so events are not ordered by time.
+	if span.Time.Start >= r.times.Start || span.Sequences.Start.Series() == media.SeriesEvent {
 		return store.SeekPoint{Sequence: span.Sequences.Start}, nil
 	}
 	point, isComplete := r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, span.Sequences, r.times.Start})
@@ -133,24 +134,44 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 		span.Video.End > r.times.Start}, nil
 }
 
-// seekAndReadSpan reads span from its seek point. A new incarnation can begin within a GOP, and the
-// keyframe is then in the previous span.
-func (r *replay) seekAndReadSpan(ctx context.Context, previous, span store.Span) error {
-	start, err := r.findStart(ctx, span)
+// seekAndReadSpan reads spans[index] from its seek point, and returns the index of the last span that it has read. A pause
+// or a new incarnation can divide a GOP, so the first requested picture and its keyframe can be in other spans.
+func (r *replay) seekAndReadSpan(ctx context.Context, spans store.SpanSet, index int) (int, error) {
+	start, err := r.findStart(ctx, spans[index])
 	if err != nil {
-		return err
+		return index, err
 	}
-	continuesPrevious := span.Sequences.Start.Counter() == 0 && span.Time.Start.Sub(previous.Time.End).Abs() <= store.MaxFrameInterval
-	if !start.IsKeyframe && continuesPrevious && previous.Time.End <= r.times.Start && r.startsWithinGOP(ctx, span) {
-		if point, _ := r.service.findSeekPoint(ctx, r.coverage,
-			seekRequest{r.camera, previous.Sequences, previous.Time.End}); point.IsKeyframe {
-			if err := r.readSpan(ctx, previous, point); err != nil {
-				return err
+	last := index
+	for last+1 < len(spans) && spans[last].Video.End <= r.times.Start && spans[last+1].Time.Overlaps(r.times) {
+		last++
+	}
+	if !start.IsKeyframe {
+		if first, keyframe := r.findEarlierKeyframe(ctx, spans, last); keyframe.IsKeyframe && first <= index {
+			for _, span := range spans[first : last+1] {
+				keyframe.Sequence = max(keyframe.Sequence, span.Sequences.Start)
+				if err := r.readSpan(ctx, span, keyframe); err != nil {
+					return last, err
+				}
 			}
-			start = store.SeekPoint{Sequence: span.Sequences.Start, IsKeyframe: true}
+			return last, nil
 		}
 	}
-	return r.readSpan(ctx, span, start)
+	return index, r.readSpan(ctx, spans[index], start)
+}
+
+// findEarlierKeyframe returns the keyframe of the first requested picture, which is in spans[last], if an earlier span has it.
+func (r *replay) findEarlierKeyframe(ctx context.Context, spans store.SpanSet, last int) (index int, point store.SeekPoint) {
+	for index = last; index > 0 && !point.IsKeyframe; index-- {
+		previous, next := spans[index-1], spans[index]
+		isContinued := previous.Sequences.End == next.Sequences.Start ||
+			next.Sequences.Start.Counter() == 0 && next.Time.Start.Sub(previous.Time.End).Abs() <= store.MaxFrameInterval
+		if !isContinued || previous.Video.End > r.times.Start || previous.Time.End < r.times.Start.Add(-store.MaxGOPDuration) ||
+			index == last && !r.startsWithinGOP(ctx, next) {
+			break
+		}
+		point, _ = r.service.findSeekPoint(ctx, r.coverage, seekRequest{r.camera, previous.Sequences, previous.Time.End})
+	}
+	return index, point
 }
 
 // startsWithinGOP reports whether the first requested picture of span, which has no keyframe before the
@@ -248,18 +269,20 @@ func (r *replay) readFromAny(ctx context.Context, holders []mesh.NodeID, request
 // skipUnavailable reports, as a gap, frames of span that have lost their last holder since the replay
 // began, and advances request past them.
 func (r *replay) skipUnavailable(span store.Span, request *readRequest) {
-	gap := Interval{media.TimeRange{Start: r.yieldedUntil, End: span.Time.End}, StateUnavailable}
+	skipped := store.Span{Sequences: request.Sequences, Time: media.TimeRange{Start: r.yieldedUntil, End: span.Time.End}}
 	if remaining := r.coverage.readable.Overlapping(request.Sequences); len(remaining) > 0 {
-		request.Sequences.Start, gap.End = remaining[0].Sequences.Start, remaining[0].Time.Start
-	} else {
-		request.Sequences.Start = request.Sequences.End
+		skipped.Sequences.End, skipped.Time.End = remaining[0].Sequences.Start, remaining[0].Time.Start
 	}
-	if gap.End.Add(-store.MaxFrameInterval) <= r.coverage.deletedBefore && r.coverage.isComplete {
-		gap.State = StateExpired
-	} else if r.coverage.isExhaustive && r.series.IsBackfilled() {
-		gap.State = StateLost
+	request.Sequences.Start, skipped.Video = skipped.Sequences.End, skipped.Time
+	times := intersectTimes(skipped.Time, r.times)
+	if !r.reportsGaps || times.Start == times.End {
+		return
 	}
-	if gap.End = min(gap.End, r.times.End); r.reportsGaps && gap.Start < gap.End {
+	// The frames were stored, so the camera no longer has them.
+	c := *r.coverage
+	c.readable, c.backlog = nil, Backlog{ReportedAt: times.End.Add(backlogReportDelay)}
+	c.missing = r.service.removeDeleted(r.camera, store.SpanSet{skipped}, r.service.buildPastExpiry(&c), allTimes.End)
+	for _, gap := range c.buildTimeline(times, r.series) {
 		r.yieldGapsBefore(gap.Start)
 		r.yieldGap(gap)
 	}

@@ -50,7 +50,7 @@ func (r *replay) listSources(
 			continue
 		}
 		source, ranges := *r, []media.TimeRange{times}
-		source.series, source.duplicates = series, newDuplicateFilter(r.coverage.estimates, series, times)
+		source.series, source.duplicates = series, newDuplicateFilter(r.coverage, series, times)
 		source.reportsGaps, source.gaps = true, slices.Clone(timeline)
 		if series != primary {
 			source.isOptional, source.gaps = true, r.coverage.buildTimeline(times, series)

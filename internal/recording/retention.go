@@ -3,6 +3,8 @@ package recording
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -24,10 +26,8 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfir
 		previous, hasRule := change.before.periods[rule.Group]
 		change.op, change.mayDelete = ruleSchema.PutOp(rule.Group, rule), !hasRule || rule.Period < previous
 		change.after.periods[rule.Group] = rule.Period
-		// A first rule is routine on recent footage. If it always asked, scripts would confirm every period, also a mistyped one.
-		if change.maxHorizon = rule.Period; !hasRule {
-			change.maxHorizon /= 2
-		}
+		// Footage of a camera that has changed its group can expire by the period of the other group.
+		change.maxHorizon = slices.Max(slices.Collect(maps.Values(change.after.periods)))
 		return nil
 	})
 }

@@ -48,7 +48,8 @@ func (s *Service) fetchTimeline(
 		if c.records, err = s.readCaptureRecords(ctx, c, times); err != nil {
 			return nil, nil, err
 		}
-		c.backlog = backlog
+		rule, _ := s.rules.Get(c.registration.Group)
+		c.backlog, c.isBacklogAfterDeletion = backlog, backlog.ReportedAt.Add(backlogReportDelay) >= c.deletedBefore.Add(rule.Value.Period)
 		timeline = c.buildTimeline(times, series...)
 	}
 	isUnavailable := func(gap Interval) bool { return gap.State == StateUnavailable }

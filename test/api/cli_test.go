@@ -131,7 +131,7 @@ func TestCommands(t *testing.T) {
 		w.requireFailure("retention set patrol 6m", `"months" or "minutes"`)
 		w.requireFailure("retention set patrol 99999d", "99999 days is more than the limit of 100 years")
 		w.requireFailure("hold add 214 --case 1 --start 1h --end 2h", "UTC is not after start")
-		require.Contains(t, w.runCommand("retention set patrol 7years"), "2557d")
+		require.Contains(t, w.runCommand("retention set patrol 7years --yes"), "2557d")
 		w.requireFailure("retention set petrol 30d", "has no cameras")
 		w.runCommand("retention set PATROL 30d --yes")
 		w.waitForOutput("retention list", "patrol 1 30d")

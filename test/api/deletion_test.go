@@ -26,7 +26,7 @@ func TestChangeThatDeletesFootageNeedsConfirmation(t *testing.T) {
 	var hold client.Hold
 	require.NoError(t, json.Unmarshal([]byte(w.runCommand("hold add held --case 1 --start 1h --json")), &hold))
 
-	w.runCommand("retention set patrol 90d")
+	w.runCommand("retention set patrol 90d --yes")
 	_, err := w.tryCommand("yes\n", "retention set patrol 90s")
 	assert.ErrorContains(t, err, "of 1 camera")
 	assert.ErrorContains(t, err, "--yes")

@@ -114,7 +114,7 @@ func (f Fleet) AddCameras(ctx context.Context, cluster *localcluster.Cluster) (*
 			Source:    newClipSource(clip, index),
 		})
 	}
-	return cameras, devices, cluster.Client().SetRetention(ctx, group, retentionPeriod)
+	return cameras, devices, cluster.Client().SetRetention(ctx, group, retentionPeriod, client.ConfirmDeletion)
 }
 
 // createWallURL returns a link that signs the user in and shows every camera on the wall.

@@ -1,0 +1,145 @@
+package recording
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func reportBacklogNow(pending ...media.TimeRange) func(context.Context, media.CameraID) Backlog {
+	return func(context.Context, media.CameraID) Backlog {
+		return Backlog{ReportedAt: media.NewTimestamp(time.Now()), Pending: pending}
+	}
+}
+
+func TestHeldFramesThatBecomeUnreadableDuringAReplayAreUnavailable(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
+	hold, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
+	require.NoError(t, err)
+	spans := collectSpans(stream.Frames(0, 100))
+	var states []State
+	r := replay{
+		service: c.nodes[0].Service, camera: 1, times: hold.TimeRange, yieldedUntil: hold.Start, reportsGaps: true,
+		coverage: &coverage{camera: 1, missing: spans, isComplete: true, deletedBefore: stream.Time(900), held: []media.TimeRange{hold.TimeRange}},
+		yield:    func(item Item, _ error) bool { states = append(states, item.Gap.State); return true },
+	}
+	r.skipUnavailable(spans[0], &readRequest{Sequences: spans[0].Sequences})
+	require.Equal(t, []State{StateUnavailable}, states)
+}
+
+func TestLaterHoldOrMoveDoesNotMakeDeletedFootageMissing(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	observedAt := c.nodes[0].getClusterTime()
+	deleted := store.Expiry{Before: stream.Time(100), Inherited: listTimesBefore(observedAt.Add(time.Minute))}
+	require.Empty(t, c.nodes[0].removeDeleted(1, collectSpans(stream.Frames(0, 100)), deleted, observedAt), "move")
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
+	require.NoError(t, err)
+	deleted.Inherited = nil
+	require.Empty(t, c.nodes[0].removeDeleted(1, collectSpans(stream.Frames(0, 100)), deleted, observedAt.Add(time.Minute)), "hold")
+}
+
+func TestHoldReportsFramesThatTheCameraHasLost(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 2, Config{GetBacklog: reportBacklogNow()}), storetest.NewStream(1)
+	c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(60, 90)), 0, 1)
+	c.waitForRepair()
+	gaps := c.nodes[0].ListDeletedFootage(t.Context(), Hold{Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 80)})[0]
+	require.Len(t, gaps, 1)
+	require.Equal(t, StateLost, gaps[0].State)
+}
+
+func TestPositionsThatAReplacedDeviceMayHoldAreIncomplete(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	c := startCluster(t, 2, Config{GetBacklog: reportBacklogNow(),
+		FindCamera: func(media.CameraID) (Camera, bool) { return Camera{SharedKeyEnd: stream.Time(100)}, true }})
+	c.storeFrames(stream.Frames(0, 30), 0, 1)
+	c.waitForRepair()
+	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(40, 90)))
+	require.Empty(t, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(0, 20)))
+	require.Empty(t, c.nodes[0].FindPositionGap(t.Context(), 1, stream.Times(100, 200)))
+}
+
+func TestBacklogThatIsReportedAfterADeletionIsNotExpired(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow(stream.Times(0, 50))})
+	c.storeFrames(stream.Frames(100, 130), 0)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 100, 130)
+	require.Equal(t, []State{StateNotUploaded, StateExpired}, c.listStates(0, stream.Times(0, 120)))
+}
+
+func TestReportedLossBetweenConsecutiveSequencesIsLost(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()}), storetest.NewStream(1)
+	resumed, event := stream, stream.WithSeries(media.SeriesEvent).Frame(0)
+	resumed.Start = stream.Time(30)
+	event.CaptureTime, event.Payload = stream.Time(55)-1, media.Loss{Times: stream.Times(25, 55), FrameCount: 30}.Encode()
+	c.storeFrames(slices.Concat(stream.Frames(0, 25), resumed.Frames(25, 50), []media.Frame{event}), 0)
+	require.Equal(t, []State{StateLost}, c.listStates(0, stream.Times(30, 50)))
+}
+
+func TestReplayAfterAPauseWithinAGOPStartsAtItsKeyframe(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
+	frames := stream.Frames(0, 30)
+	for _, pausedAt := range []int{12, 14} {
+		for i := pausedAt; i < len(frames); i++ {
+			frames[i].CaptureTime = frames[i].CaptureTime.Add(3 * time.Second)
+		}
+	}
+	c.storeFrames(frames, 0)
+	for _, start := range []media.Timestamp{frames[14].CaptureTime.Add(-time.Second), frames[16].CaptureTime} {
+		replayed, _ := c.collectReplay(0, media.TimeRange{Start: start, End: stream.Time(200)})
+		require.Equal(t, frames[10:], replayed)
+	}
+}
+
+func TestRunUploadedAgainWithMeasuredTimesIsReplayedOnce(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	renumber := func(frames []media.Frame) []media.Frame {
+		for i := range frames {
+			frames[i].Sequence = media.NewSequence(stream.Incarnation+1, uint32(i))
+			frames[i].CaptureTime = frames[i].CaptureTime.Add(time.Millisecond)
+		}
+		return frames
+	}
+	for _, original := range [][]media.Frame{stream.Frames(0, 40), markEstimated(stream.Frames(0, 40))} {
+		c, repeated := startCluster(t, 1, Config{}), renumber(stream.Frames(20, 50))
+		c.storeFrames(slices.Concat(original, repeated), 0)
+		frames, _ := c.collectReplay(0, stream.Times(-100, 1000))
+		require.Equal(t, slices.Concat(original, repeated[20:]), frames)
+	}
+
+	// Backfill of a still scene has the payloads of other frames, and not their times.
+	c, still := startCluster(t, 1, Config{}), slices.Concat(stream.Frames(0, 3), stream.Frames(6, 9), renumber(stream.Frames(2, 6)))
+	for i := range still {
+		still[i].Payload = still[0].Payload
+	}
+	c.storeFrames(still, 0)
+	frames, _ := c.collectReplay(0, stream.Times(-100, 1000))
+	require.Len(t, frames, 9)
+}
+
+func TestExpiredPositionOfAStatusIsNotFound(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{}), storetest.NewStream(1)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	sightings, err := c.nodes[0].FindCameras(t.Context(), Area{South: -1, North: 1, West: -1, East: 1}, stream.Times(0, 10),
+		Fix{Camera: 1, Time: stream.Time(5)}, Fix{Camera: 2, Time: stream.Time(5)})
+	require.NoError(t, err)
+	require.Len(t, sightings, 1)
+	require.EqualValues(t, 2, sightings[0].Last.Camera)
+}
