@@ -33,7 +33,7 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 		peer, store := peers[int(info.ID)], stores[int(info.ID)]
 		node := client.NodeStatus{
 			ID: int(info.ID), Name: info.Name, Address: info.APIURL, FailureDomain: info.FailureDomain,
-			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated,
+			Voter: info.Voter, VoterOnly: info.VoterOnly, Draining: info.Draining, Evacuated: store.Evacuated && (info.Draining || !info.VoterOnly),
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
 			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
@@ -102,10 +102,8 @@ func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool)
 		if err != nil {
 			return deletion, err
 		}
-		if deletion.MayLoseEvents = !s.collectEvents(c.ctx, node); deletion != (recording.Deletion{}) && !isConfirmed {
-			err = recording.ErrUnconfirmed
-		}
-		return deletion, err
+		deletion.MayLoseEvents = !s.collectEvents(c.ctx, node)
+		return deletion, deletion.CheckConfirmation(c.ctx, isConfirmed)
 	})
 }
 

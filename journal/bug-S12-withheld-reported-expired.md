@@ -1,0 +1,9 @@
+# S12: footage that was still on the camera read `expired`
+
+- **Found by** the storage tester.
+- **Symptom:** a timeline and a new hold called footage that awaited approval expired.
+- **Cause:** deleted times were subtracted from every backlog report.
+- **Fix:** that applies only to a report from before the deleted footage expired. **Open:** withheld footage of a camera that has
+  been offline since then still reads `expired`.
+- **Cost:** none.
+- **Test:** `TestBacklogThatIsReportedAfterADeletionIsNotExpired`.
