@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 	"example.com/fieldcam/internal/sim/s3server/s3test"
 )
@@ -61,11 +62,7 @@ func TestReleasedNodeNeverTakesArchivedFootageForMissing(t *testing.T) {
 	options := s3test.Start(t).Options
 	for index := range 2 {
 		u.stopProcesses(syscall.SIGTERM, u.nodes[index])
-		settings, err := os.ReadFile(filepath.Join(u.directory, formatConfigName(index)))
-		require.NoError(t, err)
-		u.writeFile(formatConfigName(index), strings.Replace(string(settings), "storage: {", "storage: {repair_delay: 5s, ", 1)+fmt.Sprintf(
-			"archive: {endpoint: %q, bucket: %q, region: %q, access_key_id: %q, secret_access_key: %q, object_duration: 1s, local_retention: 1s}\n",
-			options.Endpoint, options.Bucket, options.Region, options.AccessKeyID, options.SecretAccessKey))
+		u.configureArchive(index, options)
 		startNode(u.current, index)
 		u.waitUntilReady(u.current)
 	}
@@ -95,4 +92,47 @@ func TestReleasedNodeNeverTakesArchivedFootageForMissing(t *testing.T) {
 	u.waitUntilReady(u.current)
 	assert.Contains(t, queryLastNode("timeline"), `"saved"`)
 	assert.True(t, footage == u.runCommand(u.current, "replay", "recorded", "--start", "1h", "--server", u.urls[2], "--token-file", "token"))
+}
+
+func (u *upgrade) configureArchive(index int, options bucket.Options) {
+	settings, err := os.ReadFile(filepath.Join(u.directory, formatConfigName(index)))
+	require.NoError(u.t, err)
+	u.writeFile(formatConfigName(index), strings.Replace(string(settings), "storage: {", "storage: {repair_delay: 5s, ", 1)+fmt.Sprintf(
+		"archive: {endpoint: %q, bucket: %q, region: %q, access_key_id: %q, secret_access_key: %q, object_duration: 1s, local_retention: 1s}\n",
+		options.Endpoint, options.Bucket, options.Region, options.AccessKeyID, options.SecretAccessKey))
+}
+
+func TestReleasedArchiveStaysReadableThroughARollingUpgrade(t *testing.T) {
+	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
+	u.buildRelease(archiveCommit)
+	u.encodeClip("clip.mp4", "320x180")
+	options := s3test.Start(t).Options
+	for index := range nodeCount {
+		u.configureArchive(index, options)
+	}
+	u.startReleasedCluster()
+	u.runCommand(u.released, "cluster", "backup", "control.backup", "--config", formatConfigName(0))
+	for upgradedCount := range nodeCount + 1 {
+		if index := upgradedCount - 1; index >= 0 {
+			u.stopProcesses(syscall.SIGTERM, u.nodes[index])
+			u.nodes[index] = u.startProcess(u.current, "node", "--config", formatConfigName(index))
+			u.waitUntilReady(u.released)
+		}
+		camera := fmt.Sprint("camera", upgradedCount)
+		u.writeFile(camera+".key", u.runCommand(u.released, "camera", "add", camera, "--group", "patrol"))
+		u.runCommand(u.released, formatAgentArguments(camera, "--source", "clip.mp4")...)
+		u.waitUntil("the archive has the footage of "+camera, func() bool {
+			return int(queryJSON[client.Status](u.site, u.current, "status").Archive.ObjectCount) > upgradedCount
+		})
+		u.waitUntil("all footage is evicted", func() bool {
+			segments, err := filepath.Glob(filepath.Join(u.directory, "data?", "recordings", "*.segment"))
+			return err == nil && len(segments) == 0
+		})
+		for index := range upgradedCount + 1 {
+			for _, url := range u.urls {
+				footage := u.runCommand(u.current, "replay", fmt.Sprint("camera", index), "--start", "1h", "--server", url, "--token-file", "token")
+				require.Equal(t, clipFrameCount, u.countFrames(footage), "camera%d on %s, with %d nodes upgraded", index, url, upgradedCount)
+			}
+		}
+	}
 }

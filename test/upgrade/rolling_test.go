@@ -17,8 +17,14 @@ import (
 const rollingCommit = "8e56d09"
 
 func TestNodesUpgradeOneAtATimeWhileCamerasRecord(t *testing.T) {
+	for _, commit := range []string{rollingCommit, archiveCommit} {
+		t.Run(commit, func(t *testing.T) { checkRollingUpgrade(t, commit) })
+	}
+}
+
+func checkRollingUpgrade(t *testing.T, commit string) {
 	u := &upgrade{site: newSite(t), current: clustertest.BuildBinary(t)}
-	u.buildRelease(rollingCommit)
+	u.buildRelease(commit)
 	u.encodeClip("clip.mp4", "320x180")
 	u.startReleasedCluster()
 	for index := range nodeCount {

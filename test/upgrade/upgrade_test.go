@@ -24,10 +24,13 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 )
 
-var releasedCommits = []string{formatZeroCommit, rollingCommit}
+var releasedCommits = []string{formatZeroCommit, rollingCommit, archiveCommit}
 
 // formatZeroCommit is the release whose agents record no audio, and are refused by the current nodes.
 const formatZeroCommit = "25b47ab"
+
+// archiveCommit is the first release with an archive, and with spools of format version 3.
+const archiveCommit = "997b6b5"
 
 const clipFrameCount = 75
 
