@@ -6,9 +6,12 @@ package preauth
 
 import (
 	"container/list"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 )
 
 const (
@@ -18,6 +21,8 @@ const (
 	maxInputBytes = 1 << 20
 	// MinBudgetBytes suits a port whose clients do not arrive in hundreds at once.
 	MinBudgetBytes = 8 << 20
+
+	acceptRetryInterval = 50 * time.Millisecond
 )
 
 type listener struct {
@@ -35,6 +40,11 @@ func NewListener(inner net.Listener, budgetBytes int) net.Listener {
 
 func (l *listener) Accept() (net.Conn, error) {
 	inner, err := l.Listener.Accept()
+	// Only package net/http retries by itself. Other servers end at the first error.
+	for isResourceShortage(err) {
+		time.Sleep(acceptRetryInterval)
+		inner, err = l.Listener.Accept()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +54,11 @@ func (l *listener) Accept() (net.Conn, error) {
 	l.mutex.Unlock()
 	c.chargeBytes(connectionBytes)
 	return c, nil
+}
+
+func isResourceShortage(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return errno == syscall.EMFILE || errno == syscall.ENFILE || errno == syscall.ENOBUFS || errno == syscall.ENOMEM
 }
 
 // Conn is a connection from NewListener.
