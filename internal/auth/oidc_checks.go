@@ -2,7 +2,6 @@ package auth
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,7 +28,10 @@ const (
 
 // refusalCodes are the OAuth errors that concern the user. Others, such as invalid_client after the client
 // secret has expired, would end every session at once.
-var refusalCodes = []string{"invalid_grant", "access_denied", "interaction_required", "login_required", "consent_required"}
+var refusalCodes = []string{"invalid_grant", "access_denied", "interaction_required", "login_required", "consent_required", invalidRequestCode}
+
+// invalidRequestCode is how some providers refuse a token, and how others refuse one kind of client authentication.
+const invalidRequestCode = "invalid_request"
 
 // refreshGrant is the provider's refresh token from a user's latest sign-in. Its row has the user's name.
 type refreshGrant struct {
@@ -74,12 +76,11 @@ func (p Principal) IsExtendable() bool {
 	return p.credential.ExtendableUntil.After(p.credential.ExpiresAt)
 }
 
-// ExtendSession starts a further unchecked session if the provider is unreachable, so that its outage signs nobody out.
+// ExtendSession lengthens an unchecked session if the provider is unreachable, so that its outage signs nobody out.
 func (o *OIDC) ExtendSession(ctx context.Context, principal Principal) (Session, error) {
 	if _, err := oidc.NewProvider(oidc.ClientContext(ctx, o.httpClient), o.config.Issuer); err == nil || ctx.Err() != nil {
 		return Session{}, apierror.Errorf(apierror.Conflict, "single sign-on provider %s is available; sign in through it", o.config.Issuer)
 	}
-	principal.credential.SessionID = rand.Text()
 	return o.service.signSession(principal, min(uncheckedSessionLifetime, time.Until(principal.credential.ExtendableUntil))), nil
 }
 
@@ -154,9 +155,19 @@ func (o *OIDC) refreshTokens(ctx context.Context, provider *oidc.Provider, refre
 	for _, style := range []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams} {
 		config := o.newOAuthConfig(provider, "")
 		config.Endpoint.AuthStyle = style
+		previousErr := err
 		tokens, err = config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
-		if _, hasAnswer := errors.AsType[*oauth2.RetrieveError](err); !hasAnswer || findRefusalCode(err) != "" {
+		answer, hasAnswer := errors.AsType[*oauth2.RetrieveError](err)
+		if code := findRefusalCode(err); !hasAnswer || code != "" && code != invalidRequestCode {
 			break
+		}
+		// The provider refuses this kind of authentication, so the first answer concerned the token.
+		if status := answer.Response.StatusCode; findRefusalCode(previousErr) != "" && status <= http.StatusUnauthorized {
+			return nil, previousErr
+		}
+		// After a failure of the provider, invalidRequestCode may concern only this kind of authentication.
+		if first, hasFirst := errors.AsType[*oauth2.RetrieveError](previousErr); hasFirst && first.Response.StatusCode > http.StatusUnauthorized {
+			return nil, previousErr
 		}
 	}
 	return tokens, err

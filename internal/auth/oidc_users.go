@@ -89,6 +89,15 @@ func (o *OIDC) withdrawAccess(ctx context.Context, row control.Row[User]) error 
 	return err
 }
 
+// getAccount returns the account with the grant that its manager needs. A user whose access was withdrawn has no
+// groups, but gets them back at the next sign-in.
+func (u User) getAccount() Account {
+	if u.OIDCSubject != "" && len(u.Groups) == 0 {
+		u.Groups = []string{AllGroups}
+	}
+	return u.Account
+}
+
 // computeGrant applies the present oidc.roles, so that a removed entry also ends in open sessions.
 func (s *Service) computeGrant(user User) Grant {
 	// An account from an earlier release has no OIDCGroups until its next sign-in.

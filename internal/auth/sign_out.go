@@ -29,6 +29,9 @@ func (s *Service) SignOut(ctx context.Context, principal Principal) error {
 	if sessionID == "" {
 		return apierror.Errorf(apierror.Invalid, "an API token has no session to end; revoke the token instead")
 	}
+	if principal.IsExtendable() {
+		record.ExpiresAt = principal.credential.ExtendableUntil // Another holder may have extended the session.
+	}
 	s.pendingSignOuts.Store(sessionID, record)
 	return s.commitSignOut(ctx, sessionID, record)
 }

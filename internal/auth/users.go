@@ -71,7 +71,7 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 	}
 	row, err := userSchema.ModifyRow(ctx, s.store, name, func(row *control.Row[User]) error {
 		user := &row.Value
-		if !row.Exists() || !actor.Includes(user.Grant) {
+		if !row.Exists() || !actor.Includes(user.getAccount().Grant) {
 			return newNotFoundError(name)
 		}
 		if user.OIDCSubject != "" && (hash != nil || update.Role != "" || update.Groups != nil) {

@@ -191,6 +191,15 @@ func TestSingleSignOn(t *testing.T) {
 	requireCode(t, apierror.Unauthenticated, err)
 
 	t.Run("sessions follow the provider", func(t *testing.T) { f.checkSessionsFollowProvider(t, provider) })
+	t.Run("a withdrawn account is outside other groups", func(t *testing.T) {
+		require.NotEmpty(t, f.runSingleSignOn(t, claims{"sub": "withdrawn", "preferred_username": "withdrawn"}).Get("code"))
+		require.NotEmpty(t, f.runSingleSignOn(t, claims{"sub": "withdrawn", "groups": "payroll"}).Get("error"))
+		outsider := f.newClient(t, 0, f.addUser(t, "fire-admin", client.RoleAdministrator, "fire"))
+		_, err := outsider.UpdateUser(ctx, "withdrawn", client.UserUpdate{Disabled: new(true)})
+		requireCode(t, apierror.NotFound, err)
+		requireCode(t, apierror.NotFound, outsider.DeleteUser(ctx, "withdrawn"))
+		require.NoError(t, f.admin.DeleteUser(ctx, "withdrawn"))
+	})
 
 	const extension = "POST /api/v1/session/extension"
 	unchecked, err := f.newClient(t, 1, "").SignIn(ctx, client.SignInRequest{
@@ -201,9 +210,15 @@ func TestSingleSignOn(t *testing.T) {
 	provider.Close()
 	var extended client.Session
 	require.NoError(t, json.Unmarshal([]byte(f.sendRequest(t, unchecked.Token, extension).body), &extended))
-	extended, err = f.newClient(t, 2, extended.Token).GetSession(ctx)
+	extendedClient := f.newClient(t, 2, extended.Token)
+	extended, err = extendedClient.GetSession(ctx)
 	require.NoError(t, err)
 	require.InDelta(t, 15*60, extended.RenewWithinSeconds, 60)
+	t.Run("a sign-out ends the token from before an extension", func(t *testing.T) {
+		require.NoError(t, extendedClient.SignOut(ctx))
+		_, err := f.newClient(t, 2, unchecked.Token).GetSession(ctx)
+		requireCode(t, apierror.Unauthenticated, err)
+	})
 	require.Contains(t, f.runSingleSignOn(t, nil).Get("error"), "exchange the authorization code")
 	require.NotEmpty(t, f.addUser(t, "local", viewer, "*"))
 }
@@ -227,6 +242,7 @@ func (f fixture) checkSessionsFollowProvider(t *testing.T, provider *testProvide
 		"expired-secret":   {claims{"error": "invalid_client", "status": http.StatusUnauthorized}, supervisor},
 		"demoted":          {claims{"groups": "dispatch"}, viewer},
 		"removed":          {claims{"error": "invalid_grant", "status": http.StatusBadRequest}, signedOut},
+		"invalid-request":  {claims{"error": "invalid_request", "status": http.StatusBadRequest}, signedOut},
 		"transferred":      {claims{"groups": "payroll"}, signedOut},
 		"userinfo-only":    {claims{"no_id_token": true, "userinfo": claims{"sub": "userinfo-only", "groups": "payroll"}}, signedOut},
 	}
