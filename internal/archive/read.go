@@ -97,16 +97,13 @@ func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, exp
 // Inventory lists archived frames. Its spans are merged across short pauses, so their times are only estimates.
 type Inventory struct {
 	Spans store.Inventory
-	// Unreliable are those of Spans that replace no copy on a node: an object that has them is unreadable, or belongs to
-	// a cluster that has not been taken over.
-	Unreliable store.Inventory
 	// ExpiredBefore has every camera of the archive.
 	ExpiredBefore map[media.CameraID]media.Timestamp
 }
 
 // ListInventory returns the archived spans that overlap selection. It sends no request.
 func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) (Inventory, error) {
-	inventory := Inventory{store.Inventory{}, store.Inventory{}, map[media.CameraID]media.Timestamp{}}
+	inventory := Inventory{store.Inventory{}, map[media.CameraID]media.Timestamp{}}
 	return inventory, a.index.viewComplete(func(v *view) {
 		for camera, record := range v.listCameras() {
 			inventory.ExpiredBefore[camera] = record.ExpiredBefore

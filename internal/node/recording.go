@@ -21,6 +21,7 @@ func (n *node) buildStore() (err error) {
 	n.addCloser(barrier.Close)
 	n.store, err = store.Open(store.Config{
 		Directories:    n.settings.Storage.DataDirectories,
+		StateDirectory: n.settings.StateDirectory,
 		ClusterID:      fmt.Sprintf("%x", n.getClusterKey().Public()),
 		Now:            n.readClusterTime,
 		OnCommit:       barrier.HandleCommit,

@@ -33,10 +33,10 @@ func (d *disk) runWriter(ctx context.Context) {
 		case <-d.commitRequests:
 			timer.Reset(d.store.config.CommitInterval)
 		}
-		d.busySince.Store(new(time.Now()))
+		endOperation := d.startOperation()
 		d.commitQueue()
 		d.probeIfIdle()
-		d.busySince.Store(nil)
+		endOperation()
 	}
 }
 
@@ -146,7 +146,10 @@ func (d *disk) startSegment() (err error) {
 	d.mutex.Lock()
 	d.unindexed = append(d.unindexed, d.active)
 	d.mutex.Unlock()
-	d.writer, err = createSegment(d.directory, d.active.id, &d.staging)
+	// If the disk was unmounted, the index may have created the directory again on the mount point.
+	if _, err = d.directory.fs.Stat(d.directory.joinPath(formatFile)); err == nil {
+		d.writer, err = createSegment(d.directory, d.active.id, &d.staging)
+	}
 	return err
 }
 
@@ -164,15 +167,14 @@ func (d *disk) closeActiveSegment() {
 	d.writer, d.active = nil, nil
 }
 
-// detectStall marks a disk whose commit exceeds the stall timeout, and fails the frames that wait for
+// detectStall marks a disk whose commit or I/O exceeds the stall timeout, and fails the frames that wait for
 // it, so that they are sent again and reach another disk or node.
 func (d *disk) detectStall() {
-	timeout := d.store.config.StallTimeout
-	if d.getBusyDuration() < timeout {
+	if !d.exceedsStallTimeout() {
 		d.isStalled.Store(false)
 		return
 	}
-	err := fmt.Errorf("commit to %q exceeds the stall timeout of %v: %w", d.dataDirectory, timeout, ErrBusy)
+	err := fmt.Errorf("an operation on %q exceeds the stall timeout of %v: %w", d.dataDirectory, d.store.config.StallTimeout, ErrBusy)
 	if !d.isStalled.Swap(true) {
 		d.logger.Error("data directory is stalled", "error", err)
 	}
@@ -181,11 +183,4 @@ func (d *disk) detectStall() {
 			d.store.finishBatch(b, err)
 		}
 	}
-}
-
-func (d *disk) getBusyDuration() time.Duration {
-	if since := d.busySince.Load(); since != nil {
-		return time.Since(*since)
-	}
-	return 0
 }

@@ -2,8 +2,8 @@
 // commit, and an on-disk index, in one or more data directories.
 //
 // It imports media and pebblemonitor. All methods of Store are safe for concurrent use. Run owns a writer, a
-// maintenance and a scrubbing goroutine per data directory. A Store on which Run is never called
-// starts no goroutine and writes only in Commit, which suits deterministic simulation.
+// maintenance, a scrubbing and a retry goroutine per data directory. A Store on which Run is never called
+// does no background work and writes only in Commit, which suits deterministic simulation.
 package store
 
 import (
@@ -50,6 +50,9 @@ type Config struct {
 	// ClusterID is written to each new data directory. Open refuses a directory of another cluster,
 	// whose camera IDs name other cameras.
 	ClusterID string
+	// StateDirectory, unless empty, is where the store records how each data directory is mounted. A data directory
+	// whose disk is not mounted then counts as failed.
+	StateDirectory string
 	// OnCommit reports frames passed to Append: with a nil error they are durable, otherwise they
 	// are not kept. Every accepted frame is reported, duplicates too. Calls for different data
 	// directories may be concurrent. It may call Append and Health.
@@ -68,7 +71,7 @@ type Config struct {
 	// ReservedBytes is the space left free on each disk for the control state and the index. The
 	// default is 1 GiB, or 5% of a disk under 20 GiB.
 	ReservedBytes int64
-	// StallTimeout is the duration of a commit after which its data directory counts as stalled.
+	// StallTimeout is the duration of a commit or of one I/O after which its data directory counts as stalled.
 	StallTimeout time.Duration
 	// ScrubBytesPerSecond limits checksum verification per data directory, and ScrubPause is the
 	// idle time before each pass.
@@ -120,4 +123,6 @@ type DiskStatus struct {
 	Full          bool  `json:"full"`
 	Stalled       bool  `json:"stalled"`
 	Failed        bool  `json:"failed"`
+	// UnreadableFileCount counts the segment files whose content is unknown because they cannot be read.
+	UnreadableFileCount int64 `json:"-" cbor:"unreadable_file_count,omitempty"`
 }

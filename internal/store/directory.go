@@ -16,6 +16,8 @@ import (
 // version 1 are valid in it.
 const formatVersion = 2
 
+const formatFile = "format.json"
+
 // segmentID is a segment's creation time in nanoseconds, raised if needed to exceed all earlier IDs
 // of its directory.
 type segmentID uint64
@@ -33,6 +35,8 @@ type tableID struct {
 //	SEGMENT.segment      commits
 //	SEGMENT-COUNT.table  the extents of a closed segment that are still valid
 //	catalog              what all nodes have stored
+//	unreadable           the extents whose last read failed
+//	reserve              space that is released when the disk has none
 //	index/               Pebble database, derived from the table files
 type directory struct {
 	fs   vfs.FS
@@ -117,7 +121,7 @@ func (d directory) checkFormat(clusterID string) error {
 		Version   int    `json:"version"`
 		ClusterID string `json:"cluster_id"`
 	}
-	path := d.joinPath("format.json")
+	path := d.joinPath(formatFile)
 	current, _ := json.Marshal(format{formatVersion, clusterID})
 	file, err := d.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -157,6 +161,15 @@ func (d directory) replaceFile(path string, data []byte) error {
 		return err
 	}
 	return d.syncPath(d.path)
+}
+
+func (d directory) readFile(path string) ([]byte, error) {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
 }
 
 func (d directory) syncPath(path string) error {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"example.com/fieldcam/internal/media"
@@ -19,6 +20,8 @@ const (
 	// maxConsecutiveErrors is the number of failed writes in a row after which a disk has failed.
 	maxConsecutiveErrors = 3
 	maxReservedBytes     = 1 << 30
+	maxReserveFileBytes  = 16 << 20
+	reserveFile          = "reserve"
 )
 
 // disk is one data directory. It shares no file with the others, so its loss costs only its own
@@ -26,6 +29,7 @@ const (
 //
 // Lock order: commitMutex, maintenanceMutex, mutex. Only the first two are held during I/O.
 type disk struct {
+	operationTimer
 	store         *Store
 	dataDirectory string
 	directory     directory
@@ -49,6 +53,10 @@ type disk struct {
 	maintenanceMutex sync.Mutex
 	// needsLoad is set until cameras and the index agree with the files.
 	needsLoad bool
+	// needsRebuild is set if the next load must not trust the index.
+	needsRebuild bool
+	// salvagedSegments are the unloaded segments whose readable frames were copied.
+	salvagedSegments map[segmentID]bool
 
 	mutex       sync.RWMutex
 	cameras     cameraRecords // every durable frame, indexed or not
@@ -56,19 +64,26 @@ type disk struct {
 	lastSegment segmentID
 	// corruptOffsets holds the extents that failed a read and await removal.
 	corruptOffsets map[segmentID]map[int64]bool
+	unreadable     unreadableSet
+	// unloadedSpans are the frames that were listed before their segments became impossible to load.
+	unloadedSpans Inventory
 
-	// evictionRetries has the time before which Store.Evict, its only user, skips a segment.
+	hasUnreadableExtents, isUnreadableUnsaved, hasReserveFile atomic.Bool
+	// unloadedSegmentCount counts the segment files that the last load could not read.
+	unloadedSegmentCount atomic.Int64
+
+	// These serialize the calls of SaveCatalog, DeleteExpired and Evict with one that was abandoned in a stall.
+	catalogMutex, expiryMutex, evictionMutex sync.Mutex
+	// evictionRetries has the time before which Store.Evict skips a segment. It is guarded by evictionMutex.
 	evictionRetries map[segmentID]time.Time
 
 	// queue is guarded by Store.queueMutex.
 	queue *batch
-	// busySince is when the writer goroutine began its current I/O, or nil.
-	busySince atomic.Pointer[time.Time]
 	// inFlight is the batch being written.
-	inFlight                            atomic.Pointer[batch]
-	commitRequests, maintenanceRequests chan struct{}
-	isFull, isFailed, isStalled         atomic.Bool
-	totalBytes, freeBytes               atomic.Int64
+	inFlight                                 atomic.Pointer[batch]
+	commitRequests, maintenanceRequests      chan struct{}
+	isFull, isFailed, isStalled, isUnmounted atomic.Bool
+	totalBytes, freeBytes                    atomic.Int64
 }
 
 // unindexedSegment is a segment whose extents are listed in memory: the one being written, and any
@@ -80,6 +95,8 @@ type unindexedSegment struct {
 	extents     map[media.CameraID][]extent
 	extentCount int
 	isClosed    bool
+	// obsoleteTables are the table files to remove once the segment has a new one.
+	obsoleteTables []tableID
 }
 
 func (u *unindexedSegment) addExtents(extents []extent, size int64) {
@@ -97,7 +114,8 @@ func newDisk(store *Store, dataDirectory string) *disk {
 	d := &disk{
 		store:               store,
 		dataDirectory:       dataDirectory,
-		directory:           newDirectory(store.config.FS, dataDirectory),
+		unreadable:          unreadableSet{},
+		salvagedSegments:    map[segmentID]bool{},
 		logger:              store.config.Logger.With("data_directory", dataDirectory),
 		cameras:             cameraRecords{},
 		corruptOffsets:      map[segmentID]map[int64]bool{},
@@ -106,7 +124,8 @@ func newDisk(store *Store, dataDirectory string) *disk {
 		maintenanceRequests: make(chan struct{}, 1),
 		lastWrite:           time.Now(),
 	}
-	d.index = &index{directory: d.directory, logger: d.logger}
+	d.directory = newDirectory(timedFS{store.config.FS, &d.operationTimer}, dataDirectory)
+	d.index = &index{directory: d.directory, logger: d.logger, runUntilStalled: d.runUntilStalled}
 	for priority, count := range readSlotCounts {
 		d.readSlots[priority] = semaphore.NewWeighted(count)
 	}
@@ -154,6 +173,9 @@ func (d *disk) refreshUsage() {
 		d.freeBytes.Store(max(free, 0))
 		// The margin keeps cameras from moving back and forth at the limit.
 		hasRoom = free > reserved/4 || free > 0 && !d.isFull.Load()
+		if size := min(maxReserveFileBytes, reserved/4); int64(usage.AvailBytes) > 2*size && !d.hasReserveFile.Load() {
+			d.createReserveFile(size)
+		}
 	}
 	switch {
 	case !hasRoom && !d.isFull.Swap(true):
@@ -164,10 +186,23 @@ func (d *disk) refreshUsage() {
 	}
 }
 
+// createReserveFile allocates space for releaseReserveFile. A file system that cannot preallocate has no such reserve.
+func (d *disk) createReserveFile(size int64) {
+	if file, err := d.directory.fs.Create(d.directory.joinPath(reserveFile), vfs.WriteCategoryUnspecified); err == nil {
+		d.hasReserveFile.Store(!isOutOfSpace(errors.Join(file.Preallocate(0, size), file.Close())))
+	}
+}
+
+// releaseReserveFile makes room for the table files and the index, without which nothing can be deleted.
+func (d *disk) releaseReserveFile() (isReleased bool) {
+	defer d.hasReserveFile.Store(false)
+	return d.directory.fs.Remove(d.directory.joinPath(reserveFile)) == nil
+}
+
 func (d *disk) getStatus() DiskStatus {
 	status := DiskStatus{
 		Directory: d.dataDirectory, TotalBytes: d.totalBytes.Load(), FreeBytes: d.freeBytes.Load(),
-		Full: d.isFull.Load(), Stalled: d.isStalled.Load(), Failed: d.isFailed.Load(),
+		Full: d.isFull.Load(), Stalled: d.isStalled.Load(), Failed: d.isFailed.Load(), UnreadableFileCount: d.unloadedSegmentCount.Load(),
 	}
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

@@ -19,7 +19,9 @@ const (
 // than maxAge unless that is zero. confirm, which is called concurrently, receives the frames of one segment and
 // returns those that may go. Eviction is not expiry, so it does not change ExpiredBefore. Calls must not overlap.
 func (s *Store) Evict(ctx context.Context, maxAge time.Duration, confirm func(context.Context, Inventory) (Inventory, error)) error {
-	return s.visitWorkingDisks(func(d *disk) error {
+	return s.visitWorkingDisks(ctx, func(ctx context.Context, d *disk) error {
+		d.evictionMutex.Lock()
+		defer d.evictionMutex.Unlock()
 		isDue := func(id segmentID) bool {
 			return maxAge != 0 && id.computeAge() >= maxAge || d.isFull.Load() || d.freeBytes.Load() < d.totalBytes.Load()/minFreeDivisor
 		}

@@ -64,19 +64,21 @@ func (e Expiry) MayCoverPart(span Span) bool {
 type Policy func(media.CameraID) Expiry
 
 // DeleteExpired deletes expired footage and frees its space. It calls loadPolicy, concurrently, before
-// every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once all
-// of its run has expired. The cost of a pass does not depend on the footage that is kept.
+// every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once its
+// run, or Config.SegmentDuration of it, has expired. The cost of a pass does not depend on the footage that is kept.
 func (s *Store) DeleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
-	return s.visitWorkingDisks(func(d *disk) error { return d.deleteExpired(ctx, loadPolicy) })
+	return s.visitWorkingDisks(ctx, func(ctx context.Context, d *disk) error { return d.deleteExpired(ctx, loadPolicy) })
 }
 
-// visitWorkingDisks calls visit concurrently.
-func (s *Store) visitWorkingDisks(visit func(*disk) error) error {
+// visitWorkingDisks calls visit concurrently, and abandons the call of a disk that stalls.
+func (s *Store) visitWorkingDisks(ctx context.Context, visit func(context.Context, *disk) error) error {
 	errs := make([]error, len(s.disks))
 	var group sync.WaitGroup
 	for i, d := range s.disks {
 		if d.isWorking() {
-			group.Go(func() { errs[i] = visit(d) })
+			group.Go(func() {
+				errs[i] = d.runUntilStalled(ctx, func(ctx context.Context) error { return visit(ctx, d) })
+			})
 		}
 	}
 	group.Wait()
@@ -84,6 +86,8 @@ func (s *Store) visitWorkingDisks(visit func(*disk) error) error {
 }
 
 func (d *disk) deleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
+	d.expiryMutex.Lock()
+	defer d.expiryMutex.Unlock()
 	policy, err := loadPolicy(ctx)
 	if err != nil {
 		return err
@@ -131,7 +135,9 @@ func (d *disk) findExpiredSegments(inventory Inventory, expiries map[media.Camer
 				continue
 			}
 			err := d.index.visitRuns(camera, span.Sequences, func(entry runEntry) bool {
-				if entry.Time.End <= expiry.Before && expiry.MayCoverPart(entry.Span) {
+				// A run of backfill can be much longer than its segment lasted.
+				dueAt := min(entry.Time.End, entry.Time.Start.Add(d.store.config.SegmentDuration))
+				if dueAt <= expiry.Before && expiry.MayCoverPart(entry.Span) {
 					segments[entry.table.segment] = true
 				}
 				return entry.Time.Start < expiry.Before
@@ -170,6 +176,9 @@ func (d *disk) deleteExtents(ctx context.Context, id segmentID, isExpired bool, 
 		return nil
 	}
 	if err := d.reclaimSpace(ctx, previous, next, deletion{selected, isExpired}); err != nil || !isExpired {
+		if isOutOfSpace(err) {
+			d.releaseReserveFile()
+		}
 		return err
 	}
 	d.store.metrics.expiredBytes.Add(float64(sumExtentBytes(selected)))

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -101,4 +102,14 @@ func TestHeldFootageIsNotExaminedAgain(t *testing.T) {
 		require.NoError(t, f.expire(map[media.CameraID]Expiry{1: expiry}))
 	}
 	require.Equal(t, media.SequenceSet{stream.Sequences(50, 205)}, f.Sequences(1))
+}
+
+func TestLongRunExpiresBeforeItsEnd(t *testing.T) {
+	f := openFixture(t, Config{})
+	stream := storetest.NewStream(1)
+	framesPerMinute := int(time.Minute / stream.Time(1).Sub(stream.Time(0)))
+	f.appendFrames(stream.Frames(0, 3*framesPerMinute))
+	f.Commit()
+	require.NoError(t, f.expire(map[media.CameraID]Expiry{1: {Before: stream.Time(2 * framesPerMinute)}}))
+	require.Equal(t, media.SequenceSet{stream.Sequences(2*framesPerMinute, 3*framesPerMinute)}, f.Sequences(1))
 }

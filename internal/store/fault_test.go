@@ -166,13 +166,13 @@ func TestFlippedBitCostsOneExtent(t *testing.T) {
 	}
 }
 
-func TestDamagedCommitTableCostsOneCommit(t *testing.T) {
+func TestDamagedCommitTableCostsNoFrame(t *testing.T) {
 	f := openFixture(t, Config{})
 	stream := storetest.NewStream(1)
 	f.recordStreams(0, 20, stream)
 	storetest.FlipBit(t, f.config.FS, storetest.ListFiles(t, f.config.FS, dataDirectory, ".segment")[0],
 		func([]byte) int { return blockSize + 30 })
-	require.Equal(t, media.SequenceSet{stream.Sequences(0, 5), stream.Sequences(10, 20)}, f.reopen().Sequences(1))
+	f.reopen().requireFrames(stream, 0, 20)
 }
 
 func TestDamagedMetadataIsRebuilt(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"syscall"
 	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // blockSize is the alignment of direct I/O. Commits are padded to it, so a torn write never touches
@@ -23,7 +25,7 @@ func allocateAligned(size, alignment int) []byte {
 	return buffer[skip : skip+size : skip+size]
 }
 
-// isMediaError reports whether a read failed because the bytes are gone: the file is truncated, or
+// isMediaError reports whether a read failed for these bytes only: the file is truncated, or
 // a sector is unreadable. The page cache reports that as EIO. A direct read gets the block layer's own
 // code: ENODATA for a medium error, and EILSEQ for a failed integrity check.
 func isMediaError(err error) bool {
@@ -43,6 +45,21 @@ func readExactly(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	return nil, fmt.Errorf("read %d bytes at offset %d: %w", size, offset, err)
 }
 
-// isDataLoss reports whether err means that a file is damaged or missing. Other errors, such as a
-// lack of file descriptors, say nothing about the data and must not cause it to be discarded.
-func isDataLoss(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
+// isIOError reports whether the system failed to open or read a file that exists. Its bytes may be intact. A lack of
+// memory or of file descriptors says nothing about the file.
+func isIOError(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && errno != syscall.ENOENT && errno != syscall.ENOMEM && errno != syscall.EMFILE && errno != syscall.ENFILE
+}
+
+// isFileFault reports whether err means that a file is damaged, missing or unreadable.
+func isFileFault(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || isIOError(err)
+}
+
+func truncateFile(file vfs.File, size int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return errors.ErrUnsupported
+	}
+	return syscall.Ftruncate(int(file.Fd()), size)
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,16 +23,19 @@ const (
 var errIndexInvalid = errors.New("index must be rebuilt")
 
 // index is the Pebble database of one directory. All of its content is derived from table files, so
-// it has no write-ahead log, and any error in it is answered by a rebuild. The database is created
+// it has no write-ahead log, and any error but a lack of space is answered by a rebuild. The database is created
 // by the first update; until then the index is empty. Calls other than view must be serialized.
 type index struct {
-	directory directory
-	logger    *slog.Logger
+	directory       directory
+	logger          *slog.Logger
+	runUntilStalled func(context.Context, func(context.Context) error) error
 
 	mutex    sync.RWMutex // held for writing only to replace the fields below
 	database *pebble.DB
 	monitor  *pebblemonitor.Monitor
 	readOnly bool
+	// isComplete is set while the index has every segment that is not in memory.
+	isComplete bool
 }
 
 func (x *index) path() string { return x.directory.joinPath("index") }
@@ -48,6 +52,20 @@ func (x *index) openExisting() error {
 func (x *index) openDatabase(readOnly bool) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	err := x.openLocked(readOnly)
+	if isOutOfSpace(err) && !readOnly {
+		_ = x.openLocked(true) // After an error the index is invalid.
+	}
+	return err
+}
+
+func (x *index) markComplete() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.isComplete = true
+}
+
+func (x *index) openLocked(readOnly bool) error {
 	x.closeLocked()
 	options := &pebble.Options{
 		ReadOnly: readOnly, DisableWAL: true,
@@ -66,6 +84,7 @@ func (x *index) close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.closeLocked()
+	x.isComplete = false
 }
 
 func (x *index) closeLocked() {
@@ -95,11 +114,33 @@ func (x *index) invalidate(cause error) {
 func (x *index) isInvalid() bool { return x.monitor != nil && x.monitor.Err() != nil }
 
 // view calls visit for each key in [start, end) until it returns false. The arguments of visit are
-// valid only during the call, and it must not use the index.
+// valid only during the call, and it must not use the index. It fails while the index is closed or being rebuilt.
 func (x *index) view(start, end []byte, visit func(key, value []byte) bool) error {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
+	// visitMutex stays locked after the call, so that an abandoned iteration does not call visit.
+	var visitMutex sync.Mutex
+	defer visitMutex.Lock()
+	return x.runUntilStalled(context.Background(), func(context.Context) error {
+		x.mutex.RLock()
+		defer x.mutex.RUnlock()
+		if !x.isComplete {
+			return errIndexInvalid
+		}
+		return x.viewPartial(start, end, func(key, value []byte) bool {
+			if !visitMutex.TryLock() {
+				return false
+			}
+			defer visitMutex.Unlock()
+			return visit(key, value)
+		})
+	})
+}
+
+// viewPartial is view for the serialized calls, which also use an index that is being rebuilt.
+func (x *index) viewPartial(start, end []byte, visit func(key, value []byte) bool) error {
 	if x.database == nil {
+		if x.isInvalid() {
+			return errIndexInvalid
+		}
 		return nil
 	}
 	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
@@ -153,8 +194,9 @@ func (x *index) applyUpdate(update indexUpdate) error {
 	case <-flushed:
 	case <-x.monitor.Failed():
 	}
-	if x.isInvalid() {
-		return errIndexInvalid
+	if err = x.monitor.Err(); isOutOfSpace(err) {
+		// The files are intact, and a rebuild would need more space than the update.
+		return errors.Join(err, x.openDatabase(true))
 	}
-	return nil
+	return err
 }

@@ -95,13 +95,13 @@ func (c cameraRecords) applyDeletion(deleted deletion) {
 func (x *index) loadCameras() (cameraRecords, error) {
 	records := cameraRecords{}
 	var parseErr error
-	err := x.view([]byte{prefixCamera}, []byte{prefixCamera + 1}, func(key, value []byte) bool {
+	err := x.viewPartial([]byte{prefixCamera}, []byte{prefixCamera + 1}, func(key, value []byte) bool {
 		record := cameraRecord{expiredBefore: media.Timestamp(getField(value, 0))}
 		parseErr = record.spans.UnmarshalBinary(value[8:])
 		records[media.CameraID(getField(key[1:], 0))] = record
 		return parseErr == nil
 	})
-	estimatesErr := x.view([]byte{prefixEstimates}, []byte{prefixEstimates + 1}, func(key, value []byte) bool {
+	estimatesErr := x.viewPartial([]byte{prefixEstimates}, []byte{prefixEstimates + 1}, func(key, value []byte) bool {
 		camera := media.CameraID(getField(key[1:], 0))
 		record := records[camera]
 		record.estimates = parseEstimates(value)
@@ -112,8 +112,12 @@ func (x *index) loadCameras() (cameraRecords, error) {
 }
 
 // listTables returns the tables of up to limit indexed segments, in order, starting at first.
-func (x *index) listTables(first segmentID, limit int) (ids []tableID, err error) {
-	err = x.view(encodeKey(prefixSegment, uint64(first)), []byte{prefixSegment + 1}, func(key, value []byte) bool {
+func (x *index) listTables(first segmentID, limit int) ([]tableID, error) {
+	return listTables(x.view, first, limit)
+}
+
+func listTables(view func(start, end []byte, visit func(key, value []byte) bool) error, first segmentID, limit int) (ids []tableID, err error) {
+	err = view(encodeKey(prefixSegment, uint64(first)), []byte{prefixSegment + 1}, func(key, value []byte) bool {
 		ids = append(ids, tableID{segmentID(getField(key[1:], 0)), int(getField(value, 0))})
 		return len(ids) < limit
 	})

@@ -21,7 +21,7 @@ func (d *disk) runMaintenance(ctx context.Context) {
 	var previousErr error
 	for {
 		if !d.isFailed.Load() {
-			err := errors.Join(d.updateIndex(), d.removeCorruptExtents())
+			err := errors.Join(d.updateIndex(), d.removeCorruptExtents(), d.saveUnreadable())
 			if err != nil && previousErr == nil {
 				d.logger.Error("update recording index", "error", err)
 			}
@@ -45,15 +45,23 @@ func (d *disk) requestRebuild(cause error) {
 func (d *disk) updateIndex() error {
 	d.maintenanceMutex.Lock()
 	defer d.maintenanceMutex.Unlock()
+	err := d.indexClosedSegments()
+	if isOutOfSpace(err) && d.releaseReserveFile() {
+		return d.indexClosedSegments()
+	}
+	return err
+}
+
+func (d *disk) indexClosedSegments() error {
 	defer func() {
 		// Closing stops Pebble from retrying a failed flush without pause until the next call.
 		if d.index.isInvalid() {
-			d.needsLoad = true
+			d.needsLoad, d.needsRebuild = true, true
 			d.index.close()
 		}
 	}()
 	if d.needsLoad || d.index.isInvalid() {
-		if err := d.load(true); err != nil {
+		if err := d.load(d.index.isInvalid()); err != nil {
 			return err
 		}
 	}
@@ -78,13 +86,18 @@ func (d *disk) indexSegment(segment *unindexedSegment) error {
 	}
 	path := d.directory.segmentPath(segment.id)
 	if _, err := d.directory.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		d.applyDeletion(deletion{extents: contents.extents})
+		d.applyDeletion(segment.id, deletion{extents: contents.extents})
 		return nil
 	}
 	if len(contents.extents) == 0 {
+		d.removeTableFiles(segment.obsoleteTables, tableID{})
 		return d.directory.fs.Remove(path)
 	}
-	return d.replaceTable(table{}, contents, deletion{})
+	if err := d.replaceTable(table{}, contents, deletion{}); err != nil {
+		return err
+	}
+	d.removeTableFiles(segment.obsoleteTables, contents.id())
+	return nil
 }
 
 // closeAndIndex indexes the segment being written too, if isSelected returns true for it.
@@ -110,7 +123,7 @@ func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 		}
 	}
 	// Frames leave the inventory before the index, so a query of the index has all that a later inventory lists.
-	d.applyDeletion(deleted)
+	d.applyDeletion(previous.segment, deleted)
 	if err := d.index.replaceTable(previous, next, deleted); err != nil {
 		d.needsLoad = d.needsLoad || len(deleted.extents) > 0
 		return err
@@ -126,10 +139,11 @@ func (d *disk) replaceTable(previous, next table, deleted deletion) error {
 	return errors.Join(d.directory.fs.Remove(d.directory.tablePath(previous.id())), d.directory.syncPath(d.directory.path))
 }
 
-func (d *disk) applyDeletion(deleted deletion) {
+func (d *disk) applyDeletion(id segmentID, deleted deletion) {
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
 	d.cameras.applyDeletion(deleted)
+	d.mutex.Unlock()
+	d.setUnreadable(id, deleted.extents, false)
 }
 
 // readIndexedTable returns the table of an indexed segment, or an empty one if the segment has been
@@ -140,10 +154,11 @@ func (d *disk) readIndexedTable(id segmentID) (table, error) {
 		return table{}, err
 	}
 	contents, err := d.directory.readTableFile(ids[0])
-	if err == nil {
-		_, err = d.directory.fs.Stat(d.directory.segmentPath(id))
+	// The extents of a segment file that exists and cannot be opened must still expire.
+	if _, statErr := d.directory.fs.Stat(d.directory.segmentPath(id)); err == nil && errors.Is(statErr, fs.ErrNotExist) {
+		err = statErr
 	}
-	if isDataLoss(err) {
+	if isFileFault(err) {
 		d.requestRebuild(err)
 	}
 	return contents, err

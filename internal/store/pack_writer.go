@@ -130,7 +130,7 @@ func mapPackBuffers(writers []*PackWriter) (readBuffer []byte, unmapBuffers func
 
 // WritePacks completes writers, whose plans are of one disk, in one pass over their segments. Commits are sorted by
 // camera, so adjacent cameras share each read. It leaves out frames that are corrupt or were deleted since planning.
-func WritePacks(ctx context.Context, writers []*PackWriter) error {
+func WritePacks(ctx context.Context, writers []*PackWriter) (err error) {
 	d, byCamera, entries := writers[0].disk, map[media.CameraID]*PackWriter{}, map[tableID][]int{}
 	for _, w := range writers {
 		byCamera[w.Camera] = w
@@ -142,7 +142,11 @@ func WritePacks(ctx context.Context, writers []*PackWriter) error {
 	if err != nil {
 		return err
 	}
-	defer unmapBuffers()
+	defer func() {
+		if !errors.Is(err, errStalled) { // An abandoned read may still write to the buffer.
+			unmapBuffers()
+		}
+	}()
 	limits := readLimits{size: int64(len(buffer) - 2*blockSize), gap: packReadGap, buffer: buffer}
 	d.packReaderCount.Add(1)
 	defer d.packReaderCount.Add(-1)

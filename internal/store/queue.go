@@ -51,7 +51,10 @@ type batch struct {
 // Append queues frame for the next group commit, whose result goes to Config.OnCommit. It does not
 // block, and keeps a reference to the payload. A frame that is already stored is not written again.
 func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
-	err := s.enqueueFrame(queuedFrame{frame, epoch}, media.TimeRange{}, s.config.BufferBytes)
+	err := ErrBusy // An unreadable copy must not be acknowledged.
+	if s.findUnreadableCopy(&frame) == nil {
+		err = s.enqueueFrame(queuedFrame{frame, epoch}, media.TimeRange{}, s.config.BufferBytes)
+	}
 	if err != nil {
 		s.metrics.refusedFrames.Inc()
 	}
@@ -61,9 +64,20 @@ func (s *Store) Append(frame media.Frame, epoch media.Epoch) error {
 // AppendCopy queues a frame that repair copies from another node. It waits while half of the buffer
 // is in use, so that it never causes Append to fail. The frame is not reported to Config.OnCommit;
 // it appears in the Inventory once it is durable. bounds is its Estimate.Bounds on the other node, or zero.
-func (s *Store) AppendCopy(ctx context.Context, frame media.Frame, bounds media.TimeRange) error {
+func (s *Store) AppendCopy(ctx context.Context, frame media.Frame, bounds media.TimeRange) (err error) {
+	frames := []copiedFrame{{frame, bounds}}
+	if d := s.findUnreadableCopy(&frame); d != nil {
+		frames, err = d.replaceUnreadable(ctx, frames[0])
+	}
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = s.enqueueCopy(ctx, frames[i])
+	}
+	return err
+}
+
+func (s *Store) enqueueCopy(ctx context.Context, frame copiedFrame) error {
 	for {
-		if err := s.enqueueFrame(queuedFrame{frame, repairEpoch}, bounds, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
+		if err := s.enqueueFrame(queuedFrame{frame.Frame, repairEpoch}, frame.bounds, s.config.BufferBytes/2); !errors.Is(err, ErrBusy) {
 			return err
 		}
 		if err := wait.Sleep(ctx, copyRetryInterval); err != nil {

@@ -36,35 +36,65 @@ type scheduledFile struct {
 	priority Priority
 }
 
+// ReadAt may still write to buffer after it has returned errStalled.
 func (f scheduledFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	slots := f.disk.readSlots[f.priority]
-	if err := slots.Acquire(f.ctx, 1); err != nil {
+	var count int
+	err := f.disk.runUntilStalled(f.ctx, func(ctx context.Context) (err error) {
+		slots := f.disk.readSlots[f.priority]
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
+		f.disk.store.metrics.reads.Inc()
+		count, err = f.File.ReadAt(buffer, offset)
+		return err
+	})
+	if errors.Is(err, errStalled) {
 		return 0, err
 	}
-	defer slots.Release(1)
-	f.disk.store.metrics.reads.Inc()
-	return f.File.ReadAt(buffer, offset)
+	return count, err
+}
+
+// Close does not wait for an abandoned read.
+func (f scheduledFile) Close() error {
+	if f.disk.exceedsStallTimeout() {
+		go func() { _ = f.File.Close() }()
+		return nil
+	}
+	return f.File.Close()
 }
 
 func (d *disk) openScheduled(ctx context.Context, path string, priority Priority) (scheduledFile, error) {
-	file, err := d.directory.fs.Open(path, vfs.RandomReadsOption)
-	return scheduledFile{file, ctx, d, min(priority, PriorityBackground)}, err
+	var file vfs.File // The garbage collector closes it if the call is abandoned.
+	if err := d.runUntilStalled(ctx, func(context.Context) (err error) {
+		file, err = d.directory.fs.Open(path, vfs.RandomReadsOption)
+		return err
+	}); err != nil {
+		return scheduledFile{}, err
+	}
+	return scheduledFile{file, ctx, d, min(priority, PriorityBackground)}, nil
 }
 
-// readSegment is readExtents on a segment of d. It has corrupt extents removed.
+// readSegment is readExtents on a segment of d. Extents that it cannot read leave the inventory.
 func (d *disk) readSegment(ctx context.Context, id segmentID, extents []extent, priority Priority, limits readLimits, visit extentVisitor) error {
 	file, err := d.openScheduled(ctx, d.directory.segmentPath(id), priority)
 	if err != nil {
+		d.reportReadFailure(id, extents, err)
 		return err
 	}
 	defer file.Close()
 	enableDirectIO(file)
-	return readExtents(file, extents, limits, func(e extent, frames []media.Frame, corruption error) error {
-		if corruption != nil {
-			d.reportCorruption(id, e)
-		}
-		return visit(e, frames, corruption)
+	var visitErr error
+	remaining := extents
+	err = readExtents(file, extents, limits, func(e extent, frames []media.Frame, failure error) error {
+		d.reportReadFailure(id, remaining[:1], failure)
+		remaining, visitErr = remaining[1:], visit(e, frames, failure)
+		return visitErr
 	})
+	if visitErr == nil {
+		d.reportReadFailure(id, remaining, err)
+	}
+	return err
 }
 
 // ReadFrames calls visit for each frame of camera in sequences, in order, until visit returns an
@@ -155,7 +185,7 @@ func (d *disk) findRun(ctx context.Context, camera media.CameraID, sequence medi
 			return run{}, ErrNotStored
 		}
 		extents, err := d.readRunExtents(ctx, entry, priority)
-		if isDataLoss(err) {
+		if isFileFault(err) {
 			// The table may have been replaced since the lookup.
 			if entry.table != damagedTable {
 				damagedTable = entry.table

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -47,42 +48,51 @@ func findHoles(t table) (holes []hole, allocatedBytes int64) {
 // space to the file system: by removing the file if nothing remains, by punching holes if that frees
 // nearly all, and otherwise by copying. It requires maintenanceMutex.
 func (d *disk) reclaimSpace(ctx context.Context, previous, next table, deleted deletion) error {
-	if len(next.extents) == 0 {
-		return d.replaceTable(previous, next, deleted)
-	}
 	holes, allocatedBytes := findHoles(next)
-	if float64(allocatedBytes) <= maxSpaceAmplification*float64(sumExtentBytes(next.extents)) {
-		// Punching comes first: it needs no free space, and after a crash the old table still lists the
-		// expired extents, so the next pass repeats it.
-		if err := d.punchHoles(next.segment, holes); err == nil {
-			return d.replaceTable(previous, next, deleted)
-		} else if !errors.Is(err, errors.ErrUnsupported) {
+	// Punching comes first: it needs no free space, which the table, the index and a compaction do. After a crash the
+	// old table still lists the expired extents, so the next pass repeats it.
+	punchErr := d.punchHoles(ctx, next.segment, holes)
+	if err := ctx.Err(); err != nil && (punchErr != nil || len(holes) == 0) {
+		return err // The call was abandoned in a stall, and its policy may be outdated.
+	}
+	isSparse := float64(allocatedBytes) > maxSpaceAmplification*float64(sumExtentBytes(next.extents))
+	if len(next.extents) > 0 && (punchErr != nil || isSparse) {
+		compacted, err := d.copyExtents(ctx, next, func(frames []media.Frame, failure error) ([]media.Frame, error) { return frames, failure })
+		if err == nil {
+			defer d.setUnreadable(next.segment, next.extents, false)
+			next = compacted
+		} else if punchErr != nil && (ctx.Err() != nil || len(d.listUnreadableExtents()[next.segment]) == 0) {
+			// An unreadable segment cannot be reduced. Its extents expire nevertheless, and the file with the last of them.
 			return err
 		}
 	}
-	compacted, err := d.copyExtents(ctx, next)
-	if err != nil {
-		return err
-	}
-	return d.replaceTable(previous, compacted, deleted)
+	return d.replaceTable(previous, next, deleted)
 }
 
-func (d *disk) punchHoles(id segmentID, holes []hole) error {
+func (d *disk) punchHoles(ctx context.Context, id segmentID, holes []hole) error {
 	file, err := d.directory.fs.OpenReadWrite(d.directory.segmentPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	for _, h := range holes {
-		if err := punchHole(file, h.start, h.end); err != nil {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		endOperation := d.startOperation()
+		err := punchHole(file, h.start, h.end)
+		if endOperation(); err != nil {
 			return err
 		}
 	}
 	return file.Sync()
 }
 
-// copyExtents writes the frames of source to a new segment and returns its table.
-func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
+// copyExtents writes frames of source to a new segment and returns its table. selectFrames receives the result of reading
+// each extent.
+func (d *disk) copyExtents(ctx context.Context, source table, selectFrames func([]media.Frame, error) ([]media.Frame, error)) (table, error) {
+	sourceRecords := cameraRecords{}
+	sourceRecords.addEstimates(source.extents)
 	writer, err := createSegment(d.directory, d.allocateSegmentID(), &stagingBuffer{})
 	if err != nil {
 		return table{}, err
@@ -94,7 +104,7 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 	commitPending := func() error {
 		slices.SortFunc(pending, compareFrames)
 		extents, err := writer.writeCommit(pending, func(e *extent) media.TimeRange {
-			return d.listEstimates(e.camera).FindBounds(e.Sequences.End - 1)
+			return append(d.listEstimates(e.camera), sourceRecords[e.camera].estimates...).FindBounds(e.Sequences.End - 1)
 		})
 		result.extents, result.endOffset = append(result.extents, extents...), writer.size
 		pending, pendingBytes = nil, 0
@@ -103,6 +113,7 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 	sortByOffset(source.extents)
 	err = d.readSegment(ctx, source.segment, source.extents, PriorityBackground, bulkReads,
 		func(e extent, frames []media.Frame, corruption error) error {
+			frames, corruption = selectFrames(frames, corruption)
 			for i := range frames {
 				frames[i].Payload = slices.Clone(frames[i].Payload)
 				pending = append(pending, &frames[i])
@@ -115,7 +126,7 @@ func (d *disk) copyExtents(ctx context.Context, source table) (table, error) {
 	if err == nil && len(pending) > 0 {
 		err = commitPending()
 	}
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return table{}, errors.Join(err, d.directory.fs.Remove(d.directory.segmentPath(writer.id)))
 	}
 	return result, nil

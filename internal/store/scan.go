@@ -40,7 +40,9 @@ func (d directory) scanSegment(id segmentID, tables []tableID, visit func(media.
 	defer file.Close()
 	contents, found, err := d.readNewestTable(tables)
 	if err == nil && !found {
-		contents.extents, _, err = scanCommits(file, size, id)
+		scan, scanErr := scanCommits(file, size, id)
+		unlisted, searchErr := findUnlistedExtents(file, scan.unlisted)
+		contents.extents, err = slices.Concat(scan.extents, unlisted), errors.Join(scanErr, searchErr)
 	}
 	if err != nil {
 		return err

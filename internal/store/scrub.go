@@ -108,6 +108,11 @@ func (d *disk) removeCorruptExtents() error {
 	if len(reported) == 0 {
 		return nil
 	}
+	return d.removeExtents(reported)
+}
+
+// removeExtents removes the damaged extents at the given offsets of each segment.
+func (d *disk) removeExtents(reported map[segmentID]map[int64]bool) error {
 	if err := d.closeAndIndex(func(active *unindexedSegment) bool { return reported[active.id] != nil }); err != nil {
 		return err
 	}

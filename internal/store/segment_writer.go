@@ -93,13 +93,25 @@ func (w *segmentWriter) writeCommit(frames []*media.Frame, findBounds func(*exte
 	}
 	w.stageBytes(make([]byte, commit.endOffset-dataEnd))
 	if err := w.syncCommit(); err != nil {
-		// After a failed sync the page cache may hold bytes that never reach the disk. Erasing the
-		// table header keeps a restarted process from recovering them as durable.
-		_, _ = w.file.WriteAt(allocateAligned(blockSize, blockSize), commit.offset)
+		// After a failed sync the page cache may hold bytes that never reach the disk. Erasing them
+		// keeps a restarted process from recovering them as durable, and returns their space to a full disk.
+		w.eraseCommit(commit)
 		return nil, fmt.Errorf("commit %d bytes to %q: %w", commit.endOffset-commit.offset, w.directory.segmentPath(w.id), err)
 	}
 	w.size = commit.endOffset
 	return commit.extents, nil
+}
+
+func (w *segmentWriter) eraseCommit(commit table) {
+	if truncateFile(w.file, commit.offset) == nil {
+		return
+	}
+	zeros := allocateAligned(int(min(commit.endOffset-commit.offset, maxWriteSize)), blockSize)
+	for offset := commit.offset; offset < commit.endOffset; offset += maxWriteSize {
+		if _, err := w.file.WriteAt(zeros[:min(commit.endOffset-offset, maxWriteSize)], offset); err != nil {
+			return
+		}
+	}
 }
 
 func (w *segmentWriter) stageBytes(data []byte) {

@@ -39,18 +39,44 @@ func Open(config Config) (*Store, error) {
 		s.disks = append(s.disks, newDisk(s, dataDirectory))
 	}
 	s.metrics = newMetrics(s)
-	errs := make([]error, len(s.disks))
-	var group sync.WaitGroup
-	for i, d := range s.disks {
-		group.Go(func() { errs[i] = d.open() })
-	}
-	group.Wait()
+	errs := s.openDisks()
 	if err := errors.Join(errs...); errors.Is(err, errIncompatible) || !slices.Contains(errs, nil) {
 		return nil, errors.Join(err, s.Close())
 	} else if err != nil {
 		s.config.Logger.Error("continuing without a data directory", "error", err)
 	}
 	return s, nil
+}
+
+// openDisks returns the result of each disk. Once one is open, it does not wait for those that are stalled, which
+// continue to open.
+func (s *Store) openDisks() []error {
+	errs, results := make([]error, len(s.disks)), make([]chan error, len(s.disks))
+	for i, d := range s.disks {
+		errs[i], results[i] = errStalled, make(chan error, 1)
+		d.isFailed.Store(true)
+		d.commitMutex.Lock()
+		go func() {
+			defer d.commitMutex.Unlock()
+			results[i] <- d.open()
+		}()
+	}
+	for isWaiting := true; isWaiting; {
+		isWaiting = false
+		for i, d := range s.disks {
+			if results[i] == nil {
+				continue
+			}
+			select {
+			case errs[i] = <-results[i]:
+				results[i] = nil
+			case <-time.After(s.config.StallTimeout / stallChecksPerTimeout):
+				isWaiting = isWaiting || !d.isStalled.Load() || !slices.Contains(errs, nil)
+			}
+			d.detectStall()
+		}
+	}
+	return errs
 }
 
 // Run commits, indexes and scrubs until ctx ends. It commits what is queued before it returns.
@@ -61,6 +87,7 @@ func (s *Store) Run(ctx context.Context) error {
 		group.Go(func() { d.runWriter(ctx) })
 		group.Go(func() { d.runMaintenance(ctx) })
 		group.Go(func() { d.runScrubber(ctx) })
+		group.Go(func() { d.runReadRetries(ctx) })
 	}
 	for wait.Sleep(ctx, s.config.StallTimeout/stallChecksPerTimeout) == nil {
 		for _, d := range s.disks {
@@ -98,9 +125,9 @@ func (s *Store) Health() Health {
 	return Health{Stalled: !isWorking, Full: isWorking}
 }
 
-// HasUnreadableDisk reports whether a data directory has failed or is stalled. It takes no lock.
+// HasUnreadableDisk reports whether a data directory has failed, is stalled or has files of unknown content. It takes no lock.
 func (s *Store) HasUnreadableDisk() bool {
-	return slices.ContainsFunc(s.disks, func(d *disk) bool { return !d.isWorking() })
+	return slices.ContainsFunc(s.disks, func(d *disk) bool { return !d.isWorking() || d.unloadedSegmentCount.Load() > 0 })
 }
 
 // Disks returns the status of each data directory.
@@ -138,12 +165,15 @@ type Contents struct {
 func (s *Store) ListContents(maxStall time.Duration) Contents {
 	contents := Contents{Readable: Inventory{}, Unreadable: Inventory{}}
 	for _, d := range s.disks {
-		if d.isFailed.Load() || d.isStalled.Load() && d.getBusyDuration() > maxStall {
-			d.addToInventory(contents.Unreadable)
-			contents.IsIncomplete = true
-		} else {
-			d.addToInventory(contents.Readable)
+		d.mutex.RLock()
+		isWorking := !d.isFailed.Load() && (!d.isStalled.Load() || d.getBusyDuration() <= maxStall)
+		for camera := range d.cameras {
+			readable, unreadable := d.splitSpans(camera, isWorking)
+			contents.Readable.addSpans(camera, readable)
+			contents.Unreadable.addSpans(camera, unreadable)
 		}
+		contents.IsIncomplete = contents.IsIncomplete || !isWorking || d.unloadedSegmentCount.Load() > 0
+		d.mutex.RUnlock()
 	}
 	return contents
 }
@@ -155,10 +185,25 @@ func (d *disk) addToInventory(inventory Inventory) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	for camera, record := range d.cameras {
-		if len(record.spans) > 0 {
-			inventory[camera] = inventory[camera].Add(record.spans...)
-		}
+		inventory.addSpans(camera, record.spans)
 	}
+}
+
+func (i Inventory) addSpans(camera media.CameraID, spans SpanSet) {
+	if len(spans) > 0 {
+		i[camera] = i[camera].Add(spans...)
+	}
+}
+
+// splitSpans divides the frames of camera on d. It requires mutex, and the results must not be modified.
+func (d *disk) splitSpans(camera media.CameraID, isWorking bool) (readable, unreadable SpanSet) {
+	readable, unreadable = d.cameras[camera].spans, d.unreadable.listSpans(camera)
+	if !isWorking {
+		readable, unreadable = nil, slices.Clone(readable)
+	} else if len(unreadable) > 0 {
+		readable = slices.Clone(readable).Remove(unreadable...)
+	}
+	return readable, unreadable.Add(d.unloadedSpans[camera]...)
 }
 
 // CameraHistory is what deciding on a camera's expiry needs to know of one node, beyond its Inventory.
@@ -186,7 +231,7 @@ func (s *Store) ListHistories() map[media.CameraID]CameraHistory {
 
 // CameraSummary describes what a node holds of one camera.
 type CameraSummary struct {
-	// Spans are the frames on working data directories, and UnreadableSpans those on the others.
+	// Spans are the readable frames on working data directories, and UnreadableSpans the others.
 	Spans           SpanSet `cbor:"1,keyasint"`
 	UnreadableSpans SpanSet `cbor:"2,keyasint"`
 	// ExpiredBefore is the end of the newest footage that retention has deleted.
@@ -199,11 +244,8 @@ func (s *Store) SummarizeCamera(camera media.CameraID) (summary CameraSummary) {
 	for _, d := range s.disks {
 		d.mutex.RLock()
 		record := d.cameras[camera]
-		if d.isWorking() {
-			summary.Spans = summary.Spans.Add(record.spans...)
-		} else {
-			summary.UnreadableSpans = summary.UnreadableSpans.Add(record.spans...)
-		}
+		readable, unreadable := d.splitSpans(camera, d.isWorking())
+		summary.Spans, summary.UnreadableSpans = summary.Spans.Add(readable...), summary.UnreadableSpans.Add(unreadable...)
 		summary.Estimates = append(summary.Estimates, record.estimates...)
 		summary.ExpiredBefore = max(summary.ExpiredBefore, record.expiredBefore)
 		d.mutex.RUnlock()

@@ -26,8 +26,11 @@ func FuzzSegment(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(bytes.TrimRight(content, "\x00"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		extents, _, err := scanCommits(bytes.NewReader(content), int64(len(content)), 1)
+		scan, err := scanCommits(bytes.NewReader(content), int64(len(content)), 1)
 		require.NoError(t, err)
+		extents, err := findUnlistedExtents(bytes.NewReader(content), scan.unlisted)
+		require.NoError(t, err)
+		extents = append(extents, scan.extents...)
 		require.NoError(t, readExtents(bytes.NewReader(content), extents, bulkReads, func(_ extent, frames []media.Frame, _ error) error {
 			for _, frame := range frames {
 				require.Equal(t, stream.Frame(int(frame.Sequence.Counter())), frame)

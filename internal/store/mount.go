@@ -1,0 +1,102 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+var errNotMounted = errors.New("its disk is not mounted")
+
+// checkMount fails if the data directory may be a mount point without its disk, where a later mount would hide what is
+// written. Config.StateDirectory has the path that the directory last had within its file system. That path is the same
+// on a replaced disk, loses leading elements if a disk is added, and gains them if the disk is absent.
+func (d *disk) checkMount() error {
+	config := &d.store.config
+	if config.StateDirectory == "" {
+		return nil
+	}
+	endOperation := d.startOperation()
+	current, err := findFileSystemPath(d.dataDirectory)
+	if endOperation(); err != nil || current == "" {
+		return err
+	}
+	records := directory{fs: config.FS, path: config.FS.PathJoin(config.StateDirectory, "mounts")}
+	recordPath := records.joinPath(fmt.Sprintf("%.8x", sha256.Sum256([]byte(filepath.Clean(d.dataDirectory)))))
+	data, err := records.readFile(recordPath)
+	recorded := string(data)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil || recorded == current:
+		return err
+	case !hasPathSuffix(recorded, current):
+		// A directory that was moved with its files is accepted.
+		if _, err := d.directory.fs.Stat(d.directory.joinPath(formatFile)); err != nil || hasPathSuffix(current, recorded) {
+			return fmt.Errorf("%w: its path within its file system was %q and is now %q; mount the disk, or delete %q to record here",
+				errNotMounted, recorded, current, recordPath)
+		}
+	}
+	if err := records.createPath(records.path); err != nil {
+		return err
+	}
+	return records.replaceFile(recordPath, []byte(current))
+}
+
+// ListMountedDirectories returns the data directories, except those that lack their disk.
+func (s *Store) ListMountedDirectories() (directories []string) {
+	for _, d := range s.disks {
+		if !d.isUnmounted.Load() {
+			directories = append(directories, d.dataDirectory)
+		}
+	}
+	return directories
+}
+
+func hasPathSuffix(path, suffix string) bool { return suffix == "/" || strings.HasSuffix(path, suffix) }
+
+// findFileSystemPath returns path relative to the root of its file system, or "" on a system that does not list its mounts.
+// path need not exist.
+func findFileSystemPath(path string) (string, error) {
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	if path, err = filepath.Abs(path); err == nil {
+		path, err = resolveSymlinks(path)
+	}
+	return translateMountedPath(string(mounts), path), err
+}
+
+func resolveSymlinks(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		resolved, err = resolveSymlinks(filepath.Dir(path))
+		resolved = filepath.Join(resolved, filepath.Base(path))
+	}
+	return resolved, err
+}
+
+// translateMountedPath replaces the deepest mount point in path with the root of its mount. mounts has the format of
+// proc_pid_mountinfo(5). The bind mounts of a service's sandbox therefore do not change the result.
+func translateMountedPath(mounts, path string) (translated string) {
+	const rootField, mountPointField = 3, 4
+	unescaper := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+	var deepest string
+	for line := range strings.Lines(mounts) {
+		fields := strings.Split(line, " ")
+		if len(fields) <= mountPointField {
+			continue
+		}
+		mountPoint := unescaper.Replace(fields[mountPointField])
+		if relative, err := filepath.Rel(mountPoint, path); err == nil && filepath.IsLocal(relative) && len(mountPoint) >= len(deepest) {
+			deepest, translated = mountPoint, filepath.Join(unescaper.Replace(fields[rootField]), relative)
+		}
+	}
+	return translated
+}
