@@ -86,7 +86,7 @@ func (n *node) openAuditLog() (*audit.Log, error) {
 		Logger:            n.logger,
 		Registerer:        n.registry,
 	}
-	for _, directory := range n.settings.Storage.DataDirectories {
+	for _, directory := range n.store.ListMountedDirectories() {
 		config.Directories = append(config.Directories, filepath.Join(directory, "audit-log"))
 	}
 	return audit.Open(config)

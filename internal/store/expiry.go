@@ -67,7 +67,10 @@ type Policy func(media.CameraID) Expiry
 // every deletion, so that a hold placed during a long pass takes effect. Footage is deleted once its
 // run, or Config.SegmentDuration of it, has expired. The cost of a pass does not depend on the footage that is kept.
 func (s *Store) DeleteExpired(ctx context.Context, loadPolicy func(context.Context) (Policy, error)) error {
-	return s.visitWorkingDisks(ctx, func(ctx context.Context, d *disk) error { return d.deleteExpired(ctx, loadPolicy) })
+	return s.visitWorkingDisks(ctx, func(diskCtx context.Context, d *disk) error {
+		// The caller may use a policy after the pass, when diskCtx has ended.
+		return d.deleteExpired(diskCtx, func(context.Context) (Policy, error) { return loadPolicy(ctx) })
+	})
 }
 
 // visitWorkingDisks calls visit concurrently, and abandons the call of a disk that stalls.
