@@ -132,6 +132,7 @@ type TokenList struct {
 
 // SignIn starts a session. Use its Token in the Config of another Client.
 func (c *Client) SignIn(ctx context.Context, credentials SignInRequest) (Session, error) {
+	c.preferReadyNode(ctx)
 	return fetchJSON[Session](ctx, c, newRequest(http.MethodPost, "/session", credentials))
 }
 

@@ -16,6 +16,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,12 +38,17 @@ type Config struct {
 	TLS *tls.Config
 	// DialContext opens TCP connections. Nil uses net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// OnWarning, if set, is called when a call returns an answer with NoQuorumHeader or SingleCopyHeader
+	// because no node gave a better one. Calls may be concurrent.
+	OnWarning func(message string)
 }
 
 // Client calls the HTTP API of one cluster.
 type Client struct {
 	config     Config
 	httpClient *http.Client
+	// revision is the last RevisionHeader received. It is not the highest, because a restore may lower it.
+	revision atomic.Int64
 
 	mutex sync.Mutex
 	// baseURLs starts with the address that answered last. It is replaced, never modified.
@@ -103,6 +109,13 @@ func (c *Client) preferAddress(baseURL string) {
 	defer c.mutex.Unlock()
 	if index := slices.Index(c.baseURLs, baseURL); index > 0 {
 		c.baseURLs = slices.Concat(c.baseURLs[index:], c.baseURLs[:index])
+	}
+}
+
+// avoidAddress makes baseURL the last of the base URLs if it is the first.
+func (c *Client) avoidAddress(baseURL string) {
+	if baseURLs := c.addresses(); baseURLs[0] == baseURL {
+		c.preferAddress(baseURLs[1%len(baseURLs)])
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/media"
@@ -62,6 +64,8 @@ type EventList struct {
 	Events []Event `json:"events"`
 	// Truncated means that the period has later events than the 10,000 listed.
 	Truncated bool `json:"truncated,omitempty"`
+	// UnreachableNodes did not answer, so the list may lack events and acknowledgements that only they have.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 }
 
 // AlertUpdate is one line of an alert stream. The first has all unacknowledged alerts in Opened. One
@@ -72,6 +76,8 @@ type AlertUpdate struct {
 	Updated []Event `json:"updated,omitempty"`
 	// Closed alerts were acknowledged, or their camera has left the caller's groups.
 	Closed []Event `json:"closed,omitempty"`
+	// NoQuorum means that the node has no quorum now, so it may not learn of the other nodes' alerts.
+	NoQuorum bool `json:"no_quorum,omitempty"`
 }
 
 // AddEvent raises an alert or adds a bookmark. It tries other nodes if one fails.
@@ -94,23 +100,36 @@ func (c *Client) AcknowledgeAlert(ctx context.Context, camera CameraID, eventID 
 	return c.sendCommand(ctx, r)
 }
 
-// FollowAlerts yields the updates of one stream. Its last value is an error, also if the node falls silent.
-// The caller then calls it again, and replaces its alerts by those of the first update.
+// FollowAlerts yields the updates of one stream. Its last value is an error, also if the node falls silent, or
+// has no quorum while another has one. The caller then calls it again, and replaces its alerts by those of the first update.
 func (c *Client) FollowAlerts(ctx context.Context) iter.Seq2[AlertUpdate, error] {
 	return func(yield func(AlertUpdate, error) bool) {
+		var searches sync.WaitGroup
+		defer searches.Wait()
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
-		response, err := c.sendRequest(ctx, newQuery("/alerts", nil))
+		r := newQuery("/alerts", nil)
+		r.accept = "application/x-ndjson; quorum=optional"
+		response, err := c.sendRequest(ctx, r)
 		if err != nil {
 			yield(AlertUpdate{}, err)
 			return
 		}
 		defer response.Body.Close()
+		var isSearching atomic.Bool
 		for decoder := json.NewDecoder(response.Body); ; {
 			var update AlertUpdate
 			timeout := time.AfterFunc(3*AlertHeartbeatInterval, func() { cancel(errors.New("the alert stream has no heartbeat")) })
 			err := decoder.Decode(&update)
 			timeout.Stop()
+			if update.NoQuorum && !isSearching.Swap(true) {
+				searches.Go(func() {
+					defer isSearching.Store(false)
+					if c.preferNodeWithQuorum(ctx) {
+						cancel(errors.New("the node of the alert stream has no quorum, and another node has one"))
+					}
+				})
+			}
 			if !yield(update, err) || err != nil {
 				return
 			}

@@ -10,8 +10,11 @@ import (
 	"time"
 )
 
-// readinessTimeout bounds the search for a ready node before a download.
-const readinessTimeout = 2 * time.Second
+const (
+	// readinessTimeout bounds the search for a ready node.
+	readinessTimeout = 2 * time.Second
+	readinessPath    = "/readyz"
+)
 
 // EstimatedSizeHeader is the response header with the approximate size of an export in bytes.
 const EstimatedSizeHeader = "Fieldcam-Estimated-Size"
@@ -68,7 +71,7 @@ func (c *Client) GetExportKey(ctx context.Context) (ExportKey, error) {
 func (c *Client) preferReadyNode(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	_ = c.sendCommand(ctx, request{method: http.MethodGet, path: "/readyz", idempotent: true})
+	_ = c.sendCommand(ctx, request{method: http.MethodGet, path: readinessPath, idempotent: true})
 }
 
 func (c *Client) startDownload(ctx context.Context, r request) (*Download, error) {

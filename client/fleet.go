@@ -175,8 +175,7 @@ func (c *Client) RevokeCameras(ctx context.Context, cameras ...CameraID) error {
 			cameras = result.Pending
 			lastError = fmt.Errorf("revocation of cameras %v is pending: "+
 				"every reachable node refuses their keys, but an unreachable node may not", cameras)
-			baseURLs := c.addresses()
-			c.preferAddress(baseURLs[1%len(baseURLs)])
+			c.avoidAddress(c.addresses()[0])
 		case ctx.Err() == nil:
 			lastError = err
 		}

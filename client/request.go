@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -18,12 +19,14 @@ import (
 
 const (
 	apiPrefix = "/api/v1"
-	// hedgeDelay is the time after which an idempotent request is also sent to the next node. A
-	// paused node accepts connections and never answers.
-	hedgeDelay = 300 * time.Millisecond
 	// responseHeaderTimeout bounds one attempt until its response starts.
 	responseHeaderTimeout = time.Minute
 	maxErrorBodySize      = 1 << 20
+	// maxRepeatedChangeAge is the age from which a superseded change fails, since its caller may have decided otherwise meanwhile.
+	maxRepeatedChangeAge = 5 * time.Second
+
+	// RevisionHeader is the response header with the revision of the node's control state.
+	RevisionHeader = "Fieldcam-Revision"
 )
 
 // request is one API call.
@@ -36,6 +39,8 @@ type request struct {
 	body        []byte
 	// idempotent allows the request to reach several nodes.
 	idempotent bool
+	// accept is the value of the Accept header, if it is not empty.
+	accept string
 }
 
 // newRequest returns a request for a path under apiPrefix, with body as JSON unless it is nil.
@@ -62,17 +67,23 @@ func setParameter[T comparable](query url.Values, name string, value T) {
 	}
 }
 
-// fetchJSON sends r and decodes its response.
-func fetchJSON[T any](ctx context.Context, c *Client, r request) (T, error) {
-	var result T
-	response, err := c.sendRequest(ctx, r)
-	if err != nil {
-		return result, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil {
-		err = json.Unmarshal(body, &result)
+// fetchJSON sends r and decodes its response. An idempotent request is repeated if its node fails during the body.
+func fetchJSON[T any](ctx context.Context, c *Client, r request) (result T, err error) {
+	for range c.addresses() {
+		var response *http.Response
+		if response, err = c.sendRequest(ctx, r); err != nil {
+			return result, err
+		}
+		var body []byte
+		body, err = io.ReadAll(response.Body)
+		response.Body.Close()
+		if err == nil {
+			err = json.Unmarshal(body, &result)
+			break
+		}
+		if !r.idempotent || ctx.Err() != nil {
+			break
+		}
 	}
 	if err != nil {
 		return result, fmt.Errorf("read response of %s %s: %w", r.method, r.path, err)
@@ -89,72 +100,31 @@ func (c *Client) sendCommand(ctx context.Context, r request) error {
 	return response.Body.Close()
 }
 
-// attempt is the outcome of a request to one node.
-type attempt struct {
-	index    int
-	response *http.Response
-	err      error
-	// retryable means that sending the request to another node is safe and may succeed.
-	retryable bool
-}
-
-// sendRequest returns the first conclusive response from the nodes. It asks each node at most once.
+// sendRequest names the last known revision in a change, so that a copy of it that is delayed undoes no later change.
+// A prompt refusal only means that the client did not know of an earlier change, so it then repeats the request.
 func (c *Client) sendRequest(ctx context.Context, r request) (*http.Response, error) {
-	baseURLs := c.addresses()
-	results := make(chan attempt, len(baseURLs))
-	running := map[int]context.CancelFunc{}
-	defer func() {
-		for _, cancel := range running {
-			cancel()
+	for {
+		start, revision := time.Now(), c.revision.Load()
+		if r.method != http.MethodGet {
+			r.accept = fmt.Sprint("application/json; revision=", revision)
 		}
-		for range running {
-			if abandoned := <-results; abandoned.err == nil {
-				abandoned.response.Body.Close()
-			}
-		}
-	}()
-
-	var failures []error
-	for nextIndex := 0; len(failures) < len(baseURLs); nextIndex++ {
-		var hedge <-chan time.Time
-		if nextIndex < len(baseURLs) {
-			attemptContext, cancel := context.WithCancel(ctx)
-			running[nextIndex] = cancel
-			go func() {
-				result := c.sendAttempt(attemptContext, cancel, baseURLs[nextIndex], r)
-				result.index = nextIndex
-				results <- result
-			}()
-			if r.idempotent {
-				hedge = time.After(hedgeDelay)
-			}
-		}
-		select {
-		case <-hedge:
-		case result := <-results:
-			delete(running, result.index)
-			if !result.retryable {
-				c.preferAddress(baseURLs[result.index])
-				return result.response, result.err
-			}
-			failures = append(failures, result.err)
+		response, err := c.sendToNodes(ctx, r)
+		apiError, isAPIError := errors.AsType[*apierror.Error](err)
+		if !isAPIError || !apiError.Superseded || c.revision.Load() == revision || time.Since(start) > maxRepeatedChangeAge {
+			return response, err
 		}
 	}
-	if ctx.Err() != nil {
-		return nil, failures[0]
-	}
-	return nil, errors.Join(failures...)
 }
 
 // sendAttempt sends r to one node. It calls cancel on failure, or when the response body is closed.
-func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelFunc, baseURL string, r request) (result attempt) {
-	timeout := time.AfterFunc(responseHeaderTimeout, cancel)
+func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelCauseFunc, baseURL string, r request) (result attempt) {
+	timeout := time.AfterFunc(responseHeaderTimeout, func() { cancel(nil) })
 	defer func() {
 		if !timeout.Stop() && result.err != nil {
 			result.err = fmt.Errorf("%s did not answer within %v: %w", baseURL, responseHeaderTimeout, context.DeadlineExceeded)
 		}
 		if result.err != nil {
-			cancel()
+			cancel(nil)
 		}
 	}()
 
@@ -171,28 +141,24 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelFunc, bas
 	if r.contentType != "" {
 		httpRequest.Header.Set("Content-Type", r.contentType)
 	}
+	if r.accept != "" {
+		httpRequest.Header.Set("Accept", r.accept)
+	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return attempt{err: fmt.Errorf("no answer from %s: %w", baseURL, errors.Unwrap(err)), retryable: r.idempotent || !connected.Load()}
 	}
+	warning := describeMark(baseURL, response.Header)
+	if revision, err := strconv.ParseInt(response.Header.Get(RevisionHeader), 10, 64); err == nil && warning == "" {
+		c.revision.Store(revision)
+	}
 	if response.StatusCode >= http.StatusBadRequest {
 		apiError := readError(response)
 		// A download that a node refuses has no effect.
-		return attempt{err: apiError, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
+		return attempt{err: apiError, warning: warning, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
 	}
-	response.Body = cancelingBody{response.Body, cancel}
-	return attempt{response: response}
-}
-
-// cancelingBody releases the context of a request when its response is closed.
-type cancelingBody struct {
-	io.ReadCloser
-	cancel context.CancelFunc
-}
-
-func (b cancelingBody) Close() error {
-	defer b.cancel()
-	return b.ReadCloser.Close()
+	response.Body = responseBody{response.Body, c, baseURL, cancel}
+	return attempt{response: response, warning: warning}
 }
 
 // readError consumes an unsuccessful response. A body that is not an API error comes from a proxy.

@@ -149,7 +149,7 @@ func (c *Client) GetMetrics(ctx context.Context, baseURL string) ([]byte, error)
 
 // CheckReady returns nil if the node at baseURL is ready for cameras and viewers.
 func (c *Client) CheckReady(ctx context.Context, baseURL string) error {
-	_, err := c.fetchFromNode(ctx, baseURL, "/readyz")
+	_, err := c.fetchFromNode(ctx, baseURL, readinessPath)
 	return err
 }
 
@@ -158,7 +158,7 @@ func (c *Client) fetchFromNode(ctx context.Context, address, path string) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path})
 	if result.err != nil {
 		return nil, result.err

@@ -1850,6 +1850,8 @@ components:
           items:
             $ref: "#/components/schemas/RowError"
           type: array
+        superseded:
+          type: boolean
       required:
         - code
         - message
@@ -1901,6 +1903,10 @@ components:
           type: array
         truncated:
           type: boolean
+        unreachable_nodes:
+          items:
+            type: string
+          type: array
       required:
         - events
       type: object

@@ -32,6 +32,8 @@ type Error struct {
 	Rows []RowError `json:"rows,omitempty"`
 	// Deletion is set if a change was refused only because it would delete footage and was not confirmed.
 	Deletion *Deletion `json:"deletion,omitempty"`
+	// Superseded is set if a change was refused only because its object was changed after the request's revision.
+	Superseded bool `json:"superseded,omitempty"`
 }
 
 // Deletion estimates the stored footage that a change makes expire earlier, and within the time that Message states.

@@ -43,6 +43,7 @@ func newEventListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer in.warnOfUnreachableNodes(list.UnreachableNodes)
 		if list.Truncated {
 			defer in.PrintErrln("The period has further events: set a later --start.")
 		}

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -104,6 +105,12 @@ func (p profile) newClient() (*client.Client, error) {
 	config, err := p.buildClientConfig()
 	if err != nil {
 		return nil, err
+	}
+	var printedWarnings sync.Map
+	config.OnWarning = func(message string) {
+		if _, isPrinted := printedWarnings.LoadOrStore(message, nil); !isPrinted {
+			fmt.Fprintf(os.Stderr, "Warning: %s.\n", message)
+		}
 	}
 	return client.New(config)
 }

@@ -5,30 +5,35 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	"example.com/fieldcam/client"
-	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
-	"example.com/fieldcam/internal/cluster/mesh"
 )
 
-// streamAlerts writes one client.AlertUpdate per line.
+// streamAlerts writes one client.AlertUpdate per line. Without a quorum, only a reader that has declared that it
+// reads the mark gets heartbeats. Any other gets one line, which still serves the survivors of a failure, and then tries the next node.
 func (s *Server) streamAlerts(c *call) error {
 	if err := s.catchUpMarkers(c.ctx); err != nil {
 		return err
 	}
-	encoder := json.NewEncoder(streamWriter{c})
+	encoder, readsMark := json.NewEncoder(streamWriter{c}), c.readAcceptParameter("quorum") == "optional"
 	for shown := (alertSet{}); ; {
-		if s.isIsolated() {
-			return errIsolated // Heartbeats would hide that this node learns of no alert.
+		lacksQuorum := s.lacksQuorum()
+		switch {
+		case readsMark:
+		case s.isIsolated():
+			return errIsolated
+		case lacksQuorum && c.response.status != 0:
+			return errNoQuorum
 		}
 		alerts, changed, err := s.listVisibleAlerts(c)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(encoder.Encode(shown.replaceAlerts(alerts)), http.NewResponseController(c.response).Flush()); err != nil {
+		update := shown.replaceAlerts(alerts)
+		update.NoQuorum = lacksQuorum
+		if err := cmp.Or(encoder.Encode(update), http.NewResponseController(c.response).Flush()); err != nil {
 			return err
 		}
 		select {
@@ -38,12 +43,6 @@ func (s *Server) streamAlerts(c *call) error {
 			return context.Cause(c.ctx)
 		}
 	}
-}
-
-var errIsolated = apierror.Errorf(apierror.Unavailable, "the node reaches no other node")
-
-func (s *Server) isIsolated() bool {
-	return len(s.Nodes.List()) > 1 && !slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
 }
 
 func (s *Server) listVisibleAlerts(c *call) (visible []*audit.Event, changed <-chan struct{}, err error) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"mime"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -39,7 +40,9 @@ type call struct {
 func (s *Server) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for _, route := range s.listRoutes() {
-		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveRoute(route, w, r) })
+		handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			s.serveRoute(route, &responseWriter{ResponseWriter: w, addHeaders: s.addStateHeaders}, r)
+		})
 		if route.contentType == jsonContentType {
 			handler = gzhttp.GzipHandler(handler)
 		}
@@ -49,10 +52,10 @@ func (s *Server) newMux() *http.ServeMux {
 	return mux
 }
 
-func (s *Server) serveRoute(route route, w http.ResponseWriter, r *http.Request) {
+func (s *Server) serveRoute(route route, w *responseWriter, r *http.Request) {
 	start := time.Now()
 	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
-	c := &call{server: s, ctx: r.Context(), request: r, response: &responseWriter{ResponseWriter: w}, source: remote.Addr()}
+	c := &call{server: s, ctx: r.Context(), request: r, response: w, source: remote.Addr()}
 	defer func() { s.metrics.observeRequest(route, c.response.status, time.Since(start)) }()
 
 	err := s.runHandler(route, c)
@@ -131,6 +134,13 @@ func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
 		}
 	}
 	return auth.Principal{}, apierror.Errorf(apierror.Unauthenticated, `the request has no "Authorization: Bearer" header`)
+}
+
+// readAcceptParameter returns a parameter of the Accept header, or "". A node of an earlier release ignores these
+// parameters, whereas it refuses an unknown query parameter, and from a browser an unknown header.
+func (c *call) readAcceptParameter(name string) string {
+	_, parameters, _ := mime.ParseMediaType(c.request.Header.Get("Accept")) // A list of types has no parameters.
+	return parameters[name]
 }
 
 func (c *call) requireRole(role auth.Role) error {

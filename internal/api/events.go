@@ -14,29 +14,33 @@ import (
 
 const maxListedEvents = 10_000
 
-// commitEvents fails unless events, and all that this node recorded before them, reach a disk.
+// commitEvents fails unless events, and all that this node recorded before them, reach a disk. It marks the
+// response unless they also reach a second one.
 func (c *call) commitEvents(events ...audit.Event) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), durabilityTimeout)
 	defer cancel()
 	if err := c.server.Audit.CommitEvents(ctx, events...); err != nil {
 		return apierror.Errorf(apierror.Unavailable, "store the event: %v", err)
 	}
-	c.server.Audit.WaitUntilDurable(ctx)
+	if !c.server.Audit.WaitForSecondCopy(ctx) {
+		c.response.Header().Set(client.SingleCopyHeader, "true")
+	}
 	return nil
 }
 
 func (s *Server) listEvents(c *call) (client.EventList, error) {
 	period := c.query.readPeriod()
 	camera, err := c.findPathCamera()
-	if err == nil {
-		err = s.catchUpMarkers(c.ctx)
+	if err != nil {
+		return client.EventList{}, err
 	}
+	unreachableNodes, err := s.catchUpAudit(c.ctx)
 	if err != nil {
 		return client.EventList{}, err
 	}
 	markers, err := s.Audit.ListMarkers(camera.ID, period, maxListedEvents+1)
 	events := convertSlice(selectPage(markers, 0, maxListedEvents), describeMarker)
-	return client.EventList{Events: events, Truncated: len(markers) > maxListedEvents}, err
+	return client.EventList{Events: events, Truncated: len(markers) > maxListedEvents, UnreachableNodes: unreachableNodes}, err
 }
 
 // catchUpMarkers fails on a node whose copy of the log is being refilled. Concurrent callers share one check.

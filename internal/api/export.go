@@ -88,10 +88,12 @@ func (s *Server) checkExport(c *call) (estimatedBytes int64, err error) {
 	return plan.estimatedBytes, err
 }
 
-func (s *Server) addExportEvents(c *call, plan *exportPlan) error {
-	if err := s.catchUpMarkers(c.ctx); err != nil {
+func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {
+	if plan.UnreachableNodes, err = s.catchUpAudit(c.ctx); err != nil {
 		return err
 	}
+	// An event that was confirmed without a mark is on two nodes.
+	plan.MayLackEvents = len(plan.UnreachableNodes) > 1 || (len(plan.UnreachableNodes) > 0 && s.lacksQuorum())
 	remainingCount := maxExportEvents
 	for i, camera := range plan.Cameras {
 		markers, err := s.Audit.ListMarkers(camera.ID, plan.Range, remainingCount+1)

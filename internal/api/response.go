@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/ownership"
@@ -92,15 +92,28 @@ func (s *Server) refuseRequest(w http.ResponseWriter, apiError *apierror.Error) 
 type responseWriter struct {
 	http.ResponseWriter
 	status int
+	// addHeaders, if set, runs when the response starts.
+	addHeaders func(http.Header)
+}
+
+// addStateHeaders describes the state from which a response was made.
+func (s *Server) addStateHeaders(header http.Header) {
+	if s.lacksQuorum() {
+		header.Set(client.NoQuorumHeader, "true")
+	}
 }
 
 func (w *responseWriter) WriteHeader(status int) {
-	w.status = status
+	if w.status = status; w.addHeaders != nil {
+		w.addHeaders(w.Header())
+	}
 	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w *responseWriter) Write(data []byte) (int, error) {
-	w.status = cmp.Or(w.status, http.StatusOK)
+	if w.status == 0 {
+		w.WriteHeader(http.StatusOK)
+	}
 	return w.ResponseWriter.Write(data)
 }
 

@@ -20,7 +20,7 @@ func ServeUnavailable(ctx context.Context, config Config) error {
 	for _, route := range s.listRoutes() {
 		mux.HandleFunc(route.pattern, func(w http.ResponseWriter, r *http.Request) {
 			if r.URL.Path == "/livez" {
-				s.serveRoute(route, w, r)
+				s.serveRoute(route, &responseWriter{ResponseWriter: w}, r)
 				return
 			}
 			message := "Node " + config.Settings.Name + " has not caught up with the cluster since it started. " + config.DescribeRecovery()

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"mime"
 	"net"
 	"net/netip"
 
@@ -20,11 +19,10 @@ func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) 
 }
 
 // auditReplay records a request for the footage in period: as part of a player's view if the Accept header has the parameter
-// player, and otherwise as a viewing of its own. Nodes that do not know of players ignore that header, but refuse a query parameter.
+// player, and otherwise as a viewing of its own.
 func (c *call) auditReplay(camera *fleet.Camera, period media.TimeRange) (end func(), err error) {
 	const action = "footage.replay"
-	_, parameters, _ := mime.ParseMediaType(c.request.Header.Get("Accept")) // Any other header names no player.
-	switch playerID := parameters["player"]; {
+	switch playerID := c.readAcceptParameter("player"); {
 	case playerID == "":
 		return c.auditViewing(action, camera, formatPeriod(period)), nil
 	case len(playerID) > maxPlayerIDLength:

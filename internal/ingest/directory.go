@@ -81,11 +81,11 @@ func (d *Directory) Status(ctx context.Context, camera media.CameraID) (CameraSt
 	return status, exists
 }
 
-// LacksStatusesOf reports whether node is reachable and its statuses could not be fetched. A camera that it owns
-// may then be connected although its status says otherwise.
+// LacksStatusesOf reports whether node is reachable, from here or from a peer, and its statuses could not be fetched.
+// A camera that it owns may then be connected although its status says otherwise.
 func (d *Directory) LacksStatusesOf(node mesh.NodeID) bool {
 	_, isUnanswered := d.unansweredNodes.Load(node)
-	return isUnanswered && d.service.config.Mesh.IsReachable(node)
+	return isUnanswered && (d.service.config.Mesh.IsReachable(node) || mesh.IsReachedByPeer(d.service.config.Mesh.Peers(), node))
 }
 
 // Run saves the statuses periodically until ctx ends.

@@ -46,7 +46,8 @@ type cameraWriter struct {
 	gps              gpsTrack
 }
 
-func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.TimeRange) (CameraEntry, error) {
+func (e Exporter) writeCamera(archive archiveWriter, camera Camera, request Request) (CameraEntry, error) {
+	times := request.Range
 	c := &cameraWriter{Exporter: e, archive: archive, times: times, entry: CameraEntry{Camera: camera, Files: []File{}, Gaps: []Gap{}}}
 	// This is first called after the first picture has been read.
 	readAudio := func(yield func(media.Frame, error) bool) {
@@ -71,7 +72,7 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.
 		err = c.writeLowRateVideo()
 	}
 	if err == nil {
-		err = c.addEventGaps()
+		err = c.addEventGaps(request.MayLackEvents)
 	}
 	if c.sortGaps(); err == nil {
 		err = c.writeGPSTrack()
@@ -80,12 +81,24 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, times media.
 }
 
 // addEventGaps reads the event track only for its gaps. The events themselves come with the Request.
-func (c *cameraWriter) addEventGaps() error {
-	for _, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, c.times, c.addGap) {
+// With mayLackEvents, the time between those gaps is unavailable.
+func (c *cameraWriter) addEventGaps(mayLackEvents bool) error {
+	end := c.times.Start
+	addUnavailableGap := func(until media.Timestamp) {
+		if mayLackEvents {
+			c.addGap(Gap{TimeRange: media.TimeRange{Start: end, End: until}, State: stateUnavailable, Track: media.TrackEvent})
+		}
+	}
+	for _, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, c.times, func(gap Gap) {
+		addUnavailableGap(gap.Start)
+		c.addGap(gap)
+		end = max(end, gap.End)
+	}) {
 		if err != nil {
 			return err
 		}
 	}
+	addUnavailableGap(c.times.End)
 	return nil
 }
 

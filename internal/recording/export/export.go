@@ -49,6 +49,10 @@ type Request struct {
 	OmitAudio  bool
 	// Location is the time zone of the report. It defaults to that of this host.
 	Location *time.Location
+	// UnreachableNodes did not answer when the events of Cameras were read.
+	UnreachableNodes []string
+	// MayLackEvents makes all of Range a gap of each camera's event track.
+	MayLackEvents bool
 }
 
 // TrackReader returns the recorded frames of the series of track in sequence order, from the keyframe at or
@@ -79,12 +83,13 @@ func (e Exporter) WriteArchive(w io.Writer, request Request) error {
 	manifest := Manifest{
 		Version: manifestVersion, PublicKey: e.Key.Public().(ed25519.PublicKey), CreatedAt: e.Now,
 		ExportedBy: request.ExportedBy, CaseNumber: request.CaseNumber, Range: request.Range, AudioOmitted: request.OmitAudio,
+		UnreachableNodes: request.UnreachableNodes,
 	}
 	if request.OmitAudio {
 		e.ReadTrack = omitAudio(e.ReadTrack)
 	}
 	for _, camera := range request.Cameras {
-		entry, err := e.writeCamera(output, camera, request.Range)
+		entry, err := e.writeCamera(output, camera, request)
 		if err != nil {
 			return fmt.Errorf("export camera %q: %w", camera.Name, err)
 		}

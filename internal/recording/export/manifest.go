@@ -24,6 +24,7 @@ const (
 
 	stateNeverCaptured = "never_captured"
 	stateUnknown       = "unknown"
+	stateUnavailable   = "unavailable"
 )
 
 // Manifest describes an export.
@@ -37,6 +38,8 @@ type Manifest struct {
 	Cameras    []CameraEntry     `json:"cameras"`
 	// AudioOmitted means that the export was requested without audio.
 	AudioOmitted bool `json:"audio_omitted,omitempty"`
+	// UnreachableNodes did not answer, so the export lacks any events and acknowledgements that only they have.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 	// Report is nil in an export of an earlier release.
 	Report *File `json:"-"`
 }

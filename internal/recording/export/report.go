@@ -48,7 +48,7 @@ var gapDescriptions = map[string]string{
 	"low_rate":         "Only low-quality video exists.",
 	"lost":             "Recorded, but lost. It cannot be recovered.",
 	"expired":          "Deleted at the end of its retention period.",
-	"unavailable":      "Storage that may hold this did not answer during the export. A later export may contain it.",
+	stateUnavailable:   "Storage that may hold this did not answer during the export. A later export may contain it.",
 }
 
 func describeGap(gap Gap) string { return cmp.Or(gapDescriptions[gap.State], gap.State) }

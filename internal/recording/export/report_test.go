@@ -111,3 +111,19 @@ func TestShortenedFileNameKeepsTheUnitNumber(t *testing.T) {
 		shortenCameraName("Northeast County Sheriff Patrol Supervisor Unit 215 dashboard"))
 	require.Equal(t, "7", shortenCameraName("Unit 7 "+strings.Repeat("1", 60)))
 }
+
+func TestExportWithSilentNodesNamesThemAndHasNoCompleteEventTrack(t *testing.T) {
+	request := testRequest
+	request.UnreachableNodes, request.MayLackEvents = []string{"east", "west"}, true
+	request.Cameras = []Camera{{ID: 7, Name: "Unit 7", Events: []Event{{Time: testStart, Kind: "alert"}}}}
+	pending := Gap{media.TimeRange{Start: testStart.Add(time.Second), End: testStart.Add(2 * time.Second)}, StateNotUploaded, media.TrackEvent}
+	report, _, manifest := exportReport(t, request, pending)
+	require.Equal(t, request.UnreachableNodes, manifest.UnreachableNodes)
+	require.Subset(t, manifest.Cameras[0].Gaps, []Gap{
+		{media.TimeRange{Start: request.Range.Start, End: pending.Start}, stateUnavailable, media.TrackEvent},
+		pending,
+		{media.TimeRange{Start: pending.End, End: request.Range.End}, stateUnavailable, media.TrackEvent},
+	})
+	require.Contains(t, report, "east, west")
+	require.NotContains(t, report, "Not acknowledged")
+}

@@ -1,0 +1,182 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+const (
+	// NoQuorumHeader is set in each response of a node without a quorum. Other nodes may have changes and events that it lacks.
+	NoQuorumHeader = "Fieldcam-No-Quorum"
+	// SingleCopyHeader is set if an event or an acknowledgement is confirmed although only one disk has it.
+	SingleCopyHeader = "Fieldcam-Single-Copy"
+
+	// hedgeDelay is the time after which an idempotent request is also sent to the next node. A
+	// paused node accepts connections and never answers.
+	hedgeDelay = 300 * time.Millisecond
+	// fallbackDelay is how long the last node has to answer before a marked answer of another is used.
+	fallbackDelay = time.Second
+)
+
+// attempt is the outcome of a request to one node.
+type attempt struct {
+	baseURL  string
+	response *http.Response
+	err      error
+	// retryable means that sending the request to another node is safe and may succeed.
+	retryable bool
+	// warning is set if the node has marked its answer, which is then used only if no node gives an unmarked one.
+	warning string
+}
+
+func (a *attempt) discardResponse() {
+	if a != nil && a.err == nil {
+		a.response.Body.Close()
+	}
+}
+
+func describeMark(baseURL string, header http.Header) string {
+	switch {
+	case header.Get(NoQuorumHeader) != "":
+		return baseURL + " has no quorum, and no node with a quorum answered: changes and alerts may not have passed between it and the other nodes"
+	case header.Get(SingleCopyHeader) != "":
+		return baseURL + " has not confirmed a second copy of the event, which other nodes may not show yet"
+	}
+	return ""
+}
+
+// attemptSet holds the attempts of one request.
+type attemptSet struct {
+	results  chan *attempt
+	running  map[*attempt]context.CancelCauseFunc
+	failures []error
+	// fallback is the best marked answer so far.
+	fallback *attempt
+}
+
+// sendToNodes returns the first conclusive answer of the nodes. It asks each node at most once.
+func (c *Client) sendToNodes(ctx context.Context, r request) (*http.Response, error) {
+	baseURLs := c.addresses()
+	attempts := attemptSet{results: make(chan *attempt, len(baseURLs)), running: map[*attempt]context.CancelCauseFunc{}}
+	defer attempts.abandonAll()
+	var answer *attempt
+	for answer == nil && len(baseURLs)+len(attempts.running) > 0 {
+		if len(baseURLs) > 0 {
+			attempts.startAttempt(ctx, c, baseURLs[0], r)
+			baseURLs = baseURLs[1:]
+		}
+		var hedge, giveUp <-chan time.Time
+		if r.idempotent && len(baseURLs) > 0 {
+			hedge = time.After(hedgeDelay)
+		} else if attempts.fallback != nil {
+			giveUp = time.After(fallbackDelay)
+		}
+		select {
+		case <-hedge:
+		case <-giveUp:
+			attempts.cancelRunning()
+		case result := <-attempts.results:
+			answer = attempts.addResult(result, r.idempotent)
+		}
+	}
+	if answer == nil {
+		answer, attempts.fallback = attempts.fallback, nil
+	}
+	switch {
+	case answer != nil:
+		c.acceptAnswer(answer)
+		return answer.response, answer.err
+	case ctx.Err() != nil:
+		return nil, attempts.failures[0]
+	}
+	return nil, errors.Join(attempts.failures...)
+}
+
+func (c *Client) acceptAnswer(answer *attempt) {
+	c.preferAddress(answer.baseURL)
+	if answer.warning == "" {
+		return
+	}
+	if answer.err != nil {
+		c.avoidAddress(answer.baseURL) // A change is sent to one node only, so its repetition needs another.
+	}
+	if c.config.OnWarning != nil {
+		c.config.OnWarning(answer.warning)
+	}
+}
+
+func (s *attemptSet) startAttempt(ctx context.Context, c *Client, baseURL string, r request) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	result := new(attempt)
+	s.running[result] = cancel
+	go func() {
+		*result = c.sendAttempt(ctx, cancel, baseURL, r)
+		result.baseURL = baseURL
+		s.results <- result
+	}()
+}
+
+// addResult returns result if it is conclusive, and nil otherwise.
+func (s *attemptSet) addResult(result *attempt, isIdempotent bool) *attempt {
+	delete(s.running, result)
+	switch {
+	case result.retryable:
+		s.failures = append(s.failures, result.err)
+	case result.warning == "" || !isIdempotent:
+		return result
+	case s.fallback == nil || s.fallback.err != nil:
+		s.fallback = result
+	default:
+		result.discardResponse()
+	}
+	return nil
+}
+
+func (s *attemptSet) cancelRunning() {
+	for _, cancel := range s.running {
+		cancel(nil)
+	}
+	for range s.running {
+		(<-s.results).discardResponse()
+	}
+	clear(s.running)
+}
+
+func (s *attemptSet) abandonAll() {
+	s.cancelRunning()
+	s.fallback.discardResponse()
+}
+
+// probeNode requests a health check of one node, and reports whether its answer is marked.
+func (c *Client) probeNode(ctx context.Context, baseURL, path string) (isMarked bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	result := c.sendAttempt(ctx, cancel, baseURL, request{method: http.MethodGet, path: path})
+	result.discardResponse()
+	return result.warning != "", result.err
+}
+
+// preferNodeWithQuorum makes a ready node with a quorum the first address, and reports whether there is one.
+func (c *Client) preferNodeWithQuorum(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	baseURLs, isFound := c.addresses(), false
+	results := make(chan string, len(baseURLs))
+	for _, baseURL := range baseURLs {
+		go func() {
+			if isMarked, err := c.probeNode(ctx, baseURL, readinessPath); isMarked || err != nil {
+				baseURL = ""
+			}
+			results <- baseURL
+		}()
+	}
+	for range baseURLs {
+		if baseURL := <-results; baseURL != "" && !isFound {
+			isFound = true
+			c.preferAddress(baseURL)
+			cancel()
+		}
+	}
+	return isFound
+}

@@ -1,0 +1,124 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
+)
+
+const failoverTimeout = 30 * time.Second
+
+func addHeader(name string, handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(name, "true")
+		handler(w, r)
+	}
+}
+
+// newPausingHandler returns a node that is paused in the middle of its first response to an API route.
+func newPausingHandler() http.HandlerFunc {
+	var isPaused atomic.Bool
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" {
+			return
+		}
+		if !isPaused.Swap(true) {
+			fmt.Fprint(w, `{"version":`)
+			w.(http.Flusher).Flush()
+		}
+		stallRequest(w, r)
+	}
+}
+
+func TestMarkedEventIsAlsoSentToAnUnmarkedNode(t *testing.T) {
+	for _, mark := range []string{"Fieldcam-No-Quorum", "Fieldcam-Single-Copy"} {
+		var requestCount atomic.Int64
+		event, err := newScriptedClient(t, addHeader(mark, newFixedHandler(http.StatusOK, `{"id":"marked"}`, &requestCount)),
+			newFixedHandler(http.StatusOK, `{"id":"unmarked"}`, &requestCount)).AddEvent(t.Context(), 1, client.NewEvent{})
+		require.NoError(t, err)
+		require.Equal(t, "unmarked", event.ID, mark)
+	}
+}
+
+func TestMarkedSuccessIsUsedIfNoNodeGivesAnUnmarkedAnswer(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), failoverTimeout)
+	defer cancel()
+	var requestCount atomic.Int64
+	status, err := newScriptedClient(t,
+		addHeader("Fieldcam-No-Quorum", newFixedHandler(http.StatusNotFound, `{"code":"not_found"}`, &requestCount)),
+		addHeader("Fieldcam-No-Quorum", newFixedHandler(http.StatusOK, `{"version":"1.2"}`, &requestCount)), nil, stallRequest).GetStatus(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "1.2", status.Version)
+}
+
+func TestQueryFailsOverWhenItsNodeIsPausedDuringTheBody(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), failoverTimeout)
+	defer cancel()
+	status, err := newScriptedClient(t, newPausingHandler(), newFixedHandler(http.StatusOK, `{"version":"1.2"}`, new(atomic.Int64))).GetStatus(ctx)
+	require.NoError(t, err)
+	require.Equal(t, "1.2", status.Version)
+}
+
+func TestDownloadFailsWhenItsNodeIsPaused(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), failoverTimeout)
+	defer cancel()
+	download, err := newScriptedClient(t, newPausingHandler()).Export(ctx, client.ExportRequest{})
+	require.NoError(t, err)
+	defer download.Close()
+	_, err = io.ReadAll(download)
+	require.ErrorContains(t, err, "the response has stopped")
+}
+
+func TestDownloadWaitsForANodeThatStillAnswers(t *testing.T) {
+	t.Parallel()
+	checks := make(chan struct{}, 16)
+	download, err := newScriptedClient(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/livez":
+			checks <- struct{}{}
+		case "/api/v1/export":
+			w.(http.Flusher).Flush()
+			<-checks
+			<-checks
+			fmt.Fprint(w, "complete")
+		}
+	}).Export(t.Context(), client.ExportRequest{})
+	require.NoError(t, err)
+	defer download.Close()
+	archive, err := io.ReadAll(download)
+	require.NoError(t, err)
+	require.Equal(t, "complete", string(archive))
+}
+
+func TestSignInSkipsANodeThatIsStarting(t *testing.T) {
+	var requestCount atomic.Int64
+	session, err := newScriptedClient(t, newFixedHandler(http.StatusServiceUnavailable, `{"code":"unavailable"}`, &requestCount),
+		newFixedHandler(http.StatusOK, `{"token":"secret"}`, &requestCount)).SignIn(t.Context(), client.SignInRequest{})
+	require.NoError(t, err)
+	require.Equal(t, "secret", session.Token)
+}
+
+func TestSupersededRevocationIsRepeatedOnlyWithANewRevision(t *testing.T) {
+	headers := make(chan string, 16)
+	err := newScriptedClient(t, func(w http.ResponseWriter, r *http.Request) {
+		headers <- r.Header.Get("Accept")
+		w.Header().Set("Fieldcam-Revision", "7")
+		w.WriteHeader(http.StatusConflict)
+		fmt.Fprint(w, `{"code":"conflict","superseded":true}`)
+	}).RevokeCameras(t.Context(), 1)
+	require.True(t, apierror.HasCode(err, apierror.Conflict), err)
+	require.Len(t, headers, 2)
+	require.Equal(t, []string{"application/json; revision=0", "application/json; revision=7"}, []string{<-headers, <-headers})
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/fieldcam/client/apierror"
+)
+
+const (
+	// livenessCheckInterval is how long a read waits for data before each check that its node still runs.
+	livenessCheckInterval = 2 * time.Second
+	livenessPath          = "/livez"
+)
+
+// responseBody releases the context of a request when it is closed. A node may take any time to produce
+// the next bytes of a download, so a read fails only if the node also stops answering other requests.
+type responseBody struct {
+	io.ReadCloser
+	client  *Client
+	baseURL string
+	cancel  context.CancelCauseFunc
+}
+
+func (b responseBody) Read(buffer []byte) (int, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer time.AfterFunc(livenessCheckInterval, func() { b.watchNode(ctx) }).Stop()
+	size, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.client.avoidAddress(b.baseURL)
+	}
+	return size, err
+}
+
+// watchNode cancels the request if the node does not answer, until ctx ends.
+func (b responseBody) watchNode(ctx context.Context) {
+	for ctx.Err() == nil {
+		checkContext, cancel := context.WithTimeout(ctx, dialTimeout)
+		_, err := b.client.probeNode(checkContext, b.baseURL, livenessPath)
+		cancel()
+		if _, isAnswer := errors.AsType[*apierror.Error](err); err != nil && !isAnswer && ctx.Err() == nil {
+			b.cancel(fmt.Errorf("the response has stopped: %w", err))
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(livenessCheckInterval):
+		}
+	}
+}
+
+func (b responseBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"slices"
+
+	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+var errIsolated = apierror.Errorf(apierror.Unavailable, "the node reaches no other node")
+
+func (s *Server) isIsolated() bool {
+	return len(s.Nodes.List()) > 1 && !slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
+}
+
+// lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port,
+// which carries the events. The node cannot tell that from the failure of the others, so it serves and marks its answers.
+func (s *Server) lacksQuorum() bool {
+	peers := s.Mesh.Peers()
+	voterCount, reachedCount := 0, 0
+	for _, node := range s.Nodes.List() {
+		if !node.Voter {
+			continue
+		}
+		voterCount++
+		isReachable := func(peer mesh.PeerState) bool { return peer.Member.Node == node.ID && peer.Reachable }
+		if node.ID == s.Mesh.Self().Node || slices.ContainsFunc(peers, isReachable) || mesh.IsReachedByPeer(peers, node.ID) {
+			reachedCount++
+		}
+	}
+	return !s.HasQuorum() || (voterCount > 0 && 2*reachedCount <= voterCount)
+}
