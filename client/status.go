@@ -59,10 +59,13 @@ type NodeStatus struct {
 	VoterOnly     bool   `json:"voter_only,omitempty"`
 	Draining      bool   `json:"draining,omitempty"`
 	// Evacuated means that all footage of a draining or unreachable node has two copies elsewhere.
-	Evacuated       bool `json:"evacuated,omitempty"`
-	FailedDiskCount int  `json:"failed_disk_count,omitempty"`
-	DiskFull        bool `json:"disk_full,omitempty"`
-	DiskStalled     bool `json:"disk_stalled,omitempty"`
+	Evacuated bool `json:"evacuated,omitempty"`
+	// EvacuationBlocker says why a draining node is not Evacuated. EvacuationStuck means that repair cannot change that.
+	EvacuationBlocker string `json:"evacuation_blocker,omitempty"`
+	EvacuationStuck   bool   `json:"evacuation_stuck,omitempty"`
+	FailedDiskCount   int    `json:"failed_disk_count,omitempty"`
+	DiskFull          bool   `json:"disk_full,omitempty"`
+	DiskStalled       bool   `json:"disk_stalled,omitempty"`
 	// Degraded means that the node is much slower than the others, which have taken over its work.
 	Degraded bool `json:"degraded,omitempty"`
 	// ClockOffsetMs is the node's wall clock minus cluster time.

@@ -502,6 +502,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path.group"
         - $ref: "#/components/parameters/query.confirm_deletion"
+        - $ref: "#/components/parameters/query.deletion_token"
       requestBody:
         content:
           application/json:
@@ -553,6 +554,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/path.hold"
         - $ref: "#/components/parameters/query.confirm_deletion"
+        - $ref: "#/components/parameters/query.deletion_token"
       responses:
         "204":
           description: Success.
@@ -636,6 +638,7 @@ paths:
         - $ref: "#/components/parameters/path.node"
         - $ref: "#/components/parameters/query.force"
         - $ref: "#/components/parameters/query.confirm_deletion"
+        - $ref: "#/components/parameters/query.deletion_token"
       responses:
         "204":
           description: Success.
@@ -749,6 +752,7 @@ paths:
     post:
       parameters:
         - $ref: "#/components/parameters/query.confirm_deletion"
+        - $ref: "#/components/parameters/query.deletion_token"
       responses:
         "204":
           description: Success.
@@ -1145,6 +1149,12 @@ components:
       name: debug
       schema:
         type: integer
+    query.deletion_token:
+      description: The `token` of the 409 that `confirm_deletion` answers. If the holds, periods or cameras behind its amount have changed since, the answer is another 409.
+      in: query
+      name: deletion_token
+      schema:
+        type: string
     query.device:
       description: The provisional device. Optional if the camera has only one.
       in: query
@@ -1817,6 +1827,8 @@ components:
           type: integer
         incomplete:
           type: boolean
+        token:
+          type: string
         video_s:
           type: integer
       required:
@@ -2449,6 +2461,10 @@ components:
         draining:
           type: boolean
         evacuated:
+          type: boolean
+        evacuation_blocker:
+          type: string
+        evacuation_stuck:
           type: boolean
         failed_disk_count:
           type: integer

@@ -44,6 +44,8 @@ type Deletion struct {
 	VideoSeconds int64 `json:"video_s"`
 	// Incomplete means that nodes that do not answer may have more.
 	Incomplete bool `json:"incomplete,omitempty"`
+	// Token identifies what this estimate depends on. A confirmation with it is refused if that has changed.
+	Token string `json:"token,omitempty"`
 }
 
 // RowError is the reason why one row was refused. Rows count from 1, as in a spreadsheet.

@@ -82,9 +82,9 @@ func (s *Server) listRoutes() []route {
 
 		{"GET /api/v1/holds", supervisor, serveJSON(s.listHolds, "search")},
 		{"POST /api/v1/holds", supervisor, exchangeJSON(s.addHold)},
-		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold, confirmationParameter)},
-		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention, confirmationParameter)},
-		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention, confirmationParameter)},
+		{"DELETE /api/v1/holds/{hold}", supervisor, serveJSON(s.releaseHold, confirmationParameter, "deletion_token")},
+		{"POST /api/v1/retention/confirm", administrator, serveJSON(s.confirmRetention, confirmationParameter, "deletion_token")},
+		{"PUT /api/v1/groups/{group}/retention", administrator, exchangeJSON(s.setRetention, confirmationParameter, "deletion_token")},
 		{"POST /api/v1/archive/compare", administrator, serveJSON(s.compareArchive)},
 		{"POST /api/v1/archive/take-over", administrator, serveJSON(s.takeOverArchive, confirmationParameter)},
 
@@ -106,6 +106,6 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/alarms", viewer, serveJSON(s.getAlarms)},
 		{"GET /api/v1/status", viewer, serveJSON(s.getStatus)},
 		{"PUT /api/v1/nodes/{node}/draining", administrator, exchangeJSON(s.drainNode)},
-		{"DELETE /api/v1/nodes/{node}", administrator, serveJSON(s.removeNode, "force", confirmationParameter)},
+		{"DELETE /api/v1/nodes/{node}", administrator, serveJSON(s.removeNode, "force", confirmationParameter, "deletion_token")},
 	}
 }

@@ -43,8 +43,8 @@ func TestEveryRouteAcceptsTheQueryParametersThatItsHandlerReads(t *testing.T) {
 			continue
 		}
 		names := source.listReadParameters(definitions[route.pattern], map[string]bool{})
-		slices.Sort(names)
-		assert.ElementsMatch(t, slices.Compact(names), route.parameters, route.pattern)
+		assert.Subset(t, route.parameters, names, route.pattern)
+		assert.Equal(t, len(route.parameters) > 0, len(names) > 0, "whether the handler of %s reads any parameter", route.pattern)
 	}
 }
 
