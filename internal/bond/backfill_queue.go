@@ -35,6 +35,10 @@ type backfillQueue struct {
 	// awaited are the frames that were already waiting for a durable ack at the last timeout check.
 	awaited          media.SequenceSet
 	nextTimeoutCheck media.Instant
+	// hasDurableAck and hasDrop describe the outcomes since that check.
+	hasDurableAck, hasDrop bool
+	// hasTimedOut is set by a check that finds overdue or dropped frames, and no durable ack.
+	hasTimedOut bool
 }
 
 func (q *backfillQueue) startSession(now media.Instant, session *Session, live *liveQueues) {
@@ -61,7 +65,7 @@ func (q *backfillQueue) excludeFromBacklog(frames []*outgoingFrame) {
 }
 
 func (q *backfillQueue) startTimeout(now media.Instant) {
-	q.nextTimeoutCheck = now.Add(durableTimeout)
+	q.nextTimeoutCheck, q.hasDurableAck, q.hasDrop = now.Add(durableTimeout), false, false
 	q.awaited = append(q.awaited[:0], q.unacknowledged...)
 	for _, sequences := range q.backlog {
 		q.awaited.Remove(sequences)
@@ -73,11 +77,13 @@ func (q *backfillQueue) requeueOverdue(now media.Instant, roundTrip time.Duratio
 	if now < q.nextTimeoutCheck.Add(roundTrip) {
 		return
 	}
+	queuedCount := q.backlog.Count()
 	for _, sequences := range q.awaited {
 		q.backlog.Add(sequences)
 	}
 	q.excludeLiveFrames(live)
 	q.excludeFromBacklog(q.frames)
+	q.hasTimedOut = !q.hasDurableAck && (q.hasDrop || q.backlog.Count() > queuedCount)
 	q.startTimeout(now)
 }
 
@@ -108,10 +114,12 @@ func (q *backfillQueue) applyOutcome(entry codec.Outcome) {
 	q.removeFrames(func(frame *outgoingFrame) bool { return entry.Sequences.Contains(frame.Sequence) })
 	q.awaited.Remove(entry.Sequences)
 	if entry.Kind != codec.OutcomeDropped {
+		q.hasDurableAck = true
 		q.unacknowledged.Remove(entry.Sequences)
 		q.backlog.Remove(entry.Sequences)
 		return
 	}
+	q.hasDrop = true
 	for _, sequences := range q.unacknowledged.Intersect(entry.Sequences) {
 		q.backlog.Add(sequences)
 	}

@@ -40,7 +40,7 @@ func (m *Modem) addPacket(now media.Instant, size int32) estimate.LogIndex {
 	neededFrom := m.policer.NextIndex
 	for _, p := range m.paths {
 		p.busyUntil = max(now, p.busyUntil).Add(p.PredictServiceTime(int(size)))
-		neededFrom = min(neededFrom, p.replayStart)
+		neededFrom = min(neededFrom, p.replayStart, p.sampledLogEnd)
 	}
 	m.log.DropBefore(max(neededFrom, index-maxLoggedPackets))
 	m.log.Packets.Push(estimate.LoggedPacket{SentAt: now, Size: size})

@@ -83,11 +83,21 @@ func (p *path) addServedBytes(packet *sentPacket) {
 
 // limitBaseDelay lends a path the base delay of the modem's other paths until it has confirmed its own. A session
 // that starts behind their queue would otherwise take that queue for base delay, and keep it full.
+// The bound is computed anew each time, because later acks correct clockOrigin.
 func (p *path) limitBaseDelay(clockOrigin media.Instant) {
+	if p.IsBaseConfirmed {
+		return
+	}
+	p.DepartureOrigin = p.MeasuredOrigin
 	for _, other := range p.modem.paths {
-		if !p.IsBaseConfirmed && other != p && other.HasBase && !other.isStalled {
-			p.DepartureOrigin = max(p.DepartureOrigin, clockOrigin.Add(-other.baseDelay()))
+		if other == p || !other.HasBase || other.isStalled {
+			continue
 		}
+		delay := other.baseDelay()
+		if !other.IsBaseConfirmed { // A path lends only what it has measured, so that no error passes on.
+			delay += other.DepartureOrigin.Sub(other.MeasuredOrigin)
+		}
+		p.DepartureOrigin = max(p.DepartureOrigin, clockOrigin.Add(-delay))
 	}
 }
 

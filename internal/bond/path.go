@@ -71,6 +71,8 @@ type path struct {
 	ackedEnd wire.PacketNumber
 	// sampledEnd is one more than the number of the last packet that the estimator took.
 	sampledEnd wire.PacketNumber
+	// sampledLogEnd follows that packet in the modem's log.
+	sampledLogEnd estimate.LogIndex
 	// hasLivePackets says that live data was sent since the last reinjection.
 	hasLivePackets bool
 	// isStallSpurious says that the ack being processed showed the overdue packets late, not lost.
@@ -143,7 +145,7 @@ func (p *path) startSession(now media.Instant) {
 	p.sent.DropFirst(p.sent.Len())
 	p.firstNumber, p.ackedEnd, p.HasBase = 0, 0, false
 	p.busyUntil, p.oldestDeparture = now, media.Never
-	p.replayStart = p.modem.log.End()
+	p.replayStart, p.sampledLogEnd = p.modem.log.End(), p.modem.log.End()
 	p.lastPacketAt, p.lastProbeAt, p.lastDataAt = estimate.DistantPast, estimate.DistantPast, now
 	// A path that missed the handshake has been silent for a round trip already.
 	p.markStalled(now, now.Add(-p.delay))

@@ -130,6 +130,9 @@ func (s *Sender) NotePathAlive(now media.Instant, id wire.PathID, port PortIndex
 	if p == nil {
 		return
 	}
+	if port == p.trialPort && port != 0 { // Its node does not know the session, so the Hello must go there.
+		p.portSearch = portSearch{port: port}
+	}
 	if p.endSearch(port); port == p.port {
 		p.handshakeAt = now
 		p.nextRebind = max(p.nextRebind, now.Add(2*minRebindInterval))

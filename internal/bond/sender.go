@@ -112,6 +112,13 @@ func (s *Sender) RequeueFrames(sequences media.SequenceSet) {
 	}
 }
 
+// TakeDurableTimeout reports, once, that the receiver has acknowledged frames' packets, but no frame as durable for durableTimeout.
+func (s *Sender) TakeDurableTimeout() bool {
+	hasTimedOut := s.backfill.hasTimedOut
+	s.backfill.hasTimedOut = false
+	return hasTimedOut
+}
+
 // DiscardLiveFrames forgets the submitted frames, so that the next session sends them only as backfill, if it lists them.
 func (s *Sender) DiscardLiveFrames() {
 	for series := range s.live {

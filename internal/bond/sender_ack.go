@@ -103,15 +103,25 @@ func (p *path) applyArrival(number wire.PacketNumber, status codec.ArrivalStatus
 	}
 	if status != codec.StatusReordered {
 		p.ObserveInOrder()
-		p.ObserveArrival(&packet.Packet, arrivedAt, number == p.sampledEnd, p.modem.log.ListRange(p.replayStart, packet.LogIndex))
+		p.sampleArrival(packet, arrivedAt, number == p.sampledEnd)
 		p.queueLimit.ObserveDelivery(&packet.Packet, int(min(p.Rate*p.LastDeparture().Sub(packet.SentAt).Seconds(), estimate.MaxQueueLimit)))
 		if packet.isPortProbe && p.isDown {
 			p.holdsProbes = number == p.sampledEnd
 		}
-		p.sampledEnd = number + 1
+		p.sampledEnd, p.sampledLogEnd = number+1, packet.LogIndex+1
 	}
 	p.ackedEnd, p.hasProgress = number+1, true
 	p.replayStart = packet.LogIndex + 1
+}
+
+// sampleArrival passes a packet that arrived in order to the estimator. On a path that reorders, two neighbors arrive in
+// order mostly when they are far apart, so a sample there also covers the overtaken packets since the previous one.
+func (p *path) sampleArrival(packet *sentPacket, arrivedAt time.Duration, isConsecutive bool) {
+	start := p.replayStart
+	if p.ReorderWindow() > estimate.ReorderMargin && !p.isStalled {
+		start, isConsecutive = p.sampledLogEnd, true
+	}
+	p.ObserveArrival(&packet.Packet, arrivedAt, isConsecutive, p.modem.log.ListRange(start, packet.LogIndex))
 }
 
 // updatePath brings a path's losses, predictions and state up to date after an ack.

@@ -33,6 +33,8 @@ type Owner struct {
 	// OwnerAddress and NodeCount, which is at least 2, apply from the first Poll after NewOwner or RestartNodes.
 	OwnerAddress string
 	NodeCount    int
+	// IsMeshDown drops the messages between the owner and the replica.
+	IsMeshDown bool
 	// Demand is what the viewers need.
 	Demand media.Demand
 	// OnFrame receives every frame that the owner stores.
@@ -125,6 +127,9 @@ func (o *Owner) pollNode(n *node, send func(source uint32, datagram []byte)) (ha
 		HandleReport: o.handleReport,
 		SendDatagram: func(to *udpsocket.Endpoint, data []byte) { send(binary.BigEndian.Uint32(to[:]), bytes.Clone(data)) },
 		SendMessage: func(to mesh.NodeID, kind mesh.Kind, parts ...[]byte) bool {
+			if o.IsMeshDown {
+				return true
+			}
 			o.nodes[to-1].group.HandleMessage(n.member, kind, slices.Concat(parts...))
 			hasInput = true
 			return true

@@ -149,7 +149,7 @@ func (c *Core) HandleDatagram(now media.Instant, path int, port bond.PortIndex, 
 	case wire.TypeData:
 		c.handleData(now, datagram)
 	case wire.TypeWelcome:
-		c.handleWelcome(now, path, port, datagram)
+		c.handleWelcome(now, path, port, header.Session, datagram)
 	case wire.TypeReset:
 		c.handleReset(now, path, port, datagram)
 	case wire.TypeOwnerReply:
@@ -191,13 +191,16 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	c.advanceHandshake(now)
 	c.checkRebindTimers(now)
 	if index, ok := c.takeHelloPath(); ok {
-		return c.routeDatagram(now, index, c.handshake.initiator.AppendHello(buffer[:0], wire.PathID(index))), true
+		return c.routeDatagram(now, index, c.handshake.selectHello(c.paths[index].token).AppendHello(buffer[:0], wire.PathID(index))), true
 	}
 	if c.session == nil {
 		return Datagram{}, false
 	}
 	if now >= c.nextStatusAt {
 		c.sendStatus(now)
+	}
+	if c.sender.TakeDurableTimeout() {
+		c.probeOtherNodes(now)
 	}
 	packet, ok := c.sender.NextPacket(now, c.plaintext[:])
 	if !ok {

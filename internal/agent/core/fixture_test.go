@@ -35,6 +35,7 @@ type capturedFrame struct {
 type flight struct {
 	arrivesAt media.Instant
 	toOwner   bool
+	isStale   bool
 	path      int
 	port      bond.PortIndex
 	datagram  []byte
@@ -60,6 +61,11 @@ type fixture struct {
 	ownerQueryCount int
 	// answerHello, if set, answers in place of the owner.
 	answerHello func(wire.Hello) wire.Welcome
+
+	// staleOwner, if set, gets the datagrams that reachesStaleOwner selects.
+	staleOwner         *agenttest.Owner
+	reachesStaleOwner  func(Datagram) bool
+	dropsStaleWelcomes bool
 
 	flights      []flight
 	frames       []capturedFrame
@@ -122,11 +128,18 @@ func (f *fixture) advanceTime(duration time.Duration) {
 		if hasEvent || f.now >= f.core.Deadline() {
 			f.pollCore(buffer)
 		}
-		f.owner.Poll(f.now, func(port uint32, datagram []byte) {
-			header, _ := wire.ParseHeader(datagram)
-			f.sendDatagram(false, int(header.Path), bond.PortIndex(port), datagram)
-		})
+		if f.pollOwner(f.owner); f.staleOwner != nil {
+			f.pollOwner(f.staleOwner)
+		}
 	}
+}
+
+func (f *fixture) pollOwner(owner *agenttest.Owner) {
+	owner.Poll(f.now, func(port uint32, datagram []byte) {
+		if header, _ := wire.ParseHeader(datagram); owner == f.owner || !f.dropsStaleWelcomes || header.Type != wire.TypeWelcome {
+			f.sendDatagram(false, int(header.Path), bond.PortIndex(port), datagram)
+		}
+	})
 }
 
 func (f *fixture) pollCore(buffer []byte) {
@@ -138,6 +151,9 @@ func (f *fixture) pollCore(buffer []byte) {
 		}
 		if !slices.Contains(f.deadAddresses, datagram.Address) {
 			f.sendDatagram(true, datagram.Path, datagram.Port, bytes.Clone(datagram.Payload))
+			if f.staleOwner != nil && !f.isOffline {
+				f.flights[len(f.flights)-1].isStale = f.reachesStaleOwner(datagram)
+			}
 		}
 	}
 	require.True(f.t, f.core.Deadline() > f.now, "a drained core must not ask for another poll at once")
@@ -153,7 +169,7 @@ func (f *fixture) captureFrame() {
 
 func (f *fixture) sendDatagram(toOwner bool, path int, port bond.PortIndex, datagram []byte) {
 	if !f.isOffline {
-		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, path, port, datagram})
+		f.flights = append(f.flights, flight{f.now.Add(f.delays[path]), toOwner, false, path, port, datagram})
 	}
 }
 
@@ -165,6 +181,8 @@ func (f *fixture) deliverDatagrams() (reachedCore bool) {
 		switch {
 		case next.arrivesAt > f.now:
 			f.flights = append(f.flights, next)
+		case next.isStale:
+			f.staleOwner.HandleDatagram(f.now, uint32(next.port), next.datagram)
 		case next.toOwner && f.answerHello != nil:
 			handshake, err := f.owner.ReadHello(next.datagram)
 			require.NoError(f.t, err, "the agent must start no session")

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/agent/spool"
@@ -15,6 +16,9 @@ const (
 	minHelloInterval     = 50 * time.Millisecond
 	maxHelloInterval     = 500 * time.Millisecond
 	helloIntervalDivisor = 10
+
+	// maxPendingHellos is the number of attempts that an owner keeps for a camera.
+	maxPendingHellos = 4
 
 	// The first retry after a refusal is quick, because a node may not yet have learned a new key.
 	minRefusalDelay = 125 * time.Millisecond
@@ -39,16 +43,16 @@ func (e RefusalError) Error() string {
 	return e.Refusal.String()
 }
 
-// handshake is in one of four states: idle, scheduled (startAt), waiting for a Welcome (initiator),
+// handshake is in one of four states: idle, scheduled (startAt), waiting for a Welcome (hellos),
 // or waiting for the disk (grant).
 type handshake struct {
-	startAt   media.Instant // media.Never unless a handshake is scheduled
-	initiator *wire.Initiator
-	grant     *grant
+	startAt media.Instant // media.Never unless a handshake is scheduled
+	// hellos has one Hello for each token, oldest first. Nodes that are cut off from each other issue different tokens.
+	hellos []pendingHello
+	grant  *grant
 
 	sessionID    wire.SessionID
 	token        wire.Token
-	firstHelloAt media.Instant
 	nextHelloAt  media.Instant
 	refusal      error // of the latest answer
 	refusalDelay time.Duration
@@ -56,6 +60,11 @@ type handshake struct {
 	previousRoundTrip time.Duration
 	// isSpeculative says that the latest Reset was a wire.ResetOwnerLate, so the session may still be valid.
 	isSpeculative bool
+}
+
+type pendingHello struct {
+	*wire.Initiator
+	firstSentAt media.Instant
 }
 
 type grant struct {
@@ -66,7 +75,7 @@ type grant struct {
 
 func (h *handshake) getDeadline() media.Instant {
 	switch {
-	case h.initiator != nil:
+	case h.hellos != nil:
 		return h.nextHelloAt
 	case h.grant != nil:
 		return h.grant.deadline
@@ -76,14 +85,32 @@ func (h *handshake) getDeadline() media.Instant {
 }
 
 // wasInterrupted reports whether the Hello waited much longer than the link takes, as in an outage.
-func (h *handshake) wasInterrupted(now media.Instant) bool {
-	return now.Sub(h.firstHelloAt) > 2*max(media.SettledUncertainty, h.previousRoundTrip)
+func (h *handshake) wasInterrupted(now media.Instant, hello pendingHello) bool {
+	return now.Sub(hello.firstSentAt) > 2*max(media.SettledUncertainty, h.previousRoundTrip)
 }
 
-// replaceHello schedules a new Hello in response to the answer to the current one.
-func (h *handshake) replaceHello(now media.Instant) {
-	h.previousRoundTrip = now.Sub(h.firstHelloAt)
-	h.initiator, h.startAt = nil, now
+// scheduleHello schedules a new Hello in response to the answer to previous.
+func (h *handshake) scheduleHello(now media.Instant, previous pendingHello) {
+	h.previousRoundTrip, h.startAt = now.Sub(previous.firstSentAt), now
+}
+
+func (h *handshake) findHello(isMatch func(pendingHello) bool) (hello pendingHello, isFound bool) {
+	if index := slices.IndexFunc(h.hellos, isMatch); index >= 0 {
+		return h.hellos[index], true
+	}
+	return pendingHello{}, false
+}
+
+func (h *handshake) findHelloByID(id wire.SessionID) (pendingHello, bool) {
+	return h.findHello(func(hello pendingHello) bool { return hello.ID() == id })
+}
+
+// selectHello returns the Hello with token, or else the newest. There must be one.
+func (h *handshake) selectHello(token wire.Token) pendingHello {
+	if hello, isFound := h.findHello(func(hello pendingHello) bool { return hello.Token() == token }); isFound {
+		return hello
+	}
+	return h.hellos[len(h.hellos)-1]
 }
 
 // requestHandshake schedules a handshake unless one is under way. A session goes on until it ends.
@@ -95,8 +122,8 @@ func (c *Core) requestHandshake(now media.Instant) {
 
 // cancelSpeculativeHandshake stops the Hellos for a takeover once the late owner acks again.
 func (c *Core) cancelSpeculativeHandshake(now media.Instant) {
-	if h := &c.handshake; h.isSpeculative && h.initiator != nil && !c.sender.SuspectsNodeFault(now) {
-		h.initiator, h.isSpeculative = nil, false
+	if h := &c.handshake; h.isSpeculative && h.hellos != nil && !c.sender.SuspectsNodeFault(now) {
+		h.hellos, h.isSpeculative = nil, false
 	}
 }
 
@@ -105,8 +132,8 @@ func (c *Core) advanceHandshake(now media.Instant) {
 	if now >= h.startAt {
 		c.startHandshake(now)
 	}
-	if h.initiator != nil && now >= h.nextHelloAt {
-		h.nextHelloAt = now.Add(min(max(now.Sub(h.firstHelloAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval))
+	if h.hellos != nil && now >= h.nextHelloAt {
+		h.nextHelloAt = now.Add(min(max(now.Sub(h.hellos[len(h.hellos)-1].firstSentAt)/helloIntervalDivisor, minHelloInterval), maxHelloInterval))
 		for i := range c.paths {
 			c.paths[i].helloDue = true
 		}
@@ -131,13 +158,15 @@ func (c *Core) startHandshake(now media.Instant) {
 		MinFormat:    wire.MinFormat,
 		SourceDelay:  c.config.SourceDelay,
 	}
-	var err error
-	if h.initiator, err = wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random); err != nil {
+	initiator, err := wire.NewInitiator(c.key, h.sessionID, h.token, hello, c.config.Random)
+	if err != nil {
 		c.postponeHandshake(now, err)
 		return
 	}
-	h.startAt, h.firstHelloAt, h.nextHelloAt = media.Never, now, now
+	h.hellos = append(h.hellos[max(0, len(h.hellos)+1-maxPendingHellos):], pendingHello{initiator, now})
+	h.startAt, h.nextHelloAt = media.Never, now
 	for i := range c.paths {
+		c.paths[i].token = h.token
 		c.paths[i].restartRebindTimer(now)
 	}
 }
@@ -146,7 +175,7 @@ func (c *Core) startHandshake(now media.Instant) {
 func (c *Core) postponeHandshake(now media.Instant, reason error) {
 	h := &c.handshake
 	h.refusalDelay = min(max(2*h.refusalDelay, minRefusalDelay), maxRefusalDelay)
-	h.initiator, h.refusal, h.startAt = nil, reason, now.Add(h.refusalDelay)
+	h.hellos, h.refusal, h.startAt = nil, reason, now.Add(h.refusalDelay)
 	if report := c.config.Observer.OnRefusal; report != nil {
 		report(now, reason)
 	}
@@ -161,7 +190,7 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 		}
 		return
 	}
-	answersHello := h.initiator != nil && reset.Session == h.initiator.ID()
+	hello, answersHello := h.findHelloByID(reset.Session)
 	// A Hello that a slow path delivers after its session began gets a Reset with the session's ID.
 	answersData := c.session != nil && reset.Session == c.session.ID() &&
 		(reset.Reason == wire.ResetUnknownSession || reset.Reason == wire.ResetOwnerLate && c.sender.SuspectsNodeFault(now))
@@ -181,22 +210,25 @@ func (c *Core) handleReset(now media.Instant, path int, port bond.PortIndex, dat
 		// given to another cluster.
 		c.sender.RebindPath(wire.PathID(path))
 		c.postponeHandshake(now, RefusalError{})
-	case reset.Token != h.initiator.Token():
+	case reset.Token != h.selectHello(reset.Token).Token():
 		h.token = reset.Token
-		h.replaceHello(now)
+		h.scheduleHello(now, hello)
+	case reset.Token != c.paths[path].token:
+		c.paths[path].token, c.paths[path].helloDue = reset.Token, true
 	}
 }
 
-func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, datagram []byte) {
+func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, id wire.SessionID, datagram []byte) {
 	h := &c.handshake
-	if h.initiator == nil {
+	hello, isPending := h.findHelloByID(id)
+	if !isPending {
 		return
 	}
-	welcome, session, err := h.initiator.ReadWelcome(datagram)
+	welcome, session, err := hello.ReadWelcome(datagram)
 	if err != nil {
 		return
 	}
-	h.initiator, h.isSpeculative = nil, false
+	h.hellos, h.startAt, h.isSpeculative = nil, media.Never, false
 	c.notePathAlive(now, path, port)
 	if welcome.Refusal == 0 && welcome.Format < wire.MinFormat {
 		// A node that speaks only format 0 ignores Hello.MinFormat.
@@ -206,6 +238,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 	case welcome.Refusal != 0:
 		c.endSession()
 		c.onlineUntil = now
+		c.sender.RebindPath(wire.PathID(path)) // This path's edge may have stale records.
 		c.postponeHandshake(now, RefusalError{welcome.Refusal})
 		return
 	case welcome.Epoch < c.spool.Metadata().HighestEpoch:
@@ -213,9 +246,9 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 		c.sender.RebindPath(wire.PathID(path))
 		h.startAt = now.Add(minHelloInterval)
 		return
-	case !c.clock.isMeasured && h.wasInterrupted(now):
+	case !c.clock.isMeasured && h.wasInterrupted(now, hello):
 		// The first measurement dates the whole backlog. This link answers a new Hello at once.
-		h.replaceHello(now)
+		h.scheduleHello(now, hello)
 		return
 	}
 	c.endSession()
@@ -224,7 +257,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, d
 	if welcome.Incarnation != c.spool.Incarnation() {
 		c.spool.Bind(welcome.Incarnation, c.firstUnsent)
 	}
-	c.clock.addMeasurement(h.firstHelloAt, now, welcome.ClusterTime, welcome.TimeUncertainty)
+	c.clock.addMeasurement(hello.firstSentAt, now, welcome.ClusterTime, welcome.TimeUncertainty)
 	c.spool.SetWithheld(welcome.Withheld)
 	h.refusal, h.refusalDelay, h.grant = nil, 0, &grant{welcome, session, now.Add(stateSaveTimeout)}
 }

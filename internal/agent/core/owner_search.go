@@ -82,3 +82,20 @@ func (c *Core) handleOwnerReply(now media.Instant, path int, port bond.PortIndex
 		c.sender.TryPort(wire.PathID(path), port)
 	}
 }
+
+// probeOtherNodes sends each path's next probes to another node. An owner that is cut off and replaced goes on
+// acknowledging packets, and only the Reset of another node shows that.
+func (c *Core) probeOtherNodes(now media.Instant) {
+	for index := range c.paths {
+		p, id := &c.paths[index], wire.PathID(index)
+		current, isUsable := c.sender.GetDataPort(id)
+		if !p.isUp || !isUsable {
+			continue
+		}
+		addresses, port := c.listAddresses(true), c.sender.AllocatePort(id)
+		next := slices.Index(addresses, *p.addresses.SelectPort(now, current)) + 1 + (p.nodeProbeCount+index)%max(len(addresses)-1, 1)
+		*p.addresses.SelectPort(now, port) = addresses[next%len(addresses)]
+		p.nodeProbeCount++
+		c.sender.TryPort(id, port)
+	}
+}

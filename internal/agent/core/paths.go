@@ -23,9 +23,13 @@ type path struct {
 	firstAddressIndex int
 	addresses         bond.PortTable[string]
 	ownerSearch       ownerSearch
-	helloDue          bool
-	rebindAt          media.Instant
-	rebindInterval    time.Duration
+	// nodeProbeCount is the number of calls of probeOtherNodes.
+	nodeProbeCount int
+	// token selects the Hello that the path sends.
+	token          wire.Token
+	helloDue       bool
+	rebindAt       media.Instant
+	rebindInterval time.Duration
 }
 
 func (p *path) restartRebindTimer(now media.Instant) { p.rebindAt = now.Add(p.rebindInterval) }
@@ -79,7 +83,7 @@ func (c *Core) notePathAlive(now media.Instant, path int, port bond.PortIndex) {
 }
 
 func (c *Core) takeHelloPath() (path int, ok bool) {
-	if c.handshake.initiator == nil {
+	if c.handshake.hellos == nil {
 		return 0, false
 	}
 	for i := range c.paths {
@@ -120,7 +124,7 @@ func (c *Core) checkRebindTimers(now media.Instant) {
 	}
 }
 
-func (c *Core) isRebindTimerRunning() bool { return c.session == nil && c.handshake.initiator != nil }
+func (c *Core) isRebindTimerRunning() bool { return c.session == nil && c.handshake.hellos != nil }
 
 func (c *Core) getRebindDeadline() media.Instant {
 	deadline := media.Never

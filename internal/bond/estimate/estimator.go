@@ -46,6 +46,8 @@ type Estimator struct {
 	// sender's clock. It combines the base delay with the offset between the clocks.
 	DepartureOrigin media.Instant
 	HasBase         bool
+	// MeasuredOrigin is the DepartureOrigin that the packets of this session imply. It is used until IsBaseConfirmed.
+	MeasuredOrigin media.Instant
 	// IsBaseConfirmed says that a probe of this session has found the link idle.
 	IsBaseConfirmed bool
 	lastArrival     time.Duration
@@ -91,15 +93,16 @@ func (e *Estimator) SuspectsDelayStep() bool {
 	return !e.HasCrossTraffic && e.idleProbeCount > 0 && e.DepartureOrigin.Sub(e.candidateOrigin) > e.Jitter+minDelayStep
 }
 
-// ObserveArrival takes a packet that arrived in order. isConsecutive says that its predecessor did too.
-// between are the packets of the vehicle's other senders since that predecessor.
+// ObserveArrival takes a packet that arrived in order. between are the packets that the modem sent since the
+// previous such packet, and isConsecutive says that none of this path's among them is taken for lost.
 func (e *Estimator) ObserveArrival(packet *Packet, arrivedAt time.Duration, isConsecutive bool, between []LoggedPacket) {
 	origin := packet.SentAt.Add(-arrivedAt)
 	if !e.HasBase {
 		e.DepartureOrigin, e.HasBase, e.idleProbeCount, isConsecutive = origin, true, 0, false
 		e.lastArrival, e.CrossDelay = arrivedAt, 0
-		e.IsBaseConfirmed = false
+		e.IsBaseConfirmed, e.MeasuredOrigin = false, origin
 	}
+	e.MeasuredOrigin = max(e.MeasuredOrigin, origin)
 	e.DepartureOrigin, e.candidateOrigin = max(e.DepartureOrigin, origin), max(e.candidateOrigin, origin)
 	if packet.IsProbe && packet.QueuedBytes == 0 {
 		e.sampleJitter(origin)
@@ -161,7 +164,9 @@ func (e *Estimator) sampleJitter(origin media.Instant) {
 // observeIdleProbe lets the base delay rise. Only a probe that found the queue empty can tell a
 // longer path from a longer queue.
 func (e *Estimator) observeIdleProbe(origin media.Instant) {
-	e.IsBaseConfirmed = true
+	if !e.IsBaseConfirmed {
+		e.IsBaseConfirmed, e.DepartureOrigin = true, e.MeasuredOrigin
+	}
 	if e.HasCrossTraffic {
 		e.observeProbeInCrossTraffic(origin)
 		return
