@@ -90,7 +90,7 @@ func checkAlertBeforeKill(t *testing.T, c *camera) {
 	require.Error(t, offline.waitForExit())
 
 	c.startAgent("--upload-only")
-	assert.Equal(t, "Officer needs help", c.waitForEvents(1).Events[0].Text)
+	assert.Equal(t, "Officer needs help", c.waitForEvent().Events[0].Text)
 }
 
 func checkPositionAndModems(t *testing.T, c *camera) {

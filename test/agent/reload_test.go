@@ -164,6 +164,6 @@ func checkAlertAfterSocketChanges(t *testing.T, api *client.Client) {
 	v.agentProcess = v.startAgentWithoutKey("--config", v.joinPath("vehicle.yaml"))
 	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()).Add(time.Second))
 	v.runLocalCommand("alert")
-	v.front.waitForEvents(1)
-	v.rear.waitForEvents(1)
+	v.front.waitForEvent()
+	v.rear.waitForEvent()
 }

@@ -33,10 +33,10 @@ func (c *camera) waitForTrack(track media.Track, after media.Timestamp) {
 	})
 }
 
-func (c *camera) waitForEvents(count int) (list client.EventList) {
-	waitUntil(c.t, fmt.Sprintf("camera %d has %d events", c.id, count), func() bool {
+func (c *camera) waitForEvent() (list client.EventList) {
+	waitUntil(c.t, fmt.Sprintf("camera %d has %d events", c.id, 1), func() bool {
 		list, _ = c.api.ListEvents(c.t.Context(), c.id, c.period)
-		return len(list.Events) == count
+		return len(list.Events) == 1
 	})
 	return list
 }
@@ -65,7 +65,7 @@ cameras:
   - {name: cabin, key: "%[3]s", source: missing.mp4}
 `, clip, keys[0].StreamKey, keys[1].StreamKey), 0o600))
 	vehicle := front.startAgentWithoutKey("--config", front.joinPath("vehicle.yaml"))
-	alert := front.waitForEvents(1).Events[0]
+	alert := front.waitForEvent().Events[0]
 	assert.Equal(t, "Officer needs help", alert.Text)
 	assert.WithinRange(t, alert.Time.Time(), beforeAlert.Add(-time.Second), restart.Time().Add(time.Second))
 	front.waitForTrack(media.TrackVideo, restart)
@@ -83,7 +83,7 @@ cameras:
 		return err == nil && cabin.SourceError != ""
 	})
 	front.runLocalCommand("bookmark", "--camera", "rear")
-	assert.Equal(t, media.MarkerBookmark, rear.waitForEvents(1).Events[0].Kind)
+	assert.Equal(t, media.MarkerBookmark, rear.waitForEvent().Events[0].Kind)
 	assert.Regexp(t, `(?s)cabin.*missing\.mp4.*front.*missing-low\.mp4.*rear`, front.runLocalCommand("status"))
 	vehicle.stopAgent()
 	assert.NotContains(t, front.readLog(), "provisional")
