@@ -1,0 +1,8 @@
+# S9-store-waits-for-stalled-disk
+
+Found by the storage tester. One stalled disk stopped a node's retention, repair and start.
+
+- Cause: Only commits were timed, and callers waited for every disk.
+- Fix: Each I/O is timed, and `runUntilStalled` abandons a call and cancels its context.
+- Test: `TestNothingWaitsForAStalledDisk`.
+- Cost: A goroutine for each read; not measured.
