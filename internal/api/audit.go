@@ -1,12 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"time"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
@@ -65,6 +67,7 @@ var auditActionLabels = map[string]string{
 func (c *call) newEvent(action string, camera *fleet.Camera, detail string) audit.Event {
 	event := c.server.newEvent(action, camera, detail)
 	event.Actor, event.Source = c.principal.Name, c.source.String()
+	event.Time = cmp.Or(media.Timestamp(c.commitTime.Load()), event.Time)
 	return event
 }
 
@@ -116,6 +119,13 @@ func (c *call) waitForAudit() {
 			c.server.Logger.Warn("replying before the audit log or the copy of the control state is synced", "error", err)
 		}
 	}
+}
+
+// requireAudit precedes a download, which has no commit that could hold its events.
+func (c *call) requireAudit() error {
+	err := c.commitEvents()
+	c.response.Header().Del(client.SingleCopyHeader) // A download is not repeated on another node.
+	return err
 }
 
 // auditFailure records refusals, and changes that timed out, which may still take effect.

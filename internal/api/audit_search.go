@@ -114,7 +114,9 @@ func (s *Server) exportAudit(c *call) error {
 		return err
 	}
 	c.auditChange("audit.export", nil, c.query.values.Encode())
-	c.waitForAudit()
+	if err := c.requireAudit(); err != nil {
+		return err
+	}
 	c.setFileName("fieldcam-audit-" + s.getClusterTime().Time().Format(fileTimeLayout) + ".csv")
 	return audit.WriteCSV(streamWriter{c}, func(yield func(audit.Event, error) bool) {
 		warning := c.newEvent("audit.incomplete", nil, "this file may be incomplete: no answer from "+strings.Join(unreachableNodes, ", "))

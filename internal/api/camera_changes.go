@@ -104,15 +104,21 @@ func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.Re
 	if err != nil {
 		return client.RevokeResult{}, err
 	}
-	// The event is recorded first: a revocation that times out may still take effect, and the
-	// client's retries then find the camera revoked.
-	for _, camera := range cameras {
-		if record, exists := s.Ownership.Lookup(camera.ID); !exists || !record.Revoked {
-			c.auditChange("camera.revoke", camera, "")
-		}
+	if err := c.claimStreamKeys(cameras...); err != nil {
+		return client.RevokeResult{}, err
 	}
+	unrevoked := slices.DeleteFunc(slices.Clone(cameras), func(camera *fleet.Camera) bool {
+		record, exists := s.Ownership.Lookup(camera.ID)
+		return exists && record.Revoked
+	})
 	pending, err := s.Ownership.Revoke(c.ctx, convertSlice(cameras, getCameraID))
-	return client.RevokeResult{Pending: append([]media.CameraID{}, pending...)}, err
+	if err != nil {
+		return client.RevokeResult{}, err
+	}
+	for _, camera := range unrevoked {
+		c.auditChange("camera.revoke", camera, "")
+	}
+	return client.RevokeResult{Pending: append([]media.CameraID{}, pending...)}, nil
 }
 
 func (s *Server) approveDevice(c *call) (noContent, error) {

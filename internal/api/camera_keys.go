@@ -18,6 +18,9 @@ const maxConcurrentRotations = 256
 
 func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
 	camera, err := c.findPathCamera()
+	if err == nil {
+		err = c.claimStreamKeys(camera)
+	}
 	if err != nil {
 		return client.CameraKey{}, err
 	}
@@ -43,6 +46,9 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 		return client.ReissueResult{}, err
 	}
 	cameras, err := c.findCameras(request.Cameras)
+	if err == nil {
+		err = c.claimStreamKeys(cameras...)
+	}
 	if err != nil {
 		return client.ReissueResult{}, err
 	}

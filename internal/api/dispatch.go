@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -35,6 +36,9 @@ type call struct {
 	principal auth.Principal
 	// hasAuditedChange is set by auditChange, so that the response waits for the audit log.
 	hasAuditedChange bool
+	// change is set by commitAs. From its first commit on, commitTime is the time of all events of the call.
+	change     *change
+	commitTime atomic.Int64
 }
 
 func (s *Server) newMux() *http.ServeMux {

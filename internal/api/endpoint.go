@@ -16,6 +16,8 @@ type endpoint struct {
 	// requestType and responseType are nil unless the body is JSON.
 	requestType, responseType reflect.Type
 	contentType               string
+	// action is set by commitAs.
+	action string
 	// isStream lifts the request timeout. The handler is canceled when its credential is withdrawn.
 	isStream bool
 	// takesFile allows a body of up to maxFileBodySize.

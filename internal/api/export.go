@@ -60,11 +60,12 @@ func (s *Server) exportFootage(c *call) error {
 	for _, camera := range plan.cameras {
 		c.auditChange("footage.export", camera, detail)
 	}
-	c.waitForAudit()
-
 	c.response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(plan.estimatedBytes, 10))
 	c.setFileName("fieldcam-export-" + plan.Range.Start.Time().Format(fileTimeLayout) + ".zip")
-	if err = slot.Export(c.ctx, streamWriter{c}, plan.Request); err != nil {
+	if err = c.requireAudit(); err == nil {
+		err = slot.Export(c.ctx, streamWriter{c}, plan.Request)
+	}
+	if err != nil {
 		for _, camera := range plan.cameras {
 			c.auditChange("footage.export_fail", camera, detail+": "+err.Error())
 		}

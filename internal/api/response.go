@@ -6,6 +6,7 @@ import (
 	"errors"
 	"mime"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -98,6 +99,7 @@ type responseWriter struct {
 
 // addStateHeaders describes the state from which a response was made.
 func (s *Server) addStateHeaders(header http.Header) {
+	header.Set(client.RevisionHeader, strconv.FormatInt(int64(s.revisions.findRevision(time.Now())), 10))
 	if s.lacksQuorum() {
 		header.Set(client.NoQuorumHeader, "true")
 	}

@@ -114,3 +114,20 @@ func (s packageSource) appendParameterName(names []string, reader ast.Expr, oper
 	}
 	return names
 }
+
+func TestEveryRouteThatChangesControlStateGuardsItsCommits(t *testing.T) {
+	var unguarded []string
+	for _, route := range new(Server).listRoutes() {
+		if route.action != "" {
+			assert.Contains(t, auditActionLabels, route.action)
+			assert.Contains(t, keysByAction, route.action)
+		} else if !strings.HasPrefix(route.pattern, "GET ") {
+			unguarded = append(unguarded, strings.Replace(route.pattern, "/api/v1", "", 1))
+		}
+	}
+	// These work without a quorum.
+	assert.ElementsMatch(t, []string{
+		"POST /session", "DELETE /session", "POST /session/extension", "POST /sign-in-links", "POST /download-links",
+		"DELETE /cameras/{id}/replay-view", "POST /cameras/{id}/events", "POST /cameras/{id}/events/{event}/acknowledge",
+	}, unguarded)
+}

@@ -51,6 +51,9 @@ type Server struct {
 	catchUpGroup   singleflight.Group
 	largeBodySlots *semaphore.Weighted
 	basemap        *basemap.Service
+	revisions      revisionHistory
+	// runningChanges has the ID of each change whose handler has not returned.
+	runningChanges sync.Map
 }
 
 // New returns a Server. Connections wait in the listener's queue until Run.
@@ -124,9 +127,11 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 // Run serves until ctx ends. It then ends the streams and lets other requests finish.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.auth.Close()
+	defer s.Store.Watch("", s.revisions.addUpdate)()
 	serving, stop := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
+	supervisor.Go(func() { s.auditPendingCommits(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		s.shutDownHTTP()

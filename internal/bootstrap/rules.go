@@ -22,6 +22,8 @@ type restoreRule struct {
 // rule may revive a credential, reissue an ID or shorten the life of footage.
 var restoreRules = map[string]restoreRule{
 	"api/key-claims/":      {merge: control.KeepLaterChange},
+	"api/pending-events/":  {merge: control.KeepLaterChange},
+	"api/last-changes/":    {merge: control.KeepLaterChange},
 	"archive/head":         {advance: archive.AdvanceForRestore, merge: archive.MergeHeads},
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},

@@ -1,0 +1,116 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/fleet"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
+	"example.com/fieldcam/internal/recording"
+)
+
+// The key prefixes of objects whose packages export none.
+const (
+	userKeys      = "auth/users/"
+	tokenKeys     = "auth/tokens/"
+	holdKeys      = "recording/holds/"
+	retentionKeys = "recording/retention/"
+)
+
+// keysByAction has the key prefix of the objects that each action changes. Its commits also write counters.
+var keysByAction = map[string]string{
+	"camera.add":        fleet.CameraKeyPrefix,
+	"camera.update":     fleet.CameraKeyPrefix,
+	"camera.delete":     fleet.CameraKeyPrefix,
+	"camera.rotate":     record.KeyPrefix,
+	"camera.revoke":     record.KeyPrefix,
+	"device.approve":    record.KeyPrefix,
+	"footage.approve":   record.KeyPrefix,
+	"hold.add":          holdKeys,
+	"hold.release":      holdKeys,
+	"retention.set":     retentionKeys,
+	"retention.confirm": control.RestoreSchema.Prefix,
+	"archive.compare":   archive.HeadKey,
+	"archive.take_over": archive.HeadKey,
+	"user.add":          userKeys,
+	"user.update":       userKeys,
+	"user.delete":       userKeys,
+	"token.create":      tokenKeys,
+	"token.revoke":      tokenKeys,
+	"node.drain":        control.NodeSchema.Prefix,
+	"node.remove":       control.NodeSchema.Prefix,
+}
+
+// findAction returns the action of op, which differs from the route's in the steps before a deletion and in an import.
+func (ch *change) findAction(op control.Op) string {
+	switch {
+	case ch.action == "camera.delete" && strings.HasPrefix(op.Key, record.KeyPrefix):
+		return "camera.revoke"
+	case ch.action == "node.remove" && op.Action == control.ActionPut:
+		return "node.drain"
+	case ch.action == "camera.add":
+		if camera, isCamera := fleet.ParseCameraOp(op); isCamera && ch.call.server.Fleet.GetCamera(camera.ID) != nil {
+			return "camera.update"
+		}
+	}
+	return ch.action
+}
+
+// describeOp returns the audit event of op, if op changes an object of the request.
+func (ch *change) describeOp(op control.Op) (event pendingEvent, isObject bool) {
+	s, request := ch.call.server, ch.call.request
+	event.Action = ch.findAction(op)
+	prefix := keysByAction[event.Action]
+	name, isObject := strings.CutPrefix(op.Key, prefix)
+	if !isObject || op.Action == control.ActionCheck {
+		return pendingEvent{}, false
+	}
+	switch prefix {
+	case fleet.CameraKeyPrefix:
+		camera, _ := fleet.ParseCameraOp(op)
+		event.Cameras = []pendingCamera{{camera.ID, camera.Name, camera.Group}}
+		if op.Action == control.ActionDelete {
+			event.Cameras[0] = s.describePendingCamera(camera.ID)
+		}
+	case record.KeyPrefix:
+		id, _ := record.ParseKey(op.Key)
+		event.Cameras, event.Detail = []pendingCamera{s.describePendingCamera(id)}, request.URL.RawQuery
+	case holdKeys:
+		hold := s.findChangedHold(name, op)
+		event.Cameras = convertSlice(hold.Cameras, s.describePendingCamera)
+		event.Detail = fmt.Sprintf("hold %s, case %s, %s", name, hold.CaseNumber, formatPeriod(hold.TimeRange))
+	case retentionKeys:
+		event.Cameras, event.Detail = []pendingCamera{{Group: name}}, fmt.Sprintf("%.200s %s", ch.call.body, request.URL.RawQuery)
+	case userKeys, tokenKeys:
+		event.Detail = name
+		if user, err := (control.Codec[auth.User]{Version: 1}).Decode(op.Value); err == nil { // A token has the same Account.
+			event.Detail = fmt.Sprintf("%s, disabled: %t", formatAccount(user.Account), user.Disabled)
+		}
+	default:
+		event.Detail = fmt.Sprintf("%s %.200s %s", request.PathValue("node"), ch.call.body, request.URL.RawQuery)
+	}
+	event.Detail = strings.TrimSpace(event.Detail)
+	return event, true
+}
+
+func (s *Server) findChangedHold(id string, op control.Op) recording.Hold {
+	hold, err := control.Codec[recording.Hold]{Version: 1}.Decode(op.Value)
+	if err != nil { // A deletion has no value.
+		holds := s.Recording.ListHolds()
+		if index := slices.IndexFunc(holds, func(hold recording.Hold) bool { return hold.ID == id }); index >= 0 {
+			return holds[index]
+		}
+	}
+	return hold
+}
+
+func (s *Server) describePendingCamera(id media.CameraID) pendingCamera {
+	camera := cmp.Or(s.Fleet.GetCamera(id), &fleet.Camera{})
+	return pendingCamera{id, camera.Name, camera.Group}
+}

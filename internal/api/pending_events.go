@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
+)
+
+const (
+	pendingCommitPollInterval = 500 * time.Millisecond
+	recoveredEventNote        = "recorded from the commit; the request may have had no answer"
+)
+
+// pendingCommit is written in the commit of a change, and is deleted once two nodes have the change's audit events.
+// Normally the request's handler has recorded those by then. After a crash or a timeout they are made from this row.
+type pendingCommit struct {
+	Change string         `json:"change"`
+	Node   control.NodeID `json:"node"`
+	// Caller has the fields that all events of the request share. Its time and node identify them in the log.
+	Caller audit.Event    `json:"caller"`
+	Events []pendingEvent `json:"events"`
+}
+
+// pendingEvent stands for one event for each of Cameras, or for one if there is none.
+type pendingEvent struct {
+	Action  string          `json:"action"`
+	Detail  string          `json:"detail,omitempty"`
+	Cameras []pendingCamera `json:"cameras,omitempty"`
+}
+
+type pendingCamera struct {
+	ID    media.CameraID `json:"id,omitempty"`
+	Name  string         `json:"name,omitempty"`
+	Group string         `json:"group,omitempty"`
+}
+
+var pendingCommitSchema = control.Schema[pendingCommit]{Prefix: "api/pending-events/", Version: 1}
+
+// auditPendingCommits completes the audit of finished requests until ctx ends.
+func (s *Server) auditPendingCommits(ctx context.Context) {
+	table := control.NewTable(control.TableConfig[pendingCommit]{Store: s.Store, Schema: pendingCommitSchema, Logger: s.Logger})
+	defer table.Close()
+	for wait.Sleep(ctx, pendingCommitPollInterval) == nil {
+		rows := slices.DeleteFunc(table.Rows(), func(row control.Row[pendingCommit]) bool { return !s.shouldAudit(row.Value) })
+		if len(rows) == 0 || s.lacksQuorum() {
+			continue
+		}
+		if err := s.auditCommits(ctx, rows); err != nil {
+			s.Logger.Debug("cannot complete the audit of committed changes yet", "error", err)
+		}
+	}
+}
+
+// shouldAudit selects the commits of this node's finished requests. The first running node also takes those of absent nodes.
+func (s *Server) shouldAudit(commit pendingCommit) bool {
+	self, peers := s.Mesh.Self().Node, s.Mesh.Peers()
+	if commit.Node == self {
+		_, isRunning := s.runningChanges.Load(commit.Change)
+		return !isRunning
+	}
+	return !mesh.IsReachedByPeer(peers, commit.Node) && !slices.ContainsFunc(peers, func(peer mesh.PeerState) bool {
+		return peer.Reachable && (peer.Member.Node == commit.Node || peer.Member.Node < self)
+	})
+}
+
+func (s *Server) auditCommits(ctx context.Context, rows []control.Row[pendingCommit]) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if err := s.Audit.CommitEvents(ctx); err != nil { // A search does not find queued events.
+		return err
+	}
+	if _, err := s.Audit.WaitUntilCaughtUp(ctx); err != nil {
+		return err
+	}
+	var deletions []control.Op
+	for _, row := range rows {
+		if err := s.recordMissingEvents(ctx, row.Value); err != nil {
+			return err
+		}
+		deletions = append(deletions, pendingCommitSchema.DeleteOp(row.Name))
+	}
+	if err := s.Audit.CommitEvents(ctx); err != nil || (len(s.Nodes.List()) > 1 && !s.Audit.WaitForSecondCopy(ctx)) {
+		return err
+	}
+	_, err := s.Store.CommitEach(ctx, deletions)
+	return err
+}
+
+func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) error {
+	event, isRecorded := commit.Caller, map[media.CameraID]bool{}
+	for stored, err := range s.Audit.Search(ctx, audit.Query{Period: media.TimeRange{End: event.Time + 1}, Actor: event.Actor}) {
+		if err != nil {
+			return err
+		}
+		if stored.Time < event.Time {
+			break
+		}
+		if stored.Node == event.Node && keysByAction[stored.Action] != "" {
+			isRecorded[stored.Camera] = true
+		}
+	}
+	for _, pending := range commit.Events {
+		event.Action, event.Detail = pending.Action, strings.TrimPrefix(pending.Detail+"; "+recoveredEventNote, "; ")
+		if len(pending.Cameras) == 0 {
+			pending.Cameras = []pendingCamera{{}}
+		}
+		for _, camera := range pending.Cameras {
+			if !isRecorded[camera.ID] {
+				event.Camera, event.CameraName, event.Group = camera.ID, camera.Name, camera.Group
+				s.Audit.RecordWithBackpressure(event)
+			}
+		}
+	}
+	return nil
+}
