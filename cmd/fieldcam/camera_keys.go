@@ -45,19 +45,8 @@ func rotateKeys(in invocation, ids []client.CameraID) error {
 	return printStreamKeys(in, keys)
 }
 
-// restrictOutputFile makes a redirected standard output private before a secret is written to it.
-// The shell creates that file readable by all users.
-func (in invocation) restrictOutputFile() {
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
-		if err := os.Stdout.Chmod(0o600); err != nil {
-			in.PrintErrf("Warning: other users may be able to read the output file: %v\n", err)
-		}
-	}
-}
-
 // printStreamKeys prints a single key alone, so that the output is a key file, and several as CSV.
 func printStreamKeys(in invocation, keys []client.CameraKey) error {
-	in.restrictOutputFile()
 	switch {
 	case len(keys) == 0:
 		return nil

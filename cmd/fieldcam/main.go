@@ -19,6 +19,8 @@ var rootCommand = &cobra.Command{
 	Version:       version,
 	SilenceUsage:  true,
 	SilenceErrors: true,
+
+	PersistentPreRun: restrictOutputFile,
 }
 
 // exitError is an error that ends the process with an exit code other than 1.

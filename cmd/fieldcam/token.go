@@ -30,7 +30,6 @@ func newTokenCreateCommand() *cobra.Command {
 			return err
 		}
 		in.warnOfUnknownGroups(token.Groups)
-		in.restrictOutputFile()
 		return in.printResult(token, func(table textTable) { table.addRow(token.Secret) })
 	})
 	command.Flags().Func("expires-in", "lifetime, a `duration` such as 12h or 90d (default unlimited)", func(text string) error {
