@@ -127,9 +127,9 @@ test("a token works until it is revoked", async (t) => {
 });
 
 test("retention and holds are set, and the audit log finds them", async (t) => {
-  const setRetentionDays = (days) => cluster.requestJSON("PUT", "/groups/patrol/retention", { retention_s: days * 86_400 });
+  const setRetentionDays = (days, query = "") => cluster.requestJSON("PUT", `/groups/patrol/retention${query}`, { retention_s: days * 86_400 });
   await waitUntil("the nodes' inventories have footage that a shorter period would delete", async () => {
-    await setRetentionDays(30);
+    await setRetentionDays(30, "?confirm_deletion=true");
     return setRetentionDays(29).then(() => false, (error) => error.message.includes("permanently delete"));
   });
   await setRetentionDays(0);
@@ -137,6 +137,8 @@ test("retention and holds are set, and the audit log finds them", async (t) => {
   const dialog = page.getByRole("dialog");
   await clickButton(getRow(page, "patrol"), "Change");
   await submitForm(dialog, { Days: "2w" }, "Apply");
+  await dialog.getByLabel("cannot be undone").check();
+  await clickButton(dialog, "Delete footage");
   await clickButton(getRow(page, "patrol", "After 14 days"), "Change");
   await setRetentionDays(30);
   await clickButton(dialog, "Apply");

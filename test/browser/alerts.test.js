@@ -1,12 +1,8 @@
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { writeFile } from "node:fs/promises";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import { encodeVideo } from "./harness/barcode-video.js";
 import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
-import { Cluster, runCommand } from "./harness/cluster.js";
+import { Cluster } from "./harness/cluster.js";
 
 const cluster = await Cluster.start();
 const browser = await launchBrowser();
@@ -118,18 +114,12 @@ test("the newest of 31 alerts and their count show over a drawer and a dialog", 
 });
 
 test("one press on a vehicle with 16 cameras is one alert, which one click acknowledges on all", async (t) => {
-  const { added } = await cluster.requestJSON("POST", "/cameras", { cameras: Array.from({ length: 16 }, (_, index) => ({ name: `Bus 9 camera ${index}` })) });
-  const source = await encodeVideo(cluster.directory);
-  const [configPath, spoolDirectory] = ["vehicle.yaml", "vehicle"].map((name) => join(cluster.directory, name));
-  const cameras = added.map(({ id, stream_key: key }) => ({ name: `camera${id}`, key, source, loop: true }));
-  await writeFile(configPath, JSON.stringify({ cameras }), { mode: 0o600 });
-  const agent = spawn(cluster.binary, ["agent", "--config", configPath, "--spool-dir", spoolDirectory], { stdio: "ignore" });
-  const exited = once(agent, "exit");
-  t.after(() => agent.kill("SIGKILL") && exited);
+  const cameras = Array.from({ length: 16 }, (_, index) => ({ name: `Bus 9 camera ${index}` }));
+  const { added, agent, raiseAlert: pressButton } = await cluster.startVehicle(cameras, await encodeVideo(cluster.directory));
+  t.after(() => agent.kill("SIGKILL"));
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster);
-  for (const { id } of added) await waitUntil("the camera is live", async () => (await cluster.requestJSON("GET", `/cameras/${id}`)).state === "live");
-  await runCommand(cluster.binary, ["agent", "alert", "--spool-dir", spoolDirectory]);
+  await pressButton();
   await findRow(page, "+ 15 cameras").waitFor();
   assert.equal(await findRow(page, "Bus 9").count(), 1);
   await page.getByText("1 open alert", { exact: true }).waitFor();

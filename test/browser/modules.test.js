@@ -57,6 +57,18 @@ test("a race passes over failed and silent addresses and aborts the other attemp
   await assert.rejects(raceAddresses(["waiting", "failed"], attempt, { delayMs: 1, timeoutMs: 60_000 }), /waiting for node3/);
 });
 
+test("a race uses the best fallback only if no address gives a result without a penalty", async () => {
+  const attempt = (address, signal) => new Promise((resolve, reject) => {
+    signal.onabort = () => reject(new Error("aborted"));
+    if (address === "failed") reject(new Error("refused"));
+    else if (address !== "silent") resolve({ penalty: Number(address), signal });
+  });
+  for (const [addresses, expected] of Object.entries({ "2 silent 0": "0", "2 1 3 failed": "1", "1 silent": "1", "silent failed 2": "2" })) {
+    const { address, result } = await raceAddresses(addresses.split(" "), attempt, { delayMs: 1, timeoutMs: 60_000, getPenalty: ({ penalty }) => penalty });
+    assert.deepEqual([address, result.signal.aborted], [expected, false], addresses);
+  }
+});
+
 test("records are reassembled from chunks of any size", () => {
   const stream = Uint8Array.of(1, 0, 0, 0, 3, 7, 8, 9, 4, 0, 0, 0, 0, 2, 0, 0, 0, 1, 5, 3, 0, 0, 0, 0);
   for (let chunkSize = 1; chunkSize <= stream.length; chunkSize++) {

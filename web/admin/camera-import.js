@@ -79,14 +79,15 @@ function createPreview(result) {
 }
 
 /**
- * Offers new keys for the cameras that match search and have never connected.
- * @param {string} search
+ * Offers new keys for the cameras that match filters and have never connected.
+ * @param {string} filters The query of the list that is shown.
  */
-export async function openUnusedKeysForm(search) {
+export async function openUnusedKeysForm(filters) {
   try {
-    /** @type {{cameras: {id: number}[]}} */
-    const { cameras } = await requestJSON("GET", `/cameras?${new URLSearchParams({ search, state: "never_connected" })}`);
-    if (cameras.length === 0) throw new Error("Keys are reissued for cameras that have never connected, and none matches the search.");
+    /** @type {{cameras: {id: number, state: string}[]}} */
+    const list = await requestJSON("GET", `/cameras?${filters}`);
+    const cameras = list.cameras.filter(({ state }) => state === "never_connected");
+    if (cameras.length === 0) throw new Error("Keys are reissued for cameras that have never connected, and the list has none.");
     openReissueForm(cameras.map((camera) => camera.id));
   } catch (error) {
     showToast(formatError(error));

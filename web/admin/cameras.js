@@ -71,10 +71,11 @@ export function createCamerasPage({ isAdministrator }) {
   const filter = createSelect(FILTERS);
   const sort = createSelect({ name: "Name", last_contact: "Oldest contact", backlog: "Largest backlog" });
   const saveFilters = restoreFilters({ search, filter, sort });
+  const formatFilters = () => `${new URLSearchParams({ search: search.value })}&${filter.value}`;
   const { element, refresh, showFirstPage } = createPagedRegion("camera", async (offset, signal) => {
-    const query = new URLSearchParams({ search: search.value, sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
+    const query = new URLSearchParams({ sort: sort.value, offset: String(offset), limit: String(PAGE_SIZE) });
     /** @type {{cameras: Camera[], total_count: number}} */
-    const list = await requestJSON("GET", `/cameras?${query}&${filter.value}`, undefined, signal);
+    const list = await requestJSON("GET", `/cameras?${query}&${formatFilters()}`, undefined, signal);
     const emptyText = search.value || filter.value ? "No camera matches." : "No cameras yet. Add one, or import a spreadsheet.";
     return { table: createTable(list.cameras, emptyText, { ...CAMERA_COLUMNS, "": createCameraActions }), totalCount: list.total_count };
   });
@@ -102,7 +103,7 @@ export function createCamerasPage({ isAdministrator }) {
   return [
     createHeading("Cameras", "Each camera streams with its own key and belongs to one group.",
       createButton("Refresh", refresh),
-      isAdministrator && createButton("Reissue keys", () => openUnusedKeysForm(search.value)),
+      isAdministrator && createButton("Reissue keys", () => openUnusedKeysForm(formatFilters())),
       isAdministrator && createButton("Import CSV", () => openImportForm(refresh)),
       isAdministrator && createButton("Add camera", () => openAddForm(refresh), "primary")),
     createElement("div", { className: "row filters", oninput },

@@ -1,4 +1,5 @@
-import { createElement, lockDialog, openDialog } from "../lib/dom.js";
+import { createElement, lockDialog, openDialog, showToast } from "../lib/dom.js";
+import { formatError } from "../lib/format.js";
 import { RequestError } from "../lib/request.js";
 import { createActions, createButton, createErrorText, createTable } from "./elements.js";
 
@@ -55,11 +56,13 @@ export function createErrorReport(error) {
 
 /**
  * Opens a form that stays open, showing the error, until submit succeeds.
- * @param {{title: string, submitText: string, isDestructive?: boolean, submit: () => Promise<unknown>}} options
+ * @param {{title: string, submitText: string, isDestructive?: boolean, isDismissible?: boolean,
+ *   submit: (dismissal: AbortSignal) => Promise<unknown>}} options A request that was sent cannot be withdrawn, so only
+ *   a form with isDismissible can be closed during submit. That aborts dismissal, and a toast gives the outcome.
  * @param {...Child} fields
  * @returns {HTMLButtonElement} The submit button.
  */
-export function openForm({ title, submitText, isDestructive, submit }, ...fields) {
+export function openForm({ title, submitText, isDestructive, isDismissible = false, submit }, ...fields) {
   const errorRegion = createElement("div", { hidden: true });
   const submitButton = createElement("button", { className: isDestructive ? "danger" : "primary" }, submitText);
   const cancelButton = createButton("Cancel", () => dialog.close());
@@ -67,20 +70,24 @@ export function openForm({ title, submitText, isDestructive, submit }, ...fields
     ...fields, errorRegion, createActions(cancelButton, submitButton));
   /** @type {HTMLDialogElement} */
   const dialog = openDialog(title, form);
+  const dismissal = new AbortController();
+  dialog.addEventListener("close", () => dismissal.abort());
   form.onsubmit = async (event) => {
     event.preventDefault();
-    // A request that was sent cannot be withdrawn.
-    submitButton.disabled = cancelButton.disabled = true;
-    const unlock = lockDialog(dialog);
+    submitButton.disabled = true;
+    cancelButton.disabled = !isDismissible;
+    const unlock = isDismissible ? undefined : lockDialog(dialog);
     try {
-      await submit();
+      await submit(dismissal.signal);
+      if (!dialog.open) showToast(`${title}: the request had already been sent, and has taken effect.`);
       dialog.close();
     } catch (error) {
+      if (!dialog.open && error !== dismissal.signal.reason) showToast(`${title}: ${formatError(error)}`);
       errorRegion.replaceChildren(createErrorReport(error));
       errorRegion.hidden = submitButton.disabled = cancelButton.disabled = false;
       if (!dialog.contains(document.activeElement)) submitButton.focus();
     }
-    unlock();
+    unlock?.();
   };
   return submitButton;
 }

@@ -54,16 +54,17 @@ export function openHoldForm(initialRange, onChange, givenCameras) {
   const names = createElement("textarea", { required: true, rows: 3 });
   const [start, end] = [initialRange.start, initialRange.end].map(createTimeInput);
   const note = createElement("input");
-  const submit = async () => {
+  const submit = async (/** @type {AbortSignal} */ dismissal) => {
     const selected = givenCameras ?? await Promise.all(splitList(names.value, "\n").map((name) => findCamera(name)));
     const cameras = selected.map(({ id }) => id);
     const range = await parsePeriodInputs(start, end);
     if (!range.start || !range.end) throw new Error("A hold needs a start and an end.");
+    dismissal.throwIfAborted();
     const hold = await requestJSON("POST", "/holds", { case_number: caseNumber.value.trim(), cameras, ...range, note: note.value });
     onChange();
     await warnOfMissingVideo(hold);
   };
-  openForm({ title: "Add legal hold", submitText: "Add", submit },
+  openForm({ title: "Add legal hold", submitText: "Add", isDismissible: true, submit },
     createField("Case number", caseNumber),
     ...givenCameras
       ? [createElement("p", {}, `Cameras: ${givenCameras.map(({ name }) => name).join(", ")}`)]

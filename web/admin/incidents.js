@@ -31,13 +31,14 @@ export function createIncidentsPage({ session }) {
     const { start, end } = await parsePeriodInputs(since, until);
     const query = new URLSearchParams({ text: text.value, kind: kind.value, since: start, until: end, before });
     for (const { id } of unit.value.trim() ? await findCameras(unit.value.trim()) : []) query.append("camera", String(id));
-    /** @type {{events: IncidentEvent[], next?: string, unreachable_nodes?: string[], indexing?: boolean}} */
+    /** @type {{events: IncidentEvent[], related_events?: IncidentEvent[], next?: string, unreachable_nodes?: string[], indexing?: boolean}} */
     const page = await requestJSON("GET", `/events?${query}`, undefined, signal);
     const warnings = createIncompleteWarnings(page.unreachable_nodes);
     if (page.indexing) {
       warnings.push(createElement("p", { className: "error", role: "status" }, "The result may be incomplete: events from before the upgrade are still being indexed."));
     }
-    return { content: [...warnings, createIncidentTable(page.events, session.user.role !== "viewer", () => void refresh())], next: page.next };
+    const events = [...page.events, ...page.related_events ?? []];
+    return { content: [...warnings, createIncidentTable(events, session.user.role !== "viewer", () => void refresh())], next: page.next };
   });
   /** @param {SubmitEvent} event */
   const onsubmit = (event) => {

@@ -1,6 +1,6 @@
 import { pollRepeatedly } from "./async.js";
 import { readClock } from "./clock.js";
-import { sendRequest } from "./request.js";
+import { lacksQuorum, sendRequest, setAlertStreamMarked } from "./request.js";
 
 /**
  * @typedef {object} CameraEvent An alert or a bookmark.
@@ -31,27 +31,50 @@ export function listCameraIds(alert) {
 }
 
 /**
- * Calls onChange with the unacknowledged alerts whenever they change. It moves to another node if one fails.
+ * Calls onChange with the unacknowledged alerts whenever they change. It moves to another node if one fails, and from
+ * a node without a quorum as soon as one with a quorum answers.
  * @param {(alerts: CameraEvent[]) => void} onChange
  * @param {(isReceiving: boolean) => void} onStatus
  */
 export function followAlerts(onChange, onStatus) {
   let receivedAt = readClock();
-  const onLine = () => {
-    receivedAt = readClock();
-    onStatus(true);
+  const followStream = async () => {
+    const controller = new AbortController();
+    /** @type {Promise<void> | undefined} */
+    let search;
+    await readStream(controller, onChange, (isMarked) => {
+      receivedAt = readClock();
+      setAlertStreamMarked(isMarked);
+      onStatus(true);
+      if (!isMarked) return;
+      search ??= findNodeWithQuorum().then((isFound) => {
+        search = undefined;
+        if (isFound) controller.abort();
+      });
+    }).finally(() => setAlertStreamMarked(false));
   };
   const onError = () => onStatus(readClock() - receivedAt < OUTAGE_TIMEOUT_MS);
-  pollRepeatedly(() => readStream(onChange, onLine), { getIntervalMs: () => RECONNECT_DELAY_MS, onError });
+  pollRepeatedly(followStream, { getIntervalMs: () => RECONNECT_DELAY_MS, onError });
+}
+
+/** @param {AbortSignal} signal */
+function openStream(signal) {
+  return sendRequest("GET", "/alerts", undefined, signal, { accept: "application/x-ndjson; quorum=optional", seeksQuorum: true });
+}
+
+/** Reports whether a node with a quorum serves alerts. */
+function findNodeWithQuorum() {
+  const controller = new AbortController();
+  return openStream(controller.signal).then((response) => !lacksQuorum(response), () => false).finally(() => controller.abort());
 }
 
 /**
+ * @param {AbortController} controller
  * @param {(alerts: CameraEvent[]) => void} onChange
- * @param {() => void} onLine
+ * @param {(isMarked: boolean) => void} onLine
  */
-async function readStream(onChange, onLine) {
-  const controller = new AbortController();
-  const response = await sendRequest("GET", "/alerts", undefined, controller.signal);
+async function readStream(controller, onChange, onLine) {
+  const response = await openStream(controller.signal);
   const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
   /** @type {Map<string, CameraEvent>} */
   const alerts = new Map();
@@ -61,12 +84,12 @@ async function readStream(onChange, onLine) {
     if (done) return;
     const lines = (partialLine + value).split("\n");
     partialLine = lines.pop() ?? "";
-    for (const { opened = [], updated = [], closed = [] } of lines.map((line) => JSON.parse(line))) {
+    for (const { opened = [], updated = [], closed = [], no_quorum: isMarked = false } of lines.map((line) => JSON.parse(line))) {
       for (const alert of closed) alerts.delete(getAlertKey(alert));
       for (const alert of [...opened, ...updated]) alerts.set(getAlertKey(alert), alert);
       if (isFirst || opened.length + updated.length + closed.length > 0) onChange([...alerts.values()]);
       isFirst = false;
-      onLine();
+      onLine(isMarked);
     }
   }
 }

@@ -5,6 +5,7 @@ import { setCameraName } from "./camera-name.js";
 import { createElement, setText } from "./dom.js";
 import { formatCount } from "./format.js";
 import { createIcon } from "./icons.js";
+import { isUsingNodeWithoutQuorum } from "./request.js";
 
 const SOUND_INTERVAL_MS = 3000;
 
@@ -33,8 +34,15 @@ export function createAlertBanners(user) {
   banner.append(list.element);
   keepUncovered(banner);
 
+  const warningText = createElement("span");
   const warning = createElement("div", { className: "alarms", role: "status", hidden: true },
-    createElement("p", {}, createIcon("warning"), "This console is not receiving alerts. It keeps trying."));
+    createElement("p", {}, createIcon("warning"), warningText));
+  const showStatus = (/** @type {boolean} */ isReceiving) => {
+    warning.hidden = isReceiving && !isUsingNodeWithoutQuorum();
+    setText(warningText, isReceiving
+      ? "Alerts and lists may be incomplete: this console's node is out of contact with most of the cluster. It keeps trying the others."
+      : "This console is not receiving alerts. It keeps trying.");
+  };
 
   const playSound = createSound(soundButton);
   /** @type {Set<string>} */
@@ -50,7 +58,7 @@ export function createAlertBanners(user) {
     knownKeys = new Set(keys);
     alertedCameraIds = new Set(alerts.flatMap(listCameraIds));
     dispatchEvent(new Event("alertschange"));
-  }, (isReceiving) => warning.toggleAttribute("hidden", isReceiving));
+  }, showStatus);
   setInterval(() => knownKeys.size > 0 && playSound(), SOUND_INTERVAL_MS);
   return [banner, warning];
 }

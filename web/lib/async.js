@@ -15,6 +15,9 @@ export async function pollRepeatedly(poll, { getIntervalMs, onError, signal }) {
   }
 }
 
+/** The time that the last address has to answer before a fallback result is used. */
+const FALLBACK_DELAY_MS = 1000;
+
 /**
  * Attempts the addresses in order, starting the next after a failure or delayMs, and resolves with
  * the first success. The other attempts are aborted. If all fail, it rejects with the last error that has an
@@ -22,37 +25,51 @@ export async function pollRepeatedly(poll, { getIntervalMs, onError, signal }) {
  * @template T
  * @param {string[]} addresses
  * @param {(address: string, signal: AbortSignal) => Promise<T>} attempt
- * @param {{delayMs: number, timeoutMs: number}} options timeoutMs applies to each attempt.
+ * @param {{delayMs: number, timeoutMs: number, getPenalty?: (result: T) => number}} options timeoutMs applies to each attempt.
+ *   A result with a positive penalty is a fallback: the one with the lowest is used if no address gives a result without.
  * @returns {Promise<{address: string, result: T}>}
  */
-export function raceAddresses(addresses, attempt, { delayMs, timeoutMs }) {
+export function raceAddresses(addresses, attempt, { delayMs, timeoutMs, getPenalty = () => 0 }) {
   return new Promise((resolve, reject) => {
     const remaining = [...addresses];
-    /** @type {Set<AbortController>} */
-    const running = new Set();
+    /** @type {Map<string, AbortController>} */
+    const controllers = new Map();
+    let pendingCount = addresses.length;
     let delayTimer = 0;
+    /** @type {{address: string, result: T} | undefined} */
+    let best;
     /** @type {unknown} */
     let responseError;
+    const resolveBest = () => {
+      if (!best) return;
+      pendingCount = 0;
+      clearTimeout(delayTimer);
+      for (const [address, controller] of controllers) if (address !== best.address) controller.abort();
+      resolve(best);
+    };
     const startNext = async () => {
       clearTimeout(delayTimer);
       const address = remaining.shift();
-      if (address === undefined) return;
-      delayTimer = setTimeout(startNext, delayMs);
+      if (address === undefined) {
+        if (best) delayTimer = setTimeout(resolveBest, FALLBACK_DELAY_MS);
+        return;
+      }
+      if (remaining.length > 0) delayTimer = setTimeout(startNext, delayMs);
+      else startNext();
       const controller = new AbortController();
       const timeoutTimer = setTimeout(() => controller.abort(), timeoutMs);
-      running.add(controller);
+      controllers.set(address, controller);
       try {
-        resolve({ address, result: await attempt(address, controller.signal) });
-        remaining.length = 0;
-        running.delete(controller);
-        for (const other of running) other.abort();
+        const result = await attempt(address, controller.signal);
+        if (!best || getPenalty(result) < getPenalty(best.result)) best = { address, result };
       } catch (error) {
-        running.delete(controller);
         if (error instanceof Error && "status" in error && error.status) responseError = error;
-        if (running.size + remaining.length === 0) reject(responseError ?? error);
+        if (pendingCount === 1 && !best) reject(responseError ?? error);
       }
       clearTimeout(timeoutTimer);
-      startNext();
+      if (pendingCount === 0) return;
+      if (--pendingCount === 0 || (best && getPenalty(best.result) === 0)) resolveBest();
+      else startNext();
     };
     startNext();
   });

@@ -1,7 +1,7 @@
 import { createField, openForm } from "../admin/forms.js";
 import { createElement } from "./dom.js";
 import { formatDateTime } from "./format.js";
-import { requestJSON } from "./request.js";
+import { sendRequest } from "./request.js";
 
 const MAX_TEXT_LENGTH = 200;
 
@@ -17,10 +17,10 @@ export function openBookmarkForm(camera, time, onAdded) {
   const submit = async () => {
     const note = text.value.trim();
     if (!keyByNote.has(note)) keyByNote.set(note, crypto.randomUUID());
-    await requestJSON("POST", `/cameras/${camera.id}/events`,
-      { kind: "bookmark", time: new Date(time).toISOString(), text: note, idempotency_key: keyByNote.get(note) });
+    const event = { kind: "bookmark", time: new Date(time).toISOString(), text: note, idempotency_key: keyByNote.get(note) };
+    await sendRequest("POST", `/cameras/${camera.id}/events`, event, undefined, { isIdempotent: true });
     onAdded();
   };
-  openForm({ title: `Bookmark ${camera.name}`, submitText: "Add bookmark", submit },
+  openForm({ title: `Bookmark ${camera.name}`, submitText: "Add bookmark", isDismissible: true, submit },
     formatDateTime(time), createField("Note (optional)", text));
 }

@@ -1,10 +1,17 @@
 import { raceAddresses } from "./async.js";
+import { readClock } from "./clock.js";
 
 export const API_PREFIX = "/api/v1";
 const TOKEN_KEY = "fieldcam.token";
 const ADDRESSES_KEY = "fieldcam.addresses";
 const READ_OPTIONS = { delayMs: 700, timeoutMs: 10_000 };
 const WRITE_OPTIONS = { delayMs: 0, timeoutMs: 60_000 };
+const NO_QUORUM_HEADER = "Fieldcam-No-Quorum";
+const SINGLE_COPY_HEADER = "Fieldcam-Single-Copy";
+const REVISION_HEADER = "Fieldcam-Revision";
+const MAX_CHANGE_ATTEMPTS = 4;
+/** A superseded change fails from this age, since its user may have decided otherwise meanwhile. */
+const MAX_REPEATED_CHANGE_AGE_MS = 5000;
 
 /** Base URLs of the nodes. The one that answered last is first. */
 let addresses = [...new Set([location.origin, ...localStorage.getItem(ADDRESSES_KEY)?.split(" ") ?? []])];
@@ -12,6 +19,10 @@ let addresses = [...new Set([location.origin, ...localStorage.getItem(ADDRESSES_
 let token = localStorage.getItem(TOKEN_KEY);
 /** @type {Promise<unknown>} Settles when no request that replaces the token is in flight. */
 let tokenReplacement = Promise.resolve();
+/** The revision of the cluster's state in the last answer of a node with a quorum. */
+let revision = "0";
+let isLastAnswerMarked = false;
+let isAlertStreamMarked = false;
 
 // "pageshow" covers a page that returns from the back-forward cache.
 for (const type of ["storage", "pageshow"]) {
@@ -22,7 +33,7 @@ for (const type of ["storage", "pageshow"]) {
 export class RequestError extends Error {
   /**
    * @param {number} status
-   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[], deletion?: object}} body
+   * @param {{code?: string, message?: string, rows?: {row: number, message: string}[], deletion?: object, superseded?: boolean}} body
    */
   constructor(status, body) {
     super(body.message ?? `The server answered with HTTP status ${status}.`);
@@ -31,6 +42,8 @@ export class RequestError extends Error {
     this.rows = body.rows ?? [];
     /** Set if the request would delete footage and was not confirmed. */
     this.deletion = body.deletion;
+    /** Set if a change was refused only because its object was changed after the request's revision. */
+    this.isSuperseded = body.superseded === true;
   }
 }
 
@@ -59,8 +72,8 @@ export async function signOut() {
   const request = { method: "DELETE", headers: { Authorization: `Bearer ${token}` }, keepalive: true };
   localStorage.removeItem(TOKEN_KEY);
   document.body.replaceChildren();
-  tokenReplacement = raceAddresses(addresses, (address, signal) => fetchFromNode(address, "/session", { ...request, signal }), READ_OPTIONS)
-    .catch(() => {});
+  tokenReplacement = raceAddresses(addresses, (address, signal) => fetchFromNode(address, "/session", { ...request, signal }),
+    { ...READ_OPTIONS, getPenalty: getMarkPenalty }).catch(() => {});
   await tokenReplacement;
   restartPage();
 }
@@ -93,32 +106,67 @@ export function preferAddress(address) {
   addresses = [...new Set([address, ...addresses])];
 }
 
+/** @param {Response} response */
+export function lacksQuorum(response) {
+  return response.headers.has(NO_QUORUM_HEADER);
+}
+
+/** Reports whether the page shows alerts or an answer from a node without a quorum. */
+export function isUsingNodeWithoutQuorum() {
+  return isAlertStreamMarked || isLastAnswerMarked;
+}
+
+/** @param {boolean} isMarked While true, the alert stream searches for a node with a quorum, so other reads need not wait for that. */
+export function setAlertStreamMarked(isMarked) {
+  isAlertStreamMarked = isMarked;
+}
+
 /**
- * Calls the API and returns a successful response, or throws a RequestError. An idempotent request moves on
- * to other nodes when one fails or is slow. Others are sent once.
+ * A marked answer comes from a node that may be cut off, so that the others may know more, or may not learn of its event.
+ * @param {Response} response
+ */
+function getMarkPenalty(response) {
+  if (!lacksQuorum(response)) return response.headers.has(SINGLE_COPY_HEADER) ? 1 : 0;
+  return response.ok ? 2 : 3;
+}
+
+/**
+ * Calls the API and returns a successful response, or throws a RequestError. An idempotent request moves on to other nodes
+ * when one fails, is slow or marks its answer. Any other change goes to one node, which has just answered a read.
  * @param {string} method
  * @param {string} path The part after /api/v1, with any query.
  * @param {object} [body] A Blob is sent as it is, and anything else as JSON.
  * @param {AbortSignal} [signal]
- * @param {{isIdempotent?: boolean, accept?: string}} [options]
+ * @param {{isIdempotent?: boolean, accept?: string, seeksQuorum?: boolean}} [options] accept applies to GET. Unless seeksQuorum
+ *   is true, a successful answer is used even if it is marked.
+ * @returns {Promise<Response>}
  */
-export async function sendRequest(method, path, body, signal, { isIdempotent = method === "GET", accept = "*/*" } = {}) {
+export async function sendRequest(method, path, body, signal, options = {}) {
+  const isRead = method === "GET";
+  const { isIdempotent = isRead, accept = "*/*", seeksQuorum = !isRead || !isAlertStreamMarked } = options;
+  if (!isRead && !isIdempotent) await requestJSON("GET", "/sign-in-methods", undefined, signal);
   const sentToken = token;
-  const request = {
-    method,
-    headers: new Headers({ Accept: accept, ...token && { Authorization: `Bearer ${token}` } }),
-    body: body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" }),
-  };
-  const { address, result: response } = await raceAddresses(
-    isIdempotent ? addresses : addresses.slice(0, 1),
-    (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path,
-      { ...request, signal: AbortSignal.any([attemptSignal, signal ?? attemptSignal]) }),
-    isIdempotent ? READ_OPTIONS : WRITE_OPTIONS,
-  );
-  preferAddress(address);
-  if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
-  if (!response.ok) throw await readError(response);
-  return response;
+  const encodedBody = body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" });
+  const getPenalty = (/** @type {Response} */ response) => (response.ok && !seeksQuorum ? 0 : getMarkPenalty(response));
+  // A change names the last known revision, so that a node that reads it late undoes no later change.
+  for (let attemptCount = 1, sentRevision = revision; ; attemptCount++) {
+    const sentAt = readClock();
+    const headers = { Accept: isRead ? accept : `application/json; revision=${sentRevision}`, ...sentToken && { Authorization: `Bearer ${sentToken}` } };
+    const { address, result: response } = await raceAddresses(
+      isIdempotent ? addresses : addresses.slice(0, 1),
+      (baseUrl, attemptSignal) => fetchFromNode(baseUrl, path,
+        { method, headers, body: encodedBody, signal: AbortSignal.any([attemptSignal, signal ?? attemptSignal]) }),
+      { ...isIdempotent ? READ_OPTIONS : WRITE_OPTIONS, getPenalty },
+    );
+    preferAddress(address);
+    isLastAnswerMarked = lacksQuorum(response);
+    if (!isLastAnswerMarked) sentRevision = revision = response.headers.get(REVISION_HEADER) ?? revision;
+    if (response.ok) return response;
+    if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
+    const error = await readError(response);
+    // A prompt refusal means only that the page did not know of an earlier change.
+    if (!error.isSuperseded || attemptCount === MAX_CHANGE_ATTEMPTS || readClock() - sentAt > MAX_REPEATED_CHANGE_AGE_MS) throw error;
+  }
 }
 
 /**

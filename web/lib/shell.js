@@ -4,6 +4,7 @@ import { getClusterTime } from "./clock.js";
 import { createElement, setText } from "./dom.js";
 import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
+import { ignoreMisdirectedRepeats } from "./repeated-click.js";
 import { learnAddresses, signOut } from "./request.js";
 import { getSavedViewUrl } from "./saved-view.js";
 import { createBrand, obtainSession, scheduleRenewal, showCard } from "./sign-in.js";
@@ -21,6 +22,7 @@ export async function startShell() {
       `This page was opened over plain HTTP, where passwords are exposed and browsers do not decode video. Open https://${location.host} instead, or ask your administrator for the HTTPS address.`));
     return new Promise(() => {});
   }
+  ignoreMisdirectedRepeats();
   const session = await obtainSession();
   learnAddresses(session.addresses);
   scheduleRenewal(session);

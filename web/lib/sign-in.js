@@ -27,7 +27,6 @@ export async function obtainSession() {
   if (isRedirected) return new Promise(startSingleSignOn);
   try {
     if (code) {
-      await requestJSON("GET", "/sign-in-methods"); // This finds a node that answers.
       const session = await createSession({ code });
       await restoreReturnUrl();
       return session;

@@ -8,6 +8,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { request } from "playwright-core";
+import { waitUntil } from "./browser.js";
 
 const REPOSITORY_ROOT = new URL("../../..", import.meta.url);
 // The Go tests build into the same directory. `go build` does not link a binary that is up to date.
@@ -61,6 +62,18 @@ export class Cluster {
     const agent = spawn(this.binary, ["agent", "--key-file", keyFile, "--spool-dir", join(this.directory, `spool-${camera.id}`), ...flags], { stdio: ["pipe", "ignore", "ignore"] });
     this.#agents.push({ agent, exited: once(agent, "exit") });
     return { cameraId: camera.id, agent };
+  }
+
+  /** Registers cameras and runs one agent for all, until they are live. Returns them and a function that presses the alert button. */
+  async startVehicle(newCameras, source) {
+    const { added } = await this.requestJSON("POST", "/cameras", { cameras: newCameras });
+    const spoolDirectory = join(this.directory, `vehicle-${added[0].id}`);
+    const cameras = added.map(({ id, stream_key: key }) => ({ name: `camera${id}`, key, source, loop: true }));
+    await writeFile(`${spoolDirectory}.yaml`, JSON.stringify({ cameras }), { mode: 0o600 });
+    const agent = spawn(this.binary, ["agent", "--config", `${spoolDirectory}.yaml`, "--spool-dir", spoolDirectory], { stdio: "ignore" });
+    this.#agents.push({ agent, exited: once(agent, "exit") });
+    for (const { id } of added) await waitUntil("the camera is live", async () => (await this.requestJSON("GET", `/cameras/${id}`)).state === "live");
+    return { added, agent, raiseAlert: () => runCommand(this.binary, ["agent", "alert", "--spool-dir", spoolDirectory]) };
   }
 
   async stop() {
