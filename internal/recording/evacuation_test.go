@@ -243,3 +243,26 @@ func TestExpiredFramesBesideAHoldAreNeitherADeficitNorMissing(t *testing.T) {
 		require.Zero(t, c.nodes[2].Status().UnavailableBytes)
 	}
 }
+
+func TestStatusAdvancesWhileARepairReadHangs(t *testing.T) {
+	t.Parallel()
+	var isHanging, hasHung atomic.Bool
+	resume := make(chan struct{})
+	defer close(resume)
+	c := startCluster(t, 2, Config{}, func(config *store.Config) {
+		config.StallTimeout = time.Hour
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isHanging.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") {
+				hasHung.Store(true)
+				<-resume
+			}
+			return nil
+		}))
+	})
+	isHanging.Store(true)
+	c.storeFrames(storetest.NewStream(1).Frames(0, 10), 0)
+	c.waitUntil("a read hangs", hasHung.Load)
+	for range 3 {
+		c.waitForStatus(func(status Status) bool { return status.UnderReplicatedBytes > 0 })
+	}
+}
