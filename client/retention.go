@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 )
 
@@ -60,17 +60,26 @@ type CameraGap struct {
 }
 
 // DeletionOption is an option of a change that may delete stored footage.
-type DeletionOption bool
+type DeletionOption string
 
 // ConfirmDeletion allows the change to delete footage. Without it, such a change has no effect and returns an
 // apierror.Error whose Deletion says how much.
-const ConfirmDeletion DeletionOption = true
+const ConfirmDeletion DeletionOption = "any"
+
+// ConfirmShownDeletion is ConfirmDeletion for the apierror.Deletion that has token. If the holds, periods or cameras behind its
+// amount have changed since, the change is refused again. The empty token of an earlier release confirms any amount.
+func ConfirmShownDeletion(token string) DeletionOption {
+	return cmp.Or(DeletionOption(token), ConfirmDeletion)
+}
 
 func (c *Client) sendPolicyChange(ctx context.Context, r request, options []DeletionOption) error {
 	if r.query == nil {
 		r.query = url.Values{}
 	}
-	setParameter(r.query, "confirm_deletion", slices.Contains(options, ConfirmDeletion))
+	option := cmp.Or(options...)
+	if setParameter(r.query, "confirm_deletion", option != ""); option != ConfirmDeletion {
+		setParameter(r.query, "deletion_token", string(option))
+	}
 	return c.sendCommand(ctx, r)
 }
 

@@ -77,8 +77,15 @@ func (in invocation) drainNode(name string) error {
 			return err
 		case node.Draining && node.Evacuated && !node.Voter:
 			return nil
+		case node.EvacuationStuck:
+			return fmt.Errorf("%s stays draining but is not evacuated: %s; restore the missing nodes and disks, or run `fieldcam node remove --force %s`",
+				name, node.EvacuationBlocker, name)
 		case status.Storage.UnderReplicatedBytes > 0:
 			progress.Do(func() { in.PrintErrf("%s left to copy.\n", formatByteCount(status.Storage.UnderReplicatedBytes)) })
+		case node.EvacuationBlocker != "":
+			progress.Do(func() { in.PrintErrf("Waiting: %s.\n", node.EvacuationBlocker) })
+		case node.Draining && node.Voter:
+			progress.Do(func() { in.PrintErrln("Waiting: no other node has taken over its vote yet.") })
 		}
 		time.Sleep(drainPollInterval)
 	}

@@ -18,20 +18,23 @@ import (
 func newDeletingCommand(use, short string, validate cobra.PositionalArgs, run func(invocation, ...client.DeletionOption) error) *cobra.Command {
 	var isConfirmed bool
 	command := newClientCommand(use, short, validate, func(in invocation) error {
-		err := run(in)
-		if refusal, isRefusal := errors.AsType[*apierror.Error](err); !isRefusal || refusal.Deletion == nil {
-			return err
+		for err := run(in); ; {
+			refusal, isRefusal := errors.AsType[*apierror.Error](err)
+			if !isRefusal || refusal.Deletion == nil {
+				return err
+			}
+			if !isConfirmed && !term.IsTerminal(int(os.Stdin.Fd())) {
+				return fmt.Errorf("%w with --yes", err)
+			}
+			in.PrintErrf("Warning: %s.\n", localizeTimes(err.Error()))
+			if isConfirmed {
+				in.PrintErrln("Confirmed by --yes.")
+				return run(in, client.ConfirmDeletion)
+			} else if !in.readConfirmation() {
+				return errors.New("the deletion was not confirmed, so nothing was changed")
+			}
+			err = run(in, client.ConfirmShownDeletion(refusal.Deletion.Token))
 		}
-		if !isConfirmed && !term.IsTerminal(int(os.Stdin.Fd())) {
-			return fmt.Errorf("%w with --yes", err)
-		}
-		in.PrintErrf("Warning: %s.\n", localizeTimes(err.Error()))
-		if isConfirmed {
-			in.PrintErrln("Confirmed by --yes.")
-		} else if !in.readConfirmation() {
-			return errors.New("the deletion was not confirmed, so nothing was changed")
-		}
-		return run(in, client.ConfirmDeletion)
 	})
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask before a change that deletes stored footage")
 	return command

@@ -19,6 +19,7 @@ const confirmationParameter = "confirm_deletion"
 // applyPolicyChange runs a change that may delete footage, and returns a suffix for its audit event.
 func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deletion, error)) (auditSuffix string, err error) {
 	isConfirmed := c.query.readBool(confirmationParameter)
+	c.ctx = recording.WithShownDeletion(c.ctx, c.query.readString("deletion_token"))
 	if c.query.err != nil {
 		return "", c.query.err
 	}
@@ -32,7 +33,7 @@ func (c *call) applyPolicyChange(change func(isConfirmed bool) (recording.Deleti
 			horizon, formatDeletion(deletion))
 		refusal.Deletion = &apierror.Deletion{
 			CameraCount: deletion.CameraCount, Bytes: deletion.Bytes, VideoSeconds: int64(math.Ceil(deletion.VideoSeconds)),
-			Incomplete: deletion.IsIncomplete || deletion.MayLoseEvents,
+			Incomplete: deletion.IsIncomplete || deletion.MayLoseEvents, Token: deletion.Token(),
 		}
 		return "", refusal
 	}

@@ -37,6 +37,9 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 			Reachable: peer.Reachable, DiskFull: peer.Health.DiskFull, DiskStalled: peer.Health.DiskStalled,
 			Degraded: peer.Health.Degraded, ClockOffsetMs: clockOffsets[info.ID].Milliseconds(),
 		}
+		if info.Draining {
+			node.EvacuationBlocker, node.EvacuationStuck = store.EvacuationBlocker, store.IsEvacuationStuck
+		}
 		for _, disk := range store.Disks {
 			node.UsedBytes += disk.RecordedBytes
 			node.FreeBytes += disk.FreeBytes

@@ -31,6 +31,8 @@ type catalog struct {
 	Lost store.Inventory `cbor:"5,keyasint"`
 	// Nodes are those whose whole inventory the catalog has included at any time.
 	Nodes []mesh.NodeID `cbor:"6,keyasint"`
+	// SeenAt has, for each camera of Missing, the last ObservedAt at which any of those frames was readable.
+	SeenAt map[media.CameraID]media.Timestamp `cbor:"7,keyasint"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
@@ -77,7 +79,9 @@ func (s *Service) removeDeleted(
 		return missing
 	}
 	for _, hold := range s.holds.listByCamera(camera) {
-		if intact := hold.intactTimes(); intact.Start < intact.End {
+		if hold.CreatedAt < observedAt {
+			deleted.Holds = append(deleted.Holds, hold.TimeRange)
+		} else if intact := hold.intactTimes(); intact.Start < intact.End {
 			deleted.Holds = append(deleted.Holds, intact)
 		}
 	}

@@ -44,8 +44,16 @@ func TestLaterHoldOrMoveDoesNotMakeDeletedFootageMissing(t *testing.T) {
 	require.Empty(t, c.nodes[0].removeDeleted(1, collectSpans(stream.Frames(0, 100)), deleted, observedAt), "move")
 	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 100)})
 	require.NoError(t, err)
-	deleted.Inherited = nil
-	require.Empty(t, c.nodes[0].removeDeleted(1, collectSpans(stream.Frames(0, 100)), deleted, observedAt.Add(time.Minute)), "hold")
+	// countMissing runs a round in which the frames are not found, and one that learns of a deletion.
+	countMissing := func(readableAt media.Timestamp) int {
+		keepAll := func(media.CameraID) store.Expiry { return store.Expiry{} }
+		known := catalog{ObservedAt: readableAt, Readable: store.Inventory{1: collectSpans(stream.Frames(0, 100))}}
+		known = compareInventories(nil, archiveState{}, 1, known, keepAll, c.nodes[0].removeDeleted).catalog
+		known.ObservedAt, known.ExpiredBefore[1] = observedAt.Add(time.Hour), deleted.Before
+		return len(compareInventories(nil, archiveState{}, 1, known, keepAll, c.nodes[0].removeDeleted).Missing)
+	}
+	require.Zero(t, countMissing(observedAt), "last readable before the hold")
+	require.Equal(t, 1, countMissing(observedAt.Add(time.Minute)), "readable after the hold")
 }
 
 func TestHoldReportsFramesThatTheCameraHasLost(t *testing.T) {

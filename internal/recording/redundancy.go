@@ -63,6 +63,7 @@ func compareInventories(
 		toCopy:   store.Inventory{},
 		isNeeded: map[mesh.NodeID]bool{},
 	}
+	result.SeenAt = map[media.CameraID]media.Timestamp{}
 	result.Lost, result.unlocated, result.Nodes = store.Inventory{}, store.Inventory{}, listWitnessedNodes(previous, nodes)
 	for camera, end := range archived.ExpiredBefore {
 		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
@@ -85,7 +86,14 @@ func compareInventories(
 			missing = missing.Remove(result.Readable[camera]...).Remove(archived.Spans[camera]...)
 			return filter(camera, removeExpired(missing, c.expiry), deleted, previous.ObservedAt)
 		}
-		result.addMissing(camera, findMissing(known), findMissing(reported), previous, nodes)
+		missing, seenAt := findMissing(known), previous.ObservedAt
+		if earlier, isKnown := previous.SeenAt[camera]; isKnown && len(slices.Clone(missing).Remove(previous.Missing[camera]...)) == 0 {
+			missing, seenAt = filter(camera, missing, deleted, earlier), earlier
+		}
+		if len(missing) > 0 {
+			result.SeenAt[camera] = seenAt
+		}
+		result.addMissing(camera, missing, findMissing(reported), previous, nodes)
 	}
 	return result
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/client"
+	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
@@ -36,6 +38,18 @@ func TestChangeThatDeletesFootageNeedsConfirmation(t *testing.T) {
 	assert.Equal(t, http.StatusConflict, response.status)
 	assert.Contains(t, response.body, `"camera_count":1`)
 	assert.Contains(t, w.runCommand("retention list"), "90d")
+
+	t.Run("a confirmation applies only to the amount that was shown", func(t *testing.T) {
+		ctx, period := t.Context(), 80*24*time.Hour
+		shown, _ := errors.AsType[*apierror.Error](f.admin.SetRetention(ctx, "patrol", period))
+		require.NoError(t, f.admin.ReleaseHold(ctx, hold.ID))
+		changed, isRefused := errors.AsType[*apierror.Error](f.admin.SetRetention(ctx, "patrol", period, client.ConfirmShownDeletion(shown.Deletion.Token)))
+		require.True(t, isRefused)
+		require.Equal(t, []int{1, 2}, []int{shown.Deletion.CameraCount, changed.Deletion.CameraCount})
+		require.NoError(t, f.admin.SetRetention(ctx, "patrol", period, client.ConfirmShownDeletion(changed.Deletion.Token)))
+		hold, err = f.admin.AddHold(ctx, hold.NewHold)
+		require.NoError(t, err)
+	})
 
 	assert.Contains(t, w.runRedirected("retention set patrol 1s --yes", "output.txt"), "of 1 camera")
 	w.waitForOutput("audit --action retention.set", "confirmed the deletion of")

@@ -9,12 +9,15 @@ import { openForm } from "./forms.js";
  * @param {() => void} onChange
  */
 export async function requestPolicyChange({ method, path, body }, onChange) {
-  await requestJSON(method, path, body).then(onChange, (error) => {
+  const requestConfirmation = (/** @type {unknown} */ error) => {
     if (!(error instanceof RequestError && error.deletion)) throw error;
-    const submit = () => requestJSON(method, `${path}?confirm_deletion=true`, body).then(onChange);
+    // With the token, a change of the holds or periods since this estimate gives a new estimate.
+    const token = "token" in error.deletion ? `&deletion_token=${error.deletion.token}` : "";
+    const submit = () => requestJSON(method, `${path}?confirm_deletion=true${token}`, body).then(onChange, requestConfirmation);
     // The checkbox keeps a repeated click or Enter key on the first form from confirming this one.
     openForm({ title: "This change deletes footage", submitText: "Delete footage", isDestructive: true, submit },
       createElement("p", {}, `${formatError(error).replace(/^./, (letter) => letter.toUpperCase())}.`),
       createElement("label", { className: "inline" }, createElement("input", { type: "checkbox", required: true }), "I understand that this cannot be undone"));
-  });
+  };
+  await requestJSON(method, path, body).then(onChange, requestConfirmation);
 }
