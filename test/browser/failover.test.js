@@ -1,0 +1,105 @@
+// Tests of the console's choice of a node.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { Cluster } from "./harness/cluster.js";
+
+const cluster = await Cluster.start();
+const browser = await launchBrowser();
+after(() => Promise.all([browser.close(), cluster.stop()]));
+
+const getButton = (scope, name) => scope.getByRole("button", { name, exact: true });
+
+async function openConsole(testContext, path, options) {
+  const page = await openTestPage(testContext, browser, { serviceWorkers: "block", ...options });
+  await signInWithLink(page, cluster, path);
+  return page;
+}
+
+const listNotes = async (text) => (await cluster.requestJSON("GET", `/events?text=${text}`)).events.map((event) => event.text);
+
+async function submitBookmark(page, note) {
+  await page.locator(".tile").getByText("Unit 21").waitFor();
+  await page.keyboard.press("b");
+  await page.keyboard.type(`${note}\n`);
+}
+
+test("a node without a quorum serves labeled alerts until a node with a quorum answers", async (t) => {
+  const page = await openConsole(t, "/admin/");
+  const raiseAlert = (index, text) => fetch(`${cluster.addresses[index]}/api/v1/cameras/1/events`,
+    { method: "POST", headers: { Authorization: `Bearer ${cluster.token}`, "Content-Type": "application/json" }, body: JSON.stringify({ kind: "alert", text }) });
+  const isOtherNode = (url) => url.origin !== cluster.addresses[0];
+  await page.route(isOtherNode, (route) => route.abort());
+  await cluster.callMethod("partitionNode", 0);
+  t.after(() => cluster.callMethod("restoreNode", 0));
+  const warning = page.getByText("Alerts and lists may be incomplete");
+  await warning.waitFor();
+  await Promise.all([raiseAlert(0, "Minority"), raiseAlert(1, "Majority")]);
+  await page.locator(".alerts").getByText("Minority").waitFor();
+  await page.unroute(isOtherNode);
+  await page.locator(".alerts").getByText("Majority").waitFor();
+  await warning.waitFor({ state: "hidden" });
+});
+
+for (const header of ["Fieldcam-No-Quorum", "Fieldcam-Single-Copy"]) {
+  test(`a bookmark that is confirmed with ${header} is also sent to another node`, async (t) => {
+    const page = await openConsole(t, "/?cameras=2");
+    const keys = [];
+    await page.route("**/events", (route) => (keys.push(route.request().postDataJSON().idempotency_key) > 1
+      ? route.continue()
+      : route.fulfill({ json: {}, headers: { [header]: "true", "Access-Control-Expose-Headers": "*" } })));
+    await submitBookmark(page, header);
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+    assert.deepEqual(await listNotes(header), [header]);
+    assert.equal(new Set(keys).size, 1);
+  });
+}
+
+test("a change names the last revision, and is repeated only after a prompt refusal", async (t) => {
+  const page = await openConsole(t, "/admin/");
+  const revisions = [];
+  await page.route("**/cameras/revoke", async (route) => {
+    revisions.push(route.request().headers().accept.split("revision=")[1]);
+    if (revisions.length === 2) await page.evaluate(() => (Date.now = () => new Date().getTime() + 6000));
+    const headers = { "Fieldcam-Revision": String(900_000 + revisions.length), "Access-Control-Expose-Headers": "*" };
+    await route.fulfill({ status: 409, headers, json: { message: "the key has changed", superseded: true } });
+  });
+  await getButton(page, "Revoke").first().click();
+  await getButton(page, "Revoke key").click();
+  await page.getByText("the key has changed").waitFor();
+  assert.deepEqual(revisions.slice(1), ["900001"]);
+  assert.ok(Number(revisions[0]) > 0, `the first request names revision ${revisions[0]}`);
+});
+
+test("Bookmark and Hold pass a node that stops answering, and Hold can be closed while it waits", async (t) => {
+  const page = await openConsole(t, "/?cameras=3");
+  /** The next node that gets a request with pattern in its URL answers no such request. */
+  const stallNextNode = async (pattern) => {
+    let stalledOrigin;
+    await page.route(pattern, (route) => {
+      const { origin } = new URL(route.request().url());
+      return origin === (stalledOrigin ??= origin) || route.continue();
+    });
+  };
+  await stallNextNode(/events$/);
+  await submitBookmark(page, "Stalled");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(await listNotes("Stalled"), ["Stalled"]);
+
+  await page.getByRole("link", { name: "Incident log" }).click();
+  await stallNextNode(/(holds|sign-in-methods)$/);
+  await getButton(page, "Hold").first().click();
+  await page.keyboard.type("27-4\n");
+  await page.getByText("Held: 27-4").waitFor();
+  await getButton(page, "Close").click();
+
+  const routes = [];
+  await page.route("**/holds", (route) => routes.push(route));
+  await getButton(page, "Hold").first().click();
+  await page.keyboard.type("27-5\n");
+  await waitUntil("the request is sent", () => routes[0]);
+  await getButton(page, "Cancel").click();
+  await routes[0].continue();
+  await getButton(page, "Close").click();
+  await page.getByText("Held: 27-5").waitFor();
+});
