@@ -19,6 +19,8 @@ type IncidentFilter struct {
 // IncidentEvent is an Event with the state of the footage at its time.
 type IncidentEvent struct {
 	Event
+	// CurrentCameraName is set if the camera has been renamed since the event.
+	CurrentCameraName string `json:"current_camera_name,omitempty"`
 	// FootageExpired means that the footage is past its retention period.
 	FootageExpired bool `json:"footage_expired,omitempty"`
 	// HoldCases has the case numbers of the legal holds that cover the footage. A viewer gets none.
@@ -28,6 +30,8 @@ type IncidentEvent struct {
 // IncidentPage holds events, newest first.
 type IncidentPage struct {
 	Events []IncidentEvent `json:"events"`
+	// RelatedEvents has the events that share a PressID with one of Events, but are on another page or do not match the filter.
+	RelatedEvents []IncidentEvent `json:"related_events,omitempty"`
 	// Next continues the search. It is empty only on the last page; an earlier page may have fewer events than the limit.
 	Next string `json:"next,omitempty"`
 	// UnreachableNodes names the nodes that did not answer. Events that only they have are missing.

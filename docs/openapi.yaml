@@ -2154,6 +2154,8 @@ components:
           type: string
         created_by:
           type: string
+        current_camera_name:
+          type: string
         footage_expired:
           type: boolean
         hold_cases:
@@ -2193,6 +2195,10 @@ components:
           type: boolean
         next:
           type: string
+        related_events:
+          items:
+            $ref: "#/components/schemas/IncidentEvent"
+          type: array
         unreachable_nodes:
           items:
             type: string

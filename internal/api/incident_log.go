@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/hex"
+	"slices"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/audit"
@@ -49,13 +50,27 @@ func (s *Server) searchIncidentLog(c *call) (client.IncidentPage, error) {
 		return client.IncidentPage{}, err
 	}
 	page, err := s.Audit.SearchIncidents(c.ctx, query, pageSize)
+	visibleNames := map[media.CameraID]string{}
+	for _, camera := range s.Fleet.ListCameras() {
+		if c.principal.CoversGroup(camera.Group) {
+			visibleNames[camera.ID] = camera.Name
+		}
+	}
 	lookUpRetention := s.Recording.NewRetentionLookup()
-	events := convertSlice(page.Markers, func(marker audit.Marker) client.IncidentEvent {
+	describeIncident := func(marker audit.Marker) client.IncidentEvent {
 		retention := lookUpRetention(marker.Added.Camera, marker.Added.Marker.Time)
 		if !c.principal.Role.Includes(supervisor) {
 			retention.CaseNumbers = nil
 		}
-		return client.IncidentEvent{Event: describeMarker(marker), FootageExpired: retention.IsExpired, HoldCases: retention.CaseNumbers}
-	})
-	return client.IncidentPage{Events: events, Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes, Indexing: page.IsIndexing}, err
+		event := client.IncidentEvent{Event: describeMarker(marker), FootageExpired: retention.IsExpired, HoldCases: retention.CaseNumbers}
+		if name := visibleNames[event.Camera]; name != event.CameraName {
+			event.CurrentCameraName = name
+		}
+		return event
+	}
+	related := slices.DeleteFunc(page.Related, func(marker audit.Marker) bool { return visibleNames[marker.Added.Camera] == "" })
+	return client.IncidentPage{
+		Events: convertSlice(page.Markers, describeIncident), RelatedEvents: convertSlice(related, describeIncident),
+		Next: hex.EncodeToString(page.Next), UnreachableNodes: unreachableNodes, Indexing: page.IsIndexing,
+	}, err
 }

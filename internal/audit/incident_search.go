@@ -3,7 +3,9 @@ package audit
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,6 +33,8 @@ type IncidentQuery struct {
 // IncidentPage is a part of a search result, by descending marked time.
 type IncidentPage struct {
 	Markers []Marker
+	// Related has the other markers of the presses in Markers, of any camera.
+	Related []Marker
 	// Next is the IncidentQuery.Before that continues the search on any node, or nil at its end.
 	Next []byte
 	// IsIndexing means that markers stored by an earlier release may be missing.
@@ -75,9 +79,45 @@ func (d *database) searchIncidents(ctx context.Context, query IncidentQuery, lim
 				page.Markers = append(page.Markers, *marker)
 			}
 		}
-		return nil
+		page.Related, err = readRelatedMarkers(db, page.Markers)
+		return err
 	})
 	return page, err
+}
+
+// readRelatedMarkers returns the markers that share a press with one of markers and are not among them.
+func readRelatedMarkers(db *pebble.DB, markers []Marker) (related []Marker, err error) {
+	camerasByPress := map[media.PressID][]media.CameraID{}
+	for _, marker := range markers {
+		if press := marker.Added.Marker.Press; press != 0 {
+			camerasByPress[press] = append(camerasByPress[press], marker.Added.Camera)
+		}
+	}
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{keyPressMarker}, UpperBound: []byte{keyPressMarker + 1}})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for _, press := range slices.Sorted(maps.Keys(camerasByPress)) {
+		prefix := encodePressKey(keyPressMarker, press)
+		for iterator.SeekGE(prefix); iterator.Valid() && bytes.HasPrefix(iterator.Key(), prefix); iterator.Next() {
+			camera, number := decodeMarkerSuffix(iterator.Key()[len(prefix):])
+			if slices.Contains(camerasByPress[press], camera) {
+				continue
+			}
+			marker, err := readMarker(db, camera, number)
+			if err != nil {
+				return nil, err
+			}
+			if marker != nil && !marker.isRepeated {
+				related = append(related, *marker)
+			}
+		}
+		if err := iterator.Error(); err != nil {
+			return nil, err
+		}
+	}
+	return related, nil
 }
 
 // findIncidents returns sorted cursors, among which are those of the first limit matches.

@@ -1,7 +1,8 @@
 // Tests that an action applies to what the page showed.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { launchBrowser, openTestPage, signInWithLink } from "./harness/browser.js";
+import { encodeVideo } from "./harness/barcode-video.js";
+import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster } from "./harness/cluster.js";
 
 const cluster = await Cluster.start();
@@ -56,4 +57,27 @@ test("Reissue keys applies only to the listed cameras", async (t) => {
   await page.getByLabel("Search").fill("Spare");
   await getButton(page, "Reissue keys").click();
   await page.getByRole("dialog", { name: "Reissue 1 key" }).waitFor();
+});
+
+test("a vehicle's alert is held on all its cameras, also if the search matches one", async (t) => {
+  const cameras = [{ name: "Van front", group: "vans" }, { name: "Van rear", group: "vans" }, { name: "Van cell", group: "jail" }];
+  const { added, agent, raiseAlert } = await cluster.startVehicle(cameras, await encodeVideo(cluster.directory));
+  t.after(() => agent.kill("SIGKILL"));
+  await raiseAlert();
+  await waitUntil("each camera has the alert", async () => (await cluster.requestJSON("GET", "/events?text=van")).events.length === 3);
+  const page = await openSection(t, "Incident log");
+  await page.getByLabel("Text").fill("rear");
+  await page.keyboard.press("Enter");
+  await page.reload();
+  await getButton(page, "Hold").click();
+  await page.keyboard.type("27-3\n");
+  await page.getByText("Held: 27-3", { exact: true }).waitFor();
+  const { holds } = await cluster.requestJSON("GET", "/holds?search=27-3");
+  assert.deepEqual(holds[0].cameras, added.map(({ id }) => id));
+
+  const { secret } = await cluster.requestJSON("POST", "/tokens", { name: "vans", role: "supervisor", groups: ["vans"] });
+  const response = await fetch(`${cluster.addresses[0]}/api/v1/events?limit=1`, { headers: { Authorization: `Bearer ${secret}` } });
+  const { events, related_events: related } = await response.json();
+  assert.deepEqual([...events, ...related].map((event) => event.camera_name).sort(), ["Van front", "Van rear"]);
+  await cluster.requestJSON("POST", `/cameras/${events[0].camera}/events/${events[0].id}/acknowledge`);
 });
