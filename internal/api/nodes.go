@@ -43,7 +43,7 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 		for _, disk := range store.Disks {
 			node.UsedBytes += disk.RecordedBytes
 			node.FreeBytes += disk.FreeBytes
-			if disk.Failed {
+			if disk.Failed || disk.UnreadableFileCount > 0 {
 				node.FailedDiskCount++
 			}
 		}
