@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/fieldcam/client"
@@ -36,19 +37,33 @@ func (s *Server) updateUser(c *call, request client.UserUpdate) (client.User, er
 	if request.Password != "" {
 		update.Password = &request.Password
 	}
+	var previous auth.User
+	update.OnRead = func(user auth.User) { previous = user }
 	user, err := s.auth.UpdateUser(c.ctx, c.principal, c.request.PathValue("account"), update)
 	if err != nil {
 		return client.User{}, err
 	}
-	detail := formatAccount(user.Account)
+	c.auditChange("user.update", nil, formatUserUpdate(previous, user, update.Password != nil))
+	return describeUser(user), nil
+}
+
+// formatUserUpdate lists all groups last, because the audit log truncates a long detail.
+func formatUserUpdate(previous, user auth.User, hasNewPassword bool) string {
+	detail := fmt.Sprintf("%s: %s", user.Name, user.Role)
 	if user.Disabled {
 		detail += ", disabled"
 	}
-	if update.Password != nil {
+	if hasNewPassword {
 		detail += ", password changed"
 	}
-	c.auditChange("user.update", nil, detail)
-	return describeUser(user), nil
+	addDifference := func(verb string, groups, others []string) {
+		if groups = slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return slices.Contains(others, group) }); len(groups) > 0 {
+			detail += fmt.Sprintf(", %s %q", verb, groups)
+		}
+	}
+	addDifference("added", user.Groups, previous.Groups)
+	addDifference("removed", previous.Groups, user.Groups)
+	return fmt.Sprintf("%s, of groups %q", detail, user.Groups)
 }
 
 func (s *Server) deleteUser(c *call) (noContent, error) {

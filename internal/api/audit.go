@@ -133,8 +133,10 @@ func (c *call) auditFailure(apiError *apierror.Error) {
 	detail := fmt.Sprintf("%s %s: %s", c.request.Method, c.request.URL.Path, apiError.Message)
 	switch {
 	case c.principal.Name == "" || c.hasAuditedChange:
-	case apiError.Code == apierror.Forbidden:
-		c.auditAccess("request.deny", nil, detail)
+	case apiError.Code == apierror.Forbidden || c.deniedCamera != nil:
+		c.auditAccess("request.deny", c.deniedCamera, detail)
+	case apiError.Code == apierror.NotFound && c.change != nil && c.requireAllGroups() != nil:
+		c.auditAccess("request.deny", nil, detail) // The account, hold or group may be outside the caller's groups.
 	case apiError.Code == apierror.Unavailable && c.request.Method != http.MethodGet && c.request.URL.Path != downloadLinksPath:
 		c.auditAccess("request.fail", nil, detail)
 	}

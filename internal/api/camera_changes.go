@@ -51,6 +51,9 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		result.Interrupted = fmt.Sprintf("the import stopped after %d changes; repeat it to apply the rest: %v",
 			len(changes), classifyError(err))
 	default:
+		if group := c.findDeniedGroup(sheet.Entries); group != "" && !options.DryRun {
+			c.deniedCamera = &fleet.Camera{Group: group}
+		}
 		return result, err
 	}
 	for _, change := range changes {
@@ -80,6 +83,16 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 		}
 	}
 	return result, nil
+}
+
+// findDeniedGroup returns the first group that entries name outside the caller's groups, or "".
+func (c *call) findDeniedGroup(entries []fleet.Entry) string {
+	for _, entry := range entries {
+		if group, err := fleet.ParseGroup(entry.Group); err == nil && entry.Group != "" && !c.principal.CoversGroup(group) {
+			return group
+		}
+	}
+	return ""
 }
 
 func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camera, error) {

@@ -44,6 +44,7 @@ func (c *call) findCamera(id media.CameraID) (*fleet.Camera, error) {
 		camera = c.server.Fleet.GetCamera(id)
 	}
 	if camera == nil || !c.principal.CoversGroup(camera.Group) {
+		c.deniedCamera = camera
 		return nil, fleet.NewNotFoundError(id)
 	}
 	c.server.streams.addCamera(c, id)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"mime"
+	"net"
 	"net/http"
 	"net/netip"
 	"strings"
@@ -13,6 +14,8 @@ import (
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/eventloop"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/preauth"
 )
 
@@ -36,6 +39,8 @@ type call struct {
 	principal auth.Principal
 	// hasAuditedChange is set by auditChange, so that the response waits for the audit log.
 	hasAuditedChange bool
+	// deniedCamera is a camera outside the caller's groups that the request named.
+	deniedCamera *fleet.Camera
 	// change is set by commitAs. From its first commit on, commitTime is the time of all events of the call.
 	change     *change
 	commitTime atomic.Int64
@@ -72,6 +77,10 @@ func (s *Server) serveRoute(route route, w *responseWriter, r *http.Request) {
 	c.auditFailure(apiError)
 	if c.response.status != 0 {
 		// Breaking the connection keeps a client from taking a partial download for a whole one.
+		if socket := c.findSocket(); socket != nil && !r.ProtoAtLeast(1, 1) {
+			_ = socket.SetLinger(0) // Without chunks, an orderly close would end the body.
+			socket.Close()
+		}
 		panic(http.ErrAbortHandler)
 	}
 	writeError(c.response, apiError)
@@ -145,6 +154,12 @@ func (s *Server) authenticateCall(c *call) (auth.Principal, error) {
 func (c *call) readAcceptParameter(name string) string {
 	_, parameters, _ := mime.ParseMediaType(c.request.Header.Get("Accept")) // A list of types has no parameters.
 	return parameters[name]
+}
+
+// findSocket returns the request's TCP connection, or nil if the listener is of another kind.
+func (c *call) findSocket() *net.TCPConn {
+	socket, _ := eventloop.FindConn(preauth.FindRequestConn(c.request)).Conn.(*net.TCPConn)
+	return socket
 }
 
 func (c *call) requireRole(role auth.Role) error {

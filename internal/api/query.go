@@ -47,7 +47,7 @@ func (q *queryParser) reportProblem(format string, arguments ...any) {
 
 func (q *queryParser) requireParameters(names ...string) {
 	for _, name := range names {
-		if q.values.Get(name) == "" {
+		if strings.TrimSpace(q.values.Get(name)) == "" {
 			q.reportProblem("query parameter %q is required", name)
 		}
 	}

@@ -5,15 +5,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
-	"example.com/fieldcam/internal/eventloop"
-	"example.com/fieldcam/internal/preauth"
 )
 
 const (
@@ -83,8 +80,8 @@ func (c *call) readBaseRevision() (func() control.Revision, error) {
 // measureQueueTime returns the time since the kernel last received data on the request's connection, which includes a
 // pause of this process. It returns 0 if the connection is closed, which also cancels the request.
 func (c *call) measureQueueTime() (queueTime time.Duration) {
-	socket, isSocket := eventloop.FindConn(preauth.FindRequestConn(c.request)).Conn.(syscall.Conn)
-	if !isSocket {
+	socket := c.findSocket()
+	if socket == nil {
 		return 0
 	}
 	if rawConn, err := socket.SyscallConn(); err == nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"strings"
+	"sync"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/api/live"
@@ -57,13 +59,20 @@ func (s *Server) AuthenticateViewer(ctx context.Context, token string, source ne
 // newViewerAccess returns the access of one connection. One goroutine must make all calls of OnView and OnViewEnd.
 func (s *Server) newViewerAccess(c *call, auditDetail string) live.Access {
 	endsByCamera := map[media.CameraID][]func(){}
+	var deniedCameras sync.Map
 	return live.Access{
 		Authorize: func(id media.CameraID) error {
 			principal, err := s.auth.Refresh(c.principal)
 			if err != nil {
 				return err
 			}
-			return s.checkCameraAccess(principal, id)
+			err = s.checkCameraAccess(principal, id)
+			if camera := s.Fleet.GetCamera(id); err != nil && camera != nil {
+				if _, isAudited := deniedCameras.LoadOrStore(id, nil); !isAudited {
+					c.auditAccess("request.deny", camera, strings.TrimSpace(auditDetail+" live view"))
+				}
+			}
+			return err
 		},
 		OnView: func(id media.CameraID) {
 			endsByCamera[id] = append(endsByCamera[id], c.auditViewing("footage.view", s.Fleet.GetCamera(id), auditDetail))

@@ -37,6 +37,8 @@ type UserUpdate struct {
 	Disabled *bool
 	// ExpectedGroups are the groups from which Groups was edited. If set, the user must still have them.
 	ExpectedGroups []string
+	// OnRead, if set, receives the user as it is before each attempt.
+	OnRead func(User)
 }
 
 // ListUsers returns the users that actor may manage, by name.
@@ -80,6 +82,9 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 		if update.ExpectedGroups != nil && !slices.Equal(update.ExpectedGroups, user.Groups) {
 			return apierror.Errorf(apierror.Conflict, "someone has changed the camera groups of %s to %q; edit them again",
 				name, user.Groups)
+		}
+		if update.OnRead != nil {
+			update.OnRead(*user)
 		}
 		user.applyUpdate(update, hash, row.Revision)
 		// No one can reduce their own permissions, so the last administrator cannot be lost.
