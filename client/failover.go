@@ -159,9 +159,15 @@ func (c *Client) probeNode(ctx context.Context, baseURL, path string) (isMarked 
 
 // preferNodeWithQuorum makes a ready node with a quorum the first address, and reports whether there is one.
 func (c *Client) preferNodeWithQuorum(ctx context.Context) bool {
+	baseURL := c.findNodeWithQuorum(ctx, c.addresses())
+	c.preferAddress(baseURL)
+	return baseURL != ""
+}
+
+// findNodeWithQuorum returns the first of baseURLs to answer as a ready node with a quorum, or an empty string.
+func (c *Client) findNodeWithQuorum(ctx context.Context, baseURLs []string) (found string) {
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	baseURLs, isFound := c.addresses(), false
 	results := make(chan string, len(baseURLs))
 	for _, baseURL := range baseURLs {
 		go func() {
@@ -172,11 +178,10 @@ func (c *Client) preferNodeWithQuorum(ctx context.Context) bool {
 		}()
 	}
 	for range baseURLs {
-		if baseURL := <-results; baseURL != "" && !isFound {
-			isFound = true
-			c.preferAddress(baseURL)
+		if baseURL := <-results; baseURL != "" && found == "" {
+			found = baseURL
 			cancel()
 		}
 	}
-	return isFound
+	return found
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/fieldcam/internal/api/live/protocol"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -31,6 +32,8 @@ type viewerConnection struct {
 	ended chan struct{}
 	// redirected receives a value when the node advises moving.
 	redirected chan struct{}
+	// lacksQuorum receives a value when the node reports that it has no quorum.
+	lacksQuorum chan struct{}
 	// waitingSince is when the reader began to wait for bytes, as a time.Duration since clockOrigin.
 	// It is zero while the reader is busy, so that a slow callback is not taken for a silent node.
 	waitingSince atomic.Int64
@@ -55,7 +58,10 @@ func (v *Viewer) dialNode(ctx context.Context, address string) (*viewerConnectio
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
 	conn.SetReadLimit(protocol.MaxMessageSize)
-	return &viewerConnection{viewer: v, address: address, conn: conn, ended: make(chan struct{}), redirected: make(chan struct{}, 1)}, nil
+	return &viewerConnection{
+		viewer: v, address: address, conn: conn,
+		ended: make(chan struct{}), redirected: make(chan struct{}, 1), lacksQuorum: make(chan struct{}, 1),
+	}, nil
 }
 
 func (c *viewerConnection) close() { _ = c.conn.CloseNow() }
@@ -136,8 +142,10 @@ func (c *viewerConnection) handleNotice(notice protocol.Notice) {
 	switch {
 	case notice.Type == protocol.NoticeAddresses:
 		v.learnAddresses(notice.Addresses)
-	case notice.Type == protocol.NoticeRedirect && len(c.redirected) == 0:
-		c.redirected <- struct{}{}
+	case notice.Type == protocol.NoticeRedirect:
+		wait.Notify(c.redirected)
+	case notice.Type == protocol.NoticeNoQuorum:
+		wait.Notify(c.lacksQuorum)
 	case notice.Type == protocol.NoticeState && s != nil:
 		s.offline.Store(notice.Offline)
 	case notice.Type == protocol.NoticeSourceDelay && s != nil:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/fieldcam/internal/api/live/protocol"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
@@ -32,6 +33,7 @@ func (v *Viewer) maintainConnection(ctx context.Context) {
 		if next != nil {
 			v.replaceConnection(current, next)
 			current = next
+			v.group.Go(func() { next.searchQuorum(ctx) })
 		}
 		if current != nil {
 			isSilent = current.waitForFailure(ctx)
@@ -59,6 +61,21 @@ func (v *Viewer) replaceConnection(previous, next *viewerConnection) {
 		v.sendSubscribe(v.subscriptions[id])
 	}
 	v.group.Go(next.readRecords)
+}
+
+// searchQuorum redirects the connection once its node has no quorum and another node has one.
+func (c *viewerConnection) searchQuorum(ctx context.Context) {
+	for v := c.viewer; ; {
+		select {
+		case <-c.ended:
+			return
+		case <-c.lacksQuorum:
+		}
+		if address := v.client.findNodeWithQuorum(ctx, v.getAddresses()); address != "" && address != c.address {
+			v.promoteAddress(address)
+			wait.Notify(c.redirected)
+		}
+	}
 }
 
 // waitForFailure waits until the connection ends, is redirected or is silent, and reports the last.
@@ -98,9 +115,7 @@ func (c *viewerConnection) isResponsive() bool {
 func (v *Viewer) raceConnections(ctx context.Context, hasRecovered func() bool) *viewerConnection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v.mutex.Lock()
-	addresses := v.addresses
-	v.mutex.Unlock()
+	addresses := v.getAddresses()
 	results := make(chan *viewerConnection)
 	attemptCount, delay := 0, attemptDelay
 	timer := time.NewTimer(delay)
@@ -156,12 +171,29 @@ func (v *Viewer) setConnectError(err error) {
 	v.connectErr = err
 }
 
+func (v *Viewer) getAddresses() []string {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.addresses
+}
+
+// promoteAddress makes address the first to be tried.
+func (v *Viewer) promoteAddress(address string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.addresses = slices.Concat([]string{address}, v.listOtherAddresses(address))
+}
+
 // demoteAddress makes address the last to be tried.
 func (v *Viewer) demoteAddress(address string) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	others := slices.DeleteFunc(slices.Clone(v.addresses), func(other string) bool { return other == address })
-	v.addresses = slices.Concat(others, []string{address})
+	v.addresses = slices.Concat(v.listOtherAddresses(address), []string{address})
+}
+
+// listOtherAddresses requires the mutex.
+func (v *Viewer) listOtherAddresses(address string) []string {
+	return slices.DeleteFunc(slices.Clone(v.addresses), func(other string) bool { return other == address })
 }
 
 // learnAddresses sets the addresses to the client's and the valid ones of announced, in random order,

@@ -4,8 +4,9 @@
 
 **Cause.** Each Reset with another token discarded the pending Hello.
 
-**Fix.** The agent keeps one Hello for each token, and each path sends the one that its node asked for.
+**Fix.** The agent keeps one Hello for each token, and each path sends the one that its node asked for. A former replica without a quorum no
+longer answers for a takeover that it cannot make.
 
-**Test.** `TestTokenOfACutOffNodeDoesNotCancelTheHelloForTheOwner`.
+**Tests.** `TestTokenOfACutOffNodeDoesNotCancelTheHelloForTheOwner`, `TestNodeWithoutQuorumAnswersOnlyForAWorkingPair`.
 
-**Cost and limits.** A node that goes on resetting one path still causes repeated handshakes, which succeed.
+**Cost and limits.** A node of an earlier release that goes on resetting one path still causes repeated handshakes, which succeed.

@@ -51,6 +51,9 @@ func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules [
 	alarms := alarmList{}
 	alarms.addOutages(nodes, s.HasQuorum(), s.DescribeRecovery())
 	alarms.addNodeFaults(nodes)
+	cutOff := s.listPeersWithoutQuorum()
+	alarms.add(s.HasQuorum() && len(cutOff) > 0, client.AlarmNodeDown,
+		"Node cut off from the quorum; check its control port: %s.", strings.Join(cutOff, ", "))
 	alarms.addArchiveFaults(storage.Archive, nodes, role == administrator)
 	alarms.add(role == administrator && storage.DeletionPause != "", client.AlarmDeletionPaused, "%s", storage.DeletionPause)
 	if storage.DaysLeft != nil {
@@ -60,6 +63,15 @@ func (s *Server) computeAlarms(role auth.Role, storage recording.Status, rules [
 			client.AlarmDiskFilling, "The disks will be full in %.1f days. Add storage or set retention.", days)
 	}
 	return alarms
+}
+
+func (s *Server) listPeersWithoutQuorum() (names []string) {
+	for _, peer := range s.Mesh.Peers() {
+		if node, exists := s.Nodes.Get(peer.Member.Node); exists && peer.Reachable && peer.Health.LacksQuorum {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // keepsFootageFor reports whether any camera's recordings may go on growing for days.

@@ -16,17 +16,5 @@ func (s *Server) isIsolated() bool {
 // lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port,
 // which carries the events. The node cannot tell that from the failure of the others, so it serves and marks its answers.
 func (s *Server) lacksQuorum() bool {
-	peers := s.Mesh.Peers()
-	voterCount, reachedCount := 0, 0
-	for _, node := range s.Nodes.List() {
-		if !node.Voter {
-			continue
-		}
-		voterCount++
-		isReachable := func(peer mesh.PeerState) bool { return peer.Member.Node == node.ID && peer.Reachable }
-		if node.ID == s.Mesh.Self().Node || slices.ContainsFunc(peers, isReachable) || mesh.IsReachedByPeer(peers, node.ID) {
-			reachedCount++
-		}
-	}
-	return !s.HasQuorum() || (voterCount > 0 && 2*reachedCount <= voterCount)
+	return !s.HasQuorum() || mesh.LacksMostVoters(s.Mesh.Self().Node, s.Nodes.List(), s.Mesh.Peers())
 }

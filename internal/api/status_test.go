@@ -48,12 +48,13 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 			s.storage.DaysLeft = new(4.0)
 			s.rules = []recording.RetentionRule{{Group: "patrol", Period: 72 * time.Hour}}
 		}, nil},
-		"degraded node":   {func(s *clusterState) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
-		"wrong clock":     {func(s *clusterState) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
-		"23 h of disk":    {func(s *clusterState) { s.storage.DaysLeft = new(23.0 / 24) }, kinds{client.AlarmDiskLow}},
-		"no quorum":       {func(s *clusterState) { s.hasQuorum = false }, kinds{client.AlarmQuorumLost}},
-		"one node down":   {func(s *clusterState) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
-		"local disk full": {func(s *clusterState) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
+		"degraded node":       {func(s *clusterState) { s.peers[0].Health.Degraded = true }, kinds{client.AlarmNodeDegraded}},
+		"wrong clock":         {func(s *clusterState) { s.clockOffsets[2] = -time.Minute }, kinds{client.AlarmClock}},
+		"23 h of disk":        {func(s *clusterState) { s.storage.DaysLeft = new(23.0 / 24) }, kinds{client.AlarmDiskLow}},
+		"no quorum":           {func(s *clusterState) { s.hasQuorum = false }, kinds{client.AlarmQuorumLost}},
+		"one node down":       {func(s *clusterState) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
+		"peer without quorum": {func(s *clusterState) { s.peers[0].Health.LacksQuorum = true }, kinds{client.AlarmNodeDown}},
+		"local disk full":     {func(s *clusterState) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
 		"one of two disks failed": {func(s *clusterState) {
 			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Failed: true}}}}
 		}, kinds{client.AlarmDiskFault}},

@@ -51,6 +51,7 @@ func (n *node) buildAPI() error {
 			Loop:           n.loop,
 			AttachSocket:   live.AttachSocket,
 			Addresses:      func() []string { return api.ListAddresses(n.cluster.Nodes().List()) },
+			LacksQuorum:    n.lacksQuorum,
 			MaxConnections: int(n.budget.viewers / live.ConnectionBytes),
 			Logger:         n.logger,
 			Registerer:     n.registry,

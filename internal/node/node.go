@@ -154,6 +154,12 @@ func (n *node) getHealth() mesh.Health {
 		DiskFull:    disks.Full,
 		Overloaded:  n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
 		Stopping:    n.isStopping.Load(),
+		LacksQuorum: !n.cluster.HasQuorum(),
 		Degraded:    n.mesh.IsDegraded(),
 	}
+}
+
+// lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port.
+func (n *node) lacksQuorum() bool {
+	return !n.cluster.HasQuorum() || mesh.LacksMostVoters(n.mesh.Self().Node, n.cluster.Nodes().List(), n.mesh.Peers())
 }

@@ -51,6 +51,7 @@ const (
 	RefusalAlreadyConnected
 	RefusalUnsupportedVersion
 	RefusalEpochLimit
+	RefusalNotEnrolled
 )
 
 func (r Refusal) String() string {
@@ -67,6 +68,8 @@ func (r Refusal) String() string {
 		return "the agent and the cluster have no protocol version in common; upgrade the older one"
 	case RefusalEpochLimit:
 		return "the camera has used all of its epochs; register it as a new camera"
+	case RefusalNotEnrolled:
+		return "this device is not approved, and unreachable nodes may be serving the enrolled one; approve it or restore those nodes"
 	default:
 		return fmt.Sprintf("refusal code %d", uint8(r))
 	}

@@ -133,6 +133,8 @@ type Notice struct {
 	RateLimit *RateLimit `cbor:"5,keyasint,omitempty"`
 	// Epoch, if not zero, is a later epoch of the same owner in which the session continues.
 	Epoch media.Epoch `cbor:"6,keyasint,omitempty"`
+	// NoQuorum says that the owner has no quorum, so other nodes may have started a later epoch.
+	NoQuorum bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Encode returns the CBOR form of s. It shortens the error texts, and then the list of orphaned backlogs, until that fits MaxStatusSize.

@@ -41,6 +41,38 @@ test("a node without a quorum serves labeled alerts until a node with a quorum a
   await warning.waitFor({ state: "hidden" });
 });
 
+test("live video moves after a no_quorum notice only if another node has a quorum", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  const sockets = [];
+  // The first socket repeats the notice, and later ones send heartbeats.
+  await page.routeWebSocket(/live$/, (socket) => {
+    const body = Buffer.from(JSON.stringify({ type: "no_quorum" }));
+    const isFirst = sockets.push(socket) === 1;
+    const record = isFirst ? Buffer.from([2, 0, 0, 0, body.length, ...body]) : Buffer.from([4, 0, 0, 0, 0]);
+    const timer = setInterval(() => socket.send(record), 50);
+    t.after(() => clearInterval(timer));
+  });
+  await page.addInitScript((addresses) => {
+    localStorage.setItem("fieldcam.addresses", addresses.join(" "));
+    performance.now = () => 0; // A slow machine must not look like a silent node.
+  }, cluster.addresses);
+  let quorumOrigin = "";
+  let probeCount = 0;
+  await page.route("**/sign-in-methods", (route) => {
+    if (sockets.length === 0) return route.continue();
+    probeCount++;
+    const mark = new URL(route.request().url()).origin === quorumOrigin ? {} : { "Fieldcam-No-Quorum": "true" };
+    return route.fulfill({ json: {}, headers: { ...mark, "Access-Control-Expose-Headers": "*" } });
+  });
+  await signInWithLink(page, cluster, "/?cameras=1");
+  await waitUntil("every node was probed several times", () => probeCount > 4 * cluster.addresses.length);
+  assert.equal(sockets.length, 1);
+  const getHost = (address) => new URL(address).host;
+  quorumOrigin = cluster.addresses.find((address) => getHost(address) !== getHost(sockets[0].url()));
+  await waitUntil("a second socket opens", () => sockets[1]);
+  assert.equal(getHost(sockets[1].url()), getHost(quorumOrigin));
+});
+
 for (const header of ["Fieldcam-No-Quorum", "Fieldcam-Single-Copy"]) {
   test(`a bookmark that is confirmed with ${header} is also sent to another node`, async (t) => {
     const page = await openConsole(t, "/?cameras=2");

@@ -1,6 +1,6 @@
 import { raceAddresses, sleep } from "../lib/async.js";
 import { readClock } from "../lib/clock.js";
-import { API_PREFIX, getAddresses, getToken, preferAddress } from "../lib/request.js";
+import { API_PREFIX, getAddresses, getToken, lacksQuorum, preferAddress } from "../lib/request.js";
 
 const PROTOCOL_NAME = "fieldcam.live.v2";
 /** A working node sends something every 100 ms, in messages sized for the viewer's link. */
@@ -20,6 +20,9 @@ export class LiveSocket {
   #address = "";
   #lastMessageAt = -Infinity;
   #isRedirected = false;
+  #isSearchingQuorum = false;
+  /** A node with a quorum that the next connection tries first, or empty. */
+  #quorumAddress = "";
   #listener;
 
   /** @param {{onOpen: () => void, onMessage: (message: Uint8Array) => void}} listener */
@@ -40,6 +43,18 @@ export class LiveSocket {
   /** Moves to another node as soon as one accepts a connection. */
   changeNode() {
     this.#isRedirected = true;
+  }
+
+  /** Moves to a node with a quorum, if one answers. */
+  async searchQuorum() {
+    if (this.#isSearchingQuorum) return;
+    this.#isSearchingQuorum = true;
+    const socket = this.#socket;
+    const found = await raceAddresses(this.#orderAddresses(), requireQuorum, CONNECT_OPTIONS).catch(() => undefined);
+    this.#isSearchingQuorum = false;
+    if (!found || found.address === this.#address || socket !== this.#socket) return;
+    this.#quorumAddress = found.address;
+    this.changeNode();
   }
 
   #isHealthy() {
@@ -69,7 +84,8 @@ export class LiveSocket {
     if (!this.#address) return getAddresses();
     const others = getAddresses().filter((address) => address !== this.#address);
     const startIndex = Math.floor(Math.random() * others.length);
-    return [...others.slice(startIndex), ...others.slice(0, startIndex), this.#address];
+    const ordered = [this.#quorumAddress, ...others.slice(startIndex), ...others.slice(0, startIndex), this.#address];
+    return [...new Set(ordered.filter(Boolean))];
   }
 
   /**
@@ -81,6 +97,7 @@ export class LiveSocket {
     this.#socket = socket;
     this.#address = address;
     this.#isRedirected = false;
+    this.#quorumAddress = "";
     this.#lastMessageAt = performance.now();
     preferAddress(address);
     socket.onmessage = (event) => {
@@ -110,4 +127,13 @@ function openSocket(address, signal) {
     socket.onclose = () => reject(new Error(`connection to ${address} failed`));
     signal.addEventListener("abort", () => socket.close());
   });
+}
+
+/**
+ * @param {string} address
+ * @param {AbortSignal} signal
+ */
+async function requireQuorum(address, signal) {
+  const response = await fetch(`${address}${API_PREFIX}/sign-in-methods`, { signal });
+  if (!response.ok || lacksQuorum(response)) throw new Error(`${address} has no quorum`);
 }

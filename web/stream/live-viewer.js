@@ -145,6 +145,8 @@ export class LiveViewer {
       learnAddresses(notice.addresses ?? []);
     } else if (notice.type === "redirect") {
       this.#socket.changeNode();
+    } else if (notice.type === "no_quorum") {
+      this.#socket.searchQuorum();
     } else if (notice.type === "state" && subscription) {
       subscription.isOffline = notice.offline ?? false;
     } else if (notice.type === "source_delay" && subscription) {

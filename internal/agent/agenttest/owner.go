@@ -35,6 +35,8 @@ type Owner struct {
 	NodeCount    int
 	// IsMeshDown drops the messages between the owner and the replica.
 	IsMeshDown bool
+	// LacksQuorum applies to both nodes.
+	LacksQuorum bool
 	// Demand is what the viewers need.
 	Demand media.Demand
 	// OnFrame receives every frame that the owner stores.

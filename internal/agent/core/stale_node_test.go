@@ -61,3 +61,31 @@ func TestSessionWithoutDurableAcksFindsTheNewOwner(t *testing.T) {
 	f.drainSpool()
 	require.Empty(t, f.listMissing())
 }
+
+func TestSessionLeavesAPairWithoutQuorumForTheNewOwner(t *testing.T) {
+	f := newFixture(t)
+	f.addStaleOwner()
+	f.routeFirstAddressToStaleOwner()
+	f.captureRun(false, 0)
+	f.staleOwner.LacksQuorum = true
+	f.advanceTime(3 * time.Second)
+	require.EqualValues(t, 5, f.sessions[len(f.sessions)-1].Epoch)
+	f.drainSpool()
+	require.Empty(t, f.listMissing())
+}
+
+func TestSearchForAQuorumAmongDeadNodesDelaysNoFrame(t *testing.T) {
+	f := newFixture(t)
+	f.deadAddresses = f.owner.Key.Addresses[1:]
+	f.startRun()
+	f.advanceTime(10 * time.Second)
+	firstIndex := len(f.frames)
+	f.owner.LacksQuorum = true
+	f.advanceTime(time.Minute)
+	f.isCapturing = false
+	f.advanceTime(time.Second)
+	require.Len(t, f.sessions, 1)
+	for _, frame := range f.frames[firstIndex:] {
+		require.Less(t, frame.liveAt.Sub(frame.capturedAt).Abs(), 150*time.Millisecond)
+	}
+}

@@ -133,6 +133,9 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 		c.raiseHighestEpoch(notice.Epoch)
 		c.reportSession(now)
 	}
+	if notice.NoQuorum {
+		c.probeOtherNodes(now)
+	}
 	if limit := notice.RateLimit; limit != nil {
 		c.sender.SetRateLimit(now, *limit)
 	}

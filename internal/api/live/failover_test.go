@@ -119,3 +119,25 @@ func TestMarkAllowsForTheSourceDelay(t *testing.T) {
 		}
 	})
 }
+
+func TestViewerLeavesANodeWithoutQuorumOnlyForANodeWithOne(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.startCamera(1)
+		viewer := f.newViewer(lanKbps)
+		feed := viewer.openFeed(1)
+		time.Sleep(time.Second)
+		f.SetLinks(fanouttest.LinkDown, 3, 1, 2)
+		for node := range f.lacksQuorum {
+			f.lacksQuorum[node].Store(true)
+		}
+		time.Sleep(30 * time.Second)
+		assert.EqualValues(t, 1, viewer.connectCount.Load(), "no node has a quorum")
+
+		f.lacksQuorum[3].Store(false)
+		f.SetLinks(fanouttest.LinkUp, 3, 1, 2)
+		time.Sleep(5 * time.Second)
+		assert.EqualValues(t, 2, viewer.connectCount.Load())
+		assert.EqualValues(t, 1, f.GetMetric(3, "subscriptions"))
+		assert.Equal(t, client.MarkLive, feed.Mark())
+	})
+}

@@ -35,6 +35,8 @@ type fixture struct {
 	// deniedCamera is the camera that viewers may not see.
 	deniedCamera              atomic.Uint32
 	viewCount, endedViewCount atomic.Int64
+	// lacksQuorum is indexed by node.
+	lacksQuorum [4]atomic.Bool
 }
 
 func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -48,10 +50,17 @@ func runFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		loop := eventlooptest.StartLoop(t)
 		for node, hub := range cluster.Hubs {
 			handler := live.NewHandler(live.Config{
-				Hub: hub, Loop: loop, AttachSocket: attachMemorySocket,
+				Hub: hub, Loop: loop, AttachSocket: attachMemorySocket, LacksQuorum: f.lacksQuorum[node].Load,
 				Addresses: func() []string { return addresses }, MaxConnections: maxConnections, Logger: slog.New(slog.DiscardHandler),
 			})
-			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler.Serve(w, r, access) })}
+			server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if f.lacksQuorum[node].Load() {
+					w.Header().Set(client.NoQuorumHeader, "true")
+				}
+				if r.URL.Path != "/readyz" {
+					handler.Serve(w, r, access)
+				}
+			})}
 			listener := newMemoryListener(t.Context())
 			f.listeners[fmt.Sprint("localhost:", node)] = listener
 			go func() { _ = server.Serve(listener) }()

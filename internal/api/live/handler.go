@@ -38,6 +38,8 @@ type Config struct {
 	AttachSocket func(*eventloop.Loop, net.Conn) (Socket, error)
 	// Addresses returns the base URLs at which viewers reach the cluster's nodes.
 	Addresses func() []string
+	// LacksQuorum reports whether other nodes may serve cameras without this node knowing it.
+	LacksQuorum func() bool
 	// MaxConnections limits the open connections. Zero means 4,096.
 	MaxConnections int
 	Logger         *slog.Logger

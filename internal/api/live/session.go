@@ -278,6 +278,9 @@ func (s *session) writeNotices(now media.Instant) time.Duration {
 	s.checkRedirect(now)
 	if now.Sub(s.refreshedAt) >= refreshInterval {
 		s.refreshAccess(now)
+		if s.handler.config.LacksQuorum() {
+			s.writer.writeNotice(protocol.Notice{Type: protocol.NoticeNoQuorum})
+		}
 	}
 	// A heartbeat that is nearly due goes now, which saves a wake-up.
 	if remaining := protocol.HeartbeatInterval - now.Sub(s.writer.lastWriteAt); remaining > protocol.HeartbeatInterval/4 {

@@ -48,6 +48,7 @@ func startTLSNode(t testing.TB) tlsNode {
 	require.NoError(t, err)
 	handler := live.NewHandler(live.Config{
 		Hub: hub, Loop: cluster.Loops[0], AttachSocket: live.AttachSocket, Addresses: func() []string { return nil }, Logger: logger,
+		LacksQuorum: func() bool { return false },
 	})
 	access := live.Access{
 		Authorize: func(media.CameraID) error { return nil },

@@ -1,6 +1,10 @@
 package mesh
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
+)
 
 // IsIsolated reports whether peers, a result of Mesh.Peers, is not empty and has no reachable peer.
 func IsIsolated(peers []PeerState) bool {
@@ -10,4 +14,20 @@ func IsIsolated(peers []PeerState) bool {
 // IsReachedByPeer reports whether a reachable member of peers reaches node.
 func IsReachedByPeer(peers []PeerState, node NodeID) bool {
 	return slices.ContainsFunc(peers, func(peer PeerState) bool { return peer.Reachable && slices.Contains(peer.Reaches, node) })
+}
+
+// LacksMostVoters reports whether self reaches no majority of the voters among nodes, directly or through a peer.
+func LacksMostVoters(self NodeID, nodes []control.NodeInfo, peers []PeerState) bool {
+	voterCount, reachedCount := 0, 0
+	for _, node := range nodes {
+		if !node.Voter {
+			continue
+		}
+		voterCount++
+		isReachable := func(peer PeerState) bool { return peer.Member.Node == node.ID && peer.Reachable }
+		if node.ID == self || slices.ContainsFunc(peers, isReachable) || IsReachedByPeer(peers, node.ID) {
+			reachedCount++
+		}
+	}
+	return voterCount > 0 && 2*reachedCount <= voterCount
 }

@@ -31,6 +31,8 @@ type Health struct {
 	Overloaded bool
 	// Stopping is set while the node hands over its cameras before it exits.
 	Stopping bool
+	// LacksQuorum is set while the node reaches no etcd member that has a leader.
+	LacksQuorum bool `cbor:",omitempty"`
 	// Degraded is set while the node is much slower than the rest. Each node computes it from all nodes' reports.
 	Degraded bool `cbor:"-"`
 }

@@ -73,6 +73,7 @@ func (c *camera) advanceAttempts() media.Instant {
 func (c *camera) decideAttempt(a *attempt) {
 	record, hello := c.entry.record, a.handshake.Hello
 	c.wait.extend(c.shard.now, record.Epoch)
+	c.entry.agentEpoch = hello.HighestEpoch
 	format, hasCommonFormat := hello.SelectFormat()
 	switch {
 	case record.PublicKey != a.handshake.PublicKey:
@@ -92,6 +93,11 @@ func (c *camera) decideAttempt(a *attempt) {
 		// The Hello arrived before the camera had an owner. Its next copy gets the owner's token.
 		a.expiresAt = c.shard.now
 	case record.Owner != c.shard.self:
+	case c.mayReplaceSession(hello) && c.isFenced(hello.Spool):
+		if !record.KnowsSpool(hello.Spool) { // Only a listed spool can be approved.
+			c.requestChange(a, coordinator.Report{Spool: hello.Spool})
+		}
+		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalNotEnrolled})
 	case c.mayReplaceSession(hello):
 		c.admitAttempt(a, format)
 	case c.shouldRejectHello(hello):

@@ -45,6 +45,13 @@ func (c *camera) mayReplaceSession(hello wire.Hello) bool {
 	}
 }
 
+// isFenced reports whether spool is not the enrolled one while another epoch may be running. An agent is in one epoch
+// at a time, so at most one epoch gets frames if each admits only the enrolled spool.
+func (c *camera) isFenced(spool media.SpoolID) bool {
+	record := c.entry.record
+	return (c.shard.lacksQuorum || len(record.Unsealed) > 0) && record.EnrolledSpool != 0 && spool != record.EnrolledSpool
+}
+
 // shouldRejectHello reports whether the current session is active enough to refuse hello.
 func (c *camera) shouldRejectHello(hello wire.Hello) bool {
 	switch {

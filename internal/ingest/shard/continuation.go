@@ -42,7 +42,8 @@ func (c *camera) continueSession(epoch media.Epoch) {
 
 // endOutdatedSession ends a session whose grant is outdated, or whose epoch is sealed and cannot continue. The agent then handshakes.
 func (c *camera) endOutdatedSession() {
-	if s := c.session; s != nil && (!s.matchesRecord(c.entry.record) || !s.canContinue() && c.shard.replicator.Status(c.id).IsSealed) {
+	s := c.session
+	if s != nil && (!s.matchesRecord(c.entry.record) || c.isFenced(s.hello.Spool) || !s.canContinue() && c.shard.replicator.Status(c.id).IsSealed) {
 		c.endSession()
 	}
 }

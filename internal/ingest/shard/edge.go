@@ -71,7 +71,7 @@ func (s *Shard) forwardDatagram(to mesh.NodeID, kind mesh.Kind, d *datagram) {
 // chooseHandler returns the node that answers the camera of e, which may be nil. It returns zero if this node
 // should stay silent, so that the agent moves the path to another edge.
 func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
-	if s.isPartitioned {
+	if s.isPartitioned || s.lacksQuorum && !s.hasWorkingPair(e) {
 		return 0
 	}
 	if !e.hasOwner() {
@@ -84,6 +84,11 @@ func (s *Shard) chooseHandler(e *entry) mesh.NodeID {
 		}
 	}
 	return 0
+}
+
+// hasWorkingPair reports whether the epoch of e, which may be nil, can serve its camera with no change of the record.
+func (s *Shard) hasWorkingPair(e *entry) bool {
+	return e.hasOwner() && e.agentEpoch <= e.Epoch && s.findHealth(e.Owner) != nil && s.findHealth(e.Replica) != nil
 }
 
 // findHealth returns nil unless member is this process or a reachable one.
@@ -147,7 +152,7 @@ func (s *Shard) handleDatagram(d *datagram, wasDeferred bool) {
 	s.statistics.HandledDatagrams++
 	s.statistics.QueueDelay += delay
 	switch e := s.entries.Get(d.header.Camera); {
-	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned:
+	case s.isOwnerLate(e) && e.Replica == s.self && !s.isPartitioned && !s.lacksQuorum:
 		s.prepareTakeover(e, d)
 	case !s.isHandler(e, d):
 		s.group.CountDrops(DropNoOwner, 1)

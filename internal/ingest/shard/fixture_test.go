@@ -36,6 +36,7 @@ type testCluster struct {
 	owner, replica, edge *testNode
 	partitioned          *testNode
 	unreachable          *testNode
+	lacksQuorum          bool
 
 	// The remaining fields record effects.
 	replies   [][]byte
@@ -56,15 +57,16 @@ func newTestCluster(t testing.TB) *testCluster {
 	for id := range mesh.NodeID(3) {
 		n := &testNode{cluster: c, member: mesh.Member{Node: id + 1, Process: 1}}
 		n.Shard = NewGroup(Config{
-			ShardCount: 1,
-			Limits:     Limits{Reorder: 1 << 24, Inbox: 1 << 24, Replication: 1 << 24},
-			ClusterKey: clusterKey,
-			Random:     rand.Reader,
-			Network:    n,
-			Demand:     func(media.CameraID) media.Demand { return c.demand },
-			Health:     func() mesh.Health { return n.health },
-			Addresses:  func() []string { return nil },
-			Logger:     slog.New(slog.DiscardHandler),
+			ShardCount:  1,
+			Limits:      Limits{Reorder: 1 << 24, Inbox: 1 << 24, Replication: 1 << 24},
+			ClusterKey:  clusterKey,
+			Random:      rand.Reader,
+			Network:     n,
+			Demand:      func(media.CameraID) media.Demand { return c.demand },
+			Health:      func() mesh.Health { return n.health },
+			LacksQuorum: func() bool { return c.lacksQuorum },
+			Addresses:   func() []string { return nil },
+			Logger:      slog.New(slog.DiscardHandler),
 		}).Shards()[0]
 		c.nodes = append(c.nodes, n)
 	}
@@ -165,7 +167,10 @@ type testAgent struct {
 }
 
 func (c *testCluster) connectAgent() *testAgent {
-	welcome, keys := c.completeHandshake(enrolledHello)
+	return c.newAgent(c.completeHandshake(enrolledHello))
+}
+
+func (c *testCluster) newAgent(welcome wire.Welcome, keys *wire.Session) *testAgent {
 	sender := bond.NewSender(bond.SenderConfig{
 		ReadFrame: func(media.Sequence) (media.Frame, error) { return media.Frame{}, bond.ErrFramePending },
 		OnDurable: func(media.SequenceRange) {},

@@ -51,6 +51,8 @@ type Config struct {
 	Demand func(media.CameraID) media.Demand
 	// Health returns this node's own.
 	Health func() mesh.Health
+	// LacksQuorum reports whether other nodes may be changing the records without this node.
+	LacksQuorum func() bool
 	// Addresses returns the ingest addresses that agents should know.
 	Addresses func() []string
 	// OwnAddress is this node's among them.

@@ -114,6 +114,10 @@ func (s *Shard) readQueuedHellos() {
 
 // refuseUnknownKey tells an agent with another key than the camera's why it is refused. It keeps no state.
 func (s *Shard) refuseUnknownKey(hello *datagram, handshake *wire.Handshake) {
+	if s.lacksQuorum { // The key may be newer than the record.
+		s.group.CountDrops(DropUnauthenticated, 1)
+		return
+	}
 	refusal := wire.RefusalWrongKey
 	if e := s.entries.Get(hello.header.Camera); e == nil {
 		refusal = wire.RefusalUnknownCamera

@@ -90,7 +90,7 @@ func (s *session) handleAgentStatus(message []byte) {
 	s.camera.status.observeAgent(clusterTime, status)
 	s.observeAgentEpoch(status.Epoch)
 	// An agent with nothing left to upload may be waiting for this answer before it exits.
-	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isAgentBehind() {
+	if sh.now < s.nextNoticeAt && status.BacklogFrames > 0 && !s.isAgentBehind() && !sh.lacksQuorum {
 		return
 	}
 	s.nextNoticeAt = sh.now.Add(noticeInterval)
@@ -99,6 +99,7 @@ func (s *session) handleAgentStatus(message []byte) {
 		ClusterTime:     clusterTime,
 		TimeUncertainty: uncertainty,
 		Addresses:       sh.config.Addresses(),
+		NoQuorum:        sh.lacksQuorum,
 	})
 }
 

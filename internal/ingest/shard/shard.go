@@ -31,6 +31,7 @@ type Shard struct {
 	peers         []mesh.PeerState
 	health        mesh.Health
 	isPartitioned bool
+	lacksQuorum   bool
 
 	entries media.CameraMap[entry]
 	// cameras holds the cameras of entries, sorted by ID.
@@ -66,6 +67,8 @@ type entry struct {
 	record          *record.Record
 	// camera is nil unless this node has recently had a Hello with the camera's MAC, or has its session.
 	camera *camera
+	// agentEpoch is the highest epoch in the last authentic Hello.
+	agentEpoch media.Epoch
 	// sessionCount counts the camera's sessions with this process.
 	sessionCount uint64
 }
@@ -94,7 +97,7 @@ func newShard(g *Group, index int) *Shard {
 // to ApplyEffects. Call it every PollInterval, and again at once while HasBacklog is true.
 func (s *Shard) Poll(now media.Instant) *Effects {
 	s.now, s.peers = now, s.config.Network.Peers()
-	s.isPartitioned = s.config.Network.IsPartitioned()
+	s.isPartitioned, s.lacksQuorum = s.config.Network.IsPartitioned(), s.config.LacksQuorum()
 
 	// One swap takes the updates and the frames, and the updates go first: no frame overtakes a seal.
 	s.closeBatch()

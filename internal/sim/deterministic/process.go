@@ -23,6 +23,8 @@ const (
 	ticksPerCommit     = int(store.DefaultCommitInterval / tickInterval)
 	ticksPerViewUpdate = 200
 	unlimitedBytes     = 1 << 30
+	// quorumTimeout is that of package cluster.
+	quorumTimeout = 2500 * time.Millisecond
 )
 
 // process is one run of a node's program.
@@ -46,6 +48,8 @@ type process struct {
 	peerView
 	watchRevision      control.Revision
 	losesAnnouncements bool
+	leaderSeenAt       media.Instant
+	lacksQuorum        bool
 
 	health       mesh.Health
 	isStopping   bool
@@ -139,6 +143,7 @@ func (p *process) runTick() {
 	if p.tickCount%ticksPerHeartbeat == 0 {
 		p.updateHealth()
 		p.sendHeartbeats()
+		p.updateQuorum()
 	}
 	if p.tickCount%ticksPerHubTick == 0 {
 		p.hub.Tick(p.getNow())
@@ -146,10 +151,7 @@ func (p *process) runTick() {
 	p.sim.control.deliverWatch(p)
 	if p.isViewStale || p.tickCount%ticksPerViewUpdate == 0 {
 		p.isViewStale = false
-		observation := placement.Observation{Peers: slices.Clone(p.peers), Health: p.health}
-		for _, n := range p.sim.nodes {
-			observation.Nodes = append(observation.Nodes, n.info)
-		}
+		observation := placement.Observation{Nodes: p.sim.listNodeInfos(), Peers: slices.Clone(p.peers), Health: p.health}
 		p.coordinator.ApplyObservation(p.getNow(), observation)
 	}
 	for _, report := range p.reports {
@@ -158,6 +160,20 @@ func (p *process) runTick() {
 	p.reports = nil
 	p.coordinator.Tick(p.getNow())
 	p.applyCoordinatorEffects()
+}
+
+func (p *process) updateQuorum() {
+	if p.sim.control.isAvailableTo(p.node) {
+		p.leaderSeenAt = p.getNow()
+	}
+	p.lacksQuorum = p.getNow().Sub(p.leaderSeenAt) >= quorumTimeout || mesh.LacksMostVoters(p.self.Node, p.sim.listNodeInfos(), p.peers)
+}
+
+func (s *Simulation) listNodeInfos() (infos []control.NodeInfo) {
+	for _, n := range s.nodes {
+		infos = append(infos, n.info)
+	}
+	return infos
 }
 
 func (p *process) updateHealth() {

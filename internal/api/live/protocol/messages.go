@@ -102,6 +102,8 @@ const (
 	NoticeEnded NoticeType = "ended"
 	// NoticeRedirect advises the viewer to move to another node. The connection goes on meanwhile.
 	NoticeRedirect NoticeType = "redirect"
+	// NoticeNoQuorum advises the viewer to move if it finds a node with a quorum. It is repeated while this node has none.
+	NoticeNoQuorum NoticeType = "no_quorum"
 )
 
 // Notice is the JSON body of a RecordNotice.
