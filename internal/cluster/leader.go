@@ -51,6 +51,9 @@ func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member
 		}
 	}
 	step := d.planStep(leader, statuses)
+	if !isPublished(d.store.nodes.List(), leader.View()) { // voters.PlanRestart needs a table that is at most one change behind.
+		step = voters.Step{}
+	}
 	err := leader.ApplyStep(ctx, step)
 	changed := err == nil && step.Action != voters.ActionNone
 	if changed {
@@ -75,6 +78,11 @@ func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.Node
 
 func isVoter(view voters.View, node control.NodeID) bool {
 	return slices.ContainsFunc(view.Members, func(m voters.Member) bool { return !m.Learner && m.Node() == node })
+}
+
+// isPublished reports whether NodeInfo.Voter agrees with view for each of nodes.
+func isPublished(nodes []control.NodeInfo, view voters.View) bool {
+	return !slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.Voter != isVoter(view, node.ID) })
 }
 
 // publishMembership makes NodeInfo.Voter agree with etcd, and clears NodeInfo.PredatesRestore of the nodes in statuses.

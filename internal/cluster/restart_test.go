@@ -169,7 +169,8 @@ func TestTwoRemainingVotersRecoverFromAFurtherFault(t *testing.T) {
 			}
 			absent.crash()
 			require.Eventually(t, func() bool { // The drain removes the vote without the wait for voters.ReplacementDelay.
-				return intact.Nodes().SetDraining(t.Context(), absent.config.Name, true) == nil && len(intact.getStatus().View.Members) == 2
+				return intact.Nodes().SetDraining(t.Context(), absent.config.Name, true) == nil && len(intact.getStatus().View.Members) == 2 &&
+					isPublished(intact.Nodes().List(), intact.getStatus().View)
 			}, testTimeout, testPollInterval)
 			require.NoError(t, intact.Nodes().SetDraining(t.Context(), absent.config.Name, false))
 			faulty.putValue("key", "acknowledged")

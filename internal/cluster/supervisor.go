@@ -164,7 +164,7 @@ func isSettled(nodes, available []control.NodeInfo, statuses map[control.NodeID]
 	isAbandoned := func(m voters.Member) bool { return m.IsAbandoned(statuses) }
 	for _, status := range statuses {
 		if status.View.IsLeader && voters.IsSettled(nodes, available, status.View.Members) && !slices.ContainsFunc(status.View.Members, isAbandoned) {
-			return !slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.Voter != isVoter(status.View, node.ID) })
+			return isPublished(nodes, status.View)
 		}
 	}
 	return false

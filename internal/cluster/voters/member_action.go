@@ -104,7 +104,11 @@ func isFork(log Log, nodes []control.NodeInfo, statuses map[control.NodeID]Statu
 		if slices.ContainsFunc(nodes, func(node control.NodeInfo) bool { return node.ID == id && node.Draining && !node.Voter }) {
 			continue
 		}
-		if len(status.Log.getCommittedConfiguration().Voters) > 1 && status.Log.Term>>LineageShift == log.Term>>LineageShift {
+		witness := status.Log
+		if status.View.HasLeader { // Such a member reports no log.
+			witness = status.summarizeView()
+		}
+		if len(witness.getCommittedConfiguration().Voters) > 1 && witness.Term>>LineageShift == log.Term>>LineageShift {
 			return log.isSoleVoter()
 		}
 	}

@@ -1,6 +1,7 @@
 package voters
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -51,6 +52,12 @@ func TestDecideMemberAction(t *testing.T) {
 		"a leader has removed it":         {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 20, "2-a", "3-a")}, ActionDiscard},
 		"a leader's view predates it":     {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 9, "2-a", "3-a")}, ActionKeep},
 		"the leader's disk has one voter": {[]Status{stored(1, 20, "123"), newLeaderStatus(2, 30, "2-a")}, ActionKeep},
+		"it leads beside a disk with one voter": {
+			[]Status{newLeaderStatus(1, 20, "1-a", "2-a", "3-a"), newLeaderStatus(2, 30, "2-a")}, ActionKeep,
+		},
+		"its own disk has one voter beside a leader": {
+			[]Status{newLeaderStatus(1, 30, "1-a"), newLeaderStatus(2, 20, "1-a", "2-a", "3-a")}, ActionStop,
+		},
 		"its own disk has one voter":      {[]Status{newLeaderStatus(1, 30, "1-a"), stored(2, 20, "123")}, ActionStop},
 		"its one voter was replaced":      {[]Status{newLeaderStatus(1, 30, "1-a"), stored(2, 20, "23")}, ActionStop},
 		"the leader was replaced":         {[]Status{stored(1, 20, "13"), newLeaderStatus(2, 30, "2-a")}, ActionKeep},
@@ -81,4 +88,29 @@ func TestLogOfADrainedNodeDoesNotStopTheLastVoter(t *testing.T) {
 	statuses := map[control.NodeID]Status{1: newLeaderStatus(1, 30, "1-a"), 2: newStoredStatus(2, 20, "123")}
 	assert.Equal(t, ActionKeep, DecideMemberAction(OwnMember{Node: 1, Name: "1-a"}, nodes, statuses).Action)
 	assert.Equal(t, ActionDiscard, DecideMemberAction(OwnMember{Node: 2, Name: "2-a"}, nodes, statuses).Action)
+}
+
+// A leader counts acknowledgements in the former configuration until it has applied a change. Nodes 1 and 2 may thus have
+// committed index 21 before node 2 was rolled back.
+func TestRestartWaitsForTheFormerVotersUntilTheNodeTableShowsAChange(t *testing.T) {
+	for name, test := range map[string]struct {
+		formerVoters, currentVoters string
+		answering                   []control.NodeID
+	}{
+		"promotion of a fourth voter": {"123", "1234", []control.NodeID{2, 3, 4}},
+		"removal of the third voter":  {"123", "23", []control.NodeID{2, 3}},
+	} {
+		listNodes := func(voterDigits string) (nodes []control.NodeInfo) {
+			for id := control.NodeID(1); id <= 4; id++ {
+				nodes = append(nodes, control.NodeInfo{ID: id, Voter: strings.Contains(voterDigits, id.String())})
+			}
+			return nodes
+		}
+		statuses := map[control.NodeID]Status{}
+		for _, id := range test.answering {
+			statuses[id] = newStoredStatus(id, 20, test.currentVoters)
+		}
+		assert.Equal(t, Restart{Missing: []control.NodeID{1}}, PlanRestart(listNodes(test.formerVoters), statuses), name)
+		assert.NotEmpty(t, PlanRestart(listNodes(test.currentVoters), statuses).Resumed, name)
+	}
 }

@@ -27,7 +27,8 @@ func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) R
 	if a.newest.isSoleVoter() && a.silentVoters != nil {
 		return Restart{Missing: a.silentVoters}
 	}
-	for _, configuration := range a.newest.Configurations {
+	// A leader commits entries in the former configuration until it has applied a change. It then writes the node table.
+	for _, configuration := range append(slices.Clone(a.newest.Configurations), getPublishedConfiguration(nodes)) {
 		bound, missing := a.boundCommits(configuration)
 		if missing != nil {
 			return Restart{Missing: missing}
@@ -52,6 +53,16 @@ func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) R
 		return Restart{Missing: a.silent}
 	}
 	return restart
+}
+
+// getPublishedConfiguration returns the voters of the node table. Their names identify only the nodes.
+func getPublishedConfiguration(nodes []control.NodeInfo) (configuration Configuration) {
+	for _, node := range nodes {
+		if node.Voter {
+			configuration.Voters = append(configuration.Voters, FormatMemberName(node.ID, ""))
+		}
+	}
+	return configuration
 }
 
 // answers holds the logs that the nodes have reported.
