@@ -22,6 +22,10 @@ var (
 	ErrMisconfigured = errors.New("archive misconfigured")
 )
 
+// ErrRangeIgnored accompanies ErrMisconfigured if the endpoint answers a request for a range with something else, as a
+// web server's page or a proxy without range requests does.
+var ErrRangeIgnored = errors.New("the response is not the requested range of an object")
+
 // ToEnd is the length with which Get reads to the end of the object.
 const ToEnd = -1
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -38,7 +39,7 @@ type Options struct {
 	SecretAccessKey string
 	// RootCAs verify the server's certificate; nil selects the system's.
 	RootCAs *x509.CertPool
-	// RequestTimeout limits each HTTP request with both its bodies; zero selects 30 s.
+	// RequestTimeout ends an HTTP request that has made no progress for so long; zero selects 30 s.
 	RequestTimeout time.Duration
 }
 
@@ -69,9 +70,9 @@ func New(options Options) (*S3, error) {
 		return nil, errors.New("the region, the access key ID and the secret access key are required")
 	}
 	httpClient := &http.Client{
-		Timeout:       cmp.Or(options.RequestTimeout, defaultRequestTimeout),
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Control: limitUnsentBytes}).DialContext,
 			TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs},
 			MaxIdleConnsPerHost: maxIdleConnections,
 			IdleConnTimeout:     time.Minute,
@@ -82,7 +83,7 @@ func New(options Options) (*S3, error) {
 		Creds:      credentials.NewStaticV4(options.AccessKeyID, options.SecretAccessKey, ""),
 		Secure:     endpoint.Scheme == "https",
 		Region:     options.Region,
-		Transport:  clientTransport{httpClient},
+		Transport:  transport{httpClient, cmp.Or(options.RequestTimeout, defaultRequestTimeout)},
 		MaxRetries: maxAttempts,
 	})
 	if err != nil {
@@ -101,13 +102,6 @@ func ParseEndpoint(text string) (*url.URL, error) {
 		return nil, errors.New("endpoint must be https://HOST[:PORT] or http://HOST[:PORT], without user, path or query")
 	}
 	return endpoint, nil
-}
-
-// clientTransport applies http.Client.Timeout, for which the library has no option.
-type clientTransport struct{ client *http.Client }
-
-func (t clientTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	return t.client.Do(request)
 }
 
 // Close closes the idle connections.
@@ -132,8 +126,19 @@ func (s *S3) Get(ctx context.Context, key string, offset, length int64) ([]byte,
 	}
 	defer body.Close()
 	contentRange := header.Get("Content-Range")
-	if info.Size < 0 || length > 0 && info.Size != length ||
-		offset > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+	if contentRange == "" && (offset > 0 || length > 0 && info.Size != length) {
+		return nil, s.wrapError("get", key, ErrRangeIgnored)
+	}
+	if info.Size < 0 { // The response has no Content-Length.
+		if info.Size = length; length == ToEnd {
+			size, err := s.Stat(ctx, key)
+			if err != nil {
+				return nil, err
+			}
+			info.Size = max(size-offset, 0)
+		}
+	}
+	if length > 0 && info.Size != length || offset > 0 && !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
 		return nil, s.wrapError("get", key, fmt.Errorf("the response to offset %d and length %d has %d bytes and range %q",
 			offset, length, info.Size, contentRange))
 	}
@@ -149,7 +154,7 @@ func (s *S3) Get(ctx context.Context, key string, offset, length int64) ([]byte,
 func (s *S3) Stat(ctx context.Context, key string) (int64, error) {
 	var options minio.GetObjectOptions
 	options.Set("Range", "bytes=0-0")
-	body, info, header, err := s.client.GetObject(ctx, s.name, key, options)
+	body, _, header, err := s.client.GetObject(ctx, s.name, key, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return 0, nil
 	}
@@ -157,18 +162,37 @@ func (s *S3) Stat(ctx context.Context, key string) (int64, error) {
 		return 0, s.wrapError("stat", key, err)
 	}
 	defer body.Close()
-	_, err = io.CopyN(io.Discard, body, min(info.Size, 1))
+	content, err := io.ReadAll(io.LimitReader(body, 2))
+	size := uint64(len(content))
 	if _, total, isRange := strings.Cut(header.Get("Content-Range"), "/"); isRange && err == nil {
-		info.Size, err = strconv.ParseInt(total, 10, 64)
+		size, err = strconv.ParseUint(total, 10, 63)
+	} else if size > 1 {
+		err = ErrRangeIgnored
 	}
-	return info.Size, s.wrapError("stat", key, err)
+	return int64(size), s.wrapError("stat", key, err)
+}
+
+// markerSet has the markers at which the pages of a listing have started.
+type markerSet map[string]bool
+
+// addMarker fails for a repeated marker, with which the listing would never end.
+func (s markerSet) addMarker(marker string) error {
+	if s[marker] {
+		return fmt.Errorf("the truncated listing does not advance past the marker %q", marker)
+	}
+	s[marker] = true
+	return nil
 }
 
 // List implements Bucket.
 func (s *S3) List(ctx context.Context, query Query) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		options := minio.ListObjectsOptions{Prefix: query.Prefix, StartAfter: query.StartAfter, Recursive: !query.IsDelimited}
-		for object := range s.client.ListObjectsIter(ctx, s.name, options) {
+		tokens := markerSet{}
+		listCtx := withInspector(ctx, func(request *http.Request, _ []byte) error {
+			return tokens.addMarker(request.URL.Query().Get("continuation-token"))
+		})
+		for object := range s.client.ListObjectsIter(listCtx, s.name, options) {
 			entry := Entry{Key: object.Key, Size: object.Size, ModifiedAt: object.LastModified}
 			if !yield(entry, s.wrapError("list", query.Prefix, object.Err)) || object.Err != nil {
 				return

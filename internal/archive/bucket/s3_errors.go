@@ -3,10 +3,12 @@ package bucket
 import (
 	"context"
 	"crypto/tls"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -30,16 +32,27 @@ func (s *S3) checkBucket(ctx context.Context) error {
 		}
 		break
 	}
-	rules, err := s.client.GetBucketLifecycle(ctx, s.name)
+	// The library keeps only the last transition of a rule.
+	var transitions struct {
+		Rules []struct {
+			StorageClasses []string `xml:"Transition>StorageClass"`
+		} `xml:"Rule"`
+	}
+	rules, err := s.client.GetBucketLifecycle(withInspector(ctx, func(_ *http.Request, document []byte) error {
+		transitions.Rules = nil
+		return xml.Unmarshal(document, &transitions)
+	}), s.name)
 	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotFound || status == http.StatusNotImplemented {
 		return nil
 	}
 	if err != nil {
 		return s.wrapError("get the lifecycle rules", "", err)
 	}
-	for _, rule := range rules.Rules {
+	for index, rule := range rules.Rules {
 		isExpiring := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull()
-		isOffline := rule.Transition.StorageClass == "GLACIER" || rule.Transition.StorageClass == "DEEP_ARCHIVE"
+		isOffline := slices.ContainsFunc(transitions.Rules[index].StorageClasses, func(class string) bool {
+			return class == "GLACIER" || class == "DEEP_ARCHIVE"
+		})
 		if rule.Status != "Disabled" && (isExpiring || isOffline) {
 			return fmt.Errorf("%w: lifecycle rule %q of bucket %q expires objects or moves them offline, regardless of holds; "+
 				"remove the rule", ErrMisconfigured, rule.ID, s.name)
@@ -76,6 +89,8 @@ func (s *S3) classifyError(err error) error {
 	// Without an S3 error document the library derives Code from the status, so a proxy's 404 would be NoSuchKey.
 	hasDocument := response.XMLName.Local == "Error"
 	switch {
+	case errors.Is(err, ErrRangeIgnored):
+		return fmt.Errorf("%w: check the endpoint and any proxy in front of the store", ErrMisconfigured)
 	case hasDocument && response.Code == minio.NoSuchKey:
 		return ErrNotFound
 	case hasDocument && response.Code == minio.NoSuchBucket:

@@ -190,13 +190,11 @@ func TestAbortUploadsDiscardsOnlyOlderUploadsUnderThePrefix(t *testing.T) {
 func TestEveryMethodTimesOutOnASilentServer(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
-	options := server.Options
+	options := startProxy(t, server.Options, func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() })
 	options.RequestTimeout = 50 * time.Millisecond
-	require.NoError(t, server.Pause())
 	for index, err := range callEveryMethod(t.Context(), s3test.OpenBucket(t, options)) {
 		assert.ErrorIs(t, err, bucket.ErrUnavailable, "call %d", index)
 	}
-	require.NoError(t, server.Resume())
 	assert.NoError(t, s3test.OpenBucket(t, server.Options).Check(t.Context()))
 }
 
@@ -261,12 +259,14 @@ func TestCheckRefusesLifecycleRulesThatRemoveObjects(t *testing.T) {
 	t.Parallel()
 	server := s3test.Start(t)
 	const enabled = "<Status>Enabled</Status>"
+	const offline = "<Transition><Days>90</Days><StorageClass>DEEP_ARCHIVE</StorageClass></Transition>"
 	for rule, isRefused := range map[string]bool{
 		enabled + "<Expiration><Days>400</Days></Expiration>":                                                     true,
 		enabled + "<Expiration><Date>2040-01-01T00:00:00Z</Date></Expiration>":                                    true,
 		enabled + "<Transition><Days>9</Days><StorageClass>GLACIER</StorageClass></Transition>":                   true,
 		enabled + "<Transition><Days>9</Days><StorageClass>GLACIER_IR</StorageClass></Transition>":                false,
 		enabled + "<NoncurrentVersionExpiration><NoncurrentDays>9</NoncurrentDays></NoncurrentVersionExpiration>": false,
+		enabled + offline + "<Transition><Days>30</Days><StorageClass>STANDARD_IA</StorageClass></Transition>":    true,
 		"<Status>Disabled</Status><Expiration><Days>400</Days></Expiration>":                                      false,
 	} {
 		err := s3test.OpenBucket(t, startProxy(t, server.Options, func(w http.ResponseWriter, r *http.Request, next http.Handler) {

@@ -59,9 +59,12 @@ func (s *S3) putParts(ctx context.Context, key string, buffer *part, content io.
 
 // AbortUploads implements Bucket.
 func (s *S3) AbortUploads(ctx context.Context, prefix string, startedBefore time.Time) error {
+	markers := markerSet{}
 	for page := (minio.ListMultipartUploadsResult{IsTruncated: true}); page.IsTruncated; {
-		var err error
-		page, err = s.client.ListMultipartUploads(ctx, s.name, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		err := markers.addMarker(page.NextKeyMarker + page.NextUploadIDMarker)
+		if err == nil {
+			page, err = s.client.ListMultipartUploads(ctx, s.name, prefix, page.NextKeyMarker, page.NextUploadIDMarker, "", 1000)
+		}
 		if err != nil {
 			return s.wrapError("list the uploads under", prefix, err)
 		}
