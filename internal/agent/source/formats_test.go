@@ -184,7 +184,7 @@ func FuzzJoinAACFragments(f *testing.F) {
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		fragments := aacFragments{sizeLength: 13}
 		for index, payload := range [][]byte{first, second} {
-			joined := fragments.addPacket(&rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(index)}, Payload: payload})
+			joined, _ := fragments.addPacket(&rtp.Packet{Header: rtp.Header{SequenceNumber: uint16(index)}, Payload: payload})
 			require.NotEqual(t, joined == nil, fragments.joined == nil)
 		}
 	})

@@ -13,6 +13,9 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+// adtsSyncWord is the first 12 bits of an ADTS frame.
+const adtsSyncWord = 0xfff
+
 // tsAudio divides the audio track's PES packets into audio packets.
 type tsAudio struct {
 	stream       *stream
@@ -89,7 +92,7 @@ func parseADTSFrame(data []byte) (packets []media.AudioPacket, size int, err err
 	if data[1]&protectionAbsent == 0 { // mediacommon refuses such frames.
 		dataStart += checksumSize
 	}
-	if binary.BigEndian.Uint16(data)>>4 != 0xfff || size < dataStart || size > dataStart+mpeg4audio.MaxAccessUnitSize {
+	if binary.BigEndian.Uint16(data)>>4 != adtsSyncWord || size < dataStart || size > dataStart+mpeg4audio.MaxAccessUnitSize {
 		return nil, 0, errors.New("an ADTS header is malformed")
 	}
 	if size > len(data) {

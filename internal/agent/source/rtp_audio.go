@@ -17,10 +17,18 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
+// maxAACSizeLength is the number of bits of maxAudioPacketSize. gortsplib panics on a size that overflows an int.
+const maxAACSizeLength = 16
+
+var errIncompleteAAC = errors.New("an RTP packet has less AAC data than its AU header declares, and no further fragment")
+
 // rtpAudioDecoder returns the audio packets that an RTP packet completes.
 type rtpAudioDecoder func(*rtp.Packet) ([]media.AudioPacket, error)
 
 func newRTPAudioDecoder(trackFormat mappedFormat, filter replyFilter) (rtpAudioDecoder, error) {
+	if trackFormat.clockRate < 1 {
+		return nil, fmt.Errorf("the audio track has a clock rate of %d Hz", trackFormat.clockRate)
+	}
 	switch f := trackFormat.Format.(type) {
 	case *format.G711:
 		if f.MULaw {
@@ -30,19 +38,7 @@ func newRTPAudioDecoder(trackFormat mappedFormat, filter replyFilter) (rtpAudioD
 	case *format.Opus:
 		return newUnframedDecoder(media.CodecOpus, f.ChannelCount, opusSampleRate)
 	case *format.MPEG4Audio:
-		audioFormat, formatError := newAACFormat(f.Config)
-		decoder, err := f.CreateDecoder()
-		fragments := aacFragments{sizeLength: f.SizeLength}
-		return func(packet *rtp.Packet) ([]media.AudioPacket, error) {
-			if packet = fragments.addPacket(packet); packet == nil {
-				return nil, nil
-			}
-			units, err := decoder.Decode(packet)
-			if errors.Is(err, rtpmpeg4audio.ErrMorePacketsNeeded) {
-				err = nil
-			}
-			return buildPackets(audioFormat, units...), err
-		}, errors.Join(formatError, err)
+		return newAACDecoder(f)
 	case *format.MPEG4AudioLATM:
 		latm := latmDecoder{mpeg4audio.AudioMuxElement{MuxConfigPresent: f.CPresent, StreamMuxConfig: f.StreamMuxConfig}}
 		decoder, err := f.CreateDecoder()
@@ -61,6 +57,43 @@ func newRTPAudioDecoder(trackFormat mappedFormat, filter replyFilter) (rtpAudioD
 	}
 }
 
+// newAACDecoder returns the decoder of RFC 3640.
+func newAACDecoder(trackFormat *format.MPEG4Audio) (rtpAudioDecoder, error) {
+	if trackFormat.SizeLength > maxAACSizeLength {
+		return nil, fmt.Errorf("the AAC track's sizelength of %d exceeds %d", trackFormat.SizeLength, maxAACSizeLength)
+	}
+	audioFormat, formatError := newAACFormat(trackFormat.Config)
+	decoder, err := trackFormat.CreateDecoder()
+	fragments := aacFragments{sizeLength: trackFormat.SizeLength}
+	return func(packet *rtp.Packet) ([]media.AudioPacket, error) {
+		// As the length of the AU headers, the sync word would exceed the packet.
+		if len(packet.Payload) >= 2 && binary.BigEndian.Uint16(packet.Payload)>>4 == adtsSyncWord {
+			return parseADTSFrames(packet.Payload)
+		}
+		packet, fragmentError := fragments.addPacket(packet)
+		if packet == nil {
+			return nil, fragmentError
+		}
+		units, err := decoder.Decode(packet)
+		if errors.Is(err, rtpmpeg4audio.ErrMorePacketsNeeded) {
+			err = nil
+		}
+		return buildPackets(audioFormat, units...), cmp.Or(err, fragmentError)
+	}, errors.Join(formatError, err)
+}
+
+// parseADTSFrames parses the payload of a camera that sends ADTS frames with no AU header.
+func parseADTSFrames(payload []byte) (packets []media.AudioPacket, err error) {
+	for len(payload) > 0 {
+		parsed, size, err := parseADTSFrame(payload)
+		if err != nil {
+			return packets, fmt.Errorf("parse an RTP payload as ADTS: %w", err)
+		}
+		packets, payload = append(packets, parsed...), payload[size:]
+	}
+	return packets, nil
+}
+
 // aacFragments joins the fragments of an access unit. Each has the size of the whole unit in its header (RFC 3640 section
 // 3.2.1.1), where gortsplib expects that of the fragment.
 type aacFragments struct {
@@ -69,24 +102,27 @@ type aacFragments struct {
 	joined *rtp.Packet
 }
 
-// addPacket returns a packet with whole units, or nil if more fragments are needed. A unit that has lost one is dropped.
-func (f *aacFragments) addPacket(packet *rtp.Packet) *rtp.Packet {
+// addPacket returns a packet with whole units, or nil if more fragments are needed. The error reports that the previous
+// unit was dropped, since it lacks a fragment.
+func (f *aacFragments) addPacket(packet *rtp.Packet) (whole *rtp.Packet, dropError error) {
 	previous, position := f.joined, 16
-	f.joined = nil
+	if f.joined = nil; previous != nil {
+		dropError = errIncompleteAAC
+	}
 	unitSize, err := bits.ReadBits(packet.Payload, &position, f.sizeLength)
-	if err != nil || unitSize > maxAudioPacketSize {
-		return packet
+	if err != nil {
+		return packet, dropError
 	}
 	dataStart := min(2+(int(binary.BigEndian.Uint16(packet.Payload))+7)/8, len(packet.Payload))
 	if previous != nil && previous.Timestamp == packet.Timestamp && previous.SequenceNumber+1 == packet.SequenceNumber {
 		packet = &rtp.Packet{Header: packet.Header, Payload: slices.Concat(previous.Payload, packet.Payload[dataStart:])}
-		packet.Marker = true
+		packet.Marker, dropError = true, nil
 	}
 	if len(packet.Payload) >= dataStart+int(unitSize) {
-		return packet
+		return packet, dropError
 	}
 	f.joined = packet.Clone()
-	return nil
+	return nil, dropError
 }
 
 // newUnframedDecoder returns the decoder of a codec whose RTP payload is one audio packet.

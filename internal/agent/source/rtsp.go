@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,7 +27,11 @@ const (
 	maxRedirects = 5
 )
 
-var errSetup = errors.New("set up the video track")
+var (
+	errSetup = errors.New("set up the video track")
+	// errAudioSetup marks a PLAY that failed after the audio track was refused, as when the camera also ends the session.
+	errAudioSetup = errors.New("play after a refused audio track")
+)
 
 func newRTSPReader(location *url.URL) (reader, error) {
 	tlsConfig, err := buildTLSConfig(location)
@@ -43,7 +48,10 @@ func newRTSPReader(location *url.URL) (reader, error) {
 		var firstError error
 		// TCP comes first, since it loses no packets.
 		for _, protocol := range []gortsplib.Protocol{gortsplib.ProtocolTCP, gortsplib.ProtocolUDP, gortsplib.ProtocolUDPMulticast} {
-			err := newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address)
+			err := newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address, !s.config.NoAudio)
+			if errors.Is(err, errAudioSetup) {
+				err = newRTSPSession(address, protocol, tlsConfig, filter, s).readTracks(ctx, address, false)
+			}
 			if !errors.Is(err, errSetup) || isUnauthorized(err) || ctx.Err() != nil {
 				return err
 			}
@@ -59,6 +67,9 @@ func newRTSPReader(location *url.URL) (reader, error) {
 type rtspSession struct {
 	client gortsplib.Client
 	filter replyFilter
+	udp    *rtspUDP
+	// isAudioRefused is set if the SETUP of an audio track has failed.
+	isAudioRefused bool
 	// mutex guards the fields below. Over UDP, each track has a goroutine.
 	mutex  sync.Mutex
 	stream *stream
@@ -67,53 +78,42 @@ type rtspSession struct {
 }
 
 func newRTSPSession(address *base.URL, protocol gortsplib.Protocol, tlsConfig *tls.Config, filter replyFilter, s *stream) *rtspSession {
-	authenticator := digestAuthenticator{user: address.User}
-	var method base.Method
-	var localHost string
-	var dialCount int
-	return &rtspSession{stream: s, filter: filter, client: gortsplib.Client{
+	control := &rtspControl{tlsConfig: tlsConfig, authenticator: digestAuthenticator{user: address.User}}
+	udp := &rtspUDP{control: control, isMulticast: protocol == gortsplib.ProtocolUDPMulticast}
+	if udp.isMulticast {
+		protocol = gortsplib.ProtocolUDP
+	}
+	return &rtspSession{stream: s, filter: filter, udp: udp, client: gortsplib.Client{
 		Scheme:        address.Scheme,
 		Host:          address.Host,
 		Protocol:      &protocol,
-		TLSConfig:     tlsConfig,
 		ReadTimeout:   responseTimeout,
 		WriteTimeout:  responseTimeout,
 		AnyPortEnable: true,
 		OnDecodeError: func(err error) { s.reportDamage(filter.explainError(err)) },
 		OnPacketsLost: func(count uint64) { s.reportDamage(fmt.Errorf("%d RTP packets were lost", count)) },
 		OnRequest: func(request *base.Request) {
-			method = request.Method
-			authenticator.authorizeRequest(request)
+			control.prepareRequest(request)
+			udp.prepareRequest(request)
 		},
 		OnResponse: func(response *base.Response) {
-			if authenticator.readChallenge(response); method == base.Describe && response.StatusCode == base.StatusOK {
+			control.adaptResponse(response)
+			if udp.adaptResponse(response); control.method == base.Describe && response.StatusCode == base.StatusOK {
 				response.Header["Content-Type"] = base.HeaderValue{"application/sdp"}
 				response.Body = sanitizeSDP(response.Body, func(err error) { s.reportAudioError(filter.explainError(err)) })
 			}
 		},
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			if dialCount++; dialCount > 1+maxRedirects {
-				return nil, trustedError{fmt.Errorf("the camera redirected more than %d times", maxRedirects)}
-			}
-			connection, err := new(net.Dialer).DialContext(ctx, network, address)
-			if err == nil {
-				localHost = connection.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap().String()
-			}
-			return connection, err
+			return control.dialCamera(ctx, network, address, false)
 		},
-		// RTP is received on the address that faces the camera. The client drops packets from other senders.
-		ListenPacket: func(network, address string) (net.PacketConn, error) {
-			host, port, _ := net.SplitHostPort(address) // ListenPacket reports a malformed address.
-			connection, err := net.ListenPacket(network, net.JoinHostPort(cmp.Or(host, localHost), port))
-			if err == nil {
-				_ = connection.(*net.UDPConn).SetReadBuffer(udpBufferSize) // The default size works at low bit rates.
-			}
-			return connection, err
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return control.dialCamera(ctx, network, address, true)
 		},
+		ListenPacket: udp.openSocket,
 	}}
 }
 
-func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
+func (r *rtspSession) readTracks(ctx context.Context, address *base.URL, readsAudio bool) error {
 	if err := r.client.Start(); err != nil {
 		return err
 	}
@@ -137,16 +137,18 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if h264Format, isH264 := videoFormat.(*format.H264); isH264 {
+	if _, isH264 := videoFormat.(*format.H264); isH264 {
 		assembler := newRTPVideo(r.stream)
-		assembler.pictures.addParameterSets(h264Format.SPS, h264Format.PPS)
+		assembler.pictures.addParameterSets(parseParameterSets(response.Body, slices.Index(session.Medias, track), videoFormat)...)
 		defer assembler.endInput()
 		r.handlePackets(track, videoFormat, func(packet *rtp.Packet, sentAt time.Time) {
 			if assembler.addPacket(packet); !sentAt.IsZero() {
 				r.videoEpoch = sentAt.Add(-convertTicks(assembler.presentationTicks, videoClockRate))
 			}
 		})
-		r.stream.reportAudioError(r.setUpAudio(session, response.Body))
+		if readsAudio {
+			r.stream.reportAudioError(r.setUpAudio(session, response.Body))
+		}
 	} else {
 		demuxer := newTSDemuxer(r.stream)
 		defer demuxer.flushTracks(false)
@@ -159,6 +161,9 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 	}
 	return r.stream.readWithWatchdog(ctx, r.client.Close, func() error {
 		if err := sendAuthorized(func() (*base.Response, error) { return r.client.Play(nil) }); err != nil {
+			if r.isAudioRefused {
+				return errAudioSetup
+			}
 			return r.filter.explainError(err)
 		}
 		return r.filter.explainError(r.client.Wait())
@@ -166,12 +171,19 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL) error {
 }
 
 func (r *rtspSession) setUpTrack(session *description.Session, track *description.Media) error {
-	return r.filter.explainError(sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) }))
+	err := sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) })
+	if err != nil {
+		err = cmp.Or(r.udp.setupError, err)
+	}
+	return r.filter.explainError(err)
 }
 
 // handlePackets passes a track's packets to handle, each with the camera's wall clock if a sender report has given it.
 func (r *rtspSession) handlePackets(track *description.Media, trackFormat format.Format, handle func(*rtp.Packet, time.Time)) {
 	r.client.OnPacketRTP(track, trackFormat, func(packet *rtp.Packet) {
+		if isPlaceholder(packet) {
+			return
+		}
 		sentAt, _ := r.client.PacketNTP(track, packet)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -182,7 +194,7 @@ func (r *rtspSession) handlePackets(track *description.Media, trackFormat format
 // setUpAudio adds the first audio track that can be recorded.
 func (r *rtspSession) setUpAudio(session *description.Session, sdp []byte) (err error) {
 	for trackIndex, track := range session.Medias {
-		if track.Type != description.MediaTypeAudio || track.IsBackChannel || r.stream.config.NoAudio {
+		if track.Type != description.MediaTypeAudio || track.IsBackChannel {
 			continue
 		}
 		decoders := map[format.Format]rtpAudioDecoder{}
@@ -197,6 +209,7 @@ func (r *rtspSession) setUpAudio(session *description.Session, sdp []byte) (err 
 			continue
 		}
 		if err = r.setUpTrack(session, track); err != nil {
+			r.isAudioRefused = true
 			continue
 		}
 		for audioFormat, decode := range decoders {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -41,8 +42,15 @@ type mockCamera struct {
 	// senderReports has, by payload type, a report that follows each packet over TCP.
 	senderReports map[uint8]rtcp.SenderReport
 	isUDPOnly     bool
-	responseDelay time.Duration
-	tlsConfig     *tls.Config
+	// isMulticastOnly sends to a group on the loopback interface.
+	isMulticastOnly bool
+	// sendsEarlyRTCP sends an interleaved packet before each response to SETUP.
+	sendsEarlyRTCP     bool
+	closesAfterRefusal bool
+	// sessionParameters follows the ID in the Session header.
+	sessionParameters string
+	responseDelay     time.Duration
+	tlsConfig         *tls.Config
 	// refuse, if set, returns the response to a request that is not served, or nil.
 	refuse func(*base.Request) *base.Response
 }
@@ -83,25 +91,37 @@ func (c mockCamera) serveConnection(t *testing.T, connection net.Conn, datagrams
 		time.Sleep(c.responseDelay)
 		response := c.buildResponse(t, request, transports)
 		response.Header["CSeq"] = request.Header["CSeq"]
-		if session.WriteResponse(response) != nil || request.Method != base.Play || response.StatusCode != base.StatusOK {
+		if c.sendsEarlyRTCP && request.Method == base.Setup {
+			writeInterleaved(session, 1, []byte{0x80, 201, 0, 1, 0, 0, 0, 1})
+		}
+		if session.WriteResponse(response) != nil || c.closesAfterRefusal && response.StatusCode != base.StatusOK {
+			return
+		}
+		if request.Method != base.Play || response.StatusCode != base.StatusOK {
 			continue
 		}
-		start := time.Now()
-		for _, packet := range c.packets {
-			time.Sleep(time.Until(start.Add(c.getSendTime(packet))))
-			encoded, err := packet.Marshal()
-			assert.NoError(t, err)
-			if transport := transports[fmt.Sprint(packet.PayloadType)]; transport.InterleavedIDs != nil {
-				writeInterleaved(session, transport.InterleavedIDs[0], encoded)
-				if report, hasReport := c.senderReports[packet.PayloadType]; hasReport {
-					report.SSRC = packet.SSRC
-					encoded, err = report.Marshal()
-					assert.NoError(t, err)
-					writeInterleaved(session, transport.InterleavedIDs[1], encoded)
-				}
-			} else if transport.ClientPorts != nil {
-				_, _ = datagrams.WriteTo(encoded, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: transport.ClientPorts[0]})
+		c.sendPackets(t, session, datagrams, transports)
+	}
+}
+
+func (c mockCamera) sendPackets(t *testing.T, session *conn.Conn, datagrams net.PacketConn, transports map[string]headers.Transport) {
+	start := time.Now()
+	for _, packet := range c.packets {
+		time.Sleep(time.Until(start.Add(c.getSendTime(packet))))
+		encoded, err := packet.Marshal()
+		assert.NoError(t, err)
+		if transport := transports[fmt.Sprint(packet.PayloadType)]; transport.InterleavedIDs != nil {
+			writeInterleaved(session, transport.InterleavedIDs[0], encoded)
+			if report, hasReport := c.senderReports[packet.PayloadType]; hasReport {
+				report.SSRC = packet.SSRC
+				encoded, err = report.Marshal()
+				assert.NoError(t, err)
+				writeInterleaved(session, transport.InterleavedIDs[1], encoded)
 			}
+		} else if transport.ClientPorts != nil {
+			_, _ = datagrams.WriteTo(encoded, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: transport.ClientPorts[0]})
+		} else if transport.Ports != nil {
+			_, _ = datagrams.WriteTo(encoded, &net.UDPAddr{IP: net.ParseIP(*transport.Destination2), Port: transport.Ports[0]})
 		}
 	}
 }
@@ -132,12 +152,17 @@ func (c mockCamera) buildResponse(t *testing.T, request *base.Request, transport
 	case base.Setup:
 		var transport headers.Transport
 		assert.NoError(t, transport.Unmarshal(request.Header["Transport"]))
-		if c.isUDPOnly && transport.Protocol == headers.TransportProtocolTCP {
+		if c.isUDPOnly && transport.Protocol == headers.TransportProtocolTCP ||
+			c.isMulticastOnly && *transport.Delivery != headers.TransportDeliveryMulticast {
 			response.StatusCode = base.StatusUnsupportedTransport
 			break
 		}
+		if c.isMulticastOnly {
+			group := fmt.Sprintf("239.255.%d.%d", os.Getpid()>>8&0xff, os.Getpid()&0xff)
+			transport.Destination2, transport.Ports = &group, &[2]int{5004, 5005}
+		}
 		transports[strings.TrimPrefix(request.URL.Path, "/stream/")] = transport
-		response.Header["Transport"], response.Header["Session"] = transport.Marshal(), base.HeaderValue{"1"}
+		response.Header["Transport"], response.Header["Session"] = transport.Marshal(), base.HeaderValue{"1" + c.sessionParameters}
 	}
 	return response
 }

@@ -2,15 +2,20 @@ package source
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/sdpunmarshaler"
+	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"example.com/fieldcam/internal/media/h264"
 )
 
 const sdpHeader = "v=0\r\no=- 0 0 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n"
@@ -22,6 +27,8 @@ var (
 	opusMapPattern     = regexp.MustCompile(`(?i)(a=rtpmap:\d+) opus\S*`)
 	rtpMapPattern      = regexp.MustCompile(`a=rtpmap:(\d+) [^/\s]+/([1-9]\d{2,5})(?:/(\d))?\s`)
 	aacMapPattern      = regexp.MustCompile(`(?i)a=rtpmap:(\d+) mpeg4-generic/(\d{1,6})(?:/([1-6]))?`)
+
+	parameterSetsPattern = regexp.MustCompile(`(?i)a=fmtp:(\d+) .*sprop-parameter-sets=([^;\s]+)`)
 )
 
 // sanitizeSDP returns the lines of a session description that playback needs, without the tracks that gortsplib cannot
@@ -90,14 +97,43 @@ func (f mappedFormat) ClockRate() int { return f.clockRate }
 
 // applyRTPMap looks up a format of the track at trackIndex in a sanitized session description.
 func applyRTPMap(parsed format.Format, sdp []byte, trackIndex int) mappedFormat {
-	track := strings.Split(string(sdp), "\nm=")[1+trackIndex]
-	for _, match := range rtpMapPattern.FindAllStringSubmatch(track+"\n", -1) {
-		if match[1] == strconv.Itoa(int(parsed.PayloadType())) {
-			clockRate, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
-			return mappedFormat{parsed, clockRate, int(cmp.Or(match[3], "1")[0] - '0')}
-		}
+	if match := matchFormatLine(rtpMapPattern, sdp, trackIndex, parsed); match != nil {
+		clockRate, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
+		return mappedFormat{parsed, clockRate, int(cmp.Or(match[3], "1")[0] - '0')}
 	}
 	return mappedFormat{parsed, parsed.ClockRate(), 1}
+}
+
+// matchFormatLine returns the submatches of pattern, the first of which is a payload type, for a format of the track at
+// trackIndex in a sanitized session description.
+func matchFormatLine(pattern *regexp.Regexp, sdp []byte, trackIndex int, parsed format.Format) []string {
+	track := strings.Split(string(sdp), "\nm=")[1+trackIndex]
+	for _, match := range pattern.FindAllStringSubmatch(track+"\n", -1) {
+		if match[1] == strconv.Itoa(int(parsed.PayloadType())) {
+			return match
+		}
+	}
+	return nil
+}
+
+// parseParameterSets returns every NAL unit of sprop-parameter-sets, of which gortsplib keeps only the first two. It
+// returns none if an SPS is malformed.
+func parseParameterSets(sdp []byte, trackIndex int, parsed format.Format) (units [][]byte) {
+	match := matchFormatLine(parameterSetsPattern, sdp, trackIndex, parsed)
+	if match == nil {
+		return nil
+	}
+	for text := range strings.SplitSeq(match[2], ",") {
+		if data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=")); err == nil {
+			units = append(units, splitUnit(data)...)
+		}
+	}
+	if slices.ContainsFunc(units, func(unit []byte) bool {
+		return codec.NALUType(unit[0]&0x1f) == codec.NALUTypeSPS && new(codec.SPS).Unmarshal(unit) != nil
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(units, h264.IsSlice)
 }
 
 // selectRTSPVideo returns the first H.264 track, or else the first that carries MPEG-TS.
