@@ -43,7 +43,7 @@ type cache struct {
 	lastSequence media.Sequence
 	lastKeyframe media.Sequence
 	// skippedUntil is the newest frame that the upstream subscription left out. It is zero if there is
-	// none, or once the cache has dropped a later frame.
+	// none, or once the cache has had a keyframe and dropped a later frame.
 	skippedUntil media.Sequence
 	// newestPicture is the earliest capture of the last video frame appended. Until there is one, the frames
 	// up to skippedUntil count as captured when they were left out.
@@ -103,7 +103,9 @@ func (c *cache) reserveCapacity() {
 func (c *cache) dropOldest() int64 {
 	size := c.entries[0].size()
 	c.entries[0].ReleasePayload()
-	c.entries[0], c.skippedUntil = entry{}, 0
+	if c.entries[0] = (entry{}); c.lastKeyframe != 0 {
+		c.skippedUntil = 0
+	}
 	if c.entries = c.entries[1:]; len(c.entries) == 0 {
 		c.entries, c.array = nil, nil
 	}

@@ -126,6 +126,34 @@ func TestCacheLimitEvictsUnwatchedCamerasFirst(t *testing.T) {
 	})
 }
 
+func TestOnlyViewerResumesWithoutGapFromANearlyFullCache(t *testing.T) {
+	const limit, otherCamera = 1 << 20, camera + 1
+	fanouttest.Run(t, limit, func(t *testing.T, c *fanouttest.Cluster) {
+		c.Hubs[1].SetAlerted([]media.CameraID{otherCamera})
+		c.PublishFrames(otherCamera, 1, 1, 0, 105)
+		viewer := openViewer(c.Hubs[1], fanout.Subscription{})
+		c.PublishFrames(camera, 1, 1, 0, 5)
+		requireFrames(t, viewer, 0, 0, 5)
+		require.Greater(t, c.GetMetric(1, "cache_bytes"), 0.65*limit)
+		viewer.Close()
+		c.PublishFrames(camera, 1, 1, 5, 20)
+		time.Sleep(500 * time.Millisecond)
+		resumed := fanout.Subscription{After: media.SeriesSequences{fanouttest.FirstSequence + 4}}
+		requireFrames(t, openViewer(c.Hubs[1], resumed), 5, 5, 20)
+	})
+}
+
+func TestViewerThatJoinsBesideAResumedOneGetsTheCurrentGOP(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		c.SetRoute(camera, 1, 1)
+		c.PublishFrames(camera, 1, 1, 0, 10)
+		resumed := openViewer(c.Hubs[2], fanout.Subscription{After: media.SeriesSequences{fanouttest.FirstSequence + 4}})
+		requireFrames(t, resumed, 5, 5, 10)
+		time.Sleep(3 * time.Second)
+		requireFrames(t, openViewer(c.Hubs[2], fanout.Subscription{}), 0, 0, 10)
+	})
+}
+
 // TestOrderAndGapsHoldUnderRandomFaults moves a viewer between nodes while owners change, nodes learn
 // routes late, links fail and the camera skips frames.
 func TestOrderAndGapsHoldUnderRandomFaults(t *testing.T) {

@@ -44,9 +44,11 @@ type stream struct {
 	isDeleted, isRemoved bool
 	caches               [media.SeriesCount]cache
 	lingerUntil          media.Instant
-	cursors              []*cursor
-	downstreams          []downstream
-	meter                feedMeter
+	// watchedUntil is lingerUntil without the epoch changes, which also affect unwatched cameras.
+	watchedUntil media.Instant
+	cursors      []*cursor
+	downstreams  []downstream
+	meter        feedMeter
 	// upstream is nil unless this node is subscribed to another.
 	upstream *upstream
 }
@@ -92,7 +94,7 @@ func (s *stream) updateDemand(now media.Instant) {
 	}
 	previous := media.Demand(s.demand.Swap(uint32(demand)))
 	if previous != 0 {
-		s.lingerUntil = now.Add(lingerDuration)
+		s.lingerUntil, s.watchedUntil = now.Add(lingerDuration), now.Add(lingerDuration)
 	}
 	if demand != previous && s.upstream != nil {
 		s.sendSubscribe()
@@ -126,7 +128,7 @@ func (s *stream) wakeCursors() {
 
 // trimCache drops the frames that no viewer can need, and then those that exceed a byte limit.
 func (s *stream) trimCache(now media.Instant, cached *cache) {
-	watched := s.loadDemand() != 0
+	watched := s.loadDemand() != 0 || now < s.watchedUntil
 	keepsHistory := watched || now < s.lingerUntil
 	limit, minEntryCount := s.hub.config.CacheBytes, 1
 	if !watched {
