@@ -80,6 +80,8 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 		{"unrequested ack", protocol.Name, slices.Repeat([]string{`{"type":"ack"}`}, 2), "without an ack request"},
 		{"too large", protocol.Name, []string{strings.Repeat(" ", 2*protocol.MaxRequestSize)}, "StatusMessageTooBig"},
 		{"too frequent", protocol.Name, slices.Repeat([]string{`{"type":"subscribe","camera":1}`}, 1100), "per second"},
+		{"too many updates", protocol.Name, slices.Repeat([]string{`{"type":"update"}`}, 1100), "update requests per second"},
+		{"too many unsubscribes", protocol.Name, slices.Repeat([]string{`{"type":"unsubscribe"}`}, 1100), "unsubscribe requests per second"},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -93,6 +95,23 @@ func TestInvalidRequestClosesConnection(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTruncatedMessageAfterAnInvalidRequestKeepsNoViewerSlot(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		for range maxConnections {
+			conn := f.sendRequests(protocol.Name, "{")
+			defer func() { _ = conn.CloseNow() }()
+			writer, err := conn.Writer(t.Context(), websocket.MessageText)
+			require.NoError(t, err)
+			_, err = writer.Write(make([]byte, 5000)) // The library sends only what fills its buffer.
+			require.NoError(t, err)
+		}
+		time.Sleep(10 * time.Second)
+		viewer := f.newViewer(lanKbps)
+		time.Sleep(time.Second)
+		assert.EqualValues(t, 1, viewer.connectCount.Load())
+	})
 }
 
 // delayedCloseConn stays open for a second after Close, and records the opcode of the last WebSocket frame written.

@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"example.com/fieldcam/internal/api/live/protocol"
 	"example.com/fieldcam/internal/media"
 )
+
+const closeTimeout = 5 * time.Second
 
 // invalidRequestError is a violation of the protocol. Its text, of at most 123 bytes, is the reason
 // in the close frame.
@@ -38,6 +41,8 @@ func (s *session) readRequests() error {
 	s.stopWrites()
 	if invalid, ok := errors.AsType[invalidRequestError](err); ok {
 		s.handler.invalidRequests.Inc()
+		// The library's wait for the viewer's close frame has no timeout within a message.
+		defer time.AfterFunc(closeTimeout, func() { s.socket.Close() }).Stop()
 		_ = s.conn.Close(websocket.StatusPolicyViolation, invalid.Error())
 	}
 	return err

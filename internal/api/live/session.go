@@ -23,9 +23,9 @@ const (
 	// redirectDelay is how long only other nodes must reach an owner before a redirect. Nodes notice a
 	// dead owner up to two heartbeats apart, and moving would not help then.
 	redirectDelay = 200 * time.Millisecond
-	// Subscribe requests per second, and their burst. Each one writes an audit entry.
-	subscribeRate  = 100
-	subscribeBurst = 4 * protocol.MaxSubscriptions
+	// Requests per second of each type but ack, and their burst. They write audit entries or messages to the owner.
+	requestRate  = 100
+	requestBurst = 4 * protocol.MaxSubscriptions
 	// stallTimeout closes a connection whose viewer has answered no ack request, or read nothing, for that long.
 	stallTimeout = 20 * time.Second
 )
@@ -52,9 +52,9 @@ type session struct {
 	meter     capacityMeter
 	clock     viewerClock
 
-	viewer           *fanout.Viewer
-	feeds            map[fanout.SubscriptionID]*feed
-	subscribeLimiter *rate.Limiter
+	viewer   *fanout.Viewer
+	feeds    map[fanout.SubscriptionID]*feed
+	limiters map[protocol.RequestType]*rate.Limiter
 
 	addresses                              []string
 	refreshedAt, noticesDueAt, ackDeadline media.Instant
@@ -64,14 +64,17 @@ type session struct {
 
 func newSession(handler *Handler, conn *websocket.Conn, hijacker *attachingHijacker, access Access) *session {
 	s := &session{
-		handler:          handler,
-		access:           access,
-		conn:             conn,
-		socket:           hijacker.socket,
-		writer:           recordWriter{stream: hijacker.stream, window: newWindow()},
-		feeds:            map[fanout.SubscriptionID]*feed{},
-		subscribeLimiter: rate.NewLimiter(subscribeRate, subscribeBurst),
-		redirectAt:       media.Never,
+		handler:    handler,
+		access:     access,
+		conn:       conn,
+		socket:     hijacker.socket,
+		writer:     recordWriter{stream: hijacker.stream, window: newWindow()},
+		feeds:      map[fanout.SubscriptionID]*feed{},
+		limiters:   map[protocol.RequestType]*rate.Limiter{},
+		redirectAt: media.Never,
+	}
+	for _, requestType := range []protocol.RequestType{protocol.RequestSubscribe, protocol.RequestUpdate, protocol.RequestUnsubscribe} {
+		s.limiters[requestType] = rate.NewLimiter(requestRate, requestBurst)
 	}
 	hijacker.libraryOutput.Reset(controlWriter{s})
 	loop := handler.config.Loop
@@ -199,6 +202,9 @@ func (s *session) handleRequest(request receivedRequest) error {
 	if len(s.writer.parts) > maxUnsentParts {
 		return invalidRequestError("too many requests whose answers were not read")
 	}
+	if limiter := s.limiters[request.Type]; limiter != nil && !limiter.Allow() {
+		return invalidRequestError(fmt.Sprintf("more than %d %s requests per second", requestRate, request.Type))
+	}
 	s.clock.addSample(request.receivedAt, request.Clock)
 	switch request.Type {
 	case protocol.RequestAck:
@@ -213,9 +219,6 @@ func (s *session) handleRequest(request receivedRequest) error {
 	case protocol.RequestUpdate:
 		s.viewer.SetOptions(request.receivedAt, request.Subscription, parseOptions(&request.Request))
 	case protocol.RequestSubscribe:
-		if !s.subscribeLimiter.Allow() {
-			return invalidRequestError(fmt.Sprintf("more than %d subscribe requests per second", subscribeRate))
-		}
 		if err := s.openFeed(request); err != nil {
 			s.endFeed(request.Subscription, err)
 		}
