@@ -36,7 +36,7 @@ type feed struct {
 	packetizers map[media.Track]*packetizer
 	stream      *gortsplib.ServerStream
 
-	// ctx ends with the connection.
+	// ctx ends with the connection or its session.
 	ctx      context.Context
 	cancel   context.CancelFunc
 	playOnce sync.Once
@@ -65,7 +65,7 @@ func (f *feed) serveReader() error {
 }
 
 // followFrames passes the feed's video and audio to handleFrame until that fails or ctx ends.
-func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) error) error {
+func (f *feed) followFrames(ctx context.Context, handleFrame func(*fanout.Item) error) error {
 	ready := make(chan struct{}, 1)
 	viewer := f.hub.NewViewer(func() { wait.Notify(ready) })
 	defer viewer.Close()
@@ -92,7 +92,7 @@ func (f *feed) followFrames(ctx context.Context, handleFrame func(*media.Frame) 
 			case <-ctx.Done():
 			}
 		} else if item.Frame.Track == f.track || item.Frame.Track == media.TrackAudio {
-			if err := handleFrame(&item.Frame); err != nil {
+			if err := handleFrame(&item); err != nil {
 				return err
 			}
 		}
@@ -107,7 +107,8 @@ func (f *feed) createStream(ctx context.Context, server *gortsplib.Server) error
 	timer := time.AfterFunc(describeTimeout, cancel)
 	defer timer.Stop()
 	f.packetizers = map[media.Track]*packetizer{}
-	err := f.followFrames(ctx, func(frame *media.Frame) (err error) {
+	err := f.followFrames(ctx, func(item *fanout.Item) (err error) {
+		frame := &item.Frame
 		if f.packetizers[frame.Track] == nil {
 			f.packetizers[frame.Track], err = newPacketizer(frame)
 			if len(f.packetizers) == 2 {
@@ -143,7 +144,10 @@ func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
 	// origin is the presentation time at which every track has the RTP timestamp 0.
 	var origin media.Timestamp
 	name := fmt.Sprint("camera-", f.camera)
-	return f.followFrames(f.ctx, func(frame *media.Frame) error {
+	mark := newMarkSender(session, f.packetizers[f.track].media, name)
+	defer mark.close()
+	return f.followFrames(f.ctx, func(item *fanout.Item) error {
+		frame := &item.Frame
 		p := f.packetizers[frame.Track]
 		if p == nil || !isSetUp[p.media] {
 			return nil
@@ -155,7 +159,8 @@ func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
 		if frame.Track == media.TrackAudio && presentationTime < origin && p.reporter.packetCount == 0 {
 			return nil
 		}
-		packets, err := p.packetizeFrame(frame, presentationTime.Sub(origin))
+		packets, err := p.packetizeFrame(frame, presentationTime.Sub(origin), item.Gap.Len())
+		var ssrc uint32
 		for err == nil && len(packets) > 0 {
 			err = session.WritePacketRTPWithNTP(p.media, packets[0], presentationTime.Time())
 			if errors.Is(err, liberrors.ErrServerWriteQueueFull{}) {
@@ -165,7 +170,10 @@ func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
 			if report := p.reporter.countPacket(packets[0], presentationTime.Time(), name); report != nil {
 				_ = session.WritePacketRTCP(p.media, report) // The next report replaces one that found the queue full.
 			}
-			packets = packets[1:]
+			ssrc, packets = packets[0].SSRC, packets[1:]
+		}
+		if err == nil && frame.Track == f.track {
+			mark.observePicture(ssrc, item.EarliestCapture.Add(-item.SourceDelay.Duration()))
 		}
 		return err
 	})

@@ -22,6 +22,8 @@ const (
 	// RFC 3551 assigns these to G.711 at 8 kHz in one channel.
 	muLawPayloadType = 0
 	aLawPayloadType  = 8
+	// maxSequenceJump is below the 3,000 from which RFC 3550 readers discard a packet.
+	maxSequenceJump = 1000
 )
 
 var errFormatChanged = errors.New("the audio format has changed, so the reader needs a new description")
@@ -31,6 +33,8 @@ type packetizer struct {
 	media    *description.Media
 	encode   func(payload []byte) ([]*rtp.Packet, error)
 	reporter senderReporter
+	// sequenceOffset is the number of RTP sequence numbers that were skipped for gaps.
+	sequenceOffset uint16
 }
 
 func describeMedia(mediaType description.MediaType, payloadFormat format.Format) *description.Media {
@@ -108,10 +112,13 @@ func createAudioEncoder(packet media.AudioPacket) (format.Format, func([]byte) (
 	}
 }
 
-// packetizeFrame returns the packets of a frame that is presented at elapsed.
-func (p *packetizer) packetizeFrame(frame *media.Frame, elapsed time.Duration) ([]*rtp.Packet, error) {
+// packetizeFrame returns the packets of a frame that is presented at elapsed. It skips an RTP sequence number
+// for each of the missingCount frames before it, which readers report as loss.
+func (p *packetizer) packetizeFrame(frame *media.Frame, elapsed time.Duration, missingCount uint64) ([]*rtp.Packet, error) {
 	packets, err := p.encode(frame.Payload)
+	p.sequenceOffset += uint16(min(missingCount, maxSequenceJump))
 	for _, packet := range packets {
+		packet.SequenceNumber += p.sequenceOffset
 		packet.Timestamp += uint32(int64(elapsed.Seconds() * float64(p.media.Formats[0].ClockRate())))
 	}
 	return packets, err

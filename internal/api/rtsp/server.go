@@ -128,7 +128,18 @@ func (s *server) OnSetup(c *gortsplib.ServerHandlerOnSetupCtx) (*base.Response, 
 	if c.Session.Stream() != nil && findSessionFeed(c.Conn, c.Session) == nil {
 		return &base.Response{StatusCode: base.StatusSessionNotFound}, nil, nil
 	}
-	return s.openStream(c.Conn, c.Request, c.Path, c.Query)
+	response, stream, err := s.openStream(c.Conn, c.Request, c.Path, c.Query)
+	if stream != nil {
+		c.Session.SetUserData(c.Conn.UserData())
+	}
+	return response, stream, err
+}
+
+// OnSessionClose ends the session's feed, which closes the connection after its response to TEARDOWN.
+func (s *server) OnSessionClose(c *gortsplib.ServerHandlerOnSessionCloseCtx) {
+	if f, _ := c.Session.UserData().(*feed); f != nil {
+		f.cancel()
+	}
 }
 
 // findSessionFeed returns the feed of conn, or nil unless session was set up on conn.
