@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,16 +23,21 @@ import (
 )
 
 const (
-	// statusPath and statusFileName carry the version of the CameraStatus encoding.
-	statusPath     = "/ingest/v1/statuses"
-	statusFileName = "camera-statuses-v1.cbor"
+	// These names carry the version of the CameraStatus encoding.
+	statusPath      = "/ingest/v1/statuses"
+	knownStatusPath = "/ingest/v1/known-statuses"
+	statusFileName  = "camera-statuses-v1.cbor"
 
 	statusMaxAge       = time.Second
 	statusFetchTimeout = 500 * time.Millisecond
 	statusSaveInterval = 15 * time.Second
 )
 
-var statusMethod = rpc.Method[struct{}, []CameraStatus]{Path: statusPath}
+// statusMethod returns the statuses of a node's own cameras, and knownStatusMethod all those of its Directory.
+var (
+	statusMethod      = rpc.Method[struct{}, []CameraStatus]{Path: statusPath}
+	knownStatusMethod = rpc.Method[struct{}, []CameraStatus]{Path: knownStatusPath}
+)
 
 // Directory merges the camera statuses of all nodes. It keeps the last status of a camera whose
 // owner has gone, also across restarts, so that an offline camera still shows its last contact and
@@ -41,24 +47,31 @@ type Directory struct {
 	filePath string
 
 	mutex sync.Mutex // Held during a refresh, and taken before a shard's.
-	// statuses is replaced, never modified.
-	statuses  map[media.CameraID]CameraStatus
-	expiresAt media.Instant
+	// statuses is replaced, never modified. Peers read it without the mutex, since their refresh may overlap this node's.
+	statuses atomic.Pointer[map[media.CameraID]CameraStatus]
+	// syncedLinks maps each mesh.NodeID to the mesh.Link over which its known statuses were last fetched.
+	syncedLinks sync.Map
+	expiresAt   media.Instant
 	// unansweredNodes has the mesh.NodeID of each peer whose statuses the latest refresh lacks.
 	unansweredNodes sync.Map
 }
 
 // NewDirectory serves service's statuses to peers, and loads those that were saved in stateDirectory.
 func NewDirectory(service *Service, stateDirectory string) *Directory {
-	d := &Directory{service: service, filePath: filepath.Join(stateDirectory, statusFileName), statuses: map[media.CameraID]CameraStatus{}}
+	d := &Directory{service: service, filePath: filepath.Join(stateDirectory, statusFileName)}
+	saved := map[media.CameraID]CameraStatus{}
+	d.statuses.Store(&saved)
 	data, err := os.ReadFile(d.filePath)
 	if err == nil {
-		err = cbor.Unmarshal(data, &d.statuses)
+		err = cbor.Unmarshal(data, &saved)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		service.config.Logger.Warn("ignored the saved camera statuses", "file", d.filePath, "error", err)
 	}
 	statusMethod.Handle(service.config.Mesh.Mux(), func(context.Context, struct{}) ([]CameraStatus, error) { return service.Statuses(), nil })
+	knownStatusMethod.Handle(service.config.Mesh.Mux(), func(context.Context, struct{}) ([]CameraStatus, error) {
+		return slices.Collect(maps.Values(*d.statuses.Load())), nil
+	})
 	return d
 }
 
@@ -69,10 +82,15 @@ func (d *Directory) Statuses(ctx context.Context) map[media.CameraID]CameraStatu
 	defer d.mutex.Unlock()
 	if media.Now() >= d.expiresAt {
 		now, _ := d.service.config.Mesh.ClusterTime()
-		d.statuses = mergeStatuses(now, d.statuses, d.fetchAllStatuses(ctx))
+		reported, relayed := d.fetchAllStatuses(ctx)
+		known := maps.Clone(*d.statuses.Load())
+		for _, status := range relayed {
+			known[status.Camera] = shard.MergeStatuses(known[status.Camera], status)
+		}
+		d.statuses.Store(new(mergeStatuses(now, known, reported)))
 		d.expiresAt = media.Now().Add(statusMaxAge)
 	}
-	return d.statuses
+	return *d.statuses.Load()
 }
 
 // Status returns one entry of Statuses.
@@ -106,20 +124,31 @@ func (d *Directory) saveStatuses(ctx context.Context) error {
 	return renameio.WriteFile(d.filePath, data, 0o600, renameio.WithTempDir(filepath.Dir(d.filePath)))
 }
 
-func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
+// fetchAllStatuses returns the statuses of each node's own cameras as reported. relayed holds all that is known to
+// the peers that have connected since the last call, because this node may have missed a camera's whole session.
+func (d *Directory) fetchAllStatuses(ctx context.Context) (reported, relayed []CameraStatus) {
 	// The result is shared, so it must not depend on one caller's cancellation.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusFetchTimeout)
 	defer cancel()
 	peers := d.service.config.Mesh.Peers()
-	results := make([][]CameraStatus, len(peers))
+	results, knownResults := make([][]CameraStatus, len(peers)), make([][]CameraStatus, len(peers))
 	var group sync.WaitGroup
 	for index, peer := range peers {
 		if !peer.Reachable {
 			d.unansweredNodes.Store(peer.Member.Node, nil)
 			continue
 		}
+		send := rpc.BindNode(d.service.config.Mesh.SendRequest, peer.Member.Node)
+		if synced, _ := d.syncedLinks.Load(peer.Member.Node); synced != peer.GetLink() {
+			group.Go(func() {
+				if statuses, err := knownStatusMethod.Send(ctx, send, struct{}{}); err == nil {
+					knownResults[index] = statuses
+					d.syncedLinks.Store(peer.Member.Node, peer.GetLink())
+				}
+			})
+		}
 		group.Go(func() {
-			statuses, err := statusMethod.Send(ctx, rpc.BindNode(d.service.config.Mesh.SendRequest, peer.Member.Node), struct{}{})
+			statuses, err := statusMethod.Send(ctx, send, struct{}{})
 			if results[index] = statuses; err != nil {
 				d.service.config.Logger.Debug("failed to fetch camera statuses", "peer", peer.Member.Node, "error", err)
 				d.unansweredNodes.Store(peer.Member.Node, nil)
@@ -129,12 +158,11 @@ func (d *Directory) fetchAllStatuses(ctx context.Context) []CameraStatus {
 		})
 	}
 	group.Wait()
-	return append(slices.Concat(results...), d.service.Statuses()...)
+	return append(slices.Concat(results...), d.service.Statuses()...), slices.Concat(knownResults...)
 }
 
-// mergeStatuses returns known updated with reported, in which former owners may repeat a camera.
-func mergeStatuses(now media.Timestamp, known map[media.CameraID]CameraStatus, reported []CameraStatus) map[media.CameraID]CameraStatus {
-	merged := maps.Clone(known)
+// mergeStatuses updates merged with reported, in which former owners may repeat a camera, and returns it.
+func mergeStatuses(now media.Timestamp, merged map[media.CameraID]CameraStatus, reported []CameraStatus) map[media.CameraID]CameraStatus {
 	for camera, status := range merged {
 		status.ClampTimes(now)
 		status.Connected = status.Connected && now.Sub(status.LastContact) <= shard.ConnectedTimeout

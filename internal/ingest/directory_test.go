@@ -1,9 +1,13 @@
 package ingest
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
@@ -24,4 +28,15 @@ func TestOrphanedBacklogIsListedUntilItsOwnSpoolReports(t *testing.T) {
 		statuses := mergeStatuses(40, map[media.CameraID]CameraStatus{}, []CameraStatus{reporter, test.orphan})
 		assert.Equal(t, test.expectedBytes, statuses[2].OrphanedBytes, name)
 	}
+}
+
+func TestNewNodeLearnsTheStatusesThatAPeerHasSaved(t *testing.T) {
+	f, stateDirectory := newFixture(t), t.TempDir()
+	data, err := cbor.Marshal(map[media.CameraID]CameraStatus{9: {Camera: 9, Connected: true, LastContact: 20}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, statusFileName), data, 0o600))
+	NewDirectory(f.services[ownerIndex], stateDirectory)
+	directory := NewDirectory(f.services[edgeIndex], t.TempDir())
+	require.Eventually(t, func() bool { return directory.Statuses(t.Context())[9].LastContact == 20 }, testTimeout, retryInterval)
+	assert.False(t, directory.Statuses(t.Context())[9].Connected)
 }

@@ -1,7 +1,6 @@
 package modemhistory
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/rand/v2"
 	"sync"
@@ -19,6 +18,9 @@ type collector struct {
 	cameras   map[media.CameraID]*cameraState
 	rows      []row
 	pollCount uint64
+	// servedAt is the last second of service, and servedSeconds has a bit for each one in its minute.
+	servedAt      media.Timestamp
+	servedSeconds uint64
 }
 
 type cameraState struct {
@@ -82,8 +84,7 @@ func (c *collector) emitRows(state *cameraState) {
 	}
 	state.hasChanged = false
 	report := state.latest
-	key := appendIntegers(encodeHourPrefix(report.Time), uint32(report.Camera), countPeriods(report.Time, time.Minute))
-	key = append(binary.BigEndian.AppendUint64(key, c.process), state.firstSecond)
+	key := append(encodeMinuteKey(report.Time, report.Camera, c.process), state.firstSecond)
 	c.rows = append(c.rows, newRow(key, state.reportCount, state.totals))
 	if report.Run != 0 {
 		c.rows = append(c.rows, newReadingRow(report))
@@ -98,7 +99,7 @@ func (c *collector) listUnflushedMinutes(camera media.CameraID) (rows []row) {
 		c.emitRows(state)
 	}
 	for _, r := range c.rows {
-		if r.Key[0] == keyMinute && media.CameraID(binary.BigEndian.Uint32(r.Key[cameraKeyOffset:])) == camera {
+		if r.Key[0] == keyMinute && r.getCamera() == camera {
 			rows = append(rows, r)
 		}
 	}

@@ -22,6 +22,7 @@ import (
 // The first byte of each key. Integers are big-endian. A value is an 8-byte version and a CBOR body.
 //
 //	'm' hour 4, camera 4, minute 4, process 8 -> minuteTotals; the version counts its reports
+//	'm' hour 4, serviceCamera, minute 4, process 8 -> nothing; the version has a bit for each second of service
 //	'u' camera 4                              -> settledUsage; the version counts its bytes
 //	'u' camera 4, run 8, month 4              -> reading; the version counts its bytes
 //
@@ -31,7 +32,13 @@ const (
 	keyUsage  = 'u'
 
 	usagePrefixSize = 5
-	versionSize     = 8
+	// These are offsets in a minute's key.
+	cameraKeyOffset      = 5
+	minuteKeyOffset      = 9
+	processKeyOffset     = 13
+	firstSecondKeyOffset = 21
+
+	versionSize = 8
 	// formatDirectory names the version of this layout, as rowsPath does between nodes.
 	formatDirectory = "v1"
 
@@ -52,6 +59,19 @@ type row struct {
 func newRow(key []byte, version uint64, body any) row {
 	encoded, _ := cbor.Marshal(body) // Bodies hold only numbers and strings.
 	return row{Key: key, Version: version, Body: encoded}
+}
+
+// getCamera, getMinute and getProcess read the key of a minute.
+func (r row) getCamera() media.CameraID {
+	return media.CameraID(binary.BigEndian.Uint32(r.Key[cameraKeyOffset:]))
+}
+
+func (r row) getMinute() uint32  { return binary.BigEndian.Uint32(r.Key[minuteKeyOffset:]) }
+func (r row) getProcess() uint64 { return binary.BigEndian.Uint64(r.Key[processKeyOffset:]) }
+
+func encodeMinuteKey(timestamp media.Timestamp, camera media.CameraID, process uint64) []byte {
+	key := appendIntegers(encodeHourPrefix(timestamp), uint32(camera), countPeriods(timestamp, time.Minute))
+	return binary.BigEndian.AppendUint64(key, process)
 }
 
 func appendIntegers(key []byte, values ...uint32) []byte {

@@ -15,6 +15,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -88,12 +89,16 @@ type History struct {
 	collector collector
 	// syncedOpenCount is the database's open count at which it last fetched the byte counts of all reachable peers.
 	syncedOpenCount atomic.Uint64
+	// syncedLinks holds the link over which each peer's byte counts were last fetched. Only maintenance uses it.
+	syncedLinks map[mesh.NodeID]mesh.Link
+	// unconfirmedRows are the usage rows of the last flush, if a peer missed it.
+	unconfirmedRows []row
 }
 
 // Open opens the database and registers the routes for peers. Run closes it. A disk fault is not an
 // error, because the node must serve video without its history.
 func Open(config Config) *History {
-	h := &History{config: config, database: &database{config: config}, collector: newCollector()}
+	h := &History{config: config, database: &database{config: config}, collector: newCollector(), syncedLinks: map[mesh.NodeID]mesh.Link{}}
 	h.database.ensureOpen()
 	config.Mesh.Mux().HandleFunc("POST "+rowsPath, h.handlePush)
 	config.Mesh.Mux().HandleFunc("GET "+rowsPath, h.handleRead)
@@ -106,27 +111,40 @@ func (h *History) Run(ctx context.Context) error {
 	var maintenance sync.WaitGroup
 	defer maintenance.Wait()
 	maintenance.Go(func() {
-		for interval := pollInterval; wait.Sleep(ctx, interval) == nil; {
-			if interval = maintenanceInterval; !h.maintainRows(ctx) {
-				interval = pollInterval
+		for dueAt := time.Now(); wait.Sleep(ctx, pollInterval) == nil; {
+			if time.Now().Before(dueAt) {
+				h.syncUsage(ctx)
+			} else if h.maintainRows(ctx) {
+				dueAt = time.Now().Add(maintenanceInterval)
 			}
 		}
 	})
 	for pollCount := 1; wait.Sleep(ctx, pollInterval) == nil; pollCount++ {
-		h.collector.addReports(h.config.LatestReports)
+		h.pollReports()
 		if pollCount%pollsPerFlush == 0 {
 			h.database.ensureOpen()
 			h.flushRows(ctx)
 		}
 	}
-	h.collector.addReports(h.config.LatestReports)
+	h.pollReports()
 	h.flushRows(context.WithoutCancel(ctx))
 	return nil
+}
+
+func (h *History) pollReports() {
+	h.collector.addReports(h.config.LatestReports)
+	if !mesh.IsIsolated(h.config.Mesh.Peers()) {
+		h.collector.addService(h.config.Now())
+	}
 }
 
 // maintainRows fetches the byte counts that this node has missed, and deletes what is old. It reports
 // whether the byte counts are complete.
 func (h *History) maintainRows(ctx context.Context) bool {
+	// A push can also fail on a link that stays connected.
+	if peers := h.listReachablePeers(); len(peers) > 0 {
+		delete(h.syncedLinks, peers[rand.IntN(len(peers))])
+	}
 	if !h.syncUsage(ctx) {
 		return false
 	}

@@ -12,7 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 	"example.com/fieldcam/internal/media"
 )
@@ -39,8 +41,10 @@ func (f *fixture) now() media.Timestamp { return media.Timestamp(f.clock.Load())
 func (f *fixture) advanceClock(step time.Duration) { f.clock.Store(int64(f.now().Add(step))) }
 
 func (f *fixture) openNode(index int, disk vfs.FS, directory string) {
-	logger := slog.New(slog.DiscardHandler)
-	f.nodes[index] = Open(Config{Directory: directory, FS: disk, Mesh: f.cluster.Meshes[index], Now: f.now, Logger: logger})
+	f.nodes[index] = Open(Config{
+		Directory: directory, FS: disk, Mesh: f.cluster.Meshes[index], Now: f.now,
+		LatestReports: slices.Values([]Report{}), Logger: slog.New(slog.DiscardHandler),
+	})
 	f.t.Cleanup(f.nodes[index].database.close)
 }
 
@@ -114,6 +118,112 @@ func TestUpShareCountsTheTimeWithoutContact(t *testing.T) {
 			require.Equal(t, test.expected, shares)
 		})
 	}
+}
+
+func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
+	const crashSecond = 79
+	for name, test := range map[string]struct {
+		// The owner, node 1, crashes at crashSecond. Node 0 has the camera from takeoverSecond.
+		takeoverSecond int
+		isWholeCluster bool
+		expected       []float32
+	}{
+		"crash of the owner":       {80, false, []float32{1, 1, 1, 1}},
+		"outage of the cluster":    {190, true, []float32{1, 1, 1}},
+		"camera leaves at a crash": {240, false, []float32{1, 11.0 / 46, 0, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2)
+			for second := range 210 {
+				report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
+				isOwner := []bool{second >= test.takeoverSecond, second < crashSecond}
+				for index, node := range f.nodes {
+					if isOwner[index] {
+						node.collector.addReports(slices.Values([]Report{report}))
+					} else if index == 1 || test.isWholeCluster {
+						continue
+					}
+					node.collector.addService(f.now())
+					if second%pollsPerFlush == 0 {
+						node.flushRows(t.Context())
+					}
+				}
+				f.advanceClock(time.Second)
+			}
+			f.nodes[1].collector.takeRows()
+			var shares []float32
+			for _, minute := range f.readCamera(0).Minutes["wwan0"] {
+				shares = append(shares, minute.UpShare)
+			}
+			require.Equal(t, test.expected, shares)
+		})
+	}
+}
+
+// switchedMesh can report every peer as unreachable, and counts the changes as disconnects.
+type switchedMesh struct {
+	Mesh
+	changeCount atomic.Uint64
+}
+
+func (m *switchedMesh) Peers() []mesh.PeerState {
+	peers := slices.Clone(m.Mesh.Peers())
+	for index := range peers {
+		peers[index].Disconnects = m.changeCount.Load()
+		peers[index].Reachable = peers[index].Disconnects%2 == 0
+	}
+	return peers
+}
+
+// switchMesh gives the node at index a switchedMesh.
+func (f *fixture) switchMesh(index int) *switchedMesh {
+	switched := &switchedMesh{Mesh: f.cluster.Meshes[index]}
+	f.nodes[index].config.Mesh = switched
+	return switched
+}
+
+func (f *fixture) sendBytes(ownerIndex int, sentBytes uint64) {
+	f.advanceClock(time.Second)
+	f.sendReport(ownerIndex, 1, ModemReport{Name: "wwan0", Bytes: ByteCounts{Sent: sentBytes}})
+}
+
+func (f *fixture) waitForBytes(index int, expected uint64) {
+	require.Eventually(f.t, func() bool {
+		usage, _ := f.nodes[index].ListUsage(NewMonth(f.now().Time()))
+		return usage[7]["wwan0"].Sent == expected
+	}, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestRunningNodeFetchesTheBytesThatItMissed(t *testing.T) {
+	for name, endFault := range map[string]func(*History, *switchedMesh){
+		"new link":          func(_ *History, m *switchedMesh) { m.changeCount.Add(2) },
+		"reopened database": func(h *History, _ *switchedMesh) { h.database.openCount.Add(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2)
+			ownerMesh, readerMesh := f.switchMesh(0), f.switchMesh(1)
+			var group errgroup.Group
+			group.Go(func() error { return f.nodes[1].Run(t.Context()) })
+			t.Cleanup(func() { require.NoError(t, group.Wait()) })
+			f.sendBytes(0, 100)
+			f.waitForBytes(1, 100)
+			ownerMesh.changeCount.Add(1)
+			f.sendBytes(0, 200)
+			endFault(f.nodes[1], readerMesh)
+			f.waitForBytes(1, 200)
+		})
+	}
+}
+
+func TestBytesThatABrieflyUnreachablePeerMissedArePushedAgain(t *testing.T) {
+	f := newFixture(t, 2)
+	ownerMesh := f.switchMesh(0)
+	require.True(t, f.nodes[1].maintainRows(t.Context()))
+	ownerMesh.changeCount.Add(1)
+	f.sendBytes(0, 100)
+	ownerMesh.changeCount.Add(1)
+	f.nodes[0].flushRows(t.Context())
+	f.waitForBytes(1, 100)
 }
 
 func TestMonthlyBytesAreExactAcrossFailoversRestartsAndReplacedDisks(t *testing.T) {

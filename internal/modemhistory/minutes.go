@@ -1,7 +1,6 @@
 package modemhistory
 
 import (
-	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -18,9 +17,7 @@ const (
 	// otherModems is the name under which the modems beyond maxModemCount are added up.
 	otherModems = "(others)"
 	// lossScale stores a share of packets as an integer.
-	lossScale            = 10_000
-	minuteKeyOffset      = 9
-	firstSecondKeyOffset = 21
+	lossScale = 10_000
 )
 
 // Minute describes one modem during one minute. Its figures are means over the reports in which the
@@ -80,7 +77,7 @@ func (m *minuteTotals) addTotals(other modemTotals) {
 }
 
 // computeMinutes merges the rows of one camera's owners, and returns each modem's minutes in the Window before now.
-func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error) {
+func computeMinutes(rows []row, unknown secondSet, now media.Timestamp) (map[string][]Minute, error) {
 	totalsByStart := map[media.Timestamp]minuteTotals{}
 	// Nothing is known of the time before the first report, or of the last contactTimeout.
 	known := media.TimeRange{Start: math.MaxInt64, End: now.Add(-contactTimeout)}
@@ -89,7 +86,7 @@ func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error
 		if err := cbor.Unmarshal(r.Body, &stored); err != nil {
 			return nil, err
 		}
-		start := media.Timestamp(0).Add(time.Duration(binary.BigEndian.Uint32(r.Key[minuteKeyOffset:])) * time.Minute)
+		start := media.Timestamp(0).Add(time.Duration(r.getMinute()) * time.Minute)
 		firstReportAt := start
 		if len(r.Key) > firstSecondKeyOffset {
 			firstReportAt = start.Add(time.Duration(r.Key[firstSecondKeyOffset]) * time.Second)
@@ -104,31 +101,32 @@ func computeMinutes(rows []row, now media.Timestamp) (map[string][]Minute, error
 	}
 	minutes := map[string][]Minute{}
 	for _, start := range slices.Sorted(maps.Keys(totalsByStart)) {
+		knownSecondCount := unknown.countOthers(media.TimeRange{Start: max(start, known.Start), End: min(start.Add(time.Minute), known.End)})
 		for _, totals := range totalsByStart[start] {
-			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start, known))
+			minutes[totals.Name] = append(minutes[totals.Name], totals.computeMeans(start, knownSecondCount))
 		}
 	}
 	return minutes, nil
 }
 
-// insertOutages adds a minute with no uptime for each one after the first of reported that has no report.
-func insertOutages(reported []Minute, now media.Timestamp) (minutes []Minute) {
-	for start := reported[0].Start; start < now.Add(-contactTimeout); start = start.Add(time.Minute) {
+// insertOutages adds a minute with no uptime for each one after the first of reported that has no report, unless it is all unknown.
+func insertOutages(reported []Minute, unknown secondSet, now media.Timestamp) (minutes []Minute) {
+	end := now.Add(-contactTimeout)
+	for start := reported[0].Start; start < end; start = start.Add(time.Minute) {
 		if len(reported) > 0 && reported[0].Start == start {
 			minutes, reported = append(minutes, reported[0]), reported[1:]
-		} else {
+		} else if unknown.countOthers(media.TimeRange{Start: start, End: min(start.Add(time.Minute), end)}) > 0 {
 			minutes = append(minutes, Minute{Start: start})
 		}
 	}
 	return append(minutes, reported...)
 }
 
-func (t modemTotals) computeMeans(start media.Timestamp, known media.TimeRange) Minute {
-	elapsed := max(min(start.Add(time.Minute), known.End).Sub(max(start, known.Start)), 0)
+func (t modemTotals) computeMeans(start media.Timestamp, knownSecondCount uint64) Minute {
 	count := max(t.UpCount, 1)
 	return Minute{
 		Start:           start,
-		UpShare:         float32(t.UpCount) / float32(max(t.ReportCount, uint64(elapsed/time.Second))),
+		UpShare:         float32(t.UpCount) / float32(max(t.ReportCount, knownSecondCount)),
 		Loss:            float32(t.LossSum/count) / lossScale,
 		RateKbps:        uint32(t.RateSum / count),
 		CapacityKbps:    uint32(t.CapacitySum / count),

@@ -3,16 +3,15 @@ package modemhistory
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,13 +22,12 @@ import (
 
 const (
 	// rowsPath takes and returns a CBOR sequence of rows. A GET returns all rows of the camera in its
-	// query, or else the usage rows of all cameras.
+	// query, or else the usage rows of all cameras. With "service", a camera's rows include those of serviceCamera.
 	rowsPath = "/modem-history/v1/rows"
 
-	requestTimeout  = 2 * time.Second
-	syncTimeout     = time.Minute
-	rowsPerBatch    = 1000
-	cameraKeyOffset = 5
+	requestTimeout = 2 * time.Second
+	syncTimeout    = time.Minute
+	rowsPerBatch   = 1000
 )
 
 func (h *History) listReachablePeers() (nodes []mesh.NodeID) {
@@ -41,32 +39,36 @@ func (h *History) listReachablePeers() (nodes []mesh.NodeID) {
 	return nodes
 }
 
-// flushRows stores the collected rows and pushes them. A failed push is not repeated: the next reading
-// or syncUsage replaces it, and a minute then has one copy.
+// flushRows stores the collected rows and pushes them. Usage rows that a peer has missed are pushed once more; a longer
+// absence changes its link, and it calls syncUsage. A minute whose push fails has one copy.
 func (h *History) flushRows(ctx context.Context) {
 	rows, peers := h.collector.takeRows(), h.listReachablePeers()
+	pushedRows := slices.Concat(h.unconfirmedRows, rows)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	var pushes sync.WaitGroup
-	defer pushes.Wait()
+	var confirmedCount atomic.Int64
 	for index, peer := range peers {
 		var body bytes.Buffer
-		for _, r := range rows {
-			if r.Key[0] == keyUsage || binary.BigEndian.Uint32(r.Key[cameraKeyOffset:])%uint32(len(peers)) == uint32(index) {
+		for _, r := range pushedRows {
+			if r.Key[0] == keyUsage || r.isService() || int(r.getCamera())%len(peers) == index {
 				_ = cbor.MarshalToBuffer(r, &body) // A row holds only bytes and a number.
 			}
-		}
-		if body.Len() == 0 {
-			continue
 		}
 		pushes.Go(func() {
 			if err := h.config.Mesh.SendRequest(ctx, peer, http.MethodPost, rowsPath, &body,
 				func(io.Reader) error { return nil }); err != nil {
 				h.config.Logger.Debug("cannot replicate the modem history", "peer", peer, "error", err)
+			} else {
+				confirmedCount.Add(1)
 			}
 		})
 	}
 	_, _ = h.database.mergeRows(rows), h.database.sync() // The sync also covers the peers' rows. The monitor logs a failure.
+	pushes.Wait()
+	if h.unconfirmedRows = nil; int(confirmedCount.Load()) < len(h.config.Mesh.Peers()) {
+		h.unconfirmedRows = slices.DeleteFunc(rows, func(r row) bool { return r.Key[0] != keyUsage })
+	}
 }
 
 // readBatches passes the rows of a stream to consume, rowsPerBatch at a time.
@@ -102,14 +104,21 @@ func (h *History) handleRead(w http.ResponseWriter, r *http.Request) {
 	encoder := cbor.NewEncoder(w)
 	writeRow := func(r row) error { return encoder.Encode(r) }
 	camera, err := strconv.ParseUint(r.FormValue("camera"), 10, 32)
-	if err == nil {
-		err = h.scanCamera(media.CameraID(camera), writeRow)
-	} else {
+	switch {
+	case err != nil:
 		err = h.database.scanRows([][]byte{{keyUsage}}, writeRow)
+	case r.Form.Has("service"):
+		err = h.scanCameraAndService(media.CameraID(camera), writeRow)
+	default:
+		err = h.scanCamera(media.CameraID(camera), writeRow)
 	}
 	if err != nil {
 		panic(http.ErrAbortHandler) // The peer must not take a part for the whole.
 	}
+}
+
+func (h *History) scanCameraAndService(camera media.CameraID, visit func(row) error) error {
+	return errors.Join(h.scanCamera(camera, visit), h.scanCamera(serviceCamera, visit))
 }
 
 // scanCamera calls visit for each of this node's rows of camera. A key may occur in several versions.
@@ -129,33 +138,32 @@ func (h *History) scanCamera(camera media.CameraID, visit func(row) error) error
 
 func (h *History) isSynced() bool { return h.syncedOpenCount.Load() == h.database.openCount.Load() }
 
-// syncUsage merges the usage rows of every reachable peer into a newly opened database, and later
-// those of one peer. It reports whether it succeeded.
+// syncUsage merges the usage rows of each reachable peer whose pushes this node may have missed: all of them for a newly
+// opened database, and otherwise those with a new link. It reports whether the database has had a peer's rows.
 func (h *History) syncUsage(ctx context.Context) bool {
-	openCount, peers := h.database.openCount.Load(), h.listReachablePeers()
-	if len(peers) == 0 && len(h.config.Mesh.Peers()) > 0 {
-		return false
+	openCount, peers := h.database.openCount.Load(), h.config.Mesh.Peers()
+	if !h.isSynced() {
+		clear(h.syncedLinks)
 	}
-	if h.isSynced() && len(peers) > 0 {
-		peers = []mesh.NodeID{peers[rand.IntN(len(peers))]}
-	}
-	isSynced := len(peers) == 0
 	for _, peer := range peers {
-		attempt, cancel := context.WithTimeout(ctx, syncTimeout)
-		if h.config.Mesh.SendRequest(attempt, peer, http.MethodGet, rowsPath, nil, h.mergeStream) == nil {
-			isSynced = true
+		if node := peer.Member.Node; peer.Reachable && h.syncedLinks[node] != peer.GetLink() {
+			attempt, cancel := context.WithTimeout(ctx, syncTimeout)
+			if h.config.Mesh.SendRequest(attempt, node, http.MethodGet, rowsPath, nil, h.mergeStream) == nil {
+				h.syncedLinks[node] = peer.GetLink()
+			}
+			cancel()
 		}
-		cancel()
 	}
-	if isSynced {
+	if len(h.syncedLinks) > 0 || len(peers) == 0 {
 		h.syncedOpenCount.Store(openCount)
 	}
-	return isSynced
+	return h.isSynced()
 }
 
 // CameraHistory is the history of one camera's modems.
 type CameraHistory struct {
-	// Minutes has, by modem name and oldest first, each minute since the camera's first report in Window.
+	// Minutes has, by modem name and oldest first, each minute since the camera's first report in Window
+	// that has a report or a second in which the cluster could have had one.
 	Minutes map[string][]Minute
 	Usage   Usage
 	// UnreachableNodes did not answer. If there is one, a minute without a report is unknown, and is left out.
@@ -182,20 +190,21 @@ func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result
 	var requests sync.WaitGroup
 	for index, peer := range peers {
 		requests.Go(func() {
-			path := fmt.Sprintf("%s?camera=%d", rowsPath, camera)
+			path := fmt.Sprintf("%s?camera=%d&service", rowsPath, camera)
 			readBody := func(body io.Reader) error { return readBatches(body, keepNewest) }
 			peers[index].Reachable = peer.Reachable && h.config.Mesh.SendRequest(ctx, peer.Member.Node, http.MethodGet, path, nil,
 				readBody) == nil
 		})
 	}
-	err = h.scanCamera(camera, func(r row) error { return keepNewest([]row{r}) })
+	err = h.scanCameraAndService(camera, func(r row) error { return keepNewest([]row{r}) })
 	requests.Wait()
 	if err != nil {
 		return result, err
 	}
 	rows := slices.SortedFunc(maps.Values(rowByKey), func(a, b row) int { return bytes.Compare(a.Key, b.Key) })
 	now := h.config.Now()
-	result, err = decodeHistory(rows, now)
+	unknown := findUnknownSeconds(rows, now)
+	result, err = decodeHistory(slices.DeleteFunc(rows, row.isService), unknown, now)
 	for _, peer := range peers {
 		if !peer.Reachable {
 			result.UnreachableNodes = append(result.UnreachableNodes, peer.Member.Node)
@@ -203,15 +212,15 @@ func (h *History) ReadCamera(ctx context.Context, camera media.CameraID) (result
 	}
 	if len(result.UnreachableNodes) == 0 {
 		for name, minutes := range result.Minutes {
-			result.Minutes[name] = insertOutages(minutes, now)
+			result.Minutes[name] = insertOutages(minutes, unknown, now)
 		}
 	}
 	return result, err
 }
 
-func decodeHistory(rows []row, now media.Timestamp) (CameraHistory, error) {
+func decodeHistory(rows []row, unknown secondSet, now media.Timestamp) (CameraHistory, error) {
 	minuteCount, _ := slices.BinarySearchFunc(rows, []byte{keyUsage}, func(r row, key []byte) int { return bytes.Compare(r.Key, key) })
-	minutes, minutesErr := computeMinutes(rows[:minuteCount], now)
+	minutes, minutesErr := computeMinutes(rows[:minuteCount], unknown, now)
 	usage, err := decodeUsage(rows[minuteCount:])
 	return CameraHistory{Minutes: minutes, Usage: usage.settleRuns(len(usage.runs), now)}, errors.Join(minutesErr, err)
 }

@@ -31,3 +31,12 @@ func LacksMostVoters(self NodeID, nodes []control.NodeInfo, peers []PeerState) b
 	}
 	return voterCount > 0 && 2*reachedCount <= voterCount
 }
+
+// Link names a period in which no message to or from one process was lost.
+type Link struct {
+	Member      Member
+	Disconnects uint64
+}
+
+// GetLink returns the current Link to the peer.
+func (s PeerState) GetLink() Link { return Link{s.Member, s.Disconnects} }
