@@ -178,8 +178,8 @@ func (s *Server) auditHold(c *call, action string, hold recording.Hold, suffix s
 func (c *call) describeHold(hold recording.Hold) client.Hold {
 	cameras := c.listVisibleCameras(hold)
 	var expiredBefore media.Timestamp
-	if hold.IntactFrom > hold.Start {
-		expiredBefore = min(hold.IntactFrom, hold.End)
+	for _, camera := range cameras {
+		expiredBefore = max(expiredBefore, hold.FindExpiryEnd(camera.ID))
 	}
 	return client.Hold{
 		ID: hold.ID,

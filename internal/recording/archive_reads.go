@@ -73,11 +73,7 @@ func (s *Service) handleHoldings(_ context.Context, request fixesRequest) (holdi
 	if request.Camera == 0 {
 		inventory = s.config.Store.Inventory(0)
 	}
-	for camera, spans := range inventory {
-		inventory[camera] = slices.DeleteFunc(spans.Overlapping(media.SeriesMain.Sequences()),
-			func(span store.Span) bool { return !span.Time.Overlaps(request.Times) })
-	}
-	return holdingsResponse{inventory, s.getArchiveRevision()}, nil
+	return holdingsResponse{request.selectSpans(inventory), s.getArchiveRevision()}, nil
 }
 
 // searchArchive returns the fixes that the archive adds to a search that nodes have answered. What those nodes hold
@@ -103,11 +99,11 @@ func (s *Service) searchArchive(
 	return positions, nil
 }
 
-// UnreadablePositionsError is the error of a search whose result is valid, but may lack archived positions of these cameras.
+// UnreadablePositionsError is the error of a search whose result is valid, but may lack positions of these cameras.
 type UnreadablePositionsError []media.CameraID
 
 func (e UnreadablePositionsError) Error() string {
-	return fmt.Sprintf("the archived positions of %d cameras cannot be read", len(e))
+	return fmt.Sprintf("positions of %d cameras cannot be read", len(e))
 }
 
 func (UnreadablePositionsError) Unwrap() error { return ErrUnavailable }

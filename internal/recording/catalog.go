@@ -81,8 +81,8 @@ func (s *Service) removeDeleted(
 	for _, hold := range s.holds.listByCamera(camera) {
 		if hold.CreatedAt < observedAt {
 			deleted.Holds = append(deleted.Holds, hold.TimeRange)
-		} else if intact := hold.intactTimes(); intact.Start < intact.End {
-			deleted.Holds = append(deleted.Holds, intact)
+		} else {
+			deleted.Holds = append(deleted.Holds, hold.listIntactTimes(camera)...)
 		}
 	}
 	deleted.Inherited = slices.DeleteFunc(slices.Clone(deleted.Inherited), func(inherited media.TimeRange) bool {

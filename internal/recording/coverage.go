@@ -72,9 +72,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 	camera := query.Camera
 	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}}
 	c.registration, _ = s.config.FindCamera(camera)
-	for _, hold := range s.holds.listByCamera(camera) {
-		c.held = append(c.held, hold.intactTimes())
-	}
+	c.held = s.holds.listIntactTimes(camera)
 	// The view must be older than the responses, so that it has no frame that is too new for them.
 	view := s.latest.Load()
 	c.deletedBefore = view.catalog.ExpiredBefore[camera]

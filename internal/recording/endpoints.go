@@ -26,6 +26,8 @@ type endpoints struct {
 	sightings endpoint[sightingsRequest, store.Sightings]
 	holdings  endpoint[fixesRequest, holdingsResponse]
 	archive   archiveEndpoints
+	// unreadable returns the spans with the positions of a request that the node has and cannot read.
+	unreadable endpoint[fixesRequest, store.Inventory]
 	// confirmArchived is archive.Archive.ConfirmArchived.
 	confirmArchived endpoint[archiveRequest[store.Inventory], store.Inventory]
 }
@@ -116,6 +118,7 @@ func (s *Service) registerEndpoints() {
 		holdings: registerEndpoint(s, "holdings", memoryQueryTimeout, s.handleHoldings),
 		archive:  s.registerArchiveEndpoints(),
 
+		unreadable:      registerEndpoint(s, "unreadable", memoryQueryTimeout, s.handleUnreadable),
 		confirmArchived: registerArchiveEndpoint(s, "confirm", verificationTimeout, s.handleConfirmArchived),
 	}
 	m.Mux().HandleFunc("POST "+pathPrefix, s.handleQuery)

@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -265,4 +266,20 @@ func TestStatusAdvancesWhileARepairReadHangs(t *testing.T) {
 	for range 3 {
 		c.waitForStatus(func(status Status) bool { return status.UnderReplicatedBytes > 0 })
 	}
+}
+
+func TestDrainKeepsFootageInTwoFailureDomains(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 4, Config{}), storetest.NewStream(1)
+	nodes := make([]control.NodeInfo, len(c.nodes))
+	for index, domain := range []string{"a", "a", "b", "b"} {
+		nodes[index] = control.NodeInfo{ID: control.NodeID(index + 1), Name: fmt.Sprint("node", index), FailureDomain: domain}
+		c.control.PutNode(nodes[index])
+	}
+	c.storeFrames(stream.Frames(0, 20), 0, 1, 2)
+	c.waitForRepair()
+	nodes[2].Draining = true
+	c.control.PutNode(nodes[2])
+	c.waitForEvacuation(2)
+	require.Equal(t, media.SequenceSet{stream.Sequences(0, 20)}, c.nodes[3].config.Store.Sequences(1))
 }

@@ -151,3 +151,14 @@ func TestExpiredPositionOfAStatusIsNotFound(t *testing.T) {
 	require.Len(t, sightings, 1)
 	require.EqualValues(t, 2, sightings[0].Last.Camera)
 }
+
+func TestBacklogOfACameraThatIsOfflineSinceADeletionIsNotExpired(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	backlog := Backlog{ReportedAt: stream.Time(130), Pending: []media.TimeRange{stream.Times(0, 50), stream.Times(125, 130)}}
+	c := startCluster(t, 1, Config{GetBacklog: func(context.Context, media.CameraID) Backlog { return backlog }})
+	c.storeFrames(stream.Frames(100, 130), 0)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 100, 130)
+	require.Equal(t, []State{StateUnknown, StateExpired}, c.listStates(0, stream.Times(0, 129)))
+}

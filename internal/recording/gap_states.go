@@ -105,6 +105,8 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateNeverCaptured, c.registration.CreatedAt != 0, listTimesBefore(c.registration.CreatedAt)},
 		{StateNeverConnected, !hasConnected, always},
 		{StateNeverCaptured, isMain && c.backlog.IdleSince != 0, idle},
+		// The camera may still have what its last report lists, apart from what it was sending then.
+		{StateUnknown, isBackfilled, subtractRanges(times, c.backlog.Pending, []media.TimeRange{{Start: unreportedFrom, End: times.End}})},
 		{StateExpired, true, expired},
 		{StateLost, isMain && c.isExhaustive, abandoned},
 		{StateNotUploaded, isBackfilled, pendingHoles},

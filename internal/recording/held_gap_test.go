@@ -39,3 +39,38 @@ func TestGapInAHoldThatPrecededDeletionIsNotExpired(t *testing.T) {
 		require.Equal(t, test.expected, c.listStates(0, held), name)
 	}
 }
+
+func TestHeldFootageStaysIntactBesideExpiredFootageOfTheSameHold(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	held := stream.Times(0, 30)
+	for name, placeHold := range map[string]func(*testing.T, *testNode){
+		"other camera": func(t *testing.T, s *testNode) {
+			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"even", time.Hour}))
+			hold, err := s.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1, 2}, TimeRange: held})
+			require.NoError(t, err)
+			require.Equal(t, []media.Timestamp{0, held.End}, []media.Timestamp{hold.FindExpiryEnd(1), hold.FindExpiryEnd(2)})
+			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+		},
+		"replaced hold": func(t *testing.T, s *testNode) {
+			first, err := s.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+			require.NoError(t, err)
+			require.NoError(t, s.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+			_, err = s.AddHold(t.Context(), Hold{CaseNumber: "2", Cameras: []media.CameraID{1}, TimeRange: stream.Times(-100, 30)})
+			require.NoError(t, err)
+			require.NoError(t, s.ReleaseHold(t.Context(), first.ID))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()})
+			node := c.nodes[0]
+			c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(300, 330)), 0)
+			placeHold(t, node)
+			c.requireCopiesAfterDeletion(0, stream, 300, 330)
+			c.waitForRepair()
+			require.False(t, node.NewRetentionLookup()(1, stream.Time(10)).IsExpired)
+			require.True(t, node.NewRetentionLookup()(1, stream.Time(-10)).IsExpired)
+			require.Empty(t, node.FindPositionGap(t.Context(), 1, held))
+		})
+	}
+}

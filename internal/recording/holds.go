@@ -27,7 +27,11 @@ const (
 	MaxNoteLength       = 4000
 )
 
-const maxConcurrentTimelines = 16
+const (
+	maxConcurrentTimelines = 16
+	// maxIntactRanges keeps Hold.IntactTimes within one commit. Further cameras use Hold.IntactFrom.
+	maxIntactRanges = 20_000
+)
 
 var holdSchema = control.Schema[Hold]{Prefix: "recording/holds/", Version: 1}
 
@@ -107,9 +111,55 @@ func (t *holdTable) listByCamera(camera media.CameraID) (holds []Hold) {
 	return holds
 }
 
-// intactTimes returns the part of h from which retention has deleted nothing.
-func (h Hold) intactTimes() media.TimeRange {
-	return media.TimeRange{Start: max(h.Start, cmp.Or(h.IntactFrom, h.CreatedAt)), End: h.End}
+// listIntactTimes returns the times of camera from which holds have prevented any deletion.
+func (t *holdTable) listIntactTimes(camera media.CameraID) (intact []media.TimeRange) {
+	for _, hold := range t.listByCamera(camera) {
+		intact = append(intact, hold.listIntactTimes(camera)...)
+	}
+	return intact
+}
+
+// listIntactTimes returns the parts of h from which retention has deleted nothing of camera.
+func (h Hold) listIntactTimes(camera media.CameraID) []media.TimeRange {
+	if intact, isListed := h.IntactTimes[camera]; isListed {
+		return intact
+	} else if start := max(h.Start, cmp.Or(h.IntactFrom, h.CreatedAt)); start < h.End {
+		return []media.TimeRange{{Start: start, End: h.End}}
+	}
+	return nil
+}
+
+// setIntactTimes records in hold what has not expired now.
+func (s *Service) setIntactTimes(hold *Hold) {
+	policy, expiredBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
+	hold.IntactFrom, hold.IntactTimes = hold.Start, nil
+	intactByCamera := make([][]media.TimeRange, len(hold.Cameras))
+	for i, camera := range hold.Cameras {
+		expiry := policy(camera)
+		expired := subtractRanges(hold.TimeRange, listTimesBefore(max(expiry.Before, expiredBefore[camera])),
+			append(s.holds.listIntactTimes(camera), expiry.Inherited...))
+		if intactByCamera[i] = subtractRanges(hold.TimeRange, []media.TimeRange{hold.TimeRange}, expired); len(expired) > 0 {
+			hold.IntactFrom = max(hold.IntactFrom, expired[len(expired)-1].End)
+		}
+	}
+	rangeCount := 0
+	for i, intact := range intactByCamera {
+		if len(intact) > 0 && intact[0].Start < hold.IntactFrom && rangeCount+len(intact) <= maxIntactRanges {
+			if hold.IntactTimes == nil {
+				hold.IntactTimes = map[media.CameraID][]media.TimeRange{}
+			}
+			hold.IntactTimes[hold.Cameras[i]], rangeCount = intact, rangeCount+len(intact)
+		}
+	}
+}
+
+// FindExpiryEnd returns the end of the newest footage of camera within h that had expired at its creation, or 0.
+func (h Hold) FindExpiryEnd(camera media.CameraID) media.Timestamp {
+	expired := subtractRanges(h.TimeRange, []media.TimeRange{h.TimeRange}, h.listIntactTimes(camera))
+	if h.IntactFrom == 0 || len(expired) == 0 {
+		return 0
+	}
+	return expired[len(expired)-1].End
 }
 
 // AddHold stores hold under a new ID. Its range may lie in the future, and covers footage that is
@@ -121,11 +171,7 @@ func (s *Service) AddHold(ctx context.Context, hold Hold) (Hold, error) {
 	if err := s.validateHold(hold); err != nil {
 		return Hold{}, fmt.Errorf("add hold: %w", err)
 	}
-	policy, expiredBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
-	hold.IntactFrom = hold.Start
-	for _, camera := range hold.Cameras {
-		hold.IntactFrom = max(hold.IntactFrom, policy(camera).Before, expiredBefore[camera])
-	}
+	s.setIntactTimes(&hold)
 	if _, err := s.config.Control.Commit(ctx, holdSchema.PutOp(hold.ID, hold), lastHoldSchema.PutOp("", hold.ID)); err != nil {
 		return Hold{}, fmt.Errorf("add hold for case %q: %w", hold.CaseNumber, err)
 	}

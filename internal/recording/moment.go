@@ -26,7 +26,7 @@ func (s *Service) NewRetentionLookup() func(media.CameraID, media.Timestamp) Mom
 		current := policy(camera)
 		deleted := store.Expiry{Before: deletedBefore[camera], Inherited: current.Inherited}
 		for _, hold := range holdsByCamera[camera] {
-			if deleted.Holds = append(deleted.Holds, hold.intactTimes()); hold.Contains(time) {
+			if deleted.Holds = append(deleted.Holds, hold.listIntactTimes(camera)...); hold.Contains(time) {
 				result.CaseNumbers = append(result.CaseNumbers, hold.CaseNumber)
 			}
 		}

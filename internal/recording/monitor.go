@@ -39,6 +39,16 @@ func (n *nodeState) id() mesh.NodeID { return n.info.ID }
 // isPermanent reports whether the node's copies count toward the required two.
 func (n *nodeState) isPermanent() bool { return n.isPresent && n.info.IsServing() }
 
+// sumFreeBytes is positive if a disk of the node accepts frames.
+func (n *nodeState) sumFreeBytes() (total int64) {
+	for _, disk := range n.disks {
+		if !disk.Failed && !disk.Stalled && !disk.Full {
+			total += max(disk.FreeBytes, 1)
+		}
+	}
+	return total
+}
+
 func (n *nodeState) hasFootage() bool { return len(n.current)+len(n.unreadable) > 0 }
 
 // mayHoldFootage is false for a node that only votes, unless it is known to have recorded before that was set.

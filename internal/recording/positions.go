@@ -50,11 +50,8 @@ func (s *Service) ListFixes(ctx context.Context, camera media.CameraID, times me
 	if err := validateTimes(times); err != nil {
 		return nil, err
 	}
-	responses, err := queryAllNodes(ctx, s, s.endpoints.fixes, fixesRequest{camera, times})
-	if err != nil {
-		return nil, err
-	}
-	archived, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), camera, Area{}, times)
+	request := fixesRequest{camera, times}
+	responses, archived, err := searchPositions(ctx, s, s.endpoints.fixes, request, request, Area{})
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +78,7 @@ func (s *Service) FindCameras(ctx context.Context, area Area, times media.TimeRa
 	if !isWithin(area.South, 90) || !isWithin(area.North, 90) || !isWithin(area.West, 180) || !isWithin(area.East, 180) || area.South > area.North {
 		return nil, fmt.Errorf("%w: area %+v is not a latitude and longitude box", ErrInvalidArgument, area)
 	}
-	responses, err := queryAllNodes(ctx, s, s.endpoints.sightings, sightingsRequest{area, times})
-	if err != nil {
-		return nil, err
-	}
-	archived, err := s.searchArchive(ctx, slices.Collect(maps.Keys(responses)), 0, area, times)
+	responses, archived, err := searchPositions(ctx, s, s.endpoints.sightings, sightingsRequest{area, times}, fixesRequest{Times: times}, area)
 	if err != nil {
 		return nil, err
 	}
@@ -145,10 +138,7 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	backlog, dueBefore := s.config.GetBacklog(ctx, camera), s.getClusterTime().Add(-backlogReportDelay)
 	registration, _ := s.config.FindCamera(camera)
 	isOverdue := func(pending media.TimeRange) bool { return pending.Start < dueBefore && pending.Overlaps(times) }
-	var held []media.TimeRange
-	for _, hold := range s.holds.listByCamera(camera) {
-		held = append(held, hold.intactTimes())
-	}
+	held := s.holds.listIntactTimes(camera)
 	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
 	fetchArchived := sync.OnceValue(func() archive.Summary {
 		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})

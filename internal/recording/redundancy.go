@@ -55,8 +55,12 @@ func compareInventories(
 			holdersByCamera[camera] = nil
 		}
 	}
+	var writableDomains []string
 	for _, node := range nodes {
 		node.addToHolders(holdersByCamera)
+		if node.isPermanent() && node.sumFreeBytes() > 0 {
+			writableDomains = append(writableDomains, node.info.FailureDomain)
+		}
 	}
 	result := redundancy{
 		catalog:  catalog{Readable: store.Inventory{}, Missing: store.Inventory{}, ExpiredBefore: mergeExpiredBefore(previous, nodes)},
@@ -69,7 +73,7 @@ func compareInventories(
 		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
 	}
 	for camera, holders := range holdersByCamera {
-		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera)}
+		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera), writableDomains: writableDomains}
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
@@ -157,6 +161,8 @@ type cameraCopies struct {
 	expiry  store.Expiry
 	// replaced are the frames that need no copy because they are archived.
 	replaced store.SpanSet
+	// writableDomains are the failure domains that can take a copy.
+	writableDomains []string
 }
 
 // removeUnverified returns archived without the frames whose object a holder that is out of service could not verify.
@@ -227,12 +233,15 @@ func (c cameraCopies) findSettled(holder *nodeState) store.SpanSet {
 
 // findDeficit returns the settled frames that holder is responsible for copying: those of which it has
 // the only permanent copy and, if there is none, those of which it is the draining holder with the
-// lowest ID. Each frame has one responsible node, so repair needs no coordination.
+// lowest ID. A frame that a drain would leave in one failure domain also lacks a copy. Each frame has one
+// responsible node, so repair needs no coordination.
 func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 	deficit := c.findSettled(holder).Remove(c.replaced...).Remove(holder.expired[c.camera]...)
 	for _, other := range c.holders {
 		switch {
 		case other == holder || !other.isPresent:
+		case holder.isPermanent() && other.isPermanent() && holder.info.FailureDomain == other.info.FailureDomain && holder.id() < other.id():
+			deficit = deficit.Remove(c.removeDrained(other.current[c.camera], holder.info.FailureDomain)...)
 		case holder.isPermanent() && other.isPermanent():
 			deficit = deficit.Remove(other.current[c.camera]...)
 		case !holder.isPermanent() && (other.isPermanent() || other.id() < holder.id()):
@@ -240,6 +249,17 @@ func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 		}
 	}
 	return deficit
+}
+
+// removeDrained returns spans without the frames that a draining node has outside domain, if another domain can take them.
+func (c cameraCopies) removeDrained(spans store.SpanSet, domain string) store.SpanSet {
+	for _, holder := range c.holders {
+		if !holder.info.IsServing() && holder.info.FailureDomain != domain &&
+			slices.ContainsFunc(c.writableDomains, func(other string) bool { return other != domain }) {
+			spans = slices.Clone(spans).Remove(holder.current[c.camera]...)
+		}
+	}
+	return spans
 }
 
 // removeExpectedCopies removes from deficit the frames of nodes that are absent and still expected

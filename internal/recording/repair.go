@@ -150,12 +150,7 @@ func selectTarget(
 ) (target mesh.NodeID) {
 	bestRank, bestScore := 0, 0.0
 	for _, node := range nodes {
-		var freeBytes int64
-		for _, disk := range node.disks {
-			if !disk.Failed && !disk.Stalled && !disk.Full {
-				freeBytes += max(disk.FreeBytes, 1)
-			}
-		}
+		freeBytes := node.sumFreeBytes()
 		if node == source || !node.isPermanent() || freeBytes == 0 {
 			continue
 		}

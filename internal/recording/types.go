@@ -80,7 +80,7 @@ type Sighting = store.Sighting
 
 // Hold is a legal hold: its footage outlasts retention. One case may have several holds.
 type Hold struct {
-	// ID, CreatedAt and IntactFrom are assigned by AddHold.
+	// ID, CreatedAt, IntactFrom and IntactTimes are assigned by AddHold.
 	ID         string           `json:"id"`
 	CaseNumber string           `json:"case_number"`
 	Cameras    []media.CameraID `json:"cameras"`
@@ -90,6 +90,8 @@ type Hold struct {
 	CreatedAt media.Timestamp `json:"created_at"`
 	// IntactFrom is the capture time from which nothing had expired at CreatedAt. Zero means CreatedAt.
 	IntactFrom media.Timestamp `json:"intact_from,omitzero"`
+	// IntactTimes has, for each camera of which earlier footage had not expired either, all such times within the hold.
+	IntactTimes map[media.CameraID][]media.TimeRange `json:"intact_times,omitempty"`
 }
 
 // RetentionRule deletes the footage of a camera group once it is older than Period.

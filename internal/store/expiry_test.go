@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"syscall"
@@ -112,4 +113,20 @@ func TestLongRunExpiresBeforeItsEnd(t *testing.T) {
 	f.Commit()
 	require.NoError(t, f.expire(map[media.CameraID]Expiry{1: {Before: stream.Time(2 * framesPerMinute)}}))
 	require.Equal(t, media.SequenceSet{stream.Sequences(2*framesPerMinute, 3*framesPerMinute)}, f.Sequences(1))
+}
+
+func TestExpiredFramesLeaveNoBytesBesideHeldOnes(t *testing.T) {
+	f := openFixture(t, Config{FS: vfs.Default, Directories: []string{t.TempDir()}})
+	expiring, held := storetest.NewStream(1), storetest.NewStream(2)
+	held.PayloadSize = 60_000
+	f.recordStreams(0, 60, expiring, held)
+	require.NoError(t, f.expire(map[media.CameraID]Expiry{1: {Before: held.Time(60)}}))
+	for _, path := range storetest.ListFiles(t, vfs.Default, f.config.Directories[0], ".segment") {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for index, frame := range expiring.Frames(0, 60) {
+			require.False(t, frame.Track.IsVideo() && bytes.Contains(content, frame.Payload), "frame %d", index)
+		}
+	}
+	f.reopen().requireFrames(held, 0, 60)
 }

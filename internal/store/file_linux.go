@@ -18,7 +18,7 @@ func enableDirectIO(file vfs.File) {
 // adviseHugePages lets a direct write from buffer pin a few huge pages instead of many small ones.
 func adviseHugePages(buffer []byte) { _ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) }
 
-// punchHole frees the blocks in [start, end) of file.
+// punchHole frees the whole blocks in [start, end) of file, and zeroes the partial ones.
 func punchHole(file vfs.File, start, end int64) error {
 	if file.Fd() == vfs.InvalidFd {
 		return errors.ErrUnsupported

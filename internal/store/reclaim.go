@@ -26,20 +26,26 @@ func sumExtentBytes(extents []extent) (total int64) {
 	return total
 }
 
-// hole is a block-aligned range of a segment file that no valid extent touches.
+// hole is a range of a segment file that no valid extent touches.
 type hole struct{ start, end int64 }
 
-func findHoles(t table) (holes []hole, allocatedBytes int64) {
-	extents := slices.Clone(t.extents)
+// findHoles returns the ranges between the extents of t that contain a whole block or one of deleted. Punching frees
+// their whole blocks and zeroes the rest.
+func findHoles(t table, deleted []extent) (holes []hole, allocatedBytes int64) {
+	extents, deleted := slices.Clone(t.extents), slices.Clone(deleted)
 	sortByOffset(extents)
+	sortByOffset(deleted)
 	allocatedBytes = t.endOffset
 	var start int64
 	for _, e := range append(extents, extent{offset: t.endOffset}) {
-		if end := alignDown(e.offset); end > start {
-			holes = append(holes, hole{start, end})
-			allocatedBytes -= end - start
+		freedBytes, hasDeleted := max(0, alignDown(e.offset)-alignUp(start)), false
+		for ; len(deleted) > 0 && deleted[0].offset < e.offset; deleted = deleted[1:] {
+			hasDeleted = true
 		}
-		start = alignUp(e.endOffset())
+		if freedBytes > 0 || hasDeleted {
+			holes = append(holes, hole{start, e.offset})
+		}
+		allocatedBytes, start = allocatedBytes-freedBytes, e.endOffset()
 	}
 	return holes, allocatedBytes
 }
@@ -48,7 +54,7 @@ func findHoles(t table) (holes []hole, allocatedBytes int64) {
 // space to the file system: by removing the file if nothing remains, by punching holes if that frees
 // nearly all, and otherwise by copying. It requires maintenanceMutex.
 func (d *disk) reclaimSpace(ctx context.Context, previous, next table, deleted deletion) error {
-	holes, allocatedBytes := findHoles(next)
+	holes, allocatedBytes := findHoles(next, deleted.extents)
 	// Punching comes first: it needs no free space, which the table, the index and a compaction do. After a crash the
 	// old table still lists the expired extents, so the next pass repeats it.
 	punchErr := d.punchHoles(ctx, next.segment, holes)
