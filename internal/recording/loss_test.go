@@ -78,7 +78,7 @@ func TestOnlyCountedLossesExplainTheGapBetweenRuns(t *testing.T) {
 	require.Equal(t, []State{StateLost, StateExpired, StateUnknown}, c.listStates(0, first.Times(40, 210)), "a hold keeps the records of its gaps")
 }
 
-func TestHeldGapIsNotExpiredAndReportedBacklogCanBe(t *testing.T) {
+func TestHeldGapAndReportedBacklogAreNotExpired(t *testing.T) {
 	t.Parallel()
 	stream := storetest.NewStream(1)
 	backlog := Backlog{ReportedAt: stream.Time(9000), Pending: []media.TimeRange{stream.Times(300, 400)}}
@@ -88,7 +88,7 @@ func TestHeldGapIsNotExpiredAndReportedBacklogCanBe(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 300, 330)
-	require.Equal(t, []State{StateUnknown, StateExpired, StateNotUploaded}, c.listStates(0, stream.Times(100, 400)))
+	require.Equal(t, []State{StateUnknown, StateExpired, StateUnknown, StateNotUploaded}, c.listStates(0, stream.Times(100, 400)))
 }
 
 func TestNodeThatFailsToAnswerCausesARetryableError(t *testing.T) {

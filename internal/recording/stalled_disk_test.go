@@ -22,6 +22,7 @@ func (c *testCluster) addReadHang(index int) func() {
 	c.restartNode(index, errorfs.Wrap(c.nodes[index].storeConfig.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isHanging.Load() && op.Kind == errorfs.OpFileReadAt && (strings.HasSuffix(op.Path, ".segment") || strings.HasSuffix(op.Path, ".table")) {
 			<-c.t.Context().Done()
+			return c.t.Context().Err()
 		}
 		return nil
 	})))
