@@ -32,6 +32,7 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
@@ -88,7 +89,7 @@ func deriveKeys(secret []byte) (root string, _ cipher) {
 func New(config Config) *Archive {
 	a := &Archive{
 		config:      config,
-		index:       index{fs: cmp.Or(config.FS, vfs.Default), store: config.Store, logger: config.Logger},
+		index:       index{fs: cmp.Or(config.FS, diskcall.DefaultFS), store: config.Store, logger: config.Logger},
 		indexWriter: semaphore.NewWeighted(1), suspects: suspectSet{failureCounts: map[ObjectID]int{}},
 	}
 	a.root, a.cipher = deriveKeys(config.Secret)

@@ -100,6 +100,25 @@ func TestLogStartsWithAFullDisk(t *testing.T) {
 	}
 }
 
+func TestFailedDiskIsNotACopy(t *testing.T) {
+	t.Parallel()
+	var isFailed atomic.Bool
+	isFailed.Store(true)
+	meshes := meshtest.New(t, 3).Meshes
+	log, _ := startLogIn(t, meshes[0], newFaultyDisk(&isFailed, func(errorfs.Op) error { return syscall.EROFS }), "/first/audit")
+	startLogIn(t, meshes[1], vfs.NewMem(), testDirectory)
+	require.NoError(t, log.CommitEvents(t.Context(), testAlert))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*reopenInterval)
+	defer cancel()
+	require.False(t, log.WaitForSecondCopy(ctx))
+	isFailed.Store(false)
+	require.NoError(t, log.CommitEvents(t.Context(), Event{Time: 3, Detail: "view"}))
+	startLogIn(t, meshes[2], vfs.NewMem(), testDirectory)
+	ctx, cancel = context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.True(t, log.WaitForSecondCopy(ctx))
+}
+
 // cutLink makes one peer unreachable.
 type cutLink struct {
 	*mesh.Mesh

@@ -89,7 +89,7 @@ type Log struct {
 
 // Open opens the log and registers its replication route. Run closes it. If no disk works, Run opens the log later.
 func Open(config Config) (*Log, error) {
-	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.FS = cmp.Or(config.FS, diskcall.DefaultFS)
 	var disks []string
 	for _, directory := range slices.Concat(config.Directories, config.FormerDirectories) {
 		disks = append(disks, config.FS.PathDir(directory))
@@ -164,7 +164,7 @@ func (l *Log) reopenDatabase(ctx context.Context, failure error) error {
 func (l *Log) releaseReplicatedEvents() {
 	l.updateProgress(func(p *progress) {
 		if p.replicated > p.synced {
-			l.queue, p.synced = slices.Clone(l.queue[p.replicated-p.synced:]), p.replicated
+			l.queue, p.synced, p.released = slices.Clone(l.queue[p.replicated-p.synced:]), p.replicated, p.replicated
 		}
 	})
 }

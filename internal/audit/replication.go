@@ -80,7 +80,7 @@ func (l *Log) runRelayRound(ctx context.Context, peer mesh.NodeID) error {
 	if err != nil {
 		return err
 	}
-	l.updateProgress(func(p *progress) { p.replicated = max(p.replicated, peerCounts[l.origin]) })
+	l.updateProgress(func(p *progress) { p.addPeerCount(peer, peerCounts[l.origin]) })
 	localCounts, _ := l.database.readCounts() // A failed database has nothing to relay.
 	round, cancel := context.WithTimeout(ctx, relayInterval)
 	defer cancel()
@@ -103,7 +103,7 @@ func (l *Log) runRelayRound(ctx context.Context, peer mesh.NodeID) error {
 			return err
 		}
 		peerCounts[origin] = counts[origin]
-		l.updateProgress(func(p *progress) { p.replicated = max(p.replicated, counts[l.origin]) })
+		l.updateProgress(func(p *progress) { p.addPeerCount(peer, counts[l.origin]) })
 		if len(batch.Events) < maxEventsPerPush {
 			_ = wait.Sleep(ctx, coalescingInterval)
 		}

@@ -3,9 +3,8 @@ package node
 import (
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"example.com/fieldcam/internal/bond"
+	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/ingest"
 	"example.com/fieldcam/internal/modemhistory"
 )
@@ -13,7 +12,7 @@ import (
 func (n *node) buildModemHistory() *modemhistory.History {
 	history := modemhistory.Open(modemhistory.Config{
 		Directory:     filepath.Join(n.settings.StateDirectory, "modem-history"),
-		FS:            vfs.Default,
+		FS:            diskcall.DefaultFS,
 		Mesh:          n.mesh,
 		Now:           n.readClusterTime,
 		LatestReports: n.yieldModemReports,

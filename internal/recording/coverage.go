@@ -110,7 +110,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 
 // buildPastExpiry returns what retention can have deleted of the camera of c, apart from its holds.
 func (s *Service) buildPastExpiry(c *coverage) store.Expiry {
-	return store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicy()(c.camera).Inherited}
+	return store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicySince(s.latest.Load().catalog)(c.camera).Inherited}
 }
 
 // FindStoredFootage returns StateSaved if any frame of camera can be read, StateUnavailable if a node or a disk that cannot be

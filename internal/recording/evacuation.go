@@ -148,7 +148,8 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	}
 	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
 	policy := s.buildPolicy()
-	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.removeDeleted))
+	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy,
+		s.buildDeletionFilter(view.catalog)))
 	verifyCtx, cancel := context.WithTimeout(ctx, memoryQueryTimeout)
 	defer cancel()
 	onlyCopies = s.removeVerified(verifyCtx, onlyCopies)

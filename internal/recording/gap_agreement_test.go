@@ -162,3 +162,22 @@ func TestBacklogOfACameraThatIsOfflineSinceADeletionIsNotExpired(t *testing.T) {
 	c.requireCopiesAfterDeletion(0, stream, 100, 130)
 	require.Equal(t, []State{StateUnknown, StateExpired}, c.listStates(0, stream.Times(0, 129)))
 }
+
+func TestLongerPeriodOfAFormerGroupDoesNotMakeDeletedFootageLost(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	stream.Start = media.NewTimestamp(time.Now().Add(-2 * time.Hour))
+	moved := Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(100)}}
+	c := startCluster(t, 3, Config{FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", time.Hour}))
+	c.storeFrames(stream.Frames(0, 30), 0, 1)
+	c.waitForRepair()
+	c.stopNode(2)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"current", time.Hour}))
+	c.requireCopiesAfterDeletion(0, stream, 0, 30)
+	c.waitForRepair()
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", 24 * time.Hour}))
+	c.restartNode(2, c.nodes[2].storeConfig.FS)
+	c.waitForRepair()
+	require.Equal(t, []State{StateExpired}, c.listStates(2, stream.Times(0, 20)))
+}

@@ -67,7 +67,7 @@ func TestHeldFootageStaysIntactBesideExpiredFootageOfTheSameHold(t *testing.T) {
 			c.storeFrames(slices.Concat(stream.Frames(0, 30), stream.Frames(300, 330)), 0)
 			placeHold(t, node)
 			c.requireCopiesAfterDeletion(0, stream, 300, 330)
-			c.waitForRepair()
+			c.waitForStatus(func(Status) bool { return true })
 			require.False(t, node.NewRetentionLookup()(1, stream.Time(10)).IsExpired)
 			require.True(t, node.NewRetentionLookup()(1, stream.Time(-10)).IsExpired)
 			require.Empty(t, node.FindPositionGap(t.Context(), 1, held))

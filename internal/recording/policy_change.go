@@ -118,8 +118,13 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 func (s *Service) measureDeletion(ctx context.Context, before, after store.Policy, maxHorizon time.Duration) (deletion Deletion) {
 	known, nodes := s.latest.Load().catalog, listNodeIDs(s.listStorageNodes())
 	responses := slices.Collect(maps.Values(s.endpoints.inventory.callNodes(s.outages.includeSuspects(ctx), nodes, struct{}{})))
-	if absentCount := len(nodes) - len(responses); absentCount > 0 {
-		deletion.IsIncomplete = absentCount > 1
+	silentCount := len(nodes) - len(responses)
+	for _, response := range responses {
+		if responses = append(responses, inventoryResponse{Inventory: response.Unreadable}); response.IsIncomplete {
+			silentCount++
+		}
+	}
+	if deletion.IsIncomplete = silentCount > 1; silentCount > 0 {
 		responses = append(responses, inventoryResponse{Inventory: known.Readable}, inventoryResponse{Inventory: known.Missing})
 	}
 	stored, estimates := store.Inventory{}, map[media.CameraID]store.Estimates{}

@@ -117,3 +117,15 @@ func TestShorterPeriodOfAFormerGroupNeedsConfirmation(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnconfirmed)
 	require.Equal(t, 30*day, deletion.Horizon)
 }
+
+func TestChangeThatDeletesFootageOfFailedDisksNeedsAConfirmation(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 2, Config{}), storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 100), 0, 1)
+	c.waitForRepair()
+	c.failDisk(0)
+	c.failDisk(1)
+	deletion, err := c.nodes[0].Service.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}, false)
+	require.ErrorIs(t, err, ErrUnconfirmed)
+	require.InDelta(t, 10, deletion.VideoSeconds, 0.3)
+}

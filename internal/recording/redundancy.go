@@ -77,7 +77,7 @@ func compareInventories(
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
-		deleted := store.Expiry{Before: result.ExpiredBefore[camera], Inherited: c.expiry.Inherited}
+		deleted := store.Expiry{Before: result.ExpiredBefore[camera]}
 		c.expiry.Estimates = listEstimates(nodes, camera)
 		result.markNeededNodes(c, result.addCopies(c, self))
 		if archived.Spans != nil {

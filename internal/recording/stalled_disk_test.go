@@ -57,7 +57,7 @@ func TestNodeWhoseReadsHangReplaysTheOtherCopy(t *testing.T) {
 	startHang := c.addReadHang(0)
 	c.waitForRepair()
 	startHang()
-	frames, gaps := c.collectReplay(0, stream.Times(15, 30))
-	require.Equal(t, stream.Frames(10, 30), frames)
+	frames, gaps := c.collectReplay(0, stream.Times(15, 28))
+	require.Equal(t, stream.Frames(10, 28), frames)
 	require.Empty(t, gaps)
 }

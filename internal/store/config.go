@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -83,7 +84,7 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.FS = cmp.Or(c.FS, diskcall.DefaultFS)
 	if c.Now == nil {
 		c.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
 	}

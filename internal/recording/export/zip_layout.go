@@ -3,6 +3,7 @@ package export
 import (
 	"archive/zip"
 	"bufio"
+	"bytes"
 	"compress/flate"
 	"encoding/binary"
 	"errors"
@@ -18,12 +19,14 @@ const (
 	descriptorSignature = "PK\x07\x08"
 	centralSignature    = "PK\x01\x02"
 	end64Signature      = "PK\x06\x06"
+	locatorSignature    = "PK\x06\x07"
 	endSignature        = "PK\x05\x06"
 
-	localHeaderSize     = 30
-	centralHeaderSize   = 46
-	end64AndLocatorSize = 56 + 20
-	endRecordSize       = 22
+	localHeaderSize   = 30
+	centralHeaderSize = 46
+	end64Size         = 56
+	locatorSize       = 20
+	endRecordSize     = 22
 
 	descriptorFlag   = 1 << 3
 	zip64FieldID     = 0x0001
@@ -45,16 +48,44 @@ func checkZIPLayout(input *io.SectionReader, files []*zip.File) error {
 			return fmt.Errorf("entry %q: %w", file.Name, err)
 		}
 	}
+	directoryOffset := cursor.offset
 	for _, file := range files {
 		if !cursor.skipRecord(centralSignature, centralHeaderSize+len(file.Name)+len(file.Extra)) {
 			return fmt.Errorf("the data at offset %d is in no listed entry", cursor.offset)
 		}
 	}
-	cursor.skipRecord(end64Signature, end64AndLocatorSize)
-	if !cursor.skipRecord(endSignature, endRecordSize) || cursor.offset != input.Size() {
-		return fmt.Errorf("the data at offset %d follows the central directory", cursor.offset)
+	if end := cursor.offset; !cursor.skipEndRecords(uint64(len(files)), uint64(directoryOffset)) || cursor.offset != input.Size() {
+		return fmt.Errorf("the data at offset %d is not the end record of the central directory", end)
 	}
 	return nil
+}
+
+// skipEndRecords reports whether the end records lead every reader to the directory that ends at the cursor. Some
+// readers locate it by its offset and others by its size, and some prefer a ZIP64 record even if none is needed.
+func (c *zipCursor) skipEndRecords(fileCount, directoryOffset uint64) bool {
+	directoryEnd := uint64(c.offset)
+	directorySize, hasZIP64 := directoryEnd-directoryOffset, c.skipRecord(end64Signature, 0)
+	if hasZIP64 {
+		record := c.readBytes(end64Size)
+		for i, expected := range []uint64{0, fileCount, fileCount, directorySize, directoryOffset} {
+			if littleEndian.Uint64(record[16+8*i:]) != expected {
+				return false
+			}
+		}
+		if littleEndian.Uint64(record[4:]) != end64Size-12 {
+			return false
+		}
+	} else {
+		c.offset -= locatorSize
+	}
+	locator, record := c.readBytes(locatorSize), c.readBytes(endRecordSize)
+	isStated := func(field []byte, expected uint64) bool {
+		return bytes.Equal(field, littleEndian.AppendUint64(nil, expected)[:len(field)]) && expected>>(8*len(field)) == 0 ||
+			hasZIP64 && len(bytes.Trim(field, "\xff")) == 0
+	}
+	return (string(locator[:4]) == locatorSignature) == hasZIP64 && (!hasZIP64 || littleEndian.Uint64(locator[8:]) == directoryEnd) &&
+		string(record[:4]) == endSignature && isStated(record[4:8], 0) && isStated(record[8:10], fileCount) && isStated(record[10:12], fileCount) &&
+		isStated(record[12:16], directorySize) && isStated(record[16:20], directoryOffset) && littleEndian.Uint16(record[20:]) == 0
 }
 
 type zipCursor struct {
@@ -103,8 +134,13 @@ func (c *zipCursor) skipEntry(file *zip.File) error {
 	if c.offset += int64(file.CompressedSize64); file.Flags&descriptorFlag != 0 {
 		c.skipRecord(descriptorSignature, len(descriptorSignature))
 		// A checksum follows, and two sizes of 4 bytes each, or 8 with ZIP64.
-		if c.offset += 12; !c.skipRecord(localSignature, 0) && !c.skipRecord(centralSignature, 0) {
-			c.offset += 8
+		descriptor := c.readBytes(12)
+		compressedSize, size := uint64(littleEndian.Uint32(descriptor[4:])), uint64(littleEndian.Uint32(descriptor[8:]))
+		if !c.skipRecord(localSignature, 0) && !c.skipRecord(centralSignature, 0) {
+			compressedSize, size = littleEndian.Uint64(descriptor[4:]), littleEndian.Uint64(c.readBytes(8))
+		}
+		if littleEndian.Uint32(descriptor) != file.CRC32 || compressedSize != file.CompressedSize64 || size != file.UncompressedSize64 {
+			return errors.New("its data descriptor differs from the central directory")
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"testing"
 
@@ -41,11 +42,19 @@ func TestVerifyRefusesAnArchiveThatExtractorsReadDifferently(t *testing.T) {
 			return data
 		})
 	}
+	changeByte := func(index int) []byte {
+		return slices.Concat(archive[:index], []byte{archive[index] ^ 1}, archive[index+1:])
+	}
 	require.NoError(t, verifyArchive(t, changeHeaders(func(header *zip.FileHeader) { header.Flags = 0 })), "sizes in the local headers")
 	for name, altered := range map[string][]byte{
-		"Unicode path":  changeHeaders(func(header *zip.FileHeader) { header.Extra = []byte("up\x06\x00\x01CRC_x") }),
-		"symbolic link": changeHeaders(func(header *zip.FileHeader) { header.SetMode(fs.ModeSymlink) }),
-		"local name":    bytes.Replace(archive, []byte(testFileName), []byte("X"+testFileName[1:]), 1),
+		"Unicode path":   changeHeaders(func(header *zip.FileHeader) { header.Extra = []byte("up\x06\x00\x01CRC_x") }),
+		"symbolic link":  changeHeaders(func(header *zip.FileHeader) { header.SetMode(fs.ModeSymlink) }),
+		"local name":     bytes.Replace(archive, []byte(testFileName), []byte("X"+testFileName[1:]), 1),
+		"directory size": changeByte(len(archive) - 10),
+		"descriptor":     changeByte(len(firstEntry) - 1),
+		"ZIP64 locator": changeHeaders(func(header *zip.FileHeader) {
+			header.Extra = append([]byte("UT\x14\x00PK\x06\x07"), make([]byte, 16)...)
+		}),
 		"leading entry": slices.Concat(firstEntry, archive),
 		"trailing data": slices.Concat(archive, firstEntry),
 		"unlisted entry": rewriteArchive(t, archive, func(header *zip.FileHeader, data []byte) []byte {
@@ -59,6 +68,18 @@ func TestVerifyRefusesAnArchiveThatExtractorsReadDifferently(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { require.ErrorContains(t, verifyArchive(t, altered), "the archive was altered") })
 	}
+}
+
+func TestLayoutWithZIP64EndRecordsIsAccepted(t *testing.T) {
+	var output bytes.Buffer
+	writer := zip.NewWriter(&output)
+	for range math.MaxUint16 {
+		_, err := writer.CreateHeader(&zip.FileHeader{Name: "a"})
+		require.NoError(t, err)
+	}
+	require.NoError(t, writer.Close())
+	archive := output.Bytes()
+	require.NoError(t, checkZIPLayout(io.NewSectionReader(bytes.NewReader(archive), 0, int64(len(archive))), openArchive(t, archive).File))
 }
 
 func FuzzVerifyArchive(f *testing.F) {
