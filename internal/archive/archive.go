@@ -2,7 +2,7 @@
 // derives its own index. Its methods are the steps of upload, eviction, deletion and verification; package recording
 // schedules them. Any node may run any step at any time, and may crash within it.
 //
-// It imports media, store, control, pebblemonitor and bucket. Archive is safe for concurrent use. Run owns the
+// It imports media, store, control, diskcall, pebblemonitor and bucket. Archive is safe for concurrent use. Run owns the
 // goroutines that probe the bucket and follow the log.
 //
 // The keys of a cluster begin with a name that is derived from its secret:

@@ -1,7 +1,7 @@
 // Package store keeps one node's copies of recorded frames: append-only segment files with group
 // commit, and an on-disk index, in one or more data directories.
 //
-// It imports media and pebblemonitor. All methods of Store are safe for concurrent use. Run owns a writer, a
+// It imports diskcall, media and pebblemonitor. All methods of Store are safe for concurrent use. Run owns a writer, a
 // maintenance, a scrubbing and a retry goroutine per data directory. A Store on which Run is never called
 // does no background work and writes only in Commit, which suits deterministic simulation.
 package store
