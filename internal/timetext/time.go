@@ -28,6 +28,7 @@ var (
 		`^(?:(.*?),? (?:at )?)??(\d\d?)(?:((?::\d\d){1,2}(?:\.\d+)?)(?: ?([ap]m))?| ?([ap]m))` +
 			`(?: ?(z|utc|gmt|(?:[a-z]|ak)[sd]t|[+-]\d\d:?\d\d))?(?:,? (?:on )?(.+))?$`)
 	isoSeparatorPattern = regexp.MustCompile(`(\d)t(\d)`)
+	periodPattern       = regexp.MustCompile(`(?:^| )(\d\d?(?::?\d\d)?(?: ?[ap]m)?(-\d\d:?\d\d))(?:$|[ ,])`)
 	compactClockPattern = regexp.MustCompile(`\b(\d{3,4})(?:[ap]m|z)?\b`)
 	numericDatePattern  = regexp.MustCompile(`^\d+([-./]\d+){2}$`)
 	ordinalPattern      = regexp.MustCompile(`(\d)(?:st|nd|rd|th)\b(?: of\b)?`)
@@ -77,7 +78,6 @@ func findStartOfDay(date time.Time, location *time.Location) time.Time {
 	return start
 }
 
-// parseText reads three or four digits as a time of day if the text has no other reading.
 func parseText(text string, now time.Time) (typedTime, error) {
 	if text = normalizeText(text); text == "" || len(text) > maxTextLength {
 		return typedTime{}, errUnknownForm
@@ -85,24 +85,57 @@ func parseText(text string, now time.Time) (typedTime, error) {
 	if relative, isRelative := parseRelative(text, now); isRelative {
 		return typedTime{instant: relative, hasDate: true}, nil
 	}
-	isMidnight := strings.Contains(text, "midnight")
+	isMidnight, hasISOSeparator := strings.Contains(text, "midnight"), isoSeparatorPattern.MatchString(text)
 	text = isoSeparatorPattern.ReplaceAllString(clockWords.Replace(text), "$1 $2")
+	typed, err := parseEitherClock(text, now)
+	if err == nil && !hasISOSeparator {
+		err = typed.checkPeriodForm(text, now.Location())
+	}
+	typed.isDayBoundary = typed.isDayBoundary || isMidnight
+	return typed, err
+}
+
+// checkPeriodForm refuses a text such as "9:00-10:00", unless what may be the end of a period is the local UTC offset.
+func (t typedTime) checkPeriodForm(text string, location *time.Location) error {
+	parts := periodPattern.FindStringSubmatch(text)
+	if parts == nil || parts[2] != t.zone {
+		return nil
+	}
+	if resolved, err := t.resolveTime(location); err == nil && resolved.In(location).Format("15:04") == t.clock.Format("15:04") {
+		return nil
+	}
+	return fmt.Errorf("%q is ambiguous; write one time, and a space before a UTC offset", parts[1])
+}
+
+// parseEitherClock reads three or four digits as a time of day. They are a year if they are near the current one, or are no time of day.
+func parseEitherClock(text string, now time.Time) (typedTime, error) {
 	typed, err := parseDateAndClock(text, now)
-	if typed.isDayBoundary = typed.isDayBoundary || isMidnight; err == nil {
+	if err == nil && !typed.isDayBoundary {
 		return typed, nil
+	}
+	reference := now
+	if err == nil { // "Dec 8 2015" is as ambiguous in January as in December.
+		reference = time.Date(now.Year(), time.December, 31, 0, 0, 0, 0, time.UTC)
 	}
 	for _, match := range slices.Backward(compactClockPattern.FindAllStringSubmatchIndex(text, -1)) {
 		start, minutes, end := match[2], match[3]-2, match[3]
-		compact, compactErr := parseDateAndClock(text[:minutes]+":"+text[minutes:], now)
+		compact, compactErr := parseDateAndClock(text[:minutes]+":"+text[minutes:], reference)
 		if compactErr != nil {
 			continue
 		}
-		if number, _ := strconv.Atoi(text[start:end]); now.Year()-1 <= number && number <= now.Year()+1 {
+		number, _ := strconv.Atoi(text[start:end])
+		switch isNearYear := now.Year()-1 <= number && number <= now.Year()+1; {
+		case isNearYear && err == nil:
+			return typed, nil
+		case err == nil:
+			return typedTime{}, fmt.Errorf("%d is ambiguous; write %s, or %s:%s for the time of day",
+				number, typed.date.Format(time.DateOnly), text[start:minutes], text[minutes:end])
+		case isNearYear:
 			return typedTime{}, fmt.Errorf("%d is ambiguous; write a whole date, or %s:%s", number, text[start:minutes], text[minutes:end])
 		}
 		return compact, nil
 	}
-	return typedTime{}, err
+	return typed, err
 }
 
 func parseDateAndClock(text string, now time.Time) (typed typedTime, err error) {
@@ -131,12 +164,13 @@ func parseRelative(text string, now time.Time) (time.Time, bool) {
 }
 
 // addMonths keeps start if count is 0. AddDate alone would move a time in the repeated hour of a
-// daylight saving change.
+// daylight saving change, and would carry the days that a month lacks into the next.
 func addMonths(start time.Time, count int) time.Time {
 	if count == 0 {
 		return start
 	}
-	return start.AddDate(0, count, 0)
+	lastDay := time.Date(start.Year(), start.Month()+time.Month(count)+1, 0, 0, 0, 0, 0, time.UTC).Day()
+	return start.AddDate(0, count, min(0, lastDay-start.Day()))
 }
 
 func parseClock(text string) (time.Time, error) {
@@ -186,13 +220,17 @@ func parseCalendarDate(text string, today time.Time) (time.Time, error) {
 	if err != nil {
 		date, err = dayFirst, dayFirstErr
 	}
-	// The library ignores some trailing text.
-	if err != nil || !isFullyRead(text, date) {
+	// The library ignores some trailing text, and the weekday.
+	if err != nil || !isFullyRead(text, date.AddDate(cmp.Or(date.Year(), today.Year())-date.Year(), 0, 0)) {
 		return time.Time{}, errUnknownForm
 	}
 	if dayFirstErr == nil && !dayFirst.Equal(date) {
 		return time.Time{}, fmt.Errorf("the date is ambiguous: it may be %s or %s; write the month's name, or the year first",
 			date.Format("January 2"), dayFirst.Format("January 2"))
+	}
+	if yearFirst, err := time.Parse("06/01/02", text); err == nil && yearFirst.Sub(today).Abs() < date.Sub(today).Abs() {
+		return time.Time{}, fmt.Errorf("the date is ambiguous: it may be %s or %s; write the year with four digits",
+			yearFirst.Format(time.DateOnly), date.Format(time.DateOnly))
 	}
 	if date.Year() == 0 {
 		return addCurrentYear(date, today)
@@ -238,6 +276,9 @@ func applyZone(wallClock time.Time, zone string, location *time.Location) (time.
 		return wallClock, nil
 	}
 	if offset, err := time.ParseInLocation("-0700", strings.ReplaceAll(zone, ":", ""), time.UTC); err == nil {
+		if _, seconds := offset.Zone(); seconds < -12*3600 || seconds > 14*3600 {
+			return time.Time{}, fmt.Errorf("UTC offset %s is not from -12:00 to +14:00", zone)
+		}
 		return combineDateAndClock(wallClock, wallClock, offset.Location()), nil
 	}
 	var matches []time.Time

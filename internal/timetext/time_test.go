@@ -50,6 +50,38 @@ func TestParseTime(t *testing.T) {
 	}
 }
 
+func TestTextWithTwoReadingsIsRefused(t *testing.T) {
+	zone, err := time.LoadLocation("America/Chicago")
+	require.NoError(t, err)
+	now := time.Date(2027, 1, 31, 9, 0, 0, 0, zone)
+	for _, text := range []string{
+		"Jan 8 2000", "8 December 2015", "14:00-15:00", "yesterday 9:00-10:00", "0900-1000", "2027-01-28 22:00-02:00", "14:00 -15:00",
+		"27-01-02", "tue jan 4",
+	} {
+		parsed, err := ParseTime(text, now)
+		assert.Error(t, err, "%q is %v", text, parsed)
+	}
+	for text, expected := range map[string]string{
+		"Jan 8 2026": "2026-01-08T06:00:00Z", "Jan 8 1900": "2027-01-09T01:00:00Z", "Jan 8 2015 9am": "2015-01-08T15:00:00Z",
+		"Dec 8 1999": "1999-12-08T06:00:00Z", "2015-01-08": "2015-01-08T06:00:00Z", "9:00 -10:00": "2027-01-31T19:00:00Z",
+		"9:00:00-10:00": "2027-01-31T19:00:00Z", "2027-01-28T09:00-10:00": "2027-01-28T19:00:00Z",
+		"2027-11-07 01:30-05:00": "2027-11-07T06:30:00Z", "01/01/27": "2027-01-01T06:00:00Z", "mon jan 4": "2027-01-04T06:00:00Z",
+	} {
+		parsed, err := ParseTime(text, now)
+		assert.NoError(t, err, text)
+		assert.Equal(t, expected, parsed.UTC().Format(time.RFC3339), text)
+	}
+}
+
+func TestRelativeMonthEndsAtTheLastDayOfAShorterMonth(t *testing.T) {
+	now := time.Date(2028, 3, 31, 9, 0, 0, 0, time.UTC)
+	for text, expected := range map[string]string{"1 month ago": "2028-02-29", "13 months ago": "2027-02-28", "in 1 month": "2028-04-30"} {
+		parsed, err := ParseTime(text, now)
+		require.NoError(t, err)
+		assert.Equal(t, expected+" 09:00:00", parsed.Format(time.DateTime), text)
+	}
+}
+
 func TestFutureStartTimeNeedsADate(t *testing.T) {
 	now := time.Date(2027, 1, 31, 2, 0, 0, 0, time.UTC)
 	_, err := ParseStart("14:05", now)
