@@ -68,7 +68,8 @@ type Conn struct {
 	// element is nil once the connection is authenticated or closed. It and chargedBytes change under listener.mutex.
 	element      atomic.Pointer[list.Element]
 	chargedBytes int
-	inputBytes   atomic.Int32
+	// inputBytes counts the input since the last request's handler started. The first maxHeaderBytes may be an HTTP header.
+	inputBytes, maxHeaderBytes atomic.Int32
 }
 
 // localAddress leads back to a Conn through any wrapper, since each passes LocalAddr on.
@@ -88,11 +89,17 @@ func FindConn(wrapper net.Conn) *Conn { return wrapper.LocalAddr().(localAddress
 func (c *Conn) Read(buffer []byte) (int, error) {
 	size, err := c.Conn.Read(buffer)
 	if c.IsPending() {
-		if c.chargeBytes(size); c.inputBytes.Add(int32(size)) > maxInputBytes {
+		total := c.inputBytes.Add(int32(size))
+		if c.chargeBytes(c.estimateMemory(total) - c.estimateMemory(total-int32(size))); total > maxInputBytes {
 			c.Close()
 		}
 	}
 	return size, err
+}
+
+// estimateMemory returns the most that inputBytes take once they are parsed.
+func (c *Conn) estimateMemory(inputBytes int32) int {
+	return int(inputBytes + (headerExpansion-1)*min(inputBytes, c.maxHeaderBytes.Load()))
 }
 
 // Close implements net.Conn.
