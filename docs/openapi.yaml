@@ -208,7 +208,7 @@ paths:
           description: Success.
         default:
           $ref: "#/components/responses/Error"
-      summary: Revoke stream keys. Repeat the call until no camera is pending.
+      summary: Revoke stream keys. A camera that is pending is not yet revoked on every node, so repeat the call until none is.
       x-role: supervisor
   /api/v1/cameras/{id}:
     get:

@@ -10,6 +10,5 @@
   context has ended.
 - **Test:** `TestLateChangeDoesNotUndoALaterOne`, `TestEveryRouteThatChangesControlStateGuardsItsCommits`,
   `TestSupersededRevocationIsRepeatedOnlyWithANewRevision`.
-- **Cost and limits:** One lasting row per changed object, one more read per commit, and one more commit per key change. A request without a
-  revision that a proxy delays is still applied: it has the same bytes and arrival time as a new request on an idle connection, and earlier
-  programs must keep working. Nodes of the previous release neither check nor write the rows.
+- **Cost and limits:** One lasting row per changed object, one more read per commit, and one more commit per key change. For a request without a
+  revision that a proxy delays, see [L1](bug-L1-delayed-request.md). Nodes of the previous release neither check nor write the rows.

@@ -2,9 +2,13 @@
 
 - **Found by** reasoning, and shown by the record and access testers.
 - **Symptom:** Confirmed alerts and the events of exports were lost with the disk of an isolated node.
-- **Cause:** A request waited 250 ms for a second copy and then succeeded silently. Changes and exports succeeded with no copy.
-- **Fix:** A change commits its events (R5). An export fails unless a disk has its event. An alert, bookmark or acknowledgement waits 2 s
-  for two disks, and otherwise has the header `Fieldcam-Single-Copy`, on which the client also sends it to other nodes.
-- **Test:** `TestMarkedEventIsAlsoSentToAnUnmarkedNode`, `TestEveryCommittedChangeOfAKilledNodeIsAudited`. The refused export has no test.
-- **Cost and limits:** Partly open: a node that reaches no other still confirms events and exports on its own disk, because the last
-  survivor must serve.
+- **Cause:** A request waited 250 ms for a second copy and then succeeded silently. Changes, exports and sign-in links succeeded with no
+  copy, and even if a full queue had dropped their event.
+- **Fix:** A change commits its events (R5). An export, an audit download or a sign-in link fails unless a disk has its event. An alert,
+  bookmark or acknowledgement waits 2 s for two disks, and otherwise has the header `Fieldcam-Single-Copy`, on which the client also sends
+  it to other nodes.
+- **Test:** `TestMarkedEventIsAlsoSentToAnUnmarkedNode`, `TestEveryCommittedChangeOfAKilledNodeIsAudited`,
+  `TestSignInLinkIsRefusedUnlessADiskHasItsEvent`, `TestRequiredViewingFailsIfTheQueueIsFull`.
+- **Cost and limits:** Open: a node that reaches no other confirms events and exports on its own disk
+  (`TestKnownIssueConfirmedAlertOfAnIsolatedNodeSurvivesItsDisk`). It cannot tell that it is not the last survivor, which must take alerts.
+  A sign-out is never refused for its event.

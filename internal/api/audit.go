@@ -121,10 +121,10 @@ func (c *call) waitForAudit() {
 	}
 }
 
-// requireAudit precedes a download, which has no commit that could hold its events.
-func (c *call) requireAudit() error {
-	err := c.commitEvents()
-	c.response.Header().Del(client.SingleCopyHeader) // A download is not repeated on another node.
+// requireAudit is commitEvents for a download or a sign-in link, which has no commit that could hold its events.
+func (c *call) requireAudit(events ...audit.Event) error {
+	err := c.commitEvents(events...)
+	c.response.Header().Del(client.SingleCopyHeader) // Neither is repeated on another node.
 	return err
 }
 

@@ -47,6 +47,10 @@ func (s *Server) prepareAuditSearch(c *call) (query audit.Query, unreachableNode
 	if unreachableNodes, err = s.catchUpAudit(c.ctx); err == nil && cameraName != "" {
 		query.Cameras, err = s.findAuditedCameras(c, cameraName)
 	}
+	if err == nil && query.Actor != "" {
+		// The login name in the actor of a cluster command keeps its letter case.
+		query.OtherActors, err = s.Audit.FindActors(func(actor string) bool { return actor != query.Actor && auth.NormalizeName(actor) == query.Actor })
+	}
 	return query, unreachableNodes, err
 }
 
@@ -113,8 +117,7 @@ func (s *Server) exportAudit(c *call) error {
 	if err != nil {
 		return err
 	}
-	c.auditChange("audit.export", nil, c.query.values.Encode())
-	if err := c.requireAudit(); err != nil {
+	if err := c.requireAudit(c.newEvent("audit.export", nil, c.query.values.Encode())); err != nil {
 		return err
 	}
 	c.setFileName("fieldcam-audit-" + s.getClusterTime().Time().Format(fileTimeLayout) + ".csv")

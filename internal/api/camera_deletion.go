@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"example.com/fieldcam/client"
@@ -25,6 +26,11 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 		return noContent{}, err
 	}
 	if err := s.checkDeletable(c.ctx, cameras); err != nil {
+		return noContent{}, err
+	}
+	// The camera's row is claimed here too, so that a superseded deletion revokes no key.
+	rowKeys := convertSlice(cameras, func(camera *fleet.Camera) string { return fmt.Sprintf("%s%d", fleet.CameraKeyPrefix, camera.ID) })
+	if err := c.commitClaims(slices.Concat(rowKeys, convertSlice(cameras, formatRecordKey))); err != nil {
 		return noContent{}, err
 	}
 	ids := convertSlice(cameras, getCameraID)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/cluster/control"
@@ -19,7 +20,8 @@ import (
 var lastChangeSchema = control.Schema[lastChange]{Prefix: "api/last-changes/", Version: 1}
 
 type lastChange struct {
-	ID string `json:"id"`
+	ID         string `json:"id"`
+	Connection string `json:"connection,omitempty"`
 	// IsRevocation is set if all changes after EarlierRevision were revocations. These do not supersede each other,
 	// because a client sends one to several nodes.
 	IsRevocation    bool             `json:"revocation,omitempty"`
@@ -35,6 +37,8 @@ var errSuperseded = &apierror.Error{
 type change struct {
 	call            *call
 	id, action      string
+	start           time.Time
+	namesRevision   bool
 	getBaseRevision func() control.Revision
 }
 
@@ -44,7 +48,7 @@ func commitAs(action string, inner endpoint) endpoint {
 	result := inner
 	result.action = action
 	result.handle = func(c *call) (err error) {
-		c.change = &change{call: c, id: rand.Text(), action: action}
+		c.change = &change{call: c, id: rand.Text(), action: action, start: time.Now(), namesRevision: c.readAcceptParameter("revision") != ""}
 		if c.change.getBaseRevision, err = c.readBaseRevision(); err != nil {
 			return err
 		}
@@ -77,27 +81,52 @@ func (ch *change) buildOps(ctx context.Context, ops []control.Op) ([]control.Op,
 	if err != nil {
 		return nil, err
 	}
+	if ch.action == "hold.release" {
+		checks, err := ch.checkRelease(ctx, events[0].Cameras)
+		if err != nil {
+			return nil, err
+		}
+		added = append(added, checks...)
+	}
 	ch.call.commitTime.CompareAndSwap(0, int64(ch.call.server.getClusterTime()))
 	pending := pendingCommit{Change: ch.id, Node: ch.call.server.Mesh.Self().Node, Caller: ch.call.newEvent("", nil, ""), Events: events}
 	return append(added, pendingCommitSchema.PutOp(rand.Text(), pending)), nil
+}
+
+// checkRelease returns the conditions of a hold's release, or errSuperseded: a later change of the retention of
+// cameras was confirmed without the held footage.
+func (ch *change) checkRelease(ctx context.Context, cameras []pendingCamera) ([]control.Op, error) {
+	// An operator who gives up on a release and still finds the hold makes no change that could supersede it.
+	if err := ch.requireWaitingClient(); err != nil {
+		return nil, err
+	}
+	keys := convertSlice(cameras, func(camera pendingCamera) string { return retentionKeys + camera.Group })
+	slices.Sort(keys)
+	claims, err := ch.claimKeys(ctx, slices.Compact(keys))
+	return convertSlice(claims, func(claim control.Op) control.Op { return control.Check(claim.Key, claim.ExpectedRevision) }), err
 }
 
 // claimKeys returns the writes that make this request the last change of keys, or errSuperseded.
 func (ch *change) claimKeys(ctx context.Context, keys []string) (ops []control.Op, err error) {
 	store := ch.call.server.Store
 	entries, err := store.Get(ctx, convertSlice(keys, lastChangeSchema.Key)...)
-	baseRevision := ch.getBaseRevision()
+	baseRevision, connection := ch.getBaseRevision(), ch.call.getConnection()
 	for _, entry := range entries {
 		row, err := lastChangeSchema.DecodeEntry(entry)
 		if err != nil {
 			return nil, err
 		}
-		claim := lastChange{ID: ch.id, IsRevocation: ch.action == "camera.revoke", EarlierRevision: row.Revision}
+		claim := lastChange{ID: ch.id, Connection: connection.id, IsRevocation: ch.action == "camera.revoke", EarlierRevision: row.Revision}
 		if claim.IsRevocation && row.Value.IsRevocation {
 			claim.EarlierRevision = min(row.Revision, row.Value.EarlierRevision) // A restore may lower revisions.
 		}
 		if claim.EarlierRevision > baseRevision && row.Value.ID != ch.id {
 			return nil, cmp.Or[error](store.Sync(ctx), errSuperseded) // The response then has a revision for a repetition.
+		}
+		if !ch.namesRevision && connection.mayPrecede(row) {
+			if err := ch.requireWaitingClient(); err != nil {
+				return nil, err
+			}
 		}
 		ops = append(ops, lastChangeSchema.PutOp(row.Name, claim).IfRevision(row.Revision))
 	}
@@ -107,7 +136,13 @@ func (ch *change) claimKeys(ctx context.Context, keys []string) (ops []control.O
 // claimStreamKeys refuses a superseded request before it seals an epoch. It commits the claim, because
 // the revocation of a revoked key writes nothing else, and must still supersede an earlier rotation.
 func (c *call) claimStreamKeys(cameras ...*fleet.Camera) error {
-	keys := convertSlice(cameras, func(camera *fleet.Camera) string { return record.FormatKey(camera.ID) })
+	return c.commitClaims(convertSlice(cameras, formatRecordKey))
+}
+
+func formatRecordKey(camera *fleet.Camera) string { return record.FormatKey(camera.ID) }
+
+// commitClaims makes this request the last change of keys.
+func (c *call) commitClaims(keys []string) error {
 	for batch := range slices.Chunk(keys, control.MaxCommitOps/2) {
 		err := control.ErrConflict
 		for errors.Is(err, control.ErrConflict) {

@@ -57,11 +57,8 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 }
 
 // claimKey returns the marker of the first among the running requests with event's idempotency key. Without a
-// quorum that is event's own, so that an alert is never refused.
+// quorum it is the first on the nodes that this one reaches, so that an alert is never refused.
 func (s *Server) claimKey(ctx context.Context, event audit.Event) (first audit.MarkerReference, release func()) {
-	if !s.HasQuorum() {
-		return event.Marker, func() {}
-	}
 	name := fmt.Sprintf("%d-%x", event.Camera, event.Marker.Number&^contentMask)
 	timeout := durabilityTimeout
 	if event.Action == audit.ActionAlert {
@@ -69,6 +66,9 @@ func (s *Server) claimKey(ctx context.Context, event audit.Event) (first audit.M
 	}
 	claiming, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	if !s.HasQuorum() {
+		return s.Audit.ClaimMarker(claiming, name, event.Marker), func() {}
+	}
 	_, err := keyClaimSchema.Modify(claiming, s.Store, name, func(claim *audit.MarkerReference, exists bool) error {
 		if first, *claim = *claim, event.Marker; exists {
 			return errKeyClaimed

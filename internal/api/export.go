@@ -1,19 +1,25 @@
 package api
 
 import (
+	"context"
 	"strconv"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/recording/export"
+	"example.com/fieldcam/internal/wait"
 )
 
 const (
 	exportPath        = "/api/v1/export"
 	downloadLinksPath = "/api/v1/download-links"
 	maxExportEvents   = 100_000
+
+	exportAction        = "footage.export"
+	exportFailureAction = "footage.export_fail"
 )
 
 // exportPlan is a validated export.
@@ -57,20 +63,38 @@ func (s *Server) exportFootage(c *call) error {
 	if plan.OmitAudio {
 		detail += ", without sound"
 	}
-	for _, camera := range plan.cameras {
-		c.auditChange("footage.export", camera, detail)
-	}
+	events := convertSlice(plan.cameras, func(camera *fleet.Camera) audit.Event { return c.newEvent(exportAction, camera, detail) })
+	endViewings, err := s.Audit.RequireViewings(events)
+	defer endViewings()
 	c.response.Header().Set(client.EstimatedSizeHeader, strconv.FormatInt(plan.estimatedBytes, 10))
 	c.setFileName("fieldcam-export-" + plan.Range.Start.Time().Format(fileTimeLayout) + ".zip")
-	if err = c.requireAudit(); err == nil {
+	if err == nil {
+		err = c.requireAudit()
+	}
+	if err == nil {
 		err = slot.Export(c.ctx, streamWriter{c}, plan.Request)
 	}
 	if err != nil {
 		for _, camera := range plan.cameras {
-			c.auditChange("footage.export_fail", camera, detail+": "+err.Error())
+			c.auditChange(exportFailureAction, camera, detail+": "+err.Error())
 		}
 	}
 	return err
+}
+
+// auditInterruptedExports records the failure of each export that an earlier process of this node left unfinished.
+func (s *Server) auditInterruptedExports(ctx context.Context) {
+	recordFailure := func(event audit.Event) {
+		s.Audit.Record(audit.Event{
+			Time: s.getClusterTime(), Node: event.Node, Actor: event.Actor, Source: event.Source, Action: exportFailureAction,
+			Camera: event.Camera, CameraName: event.CameraName, Group: event.Group, Detail: event.Detail + ": the node's process ended",
+		})
+	}
+	for wait.Sleep(ctx, pendingCommitPollInterval) == nil {
+		if s.Audit.EndAbandonedViewings(ctx, s.Settings.Name, exportAction, recordFailure) == nil {
+			return
+		}
+	}
 }
 
 // checkExport returns the estimated size of an export, or the error that it would get now.

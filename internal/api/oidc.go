@@ -2,13 +2,16 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
 	"example.com/fieldcam/internal/auth"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/config"
 )
 
@@ -44,15 +47,36 @@ func (s *Server) CheckSingleSignOn(ctx context.Context, isLeader func() bool) {
 	if s.oidc == nil {
 		return
 	}
-	s.oidc.RunChecks(ctx, isLeader, func(userName string, reason error) {
+	s.oidc.RunChecks(s.withAccountAudit(ctx, ""), isLeader, func(userName string, reason error) {
 		event := s.newEvent("session.end", nil, "single sign-on: "+reason.Error())
 		event.Actor = userName
 		s.Audit.Record(event)
 	})
 }
 
+// withAccountAudit returns a context under which each commit of a single sign-on account stores its audit event.
+func (s *Server) withAccountAudit(ctx context.Context, source string) context.Context {
+	return control.WithOutbox(ctx, func(_ context.Context, ops []control.Op) (added []control.Op, _ error) {
+		for _, op := range ops {
+			if !strings.HasPrefix(op.Key, userKeys) || op.Action != control.ActionPut {
+				continue
+			}
+			user, err := control.Codec[auth.User]{Version: 1}.Decode(op.Value)
+			if err != nil {
+				return nil, err
+			}
+			caller, event := s.newEvent("", nil, ""), pendingEvent{Action: "user.update", Detail: "single sign-on: " + formatAccount(user.Account)}
+			if caller.Actor, caller.Source = user.Name, source; op.ExpectedRevision == 0 {
+				event.Action = "user.add"
+			}
+			added = append(added, pendingCommitSchema.PutOp(rand.Text(), pendingCommit{Node: s.Mesh.Self().Node, Caller: caller, Events: []pendingEvent{event}}))
+		}
+		return added, nil
+	})
+}
+
 func (s *Server) extendSession(c *call) (client.Session, error) {
-	if s.oidc == nil || !c.principal.IsExtendable() {
+	if s.oidc == nil || s.auth.GetRenewalDeadline(c.principal).IsZero() {
 		return client.Session{}, apierror.Errorf(apierror.Invalid, "only a session with renew_within_s can be extended")
 	}
 	session, err := s.oidc.ExtendSession(c.ctx, c.principal)
@@ -96,7 +120,7 @@ func (s *Server) verifyCallback(c *call) (user auth.User, err error) {
 	if refusal := c.query.values.Get("error"); refusal != "" {
 		return user, apierror.Errorf(apierror.Unauthenticated, "the single sign-on provider answered %q; ask its administrator", refusal)
 	}
-	user, err = s.oidc.VerifyCallback(c.ctx, cookie.Value, c.query.values.Get("state"), c.query.values.Get("code"))
+	user, err = s.oidc.VerifyCallback(s.withAccountAudit(c.ctx, c.source.String()), cookie.Value, c.query.values.Get("state"), c.query.values.Get("code"))
 	if apierror.HasCode(err, apierror.Forbidden) {
 		c.principal.Name = user.Name
 		c.auditAccess("session.refuse", nil, "single sign-on: "+err.Error())

@@ -21,6 +21,7 @@ const (
 // pendingCommit is written in the commit of a change, and is deleted once two nodes have the change's audit events.
 // Normally the request's handler has recorded those by then. After a crash or a timeout they are made from this row.
 type pendingCommit struct {
+	// Change is empty if no handler records the events.
 	Change string         `json:"change"`
 	Node   control.NodeID `json:"node"`
 	// Caller has the fields that all events of the request share. Its time and node identify them in the log.
@@ -107,7 +108,9 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 		}
 	}
 	for _, pending := range commit.Events {
-		event.Action, event.Detail = pending.Action, strings.TrimPrefix(pending.Detail+"; "+recoveredEventNote, "; ")
+		if event.Action, event.Detail = pending.Action, pending.Detail; commit.Change != "" {
+			event.Detail = strings.TrimPrefix(pending.Detail+"; "+recoveredEventNote, "; ")
+		}
 		if len(pending.Cameras) == 0 {
 			pending.Cameras = []pendingCamera{{}}
 		}

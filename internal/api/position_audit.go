@@ -39,13 +39,56 @@ type searchSeriesKey struct {
 }
 
 type searchSeries struct {
-	period  media.TimeRange
-	audited map[media.CameraID]bool
+	audit.Series
+	// lastPeriod is that of the latest search, and union that of all.
+	lastPeriod, union media.TimeRange
+	// auditedGroups has the group under which each camera is recorded.
+	auditedGroups map[media.CameraID]string
 }
 
-// buildEvents returns the events that record search under each of cameras, except those that its series has recorded.
-func (s *searchSeriesSet) buildEvents(search audit.Event, area recording.Area, period media.TimeRange, cameras []*fleet.Camera) []audit.Event {
-	cameras = s.removeAudited(searchSeriesKey{search.Actor, search.Source, area, period.End.Sub(period.Start)}, period, cameras)
+// recordStepFunc is audit.Log.RecordStep.
+type recordStepFunc func(series *audit.Series, step audit.Event, events []audit.Event)
+
+// recordSearch records search under each of cameras, except those that its series has recorded. Their events get the
+// union of the series' periods.
+func (s *searchSeriesSet) recordSearch(
+	search audit.Event, area recording.Area, period media.TimeRange, cameras []*fleet.Camera, recordStep recordStepFunc,
+) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	series := s.extendSeries(searchSeriesKey{search.Actor, search.Source, area, period.End.Sub(period.Start)}, period)
+	var added []*fleet.Camera
+	for _, camera := range cameras {
+		if series.auditedGroups[camera.ID] != camera.Group {
+			series.auditedGroups[camera.ID] = camera.Group
+			added = append(added, camera)
+		}
+	}
+	s.size += len(added)
+	search.Detail = formatSearch(series.union, area)
+	recordStep(&series.Series, search, buildCameraEvents(search, added))
+}
+
+func formatSearch(period media.TimeRange, area recording.Area) string {
+	return formatPeriod(period) + ", " + area.String()
+}
+
+func (s *searchSeriesSet) extendSeries(key searchSeriesKey, period media.TimeRange) *searchSeries {
+	if now := time.Now(); now.After(s.expiresAt) || s.size > maxSearchSeriesSize {
+		s.series, s.size, s.expiresAt = map[searchSeriesKey]*searchSeries{}, 0, now.Add(searchSeriesLifetime)
+	}
+	series := s.series[key]
+	if series == nil || !series.lastPeriod.Overlaps(period) {
+		series = &searchSeries{union: period, auditedGroups: map[media.CameraID]string{}}
+		s.series[key] = series
+		s.size += searchSeriesSize
+	}
+	series.lastPeriod = period
+	series.union = media.TimeRange{Start: min(period.Start, series.union.Start), End: max(period.End, series.union.End)}
+	return series
+}
+
+func buildCameraEvents(search audit.Event, cameras []*fleet.Camera) []audit.Event {
 	if len(cameras) <= maxIndividualEvents {
 		return convertSlice(cameras, func(camera *fleet.Camera) audit.Event {
 			search.Camera, search.CameraName, search.Group = camera.ID, camera.Name, camera.Group
@@ -63,27 +106,4 @@ func (s *searchSeriesSet) buildEvents(search audit.Event, area recording.Area, p
 		}
 	}
 	return events
-}
-
-func (s *searchSeriesSet) removeAudited(key searchSeriesKey, period media.TimeRange, cameras []*fleet.Camera) (added []*fleet.Camera) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if now := time.Now(); now.After(s.expiresAt) || s.size > maxSearchSeriesSize {
-		s.series, s.size, s.expiresAt = map[searchSeriesKey]*searchSeries{}, 0, now.Add(searchSeriesLifetime)
-	}
-	series := s.series[key]
-	if series == nil || !series.period.Overlaps(period) {
-		series = &searchSeries{audited: map[media.CameraID]bool{}}
-		s.series[key] = series
-		s.size += searchSeriesSize
-	}
-	series.period = period
-	for _, camera := range cameras {
-		if !series.audited[camera.ID] {
-			series.audited[camera.ID] = true
-			added = append(added, camera)
-		}
-	}
-	s.size += len(added)
-	return added
 }

@@ -19,9 +19,11 @@ func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
 		cameras = append(cameras, &fleet.Camera{ID: id + 1, Group: fmt.Sprint((id + 1) % 2)})
 	}
 	var set searchSeriesSet
-	auditSearch := func(actor string, startSecond, endSecond time.Duration, cameraCount int) []audit.Event {
+	auditSearch := func(actor string, startSecond, endSecond time.Duration, cameraCount int) (events []audit.Event) {
 		period := media.TimeRange{Start: media.Timestamp(0).Add(startSecond * time.Second), End: media.Timestamp(0).Add(endSecond * time.Second)}
-		return set.buildEvents(audit.Event{Actor: actor}, recording.Area{}, period, cameras[:cameraCount])
+		set.recordSearch(audit.Event{Actor: actor}, recording.Area{}, period, cameras[:cameraCount],
+			func(_ *audit.Series, _ audit.Event, added []audit.Event) { events = added })
+		return events
 	}
 	events, audited := auditSearch("desk1", 0, 15, 4000), map[media.CameraID]bool{}
 	require.Len(t, events, 32)
@@ -32,7 +34,8 @@ func TestSearchSeriesAuditsEachCameraOnce(t *testing.T) {
 		}
 	}
 	require.Len(t, audited, 4000)
-	require.Equal(t, []audit.Event{{Actor: "desk1", Camera: 4001, Group: "1"}}, auditSearch("desk1", 5, 20, 4001), "next step")
+	union := formatSearch(media.TimeRange{End: media.Timestamp(0).Add(20 * time.Second)}, recording.Area{})
+	require.Equal(t, []audit.Event{{Actor: "desk1", Camera: 4001, Group: "1", Detail: union}}, auditSearch("desk1", 5, 20, 4001), "next step")
 	require.Len(t, auditSearch("desk2", 5, 20, 2), 2, "another actor")
 	require.Len(t, auditSearch("desk1", 5, 3600, 2), 2, "longer period")
 	require.Len(t, auditSearch("desk1", 100, 115, 2), 2, "seek")

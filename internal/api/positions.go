@@ -90,7 +90,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 	if c.query.err != nil {
 		return client.FeatureCollection{}, c.query.err
 	}
-	search := c.newEvent("positions.search", nil, formatPeriod(period)+", "+area.String())
+	search := c.newEvent("positions.search", nil, formatSearch(period, area))
 	s.Audit.Record(search)
 	sightings, incomplete, err := runPositionSearch(s, c, s.Fleet.ListCameras(), period, func() ([]recording.Sighting, error) {
 		return s.Recording.FindCameras(c.ctx, area, period, s.listReportedFixes(c)...)
@@ -108,9 +108,7 @@ func (s *Server) searchPositions(c *call) (client.FeatureCollection, error) {
 			features, cameras = append(features, feature), append(cameras, camera)
 		}
 	}
-	for _, event := range s.searchSeries.buildEvents(search, area, period, cameras) {
-		s.Audit.Record(event)
-	}
+	s.searchSeries.recordSearch(search, area, period, cameras, s.Audit.RecordStep)
 	return newFeatureCollection(features, incomplete), err
 }
 

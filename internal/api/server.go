@@ -95,9 +95,11 @@ func (s *Server) configureHTTP(mux *http.ServeMux, tlsConfig *tls.Config) {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: streamReceiveWindow, MaxReadFrameSize: preauth.MaxFrameSize},
+		ConnContext:       s.addConnection,
 		ErrorLog:          slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 	preauth.ConfigureServer(s.httpServer)
+	preauth.ChargeParsedHeaders(s.httpServer)
 }
 
 // TLSConfig returns a configuration with the HTTPS certificate, or nil for plain HTTP. Call it before Run.
@@ -132,6 +134,8 @@ func (s *Server) Run(ctx context.Context) error {
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
 	supervisor.Go(func() { s.auditPendingCommits(serving) })
+	supervisor.Go(func() { s.auditInterruptedExports(serving) })
+	supervisor.Go(func() { s.auditMovedViewings(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		s.shutDownHTTP()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/url"
 	"strings"
 	"time"
@@ -48,6 +49,9 @@ func (s *Server) signOut(c *call) (noContent, error) {
 
 func (s *Server) changePassword(c *call, change client.PasswordChange) (client.Session, error) {
 	session, err := s.auth.ChangePassword(c.ctx, c.principal, change.CurrentPassword, change.NewPassword, c.source)
+	if errors.Is(err, auth.ErrWrongPassword) {
+		c.auditAccess("session.refuse", nil, "wrong current password in a password change")
+	}
 	if err != nil {
 		return client.Session{}, err
 	}
@@ -61,8 +65,7 @@ func (s *Server) createSignInLink(c *call, request client.SignInLinkRequest) (cl
 	if err != nil {
 		return client.Link{}, err
 	}
-	c.auditChange("session.link", nil, "valid for "+lifetime.String())
-	return client.Link{URL: formatSignInURL(code)}, nil
+	return client.Link{URL: formatSignInURL(code)}, c.requireAudit(c.newEvent("session.link", nil, "valid for "+lifetime.String()))
 }
 
 // formatSignInURL puts the code in the fragment, which browsers send to no server or proxy.
@@ -101,8 +104,8 @@ func (s *Server) describeSession(session auth.Session) client.Session {
 			description.PendingAddresses = append(description.PendingAddresses, node.APIURL)
 		}
 	}
-	if session.IsExtendable() {
-		description.RenewWithinSeconds = int64(time.Until(session.SessionExpiry()) / time.Second)
+	if deadline := s.auth.GetRenewalDeadline(session.Principal); !deadline.IsZero() {
+		description.RenewWithinSeconds = max(1, int64(time.Until(deadline)/time.Second))
 	}
 	return description
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/api/live"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wait"
 )
 
 const maxPlayerIDLength = 64
@@ -18,6 +19,18 @@ const maxPlayerIDLength = 64
 // auditViewing is auditAccess for an action that lasts until end is called.
 func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) (end func()) {
 	return c.server.Audit.StartViewing(c.newEvent(action, camera, detail))
+}
+
+// auditMovedViewings keeps the open viewings under the current groups of their cameras, until ctx ends.
+func (s *Server) auditMovedViewings(ctx context.Context) {
+	for wait.Sleep(ctx, accessCheckInterval) == nil {
+		s.Audit.RenewMovedViewings(func(id media.CameraID) (name, group string) {
+			if camera := s.Fleet.GetCamera(id); camera != nil {
+				return camera.Name, camera.Group
+			}
+			return "", ""
+		})
+	}
 }
 
 // auditReplay records a request for the footage in period: as part of a player's view if the Accept header has the parameter

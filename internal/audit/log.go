@@ -42,6 +42,8 @@ const (
 	reopenInterval    = time.Second
 )
 
+var errQueueFull = errors.New("the queue of the audit log is full")
+
 // Peers is the part of a mesh.Mesh that replication uses.
 type Peers interface {
 	Self() mesh.Member
@@ -72,6 +74,7 @@ type Log struct {
 	origin   originID
 	database *database
 	viewings viewingSet
+	claims   claimSet
 	// hasMergedCopies is set once mergeOtherCopies has tried every copy.
 	hasMergedCopies atomic.Bool
 	// hasUnreadableEvents is set while a damaged copy on this node lists events that the open one lacks.
@@ -125,6 +128,7 @@ func Open(config Config) (*Log, error) {
 		return float64(current.queued - current.replicated)
 	})
 	pushMethod.Handle(config.Mesh.Mux(), l.handlePush)
+	claimMethod.Handle(config.Mesh.Mux(), l.claims.addClaim)
 	return l, nil
 }
 
@@ -214,7 +218,7 @@ func (l *Log) queueEvent(event Event) (isQueued bool) {
 func (l *Log) CommitEvents(ctx context.Context, events ...Event) error {
 	for _, event := range events {
 		if !l.queueEvent(event) {
-			return errors.New("the queue of the audit log is full")
+			return errQueueFull
 		}
 	}
 	start, _ := l.getProgress()

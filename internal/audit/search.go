@@ -31,7 +31,9 @@ type Query struct {
 	// Period selects the events in it and the viewings that overlap it. A zero End means no upper bound.
 	Period        media.TimeRange
 	Actor, Action string
-	Cameras       []media.CameraID
+	// OtherActors are further spellings of Actor. With any, the search does not use the index of actors.
+	OtherActors []string
+	Cameras     []media.CameraID
 	// GetCameraName, if set, names a camera that is found in Event.Cameras.
 	GetCameraName func(media.CameraID) string
 	// Text matches any part of any text field, or of the action's entry in ActionLabels, under textmatch.Fold.
@@ -103,6 +105,22 @@ func (l *Log) FindCameras(name string) (cameras []media.CameraID, err error) {
 	return cameras, err
 }
 
+// FindActors returns the actors that have an event and for which isMatch is true.
+func (l *Log) FindActors(isMatch func(actor string) bool) (actors []string, err error) {
+	err = l.database.scanRange([]byte{keyActor}, []byte{keyActor + 1}, func(_ *pebble.DB, iterator *pebble.Iterator) error {
+		for iterator.First(); iterator.Valid(); {
+			length, lengthSize := binary.Uvarint(iterator.Key()[1:])
+			actor := string(iterator.Key()[1+lengthSize:][:length])
+			if isMatch(actor) {
+				actors = append(actors, actor)
+			}
+			iterator.SeekGE(encodeIntegers(encodeTextPrefix(keyActor, actor), math.MaxUint64, math.MaxUint64, math.MaxUint64, 0))
+		}
+		return nil
+	})
+	return actors, err
+}
+
 // searchCursor walks the keys in [lower, upper) of one index backward.
 type searchCursor struct {
 	Query
@@ -118,7 +136,11 @@ func newSearchCursor(query Query) *searchCursor {
 	if len(query.Cameras) == 1 {
 		indexedCamera = query.Cameras[0]
 	}
-	prefix := append(listIndexPrefixes(indexedCamera, query.Actor, query.Action), []byte{keyEvent})[0]
+	indexedActor := query.Actor
+	if len(query.OtherActors) > 0 {
+		indexedActor = ""
+	}
+	prefix := append(listIndexPrefixes(indexedCamera, indexedActor, query.Action), []byte{keyEvent})[0]
 	if query.Period.End == 0 {
 		query.Period.End = math.MaxInt64
 	}
@@ -201,7 +223,7 @@ func (q *Query) matchesEvent(event *Event) bool {
 		event.Actor, event.Action, q.ActionLabels[event.Action], event.CameraName, event.Group, event.Detail, event.Source, event.Node,
 	}
 	return !event.isViewingRecord() &&
-		(q.Actor == "" || q.Actor == event.Actor) &&
+		(q.Actor == "" || q.Actor == event.Actor || slices.Contains(q.OtherActors, event.Actor)) &&
 		(q.Action == "" || q.Action == event.Action) &&
 		(len(q.Cameras) == 0 || slices.Contains(q.Cameras, event.Camera)) &&
 		(q.CoversGroup == nil || q.CoversGroup(event.Group)) &&

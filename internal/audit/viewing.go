@@ -48,14 +48,63 @@ type viewingSet struct {
 // StartViewing is Record for an action that lasts until end is called. A search lists the event for
 // every period that overlaps the viewing, even if this process never records its end.
 func (l *Log) StartViewing(event Event) (end func()) {
+	end, _ = l.RequireViewings([]Event{event})
+	return end
+}
+
+// RequireViewings is StartViewing for an action that must not start if the queue cannot take its events. It modifies
+// events, and end must be called even after an error.
+func (l *Log) RequireViewings(events []Event) (end func(), err error) {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
-	l.recordViewingStart(&event)
+	for index := range events {
+		if !l.recordViewingStart(&events[index]) {
+			err = errQueueFull
+		}
+	}
 	return sync.OnceFunc(func() {
 		l.viewings.mutex.Lock()
 		defer l.viewings.mutex.Unlock()
-		l.recordViewingEnd(&event, l.config.Now())
-	})
+		for index := range events {
+			l.recordViewingEnd(&events[index], l.config.Now())
+		}
+	}), err
+}
+
+// EndAbandonedViewings ends each viewing with action that an earlier process of node left open, after passing it to onAbandoned.
+func (l *Log) EndAbandonedViewings(ctx context.Context, node, action string, onAbandoned func(Event)) error {
+	if _, err := l.WaitUntilCaughtUp(ctx); err != nil {
+		return err
+	}
+	for event, err := range l.Search(ctx, Query{Action: action}) {
+		if err != nil {
+			return err
+		}
+		if event.IsUnfinished && event.Node == node && event.Viewing.Process != l.viewings.lastID.Process {
+			onAbandoned(event)
+			l.Record(Event{Time: event.Until, Action: actionViewingEnd, Viewing: event.Viewing})
+		}
+	}
+	return nil
+}
+
+// RenewMovedViewings records each open viewing again whose camera is now in another group, because a search selects by
+// Event.Group. describeCamera returns an empty group for an unknown camera.
+func (l *Log) RenewMovedViewings(describeCamera func(media.CameraID) (name, group string)) {
+	l.viewings.mutex.Lock()
+	defer l.viewings.mutex.Unlock()
+	for event := range l.viewings.open {
+		if name, group := describeCamera(event.Camera); group != "" && group != event.Group {
+			event.CameraName, event.Group = name, group
+			l.renewViewing(event, l.config.Now())
+		}
+	}
+}
+
+func (l *Log) renewViewing(event *Event, now media.Timestamp) {
+	l.Record(Event{Time: now, Action: actionViewingEnd, Viewing: event.Viewing})
+	event.Time = now
+	l.recordViewingStart(event)
 }
 
 func (l *Log) recordViewingEnd(event *Event, end media.Timestamp) {
@@ -63,11 +112,11 @@ func (l *Log) recordViewingEnd(event *Event, end media.Timestamp) {
 	l.Record(Event{Time: end, Action: actionViewingEnd, Viewing: event.Viewing})
 }
 
-func (l *Log) recordViewingStart(event *Event) {
+func (l *Log) recordViewingStart(event *Event) (isQueued bool) {
 	l.viewings.open[event] = struct{}{}
 	l.viewings.lastID.Number++
 	event.Viewing = l.viewings.lastID
-	l.Record(*event)
+	return l.queueEvent(*event)
 }
 
 func (l *Log) sendHeartbeats(ctx context.Context) {
@@ -87,9 +136,7 @@ func (l *Log) confirmViewings() {
 	l.Record(Event{Time: now, Action: actionHeartbeat, Viewing: viewingID{Process: l.viewings.lastID.Process}})
 	for event := range l.viewings.open {
 		if now.Sub(event.Time) >= viewingRenewalAge {
-			l.Record(Event{Time: now, Action: actionViewingEnd, Viewing: event.Viewing})
-			event.Time = now
-			l.recordViewingStart(event)
+			l.renewViewing(event, now)
 		}
 	}
 }
@@ -117,7 +164,9 @@ func indexViewing(writes *pebble.Batch, event *Event) error {
 	latest, err := pebblemonitor.ReadInteger(writes, event.Viewing.heartbeatKey())
 	_ = writes.Set(event.Viewing.heartbeatKey(), encodeIntegers(nil, max(latest, uint64(event.Time))), nil)
 	if event.Action == actionViewingEnd {
-		_ = writes.Set(event.Viewing.endKey(), encodeIntegers(nil, uint64(event.Time)), nil)
+		end, endErr := pebblemonitor.ReadInteger(writes, event.Viewing.endKey()) // A Series ends at each of its steps.
+		_ = writes.Set(event.Viewing.endKey(), encodeIntegers(nil, max(end, uint64(event.Time))), nil)
+		return errors.Join(err, endErr)
 	} else if event.Action == actionHeartbeat && event.Detail != "" {
 		return errors.Join(err, indexViewingDetail(writes, event))
 	}
@@ -148,7 +197,9 @@ func readViewingEnd(db *pebble.DB, event *Event) error {
 	if event.IsUnfinished = end == 0; event.IsUnfinished && err == nil {
 		end, err = pebblemonitor.ReadInteger(db, event.Viewing.heartbeatKey())
 	}
-	event.Until = max(event.Time, media.Timestamp(end))
+	if event.IsUnfinished || media.Timestamp(end) > event.Time {
+		event.Until = max(event.Time, media.Timestamp(end))
+	}
 	return err
 }
 

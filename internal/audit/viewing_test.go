@@ -65,3 +65,34 @@ func TestSearchListsEveryViewingThatOverlapsItsPeriod(t *testing.T) {
 		assert.ElementsMatch(t, expected, searchDetails(t, survivor, Query{Period: period, Cameras: []media.CameraID{1}}), "from %v", start)
 	}
 }
+
+func openLogWithClock(t *testing.T) *Log {
+	log := openLog(t, meshtest.New(t, 1).Meshes[0], vfs.NewMem())
+	log.config.Now = func() media.Timestamp { return media.NewTimestamp(time.Now()) }
+	return log
+}
+
+func TestEventsOfASeriesHaveItsLatestDetailAndEnd(t *testing.T) {
+	log := openLogWithClock(t)
+	runLog(t, log)
+	var series, single Series
+	log.RecordStep(&single, Event{Time: 1, Detail: "single"}, []Event{{Time: 1, Camera: 1, Detail: "single"}})
+	log.RecordStep(&series, Event{Time: 2, Detail: "0 to 6"}, []Event{{Time: 2, Camera: 1, Detail: "0 to 6"}})
+	log.RecordStep(&series, Event{Time: 3, Detail: "0 to 11"}, nil)
+	require.NoError(t, log.CommitEvents(t.Context()))
+	page, err := log.SearchPage(t.Context(), Query{Cameras: []media.CameraID{1}}, 3, waitTimeout)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 2)
+	require.Equal(t, Event{Time: 2, Camera: 1, Detail: "0 to 11", Until: 3, Viewing: series.id}, page.Events[0])
+	require.Equal(t, Event{Time: 1, Camera: 1, Detail: "single", Viewing: single.id}, page.Events[1])
+}
+
+func TestRequiredViewingFailsIfTheQueueIsFull(t *testing.T) {
+	log := openLogWithClock(t)
+	for range maxQueuedEvents {
+		log.Record(Event{})
+	}
+	_, err := log.RequireViewings([]Event{{Camera: 1}})
+	require.ErrorIs(t, err, errQueueFull)
+	runLog(t, log)
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -41,6 +43,10 @@ type refreshGrant struct {
 	// Generation is the User.Generation of the sessions that depend on Token, and ExpiresAt the end of the last.
 	Generation string    `json:"generation"`
 	ExpiresAt  time.Time `json:"expires_at"`
+	// MayBeUsed is set after a request whose answer, which may have replaced Token, was lost. A refusal then says nothing
+	// about the user, whose sessions are unchecked until RenewBy.
+	MayBeUsed bool      `json:"may_be_used,omitempty"`
+	RenewBy   time.Time `json:"renew_by,omitzero"`
 }
 
 var refreshSchema = control.Schema[refreshGrant]{Prefix: "auth/refresh-tokens/", Version: 1}
@@ -71,15 +77,28 @@ func (s *Service) limitSingleSignOn(ctx context.Context, subject credential) tim
 	return min(lifetime, s.sessionLifetime)
 }
 
-// IsExtendable reports whether the principal's session ends early because the provider cannot be asked about it.
-func (p Principal) IsExtendable() bool {
+func (p Principal) isExtendable() bool {
 	return p.credential.ExtendableUntil.After(p.credential.ExpiresAt)
+}
+
+// GetRenewalDeadline returns when the session of principal ends early because the provider cannot be asked about it, or the zero time.
+func (s *Service) GetRenewalDeadline(principal Principal) time.Time {
+	if principal.isExtendable() {
+		return principal.credential.ExpiresAt
+	}
+	if row, _ := s.refreshGrants.Get(principal.credential.Account); row.Value.Generation == principal.credential.Generation {
+		return row.Value.RenewBy
+	}
+	return time.Time{}
 }
 
 // ExtendSession lengthens an unchecked session if the provider is unreachable, so that its outage signs nobody out.
 func (o *OIDC) ExtendSession(ctx context.Context, principal Principal) (Session, error) {
 	if _, err := oidc.NewProvider(oidc.ClientContext(ctx, o.httpClient), o.config.Issuer); err == nil || ctx.Err() != nil {
 		return Session{}, apierror.Errorf(apierror.Conflict, "single sign-on provider %s is available; sign in through it", o.config.Issuer)
+	}
+	if !principal.isExtendable() {
+		return Session{}, apierror.Errorf(apierror.Unavailable, "single sign-on provider %s is unreachable; the session continues", o.config.Issuer)
 	}
 	return o.service.signSession(principal, min(uncheckedSessionLifetime, time.Until(principal.credential.ExtendableUntil))), nil
 }
@@ -132,21 +151,41 @@ func (o *OIDC) checkUser(ctx context.Context, row control.Row[refreshGrant]) err
 	if err != nil {
 		return err
 	}
-	tokens, err := o.refreshTokens(ctx, provider, row.Value.Token)
-	if code := findRefusalCode(err); code != "" {
+	var isSent atomic.Bool
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }}
+	tokens, err := o.refreshTokens(httptrace.WithClientTrace(ctx, trace), provider, row.Value.Token)
+	grant := row.Value
+	switch code := findRefusalCode(err); {
+	case err == nil:
+		grant.Token, grant.MayBeUsed, grant.RenewBy = tokens.RefreshToken, false, time.Time{}
+	case code == "":
+		grant.MayBeUsed = grant.MayBeUsed || isSent.Load() && isAnswerLost(err)
+	case grant.MayBeUsed && grant.RenewBy.IsZero():
+		grant.RenewBy = time.Now().Add(uncheckedSessionLifetime)
+	case time.Now().After(grant.RenewBy):
 		return endSessions(fmt.Sprintf("the provider answered %q", code))
 	}
-	if err == nil && tokens.RefreshToken != row.Value.Token {
-		row.Value.Token = tokens.RefreshToken
-		// The former token is used up, so the commit waits for a quorum.
-		for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
-			_, err = o.service.store.CommitEach(ctx, []control.Op{refreshSchema.PutOp(row.Name, row.Value).IfRevision(row.Revision)})
-		}
+	if grant != row.Value {
+		err = errors.Join(err, o.updateGrant(ctx, row, grant))
 	}
 	if err != nil {
 		return err
 	}
-	return o.applyRefreshedClaims(ctx, provider, tokens, row.Value)
+	return o.applyRefreshedClaims(ctx, provider, tokens, grant)
+}
+
+// isAnswerLost reports whether the provider may have served a request that was sent and failed with err.
+func isAnswerLost(err error) bool {
+	answer, hasAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	return !hasAnswer || answer.Response.StatusCode == http.StatusGatewayTimeout
+}
+
+// updateGrant waits for a quorum, because the token in row may be used up.
+func (o *OIDC) updateGrant(ctx context.Context, row control.Row[refreshGrant], grant refreshGrant) (err error) {
+	for err = control.ErrUnavailable; errors.Is(err, control.ErrUnavailable) && ctx.Err() == nil; {
+		_, err = o.service.store.CommitEach(ctx, []control.Op{refreshSchema.PutOp(row.Name, grant).IfRevision(row.Revision)})
+	}
+	return err
 }
 
 // refreshTokens tries both kinds of client authentication. Package oauth2 does too, but it returns only the

@@ -15,6 +15,9 @@ const (
 	downloadTicketLifetime = time.Minute
 )
 
+// ErrWrongPassword is the result of ChangePassword for a wrong current password.
+var ErrWrongPassword = apierror.Errorf(apierror.Invalid, "the current password is wrong")
+
 // Session is the result of a sign-in.
 type Session struct {
 	Principal
@@ -98,7 +101,7 @@ func (s *Service) ChangePassword(
 		return Session{}, apierror.Errorf(apierror.Invalid, "%s is not a local account and has no password", principal.Name)
 	}
 	if _, err := s.SignIn(ctx, principal.Name, current, source); apierror.HasCode(err, apierror.Unauthenticated) {
-		return Session{}, apierror.Errorf(apierror.Invalid, "the current password is wrong")
+		return Session{}, ErrWrongPassword
 	} else if err != nil {
 		return Session{}, err
 	}

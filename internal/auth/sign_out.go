@@ -29,7 +29,7 @@ func (s *Service) SignOut(ctx context.Context, principal Principal) error {
 	if sessionID == "" {
 		return apierror.Errorf(apierror.Invalid, "an API token has no session to end; revoke the token instead")
 	}
-	if principal.IsExtendable() {
+	if principal.isExtendable() {
 		record.ExpiresAt = principal.credential.ExtendableUntil // Another holder may have extended the session.
 	}
 	s.pendingSignOuts.Store(sessionID, record)

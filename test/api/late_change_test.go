@@ -19,29 +19,37 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
-// connectRaw returns functions that write "METHOD PATH [BODY]" to one connection of a node, and read its next response.
-func (f fixture) connectRaw(t *testing.T, index int) (writeRequest func(line string), readResponse func() string) {
+// dialNode returns a connection that has had one response.
+func (f fixture) dialNode(t *testing.T, index int) *tls.Conn {
 	connection, err := tls.Dial("tcp", strings.TrimPrefix(f.Nodes()[index].BaseURL, "https://"), f.ClientConfig().TLS)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	reader := bufio.NewReader(connection)
-	writeRequest = func(line string) {
-		fields := append(strings.SplitN(line, " ", 3), "")
-		_, err := fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
-			fields[0], fields[1], f.Administrator.APIToken, len(fields[2]), fields[2])
-		require.NoError(t, err)
-	}
-	readResponse = func() string {
-		response, err := http.ReadResponse(reader, nil)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		require.NoError(t, err)
-		return string(body)
-	}
-	writeRequest("GET /api/v1/session")
-	readResponse()
-	return writeRequest, readResponse
+	f.writeRawRequest(t, connection, "GET /api/v1/session")
+	readRawResponse(t, connection)
+	return connection
+}
+
+// writeRawRequest writes "METHOD PATH [BODY]".
+func (f fixture) writeRawRequest(t *testing.T, connection *tls.Conn, line string) {
+	fields := append(strings.SplitN(line, " ", 3), "")
+	_, err := fmt.Fprintf(connection, "%s %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		fields[0], fields[1], f.Administrator.APIToken, len(fields[2]), fields[2])
+	require.NoError(t, err)
+}
+
+func readRawResponse(t *testing.T, connection *tls.Conn) string {
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(body)
+}
+
+// connectRaw returns functions that write a request to one connection of a node, and read its next response.
+func (f fixture) connectRaw(t *testing.T, index int) (writeRequest func(line string), readResponse func() string) {
+	connection := f.dialNode(t, index)
+	return func(line string) { f.writeRawRequest(t, connection, line) }, func() string { return readRawResponse(t, connection) }
 }
 
 func TestLateChangeDoesNotUndoALaterOne(t *testing.T) {
@@ -99,6 +107,12 @@ func TestLateChangeDoesNotUndoALaterOne(t *testing.T) {
 		for line := range laterByLate {
 			assert.Contains(t, f.sendRequest(t, token, line, "Accept", "application/json; revision="+revision).body, `"superseded":true`, line)
 		}
+	})
+	t.Run("a waiting client without a revision succeeds after a change on another connection", func(t *testing.T) {
+		writeRequest, readResponse := f.connectRaw(t, 0)
+		require.Equal(t, http.StatusOK, f.sendRequest(t, token, `PATCH /api/v1/users/desk1 {"role":"supervisor"}`).status)
+		writeRequest(`PATCH /api/v1/users/desk1 {"role":"viewer"}`)
+		require.Contains(t, readResponse(), `"role":"viewer"`)
 	})
 	t.Run("a client that knows no revision succeeds", func(t *testing.T) {
 		require.NoError(t, f.newClient(t, 1, token).RevokeCameras(t.Context(), 1))

@@ -54,6 +54,11 @@ func (p *testProvider) refreshClaims(w http.ResponseWriter, r *http.Request) str
 		return ""
 	}
 	p.refreshTokens.Delete(r.FormValue("refresh_token"))
+	if idToken["drop_answer"] != nil {
+		_, _ = w.Write([]byte("{"))
+		http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}
 	payload, _ := json.Marshal(idToken)
 	return string(payload)
 }
@@ -191,6 +196,23 @@ func TestSingleSignOn(t *testing.T) {
 	requireCode(t, apierror.Unauthenticated, err)
 
 	t.Run("sessions follow the provider", func(t *testing.T) { f.checkSessionsFollowProvider(t, provider) })
+	t.Run("the provider's changes of an account are audited", func(t *testing.T) {
+		waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: "demoted", Action: "user.add", Text: "supervisor"})
+		waitForAuditEvent(t, f.admin, client.AuditFilter{Actor: "demoted", Action: "user.update", Text: "viewer"})
+	})
+	t.Run("a lost answer to a refresh leaves time for a renewal", func(t *testing.T) {
+		code := f.runSingleSignOn(t, claims{"sub": "lost", "preferred_username": "lost", "drop_answer": true}).Get("code")
+		session, err := f.newClient(t, 0, "").SignIn(ctx, client.SignInRequest{Code: code})
+		require.NoError(t, err)
+		own, token := f.newClient(t, 0, session.Token), session.Token
+		waitUntil(t, "the provider refuses the used token", func() bool {
+			session, err = own.GetSession(ctx)
+			return err != nil || session.RenewWithinSeconds != 0
+		})
+		require.NoError(t, err)
+		require.InDelta(t, 15*60, session.RenewWithinSeconds, 60)
+		require.Equal(t, http.StatusConflict, f.sendRequest(t, token, "POST /api/v1/session/extension").status)
+	})
 	t.Run("a withdrawn account is outside other groups", func(t *testing.T) {
 		require.NotEmpty(t, f.runSingleSignOn(t, claims{"sub": "withdrawn", "preferred_username": "withdrawn"}).Get("code"))
 		require.NotEmpty(t, f.runSingleSignOn(t, claims{"sub": "withdrawn", "groups": "payroll"}).Get("error"))

@@ -13,6 +13,7 @@ const RENEWAL_RETRY_DELAY_MS = 15_000;
  * @typedef {object} Session
  * @property {{name: string, role: "viewer" | "supervisor" | "administrator", groups: string[]}} user
  * @property {string[]} addresses
+ * @property {boolean} [has_password]
  * @property {number} [renew_within_s]
  */
 
@@ -73,8 +74,14 @@ function startSingleSignOn() {
  * provider is unreachable, a node extends the session instead.
  * @param {Session} session
  */
-export function scheduleRenewal({ renew_within_s: seconds }) {
+export function scheduleRenewal({ renew_within_s: seconds, has_password: hasPassword }) {
   if (seconds) setTimeout(renewSession, 1000 * seconds - RENEWAL_MARGIN_MS);
+  else if (!hasPassword) setTimeout(checkSession, RENEWAL_MARGIN_MS);
+}
+
+/** A session also needs a renewal if the cluster loses its refresh token. */
+function checkSession() {
+  requestJSON("GET", "/session").then(scheduleRenewal, () => setTimeout(checkSession, RENEWAL_RETRY_DELAY_MS));
 }
 
 async function renewSession() {
@@ -86,7 +93,12 @@ async function renewSession() {
     scheduleRenewal(await requestSession("POST", "/session/extension", {}));
     clearTimeout(retryTimer);
   } catch (error) {
-    if (error instanceof RequestError && error.status === 409) startSingleSignOn();
+    if (!(error instanceof RequestError)) return;
+    if (error.status === 409) startSingleSignOn();
+    if (error.status === 400) { // The user's sign-in in another browser has supplied a refresh token.
+      clearTimeout(retryTimer);
+      checkSession();
+    }
   }
 }
 

@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/rpc"
+)
+
+// claimLifetime exceeds the time that a request needs to store its marker, which then takes the place of the claim.
+const claimLifetime = 10 * time.Second
+
+type markerClaim struct {
+	Name   string          `json:"name"`
+	Marker MarkerReference `json:"marker"`
+}
+
+var claimMethod = rpc.Method[markerClaim, MarkerReference]{Path: "/audit/v1/claim", MaxRequestBytes: 1 << 10, UsesJSON: true}
+
+type storedClaim struct {
+	marker    MarkerReference
+	expiresAt time.Time
+}
+
+// claimSet holds the recent claims that this node has decided. The zero value is empty.
+type claimSet struct {
+	mutex  sync.Mutex
+	byName map[string]storedClaim
+}
+
+func (s *claimSet) addClaim(_ context.Context, claim markerClaim) (first MarkerReference, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(s.byName, func(_ string, stored storedClaim) bool { return now.After(stored.expiresAt) })
+	if stored, exists := s.byName[claim.Name]; exists {
+		return stored.marker, nil
+	}
+	if s.byName == nil {
+		s.byName = map[string]storedClaim{}
+	}
+	s.byName[claim.Name] = storedClaim{claim.Marker, now.Add(claimLifetime)}
+	return claim.Marker, nil
+}
+
+// ClaimMarker returns the marker of the first recent claim of name among the nodes that reach each other. It needs no
+// quorum: the node with the lowest ID decides, or this one if that does not answer before ctx ends.
+func (l *Log) ClaimMarker(ctx context.Context, name string, marker MarkerReference) MarkerReference {
+	claim, self := markerClaim{name, marker}, l.config.Mesh.Self().Node
+	arbiter := self
+	for _, peer := range l.listReachablePeers() {
+		arbiter = min(arbiter, peer.Node)
+	}
+	if arbiter != self {
+		if first, err := claimMethod.Send(ctx, rpc.BindNode(l.config.Mesh.SendRequest, arbiter), claim); err == nil {
+			return first
+		}
+	}
+	first, _ := l.claims.addClaim(ctx, claim)
+	return first
+}

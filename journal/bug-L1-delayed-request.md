@@ -1,0 +1,16 @@
+# L1: a delayed request without a revision, a late deletion and a late release
+
+- **Found by** the leads tester.
+- **Symptom:** A request that a proxy had held, and whose client had gone, enabled a disabled user and shortened retention. A late `camera
+  delete` revoked a key before it was refused, and a late `hold release` applied under a retention period that had been confirmed without
+  its footage.
+- **Cause:** The client's close arrives one round trip after the delayed request, and so after the commit. A deletion claimed its rows only
+  in its last commit. A release had no precondition.
+- **Fix:** Each last-change row names its connection. A request without a revision waits 500 ms for its cancellation if another connection
+  has changed the object since its own was opened. A release always waits, and is superseded by a later change of its cameras' retention. A
+  deletion claims the camera and its key first.
+- **Rejected:** Refusing such a request outright: a program of the previous release with two connections would get 409 for its own changes.
+- **Test:** `TestChangeThatMayBeLateIsDroppedIfItsClientHasGone`, `TestLateDeletionOrReleaseIsSuperseded`.
+- **Cost and limits:** Those requests take 500 ms. Open: a request without a revision that is delayed outside the node's host, and that its
+  client neither cancels nor closes within 500 ms of its arrival, is applied
+  (`TestKnownIssueDelayedRequestOnAnOpenConnectionUndoesNoLaterChange`). Nothing tells it from a new request.

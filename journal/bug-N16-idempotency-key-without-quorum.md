@@ -1,0 +1,10 @@
+# N16: one idempotency key stored two events without a quorum
+
+- **Found by** the record tester.
+- **Symptom:** Concurrent requests with one key and different texts all got 200, even on one node.
+- **Cause:** The key was claimed only in the control state.
+- **Fix:** Without a quorum, the reachable node with the lowest ID decides the claim in memory.
+- **Test:** `TestIdempotencyKeyAddsOneEventWithoutAQuorum`.
+- **Cost and limits:** One more call between nodes, of at most 250 ms for an alert. Open: two sides of a partition each store their event
+  (`TestKnownIssueIdempotencyKeyAddsOneEventAcrossAPartition`). Neither can learn of the other, and refusing would lose an alert. Equal
+  requests still merge into one event.

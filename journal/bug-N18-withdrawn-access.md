@@ -1,0 +1,12 @@
+# N18: withdrawn access continues where a node cannot learn of it
+
+- **Found by** the record and access testers.
+- **Symptom:** A cut-off node honors a disabled account. Single sign-on sessions continue while the provider refuses the client secret.
+- **Cause:** The node has no source for the withdrawal: it is beyond the partition, or behind the secret.
+- **Fix:** None. A cut-off node marks its answers, and the clients leave it for a node with a quorum. Sessions end at
+  `api.session_lifetime`, and an administrator can disable the account.
+- **Rejected:** A lease on accounts: a cut-off node sees the same as the survivor of a real failure, so every dispatcher would lose video
+  with the quorum. Ending sessions on `invalid_client`: a sign-in needs the same secret, so an expired one would lock out all single sign-on
+  users.
+- **Test:** `TestKnownIssueIsolatedNodeRefusesADisabledAccount` fails.
+- **Cost and limits:** Open.
