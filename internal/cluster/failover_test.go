@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -56,7 +57,8 @@ func startProcessCluster(t testing.TB) *processCluster {
 
 func (c *processCluster) startVoter(index int) {
 	command := exec.Command(os.Args[0])
-	command.Env, command.Stderr = append(os.Environ(), childConfigVariable+"="+c.nodes[index].configText), os.Stderr
+	command.Env = append(os.Environ(), childConfigVariable+"="+c.nodes[index].configText)
+	command.Stderr = struct{ io.Writer }{os.Stderr} // This makes it a pipe, which setWritesFailing does not affect.
 	_, err := command.StdinPipe()
 	require.NoError(c.t, err)
 	require.NoError(c.t, command.Start())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -15,9 +16,13 @@ import (
 	"example.com/fieldcam/internal/cluster/voters"
 )
 
-// joinRetryDelay is how long a node that failed to start a member makes no offer, so that the leader
-// picks another node instead of one with a broken disk.
-const joinRetryDelay = 2 * time.Second
+const (
+	// joinRetryDelay is how long a node that failed to start a member makes no offer, so that the leader
+	// picks another node instead of one with a broken disk.
+	joinRetryDelay = 2 * time.Second
+	// The delay doubles with each member.ErrFailed, which leaks that member's memory and open files.
+	maxRetryDoublings = 12
+)
 
 // localMember is this node's etcd member and the durable record of it. Only the supervisor's
 // goroutine starts and discards the member.
@@ -35,7 +40,12 @@ type localMember struct {
 	log          voters.Log
 	isUnreadable bool
 	offeredName  string
-	joinFailedAt time.Time
+	// retryAt is the time before which the node neither offers nor resumes a member.
+	retryAt time.Time
+
+	// These fields belong to the supervisor's goroutine.
+	failureCount   int
+	hasLockedFiles bool
 }
 
 func newMemberName(node control.NodeID) string {
@@ -72,10 +82,9 @@ func (l *localMember) getConfig() member.Config {
 
 // getStatus returns the part of the node's status that describes its member.
 func (l *localMember) getStatus() voters.Status {
-	lacksSpace := l.running.Load() == nil && !l.directory.HasFreeBytes(minJoiningBytes)
 	l.mutex.Lock()
 	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
-	if time.Since(l.joinFailedAt) < joinRetryDelay || lacksSpace {
+	if time.Now().Before(l.retryAt) || l.disk.getError() != nil {
 		status.MemberName = ""
 	}
 	storedName, isUnreadable, running := l.record.MemberName, l.isUnreadable, l.running.Load()
@@ -97,11 +106,43 @@ func (l *localMember) setLog(log voters.Log, isUnreadable bool) {
 }
 
 func (l *localMember) loadStoredLog() {
+	if l.hasLockedFiles {
+		l.setLog(voters.Log{}, false) // A stored member without a log counts as silent.
+		return
+	}
 	log, err := member.ReadStoredLog(l.getConfig())
 	if err != nil {
 		l.template.Logger.Error("the etcd member on disk is unreadable; this node will join as a learner", "error", err)
 	}
 	l.setLog(log, err != nil)
+}
+
+func (l *localMember) delayRetry(delay time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retryAt = time.Now().Add(max(delay, time.Until(l.retryAt)))
+}
+
+// recordFailure follows member.ErrFailed.
+func (l *localMember) recordFailure() {
+	l.template.Logger.Error("the etcd member has failed; this node has no vote until state_directory accepts writes")
+	l.delayRetry(joinRetryDelay << min(l.failureCount, maxRetryDoublings))
+	l.failureCount, l.hasLockedFiles = l.failureCount+1, true
+	l.loadStoredLog()
+}
+
+// recoverFailedMember turns a failed member into a stored one, once the disk works.
+func (l *localMember) recoverFailedMember() error {
+	if !l.hasLockedFiles || time.Now().Before(l.retryAt) || l.disk.getError() != nil {
+		return nil
+	}
+	if err := member.ReplaceLockedFiles(l.template.Directory); err != nil {
+		l.delayRetry(joinRetryDelay)
+		return fmt.Errorf("copy the files of the failed etcd member: %w", err)
+	}
+	l.hasLockedFiles = false
+	l.loadStoredLog()
+	return nil
 }
 
 // refreshRunningLog reads the log of a running member if isNeeded, and otherwise clears it.
@@ -157,9 +198,7 @@ func (l *localMember) joinAsLearner(name string, leader voters.View) error {
 	if err == nil {
 		return nil
 	}
-	l.mutex.Lock()
-	l.joinFailedAt = time.Now()
-	l.mutex.Unlock()
+	l.delayRetry(joinRetryDelay)
 	return errors.Join(err, l.discardMember(voters.LogPosition{}))
 }
 
@@ -196,6 +235,8 @@ func (l *localMember) startMember(leader voters.View) error {
 	started, err := member.Start(memberConfig)
 	if err == nil {
 		l.running.Store(started)
+	} else if errors.Is(err, member.ErrFailed) {
+		l.recordFailure()
 	}
 	return err
 }
@@ -208,8 +249,11 @@ func (l *localMember) stopMember() {
 		l.offeredName = newMemberName(l.node)
 	}
 	l.mutex.Unlock()
-	if running != nil {
-		running.Stop()
+	if running == nil {
+		return
+	}
+	if running.Stop(); running.HasFailed() {
+		l.recordFailure()
 	}
 }
 
@@ -221,5 +265,6 @@ func (l *localMember) discardMember(committed voters.LogPosition) error {
 	}); err != nil {
 		return err
 	}
+	l.hasLockedFiles = false
 	return os.RemoveAll(l.template.Directory)
 }

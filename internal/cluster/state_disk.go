@@ -14,7 +14,7 @@ import (
 
 const (
 	diskStallTimeout = 5 * time.Second
-	// etcd ends the process if a write fails. A member therefore stops below minRunningBytes of free space, while its
+	// A failed write leaks the member (member.ErrFailed). A member therefore stops below minRunningBytes of free space, while its
 	// preallocated files still have room. A new member needs minJoiningBytes, which includes those files.
 	minRunningBytes = member.DatabaseHeadroomBytes
 	minJoiningBytes = 5 * minRunningBytes
@@ -31,12 +31,22 @@ type stateDisk struct {
 }
 
 func (d *stateDisk) probePeriodically(ctx context.Context) {
-	for wait.Sleep(ctx, saveInterval) == nil {
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, saveInterval) {
 		d.writeStartedAt.Store(new(time.Now()))
-		member.PreallocateDatabase(d.directory.EtcdPath())
-		d.writeError.Store(new(d.directory.WriteProbe()))
+		d.writeError.Store(new(d.probeDisk()))
 		d.writeStartedAt.Store(nil)
 	}
+}
+
+func (d *stateDisk) probeDisk() error {
+	member.PreallocateDatabase(d.directory.EtcdPath())
+	if err := d.directory.WriteProbe(); err != nil {
+		return fmt.Errorf("write to state_directory: %w", err)
+	}
+	if !d.directory.HasFreeBytes(minJoiningBytes) {
+		return fmt.Errorf("state_directory has under %d MiB free", minJoiningBytes>>20)
+	}
+	return nil
 }
 
 // isStalled makes the node silent to probes. Its member cannot vote, and would go on reporting its last leader.
@@ -45,16 +55,15 @@ func (d *stateDisk) isStalled() bool {
 	return startedAt != nil && time.Since(*startedAt) > diskStallTimeout
 }
 
-// GetDiskError returns the reason for which state_directory cannot hold an etcd member, or nil.
-func (c *Cluster) GetDiskError() error {
-	disk := c.supervisor.local.disk
-	switch err := disk.writeError.Load(); {
-	case disk.isStalled():
+func (d *stateDisk) getError() error {
+	if d.isStalled() {
 		return errDiskStalled
-	case !c.directory.HasFreeBytes(minJoiningBytes):
-		return fmt.Errorf("state_directory has under %d MiB free", minJoiningBytes>>20)
-	case err != nil && *err != nil:
-		return fmt.Errorf("write to state_directory: %w", *err)
+	}
+	if err := d.writeError.Load(); err != nil {
+		return *err
 	}
 	return nil
 }
+
+// GetDiskError returns the reason for which state_directory cannot hold an etcd member, or nil. It does no I/O.
+func (c *Cluster) GetDiskError() error { return c.supervisor.local.disk.getError() }

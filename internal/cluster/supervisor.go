@@ -136,7 +136,8 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	s.settled.Store(own.State != voters.MemberStored && isSettled(nodes, nodes, answers))
 	available := slices.DeleteFunc(slices.Clone(nodes), func(node control.NodeInfo) bool { return !node.Voter && answers[node.ID].Node == 0 })
 	s.converged.Store(own.State != voters.MemberStored && isSettled(nodes, available, answers))
-	return changed, errors.Join(copyErr, memberErr, leaderErr, s.saveAheadRevision(), s.prober.checkInbound(), s.prober.takeCollision())
+	return changed, errors.Join(copyErr, memberErr, leaderErr, s.saveAheadRevision(), s.prober.checkInbound(), s.prober.takeCollision(),
+		s.local.disk.getError())
 }
 
 // saveAheadRevision keeps a divergence known after etcd's revision has passed the mirror's.
@@ -230,7 +231,7 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 		return s.joinIfAdded(own.MemberName, peers)
 	}
 	peerHasLeader := slices.ContainsFunc(slices.Collect(maps.Values(peers)), s.store.hasClusterLeader)
-	logErr := s.local.refreshRunningLog(ctx, !own.View.HasLeader && !peerHasLeader)
+	logErr := errors.Join(s.local.recoverFailedMember(), s.local.refreshRunningLog(ctx, !own.View.HasLeader && !peerHasLeader))
 	statuses := maps.Clone(peers)
 	statuses[own.Node] = s.prober.getOwnStatus()
 	ownMember := voters.OwnMember{
@@ -262,7 +263,7 @@ func (s *supervisor) updateOwnMember(ctx context.Context, peers map[control.Node
 		s.logger.Info("etcd has no leader; resuming the member on disk", "member", record.MemberName)
 		err = s.local.resumeMember(decision.Term, peers)
 	case voters.ActionStop:
-		s.logger.Info("stopping an etcd member that has been removed or rolled back, or has lost the other voter", "member", record.MemberName)
+		s.logger.Info("stopping an etcd member that has failed, has been removed or rolled back, or cannot reach its peers", "member", record.MemberName)
 		s.local.stopMember()
 		s.local.loadStoredLog()
 	case voters.ActionDiscard:

@@ -150,12 +150,13 @@ func (n *node) handOver() {
 func (n *node) getHealth() mesh.Health {
 	disks := n.store.Health()
 	return mesh.Health{
-		DiskStalled: disks.Stalled,
-		DiskFull:    disks.Full,
-		Overloaded:  n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
-		Stopping:    n.isStopping.Load(),
-		LacksQuorum: !n.cluster.HasQuorum(),
-		Degraded:    n.mesh.IsDegraded(),
+		DiskStalled:     disks.Stalled,
+		DiskFull:        disks.Full,
+		StateDiskFailed: n.cluster.GetDiskError() != nil,
+		Overloaded:      n.ingest.IsOverloaded(media.Now()) || n.shortage.IsOverloaded(),
+		Stopping:        n.isStopping.Load(),
+		LacksQuorum:     !n.cluster.HasQuorum(),
+		Degraded:        n.mesh.IsDegraded(),
 	}
 }
 

@@ -14,8 +14,8 @@ type slogCore struct {
 	logger *slog.Logger
 }
 
-func newEtcdLogger(logger *slog.Logger) *zap.Logger {
-	return zap.New(slogCore{logger.With("library", "etcd")})
+func newEtcdLogger(logger *slog.Logger, hook fatalHook) *zap.Logger {
+	return zap.New(slogCore{logger.With("library", "etcd")}, zap.WithFatalHook(hook), zap.WithPanicHook(hook))
 }
 
 func convertLevel(level zapcore.Level) slog.Level {

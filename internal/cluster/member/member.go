@@ -1,7 +1,7 @@
 // Package member runs one embedded etcd member and translates between etcd and package control.
 // It is the only package that imports etcd. It opens no port: the caller serves Member.Handler.
 //
-// All methods are safe for concurrent use. Stop ends every goroutine that Start began.
+// All methods are safe for concurrent use. Stop ends every goroutine that Start began, except after ErrFailed.
 package member
 
 import (
@@ -84,6 +84,8 @@ type Member struct {
 	changes *changeLog
 	// joinIndex is Config.JoinIndex.
 	joinIndex uint64
+	// failure ends on ErrFailed.
+	failure context.Context
 }
 
 // Exists reports whether directory holds a member that Start can resume.
@@ -91,23 +93,33 @@ func Exists(directory string) bool { return wal.Exist(datadir.ToWALDir(directory
 
 // Start resumes, joins or bootstraps a member. It does not wait for a leader.
 func Start(c Config) (*Member, error) {
-	serverConfig := newServerConfig(c)
-	server, err := etcdserver.NewServer(serverConfig)
+	failure, reportFailure := context.WithCancel(context.Background())
+	serverConfig := newServerConfig(c, fatalHook{reportFailure})
+	m, err := runUntilFailure(failure, func() (*Member, error) { return startServer(failure, c, serverConfig) })
 	if err != nil {
 		return nil, fmt.Errorf("start etcd member %q in %q: %w", c.Name, c.Directory, err)
+	}
+	return m, nil
+}
+
+func startServer(failure context.Context, c Config, serverConfig config.ServerConfig) (*Member, error) {
+	server, err := etcdserver.NewServer(serverConfig)
+	if err != nil {
+		return nil, err
 	}
 	server.Start()
 	m := &Member{
 		server: server, handler: etcdhttp.NewPeerHandler(serverConfig.Logger, server), lineage: c.Lineage,
-		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex,
+		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex, failure: failure,
 	}
+	context.AfterFunc(failure, m.Stop)
 	server.GoAttach(m.recordChanges)
 	server.GoAttach(func() { m.maintainSpace(c.Logger) })
 	return m, nil
 }
 
-func newServerConfig(c Config) config.ServerConfig {
-	logger := newEtcdLogger(c.Logger)
+func newServerConfig(c Config, hook fatalHook) config.ServerConfig {
+	logger := newEtcdLogger(c.Logger, hook)
 	peerURLs := types.URLsMap{c.Name: newPeerURLs(c.Address)}
 	for _, peer := range c.Peers {
 		peerURLs[peer.Name] = newPeerURLs(peer.Address)
@@ -142,18 +154,25 @@ func newPeerURLs(address string) types.URLs {
 // Handler serves the requests of other members.
 func (m *Member) Handler() http.Handler { return m.handler }
 
-// HasStopped reports whether the member has stopped, which it does by itself once it is removed.
+// HasStopped reports whether the member has stopped, which it does by itself once it is removed or has failed.
 func (m *Member) HasStopped() bool {
 	select {
 	case <-m.server.StoppingNotify():
 		return true
 	default:
-		return false
+		return m.HasFailed()
 	}
 }
 
-// Stop stops the member and waits for it.
-func (m *Member) Stop() { m.server.HardStop() }
+// Stop stops the member and waits for it. A failed member may never finish, but sends no message once Stop has returned.
+func (m *Member) Stop() {
+	go m.server.HardStop()
+	select {
+	case <-m.server.StopNotify():
+	case <-m.failure.Done():
+		m.server.PauseSending()
+	}
+}
 
 // errStopped reports a request to a member that has stopped.
 var errStopped = errors.New("the etcd member has stopped")

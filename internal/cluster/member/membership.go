@@ -18,8 +18,13 @@ import (
 // ErrLearnerBehind reports that a learner cannot be promoted until it has caught up.
 var ErrLearnerBehind = etcderrors.ErrLearnerNotReady
 
-// View returns what the member knows of etcd's leader and members.
+// View returns what the member knows of etcd's leader and members. It is zero after ErrFailed.
 func (m *Member) View() voters.View {
+	view, _ := runUntilFailure(m.failure, func() (voters.View, error) { return m.readView(), nil })
+	return view
+}
+
+func (m *Member) readView() voters.View {
 	leader := m.server.Leader()
 	view := voters.View{IsLeader: leader == m.server.MemberID()}
 	view.MinIndex = m.lineage.FirstIndex() + m.server.AppliedIndex()
@@ -46,6 +51,11 @@ func (m *Member) AppliedPosition() voters.LogPosition {
 
 // ApplyStep makes one membership change.
 func (m *Member) ApplyStep(ctx context.Context, step voters.Step) error {
+	_, err := runUntilFailure(m.failure, func() (struct{}, error) { return struct{}{}, m.proposeStep(ctx, step) })
+	return err
+}
+
+func (m *Member) proposeStep(ctx context.Context, step voters.Step) error {
 	// The ID is random: a learner that was removed before it started offers its name again, and etcd refuses a removed ID.
 	changed := membership.NewMember(step.Member.Name, newPeerURLs(step.Member.Address), rand.Text(), nil)
 	changed.IsLearner = step.Member.Learner

@@ -27,6 +27,8 @@ type Health struct {
 	DiskStalled bool
 	// DiskFull is set while the node has no room for recordings.
 	DiskFull bool
+	// StateDiskFailed is set while state_directory is full, stalled or failed. That does not affect recordings.
+	StateDiskFailed bool `cbor:",omitempty"`
 	// Overloaded is set while the node sheds ingest load.
 	Overloaded bool
 	// Stopping is set while the node hands over its cameras before it exits.

@@ -1,0 +1,109 @@
+package cluster
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/voters"
+)
+
+// setWritesFailing makes each write of the voter's process to a regular file fail, or ends that.
+func (c *processCluster) setWritesFailing(index int, isFailing bool) {
+	limit := unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}
+	if isFailing {
+		limit.Cur = 0
+	}
+	require.NoError(c.t, unix.Prlimit(c.voters[index].Process.Pid, unix.RLIMIT_FSIZE, &limit, nil))
+}
+
+// waitUntilMemberStops returns once the voter's process answers that it runs no member and offers none.
+func (c *processCluster) waitUntilMemberStops(index int) {
+	require.Eventually(c.t, func() bool {
+		status, err := c.client.supervisor.prober.probeNode(c.t.Context(), c.client.Nodes().List()[index], false)
+		return err == nil && status.State != voters.MemberRunning && status.MemberName == ""
+	}, testTimeout, testPollInterval)
+}
+
+func TestNodeOutlivesWriteErrorsOfItsMemberAndVotesAgain(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t)
+	failed := c.waitForLeader()
+	c.setWritesFailing(failed, true)
+	c.client.putValue("key", "during the fault")
+	c.waitUntilMemberStops(failed)
+	require.Eventually(t, func() bool { return c.client.Self().Voter }, testTimeout, testPollInterval)
+
+	c.setWritesFailing(failed, false)
+	c.waitForLeader()
+	assert.Equal(t, "during the fault", c.client.getValue("key"))
+}
+
+func TestVotersResumeTheirLogsAfterWriteErrorsOnAllOfThem(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t)
+	c.waitForLeader()
+	c.client.putValue("key", "acknowledged")
+	for index := range c.voters {
+		c.setWritesFailing(index, true)
+	}
+	_, err := c.client.Store().Commit(t.Context(), control.Put("unsynced", []byte("value")))
+	require.ErrorIs(t, err, control.ErrUnavailable)
+
+	for index := range c.voters {
+		c.setWritesFailing(index, false)
+	}
+	c.waitForLeader()
+	assert.Equal(t, "acknowledged", c.client.getValue("key"))
+}
+
+// mountNamespaceVariable is set in a test process that has a mount namespace of its own.
+const mountNamespaceVariable = "FIELDCAM_TEST_MOUNT_NAMESPACE"
+
+// runInMountNamespace reports whether this process may mount. Otherwise it has run t in a process that may.
+func runInMountNamespace(t *testing.T) bool {
+	if os.Getenv(mountNamespaceVariable) != "" {
+		return true
+	}
+	command := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), mountNamespaceVariable+"=1"), t.Output(), t.Output()
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+	if err := command.Start(); err != nil {
+		t.Skipf("a mount namespace needs root: %v", err)
+	}
+	require.NoError(t, command.Wait())
+	return false
+}
+
+func TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace(t *testing.T) {
+	t.Parallel()
+	if !runInMountNamespace(t) {
+		return
+	}
+	c := startTestCluster(t, 2)
+	full := c.configureNode("")
+	require.NoError(t, unix.Mount("tmpfs", full.config.StateDirectory, "tmpfs", 0, "size=96m"))
+	defer func() { assert.NoError(t, unix.Unmount(full.config.StateDirectory, unix.MNT_DETACH)) }()
+	defer full.stop()
+	full.config.Storage.DataDirectories = []string{t.TempDir()}
+	full.joinAndStart(c.nodes[0])
+	c.waitUntilSettled()
+
+	filler := filepath.Join(full.config.StateDirectory, "filler")
+	require.ErrorIs(t, os.WriteFile(filler, make([]byte, 96<<20), 0o600), syscall.ENOSPC)
+	require.Eventually(t, func() bool { return !full.Self().Voter }, testTimeout, testPollInterval)
+	full.putValue("key", string(slices.Repeat([]byte{1}, 100_000)))
+	require.Error(t, full.GetDiskError())
+
+	require.NoError(t, os.Remove(filler))
+	c.waitUntilSettled()
+	assert.NoError(t, full.GetDiskError())
+}
