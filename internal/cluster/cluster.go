@@ -127,7 +127,7 @@ func (c *Cluster) loadState(ctx context.Context) error {
 	c.store.aheadRevision.Store(int64(local.getRecord().AheadRevision))
 	prober := newProber(c.store, local)
 	c.supervisor = &supervisor{
-		store: c.store, local: local, prober: prober, logger: logger, leaveFork: c.leaveFork,
+		store: c.store, local: local, prober: prober, logger: logger, leaveFork: c.leaveFork, copyFrom: c.copyFrom,
 		leader: &leaderDuties{store: c.store, prober: prober, logger: logger},
 	}
 	return nil

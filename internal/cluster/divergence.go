@@ -100,8 +100,7 @@ func (s *store) callEtcd(ctx context.Context, keyCount int, call memberCall) (me
 func (s *store) checkDivergencePeriodically(ctx context.Context) {
 	for wait.Sleep(ctx, divergenceCheckInterval) == nil {
 		if s.endpoints.hasQuorum() && s.Sync(ctx) != nil && s.isAheadOfEtcd() {
-			pause := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()}).IfRevision(0)
-			_, _ = s.endpoints.callAny(ctx, 1, s.newExecuteCall([]control.Op{pause}, false)) // The next check repeats it.
+			_, _ = s.endpoints.callAny(ctx, 1, s.newExecuteCall([]control.Op{newPauseOp()}, false)) // The next check repeats it.
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -113,7 +114,8 @@ func (s *store) applyChanges(changes member.Changes) bool {
 }
 
 // copyFrom catches up with another node's copy of the control state. It needs no quorum.
-func (s *store) copyFrom(ctx context.Context, address string) error {
+func (c *Cluster) copyFrom(ctx context.Context, address string) error {
+	s := c.store
 	snapshot, err := fetchCopy(ctx, s.endpoints.client, address)
 	if err != nil {
 		return err
@@ -123,6 +125,14 @@ func (s *store) copyFrom(ctx context.Context, address string) error {
 		if isListed && node.ID == self.ID && !strings.EqualFold(node.Name, self.Name) {
 			return fmt.Errorf("the restored cluster at %s has given this node's ID to %q; delete this node's control directory and join it again",
 				address, node.Name)
+		}
+	}
+	// A running node would otherwise delete under the restored state before it has merged its data directories.
+	if member.GetLineage(snapshot.Revision) != s.getLineage() {
+		restored := loadMirror(snapshot)
+		isShortened := func(entry control.Entry) bool { return c.config.ShortensRetention(entry, restored.Lookup(entry.Key)) }
+		if slices.ContainsFunc(s.mirror.Snapshot("").Entries, isShortened) {
+			s.isPausePending.Store(true)
 		}
 	}
 	s.applyChanges(member.Changes{Snapshot: &snapshot})

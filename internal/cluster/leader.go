@@ -72,7 +72,7 @@ func (d *leaderDuties) planStep(leader *member.Member, statuses map[control.Node
 	}
 	return voters.Plan(voters.LeaderState{
 		Leader: d.store.endpoints.self, Nodes: nodes, Members: view.Members,
-		Statuses: statuses, Silences: d.prober.measureSilences(nodes),
+		Statuses: statuses, Silences: d.prober.measureSilences(nodes), ClosedPorts: d.prober.getClosedPorts(),
 	})
 }
 

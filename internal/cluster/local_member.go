@@ -46,6 +46,7 @@ type localMember struct {
 	// These fields belong to the supervisor's goroutine.
 	failureCount   int
 	hasLockedFiles bool
+	hasMovedPeers  bool
 }
 
 func newMemberName(node control.NodeID) string {
@@ -219,9 +220,11 @@ func (l *localMember) resumeMember(term uint64, peers map[control.NodeID]voters.
 	if err := member.RaiseTerm(l.getConfig(), term); err != nil {
 		return err
 	}
-	if err := member.UpdatePeerAddresses(l.getConfig(), peers); err != nil {
+	hasMovedPeers, err := member.UpdatePeerAddresses(l.getConfig(), peers)
+	if err != nil {
 		return err
 	}
+	l.hasMovedPeers = l.hasMovedPeers || hasMovedPeers
 	if err := l.updateRecord(func(record *statedir.Membership) { record.Position.Generation++ }); err != nil {
 		return err
 	}
@@ -231,7 +234,7 @@ func (l *localMember) resumeMember(term uint64, peers map[control.NodeID]voters.
 // startMember starts the member in the record. leader is zero for one that has run before.
 func (l *localMember) startMember(leader voters.View) error {
 	memberConfig := l.getConfig()
-	memberConfig.Peers, memberConfig.JoinIndex = leader.Members, leader.MaxIndex
+	memberConfig.Peers, memberConfig.JoinIndex, memberConfig.HasMovedPeers = leader.Members, leader.MaxIndex, l.hasMovedPeers
 	started, err := member.Start(memberConfig)
 	if err == nil {
 		l.running.Store(started)
@@ -265,6 +268,6 @@ func (l *localMember) discardMember(committed voters.LogPosition) error {
 	}); err != nil {
 		return err
 	}
-	l.hasLockedFiles = false
+	l.hasLockedFiles, l.hasMovedPeers = false, false
 	return os.RemoveAll(l.template.Directory)
 }

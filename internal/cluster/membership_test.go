@@ -145,3 +145,26 @@ func TestImageOfTheOnlyVoterThatHasAcceptedChangesRejoinsItsCluster(t *testing.T
 		}
 	}
 }
+
+// The log of the second restart has the addresses of the first, which its replay restores.
+func TestClusterResumesEachTimeAfterTwoOfThreeVotersMoved(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	for _, value := range []string{"first", "second"} {
+		c.nodes[0].crash()
+		c.nodes[1].putValue("key", value)
+		crashTogether(c.nodes[1:]...)
+		c.changeAddress(c.nodes[1])
+		c.changeAddress(c.nodes[2])
+		startTogether(c.nodes...)
+		require.Equal(t, value, c.nodes[0].getValue("key"))
+		c.waitUntilSettled()
+		for _, n := range c.nodes {
+			require.Eventually(t, func() bool {
+				own, _ := n.getStatus().View.FindMember(n.getStatus().MemberName)
+				return own.Address == n.config.Cluster.Advertise
+			}, testTimeout, testPollInterval)
+		}
+		c.nodes[0].putValue("key", "this syncs the commit index")
+	}
+}

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
@@ -75,13 +74,7 @@ func (p *mergePlan) pauseDeletionIfNeeded(ctx context.Context, store *store) err
 	if !p.needsConfirmation() {
 		return nil
 	}
-	_, err := control.RestoreSchema.Modify(ctx, store, "", func(pause *control.Restore, exists bool) error {
-		if !exists {
-			pause.RestoredAt = time.Now()
-		}
-		return nil
-	})
-	return err
+	return store.pauseDeletion(ctx)
 }
 
 func (p *mergePlan) commitOps(ctx context.Context, store *store) error {

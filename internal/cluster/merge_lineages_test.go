@@ -225,3 +225,43 @@ func TestRestoreFindsAQuorumOfNodesThatReplacedThoseOfTheBackup(t *testing.T) {
 	require.NoError(t, os.RemoveAll(author.config.Storage.DataDirectories[0]))
 	assert.ErrorContains(t, author.restoreState(backupFile, false), "still has a quorum")
 }
+
+func TestRunningNodePausesDeletionBeforeItUsesARestoreWithoutOneOfItsHolds(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	drill, follower := c.nodes[0], c.nodes[1]
+	drill.putValue(testHoldKey, "live")
+	require.NoError(t, follower.WaitUntilCopied(t.Context()))
+	follower.copies.mutex.Lock() // This delays the merge.
+	defer follower.copies.mutex.Unlock()
+	drill.crash()
+	require.Eventually(t, func() bool { return !follower.getStatus().View.HasLeader }, testTimeout, testPollInterval)
+
+	listedAddress := drill.config.Cluster.Listen
+	c.changeAddress(drill)
+	drill.restoreAndStart("")
+	drill.deleteKey(testHoldKey)
+	drill.deleteKey(pauseKey)
+	drill.stop()
+	drill.config.Cluster.Listen, drill.config.Cluster.Advertise = listedAddress, listedAddress
+	drill.start()
+	require.Eventually(t, func() bool { return follower.Store().Sync(t.Context()) == nil }, testTimeout, testPollInterval)
+	assert.NotEmpty(t, follower.getCachedValue(pauseKey))
+}
+
+func TestBothClustersPauseDeletionWhileAQuorumRunsBesideARestoredNode(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 4)
+	live, restored := c.nodes[:3], c.nodes[3]
+	crashTogether(c.nodes...)
+	restored.restoreAndStart("")
+	restored.deleteKey(pauseKey)
+	restored.putValue(testHoldKey, "restored")
+	restored.stop()
+	startTogether(live...)
+	live[0].putValue("key", "the voters have a quorum")
+	restored.start()
+	for _, n := range c.nodes {
+		require.Eventually(t, func() bool { return n.getCachedValue(pauseKey) != "" }, testTimeout, testPollInterval)
+	}
+}

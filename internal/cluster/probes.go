@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -33,6 +34,8 @@ type prober struct {
 	refusedAsRemoved atomic.Bool
 	// restoredNode is a target of probeNodes that has answered in this round with a later lineage, or nil.
 	restoredNode atomic.Pointer[control.NodeInfo]
+	// foundSecondCluster is set if a probed node has answered in this round with a leader of another restore.
+	foundSecondCluster atomic.Bool
 
 	mutex sync.Mutex // A leaf lock.
 	// received holds the statuses in the requests since the last round.
@@ -43,6 +46,8 @@ type prober struct {
 	// movedPeers holds the addresses that peers have reported for themselves and that the node table lacks.
 	// reportedAddresses holds those that peers have reported for others.
 	movedPeers, reportedAddresses map[control.NodeID]string
+	// closedPorts holds the nodes whose hosts have refused the connection of their last probe.
+	closedPorts map[control.NodeID]bool
 	// collision is the answer in this round of a node that runs another restore with this lineage number.
 	collision error
 	// probedAt is the last round in which a peer had probed this node, or no peer answered.
@@ -53,8 +58,8 @@ func newProber(store *store, local *localMember) *prober {
 	return &prober{
 		store: store, local: local, startedAt: time.Now(), probedAt: time.Now(), wake: make(chan struct{}, 1),
 		received: map[control.NodeID]voters.Status{}, heardAt: map[control.NodeID]time.Time{},
-		joinRequestedAt: map[control.NodeID]time.Time{},
-		movedPeers:      map[control.NodeID]string{}, reportedAddresses: map[control.NodeID]string{},
+		joinRequestedAt: map[control.NodeID]time.Time{}, closedPorts: map[control.NodeID]bool{},
+		movedPeers: map[control.NodeID]string{}, reportedAddresses: map[control.NodeID]string{},
 	}
 }
 
@@ -146,8 +151,12 @@ func (p *prober) probeNodes(ctx context.Context, targets []control.NodeInfo, isU
 		group.Go(func() {
 			if status, err := p.probeNode(ctx, target, isUrgent(target)); err == nil {
 				p.recordStatus(status, answers)
-				if member.GetLineage(status.Revision) > p.store.getLineage() {
+				lineage, ownLineage := member.GetLineage(status.Revision), p.store.getLineage()
+				if lineage > ownLineage {
 					p.restoredNode.Store(&target)
+				}
+				if lineage != ownLineage && status.View.HasLeader {
+					p.foundSecondCluster.Store(true)
 				}
 			}
 		})
@@ -179,9 +188,13 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 		request.Sender = p.getOwnStatus()
 	}
 	status, err := statusMethod.Call(ctx, p.store.endpoints.client, target.ControlAddress, request)
+	p.mutex.Lock()
+	p.closedPorts[target.ID] = errors.Is(err, syscall.ECONNREFUSED)
+	p.mutex.Unlock()
 	if refusal, ok := errors.AsType[*rpc.Refusal](err); ok && refusal.StatusCode == http.StatusGone {
 		p.refusedAsRemoved.Store(true)
 	} else if ok && refusal.StatusCode == http.StatusConflict {
+		p.foundSecondCluster.Store(true)
 		p.mutex.Lock()
 		p.collision = err
 		p.mutex.Unlock()
@@ -223,6 +236,12 @@ func (p *prober) checkInbound() error {
 		return nil
 	}
 	return fmt.Errorf("other nodes do not reach this one at %s; check `host` and the firewall", p.local.template.Address)
+}
+
+func (p *prober) getClosedPorts() map[control.NodeID]bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return maps.Clone(p.closedPorts)
 }
 
 // measureSilences returns the time since each node was last heard, or since this process started.

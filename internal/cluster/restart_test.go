@@ -353,3 +353,19 @@ func TestJoiningMemberIsALearnerBeforeItHasAppliedItsAddition(t *testing.T) {
 		return t.Failed() || view.MinIndex >= joined.MaxIndex
 	}, testTimeout, 100*time.Microsecond)
 }
+
+func TestVoterRestartsSoonAfterTheProcessOfAnotherHasEnded(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	running, restarted, ended := c.nodes[0], c.nodes[1], c.nodes[2]
+	endedID := ended.Self().ID
+	ended.crash()
+	require.Eventually(t, func() bool {
+		row, _ := restarted.Nodes().Get(endedID)
+		return !row.Voter
+	}, voters.ReplacementDelay-quorumTimeout, testPollInterval)
+	running.putValue("key", "acknowledged")
+	restarted.crash()
+	restarted.start()
+	assert.Equal(t, "acknowledged", restarted.getValue("key"))
+}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -38,6 +39,8 @@ type store struct {
 	verifiedPeriod atomic.Int64
 	// restoreID holds lineageState.RestoreID.
 	restoreID atomic.Value
+	// isPausePending makes the next Sync pause deletion. Nothing is deleted without a successful Sync.
+	isPausePending atomic.Bool
 }
 
 func loadMirror(snapshot control.Update) *control.Mirror {
@@ -90,11 +93,29 @@ func (s *store) Get(ctx context.Context, keys ...string) ([]control.Entry, error
 
 // Sync implements control.Store.
 func (s *store) Sync(ctx context.Context) error {
+	if s.isPausePending.Load() {
+		if err := s.pauseDeletion(ctx); err != nil {
+			return err
+		}
+		s.isPausePending.Store(false)
+	}
 	outcome, err := s.readKeys(ctx, nil)
 	if err != nil {
 		return err
 	}
 	return s.waitForRevision(ctx, outcome.Revision)
+}
+
+// pauseDeletion stops deletion on all nodes until an administrator confirms.
+func (s *store) pauseDeletion(ctx context.Context) error {
+	if _, err := s.commitOps(ctx, []control.Op{newPauseOp()}); !errors.Is(err, control.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+func newPauseOp() control.Op {
+	return control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now()}).IfRevision(0)
 }
 
 func (s *store) waitForRevision(ctx context.Context, revision control.Revision) error {

@@ -41,6 +41,8 @@ type supervisor struct {
 	logger *slog.Logger
 	// leaveFork is Cluster.leaveFork.
 	leaveFork func(context.Context, map[control.NodeID]voters.Status) error
+	// copyFrom is Cluster.copyFrom.
+	copyFrom func(ctx context.Context, address string) error
 	// listedLineage is the last lineage in which a round has found this node's row.
 	listedLineage member.Lineage
 	// settled is true while etcd has a leader and a complete set of voters.
@@ -117,7 +119,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 	if err := s.leaveFork(ctx, heard); err != nil {
 		return false, err
 	}
-	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx))
+	copyErr := errors.Join(s.adoptNewerState(ctx, heard), s.followRestore(ctx), s.pauseDeletionIfSplit(ctx))
 	changed, memberErr := s.updateOwnMember(ctx, heard)
 	own := s.prober.getOwnStatus()
 	// A member whose disk has stalled keeps its last leader, so its view counts only while a peer answers.
@@ -199,7 +201,18 @@ func (s *supervisor) followRestore(ctx context.Context) error {
 			"this and then start them; to undo it, stop that node, delete its control directory and join it again", restored.Name)
 	}
 	s.logger.Warn("following a restore", "restored_node", restored.Name)
-	return s.store.copyFrom(ctx, restored.ControlAddress)
+	return s.copyFrom(ctx, restored.ControlAddress)
+}
+
+// pauseDeletionIfSplit pauses deletion while a node of this cluster's table runs in a second cluster, whose holds this one lacks.
+func (s *supervisor) pauseDeletionIfSplit(ctx context.Context) error {
+	if !s.prober.foundSecondCluster.Swap(false) || !s.store.endpoints.hasQuorum() || s.store.mirror.Lookup(newPauseOp().Key).Exists() {
+		return nil
+	}
+	s.logger.Warn("pausing deletion, because a restore has split this cluster's nodes into two clusters")
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return s.store.pauseDeletion(ctx)
 }
 
 // adoptNewerState copies the newest state among the peers when etcd cannot supply it: without a
@@ -214,7 +227,7 @@ func (s *supervisor) adoptNewerState(ctx context.Context, peers map[control.Node
 	if newest.Node == 0 || s.prober.isListedAddress(newest.Node, newest.Address) && s.store.endpoints.hasQuorum() {
 		return nil
 	}
-	return s.store.copyFrom(ctx, newest.Address)
+	return s.copyFrom(ctx, newest.Address)
 }
 
 // updateOwnMember starts, stops or discards this node's member, and reports whether it did.

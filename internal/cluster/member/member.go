@@ -68,6 +68,9 @@ type Config struct {
 	// JoinIndex, if Peers is set, is a log index between the addition of this member and its promotion.
 	JoinIndex uint64
 	Lineage   Lineage
+	// HasMovedPeers makes the member save a snapshot once it has replayed its log. The addresses in that log replace those of
+	// UpdatePeerAddresses, which the snapshot prevents at the next start.
+	HasMovedPeers bool
 	// MaxDatabaseBytes is etcd's quota for its database file. The default is 4 GiB.
 	MaxDatabaseBytes int64
 	// KeyPairFile and AuthorityFile are PEM files. etcd reads KeyPairFile for each connection.
@@ -106,6 +109,9 @@ func startServer(failure context.Context, c Config, serverConfig config.ServerCo
 	server, err := etcdserver.NewServer(serverConfig)
 	if err != nil {
 		return nil, err
+	}
+	if c.HasMovedPeers {
+		server.ForceSnapshot()
 	}
 	server.Start()
 	m := &Member{

@@ -75,7 +75,7 @@ func (s memberSet) getConfiguration() voters.Configuration {
 
 // UpdatePeerAddresses gives the stopped member that c describes the addresses in peers. The log can change an address only
 // after an election, which two members that have both moved could not hold.
-func UpdatePeerAddresses(c Config, peers map[control.NodeID]voters.Status) error {
+func UpdatePeerAddresses(c Config, peers map[control.NodeID]voters.Status) (hasMovedPeers bool, _ error) {
 	path := datadir.ToBackendFileName(c.Directory)
 	stored, err := readStoredMemberSet(path)
 	maps.DeleteFunc(stored.members, func(_ string, member *membership.Member) bool {
@@ -86,11 +86,11 @@ func UpdatePeerAddresses(c Config, peers map[control.NodeID]voters.Status) error
 		return isCurrent
 	})
 	if err != nil || len(stored.members) == 0 {
-		return err
+		return false, err
 	}
 	database, err := bolt.Open(path, 0o600, &bolt.Options{NoFreelistSync: true})
 	if err != nil {
-		return err
+		return false, err
 	}
 	err = database.Update(func(transaction *bolt.Tx) (err error) {
 		for id, member := range stored.members {
@@ -99,5 +99,5 @@ func UpdatePeerAddresses(c Config, peers map[control.NodeID]voters.Status) error
 		}
 		return err
 	})
-	return errors.Join(err, database.Close())
+	return true, errors.Join(err, database.Close())
 }

@@ -60,6 +60,8 @@ func DecideMemberAction(own OwnMember, nodes []control.NodeInfo, statuses map[co
 		return Decision{Action: ActionStop}
 	case leaderExists || own.AwaitsProbes && status.Log.isSoleVoter():
 		return Decision{}
+	case hasFormerAddress(status, statuses):
+		return Decision{Action: ActionStop} // Only a stored member can be given an address without a leader.
 	}
 	switch restart := PlanRestart(nodes, statuses); {
 	case slices.Contains(restart.Resumed, own.Name):
@@ -84,6 +86,14 @@ func decideSurvivorAction(own OwnMember, restart Restart, statuses map[control.N
 		}
 	}
 	return Decision{Action: ActionRemovePeers, Term: restart.Term}
+}
+
+// hasFormerAddress reports whether the member in own lists a running peer at an address that the peer has left.
+func hasFormerAddress(own Status, statuses map[control.NodeID]Status) bool {
+	return slices.ContainsFunc(own.View.Members, func(m Member) bool {
+		peer := statuses[m.Node()]
+		return peer.Node != own.Node && peer.State == MemberRunning && peer.MemberName == m.Name && peer.Address != m.Address
+	})
 }
 
 // isRemoved reports whether log belongs to a voter that a later committed configuration lacks.

@@ -12,7 +12,7 @@ const (
 	minVoterCount   = 2
 	smallVoterCount = 3
 	largeVoterCount = 5
-	// learnerTimeout is how long a learner may be unreachable before another node is tried.
+	// learnerTimeout is how long a learner may be unreachable, or a voter stopped, before another node is tried.
 	learnerTimeout = 5 * time.Second
 	// ReplacementDelay is how long a voter may be unreachable before it loses its vote, so that no restart
 	// waits for it.
@@ -48,6 +48,8 @@ type LeaderState struct {
 	Statuses map[control.NodeID]Status
 	// Silences holds the time since each node last answered.
 	Silences map[control.NodeID]time.Duration
+	// ClosedPorts holds the nodes whose hosts refuse connections.
+	ClosedPorts map[control.NodeID]bool
 }
 
 // CountRequiredVoters returns the number of voters for a node table.
@@ -192,7 +194,10 @@ func (s LeaderState) chooseVoters() map[control.NodeID]bool {
 func (s LeaderState) isAvailable(node control.NodeID) bool {
 	member, isMember := s.findMember(node)
 	_, answered := s.Statuses[node]
-	return answered || s.Silences[node] < learnerTimeout || isMember && !member.Learner && s.Silences[node] < ReplacementDelay
+	// A stopped process never uses its vote again, and of three voters, a second one that restarts would wait for it. Five
+	// voters keep the vote, so that stopping them in turn does not leave two nodes that a restart needs.
+	hasStopped := s.ClosedPorts[node] && len(View{Members: s.Members}.ListVoterNames()) == smallVoterCount
+	return answered || s.Silences[node] < learnerTimeout || isMember && !member.Learner && !hasStopped && s.Silences[node] < ReplacementDelay
 }
 
 // rankNode returns a sort key; the lowest key is the best voter.
