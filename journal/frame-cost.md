@@ -89,8 +89,7 @@ A node whose buffer starts its commits early does not align them, since that wou
 A retained frame kept its extent allocated, but was charged only its payload. The replica now charges the whole message to
 the frame that it releases last, and copies the frames of other series, which it keeps for other times.
 
-After a promotion, fan-out charges only the payloads of the inherited GOP. Until the cache drops it, the rest of its extents
-is uncounted: the other series, and under 128 KiB before the keyframe. A copy of every GOP would delay the takeover.
+After a promotion, fan-out charges the inherited frames in the same way. A copy of every GOP would delay the takeover.
 
 ## Result and roofline
 

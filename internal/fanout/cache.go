@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"sort"
 	"time"
 	"unsafe"
@@ -15,12 +16,15 @@ const minRateDuration = 500 * time.Millisecond
 type entry struct {
 	media.Frame
 	epoch           media.Epoch
+	retainedBytes   uint32
 	sourceDelay     media.SourceDelay
 	earliestCapture media.Instant
 	arrivedAt       media.Instant
 }
 
-func (e *entry) size() int64 { return int64(len(e.Payload)) + int64(unsafe.Sizeof(*e)) }
+func (e *entry) size() int64 {
+	return cmp.Or(int64(e.retainedBytes), int64(len(e.Payload))+int64(unsafe.Sizeof(*e)))
+}
 
 func (e *entry) priority() priority {
 	switch {

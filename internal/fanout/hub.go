@@ -100,6 +100,7 @@ func (h *Hub) Publish(epoch media.Epoch, delivery media.Delivery) {
 	}
 	s.appendEntry(entry{
 		Frame: delivery.Frame, epoch: epoch, earliestCapture: delivery.EarliestCapture, sourceDelay: delivery.SourceDelay, arrivedAt: now,
+		retainedBytes: delivery.RetainedBytes,
 	})
 }
 

@@ -154,6 +154,17 @@ func TestViewerThatJoinsBesideAResumedOneGetsTheCurrentGOP(t *testing.T) {
 	})
 }
 
+func TestCacheCountsTheAllocationThatAnInheritedFrameRetains(t *testing.T) {
+	fanouttest.Run(t, cacheBytes, func(t *testing.T, c *fanouttest.Cluster) {
+		inherited := fanouttest.NewDelivery(camera, 0)
+		inherited.RetainedBytes = 128 << 10
+		c.Hubs[1].Publish(1, inherited)
+		assert.EqualValues(t, inherited.RetainedBytes, c.GetMetric(1, "cache_bytes"))
+		time.Sleep(2 * time.Minute)
+		assert.Zero(t, c.GetMetric(1, "cache_bytes"))
+	})
+}
+
 // TestOrderAndGapsHoldUnderRandomFaults moves a viewer between nodes while owners change, nodes learn
 // routes late, links fail and the camera skips frames.
 func TestOrderAndGapsHoldUnderRandomFaults(t *testing.T) {

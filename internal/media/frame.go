@@ -66,6 +66,9 @@ type Delivery struct {
 	// EarliestCapture less SourceDelay is a lower bound, on this process's clock, on when a live frame was captured.
 	SourceDelay     SourceDelay
 	EarliestCapture Instant
+	// RetainedBytes, unless zero, is the memory that the frame's release frees. The last of the frames that share an
+	// allocation has all of it.
+	RetainedBytes uint32
 }
 
 // IsKeyframe reports whether decoding can start at f.

@@ -21,7 +21,7 @@ const (
 	// Shards take under half of a node's CPU time, and fewer shards make larger batches. minShardBytes of replication
 	// memory serve about 250 cameras, a quarter of what one shard can handle.
 	coresPerShard = 2
-	minShardBytes = 128 * mebibyte
+	minShardBytes = 108 * mebibyte
 	// gcPercent lets the heap triple between collections while it is below the limit.
 	gcPercent = 200
 	// sleepingThreadCount is the part of GOMAXPROCS that eventloop.SleepOnThread occupies.
@@ -35,9 +35,11 @@ type memoryBudget struct {
 }
 
 func divideMemory(settings config.Node) memoryBudget {
-	total := int64(settings.MemoryMiB) * mebibyte
+	heap := int64(settings.MemoryMiB)*mebibyte*3/4 - unmanagedBytes
+	// The buffers are in the heap, so their shares shrink with it.
+	total := heap * 4 / 3
 	budget := memoryBudget{
-		heap: total*3/4 - unmanagedBytes, mesh: total / 16, inbox: total / 12, reorder: total / 12,
+		heap: heap, mesh: total / 16, inbox: total / 12, reorder: total / 12,
 		replication: total / 4, store: total / 4, fanout: total / 5, viewers: total / 5, exports: total / 8, archive: total / 8,
 	}
 	if settings.Ingest.ReorderBudgetMiB > 0 {

@@ -117,6 +117,7 @@ func (r *Replicator) inheritFrames(s, previous *stream) {
 	s.lastLive = s.lastAccepted
 	for _, series := range media.SeriesByPriority {
 		for _, frame := range previous.histories[series].frames {
+			frame.RetainedBytes = uint32(frame.bytes)
 			r.effects.Publications = append(r.effects.Publications, Publication{previous.record.Epoch, frame.Delivery})
 		}
 	}
