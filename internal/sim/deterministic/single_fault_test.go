@@ -1,0 +1,27 @@
+package deterministic
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestSingleFaultOfAnyDurationCausesNoGap(t *testing.T) {
+	names := []string{"kill", "pause", "isolate", "degrade", "graceful restart", "drain"}
+	for seed := *firstSeed; seed < *firstSeed+uint64(max(*seedCount/4, 1)); seed++ {
+		name := names[seed%uint64(len(names))]
+		t.Run(fmt.Sprint(seed, " ", name), func(t *testing.T) {
+			t.Parallel()
+			s := startLiveCluster(t, Config{Seed: seed, NodeCount: 3 + int(seed/6%3), CameraCount: 6, IsLoadBalanced: seed/18%2 == 0})
+			index := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+			end := faults[index].start(s, s.drawNode())
+			s.runFor(s.drawDuration(100*time.Millisecond, []time.Duration{time.Second, 5 * time.Second}[seed/36%2]))
+			end()
+			s.runFor(6 * time.Second)
+			assert.Zero(t, s.summary.Gaps, "peak picture age %v", s.takePeakPictureAge())
+		})
+	}
+}
