@@ -3,6 +3,6 @@
 - **Found by** the storage tester.
 - **Symptom:** the position search returned it after its expiry.
 - **Cause:** fixes from camera statuses were not subject to the policy.
-- **Fix:** the search and the map apply it. **Open:** the saved status still contains the fix.
+- **Fix:** the search and the map apply it. The saved statuses leave the fix out.
 - **Cost:** none.
-- **Test:** `TestExpiredPositionOfAStatusIsNotFound`.
+- **Test:** `TestExpiredPositionOfAStatusIsNotFound`, `TestSavedStatusesHoldNoExpiredPosition`.

@@ -43,6 +43,5 @@ Four runs then gave 1,077, **1,106**, 1,047 and 1,080 against a target of 1,100.
 
 ## Limits
 
-- A node with prompt heartbeats and slow shards is not degraded. It sheds load.
 - In `degraded-node` one node logged 6 and 14 changes of the degraded set, where 4 would do. We did not trace this. A
   node that is briefly unreachable leaves the set, which may explain it.

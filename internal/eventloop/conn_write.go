@@ -100,3 +100,11 @@ func (c *Conn) sendBytes(data []byte) (unsent []byte, err error) {
 	}
 	return data[count:], err
 }
+
+// CountUnackedBytes returns how many written bytes the peer's kernel has not acknowledged. It is zero after Close.
+func (c *Conn) CountUnackedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count, _ := unix.IoctlGetInt(c.descriptor, unix.SIOCOUTQ) // It fails only without a descriptor.
+	return count + len(c.backlog)
+}

@@ -106,18 +106,29 @@ func (d *Directory) LacksStatusesOf(node mesh.NodeID) bool {
 	return isUnanswered && (d.service.config.Mesh.IsReachable(node) || mesh.IsReachedByPeer(d.service.config.Mesh.Peers(), node))
 }
 
-// Run saves the statuses periodically until ctx ends.
-func (d *Directory) Run(ctx context.Context) error {
+// ExpiryCheck reports whether a camera's position at a time has expired.
+type ExpiryCheck func(media.CameraID, media.Timestamp) bool
+
+// Run saves the statuses, without expired positions, periodically until ctx ends.
+func (d *Directory) Run(ctx context.Context, buildExpiryCheck func() ExpiryCheck) error {
 	for wait.Sleep(ctx, statusSaveInterval) == nil {
-		if err := d.saveStatuses(ctx); err != nil {
+		if err := d.saveStatuses(ctx, buildExpiryCheck()); err != nil {
 			d.service.config.Logger.Warn("failed to save the camera statuses", "file", d.filePath, "error", err)
 		}
 	}
 	return nil
 }
 
-func (d *Directory) saveStatuses(ctx context.Context) error {
-	data, err := cbor.Marshal(d.Statuses(ctx))
+func (d *Directory) saveStatuses(ctx context.Context, hasExpired ExpiryCheck) error {
+	statuses := maps.Clone(d.Statuses(ctx))
+	for camera, status := range statuses {
+		status.Agent.Fix = nil // Position has it.
+		if status.PositionTime != 0 && hasExpired(camera, status.PositionTime) {
+			status.Position, status.PositionTime = media.Position{}, 0
+		}
+		statuses[camera] = status
+	}
+	data, err := cbor.Marshal(statuses)
 	if err != nil {
 		return err
 	}

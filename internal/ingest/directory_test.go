@@ -40,3 +40,16 @@ func TestNewNodeLearnsTheStatusesThatAPeerHasSaved(t *testing.T) {
 	require.Eventually(t, func() bool { return directory.Statuses(t.Context())[9].LastContact == 20 }, testTimeout, retryInterval)
 	assert.False(t, directory.Statuses(t.Context())[9].Connected)
 }
+
+func TestSavedStatusesHoldNoExpiredPosition(t *testing.T) {
+	f, stateDirectory := newFixture(t), t.TempDir()
+	position := media.Position{Latitude: 1}
+	directory := NewDirectory(f.services[ownerIndex], stateDirectory)
+	directory.statuses.Store(&map[media.CameraID]CameraStatus{
+		1: {Camera: 1, Position: position, PositionTime: 10, Agent: wire.AgentStatus{Fix: &wire.Fix{Time: 10}}},
+		2: {Camera: 2, Position: position, PositionTime: 30},
+	})
+	require.NoError(t, directory.saveStatuses(t.Context(), func(_ media.CameraID, at media.Timestamp) bool { return at < 20 }))
+	assert.Equal(t, map[media.CameraID]CameraStatus{1: {Camera: 1}, 2: {Camera: 2, Position: position, PositionTime: 30}},
+		*NewDirectory(f.services[edgeIndex], stateDirectory).statuses.Load())
+}

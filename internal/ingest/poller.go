@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/eventloop"
@@ -25,6 +26,9 @@ type poller struct {
 	observedPollInterval time.Duration
 	observations         []controller.Camera
 
+	// urgentDelay and urgentHandledAt repeat pollInterval and polledAt for readers that must not wait for mutex.
+	urgentDelay, urgentHandledAt atomic.Int64
+
 	mutex sync.Mutex // Held during a poll, and taken before the locks of the outputs.
 	shard *shard.Shard
 	// pollInterval is the time between the starts of the last two polls.
@@ -40,6 +44,8 @@ func (p *poller) pollShard() (hasBacklog bool) {
 	isSocketEmpty := p.readSocket()
 	now := media.Now()
 	p.polledAt, p.pollInterval = now, now.Sub(p.polledAt)
+	p.urgentDelay.Store(int64(p.pollInterval))
+	p.urgentHandledAt.Store(int64(now))
 	p.shard.ApplyEffects(p.shard.Poll(now), &p.outputs)
 	if errorCount := p.socket.Flush(); errorCount > 0 {
 		p.group.CountDrops(shard.DropSendError, errorCount)

@@ -3,6 +3,7 @@ package ingest
 import (
 	"crypto/rand"
 	"net/netip"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -54,6 +55,7 @@ func New(config Config) (*Service, error) {
 		outputs := config.Outputs
 		outputs.SendDatagram, outputs.SendMessage = socket.Send, config.Mesh.Send
 		p := &poller{group: s.Group, shard: s.Shards()[index], socket: socket, outputs: outputs, polledAt: media.Now()}
+		p.urgentHandledAt.Store(int64(p.polledAt))
 		p.task = config.Loop.NewTask(eventloop.PhaseShard, p.pollShard)
 		p.task.Schedule()
 		s.pollers = append(s.pollers, p)
@@ -74,6 +76,14 @@ func (s *Service) Address() netip.AddrPort { return s.pollers[0].socket.Address(
 func (s *Service) Statuses() (statuses []CameraStatus) {
 	s.readShards(func(sh *shard.Shard) { statuses = sh.AppendStatuses(statuses, media.Now()) })
 	return statuses
+}
+
+// GetPollDelay returns the longest time between a shard's last two polls, or since its last one. It does not wait for a shard.
+func (s *Service) GetPollDelay() (delay time.Duration) {
+	for _, p := range s.pollers {
+		delay = max(delay, time.Duration(p.urgentDelay.Load()), media.Now().Sub(media.Instant(p.urgentHandledAt.Load())))
+	}
+	return delay
 }
 
 // readShards calls read for each shard, between two of its polls.

@@ -102,7 +102,7 @@ func TestLastContactOutlivesTheOwnerAndARestart(t *testing.T) {
 	f.dialPath(edgeIndex).completeHandshake(f.key, enrolledHello)
 	require.Eventually(t, func() bool { return len(directory.Statuses(t.Context())) == 1 }, testTimeout, retryInterval)
 	f.meshes.Stop(ownerIndex)
-	require.NoError(t, directory.saveStatuses(t.Context()))
+	require.NoError(t, directory.saveStatuses(t.Context(), func(media.CameraID, media.Timestamp) bool { return false }))
 
 	status, exists := NewDirectory(f.services[replicaIndex], stateDirectory).Status(t.Context(), testCamera)
 	require.True(t, exists)
@@ -127,4 +127,14 @@ func TestCameraGoesOfflineAfterABackwardStepOfClusterTime(t *testing.T) {
 	statuses := map[media.CameraID]CameraStatus{testCamera: {Connected: true, LastContact: now.Add(time.Hour)}}
 	statuses = mergeStatuses(now, statuses, nil)
 	require.False(t, mergeStatuses(now.Add(time.Minute), statuses, nil)[testCamera].Connected)
+}
+
+func TestPollDelayGrowsWhileAShardIsBlocked(t *testing.T) {
+	service := newFixture(t).services[ownerIndex]
+	service.pollers[0].mutex.Lock()
+	time.Sleep(200 * time.Millisecond)
+	delay := service.GetPollDelay()
+	service.pollers[0].mutex.Unlock()
+	require.GreaterOrEqual(t, delay, 200*time.Millisecond)
+	require.Eventually(t, func() bool { return service.GetPollDelay() < 100*time.Millisecond }, testTimeout, retryInterval)
 }

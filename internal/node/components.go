@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -15,6 +16,7 @@ import (
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership"
 	"example.com/fieldcam/internal/ownership/coordinator"
+	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/wire"
 )
 
@@ -48,7 +50,8 @@ func (n *node) buildMesh() error {
 	n.mesh = mesh.New(mesh.Config{
 		Self: mesh.Member{Node: n.cluster.Self().ID, Process: mesh.NewProcessID()}, Listener: listener, Loop: n.loop,
 		ServerTLS: n.cluster.ServerTLS(), ClientTLS: n.cluster.ClientTLS(), QueueBytes: n.budget.mesh,
-		GetHealth: n.getHealth, Logger: n.logger, Registerer: n.registry,
+		GetHealth: n.getHealth, GetPollDelay: func() time.Duration { return n.ingest.GetPollDelay() },
+		Logger: n.logger, Registerer: n.registry,
 	})
 	n.applyAddresses(n.cluster.Nodes().List())
 	n.addCleanup(control.NewNodeTable(n.cluster.Store(), n.logger, n.applyAddresses).Close)
@@ -119,8 +122,15 @@ func (n *node) buildIngest() (err error) {
 	}
 	n.directory = ingest.NewDirectory(n.ingest, n.settings.StateDirectory)
 	n.addCleanup(n.ingest.Close)
-	n.addComponent("camera directory", n.directory.Run)
+	n.addComponent("camera directory", func(ctx context.Context) error { return n.directory.Run(ctx, n.buildPositionExpiryCheck) })
 	return nil
+}
+
+func (n *node) buildPositionExpiryCheck() ingest.ExpiryCheck {
+	hasExpired := n.recording.BuildExpiryCheck()
+	return func(camera media.CameraID, at media.Timestamp) bool {
+		return hasExpired(recording.Fix{Camera: camera, Time: at})
+	}
 }
 
 func (n *node) buildOwnership() error {

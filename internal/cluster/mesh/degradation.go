@@ -6,7 +6,7 @@ import (
 )
 
 // Each node reports, in its heartbeats, the peers whose round trips are much slower than its others'. A node
-// that most of its peers report is degraded. See journal/degraded-nodes.md.
+// that most of its peers report is degraded. A round trip is that of a heartbeat, or of video if that takes longer. See journal/degraded-nodes.md.
 const (
 	// A round trip is slow above slowMargin plus slowFactor times the median of the other peers' round trips.
 	slowMargin = 100 * time.Millisecond
@@ -40,6 +40,26 @@ func (r *slownessReport) needsLoadProbe() bool {
 	return r.isActive() && r.remainingTicks <= loadProbeTicks
 }
 
+// laneDelay times one byte of a lane after another, from its entry to its acknowledgement. A port with a short queue drops
+// packets and delays no heartbeat, so its backlog shows only here.
+type laneDelay struct {
+	// timedOffset follows the byte that has waited for waitedTicks. previousTicks is the wait of the one before.
+	timedOffset                int64
+	waitedTicks, previousTicks int
+}
+
+func (d *laneDelay) observeTick(ackedBytes, enteredBytes int64) time.Duration {
+	if ackedBytes < d.timedOffset {
+		d.waitedTicks++
+	} else {
+		*d = laneDelay{timedOffset: enteredBytes, previousTicks: d.waitedTicks}
+	}
+	if ackedBytes == enteredBytes {
+		d.previousTicks = 0
+	}
+	return time.Duration(max(d.waitedTicks, d.previousTicks)) * heartbeatInterval
+}
+
 // isSlowRoundTrip compares roundTrips[index] with the others. A slow observer sees no slow peer.
 func isSlowRoundTrip(roundTrips []time.Duration, index int) bool {
 	if roundTrips[index] <= slowMargin || len(roundTrips) < 2 {
@@ -55,7 +75,7 @@ func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
 	roundTrips := make([]time.Duration, len(reachable))
 	var normalBytes int64
 	for index, p := range reachable {
-		roundTrips[index] = p.estimateRoundTrip()
+		roundTrips[index] = max(p.estimateRoundTrip(), p.measureLaneDelay())
 	}
 	for index, p := range reachable {
 		sentBytes := p.recentSentBytes.Swap(0)

@@ -66,3 +66,38 @@ func TestReportNeedsLastingSlownessAndEndsAfterALoadProbe(t *testing.T) {
 	observeTicks(1, false)
 	assert.False(t, report.isActive())
 }
+
+func TestPeerWithPromptHeartbeatsIsSlowIfItsVideoWaits(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The peer acknowledges half of what enters slowLane, unless that is laneControl.
+		slowLane  lane
+		pollDelay time.Duration
+		expected  []NodeID
+	}{
+		"urgent lane":  {slowLane: laneUrgent, expected: []NodeID{2}},
+		"batched lane": {slowLane: laneBatched, expected: []NodeID{2}},
+		"backfill":     {slowLane: laneBulk},
+		"slow shard":   {pollDelay: 200 * time.Millisecond, expected: []NodeID{2}},
+		"no fault":     {},
+	} {
+		var tick int64
+		peers := []*peer{newPeer(t.Context(), 2, &queueBudget{}), newPeer(t.Context(), 3, &queueBudget{})}
+		for _, p := range peers {
+			for l := laneUrgent; l < laneCount; l++ {
+				p.setOutbound(l, &queueOutput{measureProgress: func() (ackedBytes, enteredBytes int64) {
+					if p == peers[0] && l == test.slowLane {
+						return tick * 500, tick * 1000
+					}
+					return tick*1000 - 100, tick * 1000
+				}})
+			}
+		}
+		peers[0].receiveHeartbeat(1, 1, 2, Heartbeat{EchoProcess: 1, EchoSentAt: 1, PollDelay: test.pollDelay})
+		peers[1].receiveHeartbeat(1, 1, 3, Heartbeat{EchoProcess: 1, EchoSentAt: 1})
+		var slow []NodeID
+		for tick = 1; tick <= 20; tick++ {
+			slow = new(Mesh).classifyPeers(peers)
+		}
+		assert.Equal(t, test.expected, slow, name)
+	}
+}

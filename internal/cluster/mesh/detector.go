@@ -62,9 +62,9 @@ func (d *Detector) AdvanceTick() (shouldReconnect bool) {
 	return d.silentTicks%reconnectAfterTicks == 0
 }
 
-// EstimateRoundTrip returns the last round trip, or the least that the outstanding one can take.
+// EstimateRoundTrip returns the last round trip, the least that the outstanding one can take, or the peer's PollDelay.
 func (d *Detector) EstimateRoundTrip() time.Duration {
-	return max(d.roundTrip, time.Duration(d.silentTicks-lateAfterTicks)*heartbeatInterval)
+	return max(d.roundTrip, d.latest.PollDelay, time.Duration(d.silentTicks-lateAfterTicks)*heartbeatInterval)
 }
 
 // EarliestLocal is Mesh.EarliestLocal for a process of the peer.

@@ -58,7 +58,7 @@ func (m *Mesh) writeConnection(p *peer, l lane) error {
 	})
 	defer writer.close()
 
-	p.setOutbound(l, &queueOutput{encryptor, writer.startWrite, cancel})
+	p.setOutbound(l, &queueOutput{encryptor: encryptor, startWrite: writer.startWrite, closeConnection: cancel, measureProgress: writer.measureProgress})
 	wait.Notify(m.changed)
 	defer wait.Notify(m.changed)
 	defer p.setOutbound(l, nil)

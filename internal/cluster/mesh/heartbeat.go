@@ -31,6 +31,7 @@ type Heartbeat struct {
 	Reaches        []NodeID      `cbor:"7,keyasint"`
 	SlowPeers      []NodeID      `cbor:"8,keyasint,omitempty"`
 	Release        int           `cbor:"9,keyasint"`
+	PollDelay      time.Duration `cbor:"10,keyasint,omitempty"`
 }
 
 // NewHeartbeat returns a heartbeat of this release. offset is Unix time minus the sender's monotonic time.
@@ -70,6 +71,9 @@ func (m *Mesh) sendHeartbeats() {
 	next := NewHeartbeat(readWallOffset())
 	if m.config.GetHealth != nil {
 		next.Health = m.config.GetHealth()
+	}
+	if m.config.GetPollDelay != nil {
+		next.PollDelay = m.config.GetPollDelay()
 	}
 	var reachable []*peer
 	for _, state := range m.Peers() {

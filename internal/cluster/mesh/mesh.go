@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -30,9 +31,11 @@ type Config struct {
 	// QueueBytes limits all send queues together. The last message to enter may exceed it.
 	QueueBytes int64
 	// GetHealth is called for every heartbeat. It may be nil.
-	GetHealth  func() Health
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	GetHealth func() Health
+	// GetPollDelay is too. It returns how long video waits for this node to handle it.
+	GetPollDelay func() time.Duration
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
 }
 
 // Mesh is one node's connections to all other nodes.

@@ -103,6 +103,22 @@ func (p *peer) estimateRoundTrip() time.Duration {
 	return p.detector.EstimateRoundTrip()
 }
 
+// measureLaneDelay returns the longest delay of a lane. Backfill may fill the bulk lane, so that counts only for a load probe.
+// Call it once per tick.
+func (p *peer) measureLaneDelay() (delay time.Duration) {
+	p.mutex.Lock()
+	outputs := p.outbound
+	p.mutex.Unlock()
+	for l := laneUrgent; l < laneCount; l++ {
+		if output := outputs[l]; output != nil {
+			if measured := output.delay.observeTick(output.measureProgress()); l != laneBulk || p.slowness.needsLoadProbe() {
+				delay = max(delay, measured)
+			}
+		}
+	}
+	return delay
+}
+
 func (p *peer) getState() PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -48,6 +48,9 @@ type queueOutput struct {
 	// startWrite is called, without the queue's mutex, when the queue stops being empty.
 	startWrite      func()
 	closeConnection func()
+	measureProgress func() (ackedBytes, enteredBytes int64)
+	// Only the heartbeat goroutine uses delay.
+	delay laneDelay
 }
 
 func newSendQueue(l lane, budget *queueBudget) *sendQueue {

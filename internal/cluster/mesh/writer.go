@@ -23,9 +23,10 @@ type laneWriter struct {
 
 	mutex sync.Mutex // Taken before the queue's.
 	// taken holds the unsent bytes from the last swap with the queue.
-	taken       eventloop.ChunkQueue
-	waitedTicks int
-	isClosed    bool
+	taken        eventloop.ChunkQueue
+	waitedTicks  int
+	isClosed     bool
+	writtenBytes int64
 }
 
 func newLaneWriter(loop *eventloop.Loop, queue *sendQueue, socket *eventloop.Conn, countSentBytes func(int)) *laneWriter {
@@ -77,9 +78,17 @@ func (w *laneWriter) writeChunks() (isBlocked bool, err error) {
 		}
 	}
 	byteCount, isBlocked, err := w.socket.WriteChunks(&w.taken)
+	w.writtenBytes += int64(byteCount)
 	w.countSentBytes(byteCount)
 	w.queue.releaseBytes(byteCount)
 	return isBlocked, err
+}
+
+// measureProgress returns how many bytes the peer has acknowledged, and how many have entered the lane.
+func (w *laneWriter) measureProgress() (ackedBytes, enteredBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.writtenBytes - int64(w.socket.CountUnackedBytes()), w.writtenBytes + int64(w.taken.Len()+w.queue.countQueuedBytes())
 }
 
 // close leaves the queue to the lane's next connection.

@@ -1,0 +1,15 @@
+# A slow node with prompt heartbeats stayed in service
+
+**Found.** The dataplane tester limited a node's port to 10 Mbit/s with a queue of 10 ms. It counted as healthy in most samples, while
+viewers had gaps. Slow shards were a known limit.
+
+**Cause.** Only heartbeats were timed. A short queue drops packets and does not delay them, and heartbeats pass through no shard.
+
+**Fix.** A peer's round trip is the longest of three: the heartbeat's, the time from a byte's entry into a video lane to its TCP
+acknowledgement, and the peer's time between shard polls, which it reports. The bulk lane counts during the load probe. The comparison with
+the other peers is unchanged.
+
+**Tests.** `TestPeerWithPromptHeartbeatsIsSlowIfItsVideoWaits`, `TestPollDelayGrowsWhileAShardIsBlocked`.
+
+**Cost and limits.** Three system calls per peer and heartbeat. The load probe does not load the shards, so a node that is slow only under
+ingest load returns after 5 s and is degraded again. A port that is slow only outbound looks to its node like slow peers.
