@@ -26,6 +26,7 @@ func TestVideoAtHalfTheCapacityStaysLiveOnAReorderingLink(t *testing.T) {
 			return []time.Duration{busyUntil.Sub(p.now) + testDelay + time.Duration(random.Int64N(int64(jitter)))}
 		}
 		p.startSession(Session{})
+		maxPendingCount := 0
 		for index := range 1000 {
 			var flags media.Flags
 			if index%50 == 0 {
@@ -33,9 +34,12 @@ func TestVideoAtHalfTheCapacityStaysLiveOnAReorderingLink(t *testing.T) {
 			}
 			p.submitFrame(7500, flags)
 			p.advance(40 * time.Millisecond)
+			maxPendingCount = max(maxPendingCount, index+1-len(p.deliveries))
 		}
-		assert.Less(t, int(p.unacknowledged.Count()), 25, "jitter %v", jitter)
-		assert.Greater(t, len(p.listCounters(true)), 990, "jitter %v", jitter)
+		assert.Less(t, maxPendingCount, 25, "a frame waited for 1 s at jitter %v", jitter)
+		p.advance(time.Second)
+		assert.Empty(t, p.unacknowledged, "jitter %v", jitter)
+		assert.Equal(t, 1000, len(p.listCounters(true)), "jitter %v", jitter)
 	}
 }
 

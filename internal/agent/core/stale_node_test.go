@@ -24,6 +24,17 @@ func TestTokenOfACutOffNodeDoesNotCancelTheHelloForTheOwner(t *testing.T) {
 	f.startRun()
 	f.advanceTime(time.Second)
 	require.NotEmpty(t, f.sessions)
+	firstIndex := len(f.frames)
+	f.advanceTime(10 * time.Second)
+	f.isCapturing = false
+	f.advanceTime(1500 * time.Millisecond)
+	require.Empty(t, f.listMissing())
+	for _, frame := range f.frames[firstIndex:] {
+		require.Less(t, frame.liveAt.Sub(frame.capturedAt).Abs(), 1500*time.Millisecond)
+	}
+	for _, session := range f.sessions {
+		require.EqualValues(t, 5, session.Epoch)
+	}
 }
 
 // routeFirstAddressToStaleOwner leaves one path, whose first ingest address is that of the stale owner.
