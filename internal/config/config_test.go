@@ -155,3 +155,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestDataDirectoriesWithAWrongSeparatorAreRefusedUnlessThatPathExists(t *testing.T) {
+	const prefix = "host: a\nstorage:\n  data_directories: "
+	for _, form := range []string{"/a /b", "[/a /b]", "\n    /a\n    /b", "\n    - /a\n      - /b", "\n    - /a, /b", "/a; /b", "/a:/b"} {
+		_, err := Parse("f", prefix+form, nil)
+		require.ErrorContains(t, err, "looks like several paths", form)
+	}
+	existing := t.TempDir() + "/a /b"
+	require.NoError(t, os.MkdirAll(existing, 0o700))
+	_, err := Parse("f", prefix+existing, nil)
+	require.NoError(t, err)
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -91,8 +92,17 @@ func (d *decoder) validateDirectories(n *Node) {
 			d.reportProblem(path, "%q is not an absolute path; start it with /", directory)
 		} else if slices.Contains(directories[:index], directories[index]) {
 			d.reportProblem(path, "%q is listed twice; list one directory for each disk", directory)
+		} else if joinedPathsPattern.MatchString(directory) && !isExistingPath(directory) {
+			d.reportProblem(path, "%q looks like several paths; write [/first, /second], or create the directory if it is one path", directory)
 		}
 	}
+}
+
+var joinedPathsPattern = regexp.MustCompile(`[\s,;:]/`)
+
+func isExistingPath(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func isHost(host string) bool { return net.ParseIP(host) != nil || hostNamePattern.MatchString(host) }
