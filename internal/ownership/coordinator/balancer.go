@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -117,7 +118,12 @@ func (b *balancer) takeMovableCamera(cameras []*cameraState) (taken *cameraState
 func (c *Coordinator) findMovableCameras() (movable map[mesh.Member][]*cameraState, requestedCount int) {
 	movable = map[mesh.Member][]*cameraState{}
 	var watched []*cameraState
-	for _, camera := range c.orderedCameras {
+	// A camera counts as active for seconds after it stops, and cameras with adjacent IDs often stop together. Fibonacci
+	// hashing gives each range of IDs its share of any prefix.
+	const goldenRatioMultiplier = 0x9e3779b9
+	for _, camera := range slices.SortedFunc(slices.Values(c.orderedCameras), func(a, b *cameraState) int {
+		return cmp.Compare(uint32(a.id)*goldenRatioMultiplier, uint32(b.id)*goldenRatioMultiplier)
+	}) {
 		if camera.record == nil || camera.record.Owner != c.self {
 			continue
 		}
