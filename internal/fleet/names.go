@@ -25,14 +25,14 @@ func ParseGroup(text string) (string, error) {
 	if strings.Contains(group, ",") {
 		return "", apierror.Errorf(apierror.Invalid, "group %q contains a comma; a camera belongs to one group", group)
 	}
-	return foldName(group), err
+	return strings.ToLower(group), err
 }
 
 // parseName normalizes and validates the value of the given field.
 func parseName(field, text string) (string, error) {
 	name := normalizeText(text)
 	switch length := utf8.RuneCountInString(name); {
-	case length == 0:
+	case foldName(name) == "":
 		return "", apierror.Errorf(apierror.Invalid, "%s is empty", field)
 	case length > maxNameLength:
 		return "", apierror.Errorf(apierror.Invalid, "%s has %d characters, more than the limit of %d", field, length, maxNameLength)
@@ -54,7 +54,19 @@ func normalizeText(text string) string {
 	return strings.Join(strings.Fields(norm.NFKC.String(text)), " ")
 }
 
-func foldName(name string) string { return strings.ToLower(name) }
+// foldName returns the key under which a camera's name is unique. It ignores case and the characters that show nothing.
+func foldName(name string) string {
+	const brailleBlank, hangulChoseongFiller, hangulJungseongFiller = '\u2800', '\u115f', '\u1160'
+	return strings.ToLower(normalizeText(strings.Map(func(r rune) rune {
+		switch {
+		case r == brailleBlank || r == hangulChoseongFiller || r == hangulJungseongFiller:
+			return ' '
+		case unicode.In(r, unicode.Join_Control, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point):
+			return -1
+		}
+		return r
+	}, name)))
+}
 
 // computeSortKey prefixes each number with its length, so that "Unit 9" sorts before "unit 10".
 func computeSortKey(name string) string {

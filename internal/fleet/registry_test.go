@@ -209,3 +209,13 @@ func TestNameAddedBeforeAndAfterARestoreIdentifiesOneCamera(t *testing.T) {
 	require.EqualValues(t, 9, running.FindCamera("Unit 7").ID)
 	require.Nil(t, running.FindCamera("Unit 7 (camera 9)"))
 }
+
+func TestNamesThatDifferInInvisibleCharactersHaveOneKey(t *testing.T) {
+	for _, invisible := range []string{"\u200c", "\u200d", "\ufe0f", "\u034f", "\u3164", "\u2800"} {
+		name, err := parseName("name", "Unit 214"+invisible)
+		require.NoError(t, err)
+		require.Equal(t, foldName("Unit 214"), foldName(name), "%+q", invisible)
+		_, err = parseName("name", invisible)
+		require.ErrorContains(t, err, "empty")
+	}
+}
