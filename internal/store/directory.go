@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -123,15 +124,16 @@ func (d directory) checkFormat(clusterID string) error {
 	}
 	path := d.joinPath(formatFile)
 	current, _ := json.Marshal(format{formatVersion, clusterID})
-	file, err := d.fs.Open(path)
+	data, err := d.readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d.replaceFile(path, current)
 	} else if err != nil {
 		return err
 	}
-	defer file.Close()
 	var actual format
-	switch err := json.NewDecoder(file).Decode(&actual); {
+	switch err := json.NewDecoder(bytes.NewReader(data)).Decode(&actual); {
+	case actual.Version <= formatVersion && differsInOneByte(data, current): // Cluster IDs are random, so this is damage.
+		return d.replaceFile(path, current)
 	case err != nil:
 		return fmt.Errorf("read %q: %w", path, err)
 	case actual.Version < 1 || actual.Version > formatVersion:
@@ -144,6 +146,16 @@ func (d directory) checkFormat(clusterID string) error {
 		return d.replaceFile(path, current)
 	}
 	return nil
+}
+
+func differsInOneByte(a, b []byte) bool {
+	differenceCount := 0
+	for index := range min(len(a), len(b)) {
+		if a[index] != b[index] {
+			differenceCount++
+		}
+	}
+	return len(a) == len(b) && differenceCount == 1
 }
 
 // replaceFile writes the file at path atomically and durably. It may modify data.

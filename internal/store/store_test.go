@@ -122,6 +122,23 @@ func TestOpenRefusesForeignAndLockedDirectories(t *testing.T) {
 	require.ErrorContains(t, err, "format version 3")
 }
 
+func TestOpenRepairsAFlippedBitInTheFormatFile(t *testing.T) {
+	f := openFixture(t, Config{ClusterID: "0123456789abcdef"})
+	require.NoError(t, f.Close())
+	directory := newDirectory(f.config.FS, dataDirectory)
+	path := directory.joinPath(formatFile)
+	intact, err := directory.readFile(path)
+	require.NoError(t, err)
+	for index := len(`{"version":2`); index < len(intact); index++ {
+		damaged := append([]byte{}, intact...)
+		damaged[index] ^= 1
+		require.NoError(t, directory.replaceFile(path, damaged))
+		s, err := Open(f.config)
+		require.NoError(t, err, "byte %d", index)
+		require.NoError(t, s.Close())
+	}
+}
+
 func TestPlacementFollowsWeights(t *testing.T) {
 	weights := []float64{1, 1, 2, 4}
 	counts := make([]int, len(weights))
