@@ -40,10 +40,13 @@ func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
 		if info.Draining {
 			node.EvacuationBlocker, node.EvacuationStuck = store.EvacuationBlocker, store.IsEvacuationStuck
 		}
+		if peer.Health.StateDiskFailed {
+			node.FailedDiskCount++
+		}
 		for _, disk := range store.Disks {
 			node.UsedBytes += disk.RecordedBytes
 			node.FreeBytes += disk.FreeBytes
-			if disk.Failed || disk.UnreadableFileCount > 0 {
+			if disk.Failed || disk.Stalled && !node.DiskStalled || disk.UnreadableFileCount > 0 {
 				node.FailedDiskCount++
 			}
 		}

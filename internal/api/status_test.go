@@ -55,6 +55,10 @@ func TestAlarmsFollowClusterState(t *testing.T) {
 		"one node down":       {func(s *clusterState) { s.peers[0].Reachable = false }, kinds{client.AlarmNodeDown}},
 		"peer without quorum": {func(s *clusterState) { s.peers[0].Health.LacksQuorum = true }, kinds{client.AlarmNodeDown}},
 		"local disk full":     {func(s *clusterState) { s.health.DiskFull = true }, kinds{client.AlarmDiskFault}},
+		"state disk failed":   {func(s *clusterState) { s.peers[0].Health.StateDiskFailed = true }, kinds{client.AlarmDiskFault}},
+		"one of two disks stalled": {func(s *clusterState) {
+			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Stalled: true}}}}
+		}, kinds{client.AlarmDiskFault}},
 		"one of two disks failed": {func(s *clusterState) {
 			s.storage.Nodes = []recording.NodeStatus{{Node: 2, Disks: []store.DiskStatus{{}, {Failed: true}}}}
 		}, kinds{client.AlarmDiskFault}},

@@ -30,6 +30,21 @@ func MergeUsers(current, surviving control.Entry, isConflict bool) ([]byte, erro
 	return userSchema.PutOp(presentRow.Name, merged).Value, cmp.Or(presentErr, err)
 }
 
+// MergeAbandonedUser keeps the current password, role and groups, and disables a user that an abandoned restore has disabled.
+// The revisions of that restore are dropped, because they may exceed those of later changes.
+func MergeAbandonedUser(current, abandoned control.Entry) ([]byte, error) {
+	other, err := userSchema.DecodeEntry(abandoned)
+	if !current.Exists() {
+		other.Value.PasswordRevision, other.Value.RoleRevision, other.Value.GroupsRevision = 0, 0, 0
+		return userSchema.PutOp(other.Name, other.Value).Value, err
+	}
+	present, presentErr := userSchema.DecodeEntry(current)
+	if other.Value.Disabled && !present.Value.Disabled {
+		present.Value.Disabled, present.Value.Generation = true, rand.Text()
+	}
+	return userSchema.PutOp(present.Name, present.Value).Value, cmp.Or(presentErr, err)
+}
+
 // adoptLaterFields prefers other at equal revisions, because earlier releases changed a field and not its revision.
 func (u *User) adoptLaterFields(other User) {
 	if other.PasswordRevision >= u.PasswordRevision {

@@ -16,6 +16,9 @@ type restoreRule struct {
 	// advance is nil for a record without counters.
 	advance func(entry control.Entry, elapsed time.Duration) (control.Entry, error)
 	merge   control.MergeFunc
+	// mergeAbandoned is set if merge takes the higher revision or the later time for the change that counts. It needs a
+	// surviving entry that exists.
+	mergeAbandoned func(current, surviving control.Entry) ([]byte, error)
 }
 
 // restoreRules has the prefix of each control.Schema, except those that package cluster restores itself. No
@@ -28,12 +31,12 @@ var restoreRules = map[string]restoreRule{
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},
 	"auth/tokens/":         {merge: control.KeepLaterChange},
-	"auth/users/":          {merge: auth.MergeUsers},
+	"auth/users/":          {merge: auth.MergeUsers, mergeAbandoned: auth.MergeAbandonedUser},
 	"backup/latest":        {merge: control.KeepLaterChange},
 	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
-	"fleet/cameras/":       {merge: fleet.MergeCameras},
-	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving},
+	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera},
+	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned},
 	"recording/clock":      {merge: control.KeepLaterChange},
 	"recording/holds/":     {merge: control.KeepLaterChange},
 	"recording/last-hold":  {merge: control.KeepLaterChange},
@@ -62,4 +65,17 @@ func AdvanceCounters(entry control.Entry, elapsed time.Duration) (control.Entry,
 // MergeEntry is the value for cluster.Config.MergeEntry.
 func MergeEntry(current, surviving control.Entry, isConflict bool) ([]byte, error) {
 	return findRule(surviving.Key).merge(current, surviving, isConflict)
+}
+
+// MergeAbandonedEntry is the value for cluster.Config.MergeAbandonedEntry. An abandoned restore adds records, raises counters
+// and withdraws access. It replaces no other value.
+func MergeAbandonedEntry(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	switch rule := findRule(surviving.Key); {
+	case !surviving.Exists():
+		return current.Value, nil
+	case rule.mergeAbandoned != nil:
+		return rule.mergeAbandoned(current, surviving)
+	default:
+		return rule.merge(current, surviving, isConflict)
+	}
 }

@@ -50,7 +50,7 @@ func GetJoinToken(ctx context.Context, node config.Node, rotate bool) (token str
 				}
 			}
 			if _, err = s.Commit(ctx, ops...); err == nil {
-				token, err = formatJoinToken(record.Value, s.nodes.List())
+				token, err = formatJoinToken(record.Value, s.endpoints.self, s.nodes.List())
 			}
 			if !errors.Is(err, control.ErrConflict) {
 				return err
@@ -76,7 +76,7 @@ func getSavedJoinToken(node config.Node) (string, error) {
 	if err := statedir.AddPendingOp(node.ControlDirectory(), newCommandEventOp(node, ActionShowToken, "without a quorum")); err != nil {
 		return "", fmt.Errorf("save the audit event: %w", err)
 	}
-	return formatJoinToken(record.Value, s.nodes.List())
+	return formatJoinToken(record.Value, s.endpoints.self, s.nodes.List())
 }
 
 // ReadSecrets returns the cluster's secrets.

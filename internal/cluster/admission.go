@@ -42,7 +42,7 @@ func (c *Cluster) admitNode(ctx context.Context, request joinRequest) (control.N
 	}
 	if subtle.ConstantTimeCompare(request.Secret, record.Value.JoinSecret) != 1 {
 		c.metrics.refusedRequests.Inc()
-		if !c.HasCaughtUp() { // The token may be newer than the mirror.
+		if !c.HasCaughtUp() || !c.HasQuorum() { // The token may be newer than the mirror, or come from a restore.
 			return 0, control.ErrUnavailable
 		}
 		return 0, rpc.Refuse(http.StatusForbidden, "the join token is no longer valid; print the current one with `fieldcam cluster token`")

@@ -43,7 +43,7 @@ func Init(ctx context.Context, node config.Node, seed []control.Op, logger *slog
 	if initResult.AuthorityPEM, err = b.bootstrapEtcd(ctx, seed); err != nil {
 		return InitResult{}, err
 	}
-	initResult.JoinToken, err = formatJoinToken(record, []control.NodeInfo{self})
+	initResult.JoinToken, err = formatJoinToken(record, self.ID, []control.NodeInfo{self})
 	return initResult, err
 }
 

@@ -127,6 +127,15 @@ func (s *supervisor) describeRecovery() string {
 	if missing == nil || s.store.endpoints.hasQuorum() {
 		return ""
 	}
+	var diskFaults []string
+	for _, node := range s.store.nodes.List() {
+		if cause := (*s.statuses.Load())[node.ID].DiskError; cause != "" {
+			diskFaults = append(diskFaults, fmt.Sprintf("%s (%s)", node.Name, cause))
+		}
+	}
+	if len(diskFaults) > 0 {
+		return "First free space on, or replace, the disk of " + strings.Join(diskFaults, ", ") + "."
+	}
 	if len(*missing) == 0 {
 		return "The nodes that answer have not elected a leader. If that lasts, " + command
 	}

@@ -33,6 +33,10 @@ type Config struct {
 	Node config.Node
 	// MergeEntry carries the changes in the data directories across a restore.
 	MergeEntry control.MergeFunc
+	// MergeAbandonedEntry replaces MergeEntry for the state of an abandoned restore, such as a drill.
+	MergeAbandonedEntry control.MergeFunc
+	// CheckMount, unless nil, fails for a data directory that may be a mount point without its disk.
+	CheckMount func(dataDirectory string) error
 	// ShortensRetention reports whether a change of the existing entry before to after can end the life of footage.
 	ShortensRetention func(before, after control.Entry) bool
 	// ListRequiredKeys returns the keys that a merge must keep together with an entry.

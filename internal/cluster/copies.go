@@ -14,6 +14,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/statedir"
+	"example.com/fieldcam/internal/diskcall"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -41,6 +42,7 @@ type stateCopies struct {
 // copyDirectory has a goroutine of its own, so that a stalled disk delays no other.
 type copyDirectory struct {
 	path          string
+	disk          diskcall.Disk
 	urgent        chan struct{}
 	savedRevision atomic.Int64
 	// mergedLineage is the lineage that includes the file's changes, whose state may therefore replace it.
@@ -55,14 +57,38 @@ func newStateCopies(config Config, store *store) (*stateCopies, error) {
 	codec, err := statedir.NewCopyCodec(store.secrets.SignInKey)
 	copies := &stateCopies{config: config, store: store, codec: codec}
 	for _, path := range config.Node.Storage.DataDirectories {
-		copies.directories = append(copies.directories, &copyDirectory{path: path, urgent: make(chan struct{}, 1)})
+		copies.directories = append(copies.directories, &copyDirectory{
+			path: path, disk: diskcall.Disk{Timeout: diskcall.DefaultTimeout}, urgent: make(chan struct{}, 1),
+		})
 	}
 	return copies, err
 }
 
+// accessDirectory runs call within the disk's timeout, unless the directory lacks its disk.
+func accessDirectory[T any](c *stateCopies, directory *copyDirectory, call func() (T, error)) (T, error) {
+	return diskcall.RunCall(&directory.disk, func() (zero T, _ error) {
+		if c.config.CheckMount != nil {
+			if err := c.config.CheckMount(directory.path); err != nil {
+				directory.mergedLineage.Store(-1)    // The disk that returns may have another copy.
+				return zero, errors.New(err.Error()) // It must not match fs.ErrNotExist, which means that there is no copy.
+			}
+		}
+		return call()
+	}, nil)
+}
+
+func (c *stateCopies) readCopy(directory *copyDirectory) (control.Update, error) {
+	return accessDirectory(c, directory, func() (control.Update, error) { return c.codec.Read(directory.path) })
+}
+
+func (c *stateCopies) modifyCopy(directory *copyDirectory, modify func() error) error {
+	_, err := accessDirectory(c, directory, func() (struct{}, error) { return struct{}{}, modify() })
+	return err
+}
+
 func (c *stateCopies) readNewestCopy() (newest control.Update) {
 	for _, directory := range c.directories {
-		snapshot, _ := c.codec.Read(directory.path) // An unreadable copy has revision 0.
+		snapshot, _ := c.readCopy(directory) // An unreadable copy has revision 0.
 		if snapshot.Revision > newest.Revision {
 			newest = snapshot
 		}
@@ -112,7 +138,7 @@ func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) er
 	if err != nil || !directory.isMergedInto(revision) || int64(revision) <= directory.savedRevision.Load() {
 		return err
 	}
-	if err = c.codec.Write(directory.path, content); err == nil {
+	if err = c.modifyCopy(directory, func() error { return c.codec.Write(directory.path, content) }); err == nil {
 		directory.savedRevision.Store(int64(revision))
 	}
 	return err
@@ -124,7 +150,7 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 		return nil
 	}
 	var surviving *stateHistory
-	snapshot, err := c.codec.Read(directory.path)
+	snapshot, err := c.readCopy(directory)
 	if err == nil {
 		surviving, err = readHistory(snapshot)
 	}

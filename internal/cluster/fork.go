@@ -70,11 +70,11 @@ func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters
 // removeForked deletes the copies of this lineage that list one voter. Their revisions may be above the cluster's.
 func (c *stateCopies) removeForked() {
 	for _, directory := range c.directories {
-		snapshot, err := c.codec.Read(directory.path)
+		snapshot, err := c.readCopy(directory)
 		if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(snapshot)) {
 			continue
 		}
-		if err := c.codec.Remove(directory.path); err != nil {
+		if err := c.modifyCopy(directory, func() error { return c.codec.Remove(directory.path) }); err != nil {
 			c.config.Logger.Error("cannot delete an outdated copy of the control state", "data_directory", directory.path, "error", err)
 		}
 	}

@@ -52,6 +52,7 @@ type testNode struct {
 	configText string
 	config     config.Node
 	logger     *slog.Logger
+	checkMount func(dataDirectory string) error
 }
 
 // allocateAddress returns a free port on a new host.
@@ -163,6 +164,7 @@ func (n *testNode) open() (err error) {
 	defer cancel()
 	n.Cluster, err = Open(ctx, Config{
 		Node: n.config, MergeEntry: preferLaterChange, ShortensRetention: releasesTestHold, ListRequiredKeys: listKeysOfTestHold, Logger: n.logger,
+		MergeAbandonedEntry: control.KeepLaterChange, CheckMount: n.checkMount,
 	})
 	return err
 }

@@ -28,7 +28,7 @@ func TestJoinRefusesMistakesWithTheirFix(t *testing.T) {
 
 	otherRecord, err := newClusterRecord()
 	require.NoError(t, err)
-	otherToken, err := formatJoinToken(otherRecord, first.Nodes().List())
+	otherToken, err := formatJoinToken(otherRecord, 1, first.Nodes().List())
 	require.NoError(t, err)
 	require.ErrorIs(t, joining.join(otherToken), pki.ErrWrongAuthority)
 
@@ -140,7 +140,7 @@ func TestClonedHostCannotTakeOverARunningNode(t *testing.T) {
 func FuzzParseJoinToken(f *testing.F) {
 	record, err := newClusterRecord()
 	require.NoError(f, err)
-	valid, err := formatJoinToken(record, []control.NodeInfo{{ControlAddress: "127.0.0.1:7401"}})
+	valid, err := formatJoinToken(record, 0, []control.NodeInfo{{ControlAddress: "127.0.0.1:7401"}})
 	require.NoError(f, err)
 	f.Add(valid)
 	f.Add(tokenPrefix + strings.Repeat("g", maxTokenLength))
@@ -148,4 +148,30 @@ func FuzzParseJoinToken(f *testing.F) {
 		token, err := parseJoinToken(text)
 		assert.Equal(t, err == nil, len(token.Addresses) > 0)
 	})
+}
+
+func TestTokenOfARestoreOnANewHostNamesThatHostFirst(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	for range maxTokenAddresses {
+		c.joinNode("")
+	}
+	backupFile := c.nodes[0].writeBackup()
+	c.nodes[0].stop()
+	restored := c.configureNode("")
+	restored.restoreAndStart(backupFile)
+	require.NoError(t, c.configureNode("").join(restored.getJoinToken()))
+}
+
+func TestSurvivorWithoutAQuorumDoesNotRefuseTheTokenOfARestore(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	survivor, joining, restored := c.nodes[0], c.nodes[1], c.configureNode("")
+	backupFile := survivor.writeBackup()
+	joining.loseStateDirectory()
+	require.Eventually(t, func() bool { return !survivor.HasQuorum() }, testTimeout, testPollInterval)
+	require.NoError(t, restored.restoreState(backupFile, true))
+	restored.start()
+	joining.config.Cluster.JoinAddresses = []string{survivor.config.Cluster.Advertise}
+	require.NoError(t, joining.join(restored.getJoinToken()))
 }

@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"log/slog"
 	"slices"
@@ -30,19 +29,14 @@ type leaderDuties struct {
 	// compactionMarkedAt.
 	compactionRevision control.Revision
 	compactionMarkedAt time.Time
-	// markedMember is the last member that has written a resume marker.
-	markedMember *member.Member
 }
 
 // runLeaderTasks makes at most one membership change, and reports whether it made one.
 func (d *leaderDuties) runLeaderTasks(ctx context.Context, leader *member.Member, statuses map[control.NodeID]voters.Status) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if d.markedMember != leader && d.prober.local.getRecord().Position.Generation > 0 {
-		if _, err := d.store.Commit(ctx, control.Put(resumeMarkerPrefix+rand.Text(), []byte("1"))); err != nil {
-			return false, err
-		}
-		d.markedMember = leader
+	if err := leader.CommitResumeMarker(ctx); err != nil { // A learner would execute transactions without one.
+		return false, err
 	}
 	if d.planStep(leader, statuses).Action != voters.ActionNone {
 		// Planning again after a linearizable read keeps an outdated node table from deciding.

@@ -85,7 +85,10 @@ func (l *localMember) getConfig() member.Config {
 func (l *localMember) getStatus() voters.Status {
 	l.mutex.Lock()
 	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
-	if time.Now().Before(l.retryAt) || l.disk.getError() != nil {
+	if err := l.disk.getError(); err != nil {
+		status.DiskError = err.Error()
+	}
+	if time.Now().Before(l.retryAt) || status.DiskError != "" {
 		status.MemberName = ""
 	}
 	storedName, isUnreadable, running := l.record.MemberName, l.isUnreadable, l.running.Load()
@@ -235,6 +238,9 @@ func (l *localMember) resumeMember(term uint64, peers map[control.NodeID]voters.
 func (l *localMember) startMember(leader voters.View) error {
 	memberConfig := l.getConfig()
 	memberConfig.Peers, memberConfig.JoinIndex, memberConfig.HasMovedPeers = leader.Members, leader.MaxIndex, l.hasMovedPeers
+	if l.getRecord().Position.Generation > 0 {
+		memberConfig.ResumeMarker = resumeMarkerPrefix + rand.Text()
+	}
 	started, err := member.Start(memberConfig)
 	if err == nil {
 		l.running.Store(started)

@@ -39,7 +39,11 @@ func (p *mergePlan) getResult(key string) control.Entry {
 
 func (p *mergePlan) mergeValue(key string, origin control.Revision) {
 	entry := p.current.getEntry(key)
-	value, err := p.config.MergeEntry(entry, p.surviving.getEntry(key), origin == 0)
+	mergeEntry := p.config.MergeEntry
+	if p.isAbandoned {
+		mergeEntry = p.config.MergeAbandonedEntry
+	}
+	value, err := mergeEntry(entry, p.surviving.getEntry(key), origin == 0)
 	if err != nil {
 		p.err = fmt.Errorf("merge key %q: %w", key, err)
 	} else if !bytes.Equal(value, entry.Value) {

@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/member"
 )
 
 // rollBackVoters returns the three voters' control directories to the time before testHoldKey was written.
@@ -90,4 +95,24 @@ func TestNodeWithAStalledStateDiskReportsItAndCountsAsSilent(t *testing.T) {
 		return observer.supervisor.prober.measureSilences(observer.Nodes().List())[stalled.Self().ID] > quorumTimeout
 	}, testTimeout, testPollInterval)
 	assert.ErrorIs(t, stalled.GetDiskError(), errDiskStalled)
+}
+
+func TestResumeMarkerPrecedesTheFirstCommitOfAResumedMember(t *testing.T) {
+	t.Parallel()
+	n := startTestCluster(t, 1).nodes[0]
+	n.cancel() // With its supervisor stopped, the leader writes nothing by itself.
+	n.tasks.Wait()
+	stoppedRevision := n.store.mirror.Revision()
+	n.supervisor.local.stopMember()
+	require.NoError(t, n.supervisor.local.resumeMember(n.supervisor.local.getConfig().Lineage.FirstIndex(), nil))
+	var outcome member.Outcome
+	require.Eventually(t, func() bool {
+		outcome, _ = n.store.executeOps(t.Context(), []control.Op{control.Put("key", []byte("value"))}, false)
+		return outcome.Revision != 0
+	}, testTimeout, testPollInterval)
+	snapshot, err := n.store.endpoints.local.Load().ReadSnapshot(t.Context())
+	require.NoError(t, err)
+	assert.True(t, slices.ContainsFunc(snapshot.Entries, func(entry control.Entry) bool {
+		return strings.HasPrefix(entry.Key, resumeMarkerPrefix) && entry.Revision > stoppedRevision && entry.Revision < outcome.Revision
+	}))
 }

@@ -57,6 +57,7 @@ func TestVotersResumeTheirLogsAfterWriteErrorsOnAllOfThem(t *testing.T) {
 	}
 	_, err := c.client.Store().Commit(t.Context(), control.Put("unsynced", []byte("value")))
 	require.ErrorIs(t, err, control.ErrUnavailable)
+	c.client.waitForRecoveryText("the disk of node1 (write to state_directory")
 
 	for index := range c.voters {
 		c.setWritesFailing(index, false)
@@ -101,9 +102,9 @@ func TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace(t *testing.T) {
 	require.ErrorIs(t, os.WriteFile(filler, make([]byte, 96<<20), 0o600), syscall.ENOSPC)
 	require.Eventually(t, func() bool { return !full.Self().Voter }, testTimeout, testPollInterval)
 	full.putValue("key", string(slices.Repeat([]byte{1}, 100_000)))
-	require.Error(t, full.GetDiskError())
+	require.Eventually(t, func() bool { return full.GetDiskError() != nil }, testTimeout, testPollInterval)
 
 	require.NoError(t, os.Remove(filler))
 	c.waitUntilSettled()
-	assert.NoError(t, full.GetDiskError())
+	require.Eventually(t, func() bool { return full.GetDiskError() == nil }, testTimeout, testPollInterval)
 }

@@ -53,6 +53,8 @@ type supervisor struct {
 	isBehindCopies atomic.Bool
 	// missingNodes holds the nodes that an election needs. It is nil while there is a leader.
 	missingNodes atomic.Pointer[[]control.NodeID]
+	// statuses holds the statuses of the last round, this node's among them.
+	statuses atomic.Pointer[map[control.NodeID]voters.Status]
 }
 
 // run returns when ctx ends, or with ErrRemoved.
@@ -127,6 +129,7 @@ func (s *supervisor) runRound(ctx context.Context) (bool, error) {
 		s.store.endpoints.recordLeaderSeen()
 	}
 	answers[own.Node], heard[own.Node] = own, own
+	s.statuses.Store(&heard)
 	s.missingNodes.Store(findMissingNodes(s.store.nodes.List(), heard))
 	var leaderErr error
 	if running := s.local.running.Load(); running != nil && own.View.IsLeader {

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -26,13 +27,17 @@ type joinToken struct {
 	Addresses []string
 }
 
-func formatJoinToken(record clusterRecord, nodes []control.NodeInfo) (string, error) {
+// formatJoinToken lists the node with the ID self first, and the nodes that have yet to follow a restore last.
+func formatJoinToken(record clusterRecord, self control.NodeID, nodes []control.NodeInfo) (string, error) {
 	authority, err := pki.ParseAuthority(record.AuthorityPEM)
 	if err != nil {
 		return "", err
 	}
 	token := joinToken{Authority: authority.Fingerprint(), Secret: record.JoinSecret}
-	for _, node := range nodes {
+	rankNode := func(node control.NodeInfo) int {
+		return slices.Index([]bool{node.ID == self, !node.PredatesRestore, true}, true)
+	}
+	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b control.NodeInfo) int { return rankNode(a) - rankNode(b) }) {
 		if !node.Draining && len(token.Addresses) < maxTokenAddresses {
 			token.Addresses = append(token.Addresses, node.ControlAddress)
 		}

@@ -68,6 +68,27 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	return merged.newPutOp().Value, errors.Join(presentErr, err)
 }
 
+// MergeAbandonedCamera keeps the current name and group. The groups of the abandoned row only extend the retention of the
+// footage so far.
+func MergeAbandonedCamera(current, abandoned control.Entry) ([]byte, error) {
+	if !current.Exists() {
+		return abandoned.Value, nil
+	}
+	present, presentErr := cameraSchema.DecodeEntry(current)
+	other, err := cameraSchema.DecodeEntry(abandoned)
+	leftTimes := map[string]media.Timestamp{}
+	maps.Copy(leftTimes, other.Value.FormerGroups)
+	if _, isKnown := present.Value.FormerGroups[other.Value.Group]; !isKnown || other.Value.findLastMoveTime() > present.Value.findLastMoveTime() {
+		leftTimes[other.Value.Group] = media.NewTimestamp(time.Now())
+	}
+	for group, leftAt := range present.Value.FormerGroups {
+		leftTimes[group] = max(leftAt, leftTimes[group])
+	}
+	delete(leftTimes, present.Value.Group)
+	present.Value.FormerGroups = leftTimes
+	return present.Value.newPutOp().Value, errors.Join(presentErr, err)
+}
+
 func (c Camera) findLastMoveTime() (last media.Timestamp) {
 	for _, leftAt := range c.FormerGroups {
 		last = max(last, leftAt)

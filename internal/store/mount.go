@@ -8,13 +8,22 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 var errNotMounted = errors.New("its disk is not mounted")
 
-// checkMount fails if the data directory may be a mount point without its disk, where a later mount would hide what is
-// written. Config.StateDirectory has the path that the directory last had within its file system. That path is the same
-// on a replaced disk, loses leading elements if a disk is added, and gains them if the disk is absent.
+// CheckMount fails if dataDirectory may be a mount point without its disk, where a later mount would hide what is written.
+func CheckMount(stateDirectory, dataDirectory string) error {
+	current, err := findFileSystemPath(dataDirectory)
+	if err == nil && current != "" {
+		_, err = newMountRecord(vfs.Default, stateDirectory, dataDirectory).comparePath(current, newDirectory(vfs.Default, dataDirectory))
+	}
+	return err
+}
+
+// checkMount is CheckMount, and also records the mount.
 func (d *disk) checkMount() error {
 	config := &d.store.config
 	if config.StateDirectory == "" {
@@ -25,25 +34,44 @@ func (d *disk) checkMount() error {
 	if endOperation(); err != nil || current == "" {
 		return err
 	}
-	records := directory{fs: config.FS, path: config.FS.PathJoin(config.StateDirectory, "mounts")}
-	recordPath := records.joinPath(fmt.Sprintf("%.8x", sha256.Sum256([]byte(filepath.Clean(d.dataDirectory)))))
-	data, err := records.readFile(recordPath)
+	record := newMountRecord(config.FS, config.StateDirectory, d.dataDirectory)
+	if isRecorded, err := record.comparePath(current, d.directory); err != nil || isRecorded {
+		return err
+	}
+	if err := record.parent.createPath(record.parent.path); err != nil {
+		return err
+	}
+	return record.parent.replaceFile(record.path, []byte(current))
+}
+
+// mountRecord is a file with the path that a data directory last had within its file system. That path is the same
+// on a replaced disk, loses leading elements if a disk is added, and gains them if the disk is absent.
+type mountRecord struct {
+	parent directory
+	path   string
+}
+
+func newMountRecord(fileSystem vfs.FS, stateDirectory, dataDirectory string) mountRecord {
+	parent := directory{fs: fileSystem, path: fileSystem.PathJoin(stateDirectory, "mounts")}
+	return mountRecord{parent, parent.joinPath(fmt.Sprintf("%.8x", sha256.Sum256([]byte(filepath.Clean(dataDirectory)))))}
+}
+
+// comparePath reports whether the record holds current, and fails if current shows that recordings lacks its disk.
+func (r mountRecord) comparePath(current string, recordings directory) (isRecorded bool, _ error) {
+	data, err := r.parent.readFile(r.path)
 	recorded := string(data)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil || recorded == current:
-		return err
+		return err == nil, err
 	case !hasPathSuffix(recorded, current):
 		// A directory that was moved with its files is accepted.
-		if _, err := d.directory.fs.Stat(d.directory.joinPath(formatFile)); err != nil || hasPathSuffix(current, recorded) {
-			return fmt.Errorf("%w: its path within its file system was %q and is now %q; mount the disk, or delete %q to record here",
-				errNotMounted, recorded, current, recordPath)
+		if _, err := recordings.fs.Stat(recordings.joinPath(formatFile)); err != nil || hasPathSuffix(current, recorded) {
+			return false, fmt.Errorf("%w: its path within its file system was %q and is now %q; mount the disk, or delete %q to record here",
+				errNotMounted, recorded, current, r.path)
 		}
 	}
-	if err := records.createPath(records.path); err != nil {
-		return err
-	}
-	return records.replaceFile(recordPath, []byte(current))
+	return false, nil
 }
 
 // ListMountedDirectories returns the data directories, except those that lack their disk.

@@ -28,10 +28,12 @@ func TestDirectoryWithoutItsDiskIsRefused(t *testing.T) {
 	require.NoError(t, openAndClose())
 	require.NoError(t, os.RemoveAll(device+"/fieldcam"))
 	require.NoError(t, openAndClose(), "a replaced disk")
+	require.NoError(t, CheckMount(config.StateDirectory, config.Directories[0]))
 
 	require.NoError(t, os.Remove(mountPoint))
 	require.NoError(t, os.Mkdir(mountPoint, 0o700))
 	require.ErrorIs(t, openAndClose(), errNotMounted)
+	require.ErrorIs(t, CheckMount(config.StateDirectory, config.Directories[0]), errNotMounted)
 	require.NoDirExists(t, config.Directories[0])
 
 	require.NoError(t, os.RemoveAll(config.StateDirectory+"/mounts"))

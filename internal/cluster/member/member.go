@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -68,6 +69,8 @@ type Config struct {
 	// JoinIndex, if Peers is set, is a log index between the addition of this member and its promotion.
 	JoinIndex uint64
 	Lineage   Lineage
+	// ResumeMarker, unless empty, is a key that the member commits before its first transaction.
+	ResumeMarker string
 	// HasMovedPeers makes the member save a snapshot once it has replayed its log. The addresses in that log replace those of
 	// UpdatePeerAddresses, which the snapshot prevents at the next start.
 	HasMovedPeers bool
@@ -87,6 +90,9 @@ type Member struct {
 	changes *changeLog
 	// joinIndex is Config.JoinIndex.
 	joinIndex uint64
+	// resumeMarker is Config.ResumeMarker.
+	resumeMarker      string
+	isMarkerCommitted atomic.Bool
 	// failure ends on ErrFailed.
 	failure context.Context
 }
@@ -116,7 +122,7 @@ func startServer(failure context.Context, c Config, serverConfig config.ServerCo
 	server.Start()
 	m := &Member{
 		server: server, handler: etcdhttp.NewPeerHandler(serverConfig.Logger, server), lineage: c.Lineage,
-		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex, failure: failure,
+		changes: newChangeLog(c.Lineage.toRevision(server.KV().Rev())), joinIndex: c.JoinIndex, failure: failure, resumeMarker: c.ResumeMarker,
 	}
 	context.AfterFunc(failure, m.Stop)
 	server.GoAttach(m.recordChanges)

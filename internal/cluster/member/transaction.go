@@ -62,6 +62,9 @@ func (m *Member) Execute(ctx context.Context, transaction Transaction) (Outcome,
 			return outcome, err
 		}
 	}
+	if err := m.CommitResumeMarker(ctx); err != nil {
+		return Outcome{}, err
+	}
 	return runAttached(ctx, m, func(ctx context.Context) (Outcome, error) {
 		response, err := m.submitRequest(ctx, encodeTransaction(transaction))
 		if err != nil {
@@ -78,6 +81,23 @@ func (m *Member) Execute(ctx context.Context, transaction Transaction) (Outcome,
 		conflicts, err := m.findConflicts(ctx, transaction.Ops, executedAt-1)
 		return Outcome{Revision: m.lineage.toRevision(executedAt), Entries: conflicts}, err
 	})
+}
+
+// CommitResumeMarker commits Config.ResumeMarker, unless it is empty or committed.
+func (m *Member) CommitResumeMarker(ctx context.Context) error {
+	if m.resumeMarker == "" || m.isMarkerCommitted.Load() {
+		return nil
+	}
+	key := newStateKey(m.resumeMarker)
+	_, err := runAttached(ctx, m, func(ctx context.Context) (*pb.TxnResponse, error) {
+		return m.submitRequest(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{newComparison(key, nil, 0)}, Success: []*pb.RequestOp{newPutRequest(key, []byte("1"))},
+		})
+	})
+	if err == nil {
+		m.isMarkerCommitted.Store(true)
+	}
+	return err
 }
 
 // findConflicts evaluates the conditions of ops at a past revision, which gives the first copy of

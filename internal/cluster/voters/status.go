@@ -115,6 +115,8 @@ type Status struct {
 	Revision control.Revision
 	// ListsSeveralVoters describes the node table of that copy. Earlier releases do not set it.
 	ListsSeveralVoters bool
+	// DiskError says why the node's disk cannot hold a member, or is empty.
+	DiskError string
 	// MovedPeers holds the addresses that peers have reported to the node and that its node table lacks.
 	MovedPeers map[control.NodeID]string
 }

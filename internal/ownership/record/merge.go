@@ -15,6 +15,37 @@ import (
 // key, the later approved spool and any revocation win, and the epoch only rises. isConflict means that
 // current has changed since the restore, if only by getting an owner.
 func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, error) {
+	if !isConflict {
+		return mergeRecords(current, surviving, func(_, earlier *Record) *Record { return earlier.Clone() })
+	}
+	return mergeRecords(current, surviving, resolveConflict)
+}
+
+// MergeAbandoned returns the value of a record that an abandoned restore has changed. The current key and approvals stay, and
+// only a revocation and the epoch are merged. The revisions of that restore are dropped, because they may exceed later ones.
+func MergeAbandoned(current, abandoned control.Entry) ([]byte, error) {
+	if !current.Exists() {
+		added, err := Decode(abandoned)
+		if err != nil {
+			return nil, err
+		}
+		added.KeyRevision, added.ApprovalRevision = min(added.KeyRevision, 1), min(added.ApprovalRevision, 1)
+		abandoned.Value = NewSwapOp(added).Value
+	}
+	return mergeRecords(current, abandoned, func(present, other *Record) *Record {
+		merged, hasSameKey := present.Clone(), other.PublicKey == present.PublicKey
+		if other.Revoked && !present.Revoked && (hasSameKey || other.KeyGeneration > present.KeyGeneration) {
+			merged.Revoked, merged.RevokedAt, merged.KeyRevision = true, other.RevokedAt, present.Revision
+		}
+		if hasSameKey && present.EnrolledSpool == 0 {
+			merged.EnrolledSpool, merged.ProvisionalSpools = other.EnrolledSpool, other.ProvisionalSpools
+		}
+		return merged
+	})
+}
+
+// mergeRecords takes the operators' edits from mergeEdits, and an epoch above those of both entries.
+func mergeRecords(current, surviving control.Entry, mergeEdits func(present, earlier *Record) *Record) ([]byte, error) {
 	if !surviving.Exists() {
 		return current.Value, nil
 	}
@@ -27,10 +58,7 @@ func MergeSurviving(current, surviving control.Entry, isConflict bool) ([]byte, 
 	if err := cmp.Or(presentErr, err); err != nil {
 		return nil, err
 	}
-	merged := earlier.Clone()
-	if isConflict {
-		merged = resolveConflict(present, earlier)
-	}
+	merged := mergeEdits(present, earlier)
 	merged.inheritSharedKeyEnd(present)
 	merged.inheritSharedKeyEnd(earlier)
 	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
