@@ -18,7 +18,7 @@ require (
 	github.com/coder/websocket v1.8.17
 	github.com/coreos/go-oidc/v3 v3.22.0
 	github.com/coreos/go-systemd/v22 v22.7.0
-	github.com/datarhei/gosrt v0.14.0
+	github.com/datarhei/gosrt v0.19.0
 	github.com/dustin/go-humanize v1.0.1
 	github.com/flynn/noise v1.1.0
 	github.com/fxamacker/cbor/v2 v2.10.0

@@ -11,6 +11,8 @@ const (
 	maxTimerJitter = 10 * time.Millisecond
 	// recoveryDivisor allows twice the time that a source takes to slew its capture times back.
 	recoveryDivisor = 20
+	// maxWakeUpDelay is the most that one wait makes capture times late. A source detects a longer one by its timestamps.
+	maxWakeUpDelay = time.Second
 	// maxSchedulingDelay is about what an encoder and the socket buffers hold for a reader that is not running.
 	maxSchedulingDelay = 15 * time.Second
 )
@@ -22,7 +24,7 @@ type schedulingDelay struct{ recoveredAt media.Instant }
 // addWakeUp notes that the event loop, which was due to run by deadline, runs at now.
 func (d *schedulingDelay) addWakeUp(now, deadline media.Instant) {
 	if lateness := now.Sub(deadline); lateness > maxTimerJitter {
-		d.recoveredAt = now.Add(min(d.estimate(now)+lateness, maxSchedulingDelay) * recoveryDivisor)
+		d.recoveredAt = now.Add(min(d.estimate(now)+min(lateness, maxWakeUpDelay), maxSchedulingDelay) * recoveryDivisor)
 	}
 }
 

@@ -21,3 +21,11 @@ func TestSchedulingDelayAddsUpAndRecovers(t *testing.T) {
 	require.Greater(t, delay.estimate(now), time.Second)
 	require.Zero(t, delay.estimate(now.Add(time.Minute)))
 }
+
+func TestOneSuspensionDelaysCaptureTimesOnlyBriefly(t *testing.T) {
+	var delay schedulingDelay
+	now := media.Instant(time.Hour)
+	delay.addWakeUp(now, now.Add(-15*time.Second))
+	require.Equal(t, time.Second, delay.estimate(now))
+	require.Zero(t, delay.estimate(now.Add(20*time.Second)))
+}

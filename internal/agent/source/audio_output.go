@@ -48,7 +48,7 @@ func (s *stream) writeOffsetAudio(packets []media.AudioPacket, start time.Durati
 			continue
 		}
 		packet.Data = bytes.Clone(packet.Data)
-		audio := timedAudio{packet: packet, start: start, arrived: s.config.Now(), followsLoss: s.audio.followsLoss}
+		audio := timedAudio{packet: packet, start: start, arrived: s.getArrivalTime(), followsLoss: s.audio.followsLoss}
 		s.audio.followsLoss = false
 		if videoOffset != nil {
 			audio.videoTime = new(start + *videoOffset)
@@ -88,7 +88,7 @@ func (s *stream) measureAudioRate(audio timedAudio) {
 func (s *stream) flushDueAudio() {
 	a := &s.audio
 	if len(a.held) > 0 && (a.hasStarted || a.estimator.isSettled || s.isRecorded && !isG711(a.held[0].packet.Codec) || s.isPiped ||
-		len(a.held) >= maxQueuedFrames/2 || s.config.Now().Sub(a.held[0].arrived) > maxAudioHold) {
+		len(a.held) >= maxQueuedFrames/2 || s.getArrivalTime().Sub(a.held[0].arrived) > maxAudioHold) {
 		s.flushAudio()
 	}
 }

@@ -113,9 +113,9 @@ func (p listenPolicy) explainSilence(err error) error {
 }
 
 // restrictSocket applies the policy to the interfaces that exist now.
-func (p listenPolicy) restrictSocket(socket syscall.RawConn) error {
+func (g *socketGuard) restrictSocket(socket syscall.RawConn) error {
 	const interfaceIndexOffset = 0xfffff000 + 8 // SKF_AD_OFF + SKF_AD_IFINDEX
-	interfaces, err := p.listAllowedInterfaces()
+	interfaces, err := g.policy.listAllowedInterfaces()
 	if err != nil {
 		return fmt.Errorf("list the network interfaces: %w", err)
 	}
@@ -129,8 +129,8 @@ func (p listenPolicy) restrictSocket(socket syscall.RawConn) error {
 	return controlSocket(socket, func(descriptor int) error {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 		err := unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
-		if err == nil && p.address.Addr().IsMulticast() {
-			joinGroup(descriptor, p.address.Addr(), interfaces)
+		if address := g.policy.address.Addr(); err == nil && address.IsMulticast() {
+			g.membership.updateInterfaces(descriptor, address, interfaces)
 		}
 		return os.NewSyscallError("attach socket filter", err)
 	})
@@ -144,6 +144,7 @@ func controlSocket(socket syscall.RawConn, apply func(descriptor int) error) (er
 // socketGuard keeps a listening socket restricted while interfaces come and go.
 type socketGuard struct {
 	policy     listenPolicy
+	membership groupMembership
 	stops      []context.CancelFunc
 	goroutines sync.WaitGroup
 }
@@ -154,10 +155,10 @@ func (g *socketGuard) guardSocket(_, _ string, socket syscall.RawConn) error {
 	g.stops = append(g.stops, stop)
 	g.goroutines.Go(func() {
 		for wait.Sleep(ctx, interfacePollInterval) == nil {
-			_ = g.policy.restrictSocket(socket) // The previous filter stays in force.
+			_ = g.restrictSocket(socket) // The previous filter stays in force.
 		}
 	})
-	return g.policy.restrictSocket(socket)
+	return g.restrictSocket(socket)
 }
 
 func (g *socketGuard) close() {

@@ -243,3 +243,24 @@ func TestUDPSourceIgnoresASecondHost(t *testing.T) {
 	}
 	assert.Equal(t, []byte{1, 1}, data)
 }
+
+func TestRepeatedRTPDatagramIsNoLoss(t *testing.T) {
+	connection, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer connection.Close()
+	sender, err := net.Dial("udp", connection.LocalAddr().String())
+	require.NoError(t, err)
+	defer sender.Close()
+	receiver := udpReceiver{connection: connection, stream: newTestStream(nil), buffer: make([]byte, maxDatagramSize)}
+	var size int
+	for _, number := range []byte{1, 1, 2, 3, 2, 4} {
+		header := []byte{0x80, mpegtsPayloadType, 0, number, 11: 0}
+		_, err = sender.Write(append(header, bytes.Repeat([]byte{tsSyncByte}, tsPacketSize)...))
+		require.NoError(t, err)
+		received, err := receiver.receiveDatagram()
+		require.NoError(t, err)
+		require.False(t, received.followsLoss)
+		size += len(received.data)
+	}
+	assert.Equal(t, 4*tsPacketSize, size)
+}

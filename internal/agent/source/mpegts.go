@@ -9,6 +9,8 @@ import (
 	"io"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // maxDatagramSize is also the size of one read from a file or a pipe.
@@ -74,6 +76,8 @@ type datagram struct {
 	data []byte
 	// followsLoss is set if datagrams are known to be missing before it. If isUnnumbered is set, others may be.
 	followsLoss, isUnnumbered bool
+	// arrived is when it reached this host, or nil if that is now.
+	arrived *media.Instant
 }
 
 // readDatagrams reads a transport stream until receive fails.
@@ -94,7 +98,7 @@ func readDatagrams(s *stream, receive func() (datagram, error)) error {
 // addDatagram takes the transport's report of loss, since a continuity counter misses one loss in 16.
 func (d *tsDemuxer) addDatagram(received datagram) error {
 	d.video.isUnnumbered, d.stream.normalizer.ChecksSliceData = received.isUnnumbered, received.isUnnumbered
-	if received.followsLoss {
+	if d.stream.arrived = received.arrived; received.followsLoss {
 		d.isAligned = d.isAligned && len(d.unparsed) == 0
 		d.unparsed = nil
 		d.video.packets.markLoss()

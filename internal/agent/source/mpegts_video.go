@@ -65,7 +65,7 @@ func (v *tsVideo) addPartialPES(packet pesPacket) {
 func (v *tsVideo) startPES(packet pesPacket) {
 	isNewTime := packet.hasTime && (!v.hasTimes || packet.presentationTime != v.packetTimes.presentationTime)
 	if isNewTime {
-		v.packetTimes, v.hasTimes = pictureTimes{packet.decodeTime, packet.presentationTime, v.pictures.stream.config.Now()}, true
+		v.packetTimes, v.hasTimes = pictureTimes{packet.decodeTime, packet.presentationTime, v.pictures.stream.getArrivalTime()}, true
 	}
 	if v.isTruncated {
 		v.markLoss()

@@ -123,7 +123,7 @@ func (a *pictureAssembler) addLengthPrefixed(data []byte, lengthSize int, decode
 	if err != nil {
 		a.reportLoss(err, a.marksSlices)
 	}
-	a.addUnits(pictureTimes{decodeTime, presentationTime, a.stream.config.Now()}, units...)
+	a.addUnits(pictureTimes{decodeTime, presentationTime, a.stream.getArrivalTime()}, units...)
 	a.markEnd()
 }
 

@@ -16,14 +16,20 @@ var errMissingFragment = errors.New("an RTP fragment of a NAL unit is missing")
 // rtpSequence follows the sequence numbers of one track.
 type rtpSequence struct {
 	expected uint16
+	source   uint32
 	started  bool
 }
 
 // detectLoss takes the next packet, and reports whether packets are missing before it.
 func (s *rtpSequence) detectLoss(packet *rtp.Packet) bool {
 	isLost := s.started && packet.SequenceNumber != s.expected
-	s.expected, s.started = packet.SequenceNumber+1, true
+	s.expected, s.source, s.started = packet.SequenceNumber+1, packet.SSRC, true
 	return isLost
+}
+
+// isRepeated reports whether packet is a duplicate, or arrives after its loss was detected.
+func (s *rtpSequence) isRepeated(packet *rtp.Packet) bool {
+	return s.started && packet.SSRC == s.source && s.expected-1-packet.SequenceNumber < reorderCapacity
 }
 
 // unwrapTimestamp returns the value nearest to previous whose low 32 bits are the timestamp of packet.
@@ -57,7 +63,7 @@ func (v *rtpVideo) addPacket(packet *rtp.Packet) {
 	}
 	v.presentationTicks = unwrapTimestamp(v.presentationTicks, packet)
 	presentationTime := convertTicks(v.presentationTicks, videoClockRate)
-	v.times = pictureTimes{presentationTime, presentationTime, v.stream.config.Now()}
+	v.times = pictureTimes{presentationTime, presentationTime, v.stream.getArrivalTime()}
 	units, err := v.extractUnits(packet.Payload)
 	if err != nil {
 		v.pictures.reportLoss(err, true)

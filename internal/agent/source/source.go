@@ -1,6 +1,6 @@
 // Package source reads H.264 and audio from a camera or a file and dates each frame on the agent's clock.
 //
-// Run owns one goroutine that reads the source and one that calls Config.Emit. The RTMP sources of one port share a
+// Run owns the goroutines that read the source, and one that calls Config.Emit. The RTMP sources of one port share a
 // listener, whose goroutines end with the last of them. The package imports media, media/h264, preauth, source/rtmp and wait.
 package source
 

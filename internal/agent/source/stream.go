@@ -62,7 +62,11 @@ type input struct {
 	audio               audioOutput
 	// videoLateness is the arrival time minus the timestamp of the latest picture.
 	videoLateness time.Duration
-	watchdog      *time.Timer
+	watchdog      *watchdog
+	// latency is how long the transport holds the input, and so delays the first picture.
+	latency time.Duration
+	// arrived is when the data that is being parsed reached this host, or nil if the transport does not say.
+	arrived *media.Instant
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -90,6 +94,14 @@ func (s *stream) endInput(ctx context.Context, err error) {
 	}
 }
 
+// getArrivalTime returns when the data that is being parsed reached this host.
+func (s *stream) getArrivalTime() media.Instant {
+	if s.arrived != nil {
+		return *s.arrived
+	}
+	return s.config.Now()
+}
+
 func (s *stream) setError(err error) {
 	if s.config.OnError != nil {
 		s.config.OnError(err)
@@ -110,7 +122,7 @@ func (s *stream) reportDamage(err error) {
 func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 	if len(units) > 0 {
 		if s.watchdog != nil {
-			s.watchdog.Reset(readTimeout)
+			s.watchdog.resetTimeout(readTimeout)
 		}
 		if s.accessUnitCount++; s.frameCount == 0 && s.accessUnitCount == keyframeWarningCount {
 			s.reportFailure(errNoKeyframe)
@@ -162,8 +174,7 @@ func (s *stream) writeFrame(frame *timedFrame) {
 func (s *stream) readWithWatchdog(ctx context.Context, closeInput func(), read func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	s.watchdog = time.AfterFunc(readTimeout, func() { cancel(errVideoTimeout) })
-	defer s.watchdog.Stop()
+	s.watchdog = startWatchdog(ctx, readTimeout+s.latency, func() { cancel(errVideoTimeout) })
 	defer closeInput()
 	defer context.AfterFunc(ctx, closeInput)()
 	err := read()

@@ -3,16 +3,18 @@ package source
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"net/url"
-	"os"
 	"time"
 
 	"github.com/pion/rtp"
 	"golang.org/x/sys/unix"
+
+	"example.com/fieldcam/internal/media"
 )
 
 const (
@@ -38,16 +40,20 @@ func newUDPReader(location *url.URL, modems []string) (reader, error) {
 			return err
 		}
 		defer connection.Close()
-		receiver := udpReceiver{connection: connection, stream: s, buffer: make([]byte, maxDatagramSize)}
+		receiver := udpReceiver{connection: connection, stream: s, buffer: make([]byte, maxDatagramSize), arrived: s.config.Now()}
 		// The socket stays open between inputs, so that no datagram of a starting encoder is lost.
 		interrupt := func() { _ = connection.SetReadDeadline(time.Now()) } // It fails only on a closed socket.
 		for ctx.Err() == nil {
 			if err := connection.SetReadDeadline(time.Time{}); err != nil {
 				return err
 			}
+			receiver.interfaceIndex, receiver.sequence = 0, rtpSequence{}
 			err := s.readWithWatchdog(ctx, interrupt, func() error { return readDatagrams(s, receiver.receiveDatagram) })
 			if errors.Is(err, errVideoTimeout) {
 				err = policy.explainSilence(err)
+				if joinError := guard.membership.getError(); joinError != nil {
+					err = fmt.Errorf("%w; %w", err, joinError)
+				}
 			}
 			s.endInput(ctx, err)
 		}
@@ -75,7 +81,8 @@ func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
 	}
 	if err == nil {
 		err = errors.Join(connection.SetReadBuffer(udpBufferSize), controlSocket(socket, func(descriptor int) error {
-			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1)
+			return errors.Join(unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
+				unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1))
 		}))
 	}
 	if err != nil {
@@ -84,50 +91,17 @@ func listenUDP(ctx context.Context, guard *socketGuard) (*net.UDPConn, error) {
 	return connection, nil
 }
 
-// bindToGroup opens a socket that receives only datagrams for a multicast address. Package net would bind it to the
-// wildcard address, which also receives unicast datagrams and those of other groups.
-func bindToGroup(group netip.AddrPort) (net.PacketConn, error) {
-	ipv6Address := &unix.SockaddrInet6{Port: int(group.Port()), Addr: group.Addr().As16()}
-	if zone, err := net.InterfaceByName(group.Addr().Zone()); err == nil {
-		ipv6Address.ZoneId = uint32(zone.Index)
-	}
-	family, address := unix.AF_INET6, unix.Sockaddr(ipv6Address)
-	if group.Addr().Is4() {
-		family, address = unix.AF_INET, &unix.SockaddrInet4{Port: int(group.Port()), Addr: group.Addr().As4()}
-	}
-	descriptor, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("socket", err)
-	}
-	file := os.NewFile(uintptr(descriptor), group.String())
-	defer file.Close()
-	reuseError := unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
-	if err := errors.Join(reuseError, unix.Bind(descriptor, address)); err != nil {
-		return nil, os.NewSyscallError("bind", err)
-	}
-	return net.FilePacketConn(file)
-}
-
-// joinGroup ignores errors: a membership may exist already, and the next poll of the interfaces tries again.
-func joinGroup(descriptor int, group netip.Addr, interfaces []net.Interface) {
-	for _, allowed := range interfaces {
-		if group.Is4() {
-			request := unix.IPMreqn{Multiaddr: group.As4(), Ifindex: int32(allowed.Index)}
-			_ = unix.SetsockoptIPMreqn(descriptor, unix.IPPROTO_IP, unix.IP_ADD_MEMBERSHIP, &request)
-		} else {
-			request := unix.IPv6Mreq{Multiaddr: group.As16(), Interface: uint32(allowed.Index)}
-			_ = unix.SetsockoptIPv6Mreq(descriptor, unix.IPPROTO_IPV6, unix.IPV6_JOIN_GROUP, &request)
-		}
-	}
-}
-
 // udpReceiver reads datagrams of MPEG-TS, with or without an RTP header. Once a host has sent video, it ignores all others.
 type udpReceiver struct {
 	connection *net.UDPConn
 	stream     *stream
 	buffer     []byte
 	sender     netip.Addr
-	sequence   rtpSequence
+	// interfaceIndex is the interface on which the sender's multicast is read, or 0. It may arrive on several.
+	interfaceIndex int
+	sequence       rtpSequence
+	// arrived is the arrival time of the latest datagram.
+	arrived media.Instant
 	// dropMessage is the latest SO_RXQ_OVFL message, which counts the datagrams that the socket has dropped.
 	dropMessage []byte
 	// hasFilled is set once the socket's buffer has been over half full.
@@ -150,22 +124,59 @@ func (r *udpReceiver) detectOverrun(message []byte) bool {
 	return hasDropped && r.hasFilled
 }
 
+// receiveInfo is the content of a datagram's control messages.
+type receiveInfo struct {
+	dropMessage []byte
+	// age is how long the datagram has been in the socket's buffer, by the wall clock.
+	age time.Duration
+	// interfaceIndex is 0 for unicast.
+	interfaceIndex int
+}
+
+func parseReceiveInfo(control []byte) (info receiveInfo) {
+	messages, _ := unix.ParseSocketControlMessage(control) // The kernel wrote them.
+	for _, message := range messages {
+		switch [2]int32{message.Header.Level, message.Header.Type} {
+		case [2]int32{unix.SOL_SOCKET, unix.SO_RXQ_OVFL}:
+			info.dropMessage = message.Data
+		case [2]int32{unix.SOL_SOCKET, unix.SO_TIMESTAMPNS}:
+			var stamp unix.Timespec
+			if _, err := binary.Decode(message.Data, binary.NativeEndian, &stamp); err == nil {
+				info.age = max(0, time.Since(time.Unix(stamp.Unix())))
+			}
+		case [2]int32{unix.IPPROTO_IP, unix.IP_PKTINFO}:
+			info.interfaceIndex = int(binary.NativeEndian.Uint32(message.Data))
+		case [2]int32{unix.IPPROTO_IPV6, unix.IPV6_PKTINFO}:
+			info.interfaceIndex = int(binary.NativeEndian.Uint32(message.Data[net.IPv6len:]))
+		}
+	}
+	return info
+}
+
 func (r *udpReceiver) receiveDatagram() (datagram, error) {
-	var control [32]byte
+	var control [128]byte
 	size, controlSize, _, sender, err := r.connection.ReadMsgUDPAddrPort(r.buffer, control[:])
 	if err != nil {
 		return datagram{}, err
 	}
-	if r.stream.frameCount > 0 && sender.Addr() != r.sender {
-		r.stream.reportDamage(fmt.Errorf("ignored datagrams from %v, since the video comes from %v", sender.Addr(), r.sender))
+	info, host := parseReceiveInfo(control[:controlSize]), sender.Addr().WithZone("")
+	if r.stream.frameCount > 0 && host != r.sender {
+		r.stream.reportDamage(fmt.Errorf("ignored datagrams from %v, since the video comes from %v", host, r.sender))
 		return datagram{}, nil
 	}
-	r.sender = sender.Addr()
-	data, followsLoss := r.buffer[:size], r.detectOverrun(control[:controlSize])
-	var packet rtp.Packet
-	isRTP := packet.Unmarshal(data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
-	if isRTP && len(packet.Payload)%tsPacketSize == 0 && bytes.HasPrefix(packet.Payload, []byte{tsSyncByte}) {
-		return datagram{data: packet.Payload, followsLoss: r.sequence.detectLoss(&packet)}, nil
+	if host == r.sender && r.interfaceIndex != 0 && info.interfaceIndex != r.interfaceIndex {
+		return datagram{}, nil
 	}
-	return datagram{data: data, followsLoss: followsLoss, isUnnumbered: true}, nil
+	r.sender, r.interfaceIndex = host, info.interfaceIndex
+	r.arrived = max(r.arrived, r.stream.config.Now().Add(-info.age)) // The wall clock may have been set meanwhile.
+	received := datagram{data: r.buffer[:size], followsLoss: r.detectOverrun(info.dropMessage), isUnnumbered: true, arrived: new(r.arrived)}
+	var packet rtp.Packet
+	isRTP := packet.Unmarshal(received.data) == nil && packet.Version == 2 && packet.PayloadType == mpegtsPayloadType
+	if isRTP && len(packet.Payload)%tsPacketSize == 0 && bytes.HasPrefix(packet.Payload, []byte{tsSyncByte}) {
+		if r.sequence.isRepeated(&packet) {
+			return datagram{}, nil
+		}
+		received.data, received.followsLoss, received.isUnnumbered = packet.Payload, r.sequence.detectLoss(&packet), false
+	}
+	return received, nil
 }
