@@ -10,7 +10,7 @@
 //	CLUSTER/GENERATION.generation                     empty; identifies the bucket
 //	CLUSTER/GENERATION/objects/CAMERA/DAY/END-RANDOM  a store.Pack
 //	CLUSTER/GENERATION/manifests/NUMBER               a manifest
-//	CLUSTER/GENERATION/policies/RANDOM                holds, retention rules and cameras
+//	CLUSTER/GENERATION/policies/RANDOM[.copy]         holds, retention rules and cameras
 package archive
 
 import (
@@ -19,8 +19,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -39,8 +37,8 @@ import (
 )
 
 const (
-	// probeTimeout is the time without an answer after which archived footage is unavailable.
-	probeTimeout          = 5 * time.Second
+	// tableTimeout limits the two requests for the table of an object.
+	tableTimeout          = 2 * MaxRequestLatency
 	checkInterval         = time.Hour
 	maxConcurrentRequests = 8
 )
@@ -54,6 +52,11 @@ type Config struct {
 	// Secret is a value that every backup of the cluster contains. The archive's key and name derive from it.
 	Secret  []byte
 	Control control.Store
+	// AdvanceCounters raises the epochs and camera IDs in Control past those that were issued before it was rolled back by
+	// at most elapsed.
+	AdvanceCounters func(ctx context.Context, elapsed time.Duration) error
+	// Installation differs between this node and a copy of it, as far as that can be told.
+	Installation string
 	// Store supplies the frames. The index is in one of its data directories, on FS.
 	Store  *store.Store
 	FS     vfs.FS
@@ -74,7 +77,12 @@ type Archive struct {
 	// comparison is the progress of an unfinished Compare.
 	comparison                    *comparison
 	suspects                      suspectSet
-	checkErr, probeErr, followErr atomic.Pointer[error]
+	checkErr, probeErr, followErr latestError
+	writes                        writeHealth
+	// disputedObject is one that this node found missing, and another did not.
+	disputedObject atomic.Pointer[ObjectID]
+	// hasSkippedManifest is set once this process has taken a manifest for lost.
+	hasSkippedManifest atomic.Bool
 }
 
 func deriveKeys(secret []byte) (root string, _ cipher) {
@@ -95,12 +103,9 @@ func New(config Config) *Archive {
 	a.root, a.cipher = deriveKeys(config.Secret)
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})
 	a.backups = control.NewTable(control.TableConfig[control.Backup]{Store: config.Control, Schema: control.BackupSchema, Logger: config.Logger})
-	a.checkErr.Store(new(error))
-	a.probeErr.Store(new(error))
-	a.followErr.Store(new(error))
 	if config.Bucket == nil {
 		a.config.Bucket, a.config.CheckBucket = noBucket{}, func(context.Context) error { return nil }
-		a.probeErr.Store(&ErrNoBucket)
+		a.probeErr.store(ErrNoBucket)
 	}
 	return a
 }
@@ -109,18 +114,20 @@ func New(config Config) *Archive {
 func (a *Archive) Run(ctx context.Context, interval time.Duration) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() {
-		for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, interval) == nil {
-			a.probeErr.Store(new(a.probeBucket(ctx, a.getCachedHead().Value)))
-		}
-	})
+	for _, probe := range []func(context.Context){a.probeReads, a.probeWrites, a.detectRollback} {
+		group.Go(func() {
+			for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, interval) == nil {
+				probe(ctx)
+			}
+		})
+	}
 	group.Go(func() {
 		for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; {
 			err := a.config.CheckBucket(ctx)
 			if pause = checkInterval; err != nil {
 				pause = interval
 			}
-			a.checkErr.Store(&err)
+			a.checkErr.store(err)
 		}
 	})
 	changed := make(chan struct{}, 1)
@@ -129,7 +136,7 @@ func (a *Archive) Run(ctx context.Context, interval time.Duration) {
 		if row := a.getCachedHead(); row.Value.Generation != 0 {
 			err := a.updateIndex(ctx, row, false)
 			// After a power loss the bucket may be absent, and only it has the manifests before the newest.
-			if a.followErr.Store(&err); err == nil && synced != row.Revision && a.index.syncWrites() == nil {
+			if a.followErr.store(err); err == nil && synced != row.Revision && a.index.syncWrites() == nil {
 				synced = row.Revision
 			}
 		}
@@ -148,38 +155,6 @@ func (a *Archive) Close() {
 	a.index.close()
 }
 
-// probeBucket fails unless the bucket answers and is the one that holds the archive of h.
-func (a *Archive) probeBucket(ctx context.Context, h head) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	generation := h.Generation
-	if h.Number == 0 && len(h.Inherited) > 0 {
-		generation = h.Inherited[0].Generation
-	}
-	key := a.formatMarkerKey(generation)
-	switch _, err := a.config.Bucket.Stat(ctx, key); {
-	case !errors.Is(err, bucket.ErrNotFound):
-		return err
-	case h.isEmpty():
-		return nil
-	}
-	return fmt.Errorf("%w: the bucket lacks the empty object %q, so it is not the one that holds this cluster's archive", bucket.ErrMisconfigured, key)
-}
-
-// classifyLoss reports whether err proves that a key is missing or damaged, and otherwise returns it. A key is not
-// missing because a wrong bucket lacks it.
-func (a *Archive) classifyLoss(ctx context.Context, h head, err error) (isLost bool, _ error) {
-	if !isLoss(err) {
-		return false, err
-	}
-	err = a.probeBucket(ctx, h)
-	return err == nil, err
-}
-
-func isLoss(err error) bool {
-	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, store.ErrCorrupt)
-}
-
 // Status is what one node knows of the archive.
 type Status struct {
 	Totals
@@ -193,23 +168,30 @@ type Status struct {
 	ComparedAt                  media.Timestamp
 	// UncomparedSince is the start of the last complete comparison, even while another is requested, or of the generation.
 	UncomparedSince media.Timestamp
-	Error           string
+	// Error says why the node cannot use the bucket or its index, and WriteError why it can only read.
+	Error, WriteError string
+	// Installation is that of Config.
+	Installation string
 }
 
 // GetStatus answers from memory.
 func (a *Archive) GetStatus() Status {
-	h, state, probeErr, followErr := a.getCachedHead().Value, a.index.getState(), *a.probeErr.Load(), *a.followErr.Load()
+	h, state, probeErr, followErr := a.getCachedHead().Value, a.index.getState(), a.probeErr.load(), a.followErr.load()
 	status := Status{
 		Totals: state.Totals, UnreadableObjectCount: a.suspects.countUnreadable(),
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
 		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: h.getUncomparedSince(),
+		Installation: a.config.Installation,
 	}
 	if !h.IsComparisonRequested {
 		status.ComparedAt = h.ComparedAt
 	}
-	if err := cmp.Or(*a.checkErr.Load(), probeErr, followErr); err != nil && a.HasBucket() {
+	if err := cmp.Or(a.checkErr.load(), probeErr, followErr); err != nil && a.HasBucket() {
 		status.Error = err.Error()
+	}
+	if err := cmp.Or(a.writes.putErr.load(), a.writes.deleteErr.load()); err != nil {
+		status.WriteError = err.Error()
 	}
 	return status
 }

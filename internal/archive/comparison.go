@@ -22,15 +22,16 @@ const maxUploadAge = 24 * time.Hour
 func (a *Archive) RequestComparison(ctx context.Context) error {
 	return a.modifyHead(ctx, func(h *head) error {
 		h.IsComparisonRequested = true
+		h.ComparisonRequestCount++
 		return nil
 	})
 }
 
 type comparison struct {
 	startedAt media.Timestamp
-	// gapCount is that of the index at the start.
-	gapCount         uint64
-	remainingCameras []media.CameraID
+	// gapCount is that of the index at the start, and requestCount that of the head.
+	gapCount, requestCount uint64
+	remainingCameras       []media.CameraID
 }
 
 // Compare inspects every object on which the index and a listing of the bucket disagree, or that has lost frames. A
@@ -46,7 +47,7 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 	}
 	generations := row.Value.listGenerations()
 	if a.comparison == nil {
-		if a.comparison, err = a.planComparison(ctx, generations, now); err != nil {
+		if a.comparison, err = a.planComparison(ctx, row.Value, now); err != nil {
 			return err
 		}
 	}
@@ -68,11 +69,14 @@ func (a *Archive) Compare(ctx context.Context, now media.Timestamp, readBack Rea
 		return err
 	}
 	return a.modifyHead(ctx, func(h *head) error {
-		if h.ComparedAt, h.IsComparisonRequested = c.startedAt, false; h.Policy == "" {
+		h.IsComparisonRequested = h.IsComparisonRequested && h.ComparisonRequestCount != c.requestCount
+		if h.ComparedAt = c.startedAt; h.Policy == "" {
 			return nil
 		}
-		if _, err := a.fetchPolicy(ctx, h.Policy); err != nil {
-			h.PolicyDigest = nil // SavePolicy writes it again.
+		for _, key := range listPolicyCopies(h.Policy) {
+			if _, err := a.fetchPolicy(ctx, key); err != nil {
+				h.PolicyDigest = nil // SavePolicy writes it again.
+			}
 		}
 		return nil
 	})
@@ -87,13 +91,13 @@ func (a *Archive) closeGaps(ctx context.Context, count uint64) error {
 }
 
 // planComparison selects the cameras of the index and of the bucket.
-func (a *Archive) planComparison(ctx context.Context, generations []Generation, now media.Timestamp) (*comparison, error) {
+func (a *Archive) planComparison(ctx context.Context, h head, now media.Timestamp) (*comparison, error) {
 	gapCount := a.index.getState().GapCount
 	var cameras map[media.CameraID]cameraRecord
 	if err := a.index.view(func(v *view) { cameras = v.listCameras() }); err != nil {
 		return nil, err
 	}
-	for _, g := range generations {
+	for _, g := range h.listGenerations() {
 		for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(g, "objects"), IsDelimited: true}) {
 			if err != nil {
 				return nil, err
@@ -102,7 +106,7 @@ func (a *Archive) planComparison(ctx context.Context, generations []Generation, 
 			}
 		}
 	}
-	return &comparison{now, gapCount, slices.Sorted(maps.Keys(cameras))}, nil
+	return &comparison{now, gapCount, h.ComparisonRequestCount, slices.Sorted(maps.Keys(cameras))}, nil
 }
 
 func (a *Archive) compareCamera(ctx context.Context, generations []Generation, camera media.CameraID, readBack ReadBackFunc) error {
@@ -182,17 +186,29 @@ func (a *Archive) inspectObjects(ctx context.Context, ids []ObjectID, readsAll b
 		}
 		for _, id := range deleted {
 			if row.Value.ownsObject(id) && err == nil {
-				err = a.config.Bucket.Delete(ctx, a.formatObjectKey(id))
+				err = a.deleteKey(ctx, a.formatObjectKey(id))
 			}
 		}
 		if len(changed) > 0 {
-			err = cmp.Or(a.publishObjects(ctx, changed, readBack), err)
+			err = cmp.Or(a.publishInspected(ctx, changed, readBack), err)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// publishInspected is publishObjects for the results of inspectObject. If another node reads an object of which this
+// one has found nothing, they have different buckets.
+func (a *Archive) publishInspected(ctx context.Context, objects []Object, readBack ReadBackFunc) error {
+	rejected, err := a.publishObjects(ctx, objects, readBack)
+	for _, object := range rejected {
+		if len(object.Spans) == 0 {
+			a.disputedObject.Store(&object.ID)
+		}
+	}
+	return err
 }
 
 // inspectObject returns the entry that describes an object, or nil if the index needs no change. Unless readsAll, the
@@ -207,7 +223,7 @@ func (a *Archive) inspectObject(ctx context.Context, h head, id ObjectID, readsA
 		for _, span := range known.Lost {
 			replaced = replaced.Add(v.listUnion(id.Camera, span.Sequences)...)
 		}
-	}); err != nil || isDeleted {
+	}); err != nil || isDeleted || slices.Contains(h.PendingTombstones, id) {
 		a.suspects.removeObject(id)
 		return nil, err
 	}

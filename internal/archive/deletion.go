@@ -20,16 +20,16 @@ var errNothingExpired = errors.New("no object has expired")
 type PolicyLoader func(context.Context) (store.Policy, []control.Op, error)
 
 // DeleteExpired deletes the objects of which every frame has expired: it commits their tombstones on the conditions of
-// the policy, stores that manifest, and only then deletes. Compare finishes what a crash interrupts.
-func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (purgeErr error) {
+// the policy, stores that manifest, and only then deletes. The next call, on any node, finishes what has failed.
+func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (cleanupErr error) {
 	var cameras []media.CameraID
 	if err := a.index.viewComplete(func(v *view) { cameras = slices.Sorted(maps.Keys(v.listCameras())) }); err != nil {
 		return err
 	}
 	for len(cameras) > 0 {
-		row, err := a.syncLog(ctx, false)
-		if err != nil {
-			return err
+		row, syncErr := a.syncLog(ctx, false)
+		if syncErr != nil && !errors.Is(syncErr, errManifestRefused) {
+			return syncErr
 		}
 		policy, _, err := loadPolicy(ctx)
 		var expired []*Object
@@ -38,14 +38,23 @@ func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (p
 				cameras = cameras[1:]
 			}
 		}
-		if err == nil && len(expired) > 0 {
-			err = a.deleteObjects(ctx, expired, loadPolicy)
+		if syncErr != nil {
+			return errors.Join(syncErr, err, a.deleteBeforeManifest(ctx, row, expired, loadPolicy))
 		}
-		if purgeErr = a.purgeManifests(ctx); err != nil && !errors.Is(err, errNothingExpired) {
+		if err == nil && len(expired)+len(row.Value.PendingTombstones) > 0 {
+			err = a.appendTombstones(ctx, expired, loadPolicy)
+		}
+		if cleanupErr = cmp.Or(a.deleteTombstoned(ctx), a.purgeManifests(ctx)); err != nil && !errors.Is(err, errNothingExpired) {
 			return err
 		}
 	}
-	return purgeErr
+	return cleanupErr
+}
+
+// HasUnfinishedDeletions reports whether DeleteExpired has work even if nothing can expire.
+func (a *Archive) HasUnfinishedDeletions() bool {
+	h := a.getCachedHead().Value
+	return len(h.Undeleted)+len(h.PendingTombstones)+len(h.Unpurged) > 0
 }
 
 // appendExpired appends expired objects of camera until there are tombstonesPerManifest. It skips those that end within
@@ -76,29 +85,103 @@ func (h *head) mayDelete(object *Object, expiry store.Expiry) bool {
 	return h.ownsObject(object.ID) && object.isExpired(expiry)
 }
 
-// deleteObjects deletes those of candidates that are still expired when their tombstones are committed.
-func (a *Archive) deleteObjects(ctx context.Context, candidates []*Object, loadPolicy PolicyLoader) error {
-	var m manifest
-	if err := a.appendManifest(ctx, &m, func(h *head) ([]control.Op, error) {
-		policy, conditions, err := loadPolicy(ctx)
-		if err != nil {
-			return nil, err
+// addPendingTombstones adds to h those of candidates that are expired now, and returns the conditions for its commit.
+func (h *head) addPendingTombstones(ctx context.Context, candidates []*Object, loadPolicy PolicyLoader) ([]control.Op, error) {
+	policy, conditions, err := loadPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	earlier := h.PendingTombstones
+	for _, object := range candidates {
+		if !slices.Contains(earlier, object.ID) && h.mayDelete(object, policy(object.ID.Camera)) {
+			h.PendingTombstones = append(h.PendingTombstones, object.ID)
 		}
-		m.Tombstones = nil
-		for _, object := range candidates {
-			if h.mayDelete(object, policy(object.ID.Camera)) {
-				m.Tombstones = append(m.Tombstones, object.ID)
+	}
+	return conditions, nil
+}
+
+// appendTombstones appends the pending tombstones, and those of the candidates that are still expired at the commit.
+func (a *Archive) appendTombstones(ctx context.Context, candidates []*Object, loadPolicy PolicyLoader) error {
+	var m manifest
+	return a.appendManifest(ctx, &m, func(h *head) ([]control.Op, error) {
+		conditions, err := h.addPendingTombstones(ctx, candidates, loadPolicy)
+		if err != nil || len(h.PendingTombstones) == 0 {
+			return nil, cmp.Or(err, errNothingExpired)
+		}
+		m.Tombstones, h.PendingTombstones = h.PendingTombstones, nil
+		// Compare deletes the objects of a manifest that no longer fits.
+		h.Undeleted = append(h.Undeleted[max(len(h.Undeleted)-maxUnpurged, 0):], h.Number+1)
+		return conditions, a.index.view(func(v *view) {
+			for _, id := range m.Tombstones {
+				object, _ := v.getObject(id)
 				h.addUnpurged(object.Manifests)
 			}
-		}
-		if len(m.Tombstones) == 0 {
-			return nil, errNothingExpired
-		}
-		return conditions, nil
-	}); err != nil {
+		})
+	})
+}
+
+// deleteBeforeManifest frees space in a bucket that refuses the manifest of row, as one at its quota does. The tombstones
+// wait in the head, where they also keep their objects from replacing a local copy.
+func (a *Archive) deleteBeforeManifest(ctx context.Context, row control.Row[head], candidates []*Object, loadPolicy PolicyLoader) error {
+	if err := a.checkSoleWriter(ctx, row); err != nil {
 		return err
 	}
-	return runConcurrently(ctx, len(m.Tombstones), func(ctx context.Context, i int) error {
-		return a.config.Bucket.Delete(ctx, a.formatObjectKey(m.Tombstones[i]))
+	h := row.Value
+	conditions, err := h.addPendingTombstones(ctx, candidates, loadPolicy)
+	h.PendingTombstones = h.PendingTombstones[:min(len(h.PendingTombstones), tombstonesPerManifest)]
+	if err == nil && len(h.PendingTombstones) > len(row.Value.PendingTombstones) {
+		_, err = a.config.Control.Commit(ctx, append(conditions, headSchema.PutOp("", h).IfRevision(row.Revision))...)
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(a.deleteObjects(ctx, h, h.PendingTombstones), a.deleteListed(ctx, h))
+}
+
+// deleteTombstoned is deleteListed once the manifests are in the bucket.
+func (a *Archive) deleteTombstoned(ctx context.Context) error {
+	if len(a.getCachedHead().Value.Undeleted) == 0 {
+		return nil
+	}
+	row, err := a.syncLog(ctx, false)
+	if err != nil {
+		return err
+	}
+	return a.deleteListed(ctx, row.Value)
+}
+
+// deleteListed deletes the objects of h.Undeleted, from its end. It stops at a manifest that fails, and moves that to the
+// start, so that it delays no other.
+func (a *Archive) deleteListed(ctx context.Context, h head) error {
+	for _, number := range slices.Backward(h.Undeleted) {
+		m, deleteErr := a.fetchManifest(ctx, h, h.Generation, number)
+		if m != nil {
+			deleteErr = a.deleteObjects(ctx, h, m.Tombstones)
+		}
+		err := a.modifyHead(ctx, func(current *head) error {
+			if current.Generation != h.Generation {
+				return ErrNoIndex
+			}
+			if current.Undeleted = slices.DeleteFunc(current.Undeleted, func(other uint64) bool { return other == number }); deleteErr != nil {
+				current.Undeleted = slices.Insert(current.Undeleted, 0, number)
+			}
+			return nil
+		})
+		if err := cmp.Or(deleteErr, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteObjects goes on after a failure for as long as the bucket answers.
+func (a *Archive) deleteObjects(ctx context.Context, h head, ids []ObjectID) error {
+	errs := make([]error, len(ids))
+	err := runConcurrently(ctx, len(ids), func(ctx context.Context, i int) error {
+		if h.ownsObject(ids[i]) {
+			errs[i] = a.deleteKey(ctx, a.formatObjectKey(ids[i]))
+		}
+		return a.probeErr.load()
 	})
+	return cmp.Or(err, cmp.Or(errs...))
 }

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 )
 
@@ -15,7 +17,7 @@ func (a *Archive) Evict(ctx context.Context, localRetention time.Duration) error
 	return a.config.Store.Evict(ctx, localRetention, a.ConfirmArchived)
 }
 
-// ConfirmArchived returns the frames of the objects that overlap stored and may replace a local copy now.
+// ConfirmArchived returns the frames of stored whose local copy an object may replace now. It reads each of them back.
 func (a *Archive) ConfirmArchived(ctx context.Context, stored store.Inventory) (store.Inventory, error) {
 	var objects []Object
 	if err := a.index.viewComplete(func(v *view) {
@@ -25,7 +27,13 @@ func (a *Archive) ConfirmArchived(ctx context.Context, stored store.Inventory) (
 	}); err != nil || len(objects) == 0 {
 		return nil, err
 	}
-	isValid, err := a.VerifyObjects(ctx, objects)
+	shared := map[ObjectID]store.SpanSet{}
+	for _, object := range objects {
+		shared[object.ID] = listSharedFrames(object.Spans, stored[object.ID.Camera])
+	}
+	isValid, err := a.checkObjects(ctx, objects, func(ctx context.Context, object *Object) error {
+		return a.verifyFrames(ctx, object, shared[object.ID].ListSequences())
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -39,9 +47,25 @@ func (a *Archive) ConfirmArchived(ctx context.Context, stored store.Inventory) (
 		for i, object := range objects {
 			if current, _ := v.getObject(object.ID); !isValid[i] {
 				a.suspects.addObject(object.ID, 0)
-			} else if row.Value.ownsObject(object.ID) {
-				confirmed[object.ID.Camera] = confirmed[object.ID.Camera].Add(current.Spans...)
+			} else if row.Value.ownsObject(object.ID) && !slices.Contains(row.Value.PendingTombstones, object.ID) {
+				confirmed[object.ID.Camera] = confirmed[object.ID.Camera].Add(listSharedFrames(current.Spans, shared[object.ID])...)
 			}
 		}
 	})
+}
+
+// listSharedFrames returns the parts of stored that are also in archived.
+func listSharedFrames(archived, stored store.SpanSet) (shared store.SpanSet) {
+	for _, span := range stored {
+		same := slices.DeleteFunc(slices.Clone(archived.Overlapping(span.Sequences)), func(other store.Span) bool { return ReusesSequences(span, other) })
+		shared = shared.Add(store.SpanSet{span}.Remove(store.SpanSet{span}.Remove(same...)...)...)
+	}
+	return shared
+}
+
+// ReusesSequences reports whether two spans have different frames with one sequence. A cluster that was rolled back
+// issues such sequences until it has noticed.
+func ReusesSequences(a, b store.Span) bool {
+	isShared := max(a.Sequences.Start, b.Sequences.Start) < min(a.Sequences.End, b.Sequences.End)
+	return isShared && max(a.Time.Start, b.Time.Start).Sub(min(a.Time.End, b.Time.End)) > media.MaxFrameInterval
 }

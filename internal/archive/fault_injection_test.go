@@ -85,6 +85,10 @@ func (n *faultyNode) start(configured *buckettest.Memory) {
 	require.NoError(n.world.t, err)
 	n.Archive = New(Config{
 		Bucket: faultyBucket{configured, n}, Secret: testSecret, Control: faultyControl{n.cluster.control, n}, Store: local, FS: n.disk, Logger: logger,
+		AdvanceCounters: func(context.Context, time.Duration) error {
+			n.cluster.advanceCount++
+			return nil
+		},
 	})
 	n.uploader = &Uploader{Archive: n.Archive, ReadBack: n.cluster.verifier.VerifyObjects, ObjectDuration: time.Minute}
 }

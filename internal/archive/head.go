@@ -33,6 +33,14 @@ type head struct {
 	Manifest []byte `json:"manifest,omitempty"`
 	// Unpurged are the manifests that may still have entries of deleted objects.
 	Unpurged []manifestID `json:"unpurged,omitempty"`
+	// Undeleted are the numbers of the manifests with tombstones whose objects may still be in the bucket.
+	Undeleted []uint64 `json:"undeleted,omitempty"`
+	// PendingTombstones are the objects whose deletion has begun while the bucket refused manifests.
+	PendingTombstones []ObjectID `json:"pending_tombstones,omitempty"`
+	// Installations has the last Config.Installation of each node.
+	Installations map[control.NodeID]string `json:"installations,omitempty"`
+	// StateSavedAt is a time up to which the control state that began the generation had all changes, or zero.
+	StateSavedAt media.Timestamp `json:"state_saved_at,omitzero"`
 	// Inherited are the generations before a restore. Their clusters may still run, until IsTakenOver is set.
 	Inherited   []inheritedLog `json:"inherited,omitempty"`
 	IsTakenOver bool           `json:"is_taken_over,omitempty"`
@@ -42,6 +50,8 @@ type head struct {
 	ComparedAt   media.Timestamp `json:"compared_at,omitzero"`
 	// IsComparisonRequested hides ComparedAt from Status until the next comparison has finished.
 	IsComparisonRequested bool `json:"is_comparison_requested,omitempty"`
+	// ComparisonRequestCount tells a comparison whether another was requested after its start.
+	ComparisonRequestCount uint64 `json:"comparison_request_count,omitempty"`
 }
 
 type inheritedLog struct {
@@ -61,7 +71,11 @@ func (h *head) ownsObject(id ObjectID) bool { return id.Generation == h.Generati
 
 // getUncomparedSince returns the start of the last complete comparison or else of the generation, or 0 before Start.
 func (h *head) getUncomparedSince() media.Timestamp {
-	return cmp.Or(h.ComparedAt, media.Timestamp(0).Add(time.Duration(h.Generation>>32)*time.Second))
+	return cmp.Or(h.ComparedAt, h.Generation.getStartTime())
+}
+
+func (g Generation) getStartTime() media.Timestamp {
+	return media.Timestamp(0).Add(time.Duration(g>>32) * time.Second)
 }
 
 func (h *head) listGenerations() (generations []Generation) {
@@ -77,8 +91,8 @@ func (a *Archive) getCachedHead() control.Row[head] {
 }
 
 // endGeneration returns the head that inherits the generation of h, and awaits Start.
-func (h *head) endGeneration() head {
-	next := head{Inherited: slices.Clone(h.Inherited)}
+func (h *head) endGeneration(savedAt media.Timestamp) head {
+	next := head{StateSavedAt: savedAt, Inherited: slices.Clone(h.Inherited)}
 	if h.Number > 0 {
 		next.Inherited = append(next.Inherited, inheritedLog{Generation: h.Generation, MinCount: h.Number - 1, MergedPolicy: h.Policy})
 	}
@@ -86,19 +100,33 @@ func (h *head) endGeneration() head {
 }
 
 // AdvanceForRestore returns the head of a restored cluster, which inherits the generation that it wrote before.
-func AdvanceForRestore(entry control.Entry, _ time.Duration) (control.Entry, error) {
+func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
 	h, err := control.Codec[head]{Version: headSchema.Version}.Decode(entry.Value)
-	entry.Value = headSchema.PutOp("", h.endGeneration()).Value
+	entry.Value = headSchema.PutOp("", h.endGeneration(media.NewTimestamp(time.Now().Add(-elapsed)))).Value
 	return entry, err
 }
 
-// MergeHeads is the control.MergeFunc of the head. A restored cluster never continues an earlier generation.
+// MergeHeads is the control.MergeFunc of the head. A restored cluster never continues an earlier generation, but it
+// inherits all those of surviving, whose nodes may have evicted footage to them.
 func MergeHeads(current, surviving control.Entry, _ bool) ([]byte, error) {
-	if current.Exists() {
+	currentRow, currentErr := headSchema.DecodeEntry(current)
+	survivingRow, err := headSchema.DecodeEntry(surviving)
+	if err := cmp.Or(currentErr, err); err != nil {
+		return nil, err
+	}
+	h, inherited := currentRow.Value, survivingRow.Value.endGeneration(0)
+	if !current.Exists() {
+		return headSchema.PutOp("", inherited).Value, nil
+	}
+	added := slices.DeleteFunc(inherited.Inherited, func(log inheritedLog) bool { return slices.Contains(h.listGenerations(), log.Generation) })
+	if len(added) == 0 {
 		return current.Value, nil
 	}
-	restored, err := AdvanceForRestore(surviving, 0)
-	return restored.Value, err
+	for _, log := range added {
+		log.MayBeDrill = log.MayBeDrill || !h.isEmpty()
+		h.Inherited, h.IsTakenOver = append(h.Inherited, log), false
+	}
+	return headSchema.PutOp("", h).Value, nil
 }
 
 // Start creates the cluster's generation if it has none.
@@ -107,7 +135,8 @@ func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
 	if row.Value.Generation != 0 {
 		return nil
 	}
-	h := head{Generation: Generation(now.Time().Unix())<<32 | Generation(rand.Uint32()), Inherited: slices.Clone(row.Value.Inherited)}
+	h := row.Value.endGeneration(row.Value.StateSavedAt)
+	h.Generation = Generation(now.Time().Unix())<<32 | Generation(rand.Uint32())
 	if err := cmp.Or(a.probeBucket(ctx, h), a.inheritGenerations(ctx, &h, true)); err != nil {
 		return err
 	}

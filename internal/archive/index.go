@@ -48,6 +48,10 @@ type indexState struct {
 	// AppliedCount counts the manifests of all logs, and GapCount the lost ones since the last comparison.
 	AppliedCount, GapCount uint64
 	Totals                 Totals
+	// NewestObject is the last one with frames that a manifest has listed.
+	NewestObject ObjectID
+	// IsCounted is unset in an index of an earlier release, which did not notice that Pebble had dropped a table.
+	IsCounted bool
 }
 
 type logCursor struct {
@@ -85,6 +89,7 @@ func (x *index) open() (err error) {
 		err = x.openDatabase()
 	}
 	if version := x.getState().Version; err != nil && pebblemonitor.IsCorruption(err) || version != 0 && version != indexVersion {
+		x.logger.Warn("rebuilding the archive index", "version", version, "error", err)
 		return x.clear()
 	}
 	return err
@@ -117,7 +122,7 @@ func (x *index) listWorkingPaths() (paths []string) {
 }
 
 // openDatabase uses the first working disk that has an index, or else the first working disk.
-func (x *index) openDatabase() (err error) {
+func (x *index) openDatabase() error {
 	x.close()
 	paths := x.listWorkingPaths()
 	if len(paths) == 0 {
@@ -129,7 +134,7 @@ func (x *index) openDatabase() (err error) {
 		return err == nil
 	}))]
 	x.monitor = pebblemonitor.New(x.logger.With("database", "archive index"))
-	x.database, err = x.monitor.OpenDatabase(x.fs, x.path, &pebble.Options{
+	database, err := x.monitor.OpenDatabase(x.fs, x.path, &pebble.Options{
 		CacheSize: indexCacheBytes, MemTableSize: indexMemTableBytes, MaxOpenFiles: indexMaxOpenFiles,
 		Levels: [7]pebble.LevelOptions{{BlockSize: indexBlockBytes, IndexBlockSize: indexBlockBytes}},
 		// Opening a table costs several seeks, so the upper levels have few.
@@ -138,13 +143,38 @@ func (x *index) openDatabase() (err error) {
 		MaxManifestFileSize: 32 << 10,
 	})
 	x.mutex.Unlock()
+	var state indexState
+	if err == nil {
+		state, err = readState(database)
+		if err = cmp.Or(x.monitor.Err(), err); err != nil {
+			_ = database.Close() // err is the cause of any error here.
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("open the archive index %q: %w", x.path, err)
 	}
-	return x.view(func(v *view) {
-		state, _ := getValue[indexState](v, encodeKey(prefixState))
-		x.state.Store(&state)
-	})
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.database = database
+	x.state.Store(&state)
+	return nil
+}
+
+// readState fails if the objects of an index that was never counted differ in number from its totals.
+func readState(database *pebble.DB) (indexState, error) {
+	v := view{reader: database}
+	state, _ := getValue[indexState](&v, encodeKey(prefixState))
+	if state.IsCounted || state.Version != 0 && state.Version != indexVersion {
+		return state, v.err
+	}
+	var objectCount int64
+	for range v.scan(encodeKey(prefixObject), encodeKey(prefixObject+1), false) {
+		objectCount++
+	}
+	if state.IsCounted = true; v.err == nil && objectCount != state.Totals.ObjectCount {
+		return state, fmt.Errorf("it has %d objects, expected %d", objectCount, state.Totals.ObjectCount)
+	}
+	return state, v.err
 }
 
 func (x *index) close() {

@@ -94,7 +94,9 @@ func (t *transaction) applyManifest(g Generation, m *manifest) {
 		if !t.hasTombstone(object.ID, period) {
 			object.Manifests = t.removeObject(object.ID).Manifests
 			object.Manifests = append(object.Manifests, manifestID{Generation: g, Number: cursor.Count})
-			t.addObject(&object)
+			if t.addObject(&object); len(object.Spans) > 0 {
+				t.state.NewestObject = object.ID
+			}
 		}
 	}
 	for _, id := range m.Tombstones {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +18,8 @@ const manifestsPerBatch = 32
 
 // ErrNoIndex means that this node cannot tell what the archive holds.
 var ErrNoIndex = errors.New("the archive has not started, or the node is building its index")
+
+var errManifestRefused = errors.New("the bucket does not accept the newest manifest")
 
 type manifestID struct {
 	_          struct{}   `cbor:",toarray"`
@@ -73,22 +74,6 @@ func (a *Archive) appendManifest(ctx context.Context, m *manifest, prepare func(
 	}
 }
 
-// checkSoleWriter ends the generation, as a restore does, if the bucket has a manifest beyond the head: the nodes were
-// cloned or rolled back. It returns control.ErrConflict if row is merely stale.
-func (a *Archive) checkSoleWriter(ctx context.Context, row control.Row[head]) error {
-	key := a.formatManifestKey(row.Value.Generation, row.Value.Number+1)
-	_, err := a.config.Bucket.Stat(ctx, key)
-	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
-	} else if err == nil {
-		_, err = a.config.Control.Commit(ctx, headSchema.PutOp("", row.Value.endGeneration()).IfRevision(row.Revision))
-	}
-	if err == nil {
-		a.config.Logger.Error("the archive has a manifest that this cluster's state lacks; starting a new generation", "key", key)
-	}
-	return cmp.Or(err, ErrNoIndex)
-}
-
 // markBucket binds a generation to the bucket before its first manifest. Until then, the setting may change.
 func (a *Archive) markBucket(ctx context.Context, h head) error {
 	if h.Number > 0 {
@@ -98,10 +83,6 @@ func (a *Archive) markBucket(ctx context.Context, h head) error {
 		return err
 	}
 	return a.putMarker(ctx, h.Generation)
-}
-
-func (a *Archive) putMarker(ctx context.Context, g Generation) error {
-	return a.config.Bucket.Put(ctx, a.formatMarkerKey(g), bytes.NewReader(nil))
 }
 
 // syncLog returns the present head, after making sure that the bucket and the index have all of its manifests. With
@@ -128,7 +109,10 @@ func (a *Archive) storeManifest(ctx context.Context, h head) error {
 	if isAbsent, err := a.classifyLoss(ctx, h, err); !isAbsent {
 		return err
 	}
-	return a.config.Bucket.Put(ctx, key, bytes.NewReader(h.Manifest))
+	if err := a.putKey(ctx, key, bytes.NewReader(h.Manifest)); err != nil {
+		return fmt.Errorf("%w: %w", errManifestRefused, err)
+	}
+	return nil
 }
 
 // updateIndex applies the manifests up to row.
@@ -159,6 +143,12 @@ func (a *Archive) updateIndex(ctx context.Context, row control.Row[head], pollsI
 func (a *Archive) prepareIndex(ctx context.Context, row control.Row[head]) error {
 	if err := a.index.open(); err != nil {
 		return err
+	}
+	// A manifest that only this node's bucket lacked is not lost, and a comparison with that bucket has recovered nothing.
+	if a.disputedObject.Load() != nil && a.hasSkippedManifest.Swap(false) {
+		if err := a.index.clear(); err != nil {
+			return err
+		}
 	}
 	h, state := row.Value, a.index.getState()
 	if state.Generation == h.Generation {
@@ -243,6 +233,7 @@ func (a *Archive) fetchManifest(ctx context.Context, h head, g Generation, numbe
 	if _, err := a.classifyLoss(ctx, h, err); err != nil {
 		return nil, fmt.Errorf("read manifest %q: %w", key, err)
 	}
+	a.hasSkippedManifest.Store(true)
 	a.config.Logger.Error("archive manifest is lost; a comparison will recover its objects", "key", key, "error", err)
 	return nil, nil
 }

@@ -55,6 +55,8 @@ type modelCluster struct {
 	verifier *Archive
 	expiry   store.Expiry
 	frames   []media.Frame
+	// advanceCount counts the calls of Config.AdvanceCounters.
+	advanceCount int
 }
 
 func newWorld(t *testing.T) *world {
@@ -207,7 +209,7 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 		require.NoError(w.t, w.bucket.Put(w.t.Context(), key, bytes.NewReader(data)))
 		w.destroyedKeys = append(w.destroyedKeys, key)
 	case "add-lifecycle-rule":
-		n.checkErr.Store(&bucket.ErrMisconfigured)
+		n.checkErr.store(bucket.ErrMisconfigured)
 		w.destroyedKeys = w.bucket.ListKeys("/objects/")
 	case "lag":
 		n.isLagging = true

@@ -92,7 +92,7 @@ func (a *Archive) usePack(ctx context.Context, id ObjectID, size int64, use func
 
 // readObject is usePack for an object of the index, which it has inspected if the bucket fails to deliver it.
 func (a *Archive) readObject(ctx context.Context, object *Object, use func(*store.Pack) error) error {
-	if err := *a.probeErr.Load(); err != nil {
+	if err := a.probeErr.load(); err != nil {
 		return err
 	}
 	return a.reportFailure(ctx, object.ID, a.usePack(ctx, object.ID, object.Size, use))

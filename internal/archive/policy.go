@@ -2,18 +2,24 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
+
+// lostPolicySuffix ends the key of the object by which an administrator accepts the loss of a policy.
+const lostPolicySuffix = ".lost"
 
 // ErrNothingInherited refuses a take-over by a cluster that has inherited no generation.
 var ErrNothingInherited = errors.New("there is nothing to take over: this cluster was not restored from one that had an archive")
@@ -30,8 +36,10 @@ func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error
 		return err
 	}
 	key, previousKey := a.formatPrefix(h.Generation, "policies")+rand.Text(), ""
-	if err := a.config.Bucket.Put(ctx, key, bytes.NewReader(encoded)); err != nil {
-		return err
+	for _, copyKey := range listPolicyCopies(key) {
+		if err := a.putKey(ctx, copyKey, bytes.NewReader(encoded)); err != nil {
+			return err
+		}
 	}
 	if err := a.appendManifest(ctx, &manifest{}, func(h *head) ([]control.Op, error) {
 		previousKey, h.Policy, h.PolicyDigest = h.Policy, key, digest[:]
@@ -39,8 +47,14 @@ func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error
 	}); err != nil || previousKey == "" || previousKey == key {
 		return err
 	}
-	return a.config.Bucket.Delete(ctx, previousKey)
+	for _, copyKey := range listPolicyCopies(previousKey) {
+		err = cmp.Or(err, a.deleteKey(ctx, copyKey))
+	}
+	return err
 }
+
+// listPolicyCopies returns the keys under which a policy is stored. Unlike a manifest, it cannot be derived from the objects.
+func listPolicyCopies(key string) []string { return []string{key, key + ".copy"} }
 
 func (a *Archive) fetchPolicy(ctx context.Context, key string) (entries []control.Entry, _ error) {
 	data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
@@ -50,9 +64,63 @@ func (a *Archive) fetchPolicy(ctx context.Context, key string) (entries []contro
 	return entries, err
 }
 
-// MergeFunc adds an argument of SavePolicy to the control state. mayBeDrill is set unless its writer is the cluster
-// from which this one was restored.
-type MergeFunc func(ctx context.Context, entries []control.Entry, mayBeDrill bool) error
+// findNewPolicy returns the last policy of log, or no key if the control state includes it. namedKey is the one that the
+// manifests name. If that is gone, a lost manifest has replaced it or its object is lost, and a listing has the rest.
+func (a *Archive) findNewPolicy(ctx context.Context, h head, log inheritedLog, namedKey string) (key string, entries []control.Entry, err error) {
+	if namedKey != "" {
+		if namedKey == log.MergedPolicy {
+			_, err = a.config.Bucket.Stat(ctx, namedKey)
+		} else if entries, err = a.fetchPolicy(ctx, namedKey); err == nil {
+			return namedKey, entries, nil
+		}
+		if isLost, err := a.classifyLoss(ctx, h, err); !isLost {
+			return "", nil, err
+		}
+	}
+	var keys []string
+	for listed, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatPrefix(log.Generation, "policies")}) {
+		if err != nil {
+			return "", nil, err
+		}
+		keys = append(keys, listed.Key)
+	}
+	isAccountedFor := namedKey == "" || namedKey == log.MergedPolicy || slices.Contains(keys, namedKey+lostPolicySuffix)
+	for _, listedKey := range slices.DeleteFunc(keys, func(key string) bool { return strings.HasSuffix(key, lostPolicySuffix) }) {
+		listed, err := a.fetchPolicy(ctx, listedKey)
+		if err != nil && !isLoss(err) {
+			return "", nil, err
+		} else if err == nil && (key == "" || findLastRevision(listed) > findLastRevision(entries)) {
+			key, entries = listedKey, listed
+		}
+	}
+	switch {
+	case key == "" && !isAccountedFor:
+		return "", nil, fmt.Errorf("%q is missing or damaged; put it back, or enter the later holds and retention periods again and create the empty object %q",
+			namedKey, namedKey+lostPolicySuffix)
+	case key == log.MergedPolicy:
+		return "", nil, nil
+	}
+	return key, entries, nil
+}
+
+func findLastRevision(entries []control.Entry) (last control.Revision) {
+	for _, entry := range entries {
+		last = max(last, entry.Revision)
+	}
+	return last
+}
+
+// Policy is an argument of SavePolicy in an inherited generation.
+type Policy struct {
+	Entries []control.Entry
+	// MayBeDrill is set unless its writer is the cluster from which this one was restored.
+	MayBeDrill bool
+	// KnownBefore is a time before which the writer created nothing itself, and the restored state had every change.
+	KnownBefore media.Timestamp
+}
+
+// MergeFunc adds a Policy to the control state.
+type MergeFunc func(context.Context, Policy) error
 
 // MergePolicies follows the inherited logs, and calls merge with each of their policies that the control state does
 // not include yet. With takesOver, it then makes their objects this cluster's own: their clusters must be gone.
@@ -66,19 +134,15 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 	merged := slices.Clone(row.Value.Inherited)
 	for i, log := range merged {
 		cursor := a.index.getState().Logs[log.Generation]
-		key := cursor.Policy
-		// The count makes the other nodes read as far.
-		if merged[i].MinCount = cursor.Count; key == "" || key == log.MergedPolicy {
-			continue
-		}
-		entries, err := a.fetchPolicy(ctx, key)
-		if err == nil {
-			err = merge(ctx, entries, log.MayBeDrill)
+		merged[i].MinCount = cursor.Count // It makes the other nodes read as far.
+		key, entries, err := a.findNewPolicy(ctx, row.Value, log, cursor.Policy)
+		if err == nil && key != "" {
+			merged[i].MergedPolicy = key
+			err = merge(ctx, Policy{entries, log.MayBeDrill, min(row.Value.StateSavedAt, log.Generation.getStartTime())})
 		}
 		if err != nil {
-			return fmt.Errorf("merge the holds and retention rules in %q: %w", key, err)
+			return fmt.Errorf("merge the holds, retention rules and cameras in %q: %w", a.formatPrefix(log.Generation, "policies"), err)
 		}
-		merged[i].MergedPolicy = key
 	}
 	if !takesOver && slices.Equal(merged, row.Value.Inherited) {
 		return nil

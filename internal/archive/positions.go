@@ -43,7 +43,7 @@ func (a *Archive) readFixes(ctx context.Context, object *Object, times media.Tim
 	if object.isExpired(expiry) {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
 	err = a.readObject(ctx, object, func(pack *store.Pack) error {
 		fixes = pack.ListFixes(times, object.addEstimates(expiry))

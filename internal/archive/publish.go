@@ -17,27 +17,50 @@ import (
 // maxManifestBytes is the size above which objects are divided among manifests.
 const maxManifestBytes = 256 << 10
 
-var errReadBackFailed = errors.New("another node finds them missing or damaged")
+var errReadBackFailed = errors.New("the other nodes do not find them as this node does")
 
 // ReadBackFunc calls VerifyObjects on another node.
 type ReadBackFunc func(context.Context, []Object) (isValid []bool, err error)
 
-// VerifyObjects checks the size, the table and a random frame of each object.
+// VerifyObjects checks the size, the table and a random frame of each object, and that its lost frames cannot be read.
 func (a *Archive) VerifyObjects(ctx context.Context, objects []Object) (isValid []bool, err error) {
+	return a.checkObjects(ctx, objects, a.verifyEntry)
+}
+
+// checkObjects reports for which of objects check succeeds. It fails if an error proves nothing about its object.
+func (a *Archive) checkObjects(ctx context.Context, objects []Object, check func(context.Context, *Object) error) (isValid []bool, err error) {
 	h := a.getCachedHead().Value
 	isValid = make([]bool, len(objects))
 	return isValid, runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error {
-		err := a.verifyObject(ctx, &objects[i])
+		err := check(ctx, &objects[i])
 		isValid[i] = err == nil
 		_, err = a.classifyLoss(ctx, h, err)
 		return a.reportFailure(ctx, objects[i].ID, err)
 	})
 }
 
-func (a *Archive) verifyObject(ctx context.Context, object *Object) error {
+func (a *Archive) verifyEntry(ctx context.Context, object *Object) error {
+	if len(object.Lost) > 0 {
+		size, err := a.config.Bucket.Stat(ctx, a.formatObjectKey(object.ID))
+		if err == nil {
+			err = a.verifyFrames(ctx, &Object{ID: object.ID, Size: size, PackSummary: store.PackSummary{Spans: object.Lost}}, object.Lost.ListSequences())
+		}
+		if err == nil {
+			return fmt.Errorf("the entry lists readable frames as lost: %w", store.ErrCorrupt)
+		} else if isLost, err := a.classifyLoss(ctx, a.getCachedHead().Value, err); !isLost {
+			return err
+		}
+	}
 	if len(object.Spans) == 0 {
 		return nil
 	}
+	sequences := object.Spans[rand.N(len(object.Spans))].Sequences
+	sampled := sequences.Start + media.Sequence(rand.N(sequences.Len()))
+	return a.verifyFrames(ctx, object, media.SequenceSet{sampled.ToRange()})
+}
+
+// verifyFrames checks the size and the table of object, and reads the frames in selected.
+func (a *Archive) verifyFrames(ctx context.Context, object *Object, selected media.SequenceSet) error {
 	if err := a.checkSize(ctx, object); err != nil {
 		return err
 	}
@@ -45,28 +68,29 @@ func (a *Archive) verifyObject(ctx context.Context, object *Object) error {
 		if absent := slices.Clone(object.Spans).Remove(pack.ListExtents()...); len(absent) > 0 {
 			return fmt.Errorf("its table lacks the sequences %v: %w", absent[0].Sequences, store.ErrCorrupt)
 		}
-		sequences := object.Spans[rand.N(len(object.Spans))].Sequences
-		sampled := sequences.Start + media.Sequence(rand.N(sequences.Len()))
-		return pack.ReadFrames(sampled.ToRange(), func(media.Frame) error { return nil })
+		return pack.CheckFrames(selected)
 	})
 }
 
-// publishObjects adds to the log those of objects that another node can read. It returns errReadBackFailed if that is not all.
-func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack ReadBackFunc) error {
+// publishObjects adds to the log those of objects that another node can read. If that is not all, it returns the others
+// with errReadBackFailed.
+func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack ReadBackFunc) (rejected []Object, _ error) {
 	isValid, err := readBack(ctx, objects)
 	if err != nil {
-		return fmt.Errorf("read objects back on another node: %w", err)
+		return nil, fmt.Errorf("read objects back on another node: %w", err)
 	}
 	var valid []Object
 	for i, object := range objects {
 		if i < len(isValid) && isValid[i] {
 			valid = append(valid, object)
+		} else {
+			rejected = append(rejected, object)
 		}
 	}
-	if err := a.appendObjects(ctx, valid); err != nil || len(valid) == len(objects) {
-		return err
+	if err := a.appendObjects(ctx, valid); err != nil || len(rejected) == 0 {
+		return nil, err
 	}
-	return fmt.Errorf("%d objects are not archived: %w", len(objects)-len(valid), errReadBackFailed)
+	return rejected, fmt.Errorf("%d objects are not archived: %w", len(rejected), errReadBackFailed)
 }
 
 func (a *Archive) appendObjects(ctx context.Context, objects []Object) error {

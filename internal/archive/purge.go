@@ -61,5 +61,5 @@ func (a *Archive) purgeManifest(ctx context.Context, h head, id manifestID) erro
 	if err != nil {
 		return err
 	}
-	return a.config.Bucket.Put(ctx, key, bytes.NewReader(data))
+	return a.putKey(ctx, key, bytes.NewReader(data))
 }

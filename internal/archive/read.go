@@ -26,7 +26,7 @@ func (a *Archive) WaitForIndex(ctx context.Context, revision control.Revision) e
 		if a.index.getState().Revision >= revision {
 			return nil
 		}
-		mayCatchUp := a.getCachedHead().Value.Generation != 0 && *a.probeErr.Load() == nil
+		mayCatchUp := a.getCachedHead().Value.Generation != 0 && a.probeErr.load() == nil
 		if !mayCatchUp || time.Since(start) > maxIndexWait || wait.Sleep(ctx, indexPollInterval) != nil {
 			return ErrNoIndex
 		}
@@ -35,7 +35,7 @@ func (a *Archive) WaitForIndex(ctx context.Context, revision control.Revision) e
 
 // Summary describes what the archive holds of one camera around a time range.
 type Summary struct {
-	// Camera has the frames as UnreadableSpans if this node does not reach the bucket.
+	// Camera has the frames as UnreadableSpans if this node does not reach the bucket, or cannot tell which have expired.
 	Camera store.CameraSummary
 	Lost   store.SpanSet
 }
@@ -66,32 +66,37 @@ func (a *Archive) SummarizeCamera(ctx context.Context, camera media.CameraID, ti
 			}
 		}
 	})
-	isReadable := *a.probeErr.Load() == nil
-	if isReadable && len(partlyExpired) > 0 {
-		extents, err := a.listExpiredExtents(ctx, partlyExpired, expiry)
-		expired, isReadable = expired.Add(extents...), err == nil
-	}
-	for _, span := range expired {
+	extents, unreadable := a.listExpiredExtents(ctx, partlyExpired, expiry)
+	for _, span := range expired.Add(extents...) {
 		summary.Camera.Spans, summary.Camera.ExpiredBefore = summary.Camera.Spans.Remove(span), max(summary.Camera.ExpiredBefore, span.Time.End)
 	}
-	if !isReadable {
+	if a.probeErr.load() != nil {
 		summary.Camera.Spans, summary.Camera.UnreadableSpans = nil, summary.Camera.Spans
+	} else {
+		summary.Camera.Spans, summary.Camera.UnreadableSpans = summary.Camera.Spans.Remove(unreadable...), unreadable
 	}
 	return summary, err
 }
 
-func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, expiry store.Expiry) ([]store.Span, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+// listExpiredExtents also returns the spans of the objects whose tables it cannot read.
+func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, expiry store.Expiry) (expired []store.Span, unreadable store.SpanSet) {
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	extents := make([][]store.Span, len(objects))
-	err := runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error {
+	extents, isRead := make([][]store.Span, len(objects)), make([]bool, len(objects))
+	_ = runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error { // isRead shows a timeout.
 		expiry := objects[i].addEstimates(expiry)
-		return a.readObject(ctx, objects[i], func(pack *store.Pack) error {
+		isRead[i] = a.readObject(ctx, objects[i], func(pack *store.Pack) error {
 			extents[i] = slices.DeleteFunc(pack.ListExtents(), func(span store.Span) bool { return !expiry.Covers(span) })
 			return nil
-		})
+		}) == nil
+		return nil
 	})
-	return slices.Concat(extents...), err
+	for i, object := range objects {
+		if !isRead[i] {
+			unreadable = unreadable.Add(object.Spans...)
+		}
+	}
+	return slices.Concat(extents...), unreadable
 }
 
 // Inventory lists archived frames. Its spans are merged across short pauses, so their times are only estimates.

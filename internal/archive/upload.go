@@ -47,6 +47,8 @@ type Uploader struct {
 	pending map[media.CameraID]media.SequenceSet
 	// written are the objects that await their manifest.
 	written []Object
+	// failures has the frames whose upload has failed, until they are archived or no longer stored.
+	failures map[media.CameraID]uploadFailure
 }
 
 // SetPending replaces the frames that are to be uploaded with those of frames that are not archived.
@@ -71,7 +73,7 @@ func (u *Uploader) SetPending(frames store.Inventory) error {
 	if len(u.pending) > 0 {
 		u.Archive.config.Store.CloseSegments()
 	}
-	return nil
+	return u.pruneFailures()
 }
 
 func (u *Uploader) removePending(camera media.CameraID, removed media.SequenceSet) {
@@ -85,9 +87,9 @@ func (u *Uploader) removePending(camera media.CameraID, removed media.SequenceSe
 }
 
 // UploadNewest archives the newest pending frames of every camera, one object for each, and reports whether there
-// were any. What fails stays pending.
+// were any. What fails stays pending for one more attempt, and then awaits SetPending.
 func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err error) {
-	if err := *u.Archive.probeErr.Load(); err != nil {
+	if err := cmp.Or(u.Archive.probeErr.load(), u.Archive.writes.putErr.load()); err != nil {
 		return false, err
 	}
 	// Nothing more is written while manifests fail, since the objects would stay unknown.
@@ -124,7 +126,7 @@ func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err erro
 
 // prepareGroup publishes a full manifest unless another goroutine is doing so, and fails if the bucket is unusable.
 func (u *Uploader) prepareGroup(ctx context.Context) error {
-	if err := cmp.Or(*u.Archive.probeErr.Load(), ctx.Err()); err != nil || !u.publishMutex.TryLock() {
+	if err := cmp.Or(u.Archive.probeErr.load(), ctx.Err()); err != nil || !u.publishMutex.TryLock() {
 		return err
 	}
 	defer u.publishMutex.Unlock()
@@ -139,54 +141,65 @@ func (u *Uploader) publishWritten(ctx context.Context, minCount int) error {
 	if len(objects) < minCount {
 		return nil
 	}
-	err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
+	rejected, err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
 	if err == nil || errors.Is(err, errReadBackFailed) {
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.written = u.written[len(objects):]
+		for _, object := range objects {
+			u.removeFailure(object.ID.Camera, object.Spans.ListSequences())
+		}
+		for _, object := range rejected {
+			u.addFailure(object.ID.Camera, object.Spans.ListSequences(), err)
+		}
 	}
 	return err
 }
 
 func (u *Uploader) uploadGroup(ctx context.Context, plans []store.PackPlan, budget groupBudget) error {
-	objects, err := u.Archive.writeObjects(ctx, plans, budget)
+	objects, putErrs, err := u.Archive.writeObjects(ctx, plans, budget)
 	if err != nil {
 		return err
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	for _, plan := range plans {
-		u.removePending(plan.Camera, plan.Sequences)
+	for i, plan := range plans {
+		if putErrs[i] == nil && len(objects[i].Spans) > 0 {
+			u.written = append(u.written, objects[i])
+		}
+		if putErrs[i] == nil || u.addFailure(plan.Camera, plan.Sequences, putErrs[i]) {
+			u.removePending(plan.Camera, plan.Sequences)
+		}
 	}
-	u.written = append(u.written, objects...)
-	return nil
+	return cmp.Or(putErrs...)
 }
 
-// writeObjects streams one object for each of plans, which are of one disk, under new names.
-func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan, budget groupBudget) ([]Object, error) {
+// writeObjects streams one object for each of plans, which are of one disk, under new names. One that the bucket
+// refuses has its error in putErrs, and does not affect the others.
+func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan, budget groupBudget) (_ []Object, putErrs []error, _ error) {
 	generation := a.index.getState().Generation
 	if generation == 0 {
-		return nil, ErrNoIndex
+		return nil, nil, ErrNoIndex
 	}
 	objects, writers, pipes := make([]Object, len(plans)), make([]*store.PackWriter, len(plans)), make([]*io.PipeWriter, len(plans))
-	var uploads errgroup.Group
+	putErrs = make([]error, len(plans))
+	var uploads sync.WaitGroup
 	for i, plan := range plans {
 		object := &objects[i]
 		object.ID = ObjectID{Generation: generation, Camera: plan.Camera, End: plan.End, Random: rand.Uint64()}
 		plaintext, pipe := io.Pipe()
 		writers[i], pipes[i] = &store.PackWriter{PackPlan: plan, ID: object.ID.Random, Output: pipe}, pipe
-		uploads.Go(func() error {
+		uploads.Go(func() {
 			encrypted, err := age.EncryptReader(plaintext, a.cipher.recipient)
 			if err == nil {
 				content := &budgetedReader{content: encrypted, budget: budget}
-				err = a.config.Bucket.Put(ctx, a.formatObjectKey(object.ID), content)
+				err = a.putKey(ctx, a.formatObjectKey(object.ID), content)
 				content.releasePart()
 				object.Size = content.size
 			}
-			if plaintext.CloseWithError(err); errors.Is(err, errEmptyObject) {
-				return nil
+			if _, readErr := io.Copy(io.Discard, plaintext); !errors.Is(readErr, errEmptyObject) {
+				putErrs[i] = err
 			}
-			return err
 		})
 	}
 	err := store.WritePacks(ctx, writers)
@@ -196,8 +209,6 @@ func (a *Archive) writeObjects(ctx context.Context, plans []store.PackPlan, budg
 		}
 		pipe.CloseWithError(err)
 	}
-	if err := cmp.Or(err, uploads.Wait()); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(objects, func(object Object) bool { return len(object.Spans) == 0 }), nil
+	uploads.Wait()
+	return objects, putErrs, err
 }

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
 	"os"
+	"time"
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/recording"
@@ -14,7 +17,13 @@ import (
 
 func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	settings := n.settings.Archive
-	archiveConfig := archive.Config{Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Store: n.store, Logger: n.logger}
+	archiveConfig := archive.Config{
+		Secret: n.cluster.Secrets().GetArchiveSecret(), Control: n.cluster.Store(), Store: n.store, Logger: n.logger,
+		Installation: identifyInstallation(n.settings.StateDirectory),
+		AdvanceCounters: func(ctx context.Context, elapsed time.Duration) error {
+			return bootstrap.AdvanceStoredCounters(ctx, n.cluster.Store(), elapsed)
+		},
+	}
 	if settings.Endpoint != "" && !n.settings.VoterOnly {
 		opened, err := openBucket(settings)
 		if err != nil {
@@ -27,7 +36,8 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	n.addCleanup(archived.Close)
 	return recording.ArchiveConfig{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
-		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras,
+		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras, MergeDrillCamera: fleet.MergeDrillCamera,
+		ReadOrigins: func() (recording.Origins, error) { return n.cluster.ReadOrigins() },
 	}, nil
 }
 

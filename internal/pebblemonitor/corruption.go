@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,18 +26,24 @@ func IsCorruption(err error) bool {
 	return err != nil
 }
 
-// checkManifest fails if a record of the database's manifest is damaged. Pebble takes a damaged last record
-// for a torn write, and silently drops the tables that it added.
+// checkManifest fails if the database's manifest is damaged, truncated or named by no marker. Pebble takes those for a
+// torn write or a new database, silently drops the tables that they lack, and still replays the later write-ahead log.
 func checkManifest(fileSystem vfs.FS, directory string) error {
 	description, err := pebble.Peek(directory, fileSystem)
-	if err != nil || !description.Exists {
-		return nil // pebble.Open creates the database, or reports the same error.
+	if err != nil {
+		return nil // pebble.Open creates the directory, or reports the same error.
+	} else if !description.Exists {
+		return checkEmpty(fileSystem, directory)
 	}
 	file, err := fileSystem.Open(description.ManifestFilename)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if size := readManifestSize(fileSystem, description.ManifestFilename); err == nil && info.Size() < size {
+		err = fmt.Errorf("it has %d bytes, expected at least %d", info.Size(), size)
+	}
 	for records := record.NewReader(file, 0); err == nil; {
 		var content io.Reader
 		if content, err = records.Next(); errors.Is(err, io.EOF) {
@@ -45,4 +53,13 @@ func checkManifest(fileSystem vfs.FS, directory string) error {
 		}
 	}
 	return fmt.Errorf("check %q: %w", description.ManifestFilename, err)
+}
+
+// checkEmpty fails if directory has a table or a write-ahead log, which Pebble creates after the first marker.
+func checkEmpty(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }) {
+		return fmt.Errorf("check %q: no marker names the manifest of its files", directory)
+	}
+	return err
 }

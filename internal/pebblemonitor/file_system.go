@@ -41,7 +41,13 @@ func (m monitoredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if base := m.PathBase(name); !strings.HasPrefix(base, "MANIFEST-") && !strings.HasPrefix(base, "marker.") && !strings.HasSuffix(base, ".log") {
 		return m.FS.Create(name, category)
 	}
-	return m.createMonitoredFile(func() (vfs.File, error) { return m.FS.Create(name, category) }), nil
+	return m.createMonitoredFile(func() (vfs.File, error) {
+		file, err := m.FS.Create(name, category)
+		if strings.HasPrefix(m.PathBase(name), "MANIFEST-") {
+			file = &manifestFile{File: file, fileSystem: m.FS, path: name}
+		}
+		return file, err
+	}), nil
 }
 
 // ReuseForWrite is called only for write-ahead logs.

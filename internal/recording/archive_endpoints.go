@@ -131,7 +131,8 @@ func (s *Service) listArchiveReaders() []mesh.NodeID {
 	return nodes
 }
 
-// readBackObjects is an archive.ReadBackFunc. The nodes after this one come first, which spreads the work.
+// readBackObjects is an archive.ReadBackFunc. The nodes after this one come first, which spreads the work. After
+// a rejection it asks the next node, since the first may have a wrong bucket.
 func (s *Service) readBackObjects(ctx context.Context, objects []archive.Object) ([]bool, error) {
 	reports := s.latest.Load().archiveReports
 	nodes := slices.DeleteFunc(listNodeIDs(s.listStorageNodes()), func(node mesh.NodeID) bool { return node == s.self || !reports[node].IsReadable })
@@ -139,7 +140,14 @@ func (s *Service) readBackObjects(ctx context.Context, objects []archive.Object)
 		return nil, errors.New("no other running node has the archive setting and reaches the bucket")
 	}
 	slices.SortFunc(nodes, func(a, b mesh.NodeID) int { return cmp.Compare(a-s.self, b-s.self) })
-	isValid, _, err := callArchive(ctx, s.endpoints.archive.readBack, nodes, 0, objects)
+	isValid, node, err := callArchive(ctx, s.endpoints.archive.readBack, nodes, 0, objects)
+	for nodes = nodes[slices.Index(nodes, node)+1:]; err == nil && len(nodes) > 0 && slices.Contains(isValid, false); nodes = nodes[1:] {
+		// A node that fails leaves the earlier answers.
+		answers, _, _ := callArchive(ctx, s.endpoints.archive.readBack, nodes[:1], 0, objects)
+		for i := range min(len(answers), len(isValid)) {
+			isValid[i] = isValid[i] || answers[i]
+		}
+	}
 	return isValid, err
 }
 

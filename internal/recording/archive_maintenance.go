@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/wait"
 )
@@ -33,9 +34,13 @@ type ArchiveConfig struct {
 	LocalRetention time.Duration
 	// MemoryBytes is archive.Uploader.MemoryBytes.
 	MemoryBytes int64
-	// CameraPrefix and MergeCameras describe the control rows behind Config.FindCamera. They are required with a bucket.
+	// CameraPrefix, MergeCameras and MergeDrillCamera describe the control rows behind Config.FindCamera. They and
+	// ReadOrigins are required with a bucket.
 	CameraPrefix string
 	MergeCameras control.MergeFunc
+	// MergeDrillCamera returns nil for a camera that is not to be added. knownBefore is that of archive.Policy.
+	MergeDrillCamera func(current, drill control.Entry, knownBefore, now media.Timestamp) ([]byte, error)
+	ReadOrigins      func() (Origins, error)
 }
 
 func (s *Service) getArchiveInterval() time.Duration {
@@ -62,36 +67,64 @@ func (s *Service) runArchive(ctx context.Context) {
 			s.lastDeletionPolicy.CompareAndSwap(nil, &policy)
 		}
 	})
-	repeat := func(description string, interval time.Duration, isDue func() bool, run func() error) {
-		group.Go(func() {
-			for hasFailed := false; wait.Sleep(ctx, interval) == nil; {
-				if !a.GetStatus().IsReadable || !isDue() {
-					continue
-				}
-				err := run()
-				if errors.Is(err, archive.ErrNoIndex) || ctx.Err() != nil {
-					continue
-				} else if err != nil && !hasFailed {
-					s.config.Logger.Warn(description, "error", err)
-				}
-				hasFailed = err != nil
-			}
-		})
-	}
 	isStarted := func() bool { return s.getArchiveRevision() != 0 }
-	repeat("start the archive", pollInterval, s.mayStartArchive, func() error { return a.Start(ctx, s.getClusterTime()) })
-	repeat("evict archived footage", pollInterval, isStarted, func() error { return a.Evict(ctx, config.LocalRetention) })
-	repeat("inspect archived objects", pollInterval, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) })
-	// The other tasks need only one node. It does no harm if two run them for a while.
+	// It does no harm if two nodes run the maintainer's tasks for a while.
 	isMaintainer := func() bool { return s.latest.Load().findArchiveMaintainer() == s.self }
-	repeat("exchange holds and rules with the archive", pollInterval, isMaintainer, func() error { return s.exchangePolicy(ctx) })
-	repeat("delete expired objects", slowInterval, func() bool { return isMaintainer() && s.rules.Len() > 0 },
-		func() error { return a.DeleteExpired(ctx, s.loadConditionalPolicy) })
-	repeat("sample archived objects", slowInterval, isMaintainer, func() error { return a.SampleObject(s.getClusterTime()) })
-	repeat("compare the archive with its index", slowInterval, func() bool {
-		status := a.GetStatus()
-		return status.NeedsComparison || isMaintainer() && s.getClusterTime().Sub(status.ComparedAt).Abs() > comparisonInterval
-	}, func() error { return a.Compare(ctx, s.getClusterTime(), s.readBackObjects) })
+	for _, task := range []archiveTask{
+		{"start the archive", pollInterval, true, s.mayStartArchive, func() error { return a.Start(ctx, s.getClusterTime()) }},
+		{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return s.registerInstallations(ctx) }},
+		// The errors of these two are those of a disk or an object, which have their own alarms.
+		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention) }},
+		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) }},
+		{"exchange holds and rules with the archive", pollInterval, true, isMaintainer, func() error { return s.exchangePolicy(ctx) }},
+		{"delete expired objects", slowInterval, true, func() bool { return isMaintainer() && (s.rules.Len() > 0 || a.HasUnfinishedDeletions()) },
+			func() error { return a.DeleteExpired(ctx, s.loadConditionalPolicy) }},
+		{"sample archived objects", slowInterval, true, isMaintainer, func() error { return a.SampleObject(s.getClusterTime()) }},
+		{"compare the archive with its index", slowInterval, true, func() bool {
+			status := a.GetStatus()
+			return status.NeedsComparison || isMaintainer() && s.getClusterTime().Sub(status.ComparedAt).Abs() > comparisonInterval
+		}, func() error { return a.Compare(ctx, s.getClusterTime(), s.readBackObjects) }},
+	} {
+		group.Go(func() { s.runArchiveTask(ctx, task) })
+	}
+}
+
+// archiveTask is a step that runs at interval, while the node reaches the bucket and isDue.
+type archiveTask struct {
+	description string
+	interval    time.Duration
+	// raisesAlarm puts the error of the last run into the node's report.
+	raisesAlarm bool
+	isDue       func() bool
+	run         func() error
+}
+
+func (s *Service) runArchiveTask(ctx context.Context, task archiveTask) {
+	for hasFailed := false; wait.Sleep(ctx, task.interval) == nil; {
+		var err error
+		if s.archive.GetStatus().IsReadable && task.isDue() {
+			err = task.run()
+		}
+		if errors.Is(err, archive.ErrNoIndex) || errors.Is(err, control.ErrConflict) || ctx.Err() != nil {
+			err = nil
+		} else if err != nil && !hasFailed {
+			s.config.Logger.Warn(task.description, "error", err)
+		}
+		// The lack of a quorum has its own alarm.
+		if hasFailed = err != nil; hasFailed && task.raisesAlarm && !errors.Is(err, control.ErrUnavailable) {
+			s.maintenanceErrors.Store(task.description, task.description+": "+err.Error())
+		} else {
+			s.maintenanceErrors.Delete(task.description)
+		}
+	}
+}
+
+func (s *Service) registerInstallations(ctx context.Context) error {
+	view, present := s.latest.Load(), map[control.NodeID]string{}
+	for node, report := range view.archiveReports {
+		present[node] = report.Installation
+	}
+	return s.archive.RegisterInstallations(ctx, present, view.participants != nil && !view.expectsNode)
 }
 
 // mayStartArchive reports whether the cluster had an archive before, or every running node is of a release that reads one.

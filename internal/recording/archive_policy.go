@@ -7,11 +7,22 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/cluster/control"
 )
 
 // mergesPerCommit keeps holds of the largest size within control.MaxCommitBytes.
 const mergesPerCommit = 16
+
+// Origins dates the entries of the control state in the lineages before its last restore.
+type Origins interface {
+	// HasTombstone reports whether key was ever deleted.
+	HasTombstone(key string) bool
+	// FindOrigin returns the revision of another lineage that gave an entry its value, or 0 if it has changed since.
+	FindOrigin(control.Entry) control.Revision
+	// NewOriginOps returns what to commit with ops so that each counts as the change at origins[op.Key], unless that is 0.
+	NewOriginOps(ops []control.Op, origins map[string]control.Revision) []control.Op
+}
 
 // exchangePolicy merges what the clusters before a restore have written to the bucket, and writes this cluster's holds,
 // rules and cameras to it.
@@ -37,47 +48,64 @@ func (s *Service) listPolicyEntries(ctx context.Context) (entries []control.Entr
 	return entries, nil
 }
 
-// mergePolicy changes the control state so that it keeps all footage at least as long as it or archived does. It cannot
-// tell which of the two is newer, so it adds holds and cameras, and takes the longer period of each group.
-func (s *Service) mergePolicy(ctx context.Context, archived []control.Entry, mayBeDrill bool) error {
+// mergePolicy changes the control state so that it keeps all footage at least as long as it or archived does: it adds
+// holds and cameras, and takes the longer period of each group. A data directory that returns later may be newer than
+// archived, so these writes keep an origin before the restore, and its changes replace them.
+func (s *Service) mergePolicy(ctx context.Context, archived archive.Policy) error {
 	entries, err := s.listPolicyEntries(ctx)
 	if err != nil {
 		return err
 	}
-	unmatched := map[string]control.Entry{}
-	for _, entry := range entries {
-		unmatched[entry.Key] = entry
+	origins, err := s.config.Archive.ReadOrigins()
+	if err != nil {
+		return err
 	}
-	var changes [][]control.Op
-	for _, entry := range archived {
-		ops, err := s.mergePolicyEntry(unmatched[entry.Key], entry, mayBeDrill)
-		if delete(unmatched, entry.Key); err != nil {
+	unmatched, originByKey := map[string]control.Entry{}, map[string]control.Revision{}
+	for _, entry := range entries {
+		unmatched[entry.Key], originByKey[entry.Key] = entry, origins.FindOrigin(entry)
+	}
+	var changes []control.Op
+	for _, entry := range archived.Entries {
+		current, origin := unmatched[entry.Key], originByKey[entry.Key]
+		// Unlike the name of a group, the ID of a hold or a camera is never used again.
+		isDeleted := !current.Exists() && !strings.HasPrefix(entry.Key, ruleSchema.Prefix) && origins.HasTombstone(entry.Key)
+		if delete(unmatched, entry.Key); isDeleted || bytes.Equal(current.Value, entry.Value) {
+			continue
+		}
+		isNewer := !current.Exists() || !archived.MayBeDrill && origin != 0 && entry.Revision > origin
+		value, err := s.mergePolicyEntry(current, entry, archived, isNewer)
+		if err != nil {
 			return err
-		} else if len(ops) > 0 {
-			changes = append(changes, ops)
+		} else if value == nil || bytes.Equal(value, current.Value) {
+			continue
+		}
+		if changes = append(changes, control.Put(entry.Key, value).IfRevision(current.Revision)); isNewer {
+			originByKey[entry.Key] = entry.Revision
 		}
 	}
-	for key := range unmatched {
+	for key, current := range unmatched {
 		if strings.HasPrefix(key, ruleSchema.Prefix) {
-			changes = append(changes, []control.Op{control.Delete(key)}) // No rule is the longest period.
+			changes = append(changes, control.Delete(key).IfRevision(current.Revision)) // No rule is the longest period.
 		}
 	}
 	slices.Reverse(changes) // A rule must not apply before the holds and cameras do.
 	for batch := range slices.Chunk(changes, mergesPerCommit) {
-		if _, err := s.config.Control.Commit(ctx, append(slices.Concat(batch...), lastHoldSchema.PutOp("", ""))...); err != nil {
+		ops := slices.Concat(batch, origins.NewOriginOps(batch, originByKey), []control.Op{lastHoldSchema.PutOp("", "")})
+		if _, err := s.config.Control.Commit(ctx, ops...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) mergePolicyEntry(current, archived control.Entry, mayBeDrill bool) ([]control.Op, error) {
-	isAdopted := !current.Exists()
-	switch {
-	case bytes.Equal(current.Value, archived.Value):
-	case strings.HasPrefix(archived.Key, s.config.Archive.CameraPrefix):
-		merged, err := s.config.Archive.MergeCameras(current, archived, current.Exists())
-		return []control.Op{control.Put(archived.Key, merged).IfRevision(current.Revision)}, err
+// mergePolicyEntry returns the value that replaces current, or nil. isNewer is set if archived descends from current.
+func (s *Service) mergePolicyEntry(current, archived control.Entry, policy archive.Policy, isNewer bool) ([]byte, error) {
+	isAdopted, config := !current.Exists(), s.config.Archive
+	switch isCamera := strings.HasPrefix(archived.Key, config.CameraPrefix); {
+	case isCamera && policy.MayBeDrill:
+		return config.MergeDrillCamera(current, archived, policy.KnownBefore, s.getClusterTime())
+	case isCamera:
+		return config.MergeCameras(current, archived, !isNewer)
 	case strings.HasPrefix(archived.Key, ruleSchema.Prefix):
 		currentRule, currentErr := ruleSchema.DecodeEntry(current)
 		archivedRule, err := ruleSchema.DecodeEntry(archived)
@@ -85,10 +113,17 @@ func (s *Service) mergePolicyEntry(current, archived control.Entry, mayBeDrill b
 			return nil, err
 		}
 		// A first rule shortens the life of footage, so it needs the confirmation that ends the pause after a restore.
-		isAdopted = archivedRule.Value.Period > currentRule.Value.Period && (current.Exists() || !mayBeDrill && s.hasUnconfirmedRestore.Load())
+		isAdopted = archivedRule.Value.Period > currentRule.Value.Period && (current.Exists() || !policy.MayBeDrill && s.hasUnconfirmedRestore.Load())
+	case policy.MayBeDrill:
+		// The drill has an older hold from its backup. The restored state lacks it only because it was released.
+		hold, err := holdSchema.DecodeEntry(archived)
+		if err != nil {
+			return nil, err
+		}
+		isAdopted = isAdopted && hold.Value.CreatedAt >= policy.KnownBefore
 	}
 	if !isAdopted {
 		return nil, nil
 	}
-	return []control.Op{control.Put(archived.Key, archived.Value).IfRevision(current.Revision)}, nil
+	return archived.Value, nil
 }

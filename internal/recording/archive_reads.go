@@ -22,15 +22,39 @@ func (s *Service) addArchive(ctx context.Context, c *coverage, revision control.
 		return
 	}
 	summary, node, err := callArchive(ctx, s.endpoints.archive.summary, s.listArchiveReaders(), revision, c.query)
-	if len(summary.Camera.UnreadableSpans) == 0 {
+	if len(summary.Camera.Spans) > 0 || len(summary.Camera.UnreadableSpans) == 0 {
 		c.archived, c.archiveReader = summary.Camera.Spans, node
 	}
+	c.separateReusedSequences()
 	c.readable = c.readable.Add(c.archived...)
 	c.missing = c.missing.Add(summary.Camera.UnreadableSpans...).Add(summary.Lost...)
 	c.estimates = append(c.estimates, summary.Camera.Estimates...)
 	c.deletedBefore = max(c.deletedBefore, summary.Camera.ExpiredBefore)
 	c.isComplete = c.isComplete && err == nil
 	c.isExhaustive = c.isExhaustive && err == nil && len(summary.Camera.UnreadableSpans.Remove(c.readable...)) == 0
+}
+
+// reusesSequences is archive.ReusesSequences for spans that may have been cut. Events are not ordered by time, so the
+// times of such a span of them prove nothing.
+func reusesSequences(a, b store.Span) bool {
+	return a.Sequences.Start.Series() != media.SeriesEvent && archive.ReusesSequences(a, b)
+}
+
+// separateReusedSequences keeps one of two spans, of the nodes and of the archive, that have different frames with one
+// sequence: that which the query selects. If it selects both, c is incomplete.
+func (c *coverage) separateReusedSequences() {
+	c.archived = slices.DeleteFunc(c.archived, func(archived store.Span) bool {
+		local := slices.DeleteFunc(slices.Clone(c.readable.Overlapping(archived.Sequences)), func(span store.Span) bool { return !reusesSequences(span, archived) })
+		if slices.ContainsFunc(local, func(span store.Span) bool { return span.Time.Overlaps(c.query.Times) }) {
+			c.isComplete = c.isComplete && !archived.Time.Overlaps(c.query.Times)
+			return true
+		}
+		c.readable = c.readable.Remove(local...)
+		for node, spans := range c.byNode {
+			c.byNode[node] = spans.Remove(local...)
+		}
+		return false
+	})
 }
 
 // fetchArchiveSummary returns the zero summary in a cluster without an archive.
@@ -115,7 +139,8 @@ func checkReadable(archived archive.Positions) error {
 	return UnreadablePositionsError(archived.Unreadable)
 }
 
-// fetchArchived returns the archived spans that overlap inventories. It is empty for a cluster without an archive.
+// fetchArchived returns the archived spans that overlap inventories, without the sequences that those have reused.
+// It is empty for a cluster without an archive.
 func (s *Service) fetchArchived(ctx context.Context, revision control.Revision, inventories ...store.Inventory) (archive.Inventory, error) {
 	if revision = max(revision, s.getArchiveRevision()); revision == 0 {
 		return archive.Inventory{}, nil
@@ -131,5 +156,14 @@ func (s *Service) fetchArchived(ctx context.Context, revision control.Revision, 
 		}
 	}
 	archived, _, err := callArchive(ctx, s.endpoints.archive.inventory, s.listArchiveReaders(), revision, selection)
+	for _, inventory := range inventories {
+		for camera, spans := range inventory {
+			for _, span := range spans {
+				if slices.ContainsFunc(archived.Spans[camera].Overlapping(span.Sequences), func(other store.Span) bool { return reusesSequences(span, other) }) {
+					archived.Spans[camera] = archived.Spans[camera].Remove(span)
+				}
+			}
+		}
+	}
 	return archived, err
 }

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type ArchiveNodeStatus struct {
 	Configured bool   `json:"configured"`
 	// Stalled is set when uploads have not succeeded for twice ArchiveConfig.ObjectDuration, or keep falling behind.
 	Stalled bool `json:"stalled"`
-	// Error says why the node cannot use the bucket or its index, and UploadError why its last upload failed.
+	// Error says why the node cannot use the bucket or its index, or why its maintenance of them fails, and UploadError why its last upload failed.
 	Error       string `json:"error,omitempty"`
 	UploadError string `json:"upload_error,omitempty"`
 }
@@ -49,7 +50,7 @@ type archiveReport struct {
 	// IsSupported is false for a release without the archive.
 	IsSupported, IsConfigured, IsStalled, IsTooSlow bool
 	Revision                                        control.Revision
-	UploadError                                     string
+	UploadError, MaintenanceError                   string
 }
 
 func (s *Service) buildArchiveReport() archiveReport {
@@ -62,17 +63,23 @@ func (s *Service) buildArchiveReport() archiveReport {
 			report.UploadError = upload.err.Error()
 		}
 	}
+	for _, text := range s.maintenanceErrors.Range {
+		report.MaintenanceError = max(report.MaintenanceError, text.(string))
+	}
 	return report
 }
 
-// findArchiveMaintainer returns the lowest node that can use the archive, or 0.
-func (v *clusterView) findArchiveMaintainer() mesh.NodeID {
+// findArchiveMaintainer returns the lowest node that can use the archive, if possible one that can also write, or 0.
+func (v *clusterView) findArchiveMaintainer() (maintainer mesh.NodeID) {
 	for _, node := range slices.Sorted(maps.Keys(v.archiveReports)) {
 		if report := v.archiveReports[node]; report.IsConfigured && report.HasIndex && report.Error == "" {
-			return node
+			if report.WriteError == "" {
+				return node
+			}
+			maintainer = cmp.Or(maintainer, node)
 		}
 	}
-	return 0
+	return maintainer
 }
 
 // buildArchiveStatus returns nil for a cluster without an archive.
@@ -83,7 +90,8 @@ func buildArchiveStatus(reports map[mesh.NodeID]archiveReport, result redundancy
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		report := reports[node]
 		unreadableCount = max(unreadableCount, report.UnreadableObjectCount)
-		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled || report.IsTooSlow, report.Error, report.UploadError})
+		cause := cmp.Or(report.Error, report.WriteError, report.MaintenanceError)
+		nodes = append(nodes, ArchiveNodeStatus{uint16(node), report.IsConfigured, report.IsStalled || report.IsTooSlow, cause, report.UploadError})
 		if computeRank(report.HasIndex, report.IsReadable, report.IsConfigured, report.Revision > best.Revision) >
 			computeRank(best.HasIndex, best.IsReadable, best.IsConfigured, false) {
 			best = report

@@ -34,7 +34,19 @@ func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger,
 	})
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
+	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }
+	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
 	return config.Archive, opened.Close
+}
+
+// unrestoredOrigins describes a control state with one lineage.
+type unrestoredOrigins struct{}
+
+func (unrestoredOrigins) HasTombstone(string) bool                  { return false }
+func (unrestoredOrigins) FindOrigin(control.Entry) control.Revision { return 0 }
+
+func (unrestoredOrigins) NewOriginOps([]control.Op, map[string]control.Revision) []control.Op {
+	return nil
 }
 
 // enableArchive restarts the nodes at indexes with an archive that evicts at once, after a backup.

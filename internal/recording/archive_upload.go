@@ -75,7 +75,13 @@ func (s *Service) runUploads(ctx context.Context) {
 			if s.upload.Store(&uploadState{previous.since, err}); previous.err == nil && ctx.Err() == nil && s.getArchiveRevision() != 0 {
 				s.config.Logger.Warn("upload to the archive failed and will be repeated", "error", err)
 			}
-		} else if s.upload.Store(nil); hasUploaded {
+			continue
+		} else if failure := uploader.GetFailure(); failure != nil {
+			s.upload.Store(&uploadState{previous.since, failure})
+		} else {
+			s.upload.Store(nil)
+		}
+		if hasUploaded {
 			pause = 0
 		} else if trend.previousBytes = 0; selectsSingleCopies {
 			selectsSingleCopies, nextPeriod = false, time.Time{}

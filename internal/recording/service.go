@@ -127,6 +127,8 @@ type Service struct {
 	// upload is nil between successful uploads.
 	upload          atomic.Pointer[uploadState]
 	isUploadTooSlow atomic.Bool
+	// maintenanceErrors maps the description of each failing task of the archive to its error text.
+	maintenanceErrors sync.Map
 }
 
 // New returns a Service and adds its routes to the mesh.

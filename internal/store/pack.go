@@ -60,6 +60,13 @@ func (p *Pack) ReadFrames(sequences media.SequenceRange, visit func(media.Frame)
 	return readExtents(p.file, p.selectExtents(sequences), replayReads, newFrameVisitor(&sequences, visit))
 }
 
+// CheckFrames reads the frames of p in selected, in one pass over the file, and fails if one is corrupt.
+func (p *Pack) CheckFrames(selected media.SequenceSet) error {
+	extents := slices.DeleteFunc(slices.Clone(p.extents), func(e extent) bool { return len(selected.Intersect(e.Sequences)) == 0 })
+	sortByOffset(extents)
+	return readExtents(p.file, extents, replayReads, func(_ extent, _ []media.Frame, corruption error) error { return corruption })
+}
+
 // MoveSeekPoint continues the backward search of Store.FindSeekPoint through the frames of p in sequences, and reports
 // whether it has ended.
 func (p *Pack) MoveSeekPoint(point *SeekPoint, sequences media.SequenceRange, target media.Timestamp) bool {

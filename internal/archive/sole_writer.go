@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/cluster/control"
+)
+
+var errUnknownInstallation = fmt.Errorf("%w: the node's host or state directory is new, and no other node has confirmed it yet", ErrNoIndex)
+
+// checkSoleWriter ends the generation if the bucket has a manifest beyond the head: the nodes were cloned or rolled back.
+// It returns control.ErrConflict if row is merely stale.
+func (a *Archive) checkSoleWriter(ctx context.Context, row control.Row[head]) error {
+	h := row.Value
+	if len(h.Installations) > 0 && !slices.Contains(slices.Collect(maps.Values(h.Installations)), a.config.Installation) {
+		return errUnknownInstallation
+	}
+	key := a.formatManifestKey(h.Generation, h.Number+1)
+	data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := a.cipher.parseDocument(data, &manifest{}); err != nil {
+		return fmt.Errorf("%w: the response for %q, which this cluster has not written, is no manifest; check the endpoint, or delete that object: %s",
+			bucket.ErrMisconfigured, key, err.Error())
+	}
+	return cmp.Or(a.leaveGeneration(ctx, row, "the bucket has the manifest "+key+", which this cluster's state lacks"), ErrNoIndex)
+}
+
+// detectRollback does not wait for the next write, before which cameras could get the sequences and IDs of archived footage.
+func (a *Archive) detectRollback(ctx context.Context) {
+	if row := a.getCachedHead(); row.Value.Generation != 0 {
+		_ = a.checkSoleWriter(ctx, row) // The next write reports an error that lasts.
+	}
+}
+
+// leaveGeneration makes a running cluster continue as a restored one, unless row is stale.
+func (a *Archive) leaveGeneration(ctx context.Context, row control.Row[head], reason string) error {
+	if current, err := headSchema.Read(ctx, a.config.Control, ""); err != nil || current.Revision != row.Revision {
+		return cmp.Or(err, control.ErrConflict)
+	}
+	// The state is not older than its last comparison. The counters pass first, since only this head shows the need.
+	savedAt := row.Value.getUncomparedSince()
+	if err := a.config.AdvanceCounters(ctx, time.Since(savedAt.Time())); err != nil {
+		return fmt.Errorf("advance the epochs and camera IDs: %w", err)
+	}
+	pause := control.RestoreSchema.PutOp("", control.Restore{RestoredAt: time.Now(), StateSavedAt: savedAt.Time()})
+	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", row.Value.endGeneration(savedAt)).IfRevision(row.Revision), pause)
+	if err == nil {
+		a.config.Logger.Error("the nodes were cloned or rolled back; starting a new generation of the archive", "reason", reason)
+	}
+	return err
+}
+
+// RegisterInstallations records the Config.Installation of the present nodes, which is empty for an earlier release. A node
+// that has moved is accepted on the word of one that has not. If all have moved, they may be a clone that has not
+// written yet, so the generation ends. That needs isComplete: no absent node is expected back.
+func (a *Archive) RegisterInstallations(ctx context.Context, present map[control.NodeID]string, isComplete bool) error {
+	row := a.getCachedHead()
+	h := row.Value
+	h.Installations = maps.Collect(maps.All(h.Installations))
+	var hasOriginal, hasCopy bool
+	for node, installation := range present {
+		known := h.Installations[node]
+		if installation == "" || installation == known {
+			hasOriginal = true
+		} else {
+			h.Installations[node], hasCopy = installation, hasCopy || known != ""
+		}
+	}
+	switch isFirst := len(row.Value.Installations) == 0; {
+	case h.Generation == 0 || maps.Equal(h.Installations, row.Value.Installations) || !isFirst && !hasOriginal && !isComplete:
+		return nil
+	case hasCopy && !hasOriginal:
+		return a.leaveGeneration(ctx, row, "every running node has another host or a copy of its state directory")
+	}
+	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", h).IfRevision(row.Revision))
+	return err
+}
