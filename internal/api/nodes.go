@@ -91,6 +91,9 @@ func (s *Server) removeNode(c *call) (noContent, error) {
 		}
 	}
 	err := s.Nodes.Remove(c.ctx, name, checkRemoval)
+	if err != nil && isForced && !nodes[index].Draining {
+		err = errors.Join(err, s.Nodes.SetDraining(context.WithoutCancel(control.WithOutbox(c.ctx, nil)), name, false))
+	}
 	return c.auditSuccess(err, "node.remove", nil, fmt.Sprintf("%s, forced: %t", name, isForced)+suffix)
 }
 

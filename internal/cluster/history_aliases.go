@@ -14,8 +14,8 @@ import (
 const firstAliasLineage = 1 << 26
 
 // separateLineagesFrom renumbers each lineage of h whose number stands for another restore in other, and the
-// commits that a rollback has given the revisions of other's.
-func (h *stateHistory) separateLineagesFrom(other *stateHistory) {
+// commits that a rollback has given the revisions of other's. It reports whether the last commit of h is one of those.
+func (h *stateHistory) separateLineagesFrom(other *stateHistory) (followsRollback bool) {
 	for lineage, id := range h.restoreIDs {
 		if otherID := other.restoreIDs[lineage]; id != "" && otherID != "" && id != otherID {
 			h.moveToOwnLineage(control.Revision(lineage.FirstIndex()), id)
@@ -23,9 +23,13 @@ func (h *stateHistory) separateLineagesFrom(other *stateHistory) {
 	}
 	ownKey, ownOrigin := h.findUnsharedMarker(other)
 	otherKey, otherOrigin := other.findUnsharedMarker(h)
+	revision := h.revision
 	if key := cmp.Or(ownKey, otherKey); key != "" {
-		h.moveToOwnLineage(min(ownOrigin, otherOrigin)-1, key)
+		lastShared := min(ownOrigin, otherOrigin) - 1
+		h.moveToOwnLineage(lastShared, key)
+		h.included.add(lastShared)
 	}
+	return h.revision != revision
 }
 
 // findUnsharedMarker returns the first resume marker of h at whose revision other has a different commit, if any.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,6 +67,9 @@ func newProber(store *store, local *localMember) *prober {
 func (p *prober) getOwnStatus() voters.Status {
 	status := p.local.getStatus()
 	status.Address, status.Revision = p.local.template.Address, p.store.mirror.Revision()
+	if row, isListed := p.store.nodes.Get(status.Node); isListed {
+		status.Name = row.Name
+	}
 	lineage := p.store.getLineageState()
 	status.ListsSeveralVoters = lineage.ListsSeveralVoters && lineage.Number == member.GetLineage(status.Revision)
 	p.mutex.Lock()
@@ -199,7 +203,9 @@ func (p *prober) probeNode(ctx context.Context, target control.NodeInfo, urgent 
 		p.collision = err
 		p.mutex.Unlock()
 	}
-	if err == nil && status.Node != target.ID {
+	// A restore gives a new ID to a node that its backup lacks.
+	isRenumbered := strings.EqualFold(status.Name, target.Name) && member.GetLineage(status.Revision) > p.store.getLineage()
+	if err == nil && status.Node != target.ID && !isRenumbered {
 		err = fmt.Errorf("node %d answered at %s instead of node %d", status.Node, target.ControlAddress, target.ID)
 	}
 	return status, err

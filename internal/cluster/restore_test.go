@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -187,4 +188,43 @@ func TestQuorumFollowsARestoreOnOneOfItsNodesOnlyAfterItHasBeenStopped(t *testin
 				n.getCachedValue("seed") == "seeded, advanced" && n.getCachedValue("later") == "not saved"
 		}, testTimeout, testPollInterval)
 	}
+}
+
+func TestSurvivorFollowsARestoreOnANodeThatJoinedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	survivor := c.nodes[0]
+	backupFile := survivor.writeBackup()
+	restored := c.joinNode("")
+	restored.start()
+	c.waitUntilSettled()
+	crashTogether(c.nodes...)
+	restored.eraseDisk()
+	restored.restoreAndStart(backupFile)
+	survivor.start()
+	require.Eventually(t, survivor.HasCaughtUp, testTimeout, testPollInterval)
+}
+
+func TestPeerWithAStateFromBeforeAMergeDoesNotReportAMergedNodeAsRemoved(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	restored, returning := c.nodes[0], c.nodes[1]
+	backupFile := restored.writeBackup()
+	added := c.joinNode("")
+	require.NoError(t, returning.WaitUntilCopied(t.Context()))
+	returning.crash()
+	restored.loseStateDirectory()
+	require.NoError(t, os.RemoveAll(restored.config.Storage.DataDirectories[0]))
+	restored.restoreAndStart(backupFile)
+	outdated := c.configureNode("")
+	require.NoError(t, outdated.join(restored.getJoinToken()))
+	startTogether(returning, added)
+	require.Eventually(t, added.HasCaughtUp, testTimeout, testPollInterval)
+	crashTogether(restored, returning, added)
+
+	outdated.start()
+	added.start()
+	exchangeProbes(added, outdated)
+	exchangeProbes(outdated, added)
+	assert.False(t, added.isRemoved())
 }

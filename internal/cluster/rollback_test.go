@@ -60,6 +60,7 @@ func TestDataDirectoriesRevealThatAllVotersWereRolledBack(t *testing.T) {
 func TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 4)
+	c.nodes[0].putValue(testTokenKey, "valid")
 	c.rollBackVoters()
 	for _, n := range c.nodes[:3] {
 		require.NoError(t, os.RemoveAll(n.config.Storage.DataDirectories[0]))
@@ -68,9 +69,11 @@ func TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision(t *testing.
 	for index := range 30 {
 		c.nodes[0].putValue(fmt.Sprint(index), "after the rollback")
 	}
+	c.nodes[0].deleteKey(testTokenKey)
 	require.NoError(t, c.nodes[0].WaitUntilCopied(t.Context()))
 	c.nodes[3].start()
 	c.restoreAsAdvised(c.nodes[3])
+	assert.Empty(t, c.nodes[3].getValue(testTokenKey), "it was revoked after the rollback")
 	for index := range 30 {
 		assert.Equal(t, "after the rollback", c.nodes[3].getValue(fmt.Sprint(index)))
 	}

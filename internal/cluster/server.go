@@ -77,8 +77,7 @@ func (c *Cluster) newServer() *http.Server {
 			case peer == 0:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
-			case c.isRemovedNode(peer) && c.checkPeerLineage(*r.TLS) != nil && !c.store.hasRemovedNode(peer):
-				// A restore skips the IDs of nodes that joined after its backup. StatusGone would make them erase their state.
+			case c.isRemovedNode(peer) && c.mayLackRow(peer, *r.TLS):
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d is not in the restored state", peer), http.StatusServiceUnavailable)
 			case c.isRemovedNode(peer):
@@ -111,6 +110,13 @@ func (c *Cluster) serveEtcdPeer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	http.Error(w, errNoMember.Error(), http.StatusServiceUnavailable)
+}
+
+// mayLackRow reports whether a merge may yet bring the row of peer, which StatusGone would make erase its state. A restore
+// skips the IDs of nodes that joined after its backup.
+func (c *Cluster) mayLackRow(peer control.NodeID, connection tls.ConnectionState) bool {
+	isRestored := c.store.getLineageState().RestoreID != "" || c.checkPeerLineage(connection) != nil
+	return isRestored && !c.store.hasRemovedNode(peer)
 }
 
 // isRemovedNode reports whether id was issued and is now in neither the node table nor etcd. A

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,4 +46,18 @@ func TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval(t *testing.T) 
 		require.ErrorContains(t, admin.RemoveNode(ctx, name, false), "alerts, bookmarks and audit events")
 		require.NoError(t, admin.RemoveNode(ctx, name, false, client.ConfirmDeletion))
 	})
+}
+
+func TestRefusedForcedRemovalLeavesTheNodeInService(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, localcluster.Options{Partitionable: true}), t.Context()
+	admin := f.newClient(t, 0, f.ClientConfig().Token)
+	require.NoError(t, f.Partition(2))
+	waitUntil(t, "the removal is refused, because the second vote cannot move", func() bool {
+		err := admin.RemoveNode(ctx, f.Nodes()[1].Name, true, client.ConfirmDeletion)
+		return err != nil && strings.Contains(err.Error(), "still needs its vote")
+	})
+	status, err := admin.GetStatus(ctx)
+	require.NoError(t, err)
+	require.False(t, status.Nodes[1].Draining)
 }

@@ -98,6 +98,8 @@ const StatusVersion = 1
 type Status struct {
 	Version uint8
 	Node    control.NodeID
+	// Name is that in the node's own row. Earlier releases do not set it.
+	Name    string
 	Address string
 	State   MemberState
 	// MemberName is the name of the running member, or else the name under which the node offers
