@@ -114,3 +114,11 @@ func TestRestartWaitsForTheFormerVotersUntilTheNodeTableShowsAChange(t *testing.
 		assert.NotEmpty(t, PlanRestart(listNodes(test.currentVoters), statuses).Resumed, name)
 	}
 }
+
+func TestSurvivorOfTwoVotersNeedsNoCommitIndexForTheRemovalOfTheThird(t *testing.T) {
+	nodes := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}}
+	statuses := map[control.NodeID]Status{1: newStoredStatus(1, 20, "123", "12"), 2: {Node: 2}, 3: {Node: 3}}
+	assert.Empty(t, PlanRestart(nodes, statuses).Survivor.MemberName, "two disks are empty")
+	statuses[3] = Status{Node: 3, Committed: LogPosition{1, 20}}
+	assert.Equal(t, "1-a", PlanRestart(nodes, statuses).Survivor.MemberName)
+}

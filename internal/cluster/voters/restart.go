@@ -153,6 +153,13 @@ func (a answers) hasLostPartner(statuses map[control.NodeID]Status) bool {
 		node := Member{Name: name}.Node()
 		return a.logs[node].MemberName != name && statuses[node].Log.MemberName != name && statuses[node].MemberName != name
 	}
+	// The commit index is not synced, so a removal that the removed node has obeyed may still be pending in the log.
+	if len(a.newest.Configurations) == 2 && len(names) > minVoterCount {
+		names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			return !slices.Contains(a.newest.Configurations[1].Voters, name) && isLost(name) &&
+				statuses[Member{Name: name}.Node()].Committed.Compare(a.newest.Committed) > 0
+		})
+	}
 	lacksNewest := func(c Configuration) bool { return !slices.Contains(c.Voters, a.newest.MemberName) }
 	return len(names) == minVoterCount && slices.ContainsFunc(names, isLost) && !slices.ContainsFunc(a.newest.Configurations, lacksNewest)
 }
