@@ -2,13 +2,10 @@
 
 Found by the data plane tester. The streaming cameras were divided 12, 12 and 0.
 
-**Cause.** Load counts every record, and the earliest ones move first.
+**Cause.** Load counts every record, and the earliest ones moved first. A camera also counts as active for 5 s after it stops, which is longer than a node's restart.
 
-**Partial fix.** The balancer moves active and idle cameras in proportion.
+**Fix.** The balancer moves active and idle cameras in proportion, and takes each kind from the whole range of IDs.
 
-**Tests.** `TestRebalancingMovesStreamingAndOfflineCamerasInProportion`.
+**Tests.** `TestRebalancingMovesStreamingAndOfflineCamerasInProportion`, `TestRebalancingMovesCamerasFromTheWholeRangeOfIDs`.
 
-**Cost.** None.
-
-**What remains.** The original case still gave 13, 11 and 0. Its cameras stop just before the restart, and may still count as
-active; that is not confirmed.
+**Cost.** A sort of the cameras in each step of a rebalancing.

@@ -1,12 +1,18 @@
-# A full state disk ended the process
+# A full or failing state disk ended the process
 
 Found by the record tester. The node exited.
 
 **Cause.** etcd ends the process when a write fails.
 
-**Partial fix.** The database has 8 MiB preallocated. The member stops below 8 MiB of free space, and a node with under 40
-MiB offers no new one.
+**Fix.** The database has 8 MiB preallocated, the member stops below 8 MiB of free space, and a node with under 40 MiB offers no new one.
+After any fatal error of etcd, a hook of its logger blocks that goroutine for good and the member stops. A hook that returned would
+acknowledge unsynced entries, and `runtime.Goexit` would release locks on inconsistent data. The blocked member keeps its file locks, so once the disk
+works its files are replaced with copies, and it is an ordinary stored member. Treating it as an empty disk was rejected: one fault of shared
+storage would then need a restore.
 
-**Cost.** 8 MiB for each voter.
+**Tests.** `TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace`, `TestNodeOutlivesWriteErrorsOfItsMemberAndVotesAgain`,
+`TestVotersResumeTheirLogsAfterWriteErrorsOnAllOfThem`.
 
-**What remains.** An I/O error still ends the process. No automated test fills the disk.
+**Cost.** 8 MiB for each voter. Each failure leaks that member's memory and open files until a restart, so the delay before the next member doubles from 2 s.
+
+**What remains.** By reading, a failed read of a page of etcd's memory-mapped database is a SIGBUS in a goroutine of the library, which ends the process.

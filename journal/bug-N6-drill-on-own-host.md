@@ -1,14 +1,18 @@
 # Nodes follow a drill on one of their own hosts
 
-Found by reading the design. A hold that the drill released is lost.
+Found by reading the design. A hold that the drill released is lost, and voters that regain a quorum run beside a restored node.
 
 **Cause.** Such a drill has the same commands and state as a real restore.
 
-**Partial fix.** Deletion pauses whenever a returning copy has a hold, camera or longer rule that the merged state lacks.
+**Fix.** Deletion pauses whenever a returning copy has a hold, camera or longer rule that the merged state lacks. A running node compares its own state
+before it follows, and no `Sync`, which each deletion needs, succeeds until the pause is committed. While two clusters of the same nodes reach
+each other, both pause deletion, since each may lack the other's holds.
 
-**Tests.** `TestNodeThatFollowsARestoreWithoutOneOfItsHoldsPausesDeletion`.
+**Tests.** `TestNodeThatFollowsARestoreWithoutOneOfItsHoldsPausesDeletion`, `TestRunningNodePausesDeletionBeforeItUsesARestoreWithoutOneOfItsHolds`,
+`TestBothClustersPauseDeletionWhileAQuorumRunsBesideARestoredNode`.
 
 **Cost.** A disk that returns after `retention confirm` can need another confirmation.
 
-**What remains.** Nodes still follow, and a running one pauses only at its merge. Voters that regain a quorum still run
-beside a restored node.
+**What remains.** The release itself stays, with its footage kept until `retention confirm`: it cannot be told from a release after a real restore
+(`TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased`). An administrator ends a split, because a rule for either side would let a drill
+replace a working cluster or undo a real restore.

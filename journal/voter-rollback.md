@@ -63,11 +63,8 @@ and sign-in, so a signing service would have protected little, and renewal would
 - An old or empty disk in the middle of a membership change can need `fieldcam cluster restore`.
 - An image of the first node from before the second voter, data directories included, cannot be told from a new cluster.
   Started alone, it serves its own state until another voter's log shows a later configuration.
-- By reasoning, not seen in the model: a leader can commit an entry after a membership change under the earlier
-  configuration. If the other voters have learned of the change's commit and lack that entry, a rollback of one holder
-  with the other one silent loses it. The window is one lost message wide.
 - 1 of 20,000 random runs with intact disks waited for an operator: a leader had committed its own removal and held one
-  further entry, which the rule cannot tell from the case above.
+  further entry, which [may be committed](bug-N1-commit-after-membership-change.md).
 
 ## What went wrong
 

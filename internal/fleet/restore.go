@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -54,6 +56,16 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	}
 	present, presentErr := cameraSchema.DecodeEntry(current)
 	earlier, err := cameraSchema.DecodeEntry(surviving)
+	if a, b := present.Value, earlier.Value; a.CreatedAt != b.CreatedAt && a.CreatedAt != 0 && b.CreatedAt != 0 {
+		// Rolled-back voters have issued the ID twice, so its footage may be that of either camera.
+		const separator = " or "
+		if !slices.Contains(strings.Split(a.Name, separator), b.Name) {
+			const partLength = (maxNameLength - len(separator)) / 2
+			a.Name = normalizeText(fmt.Sprintf("%.*s%s%.*s", partLength, a.Name, separator, partLength, b.Name))
+		}
+		current.Value = a.newPutOp().Value
+		return MergeAbandonedCamera(current, surviving)
+	}
 	first, last := earlier.Value, present.Value
 	if first.findLastMoveTime() > last.findLastMoveTime() {
 		first, last = last, first

@@ -97,7 +97,10 @@ func (r *Record) inheritSharedKeyEnd(other *Record) {
 func resolveConflict(present, earlier *Record) *Record {
 	// A revocation by an earlier release has no KeyRevision.
 	isKeyChangedSince := present.KeyRevision > earlier.Revision || present.Revoked && present.KeyRevision == 0
-	if earlier.KeyGeneration > present.KeyGeneration && !isKeyChangedSince {
+	// Two first keys belong to two cameras that rolled-back voters have given one ID. The one in use stays.
+	isOnlyUsedKey := earlier.KeyGeneration == 1 && present.KeyGeneration == 1 && earlier.PublicKey != present.PublicKey &&
+		earlier.EnrolledSpool != 0 && present.EnrolledSpool == 0
+	if isOnlyUsedKey || earlier.KeyGeneration > present.KeyGeneration && !isKeyChangedSince {
 		return earlier.Clone()
 	}
 	merged := present.Clone()

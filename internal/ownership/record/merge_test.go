@@ -120,3 +120,16 @@ func TestMergeAfterARestorePassesTheEpochOfEveryCopyOnce(t *testing.T) {
 		assert.Equal(t, raised, mergeEpochs(raised, surviving+3), "a slightly newer copy must not end the epoch again")
 	}
 }
+
+func TestMergeOfTwoCamerasWithOneIDKeepsTheKeyThatIsInUse(t *testing.T) {
+	newEntry := func(key byte, spool media.SpoolID) control.Entry {
+		r := New(1, wire.PublicKey{key})
+		r.EnrolledSpool = spool
+		return control.Entry{Key: FormatKey(1), Value: NewSwapOp(r).Value, Revision: 1}
+	}
+	value, err := MergeSurviving(newEntry(1, 0), newEntry(2, 5), true)
+	require.NoError(t, err)
+	merged, err := Decode(control.Entry{Key: FormatKey(1), Value: value, Revision: 1})
+	require.NoError(t, err)
+	assert.Equal(t, wire.PublicKey{2}, merged.PublicKey)
+}

@@ -1,0 +1,53 @@
+//go:build knownissues
+
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const knownIssueTimeout = 5 * time.Second
+
+func TestKnownIssueImageOfTheOnlyVoterServesItsOldStateWhileItReachesNoPeer(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	first := c.nodes[0]
+	first.putValue(testTokenKey, "valid")
+	first.stop()
+	rollBack := first.copyDisk()
+	first.start()
+	c.joinNode("").start()
+	c.waitUntilSettled()
+	first.deleteKey(testTokenKey)
+	crashTogether(c.nodes...)
+	rollBack()
+	first.config.Storage.DataDirectories = []string{t.TempDir()}
+	first.start()
+	assert.Empty(t, first.getValue(testTokenKey))
+}
+
+func TestKnownIssueVoterThatRestartsJustAfterAnotherHasStoppedServesNothing(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	crashTogether(c.nodes[1:]...)
+	c.nodes[1].start()
+	assert.Eventually(t, c.nodes[1].HasCaughtUp, knownIssueTimeout, testPollInterval)
+}
+
+func TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 2)
+	drill, follower := c.nodes[0], c.nodes[1]
+	drill.putValue(testHoldKey, "live")
+	require.NoError(t, follower.WaitUntilCopied(t.Context()))
+	crashTogether(c.nodes...)
+	drill.restoreAndStart("")
+	drill.deleteKey(testHoldKey)
+	follower.start()
+	require.Eventually(t, follower.HasCaughtUp, testTimeout, testPollInterval)
+	assert.NotEmpty(t, follower.getValue(testHoldKey))
+}
