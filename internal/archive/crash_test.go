@@ -52,11 +52,23 @@ func TestFaultAtAnyStepLosesNothing(t *testing.T) {
 }
 
 func TestRandomHistoriesOfTwoClustersLoseNothing(t *testing.T) {
+	runRandomHistories(t, nil, "backup")
+}
+
+func TestRandomHistoriesWithDamagedObjectsAndRefusedWritesLoseNothing(t *testing.T) {
+	// Only a read finds a flipped bit, so the last operations attempt an eviction and inspect what it has found.
+	runRandomHistories(t, []string{"flip-bit", "refuse-deletions", "refuse-camera", "refuse-manifests", "restart"},
+		"backup, deliver, restart 0, compare 0, delete 0, evict 0, inspect 0")
+}
+
+// runRandomHistories also draws from addedVerbs, and ends each history with finalScript.
+func runRandomHistories(t *testing.T, addedVerbs []string, finalScript string) {
 	t.Parallel()
 	faultyVerbs := []string{"upload", "upload", "evict", "delete", "compare", "inspect"}
 	otherVerbs := append([]string{
 		"capture", "capture", "follow", "follow", "backup", "expire", "hold", "hold", "destroy", "deliver", "freeze-listing", "misconfigure", "restart",
 	}, faultyVerbs...)
+	otherVerbs = append(otherVerbs, addedVerbs...)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -77,7 +89,7 @@ func TestRandomHistoriesOfTwoClustersLoseNothing(t *testing.T) {
 				}
 				w.runWithFault(fmt.Sprint(faultyVerbs[random.IntN(len(faultyVerbs))], " ", index), f, step, strings.Join(others, ", "))
 			}
-			w.runScript("backup")
+			w.runScript(finalScript)
 			w.requireConvergence()
 		})
 	}

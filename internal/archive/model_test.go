@@ -44,9 +44,12 @@ type world struct {
 	pausedNode           *faultyNode
 	lateWrites           []func() error
 	destroyedKeys        []string
+	flippedKeys          []string
 	captureCount         int
 	history              []string
 	parsedManifests      map[string]manifest
+	// hasRefusedManifests allows the deletion of an expired object before its tombstone is in the bucket.
+	hasRefusedManifests bool
 }
 
 type modelCluster struct {
@@ -208,6 +211,19 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 		data[len(data)/2] ^= 1
 		require.NoError(w.t, w.bucket.Put(w.t.Context(), key, bytes.NewReader(data)))
 		w.destroyedKeys = append(w.destroyedKeys, key)
+	case "flip-bit":
+		// A second flip would repair the object.
+		if keys := w.bucket.ListKeys("/objects/"); len(keys) > 0 && !slices.Contains(w.destroyedKeys, keys[0]) {
+			w.flippedKeys = append(w.flippedKeys, keys[0])
+			w.changeEnvironment("corrupt", n)
+			w.excuseUnrecoverable()
+		}
+	case "refuse-deletions":
+		n.config.Bucket = refusingBucket{Bucket: n.config.Bucket, refusesDelete: func(string) bool { return true }}
+	case "refuse-camera", "refuse-manifests":
+		part := map[string]string{"refuse-camera": "/objects/2/", "refuse-manifests": "/manifests/"}[verb]
+		n.config.Bucket = refusingBucket{Bucket: n.config.Bucket, refusesPut: func(key string) bool { return strings.Contains(key, part) }}
+		w.hasRefusedManifests = w.hasRefusedManifests || verb == "refuse-manifests"
 	case "add-lifecycle-rule":
 		n.checkErr.store(bucket.ErrMisconfigured)
 		w.destroyedKeys = w.bucket.ListKeys("/objects/")
@@ -267,10 +283,13 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 		if slices.Contains(tombstones, id) || len(object.Spans) == 0 {
 			continue
 		} else if err := a.checkSize(ctx, &object); err != nil {
-			assert.Contains(w.t, w.destroyedKeys, a.formatObjectKey(id), "a manifest lists an absent object after %q", w.history)
+			if !w.hasRefusedManifests || !w.hasCommittedTombstone(id) {
+				assert.Contains(w.t, w.destroyedKeys, a.formatObjectKey(id), "a manifest lists an absent object after %q", w.history)
+			}
 			continue
 		}
-		if id.Generation != h.Generation || slices.Contains(committed.Tombstones, id) || slices.Contains(w.destroyedKeys, a.formatObjectKey(id)) {
+		if id.Generation != h.Generation || slices.Contains(committed.Tombstones, id) || slices.Contains(h.PendingTombstones, id) ||
+			slices.Contains(w.destroyedKeys, a.formatObjectKey(id)) {
 			continue
 		}
 		for _, span := range object.Spans {
@@ -280,6 +299,14 @@ func (w *world) listRecoverable(c *modelCluster) map[frameID]bool {
 		}
 	}
 	return recoverable
+}
+
+// hasCommittedTombstone reports whether the head of any cluster has a tombstone of id.
+func (w *world) hasCommittedTombstone(id ObjectID) bool {
+	return slices.ContainsFunc(w.nodes, func(n *faultyNode) bool {
+		h := n.cluster.verifier.getCachedHead().Value
+		return slices.Contains(h.PendingTombstones, id) || h.Number > 0 && slices.Contains(w.parseManifest(h.Manifest).Tombstones, id)
+	})
 }
 
 func (n *faultyNode) hasCopy(frame media.Frame) bool {
@@ -346,7 +373,8 @@ func (w *world) requireConvergence() {
 		id, _ := n.parseObjectKey(key)
 		require.NoError(w.t, n.index.viewComplete(func(v *view) {
 			_, isKnown := v.getObject(id)
-			assert.True(w.t, isKnown, "%s is unknown after %q", key, w.history)
+			// An object that was damaged before any manifest listed it does not describe itself.
+			assert.True(w.t, isKnown || slices.Contains(w.flippedKeys, key), "%s is unknown after %q", key, w.history)
 		}))
 	}
 	w.restoreCluster(n.cluster, nil)

@@ -24,6 +24,8 @@ const (
 	// maxPartBytes bounds the unsent parts of all uploads. Up to maxConcurrentDisks share it.
 	maxPartBytes       = 70 << 20
 	maxConcurrentDisks = 7
+	// packBufferBytes is what store.WritePacks maps for each upload, beside its part.
+	packBufferBytes    = 1 << 20
 	objectsPerManifest = 64
 )
 
@@ -97,7 +99,8 @@ func (u *Uploader) UploadNewest(ctx context.Context) (hasUploaded bool, err erro
 		return false, err
 	}
 	plansByDisk, planErr := u.Archive.config.Store.PlanPacks(u.pending, u.ObjectDuration+u.ObjectDuration/5)
-	partBytes := min(max(cmp.Or(u.MemoryBytes, maxPartBytes), bucket.PartSize), maxPartBytes)
+	// newPartBudget admits up to two uploads for each part.
+	partBytes := min(max(cmp.Or(u.MemoryBytes*bucket.PartSize/(bucket.PartSize+2*packBufferBytes), maxPartBytes), bucket.PartSize), maxPartBytes)
 	diskCount := min(max(len(plansByDisk), 1), maxConcurrentDisks, int(partBytes/bucket.PartSize))
 	budget, groupSize := newPartBudget(partBytes, diskCount)
 	queue := planQueue{idleDisks: slices.Clone(plansByDisk)}

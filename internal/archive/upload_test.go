@@ -22,7 +22,8 @@ import (
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-// partCounter is a bucket that reads objects in parts, and measures the bytes of those that it has not sent.
+// partCounter is a bucket that reads objects in parts, and measures the bytes of those that it has not sent, with
+// the other buffers of their uploads.
 type partCounter struct {
 	buckettest.Memory
 	partErr error
@@ -49,6 +50,8 @@ func (b *partCounter) Put(ctx context.Context, key string, content io.Reader) er
 		return b.Memory.Put(ctx, key, content)
 	}
 	var object bytes.Buffer
+	b.addBytes(packBufferBytes)
+	defer b.addBytes(-packBufferBytes)
 	for {
 		size, err := io.CopyN(io.MultiWriter(&object, b), content, bucket.PartSize)
 		switch b.addBytes(-size); {

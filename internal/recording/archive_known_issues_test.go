@@ -1,0 +1,30 @@
+//go:build knownissues
+
+package recording
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestKnownIssueExpiredPartOfAnObjectStaysExpiredUnderALongerPeriod(t *testing.T) {
+	c, stream := startCluster(t, 2, Config{}, disableCommitTimer), storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 150), 0, 1)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	node, expected := c.nodes[0], []State{StateExpired, StateSaved, StateExpired}
+	_, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(47, 85)})
+	require.NoError(t, err)
+	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.waitUntil("the expired footage is hidden", func() bool { return slices.Equal(expected, c.listStates(0, stream.Times(0, 149))) })
+	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"odd", 100 * 365 * day}))
+	c.waitUntil("deletion applies the longer period", func() bool { return node.getHiddenExpiry(1).Before < stream.Start })
+	require.Equal(t, expected, c.listStates(0, stream.Times(0, 149)))
+}
