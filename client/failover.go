@@ -23,6 +23,7 @@ const (
 // attempt is the outcome of a request to one node.
 type attempt struct {
 	baseURL  string
+	duration time.Duration
 	response *http.Response
 	err      error
 	// retryable means that sending the request to another node is safe and may succeed.
@@ -57,7 +58,7 @@ type attemptSet struct {
 }
 
 // sendToNodes returns the first conclusive answer of the nodes. It asks each node at most once.
-func (c *Client) sendToNodes(ctx context.Context, r request) (*http.Response, error) {
+func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
 	baseURLs := c.addresses()
 	attempts := attemptSet{results: make(chan *attempt, len(baseURLs)), running: map[*attempt]context.CancelCauseFunc{}}
 	defer attempts.abandonAll()
@@ -87,11 +88,11 @@ func (c *Client) sendToNodes(ctx context.Context, r request) (*http.Response, er
 	switch {
 	case answer != nil:
 		c.acceptAnswer(answer)
-		return answer.response, answer.err
+		return *answer
 	case ctx.Err() != nil:
-		return nil, attempts.failures[0]
+		return attempt{err: attempts.failures[0]}
 	}
-	return nil, errors.Join(attempts.failures...)
+	return attempt{err: errors.Join(attempts.failures...)}
 }
 
 func (c *Client) acceptAnswer(answer *attempt) {
@@ -112,8 +113,9 @@ func (s *attemptSet) startAttempt(ctx context.Context, c *Client, baseURL string
 	result := new(attempt)
 	s.running[result] = cancel
 	go func() {
+		start := time.Now()
 		*result = c.sendAttempt(ctx, cancel, baseURL, r)
-		result.baseURL = baseURL
+		result.baseURL, result.duration = baseURL, time.Since(start)
 		s.results <- result
 	}()
 }

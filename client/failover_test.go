@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,4 +124,26 @@ func TestSupersededRevocationIsRepeatedOnlyWithANewRevision(t *testing.T) {
 	require.True(t, apierror.HasCode(err, apierror.Conflict), err)
 	require.Len(t, headers, 2)
 	require.Equal(t, []string{"application/json; revision=0", "application/json; revision=7"}, []string{<-headers, <-headers})
+}
+
+func TestSupersededChangeIsRepeatedAfterAConnectionTimeoutOfAnotherNode(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.RevisionHeader, "7")
+		if !strings.HasSuffix(r.Header.Get("Accept"), "revision=7") {
+			w.WriteHeader(http.StatusConflict)
+		}
+		fmt.Fprint(w, `{"code":"conflict","superseded":true,"stream_key":"new"}`)
+	}))
+	defer server.Close()
+	// A paused node completes no TLS handshake.
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer paused.Close()
+	apiClient, err := client.New(client.Config{Addresses: []string{"https://" + paused.Addr().String(), server.URL}})
+	require.NoError(t, err)
+	defer apiClient.Close()
+	key, err := apiClient.RotateKey(t.Context(), 1)
+	require.NoError(t, err)
+	require.Equal(t, "new", key.StreamKey)
 }

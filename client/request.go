@@ -104,14 +104,14 @@ func (c *Client) sendCommand(ctx context.Context, r request) error {
 // A prompt refusal only means that the client did not know of an earlier change, so it then repeats the request.
 func (c *Client) sendRequest(ctx context.Context, r request) (*http.Response, error) {
 	for {
-		start, revision := time.Now(), c.revision.Load()
+		revision := c.revision.Load()
 		if r.method != http.MethodGet {
 			r.accept = fmt.Sprint("application/json; revision=", revision)
 		}
-		response, err := c.sendToNodes(ctx, r)
-		apiError, isAPIError := errors.AsType[*apierror.Error](err)
-		if !isAPIError || !apiError.Superseded || c.revision.Load() == revision || time.Since(start) > maxRepeatedChangeAge {
-			return response, err
+		answer := c.sendToNodes(ctx, r)
+		apiError, isAPIError := errors.AsType[*apierror.Error](answer.err)
+		if !isAPIError || !apiError.Superseded || c.revision.Load() == revision || answer.duration > maxRepeatedChangeAge {
+			return answer.response, answer.err
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Hold struct {
 	NewHold
 	// CameraNames are in the order of Cameras.
 	CameraNames []string `json:"camera_names"`
+	// FormerCameraNames has, in the same order, the other names that each camera has had since Start. It is nil if there are none.
+	FormerCameraNames [][]string `json:"former_camera_names,omitempty"`
 	// Partial means that the hold also covers cameras outside the caller's groups, who cannot release it.
 	Partial   bool      `json:"partial,omitempty"`
 	CreatedBy string    `json:"created_by"`

@@ -436,6 +436,7 @@ paths:
     get:
       parameters:
         - $ref: "#/components/parameters/query.camera"
+        - $ref: "#/components/parameters/query.camera_name"
         - $ref: "#/components/parameters/query.since"
         - $ref: "#/components/parameters/query.until"
         - $ref: "#/components/parameters/query.kind"
@@ -2052,6 +2053,12 @@ components:
         expired_before:
           format: date-time
           type: string
+        former_camera_names:
+          items:
+            items:
+              type: string
+            type: array
+          type: array
         id:
           type: string
         missing:

@@ -42,12 +42,23 @@ func newEventLogCommand() *cobra.Command {
 	return command
 }
 
+func appendFormerNames(name string, formerNames ...string) string {
+	if len(formerNames) == 0 {
+		return name
+	}
+	return name + " (formerly " + strings.Join(formerNames, "; ") + ")"
+}
+
 func addIncidentRows(table textTable, events []client.IncidentEvent) {
 	table.addRow("ID", "TIME", "CAMERA", "KIND", "BY", "ACKNOWLEDGED BY", "ACKNOWLEDGED AT", "FOOTAGE", "TEXT")
 	for _, event := range events {
 		footage := joinConditions([]string{"expired", "held for " + strings.Join(event.HoldCases, ", ")},
 			event.FootageExpired, len(event.HoldCases) > 0)
-		table.addRow(event.ID, formatTimestamp(event.Time), event.CameraName, event.Kind, event.CreatedBy,
+		name := event.CameraName
+		if event.CurrentCameraName != "" {
+			name = appendFormerNames(event.CurrentCameraName, name)
+		}
+		table.addRow(event.ID, formatTimestamp(event.Time), name, event.Kind, event.CreatedBy,
 			event.AcknowledgedBy, formatTimestamp(event.AcknowledgedAt), footage, event.Text)
 	}
 }

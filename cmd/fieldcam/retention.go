@@ -126,7 +126,11 @@ func listHolds(in invocation, cameras []string) error {
 func addHoldRows(table textTable, holds ...client.Hold) {
 	table.addRow("ID", "CASE", "START", "END", "CREATED BY", "CAMERAS", "NOTE")
 	for _, hold := range holds {
-		cameras := strings.Join(hold.CameraNames, ", ")
+		names := slices.Clone(hold.CameraNames)
+		for index, formerNames := range hold.FormerCameraNames {
+			names[index] = appendFormerNames(names[index], formerNames...)
+		}
+		cameras := strings.Join(names, ", ")
 		if hold.Partial {
 			cameras += ", and cameras of other groups"
 		}

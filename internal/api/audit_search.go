@@ -74,9 +74,13 @@ func (s *Server) findAuditedCameras(c *call, name string) (visible []media.Camer
 		}
 	}
 	if len(visible) == 0 {
-		return nil, apierror.Errorf(apierror.NotFound, "no camera in your groups is or was named %q", name)
+		return nil, newUnknownNameError(name)
 	}
 	return visible, nil
+}
+
+func newUnknownNameError(name string) error {
+	return apierror.Errorf(apierror.NotFound, "no camera in your groups is or was named %q", name)
 }
 
 func (s *Server) searchAudit(c *call) (client.AuditPage, error) {

@@ -109,7 +109,7 @@ func (s *Server) updateCamera(c *call, update client.CameraUpdate) (client.Camer
 }
 
 func formatOldCamera(name, group string) string {
-	return fmt.Sprintf("was %q in group %q", name, group)
+	return fmt.Sprintf(oldCameraFormat, name, group)
 }
 
 func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.RevokeResult, error) {

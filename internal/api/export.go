@@ -119,8 +119,13 @@ func (s *Server) addExportEvents(c *call, plan *exportPlan) (err error) {
 	}
 	// An event that was confirmed without a mark is on two nodes.
 	plan.MayLackEvents = len(plan.UnreachableNodes) > 1 || (len(plan.UnreachableNodes) > 0 && s.lacksQuorum())
+	renamings, err := s.readRenamings(c.ctx, plan.Range.Start)
+	if err != nil {
+		return err
+	}
 	remainingCount := maxExportEvents
 	for i, camera := range plan.Cameras {
+		plan.Cameras[i].FormerNames = renamings.listFormerNames(camera.ID, camera.Name, plan.Range.Start)
 		markers, err := s.Audit.ListMarkers(camera.ID, plan.Range, remainingCount+1)
 		if err != nil {
 			return err

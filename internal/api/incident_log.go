@@ -7,6 +7,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/audit"
+	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
 
@@ -30,13 +31,30 @@ func (s *Server) readIncidentQuery(c *call) (audit.IncidentQuery, error) {
 	cameras, err := s.Fleet.ListCameras(), c.query.err
 	if c.query.values.Has("camera") {
 		cameras, err = c.findQueryCameras()
+	} else if c.query.values.Has("camera_name") {
+		cameras = nil
+	}
+	if name := c.query.readString("camera_name"); name != "" && err == nil {
+		var named []*fleet.Camera
+		named, err = s.findCamerasEverNamed(name)
+		cameras = append(cameras, named...)
 	}
 	for _, camera := range cameras {
 		if c.principal.CoversGroup(camera.Group) {
 			query.Cameras[camera.ID] = camera.Name
 		}
 	}
+	if err == nil && len(query.Cameras) == 0 && c.query.values.Has("camera_name") {
+		err = newUnknownNameError(c.query.readString("camera_name"))
+	}
 	return query, err
+}
+
+// findCamerasEverNamed returns the registered cameras that have or had name.
+func (s *Server) findCamerasEverNamed(name string) ([]*fleet.Camera, error) {
+	ids, err := s.Audit.FindCameras(name)
+	cameras := append(convertSlice(ids, s.Fleet.GetCamera), s.Fleet.FindCamera(name))
+	return slices.DeleteFunc(cameras, func(camera *fleet.Camera) bool { return camera == nil }), err
 }
 
 func (s *Server) searchIncidentLog(c *call) (client.IncidentPage, error) {

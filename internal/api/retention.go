@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -100,12 +101,11 @@ func (s *Server) getHeldCamera(id media.CameraID) *fleet.Camera {
 }
 
 func (s *Server) listHolds(c *call) (client.HoldList, error) {
-	search := textmatch.Fold(c.query.readString("search"))
-	containsSearch := func(text string) bool { return strings.Contains(textmatch.Fold(text), search) }
+	containsSearch := textmatch.NewPhrase(c.query.readString("search")).OccursIn
 	list := client.HoldList{Holds: []client.Hold{}}
-	for _, hold := range convertSlice(s.Recording.ListHolds(), c.describeHold) {
-		isMatch := containsSearch(hold.CaseNumber) || containsSearch(hold.Note) || slices.ContainsFunc(hold.CameraNames, containsSearch)
-		if isMatch && len(hold.Cameras) > 0 {
+	for _, hold := range c.addFormerNames(convertSlice(s.Recording.ListHolds(), c.describeHold)) {
+		texts := slices.Concat([]string{hold.CaseNumber, hold.Note}, hold.CameraNames, slices.Concat(hold.FormerCameraNames...))
+		if slices.ContainsFunc(texts, containsSearch) && len(hold.Cameras) > 0 {
 			list.Holds = append(list.Holds, hold)
 		}
 	}
@@ -135,7 +135,7 @@ func (s *Server) addHold(c *call, request client.NewHold) (client.Hold, error) {
 		return client.Hold{}, err
 	}
 	s.auditHold(c, "hold.add", hold, "")
-	result := c.describeHold(hold)
+	result := c.addFormerNames([]client.Hold{c.describeHold(hold)})[0]
 	for i, gaps := range s.Recording.ListDeletedFootage(c.ctx, hold) {
 		for _, gap := range gaps {
 			result.Missing = append(result.Missing, client.CameraGap{Camera: hold.Cameras[i], ReplayGap: describeGap(gap)})
@@ -172,6 +172,28 @@ func (s *Server) auditHold(c *call, action string, hold recording.Hold, suffix s
 	for _, id := range hold.Cameras {
 		c.auditChange(action, s.getHeldCamera(id), detail)
 	}
+}
+
+// addFormerNames sets FormerCameraNames in holds, and returns them. They are listed even if the audit log cannot be read.
+func (c *call) addFormerNames(holds []client.Hold) []client.Hold {
+	start := media.Timestamp(math.MaxInt64)
+	for _, hold := range holds {
+		start = min(start, hold.Start)
+	}
+	renamings, err := c.server.readRenamings(c.ctx, start)
+	if err != nil {
+		c.server.Logger.Warn("cannot read the former names of held cameras", "error", err)
+	}
+	for holdIndex, hold := range holds {
+		names := make([][]string, len(hold.Cameras))
+		for index, camera := range hold.Cameras {
+			names[index] = append([]string{}, renamings.listFormerNames(camera, hold.CameraNames[index], hold.Start)...)
+			if len(names[index]) > 0 {
+				holds[holdIndex].FormerCameraNames = names
+			}
+		}
+	}
+	return holds
 }
 
 // describeHold returns the caller's part of hold.

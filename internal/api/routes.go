@@ -68,7 +68,8 @@ func (s *Server) listRoutes() []route {
 		{"GET /api/v1/export-key", viewer, serveJSON(s.getExportKey)},
 
 		{"GET /api/v1/alerts", viewer, serveStream("application/x-ndjson", s.streamAlerts)},
-		{"GET /api/v1/events", viewer, serveJSON(s.searchIncidentLog, "camera", "since", "until", "kind", "text", "before", "limit")},
+		{"GET /api/v1/events", viewer, serveJSON(s.searchIncidentLog,
+			"camera", "camera_name", "since", "until", "kind", "text", "before", "limit")},
 		{"GET /api/v1/cameras/{id}/events", viewer, serveJSON(s.listEvents, "start", "end")},
 		{"POST /api/v1/cameras/{id}/events", viewer, exchangeJSON(s.addEvent)},
 		{"POST /api/v1/cameras/{id}/events/{event}/acknowledge", viewer, serveJSON(s.acknowledgeAlert)},

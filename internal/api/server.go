@@ -135,7 +135,7 @@ func (s *Server) Run(ctx context.Context) error {
 	supervisor.Go(func() { s.auth.RetrySignOuts(serving) })
 	supervisor.Go(func() { s.auditPendingCommits(serving) })
 	supervisor.Go(func() { s.auditInterruptedExports(serving) })
-	supervisor.Go(func() { s.auditMovedViewings(serving) })
+	supervisor.Go(func() { s.superviseViewings(serving) })
 	supervisor.Go(func() {
 		s.streams.superviseStreams(serving, s.checkStreamAccess)
 		s.shutDownHTTP()

@@ -21,9 +21,10 @@ func (c *call) auditViewing(action string, camera *fleet.Camera, detail string) 
 	return c.server.Audit.StartViewing(c.newEvent(action, camera, detail))
 }
 
-// auditMovedViewings keeps the open viewings under the current groups of their cameras, until ctx ends.
-func (s *Server) auditMovedViewings(ctx context.Context) {
+// superviseViewings applies changes of access and of cameras' groups to the open viewings, until ctx ends.
+func (s *Server) superviseViewings(ctx context.Context) {
 	for wait.Sleep(ctx, accessCheckInterval) == nil {
+		s.Audit.EndForbiddenReplays()
 		s.Audit.RenewMovedViewings(func(id media.CameraID) (name, group string) {
 			if camera := s.Fleet.GetCamera(id); camera != nil {
 				return camera.Name, camera.Group
@@ -43,7 +44,8 @@ func (c *call) auditReplay(camera *fleet.Camera, period media.TimeRange) (end fu
 	case len(playerID) > maxPlayerIDLength:
 		return nil, apierror.Errorf(apierror.Invalid, "player has %d bytes, more than the limit of %d", len(playerID), maxPlayerIDLength)
 	default:
-		c.server.Audit.ContinueReplay(c.newEvent(action, camera, ""), playerID, period, formatPeriod)
+		s, view := c.server, &stream{principal: c.principal, cameras: []media.CameraID{camera.ID}}
+		s.Audit.ContinueReplay(c.newEvent(action, camera, ""), playerID, period, formatPeriod, func() bool { return s.checkStreamAccess(view) == nil })
 		return func() {}, nil
 	}
 }

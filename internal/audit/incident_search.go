@@ -157,7 +157,10 @@ func (d *database) scanIncidentPartition(ctx context.Context, query IncidentQuer
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil, nil
 	}
-	words := bytes.Fields([]byte(textmatch.Fold(query.Text)))
+	var words [][]byte
+	for _, word := range textmatch.SplitWords(query.Text) {
+		words = append(words, []byte(word))
+	}
 	foldedNames := map[media.CameraID][]byte{}
 	for camera, name := range query.Cameras {
 		if getIncidentPartition(camera) == partition {

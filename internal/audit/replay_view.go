@@ -25,11 +25,13 @@ type replayView struct {
 	// period is the union of the requested footage, which is contiguous.
 	period        media.TimeRange
 	lastRequestAt media.Timestamp
+	isPermitted   func() bool
 }
 
 // ContinueReplay records a player's request for the footage in period. A request that overlaps or adjoins the player's
 // earlier ones extends their viewing; any other starts a new one. formatDetail gives the Event.Detail for a viewing's footage.
-func (l *Log) ContinueReplay(event Event, playerID string, period media.TimeRange, formatDetail func(media.TimeRange) string) {
+// isPermitted reports, without blocking, whether the account may still see it.
+func (l *Log) ContinueReplay(event Event, playerID string, period media.TimeRange, formatDetail func(media.TimeRange) string, isPermitted func() bool) {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
 	key := replayViewKey{event.Actor, playerID, event.Camera}
@@ -37,11 +39,11 @@ func (l *Log) ContinueReplay(event Event, playerID string, period media.TimeRang
 	if view == nil || period.End < view.period.Start || period.Start > view.period.End {
 		l.endReplay(key)
 		event.Detail = formatDetail(period)
-		l.viewings.replays[key] = &replayView{event: &event, period: period, lastRequestAt: event.Time}
+		l.viewings.replays[key] = &replayView{event: &event, period: period, lastRequestAt: event.Time, isPermitted: isPermitted}
 		l.recordViewingStart(&event)
 		return
 	}
-	view.lastRequestAt = event.Time
+	view.lastRequestAt, view.isPermitted = event.Time, isPermitted
 	if union := (media.TimeRange{Start: min(period.Start, view.period.Start), End: max(period.End, view.period.End)}); union != view.period {
 		view.period, view.event.Detail = union, formatDetail(union)
 		l.Record(Event{Time: l.config.Now(), Action: actionHeartbeat, Viewing: view.event.Viewing, Detail: view.event.Detail})
@@ -53,6 +55,17 @@ func (l *Log) EndReplay(actor, playerID string, camera media.CameraID) {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
 	l.endReplay(replayViewKey{actor, playerID, camera})
+}
+
+// EndForbiddenReplays ends the viewings whose accounts have lost access, and so cannot report the end.
+func (l *Log) EndForbiddenReplays() {
+	l.viewings.mutex.Lock()
+	defer l.viewings.mutex.Unlock()
+	for key, view := range l.viewings.replays {
+		if !view.isPermitted() {
+			l.endReplay(key)
+		}
+	}
 }
 
 func (l *Log) endReplay(key replayViewKey) {

@@ -23,7 +23,7 @@ func TestContiguousRequestsOfAPlayerAreOneViewing(t *testing.T) {
 		now.Store(time)
 		log.confirmViewings()
 		log.ContinueReplay(Event{Time: log.config.Now(), Actor: actor, Camera: 1}, "player", media.TimeRange{Start: start, End: end},
-			func(period media.TimeRange) string { return fmt.Sprintf("%d-%d", period.Start, period.End) })
+			func(period media.TimeRange) string { return fmt.Sprintf("%d-%d", period.Start, period.End) }, nil)
 	}
 	requestFootage(1, "desk1", 100, 105)
 	requestFootage(2, "desk2", 100, 105)

@@ -12,7 +12,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,7 +35,7 @@ type Query struct {
 	Cameras     []media.CameraID
 	// GetCameraName, if set, names a camera that is found in Event.Cameras.
 	GetCameraName func(media.CameraID) string
-	// Text matches any part of any text field, or of the action's entry in ActionLabels, under textmatch.Fold.
+	// Text matches any part of any text field, or of the action's entry in ActionLabels, as a textmatch.Phrase.
 	Text         string
 	ActionLabels map[string]string
 	// Before is the Page.Next of an earlier search.
@@ -125,13 +124,14 @@ func (l *Log) FindActors(isMatch func(actor string) bool) (actors []string, err 
 type searchCursor struct {
 	Query
 	prefix, lower, upper []byte
-	// encodedText is Text as it appears inside a JSON string. It is nil if Text also matches a label.
+	phrase               textmatch.Phrase
+	// encodedText is a word of Text as it appears inside a JSON string. It is nil if Text also matches a label.
 	encodedText []byte
 	matches     []Event
 }
 
 func newSearchCursor(query Query) *searchCursor {
-	query.Text = textmatch.Fold(query.Text)
+	phrase := textmatch.NewPhrase(query.Text)
 	var indexedCamera media.CameraID
 	if len(query.Cameras) == 1 {
 		indexedCamera = query.Cameras[0]
@@ -148,13 +148,14 @@ func newSearchCursor(query Query) *searchCursor {
 	if len(query.Before) > 0 && bytes.Compare(query.Before, end) < 0 {
 		end = query.Before
 	}
-	quotedText, _ := json.Marshal(query.Text) // A string always encodes.
+	quotedText, _ := json.Marshal(phrase.LongestWord) // A string always encodes.
 	encodedText := quotedText[1 : len(quotedText)-1]
-	if slices.ContainsFunc(slices.Collect(maps.Values(query.ActionLabels)), query.matchesText) {
+	if slices.ContainsFunc(slices.Collect(maps.Values(query.ActionLabels)), phrase.OccursIn) {
 		encodedText = nil
 	}
 	return &searchCursor{
 		Query:       query,
+		phrase:      phrase,
 		prefix:      prefix,
 		lower:       encodeIntegers(slices.Clone(prefix), uint64(max(query.Period.Start.Add(-maxViewingLength), 0))),
 		upper:       slices.Concat(prefix, end),
@@ -197,7 +198,7 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	default:
 		err = json.Unmarshal(value, &event)
 	}
-	if err != nil || !c.selectCamera(&event) || !c.matchesEvent(&event) {
+	if err != nil || !c.selectCamera(&event) || !c.matchesEvent(&event, c.phrase) {
 		return Event{}, false, err
 	}
 	if isRepeated, err := isRepeatedMarker(db, &event, id); err != nil || isRepeated {
@@ -218,7 +219,7 @@ func (q *Query) selectCamera(event *Event) bool {
 	return event.Cameras == nil
 }
 
-func (q *Query) matchesEvent(event *Event) bool {
+func (q *Query) matchesEvent(event *Event, phrase textmatch.Phrase) bool {
 	texts := []string{
 		event.Actor, event.Action, q.ActionLabels[event.Action], event.CameraName, event.Group, event.Detail, event.Source, event.Node,
 	}
@@ -227,9 +228,5 @@ func (q *Query) matchesEvent(event *Event) bool {
 		(q.Action == "" || q.Action == event.Action) &&
 		(len(q.Cameras) == 0 || slices.Contains(q.Cameras, event.Camera)) &&
 		(q.CoversGroup == nil || q.CoversGroup(event.Group)) &&
-		slices.ContainsFunc(texts, q.matchesText)
-}
-
-func (q *Query) matchesText(field string) bool {
-	return strings.Contains(textmatch.Fold(field), q.Text)
+		slices.ContainsFunc(texts, phrase.OccursIn)
 }

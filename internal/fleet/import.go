@@ -135,6 +135,9 @@ func (r *Registry) planImport(entries []Entry, options ImportOptions) ([]Change,
 	}
 	if invalidCount > 0 {
 		message := fmt.Sprintf("invalid rows: %d of %d; nothing was changed", invalidCount, len(entries))
+		if invalidCount > len(rowErrors) {
+			message += fmt.Sprintf("; only the first %d are listed", len(rowErrors))
+		}
 		return nil, &apierror.Error{Code: apierror.Invalid, Message: message, Rows: rowErrors}
 	}
 	if cameraCount > MaxCameraCount {

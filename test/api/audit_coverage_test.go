@@ -42,6 +42,30 @@ func TestAuditLogCoversEachAccess(t *testing.T) {
 			return len(page.Events) == 2
 		})
 	})
+	t.Run("a replay ends with its account", func(t *testing.T) {
+		t.Parallel()
+		line := fmt.Sprintf("GET /api/v1/cameras/%d/replay?start=2020-01-01T00:00:00Z&end=2020-01-01T00:00:01Z", f.addPatrolCamera(t, "215").ID)
+		response := f.sendRequest(t, f.addUser(t, "leaver", viewer, "*"), line, "Accept", "application/vnd.fieldcam.replay.v1; player=1")
+		require.Equal(t, http.StatusOK, response.status)
+		require.NoError(t, f.admin.DeleteUser(t.Context(), "leaver"))
+		waitUntil(t, "the replay has ended", func() bool {
+			page, _ := f.admin.SearchAudit(t.Context(), client.AuditFilter{Actor: "leaver", Action: "footage.replay"}, "", 0)
+			return len(page.Events) == 1 && !page.Events[0].Unfinished
+		})
+	})
+	t.Run("a hold, an export and the incident log have a camera's former name", func(t *testing.T) {
+		t.Parallel()
+		camera, token := f.addPatrolCamera(t, "Old name").ID, f.Administrator.APIToken
+		hold := f.addHourHold(t, camera)
+		_, err := f.admin.AddEvent(t.Context(), camera, client.NewEvent{Kind: client.EventBookmark})
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, f.sendRequest(t, token, fmt.Sprintf(`PATCH /api/v1/cameras/%d {"name":"New name"}`, camera)).status)
+		waitForAuditEvent(t, f.newClient(t, 0, token), client.AuditFilter{Action: "camera.update", Text: "Old name"})
+		assert.Contains(t, f.sendRequest(t, token, "GET /api/v1/holds?search=old+name").body, `"former_camera_names":[["Old name"]]`)
+		assert.Contains(t, f.sendRequest(t, token, "GET /api/v1/events?camera_name=old+name").body, `"current_camera_name":"New name"`)
+		archive := f.sendRequest(t, token, fmt.Sprintf("GET /api/v1/export?camera=%d&start=%s&end=%s", camera, hold.Start, hold.End)).body
+		assert.Regexp(t, `(?s)New name</bdi> \(formerly <bdi>Old name.*"former_names": \[\s+"Old name"`, archive)
+	})
 	t.Run("a wrong current password is recorded", func(t *testing.T) {
 		t.Parallel()
 		response := f.sendRequest(t, f.addUser(t, "desk1", viewer, "*"),

@@ -27,9 +27,9 @@ export function createAuditPage() {
     await completeCameraName(camera);
     return new URLSearchParams({ text: text.value, actor: actor.value, action: action.value, camera_name: camera.value, since: start, until: end });
   };
-  const { element, showFirstPage } = createCursorRegion(async (cursor, signal) => {
+  const { element, showFirstPage } = createCursorRegion(buildQuery, async (query, signal) => {
     /** @type {{events: AuditEvent[], next?: string, action_labels: Record<string, string>, unreachable_nodes?: string[]}} */
-    const page = await requestJSON("GET", `/audit?${await buildQuery()}&before=${cursor}`, undefined, signal);
+    const page = await requestJSON("GET", `/audit?${query}`, undefined, signal);
     showActions(page.action_labels);
     const emptyText = page.next ? "No match so far. Select “Older” to continue the search." : "No event matches.";
     const table = createEventTable(page.events, page.action_labels, emptyText);

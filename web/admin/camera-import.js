@@ -27,23 +27,38 @@ export function openImportForm(onChange) {
   const input = createElement("input", { type: "file", accept: ".csv,.tsv,.txt" });
   const preview = createElement("div", { className: "stack", hidden: true });
   let previewDigest = "";
+  /** @type {Set<string> | undefined} The names of the cameras that the latest preview adds, or undefined if it failed. */
+  let previewedNames;
+  /** @type {Set<string>} The cameras that a request was to add, and whose keys have not arrived. */
+  const awaitedNames = new Set();
   const showPreview = async () => {
     const file = input.files?.[0];
     const result = await requestJSON("POST", "/cameras/import?dry_run=true", file).catch((error) => ({ error }));
     if (file !== input.files?.[0]) return;
     previewDigest = result.preview_digest ?? previewDigest;
+    previewedNames = result.added && new Set(result.added.map((/** @type {{name: string}} */ { name }) => name));
     preview.replaceChildren(...result.error ? [createErrorReport(result.error)] : createPreview(result));
     preview.hidden = false;
     submitButton.disabled = Boolean(result.error);
   };
   const importFile = async () => {
+    for (const name of previewedNames ?? []) awaitedNames.add(name);
     /** @type {ImportResult} */
     const result = await requestJSON("POST", `/cameras/import?preview_digest=${previewDigest}`, input.files?.[0]);
+    for (const { name } of result.added) awaitedNames.delete(name);
     showStreamKeys(result.added);
     if (result.interrupted) throw new Error(result.interrupted);
   };
   // After a failure the preview shows what is left to do, and offers new keys if the answer was lost.
-  const submit = () => importFile().catch((error) => showPreview().then(() => Promise.reject(error))).finally(onChange);
+  const reportFailure = async (/** @type {unknown} */ error) => {
+    await showPreview();
+    if (!previewedNames) throw new Error(`${formatError(error)} Select Import again to check whether the cameras were added.`);
+    const undeliveredCount = [...awaitedNames].filter((name) => !previewedNames?.has(name)).length;
+    if (undeliveredCount === 0) throw error;
+    throw new Error(`The registry now has ${formatCount(undeliveredCount, "new camera")} of this file whose stream keys did not reach this page. `
+      + "Unless someone else has imported them, reissue the unused keys.");
+  };
+  const submit = () => importFile().catch(reportFailure).finally(onChange);
   const hint = "One row per camera, under the headings “name” and “group”. Cameras that exist keep their keys.";
   const submitButton = openForm({ title: "Import cameras", submitText: "Import", submit }, createField("CSV file", input, hint), preview);
   submitButton.disabled = true;
@@ -51,6 +66,7 @@ export function openImportForm(onChange) {
   // Choosing the same file again after correcting it fires no change event unless it is cleared.
   input.onclick = () => {
     input.value = "";
+    awaitedNames.clear();
     submitButton.disabled = preview.hidden = true;
   };
   input.onchange = showPreview;

@@ -27,24 +27,22 @@ function hasWholeWords(name, text) {
 }
 
 /**
- * Returns the camera named text, or else all whose names have it as whole words. It throws if there is none.
+ * Returns the camera named text, or else all whose names have it as whole words.
  * @param {string} text
- * @param {Error} [notFoundError]
  */
-export async function findCameras(text, notFoundError) {
-  let cameras = await listCameras({ name: text });
-  if (cameras.length === 0) cameras = (await listCameras({ search: text })).filter(({ name }) => hasWholeWords(name, text));
-  if (cameras.length === 0) throw notFoundError ?? new Error(`No camera in your groups is named “${text}”.`);
-  return cameras;
+export async function matchCameras(text) {
+  const named = await listCameras({ name: text });
+  return named.length > 0 ? named : (await listCameras({ search: text })).filter(({ name }) => hasWholeWords(name, text));
 }
 
 /**
- * Is findCameras for a text that must match exactly one camera.
+ * Is matchCameras for a text that must match exactly one camera.
  * @param {string} text
  * @param {Error} [notFoundError]
  */
 export async function findCamera(text, notFoundError) {
-  const cameras = await findCameras(text, notFoundError);
+  const cameras = await matchCameras(text);
+  if (cameras.length === 0) throw notFoundError ?? new Error(`No camera in your groups is named “${text}”.`);
   if (cameras.length === 1) return cameras[0];
   const names = cameras.slice(0, MAX_SUGGESTIONS).map(({ name }) => `“${name}”`);
   throw new Error(`“${text}” matches ${cameras.length} cameras. Type a full name, such as ${names.join(" or ")}.`);

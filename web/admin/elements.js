@@ -97,14 +97,17 @@ export function createPagedRegion(noun, loadPage) {
 }
 
 /**
- * Returns a region that shows one page of a log, newest first, and the buttons for its neighbors.
- * @param {(cursor: string, signal: AbortSignal) => Promise<{content: Node[], next?: string}>} loadPage
+ * Returns a region that shows one page of a log, newest first, and the buttons for its neighbors. A cursor belongs to
+ * its query, so only showFirstPage reads the filters again.
+ * @param {() => Promise<URLSearchParams>} buildQuery
+ * @param {(query: string, signal: AbortSignal) => Promise<{content: Node[], next?: string}>} loadPage
  */
-export function createCursorRegion(loadPage) {
+export function createCursorRegion(buildQuery, loadPage) {
+  let query = buildQuery();
   /** The cursor of each page up to the current one. */
   let cursors = [""];
   const region = createRegion(async (signal) => {
-    const { content, next = "" } = await loadPage(cursors[cursors.length - 1], signal);
+    const { content, next = "" } = await loadPage(`${await query}&before=${cursors.at(-1)}`, signal);
     const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
     const older = createButton("Older", () => showPage([...cursors, next]));
     newer.disabled = cursors.length === 1;
@@ -118,7 +121,12 @@ export function createCursorRegion(loadPage) {
     region.refresh();
   }
 
-  return { ...region, showFirstPage: () => showPage([""]) };
+  function showFirstPage() {
+    query = buildQuery();
+    showPage([""]);
+  }
+
+  return { ...region, showFirstPage };
 }
 
 /**

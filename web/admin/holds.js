@@ -1,3 +1,4 @@
+import { appendFormerNames } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, openDialog } from "../lib/dom.js";
 import { formatDateTime } from "../lib/format.js";
@@ -13,10 +14,16 @@ import { createField, openForm, splitList } from "./forms.js";
 
 /**
  * @typedef {Record<"id" | "case_number" | "start" | "end" | "created_by", string>
- *   & {cameras: number[], camera_names: string[], note?: string, partial?: boolean, expired_before?: string}} Hold
+ *   & {cameras: number[], camera_names: string[], former_camera_names?: string[][],
+ *   note?: string, partial?: boolean, expired_before?: string}} Hold
  */
 
 const DEFAULT_LENGTH_MS = 3_600_000;
+
+/** @param {Hold} hold */
+function formatCameraNames(hold) {
+  return hold.camera_names.map((name, index) => appendFormerNames(name, hold.former_camera_names?.[index])).join(", ");
+}
 
 export function createHoldsPage() {
   const search = createElement("input", { type: "search", placeholder: "Case number, camera or note" });
@@ -26,7 +33,7 @@ export function createHoldsPage() {
     const { holds } = await requestJSON("GET", `/holds?${new URLSearchParams({ search: search.value })}`, undefined, signal);
     const table = createTable(holds.slice(offset, offset + PAGE_SIZE), search.value ? "No hold matches." : "No legal holds.", {
       Case: (hold) => createElement("span", { className: "nowrap" }, hold.case_number),
-      Cameras: (hold) => hold.camera_names.join(", ") + (hold.partial ? ", and cameras of other groups" : ""),
+      Cameras: (hold) => formatCameraNames(hold) + (hold.partial ? ", and cameras of other groups" : ""),
       Start: (hold) => createTime(hold.start),
       End: (hold) => createTime(hold.end),
       Note: (hold) => hold.note,
@@ -95,7 +102,7 @@ async function warnOfMissingVideo(hold) {
 function openReleaseForm(hold, onChange) {
   const submit = () => requestPolicyChange({ method: "DELETE", path: `/holds/${encodeURIComponent(hold.id)}` }, onChange);
   openForm({ title: `Release a hold of case ${hold.case_number}`, submitText: "Release hold", isDestructive: true, submit },
-    createElement("p", {}, `${hold.camera_names.join(", ")}, from ${formatDateTime(hold.start)} until ${formatDateTime(hold.end)}.`),
+    createElement("p", {}, `${formatCameraNames(hold)}, from ${formatDateTime(hold.start)} until ${formatDateTime(hold.end)}.`),
     createElement("p", {}, `Added by ${hold.created_by}${hold.note ? `: “${hold.note}”` : "."}`),
     "Its footage is deleted permanently if it is past retention and no other hold covers it.");
 }

@@ -1,9 +1,12 @@
 import { openExportDialog } from "../console/export-dialog.js";
+import { sleep } from "../lib/async.js";
+import { appendFormerNames } from "../lib/camera-name.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement } from "../lib/dom.js";
 import { requestJSON } from "../lib/request.js";
+import { INCIDENT_HASH } from "../lib/saved-view.js";
 import { createPeriodPreview, createTimeInput, parsePeriodInputs } from "../lib/typed-time.js";
-import { createCameraSuggestions, findCameras } from "./camera-input.js";
+import { createCameraSuggestions, matchCameras } from "./camera-input.js";
 import {
   createActions, createBadge, createButton, createCursorRegion, createHeading, createIncompleteWarnings, createTable, createTime,
 } from "./elements.js";
@@ -13,24 +16,33 @@ import { openHoldForm } from "./holds.js";
 
 /**
  * @typedef {Record<"id" | "time" | "kind" | "camera_name", string> & {camera: number, footage_expired?: boolean, hold_cases?: string[]}
- *   & Partial<Record<"text" | "created_by" | "acknowledged_by" | "acknowledged_at" | "press_id", string>>} IncidentEvent
+ *   & Partial<Record<"text" | "created_by" | "acknowledged_by" | "acknowledged_at" | "press_id" | "current_camera_name", string>>} IncidentEvent
  */
 
 /** A hold or an export starts with this much footage on either side of its event. */
 const MARGIN_MS = 300_000;
+/** The least time between two searches that changes of the open alerts cause. */
+const REFRESH_INTERVAL_MS = 1000;
 
 /** @param {import("./main.js").PageContext} context */
-export function createIncidentsPage({ session }) {
+export function createIncidentsPage({ session, signal: pageSignal }) {
   const text = createElement("input", { type: "search", placeholder: "Words of a note, unit or author" });
   const unit = createElement("input", { type: "text", autocomplete: "off" });
   const kind = createSelect({ "": "All", alert: "Alerts", bookmark: "Bookmarks" });
   const since = createTimeInput();
   const until = createTimeInput();
   const saveFilters = restoreFilters({ text, unit, kind, since, until });
-  const { element, refresh, showFirstPage } = createCursorRegion(async (before, signal) => {
+  const buildQuery = async () => {
     const { start, end } = await parsePeriodInputs(since, until);
-    const query = new URLSearchParams({ text: text.value, kind: kind.value, since: start, until: end, before });
-    for (const { id } of unit.value.trim() ? await findCameras(unit.value.trim()) : []) query.append("camera", String(id));
+    const query = new URLSearchParams({ text: text.value, kind: kind.value, since: start, until: end });
+    const name = unit.value.trim();
+    if (!name) return query;
+    // The node adds the cameras that had this name, and reports if there is none at all.
+    query.set("camera_name", name);
+    for (const { id } of await matchCameras(name)) query.append("camera", String(id));
+    return query;
+  };
+  const { element, refresh, showFirstPage } = createCursorRegion(buildQuery, async (query, signal) => {
     /** @type {{events: IncidentEvent[], related_events?: IncidentEvent[], next?: string, unreachable_nodes?: string[], indexing?: boolean}} */
     const page = await requestJSON("GET", `/events?${query}`, undefined, signal);
     const warnings = createIncompleteWarnings(page.unreachable_nodes);
@@ -40,6 +52,7 @@ export function createIncidentsPage({ session }) {
     const events = [...page.events, ...page.related_events ?? []];
     return { content: [...warnings, createIncidentTable(events, session.user.role !== "viewer", () => void refresh())], next: page.next };
   });
+  followAlertChanges(refresh, pageSignal);
   /** @param {SubmitEvent} event */
   const onsubmit = (event) => {
     event.preventDefault();
@@ -56,6 +69,31 @@ export function createIncidentsPage({ session }) {
 }
 
 /**
+ * Calls refresh after the open alerts have changed. Calls never overlap, so that a burst of alerts cannot cancel every one.
+ * @param {() => Promise<void>} refresh
+ * @param {AbortSignal} signal
+ */
+function followAlertChanges(refresh, signal) {
+  let isQueued = false;
+  /** @type {Promise<unknown>} */
+  let previous = Promise.resolve();
+  addEventListener("alertschange", () => {
+    if (isQueued) return;
+    isQueued = true;
+    previous = previous.then(async () => {
+      isQueued = false;
+      await refresh();
+      await sleep(REFRESH_INTERVAL_MS);
+    });
+  }, { signal });
+}
+
+/** @param {IncidentEvent} event */
+function formatCameraName({ camera_name: name, current_camera_name: currentName }) {
+  return currentName ? appendFormerNames(currentName, [name]) : name;
+}
+
+/**
  * The events of one press of a vehicle's button share a row.
  * @param {IncidentEvent[]} events
  * @param {boolean} isSupervisor
@@ -65,9 +103,9 @@ function createIncidentTable(events, isSupervisor, onHold) {
   const getKey = (/** @type {IncidentEvent} */ event) => event.press_id ?? event;
   const rows = [...new Set(events.map(getKey))].map((key) => events.filter((event) => getKey(event) === key));
   return createTable(rows, "No alert or bookmark matches.", {
-    Time: (row) => createElement("a", { href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}#incident` },
+    Time: (row) => createElement("a", { href: `/?cameras=${row.map(({ camera }) => camera)}&time=${row[0].time}${INCIDENT_HASH}` },
       createTime(row[0].time)),
-    Unit: (row) => row.map((event) => event.camera_name).join(", "),
+    Unit: (row) => row.map(formatCameraName).join(", "),
     Event: (row) => createElement("p", {},
       row[0].kind === "alert" ? createBadge("Alert", "danger") : createBadge("Bookmark"), row[0].text,
       ...[...new Set(row.flatMap((event) => event.hold_cases ?? []))].map((caseNumber) =>
@@ -95,7 +133,7 @@ function createFootageBadge(text, severity, conditions) {
  * @param {() => void} onHold
  */
 function createIncidentActions(row, onHold) {
-  const cameras = row.map((event) => ({ id: event.camera, name: event.camera_name }));
+  const cameras = row.map((event) => ({ id: event.camera, name: formatCameraName(event) }));
   const [start, end] = [-MARGIN_MS, MARGIN_MS].map((offset) => Date.parse(row[0].time) + offset);
   return createActions(
     createButton("Hold", () => openHoldForm({ start, end }, onHold, cameras)),

@@ -1,6 +1,6 @@
 import { createElement } from "../lib/dom.js";
 import { requestJSON } from "../lib/request.js";
-import { createTimeInput, createTimePreview, parseTimeInput, TIME_ZONE } from "../lib/typed-time.js";
+import { createFuturePreview, createTimeInput, parseFutureInput, TIME_ZONE } from "../lib/typed-time.js";
 import { createActions, createBadge, createButton, createHeading, createRegion, createTable, createTime } from "./elements.js";
 import { createField, openForm, showSecret } from "./forms.js";
 import { ACCOUNT_COLUMNS, createGrantFields } from "./grants.js";
@@ -41,7 +41,7 @@ function openCreateForm(groups, onChange) {
   expiry.placeholder = "in 90 days";
   const { fields, readGrant, announceWarning } = createGrantFields({ role: "viewer", groups });
   const submit = async () => {
-    const expiresAt = await parseTimeInput(expiry) || undefined;
+    const expiresAt = await parseFutureInput(expiry) || undefined;
     const token = await requestJSON("POST", "/tokens", { name: name.value, expires_at: expiresAt, ...readGrant() });
     const description = "Store this token safely. It is not shown again.";
     showSecret({ title: `API token ${token.name}`, description, secret: token.secret, fileName: `${token.name}.token` });
@@ -49,7 +49,7 @@ function openCreateForm(groups, onChange) {
     onChange();
   };
   openForm({ title: "Create token", submitText: "Create", submit },
-    createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry), createTimePreview(expiry));
+    createField("Name", name), ...fields, createField(`Expires (optional, ${TIME_ZONE})`, expiry), createFuturePreview(expiry));
 }
 
 /**

@@ -57,7 +57,11 @@ export function createControls({ playback }, commands) {
 }
 
 export function focusTimeInput() {
-  /** @type {HTMLElement} */ (document.querySelector(".time-form input")).focus();
+  const input = /** @type {HTMLElement} */ (document.querySelector(".time-form input"));
+  // Full screen hides the bar unless this field has the focus, which a hidden element cannot take.
+  input.closest(".playback")?.classList.add("revealed");
+  input.focus();
+  input.closest(".playback")?.classList.remove("revealed");
 }
 
 /**
@@ -77,6 +81,13 @@ function createTimeForm(playback) {
   input.onkeydown = (event) => {
     if (event.key === "Escape") input.blur();
   };
+  /** @type {{text: string, seekCount: number} | undefined} */
+  let refused;
+  playback.addObserver(() => {
+    if (!refused || refused.seekCount === playback.seekCount) return;
+    if (input.value === refused.text) input.blur();
+    refused = undefined;
+  });
   form.onsubmit = async (event) => {
     event.preventDefault();
     try {
@@ -87,6 +98,8 @@ function createTimeForm(playback) {
       button.blur();
     } catch (error) {
       showToast(formatError(error));
+      refused = { text: input.value, seekCount: playback.seekCount };
+      input.focus();
     }
   };
   setInterval(() => form.matches(":focus-within, :active") || setTimeInput(input, playback.getTime()), TIME_INPUT_INTERVAL_MS);

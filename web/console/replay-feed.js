@@ -76,7 +76,8 @@ export class ReplayFeed {
     const cause = GAP_LABELS[gapReason] || errorMessage || describeDecodingError(this.#player);
     const isSeeking = readClock() - this.#startedAt <= SEEK_WARNING_DELAY_MS;
     const isLate = !isSeeking && lag > MAX_REPLAY_LAG_MS * (cause ? 1 : Math.max(playback.speed, 1));
-    const sound = audioGapReason ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);
+    // Near the present the live subscription has sound that the disks lack.
+    const sound = audioGapReason && !this.#audio?.isPlaying ? `No sound: ${RECORDING_STATE_LABELS[audioGapReason]} · ` : describeSound(this.#audio);
     const isMuted = playback.audibleId === this.#cameraId && playback.speed !== 1;
     const detail = playback.isPaused ? "Paused" : `${isMuted ? "No sound at " : sound}${playback.speed}× speed`;
     return { mark: "replay", warning: isLate ? cause || "Loading the recording" : "", detail };

@@ -1,7 +1,7 @@
 import { hasOpenAlert } from "../lib/alerts.js";
 import { setCameraName } from "../lib/camera-name.js";
 import { createElement, setText } from "../lib/dom.js";
-import { formatDateTime, formatTime } from "../lib/format.js";
+import { formatTime, splitDateTime } from "../lib/format.js";
 import { Player } from "../player/player.js";
 import { describeCause } from "./camera-state.js";
 import { createCommandButton } from "./controls.js";
@@ -49,9 +49,11 @@ export class Tile {
   #accessTimer = setInterval(() => this.#retryRefusedFeed(), ACCESS_CHECK_INTERVAL_MS);
   #name = createElement("h3");
   #warning = createElement("p", { className: "tile-warning" });
-  #time = createElement("time", { className: "truncate" });
+  #date = createElement("span", { className: "tile-date truncate" });
+  #timeOfDay = createElement("span", { className: "truncate" });
+  #time = createElement("time", {}, this.#date, this.#timeOfDay);
   #provisional = createElement("strong", { className: "provisional", hidden: true }, "Unapproved device");
-  #detail = createElement("span", { className: "tile-detail" });
+  #detail = createElement("span", { className: "tile-detail truncate" });
 
   /**
    * @param {number} cameraId
@@ -68,6 +70,7 @@ export class Tile {
     this.#soundButton = createCommandButton("sound", commands.toggleSound);
     this.#delayButton = createCommandButton("lightning", commands.toggleLowestDelay);
     for (const button of [this.#soundButton, this.#delayButton]) button.classList.add("tile-toggle");
+    this.#delayButton.classList.add("live-only");
     const buttons = createElement("div", { className: "tile-buttons" },
       createCommandButton("location", commands.addNearest), createCommandButton("chart", commands.toggleCharts),
       createCommandButton("enlarge", commands.toggleEnlarged), createCommandButton("fullscreen", commands.toggleFeedFullscreen),
@@ -106,7 +109,7 @@ export class Tile {
     const { mark, warning, detail, liveUntil = Infinity } = this.#feed.getStatus();
     this.#markExpiry.setDeadline(liveUntil);
     const { picture } = this.#player;
-    const timeText = picture ? (mark === "live" ? formatTime : formatDateTime)(picture.time) : "";
+    const [dateText, timeText] = picture && mark !== "live" ? splitDateTime(picture.time) : ["", picture ? formatTime(picture.time) : ""];
     if (this.element.dataset.mark !== mark) this.element.dataset.mark = mark;
     this.element.classList.toggle("has-warning", warning !== "");
     this.element.classList.toggle("has-picture", picture !== undefined);
@@ -119,7 +122,8 @@ export class Tile {
     setCameraName(this.#name, this.#model.directory.getName(this.#cameraId));
     const cause = warning && mark !== "replay" ? describeCause(camera) : "";
     setText(this.#warning, isRevoked ? "Key revoked" : `${cause}\n${warning}`.trim());
-    setText(this.#time, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
+    setText(this.#date, dateText);
+    setText(this.#timeOfDay, picture?.isTimeEstimated ? `${timeText} (estimated)` : timeText);
     setText(this.#detail, detail);
   }
 

@@ -1,7 +1,7 @@
 // The view in the URL: ?cameras=3,1,7&enlarged=3&time=2030-01-02T03:04:05.678Z&paused
 import { raceAddresses } from "../lib/async.js";
 import { getAddresses } from "../lib/request.js";
-import { saveViewUrl } from "../lib/saved-view.js";
+import { INCIDENT_HASH, saveViewUrl, WATCH_HASH_PREFIX } from "../lib/saved-view.js";
 
 /** @import { Model } from "./console.js" */
 
@@ -39,6 +39,11 @@ export async function createViewLink(model) {
   return address + view;
 }
 
+/** @param {string} text */
+function parseCameraIds(text) {
+  return text.split(",").map(Number).filter((id) => Number.isInteger(id) && id > 0 && id <= MAX_CAMERA_ID);
+}
+
 /**
  * Opens the view of the page's URL, ignoring invalid values, and keeps the URL current from then on.
  * @param {Model} model
@@ -52,18 +57,18 @@ export function bindUrl(model) {
     playback.pauseAt(time);
     if (!parameters.has("paused")) playback.resume();
   }
-  const cameraIds = (parameters.get("cameras") ?? "").split(",").map(Number).filter((id) => Number.isInteger(id) && id > 0 && id <= MAX_CAMERA_ID);
-  layout.update({ cameraIds, enlargedId: Number(parameters.get("enlarged")) });
+  layout.update({ cameraIds: parseCameraIds(parameters.get("cameras") ?? ""), enlargedId: Number(parameters.get("enlarged")) });
 
-  // A replay from the incident log does not replace the wall to which the user returns, until its cameras change.
-  const incidentCameras = location.hash === "#incident" && String(layout.cameraIds);
-  const saveView = () => String(layout.cameraIds) !== incidentCameras && saveViewUrl(formatViewUrl(model));
+  const { hash } = location;
+  const isIncident = hash === INCIDENT_HASH;
+  const saveView = () => isIncident || saveViewUrl(formatViewUrl(model));
   const updateUrl = () => {
-    history.replaceState(null, "", formatViewUrl(model));
+    history.replaceState(null, "", formatViewUrl(model) + (isIncident ? hash : ""));
     saveView();
   };
   saveView();
   layout.addObserver(updateUrl);
+  if (hash.startsWith(WATCH_HASH_PREFIX)) dispatchEvent(new CustomEvent("watchcameras", { detail: parseCameraIds(hash.slice(WATCH_HASH_PREFIX.length)) }));
   // Browsers limit the rate of history updates, so a running replay is recorded when it starts and then at intervals.
   setInterval(() => playback.position !== undefined && !playback.isPaused && updateUrl(), REPLAY_UPDATE_INTERVAL_MS);
   let recordedSeekCount = -1;

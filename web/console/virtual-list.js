@@ -6,12 +6,14 @@ const OVERSCAN_ROW_COUNT = 4;
 /**
  * A list box that has elements only for the rows in view. Row elements are reused, so a refresh
  * between the press and the release of a click does not lose the click.
- * @template T
+ * @template {{id: number}} T
  */
 export class VirtualList {
   /** @type {T[]} */
   #items = [];
   #activeIndex = 0;
+  /** @type {number | undefined} The item under the keyboard cursor. While the list lacks it, no row is active. */
+  #activeId;
   #firstIndex = 0;
   #rowHeight = convertRem(ROW_HEIGHT_REM);
   #rows = createElement("div", { className: "list-rows" });
@@ -36,18 +38,22 @@ export class VirtualList {
   /** @param {T[]} items */
   setItems(items) {
     this.#items = items;
-    this.#activeIndex = Math.max(0, Math.min(this.#activeIndex, items.length - 1));
+    this.#activeId ??= items[0]?.id;
+    const index = items.findIndex(({ id }) => id === this.#activeId);
+    if (index >= 0) this.#activeIndex = index;
     this.#renderRows();
   }
 
   /** @returns {T | undefined} */
   getActiveItem() {
-    return this.#items[this.#activeIndex];
+    const item = this.#items[this.#activeIndex];
+    return item?.id === this.#activeId ? item : undefined;
   }
 
   /** @param {number} offset Rows to move the keyboard cursor by; it stops at either end. */
   moveActiveRow(offset) {
     this.#activeIndex = Math.max(0, Math.min(this.#activeIndex + offset, this.#items.length - 1));
+    this.#activeId = this.#items[this.#activeIndex]?.id;
     const top = this.#activeIndex * this.#rowHeight;
     this.element.scrollTop = Math.min(top, Math.max(this.element.scrollTop, top + this.#rowHeight - this.element.clientHeight));
     this.#renderRows();
@@ -63,8 +69,9 @@ export class VirtualList {
     for (let offset = 0; offset < rowCount; offset++) {
       const index = this.#firstIndex + offset;
       const row = this.#rows.children[offset] ?? this.#appendRow(offset);
-      row.id = index === this.#activeIndex ? this.activeRowId : "";
-      row.classList.toggle("active", index === this.#activeIndex);
+      const isActive = this.#items[index].id === this.#activeId;
+      row.id = isActive ? this.activeRowId : "";
+      row.classList.toggle("active", isActive);
       this.#options.renderRow(row, this.#items[index]);
     }
   }

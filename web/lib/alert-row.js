@@ -2,6 +2,7 @@ import { getAlertKey, listCameraIds } from "./alert-stream.js";
 import { createElement, setText, showToast } from "./dom.js";
 import { formatCount, formatDateTime, formatError } from "./format.js";
 import { sendRequest } from "./request.js";
+import { getSavedViewUrl, WATCH_HASH_PREFIX } from "./saved-view.js";
 
 /** @import { CameraEvent } from "./alert-stream.js" */
 
@@ -72,13 +73,15 @@ export class AlertRow {
     this.element.dataset.camera = String(first.camera);
     setText(this.#name, first.camera_name + (otherCount > 0 ? ` + ${formatCount(otherCount, "camera")}` : ""));
     setText(this.#text, texts.join("; ") + (this.alerts.length > 1 ? ` (${this.alerts.length} alerts)` : ""));
-    this.#time.dateTime = first.time;
-    setText(this.#time, formatDateTime(first.time));
+    // The newest text comes first, and so has the row's time.
+    const { time } = this.alerts[this.alerts.length - 1];
+    this.#time.dateTime = time;
+    setText(this.#time, formatDateTime(time));
   }
 
   #watchCameras() {
     const detail = this.#cameraIds.slice(0, MAX_WATCHED_CAMERA_COUNT);
-    if (dispatchEvent(new CustomEvent("watchcameras", { detail, cancelable: true }))) location.assign(`/?cameras=${detail}`);
+    if (dispatchEvent(new CustomEvent("watchcameras", { detail, cancelable: true }))) location.assign(getSavedViewUrl() + WATCH_HASH_PREFIX + detail);
   }
 
   async #acknowledgeAlerts() {

@@ -13,6 +13,14 @@ function splitName(name) {
 }
 
 /**
+ * @param {string} name
+ * @param {string[]} [formerNames]
+ */
+export function appendFormerNames(name, formerNames = []) {
+  return formerNames.length > 0 ? `${name} (formerly ${formerNames.join("; ")})` : name;
+}
+
+/**
  * Shows name in element. If it does not fit, the text around its unit number is truncated.
  * @param {HTMLElement} element
  * @param {string} name

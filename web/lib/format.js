@@ -21,6 +21,16 @@ export function formatDateTime(time) {
 }
 
 /**
+ * Returns formatDateTime in two parts: the text before the time of day, and the rest.
+ * @param {number} time Unix milliseconds.
+ */
+export function splitDateTime(time) {
+  const parts = dateTimeFormat.formatToParts(time);
+  const hourIndex = parts.findIndex(({ type }) => type === "hour");
+  return [parts.slice(0, hourIndex), parts.slice(hourIndex)].map((half) => half.map(({ value }) => value).join(""));
+}
+
+/**
  * Formats the value of a datetime-local input.
  * @param {number} time Unix milliseconds.
  */

@@ -144,7 +144,7 @@ function getMarkPenalty(response) {
 export async function sendRequest(method, path, body, signal, options = {}) {
   const isRead = method === "GET";
   const { isIdempotent = isRead, accept = "*/*", seeksQuorum = !isRead || !isAlertStreamMarked } = options;
-  if (!isRead && !isIdempotent) await requestJSON("GET", "/sign-in-methods", undefined, signal);
+  if (!isRead && !isIdempotent) await selectNode(signal);
   const sentToken = token;
   const encodedBody = body === undefined || body instanceof Blob ? body : new Blob([JSON.stringify(body)], { type: "application/json" });
   const getPenalty = (/** @type {Response} */ response) => (response.ok && !seeksQuorum ? 0 : getMarkPenalty(response));
@@ -167,6 +167,14 @@ export async function sendRequest(method, path, body, signal, options = {}) {
     // A prompt refusal means only that the page did not know of an earlier change.
     if (!error.isSuperseded || attemptCount === MAX_CHANGE_ATTEMPTS || readClock() - sentAt > MAX_REPEATED_CHANGE_AGE_MS) throw error;
   }
+}
+
+/**
+ * Makes a node that answers now the first address.
+ * @param {AbortSignal} [signal]
+ */
+export async function selectNode(signal) {
+  await requestJSON("GET", "/sign-in-methods", undefined, signal);
 }
 
 /**

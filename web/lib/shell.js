@@ -6,7 +6,7 @@ import { startFailoverChecks } from "./failover.js";
 import { formatTime } from "./format.js";
 import { ignoreMisdirectedRepeats } from "./repeated-click.js";
 import { learnAddresses, signOut } from "./request.js";
-import { getSavedViewUrl } from "./saved-view.js";
+import { getSavedViewUrl, INCIDENT_HASH } from "./saved-view.js";
 import { createBrand, obtainSession, scheduleRenewal, showCard } from "./sign-in.js";
 
 const CLOCK_INTERVAL_MS = 250;
@@ -51,7 +51,8 @@ function createTabs(role) {
   const other = role === "viewer" ? createPageLink("/admin/#modems", "Modem use", "Modems") : createPageLink("/admin/", "Administration", "Admin");
   const updateLinks = () => {
     const adminLink = location.hash.split("?")[0] === incidents.hash ? incidents : other;
-    const current = location.pathname === "/" ? wall : adminLink;
+    const wallLink = location.hash === INCIDENT_HASH ? undefined : wall;
+    const current = location.pathname === "/" ? wallLink : adminLink;
     for (const link of [wall, incidents, other]) link.ariaCurrent = link === current ? "page" : "false";
     if (current !== wall) wall.href = getSavedViewUrl();
   };

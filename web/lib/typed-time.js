@@ -39,6 +39,14 @@ export async function parseTimeInput(input, parameters) {
 }
 
 /**
+ * Is parseTimeInput for a time that is ahead, for which a duration alone counts from now on.
+ * @param {HTMLInputElement} input
+ */
+export function parseFutureInput(input) {
+  return parseTimeInput(input, { input: `in ${input.value}` }).catch((error) => (error.status === 400 ? parseTimeInput(input) : Promise.reject(error)));
+}
+
+/**
  * Is parseTimeInput for a period, in which an end date includes its day and an end time follows the start.
  * @param {HTMLInputElement} startInput
  * @param {HTMLInputElement} endInput
@@ -63,11 +71,11 @@ export function createPeriodPreview(startInput, endInput) {
 }
 
 /**
- * Is createPeriodPreview for a single time.
+ * Is createPeriodPreview for parseFutureInput.
  * @param {HTMLInputElement} input
  */
-export function createTimePreview(input) {
-  return createPreview([input], () => parseTimeInput(input).then((time) => time && formatDateTime(time)));
+export function createFuturePreview(input) {
+  return createPreview([input], () => parseFutureInput(input).then((time) => time && formatDateTime(time)));
 }
 
 /**

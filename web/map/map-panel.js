@@ -10,7 +10,7 @@ import { PlaceCard, SEARCH_RADIUS_METERS } from "./place-card.js";
 import { PlaceSearch } from "./place-search.js";
 import { TileLayer } from "./tile-layer.js";
 import { drawUnits, findUnitAt } from "./unit-layer.js";
-import { UnitPositions } from "./unit-positions.js";
+import { mayShareVehicle, UnitPositions } from "./unit-positions.js";
 import { projectPosition, unprojectPoint } from "./viewport.js";
 
 /**
@@ -87,7 +87,7 @@ export class MapPanel {
   #findUnits(point) {
     const { units } = this.#positions;
     const nearest = findUnitAt(this.#canvas.viewport, units, point, this.#canvas.fontSize);
-    return units.filter((unit) => unit.x === nearest?.x && unit.y === nearest.y);
+    return nearest ? units.filter((unit) => mayShareVehicle(unit, nearest)) : [];
   }
 
   /** @param {Point} point */

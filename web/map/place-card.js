@@ -1,5 +1,5 @@
 import { getDistance, sortByDistance } from "../console/camera-search.js";
-import { appendFixAge, describeFixAge, isConnected, selectNearest } from "../console/camera-state.js";
+import { appendFixAge, describeFixAge, isConnected, MAX_FIX_AGE_MS, selectNearest } from "../console/camera-state.js";
 import { getClusterTime } from "../lib/clock.js";
 import { createElement, setText } from "../lib/dom.js";
 import { formatCount, formatDistance, formatError, formatTime } from "../lib/format.js";
@@ -28,6 +28,8 @@ export class PlaceCard {
 
   #model;
   #onChange;
+  /** Rises with each question and with each change of the place or the time, which makes earlier answers obsolete. */
+  #questionCount = 0;
 
   /**
    * @param {import("../console/console.js").Model} model
@@ -39,6 +41,11 @@ export class PlaceCard {
     const nameButton = () => setText(this.#button, model.playback.position === undefined ? "Watch the nearest" : "Who was here then?");
     model.playback.addObserver(nameButton);
     nameButton();
+    let { seekCount } = model.playback;
+    model.playback.addObserver(() => {
+      if (seekCount !== model.playback.seekCount) this.#clearResult();
+      ({ seekCount } = model.playback);
+    });
   }
 
   /** @param {Place | undefined} place */
@@ -46,8 +53,13 @@ export class PlaceCard {
     this.place = place;
     this.element.hidden = !place;
     if (place) this.#title.title = this.#title.textContent = place.name ?? `${place.latitude.toFixed(5)}, ${place.longitude.toFixed(5)}`;
-    this.#showResult({ summary: "" });
+    this.#clearResult();
     this.#onChange();
+  }
+
+  #clearResult() {
+    this.#questionCount++;
+    this.#showResult({ summary: "" });
   }
 
   focusButton() {
@@ -57,10 +69,12 @@ export class PlaceCard {
   async #openCameras() {
     const place = /** @type {Place} */ (this.place);
     const time = this.#model.playback.position;
+    const question = ++this.#questionCount;
+    const isCurrent = () => question === this.#questionCount;
     const result = time === undefined
       ? this.#watchNearest(place)
-      : await this.#replayVisitors(place, time).catch((error) => ({ summary: formatError(error) }));
-    if (place === this.place) this.#showResult(result);
+      : await this.#replayVisitors(place, time, isCurrent).catch((error) => ({ summary: formatError(error) }));
+    if (isCurrent()) this.#showResult(result);
   }
 
   /** @param {Result} result */
@@ -88,22 +102,28 @@ export class PlaceCard {
     const summary = describeFixAge(nearest[0])
       ? "No connected camera has a current position."
       : `The nearest is ${nearest[0].name}, ${formatDistance(getDistance(place, nearest[0].position))} away.`;
-    return { summary, rows };
+    return { summary: `${summary} As of ${formatTime(getClusterTime())}.`, rows };
   }
 
   /**
    * @param {Place} place
    * @param {number} time
+   * @param {() => boolean} isCurrent
    * @returns {Promise<Result>}
    */
-  async #replayVisitors(place, time) {
+  async #replayVisitors(place, time, isCurrent) {
     const { directory, layout } = this.#model;
     const area = { latitude: String(place.latitude), longitude: String(place.longitude), radius_m: String(SEARCH_RADIUS_METERS) };
     const [start, end] = [time - SEARCH_MARGIN_MS, Math.max(time, Math.min(time + SEARCH_MARGIN_MS, getClusterTime()))];
     const { sightings, incomplete } = await searchPositions(area, start, end);
     const rows = sightings.map(({ camera: id, name, closest_distance_m: meters = 0, closest_time: closestTime }) =>
       ({ id, name, detail: closestTime ? `${formatDistance(meters)} at ${formatTime(Date.parse(closestTime))}` : "" }));
-    if (rows.length > 0 && place === this.place) layout.update({ cameraIds: rows.map((row) => row.id) });
+    if (rows.length > 0 && isCurrent()) layout.update({ cameraIds: rows.map((row) => row.id) });
+    const listedIds = new Set([...sightings, ...incomplete].map(({ camera }) => camera));
+    for (const camera of directory.cameras) {
+      const hasLaterFix = camera.position && Date.parse(camera.position_time ?? "") >= end - MAX_FIX_AGE_MS;
+      if (isConnected(camera) && !hasLaterFix && !listedIds.has(camera.id)) incomplete.push({ camera: camera.id, name: camera.name, reason: "no_fix" });
+    }
     // The cameras that are named are those whose latest positions are nearest.
     const unsearched = incomplete.map((entry) => ({ ...entry, distance: getDistance(place, directory.getCamera(entry.camera)?.position) }))
       .sort((first, second) => first.distance - second.distance);

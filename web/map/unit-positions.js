@@ -1,3 +1,4 @@
+import { getDistance } from "../console/camera-search.js";
 import { describeFixAge, describeState, MAX_FIX_AGE_MS } from "../console/camera-state.js";
 import { Observable } from "../console/observable.js";
 import { pollRepeatedly } from "../lib/async.js";
@@ -12,18 +13,23 @@ import { projectPosition } from "./viewport.js";
  * @property {string} name
  * @property {string} fixAge The age of a last known position in words, or "" for a current one.
  * @property {Fix} position
+ * @property {number} fixTime Unix milliseconds.
  * @property {import("./unit-layer.js").UnitColor} color
  * @typedef {UnitFields & import("./viewport.js").Point} Unit
  * @typedef {{camera: number, name: string, reason: keyof typeof INCOMPLETE_LABELS}} IncompleteCamera
- * @typedef {Fix & {camera: number, name: string, closest_distance_m?: number, closest_time?: string}} Sighting
+ * @typedef {Fix & {camera: number, name: string, time: string, closest_distance_m?: number, closest_time?: string}} Sighting
  */
 
 const POLL_INTERVAL_MS = 500;
 /** Each search is an audit event, so a running replay moves the units in steps of this length. */
 const REPLAY_STEP_MS = 5000;
+/** The most by which the latest fixes of one vehicle's connected cameras differ in time. */
+const MAX_REPORT_OFFSET_MS = 5000;
+/** Covers the scatter of fixes and a change of speed between them. */
+const SPEED_ERROR_MPS = 5;
 const INCOMPLETE_LABELS = {
   not_uploaded: "still uploading", no_contact: "out of contact", expired: "with expired positions",
-  lost: "with lost positions", unavailable: "stored in an archive or on nodes that do not answer",
+  lost: "with lost positions", unavailable: "stored in an archive or on nodes that do not answer", no_fix: "without a GPS fix",
 };
 
 /**
@@ -53,6 +59,17 @@ export function describeIncomplete(incomplete, maxNameCount) {
     return names.length > 0 ? `${formatCount(names.length, "camera")} ${label}${nameList}` : [];
   });
   return parts.length > 0 ? `Incomplete: ${parts.join("; ")}.` : "";
+}
+
+/**
+ * Reports whether two units may be cameras of one vehicle. Each camera reports on its own, so their fixes can be of different moments.
+ * @param {Unit} first
+ * @param {Unit} second
+ */
+export function mayShareVehicle(first, second) {
+  const offsetMs = Math.abs(first.fixTime - second.fixTime);
+  const speed = Math.max(first.position.speed_mps, second.position.speed_mps) + SPEED_ERROR_MPS;
+  return getDistance(first.position, second.position) <= (offsetMs <= MAX_REPORT_OFFSET_MS ? speed * offsetMs / 1000 : 0);
 }
 
 /** Where the cameras are at the time that the wall shows. */
@@ -98,7 +115,9 @@ export class UnitPositions extends Observable {
       const { isConnected, color } = describeState(camera);
       const fixAge = describeFixAge(camera);
       /** @type {UnitFields} */
-      const fields = { id: camera.id, name: camera.name, position, color: fixAge && isConnected ? "text-muted" : color, fixAge };
+      const fields = {
+        id: camera.id, name: camera.name, position, fixTime: Date.parse(camera.position_time ?? ""), color: fixAge && isConnected ? "text-muted" : color, fixAge,
+      };
       return Object.assign(fields, projectPosition(position));
     });
     this.#setUnits(units, status === "outdated" ? "Positions are not being updated" : "");
@@ -111,7 +130,7 @@ export class UnitPositions extends Observable {
     const { sightings, incomplete } = await searchPositions({ bbox: "-180,-90,180,90" }, time - MAX_FIX_AGE_MS, time);
     /** @type {Unit[]} */
     const units = sightings.map((position) =>
-      ({ id: position.camera, name: position.name, position, color: "accent", fixAge: "", ...projectPosition(position) }));
+      ({ id: position.camera, name: position.name, position, fixTime: Date.parse(position.time), color: "accent", fixAge: "", ...projectPosition(position) }));
     if (seekCount === playback.seekCount) this.#setUnits(units, describeIncomplete(incomplete, 0), time);
   }
 

@@ -1,4 +1,4 @@
-import { sendRequest } from "../lib/request.js";
+import { getAddresses, selectNode, sendRequest } from "../lib/request.js";
 import { encodeRange, parseRange } from "../lib/time-range.js";
 import { parseFrame, parseJSON, RecordParser } from "./records.js";
 
@@ -17,6 +17,8 @@ const RECORD_GAP = 2;
 const RECORD_END = 3;
 const RECORD_ERROR = 4;
 const REQUEST_TIMEOUT_MS = 15_000;
+/** After this time without data, the other nodes are tried. */
+const SILENCE_TIMEOUT_MS = 1000;
 const MAX_PRESENTATION_OFFSET_MS = 250;
 /** The audit log joins this page's requests for contiguous footage into one view. */
 export const PLAYER_ID = crypto.getRandomValues(new BigUint64Array(1))[0].toString(16);
@@ -52,15 +54,25 @@ export async function readReplay(target, range) {
  */
 async function readResponse({ cameraId, hasAudio, signal: targetSignal, onFrames }, range) {
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const signal = AbortSignal.any([timeout, targetSignal ?? timeout]);
+  const failover = new AbortController();
+  const signal = AbortSignal.any([timeout, failover.signal, targetSignal ?? timeout]);
   const query = encodeRange(range);
   query.set("tracks", hasAudio ? "low_video,audio" : "low_video");
   const response = await requestReplay(cameraId, query, signal);
   const reader = /** @type {ReadableStream<Uint8Array>} */ (response.body).getReader();
+  const [address] = getAddresses();
+  // Slow storage also pauses a response, so it is abandoned only if its node loses a race with the others.
+  const checkNode = () => selectNode(signal).then(() => {
+    if (getAddresses()[0] !== address) failover.abort(new Error(`The server at ${address} stopped answering.`));
+  }, () => {});
+  const readChunk = () => {
+    const timer = setInterval(checkNode, SILENCE_TIMEOUT_MS);
+    return reader.read().finally(() => clearInterval(timer));
+  };
   const parser = new RecordParser();
   const gaps = [];
   let keyframe, firstMainFrame, firstMainKeyframe;
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+  for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
     signal.throwIfAborted();
     const records = [...parser.parseChunk(chunk.value)];
     const frames = records.filter(({ type }) => type === RECORD_FRAME).map(({ body }) => parseFrame(body, 0));

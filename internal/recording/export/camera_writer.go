@@ -80,17 +80,21 @@ func (e Exporter) writeCamera(archive archiveWriter, camera Camera, request Requ
 	return c.entry, err
 }
 
-// addEventGaps reads the event track only for its gaps. The events themselves come with the Request.
-// With mayLackEvents, the time between those gaps is unavailable.
+// addEventGaps reads the event track only for its gaps. The events themselves come with the Request. Between those gaps the
+// track is unavailable with mayLackEvents, and otherwise not uploaded wherever the video is not.
 func (c *cameraWriter) addEventGaps(mayLackEvents bool) error {
+	doubtful := slices.DeleteFunc(slices.Clone(c.entry.Gaps), func(gap Gap) bool { return gap.Track != media.TrackVideo || gap.State != StateNotUploaded })
+	if mayLackEvents {
+		doubtful = []Gap{{TimeRange: c.times, State: stateUnavailable}}
+	}
 	end := c.times.Start
-	addUnavailableGap := func(until media.Timestamp) {
-		if mayLackEvents {
-			c.addGap(Gap{TimeRange: media.TimeRange{Start: end, End: until}, State: stateUnavailable, Track: media.TrackEvent})
+	addDoubtfulGaps := func(until media.Timestamp) {
+		for _, gap := range doubtful {
+			c.addGap(Gap{TimeRange: media.TimeRange{Start: max(end, gap.Start), End: min(until, gap.End)}, State: gap.State, Track: media.TrackEvent})
 		}
 	}
 	for _, err := range c.ReadTrack(c.entry.ID, media.TrackEvent, c.times, func(gap Gap) {
-		addUnavailableGap(gap.Start)
+		addDoubtfulGaps(gap.Start)
 		c.addGap(gap)
 		end = max(end, gap.End)
 	}) {
@@ -98,7 +102,7 @@ func (c *cameraWriter) addEventGaps(mayLackEvents bool) error {
 			return err
 		}
 	}
-	addUnavailableGap(c.times.End)
+	addDoubtfulGaps(c.times.End)
 	return nil
 }
 

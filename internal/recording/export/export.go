@@ -22,9 +22,11 @@ const MaxCameras = 1000
 
 // Camera identifies an exported camera.
 type Camera struct {
-	ID     media.CameraID `json:"id"`
-	Name   string         `json:"name"`
-	Events []Event        `json:"events,omitempty"`
+	ID   media.CameraID `json:"id"`
+	Name string         `json:"name"`
+	// FormerNames are the other names that the camera has had since the start of the range.
+	FormerNames []string `json:"former_names,omitempty"`
+	Events      []Event  `json:"events,omitempty"`
 }
 
 // Event is an alert or a bookmark.

@@ -4,9 +4,14 @@ import (
 	"bufio"
 	"encoding/xml"
 	"fmt"
+	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/media"
 )
+
+// maxFixInterval is the age from which a fix is only the last known position.
+const maxFixInterval = 15 * time.Second
 
 // gpsTrack holds a camera's fixes until its video is written: 2 MB a day.
 type gpsTrack struct {
@@ -26,8 +31,27 @@ func (t *gpsTrack) addFrame(frame *media.Frame) {
 	}
 }
 
+// listTimesWithoutFix returns CameraEntry.TimesWithoutPosition for times.
+func (t *gpsTrack) listTimesWithoutFix(times media.TimeRange) (ranges []media.TimeRange) {
+	if len(t.fixes) == 0 {
+		return []media.TimeRange{times}
+	}
+	boundaries := []media.Timestamp{times.Start, times.End}
+	for _, fix := range t.fixes {
+		boundaries = append(boundaries, min(max(fix.time, times.Start), times.End))
+	}
+	slices.Sort(boundaries)
+	for index, end := range boundaries[1:] {
+		if end.Sub(boundaries[index]) > maxFixInterval {
+			ranges = append(ranges, media.TimeRange{Start: boundaries[index], End: end})
+		}
+	}
+	return ranges
+}
+
 // writeGPSTrack writes the fixes as GPX 1.1.
 func (c *cameraWriter) writeGPSTrack() error {
+	c.entry.TimesWithoutPosition = c.gps.listTimesWithoutFix(c.times)
 	if len(c.gps.fixes) == 0 {
 		return nil
 	}

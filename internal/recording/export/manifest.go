@@ -81,6 +81,9 @@ type CameraEntry struct {
 	Files []File `json:"files"`
 	// Gaps are the parts of the range that each track lacks, by start time.
 	Gaps []Gap `json:"gaps"`
+	// TimesWithoutPosition are the parts of the range of over maxFixInterval that have no position, or all of it if there is
+	// none. They are no Gaps, because the camera may have had no receiver or no fix.
+	TimesWithoutPosition []media.TimeRange `json:"times_without_position,omitempty"`
 	// PendingBackfill is set if any gap has StateNotUploaded.
 	PendingBackfill bool `json:"pending_backfill"`
 	// UndecodableFrameCount counts the recorded video frames that are in no file.
@@ -90,6 +93,11 @@ type CameraEntry struct {
 // HasVideo reports whether any file has main or low-rate video.
 func (c CameraEntry) HasVideo() bool {
 	return slices.ContainsFunc(c.Files, func(file File) bool { return file.Track.IsVideo() })
+}
+
+// MayLackEvents reports whether the event track has a gap.
+func (c CameraEntry) MayLackEvents() bool {
+	return slices.ContainsFunc(c.Gaps, func(gap Gap) bool { return gap.Track == media.TrackEvent })
 }
 
 // Gap is a time range that one track lacks. A gap of TrackVideo also stands for the positions.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"html/template"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,11 +46,15 @@ var gapDescriptions = map[string]string{
 	stateNeverCaptured: "The camera did not record this.",
 	stateUnknown:       "There is no recording, and the reason is not known.",
 	"never_connected":  "The camera had never connected.",
+	stateFuture:        "This time was still in the future at the export.",
 	"low_rate":         "Only low-quality video exists.",
 	"lost":             "Recorded, but lost. It cannot be recovered.",
 	"expired":          "Deleted at the end of its retention period.",
 	stateUnavailable:   "Storage that may hold this did not answer during the export. A later export may contain it.",
 }
+
+// stateFuture occurs only in the report.
+const stateFuture = "future"
 
 func describeGap(gap Gap) string { return cmp.Or(gapDescriptions[gap.State], gap.State) }
 
@@ -85,6 +90,16 @@ type reportData struct {
 // FormatTime includes the zone, which differs between the two sides of a daylight saving change.
 func (r reportData) FormatTime(timestamp media.Timestamp) string {
 	return timestamp.Time().In(r.location).Format("2006-01-02 15:04:05.000 MST")
+}
+
+// SplitFutureGaps returns gaps with the parts after the export as gaps of their own.
+func (r reportData) SplitFutureGaps(gaps []Gap) (parts []Gap) {
+	for _, gap := range gaps {
+		past, future := gap, gap
+		past.End, future.Start, future.State = min(gap.End, r.CreatedAt), max(gap.Start, r.CreatedAt), stateFuture
+		parts = append(parts, past, future)
+	}
+	return slices.DeleteFunc(parts, func(part Gap) bool { return part.Start >= part.End })
 }
 
 // FormatOffset returns the offset of the zone from UTC at timestamp.

@@ -141,7 +141,7 @@ func TestLowRateVideoOfAGapIsASeparateFile(t *testing.T) {
 	require.Equal(t, "Unit-214_7_20250301T120003Z_low-rate.mp4", files[1].Name)
 	require.Equal(t, media.TrackLowVideo, files[1].Track)
 	require.Equal(t, 3, files[1].FrameCount)
-	require.Equal(t, []Gap{gap}, manifest.Cameras[0].Gaps)
+	require.Equal(t, []Gap{gap, {gap.TimeRange, StateNotUploaded, media.TrackEvent}}, manifest.Cameras[0].Gaps)
 	_, manifest = extractArchive(t, buildArchive(t, frames))
 	require.Len(t, manifest.Cameras[0].Files, 1)
 }
@@ -187,7 +187,7 @@ func TestLowRateFileHasThePicturesBetweenKeyframes(t *testing.T) {
 	gap := Gap{testRequest.Range, StateNotUploaded, media.TrackVideo}
 	_, manifest := extractArchive(t, buildArchive(t, frames, gap))
 	require.Equal(t, len(frames), manifest.Cameras[0].Files[0].FrameCount)
-	require.Equal(t, []Gap{gap}, manifest.Cameras[0].Gaps)
+	require.Equal(t, []Gap{gap, {gap.TimeRange, StateNotUploaded, media.TrackEvent}}, manifest.Cameras[0].Gaps)
 }
 
 func TestEachFileHasOneAudioFormat(t *testing.T) {
