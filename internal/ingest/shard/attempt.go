@@ -101,6 +101,10 @@ func (c *camera) decideAttempt(a *attempt) {
 	case c.mayReplaceSession(hello):
 		c.admitAttempt(a, format)
 	case c.shouldRejectHello(hello):
+		if hello.Spool == c.session.hello.Spool && !record.HasReplacedSpool {
+			c.shard.config.Logger.Warn("two devices use copies of one spool; rotate the camera's key", "camera", c.id)
+			c.requestChange(a, coordinator.Report{HasCopiedSpool: true})
+		}
 		c.answerAttempt(a, wire.Welcome{Refusal: wire.RefusalAlreadyConnected})
 	}
 }

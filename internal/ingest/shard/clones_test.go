@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -55,4 +56,22 @@ func TestCloneWaitsAgainAfterAPauseOrAnEpochChange(t *testing.T) {
 	require.False(t, isAdmittedAfter(time.Minute, time.Minute, 1), "the node was paused")
 	require.True(t, isAdmittedAfter(2*ConnectedTimeout, PollInterval, 1))
 	require.False(t, isAdmittedAfter(time.Second, PollInterval, 2), "the epoch changed")
+}
+
+func TestSecondRunOfAConnectedSpoolIsReportedAsACopy(t *testing.T) {
+	cluster := newTestCluster(t)
+	c := cluster.owner.getOrCreateCamera(cluster.owner.entries.Get(testCamera))
+	c.session = &session{negotiatedParameters: negotiatedParameters{hello: enrolledHello}}
+	copied := wire.Hello{Format: wire.LatestFormat, Spool: enrolledSpool, Run: 2}
+	initiator, err := wire.NewInitiator(cluster.key, 2, c.shard.computeToken(c.entry), copied, rand.Reader)
+	require.NoError(t, err)
+	handshake, err := c.shard.group.responder.ReadHello(initiator.AppendHello(nil, 0))
+	require.NoError(t, err)
+	for a := (&attempt{camera: c, handshake: handshake}); !a.isAnswered; c.decideAttempt(a) {
+		require.Empty(t, c.shard.effects.reports)
+		c.shard.now = c.shard.now.Add(restartTimeout / 4)
+		c.lastContactAt = c.shard.now
+	}
+	require.Len(t, c.shard.effects.reports, 1)
+	require.True(t, c.shard.effects.reports[0].HasCopiedSpool)
 }

@@ -146,7 +146,7 @@ func (c *Coordinator) applyRecord(committed *record.Record) {
 		camera.isClaimed, camera.requestedPair = false, record.Pair{}
 	}
 	if camera.record != nil && camera.record.KeyGeneration != committed.KeyGeneration {
-		camera.isClaimed, camera.newSpool = false, 0
+		camera.isClaimed, camera.newSpool, camera.hasCopiedSpool = false, 0, false
 	}
 	c.setRecord(camera, committed)
 	c.evaluateCamera(camera)

@@ -16,6 +16,8 @@ type intents struct {
 	isClaimed bool
 	// newSpool is an authenticated spool that the record did not list.
 	newSpool media.SpoolID
+	// hasCopiedSpool is set until the record says that the key is shared.
+	hasCopiedSpool bool
 	// requestedPair is the pair that should follow the current one, for requestedReason.
 	requestedPair   record.Pair
 	requestedReason Reason

@@ -50,12 +50,13 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	if camera.record.KnowsSpool(camera.newSpool) || camera.record.Revoked {
 		camera.newSpool = 0
 	}
+	camera.hasCopiedSpool = camera.hasCopiedSpool && !camera.record.HasReplacedSpool
 	hasEnded := func(unsealed record.Pair) bool { return c.hasEnded(camera.record, unsealed) }
 	pair, reason := c.planPair(camera)
 	addsSpool := camera.newSpool != 0 && (pair.IsAssigned() || camera.record.IsAssigned())
 	endsPrevious := camera.record.Previous.IsAssigned() && camera.record.Owner == c.self
 	if !pair.IsAssigned() {
-		if !addsSpool && !endsPrevious && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
+		if !addsSpool && !camera.hasCopiedSpool && !endsPrevious && !slices.ContainsFunc(camera.record.Unsealed, hasEnded) {
 			return nil, 0
 		}
 		pair, reason = camera.record.Pair, ReasonMetadata
@@ -65,7 +66,7 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	if endsPrevious {
 		next.Previous = record.Pair{}
 	}
-	if addsSpool {
+	if next.HasReplacedSpool = next.HasReplacedSpool || camera.hasCopiedSpool; addsSpool {
 		next.AddSpool(camera.newSpool)
 	}
 	return next, reason

@@ -14,6 +14,8 @@ type Report struct {
 	// Spool, if not zero, has authenticated with Record's key. It is added to the record, and an unassigned
 	// camera is assigned.
 	Spool media.SpoolID
+	// HasCopiedSpool says that two runs of one spool have used Record's key at the same time.
+	HasCopiedSpool bool
 	// MinEpoch, if above Record's epoch, asks for the same pair under that epoch.
 	MinEpoch media.Epoch
 }
@@ -29,6 +31,7 @@ func (c *Coordinator) HandleReport(now media.Instant, report Report) {
 		camera.isClaimed = !camera.record.IsAssigned()
 		camera.newSpool = report.Spool
 	}
+	camera.hasCopiedSpool = camera.hasCopiedSpool || report.HasCopiedSpool
 	if pair := camera.record.Pair; pair == report.Record.Pair {
 		camera.status = report.Status
 		if report.Status.IsSealed {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -53,6 +54,7 @@ func RotateKey(now media.Timestamp, publicKey wire.PublicKey) Edit {
 		r.KeyGeneration++
 		r.KeyRevision = r.Revision
 		r.SharedKeyRotatedAt = min(r.GetSharedKeyEnd(), now)
+		r.FormerSpool = cmp.Or(r.EnrolledSpool, r.FormerSpool)
 		r.EnrolledSpool, r.ProvisionalSpools, r.HasReplacedSpool = 0, nil, false
 		r.clearMembers()
 		return true, nil
@@ -104,7 +106,10 @@ func (r *Record) AddSpool(spool media.SpoolID) {
 	switch {
 	case r.KnowsSpool(spool):
 	case r.EnrolledSpool == 0:
-		r.EnrolledSpool = spool
+		if r.FormerSpool != 0 && r.FormerSpool != spool { // This device's backlog says nothing about the former one's frames.
+			r.SharedKeyRotatedAt = r.RotatedAt
+		}
+		r.EnrolledSpool, r.FormerSpool = spool, 0
 	default:
 		r.ProvisionalSpools = append(r.ProvisionalSpools, spool)
 		r.ProvisionalSpools = r.ProvisionalSpools[max(0, len(r.ProvisionalSpools)-MaxProvisionalSpools):]

@@ -67,9 +67,11 @@ type Record struct {
 	EnrolledSpool media.SpoolID `json:"enrolled_spool,omitempty"`
 	// ProvisionalSpools lists the most recent other spools that used the key.
 	ProvisionalSpools []media.SpoolID `json:"provisional_spools,omitempty"`
-	// HasReplacedSpool is set if a spool that an approval replaced still has the key.
+	// FormerSpool was enrolled with an earlier key. It is kept until a spool uses the current one.
+	FormerSpool media.SpoolID `json:"former_spool,omitempty"`
+	// HasReplacedSpool is set if a spool that an approval replaced, or a copy of a spool, also has the key.
 	HasReplacedSpool bool `json:"has_replaced_spool,omitempty"`
-	// SharedKeyRotatedAt is the RotatedAt that ended the last key that several spools used.
+	// SharedKeyRotatedAt is the RotatedAt that ended the last key that several spools used, or whose device was replaced.
 	SharedKeyRotatedAt media.Timestamp `json:"shared_key_rotated_at,omitzero"`
 
 	// KeyRevision and ApprovalRevision are the revisions of the record before the last Revoke or
