@@ -20,6 +20,8 @@ type seriesTimes struct {
 // classifySpans takes the spans of one series and the pauses that each incarnation has reported within them.
 func classifySpans(spans store.SpanSet, pauses map[media.Incarnation][]media.TimeRange) (times seriesTimes) {
 	savedByIncarnation := map[media.Incarnation][]media.TimeRange{}
+	// lastMediaEnd is the end of the latest frame other than a position, or zero after missing sequences.
+	var lastMediaEnd media.Timestamp
 	for i, span := range spans {
 		incarnation := span.Sequences.Start.Incarnation()
 		savedByIncarnation[incarnation] = append(savedByIncarnation[incarnation], findSavedTimes(span))
@@ -27,6 +29,16 @@ func classifySpans(spans store.SpanSet, pauses map[media.Incarnation][]media.Tim
 		times.paused = append(times.paused, media.TimeRange{Start: span.Time.Start + 1, End: span.Time.End - 1})
 		if i > 0 {
 			times.addBoundary(spans[i-1], span)
+		}
+		if i > 0 && spans[i-1].Sequences.End != span.Sequences.Start {
+			lastMediaEnd = 0
+		}
+		// A position that overtakes delayed video divides its span, but not the video.
+		if mediaTimes := findMediaTimes(span); mediaTimes.End != 0 {
+			if step := mediaTimes.Start.Sub(lastMediaEnd); lastMediaEnd != 0 && step > 0 && step < store.MaxFrameInterval {
+				savedByIncarnation[incarnation] = append(savedByIncarnation[incarnation], media.TimeRange{Start: lastMediaEnd, End: mediaTimes.Start})
+			}
+			lastMediaEnd = mediaTimes.End
 		}
 	}
 	for incarnation, saved := range savedByIncarnation {

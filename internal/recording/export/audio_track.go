@@ -27,6 +27,7 @@ type audioTrack struct {
 	// formatHeader is the part of each frame's payload before its data.
 	formatHeader []byte
 	start        media.Timestamp
+	lastCaptured media.Timestamp
 	tickCount    int64
 	// flac is nil unless the format is G.711.
 	flac *flacTrack
@@ -46,8 +47,14 @@ func (m *movieWriter) writeAudio(frame *media.Frame) (isWritten bool, err error)
 	}
 	ticks := t.measurePacket(data)
 	if excess := -t.measureGap(frame) - tolerance; excess > 0 {
-		ticks -= min(excess, ticks/shorteningDivisor) // The camera's audio clock is fast.
+		limit := ticks / shorteningDivisor // The camera's audio clock is fast.
+		// A codec that declares too low a sample rate has packets that are longer than their interval.
+		if interval := convertToTicks(frame.CaptureTime.Sub(t.lastCaptured), t.timescale); t.sampleSize == 0 && interval > 0 {
+			limit = max(limit, ticks-interval)
+		}
+		ticks -= min(excess, limit)
 	}
+	t.lastCaptured = frame.CaptureTime
 	t.addPacket(data, ticks)
 	return true, m.flushIfDue(frame.CaptureTime)
 }
