@@ -5,9 +5,10 @@ dependent pictures were exported as intact.
 
 **Cause.** The source and the core had different limits, and neither counted a loss.
 
-**Fix.** The source applies the spool's limit, marks the following pictures as damaged and reports each discarded frame, which counts as
-lost.
+**Fix.** Both apply 4 MiB. The spool and the transport allow 104 more bytes for an encrypted payload. The source marks the pictures after
+a larger frame as damaged, and reports each discarded frame, which counts as lost. A first fix lowered the documented limit instead.
 
-**Test.** `TestOversizedPictureIsCountedAndTheNextFollowsALoss`.
+**Test.** `TestOversizedPictureIsCountedAndTheNextFollowsALoss`, `TestFrameOfTheLargestSizeIsUploadedByTheNextRun`.
 
-**Cost and limits.** The documented limit is now the true one, 4 MiB less the encryption's overhead.
+**Cost and limits.** A node of 997b6b5 does not take an earlier run's frame within 104 bytes of the limit, which stays in the spool
+until the node is upgraded.

@@ -48,8 +48,8 @@ type camera struct {
 	nextCaptureAt [media.TrackCount]media.Instant
 	videoUntil    media.Instant
 	finishedAt    media.Instant
-	// wasInterrupted says that the main source was giving video when a reload last stopped it.
-	wasInterrupted bool
+	// wasInterrupted has the tracks that the main source was giving when a reload last stopped it.
+	wasInterrupted [media.TrackCount]bool
 	sourceEnded    bool
 	sourceError    error
 	refusalCount   int

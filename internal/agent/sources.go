@@ -4,11 +4,19 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/fieldcam/internal/agent/source"
 	"example.com/fieldcam/internal/config"
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/wire"
+)
+
+const (
+	// maxRestartDuration covers the reopening of a source and the wait for its keyframe. A longer gap is the source's own.
+	maxRestartDuration = 6 * time.Second
+	// spoolWriteTimeout is how long a source that stops waits for one write of the spool.
+	spoolWriteTimeout = 3 * time.Second
+	spoolPollInterval = 10 * time.Millisecond
 )
 
 // runningSource is a source that was started with settings. It may have ended since.
@@ -42,7 +50,8 @@ func (c *camera) takeObsoleteSources(now media.Instant, next config.Camera, mode
 		}
 		obsolete = append(obsolete, running.task)
 		if delete(c.sources, track); track == media.TrackVideo {
-			c.wasInterrupted = now < c.videoUntil && !c.sourceEnded
+			wasActive := now < c.videoUntil && !c.sourceEnded
+			c.wasInterrupted = [media.TrackCount]bool{media.TrackVideo: wasActive, media.TrackAudio: wasActive && !old.NoAudio}
 		}
 	}
 	return obsolete
@@ -57,29 +66,46 @@ func (c *camera) startSources(ctx context.Context) {
 		if c.core.SetSourceError(track, nil); track == media.TrackVideo {
 			c.sourceEnded, c.sourceError, c.finishedAt = false, nil, 0
 		}
-		settings, followsLoss := buildSourceSettings(c.config, c.loop.config.Modems, track), c.wasInterrupted
+		settings, wasInterrupted := buildSourceSettings(c.config, c.loop.config.Modems, track), c.wasInterrupted
 		if settings.Logger = c.logger; settings.Location != "" && !c.sourceEnded {
-			c.sources[track] = runningSource{c.loop.startTask(ctx, func(ctx context.Context) { c.runSource(ctx, settings, track, followsLoss) }), settings}
+			c.sources[track] = runningSource{c.loop.startTask(ctx, func(ctx context.Context) { c.runSource(ctx, settings, track, wasInterrupted) }), settings}
 		}
 	}
 }
 
-// runSource captures the pictures of a source as videoTrack. followsLoss says that it replaces one that was giving video.
-func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, followsLoss bool) {
-	settings.Stdin, settings.Now, settings.MaxPayloadSize = c.loop.config.Stdin, readClock, wire.MaxSpooledPayloadSize
-	var hasStarted [media.TrackCount]bool
+// runSource captures the pictures of a source as videoTrack. wasInterrupted has the tracks that its predecessor was giving.
+func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, wasInterrupted [media.TrackCount]bool) {
+	settings.Stdin, settings.Now = c.loop.config.Stdin, readClock
+	isDiskWorking := true
 	settings.Emit = func(frame source.Frame) error {
 		if frame.Track == media.TrackVideo {
 			frame.Track = videoTrack
 		}
-		frame.FollowsLoss, hasStarted[frame.Track] = frame.FollowsLoss || followsLoss && !hasStarted[frame.Track], true
-		c.loop.events <- func(now media.Instant) { c.captureFrame(now, frame) } // also after ctx has ended
+		if ctx.Err() != nil && isDiskWorking { // A source that stops emits all that it holds at once.
+			isDiskWorking = c.waitForSpoolQueue(frame)
+		}
+		followsRestart := wasInterrupted[frame.Track]
+		wasInterrupted[frame.Track] = false
+		c.loop.events <- func(now media.Instant) { // also after ctx has ended
+			frame.FollowsLoss = frame.FollowsLoss || followsRestart && frame.Captured.Sub(c.nextCaptureAt[frame.Track]) < maxRestartDuration
+			c.captureFrame(now, frame)
+		}
 		return nil
 	}
 	settings.OnDiscard = func() { c.loop.postEvent(ctx, func(media.Instant) { c.core.CountDiscardedFrame(videoTrack) }) }
 	settings.OnError = func(err error) { c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) }) }
 	if err := source.Run(ctx, settings); ctx.Err() == nil {
 		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err) })
+	}
+}
+
+// waitForSpoolQueue waits until frame fits into the spool's memory, and reports whether it did within spoolWriteTimeout.
+func (c *camera) waitForSpoolQueue(frame source.Frame) (hasRoom bool) {
+	for deadline := readClock().Add(spoolWriteTimeout); ; time.Sleep(spoolPollInterval) {
+		c.loop.runInLoop(func(now media.Instant) { hasRoom = c.core.PollSpoolQueue(now, frame.Track, len(frame.Payload)) })
+		if hasRoom || readClock() > deadline {
+			return hasRoom
+		}
 	}
 }
 

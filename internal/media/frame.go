@@ -32,6 +32,8 @@ const (
 const (
 	// MaxPayloadSize is the largest frame payload in bytes.
 	MaxPayloadSize = 4 << 20
+	// MaxEncryptedPayloadSize is the size of such a payload with FlagEncrypted, which adds a wrapped key, an index and a tag.
+	MaxEncryptedPayloadSize = MaxPayloadSize + 104
 	// FrameHeaderSize is the number of bytes that an encoded frame has before its payload.
 	FrameHeaderSize = 42
 	// SettledUncertainty is the TimeUncertainty up to which a capture time is final when the agent spools its frame.
@@ -103,12 +105,21 @@ func (f *Frame) Append(buffer []byte) []byte { return append(f.AppendHeader(buff
 // ParseFrame decodes the frame at the start of data and returns the bytes after it. The frame's
 // payload aliases data.
 func ParseFrame(data []byte) (frame Frame, rest []byte, err error) {
+	return parseFrame(data, MaxPayloadSize)
+}
+
+// ParseEncryptedFrame is ParseFrame for a frame whose payload an agent has encrypted.
+func ParseEncryptedFrame(data []byte) (frame Frame, rest []byte, err error) {
+	return parseFrame(data, MaxEncryptedPayloadSize)
+}
+
+func parseFrame(data []byte, maxPayloadSize uint32) (frame Frame, rest []byte, err error) {
 	if len(data) < FrameHeaderSize {
 		return Frame{}, nil, fmt.Errorf("parse frame: %d bytes is shorter than the %d-byte header", len(data), FrameHeaderSize)
 	}
 	payloadSize := binary.BigEndian.Uint32(data[38:])
-	if payloadSize > MaxPayloadSize {
-		return Frame{}, nil, fmt.Errorf("parse frame: payload size %d exceeds the limit of %d", payloadSize, MaxPayloadSize)
+	if payloadSize > maxPayloadSize {
+		return Frame{}, nil, fmt.Errorf("parse frame: payload size %d exceeds the limit of %d", payloadSize, maxPayloadSize)
 	}
 	end := FrameHeaderSize + int(payloadSize)
 	if end > len(data) {

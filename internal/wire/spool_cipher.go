@@ -16,8 +16,6 @@ const (
 	WrappedKeySize = 32 + box.AnonymousOverhead
 	// SpoolOverhead is the number of bytes that SpoolCipher.Encrypt adds to a payload.
 	SpoolOverhead = spoolIndexSize + tagSize
-	// MaxSpooledPayloadSize is the largest payload that still fits a frame with media.FlagEncrypted.
-	MaxSpooledPayloadSize = media.MaxPayloadSize - WrappedKeySize - SpoolOverhead
 
 	spoolIndexSize = 8
 )

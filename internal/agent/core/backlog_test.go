@@ -307,3 +307,17 @@ func requireNoPlaintext(t *testing.T, disk vfs.FS, directory string) {
 		require.NotContains(t, string(data), payloadMarker, name)
 	}
 }
+
+func TestFrameOfTheLargestSizeIsUploadedByTheNextRun(t *testing.T) {
+	f := newFixture(t)
+	f.isOffline, f.isCapturing = true, false
+	f.startRun()
+	f.frames = []capturedFrame{{payload: make([]byte, media.MaxPayloadSize), capturedAt: f.now}}
+	_, err := f.core.Capture(f.now, Sample{Keyframe: true, Captured: f.now, Payload: f.frames[0].payload})
+	require.NoError(t, err)
+	f.advanceTime(2 * spool.SyncInterval)
+	f.isOffline = false
+	f.startRun()
+	f.drainSpool()
+	assert.Empty(t, f.listMissing())
+}

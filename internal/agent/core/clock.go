@@ -27,8 +27,10 @@ const (
 // Until a measurement settles it, frames are spooled with an estimate from the wall clock at the
 // start of the run, and the spool holds their correction.
 type clock struct {
-	spool     *spool.Spool
-	startedAt media.Instant
+	// isContactSaved is set once the spool has the time of a contact with the current key.
+	isContactSaved bool
+	spool          *spool.Spool
+	startedAt      media.Instant
 
 	wallOrigin           media.Timestamp
 	estimatedOrigin      media.Timestamp
@@ -86,7 +88,6 @@ func (c *clock) getUncertainty(instant media.Instant) time.Duration {
 
 // addMeasurement takes a cluster time that was read between sentAt and now.
 func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Timestamp, clusterUncertainty time.Duration) {
-	isFirstContact := !c.isMeasured
 	// Most of a long round trip is the uplink's queue. If it is not, the next measurement steps forward, not back.
 	downlinkDelay := min(now.Sub(sentAt)/2, media.SettledUncertainty)
 	origin := computeOrigin(now.Add(-downlinkDelay), clusterTime)
@@ -99,8 +100,8 @@ func (c *clock) addMeasurement(sentAt, now media.Instant, clusterTime media.Time
 	}
 	saved := c.spool.Metadata()
 	hasOffsetChanged := (c.measuredOrigin.Sub(c.wallOrigin) - saved.WallClockOffset).Abs() > savedOffsetTolerance
-	if isFirstContact || hasOffsetChanged || clusterTime.Sub(saved.ClusterTime).Abs() > savedOffsetLifetime {
-		saved.LastContact = clusterTime
+	if !c.isContactSaved || hasOffsetChanged || clusterTime.Sub(saved.ClusterTime).Abs() > savedOffsetLifetime {
+		saved.LastContact, c.isContactSaved = clusterTime, true
 		c.spool.SetMetadata(saved)
 		c.saveOffset(now)
 	}

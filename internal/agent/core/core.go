@@ -97,8 +97,8 @@ func New(now media.Instant, config Config) (*Core, error) {
 // Capture spools a sample and queues it for sending. It fails only for an invalid sample.
 func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	c.now = now
-	if size := len(sample.Payload); size == 0 || size > wire.MaxSpooledPayloadSize {
-		return FrameID{}, fmt.Errorf("capture frame: %w: %d bytes, expected 1 to %d", ErrSampleSize, size, wire.MaxSpooledPayloadSize)
+	if size := len(sample.Payload); size == 0 || size > media.MaxPayloadSize {
+		return FrameID{}, fmt.Errorf("capture frame: %w: %d bytes, expected 1 to %d", ErrSampleSize, size, media.MaxPayloadSize)
 	}
 	if sample.Track >= media.TrackCount {
 		return FrameID{}, fmt.Errorf("capture frame: %s does not exist", sample.Track)
@@ -121,6 +121,14 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 		err = c.reportPause(frame, sample.FollowsLoss)
 	}
 	return FrameID{c.run, index, sample.Track.Series()}, err
+}
+
+// PollSpoolQueue starts the spool's due writes, and reports whether a payload of size bytes can be captured without
+// displacing a frame of track that is only in memory.
+func (c *Core) PollSpoolQueue(now media.Instant, track media.Track, size int) (hasRoom bool) {
+	c.now = now
+	c.spool.Poll(now)
+	return c.spool.HasQueueRoom(track.Series(), size)
 }
 
 func (c *Core) submitFrame(frame media.Frame, captured media.Instant) (index uint32, err error) {

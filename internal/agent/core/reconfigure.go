@@ -42,8 +42,12 @@ func (c *Core) Reconfigure(now media.Instant, config Config) error {
 		var change media.Frame
 		c.clock.stampFrame(now, &change)
 		c.spool.ChangeStreamKey(computeKeyID(key), &change)
+		c.clock.isContactSaved = false
 		// The former key may be revoked, and only backfill leaves out withheld frames.
 		c.sender.DiscardLiveFrames()
+	}
+	if c.config.PathNames != nil && !slices.Equal(config.PathNames, c.config.PathNames) { // The cluster pairs the counters with the names by index.
+		c.report.usage, c.report.usageResetCount = [wire.MaxPaths]wire.ModemUsage{}, c.report.usageResetCount+1
 	}
 	config.Random = c.config.Random
 	c.now, c.key, c.config = now, key, config

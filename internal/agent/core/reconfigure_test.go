@@ -85,3 +85,41 @@ func TestCoresThatCloseTogetherKeepToTheirBudget(t *testing.T) {
 	}
 	require.LessOrEqual(t, total, int64(limit))
 }
+
+func TestUsageRestartsUnderANewIDWhenTheModemsAreReordered(t *testing.T) {
+	f := newFixture(t)
+	f.config.PathNames = []string{"wlan0", "wwan0"}
+	f.captureRun(false, 0)
+	before := f.core.buildDetails()
+	require.NotZero(t, before.Usage[0].SentBytes)
+	f.config.PathNames = []string{"wwan0", "wlan0"}
+	require.NoError(t, f.core.Reconfigure(f.now, f.config))
+	require.Zero(t, f.core.buildDetails().Usage[0].SentBytes)
+	require.NotEqual(t, before.Run, f.core.buildDetails().Run)
+}
+
+func TestRotationDoesNotWithholdTheBacklogOfAKeyThatAReloadInstalled(t *testing.T) {
+	f := newFixture(t)
+	installNextKey := func() {
+		f.owner.RotateKey()
+		f.config.Key = f.owner.Key.Encode()
+		require.NoError(t, f.core.Reconfigure(f.now, f.config))
+	}
+	f.captureRun(false, 0)
+	f.owner.EditRecord(func(r *record.Record) {
+		_, err := record.Revoke(f.owner.ToClusterTime(f.now))(r)
+		require.NoError(t, err)
+	})
+	f.advanceTime(time.Second)
+	installNextKey()
+	f.advanceTime(3 * time.Second)
+	firstOffline := len(f.frames)
+	f.isOffline = true
+	f.advanceTime(5 * time.Second)
+	installNextKey()
+	f.isOffline, f.isCapturing = false, false
+	f.advanceTime(10 * time.Second)
+	for index, frame := range f.frames[firstOffline:] {
+		require.NotNil(t, frame.received, "frame %d", firstOffline+index)
+	}
+}

@@ -25,6 +25,8 @@ type report struct {
 	sourceError, lowSourceError string
 	orphanedBacklogs            []wire.OrphanedBacklog
 	usage                       [wire.MaxPaths]wire.ModemUsage
+	// usageResetCount is added to the run's ID, under which the cluster keeps the counters of usage.
+	usageResetCount media.RunID
 	// headerSizes has the size of the IP and UDP headers of each path's latest datagram.
 	headerSizes [wire.MaxPaths]int
 	// discardedCount is the number of frames that were lost before they reached the spool.
@@ -105,7 +107,7 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 		Version:          c.config.Version,
 		SourceError:      c.report.sourceError,
 		LowSourceError:   c.report.lowSourceError,
-		Run:              c.run,
+		Run:              c.run + c.report.usageResetCount,
 		Usage:            usage,
 		OrphanedBacklogs: c.report.orphanedBacklogs,
 	}

@@ -264,3 +264,26 @@ func TestRepeatedRTPDatagramIsNoLoss(t *testing.T) {
 	}
 	assert.Equal(t, 4*tsPacketSize, size)
 }
+
+func TestLastPictureOfAConnectionThatMarksEachSliceIsDamagedOnlyIfItLacksOne(t *testing.T) {
+	frames, _ := encodeSlicedFrames(t)
+	var units [][]byte
+	for _, frame := range frames {
+		split, err := h264.SplitLengthPrefixed(frame.Payload, h264.LengthSize)
+		require.NoError(t, err)
+		units = append(units, split...)
+	}
+	for omittedCount := range 3 {
+		var received []*timedFrame
+		pictures := pictureAssembler{stream: newTestStream(&received)}
+		for _, unit := range units[:len(units)-omittedCount] {
+			pictures.addUnits(pictureTimes{}, unit)
+			pictures.markEnd()
+		}
+		pictures.endInput()
+		require.Len(t, received, len(frames))
+		for index, frame := range received {
+			require.Equal(t, omittedCount > 0 && index == len(frames)-1, frame.Damaged, "picture %d, %d omitted", index, omittedCount)
+		}
+	}
+}

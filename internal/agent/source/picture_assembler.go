@@ -55,6 +55,8 @@ type pictureAssembler struct {
 	isSliceStarted bool
 	// isMarked is set from an end mark to the next slice, and marksSlices once that has been of the same picture.
 	isMarked, marksSlices bool
+	// sliceCount is the number of slices that every written picture has had. It is 0 before the first, and -1 if it varies.
+	sliceCount int
 }
 
 // addParameterSets takes parameter sets that the container carries outside the pictures.
@@ -158,9 +160,20 @@ func (a *pictureAssembler) reportLoss(err error, mayBeTruncated bool) {
 	a.markLoss(mayBeTruncated)
 }
 
-// endInput writes the last pictures of a connection that marks their ends.
+func (p heldPicture) countSlices() (count int) {
+	for _, unit := range p.units {
+		if h264.IsSlice(unit) {
+			count++
+		}
+	}
+	return count
+}
+
+// endInput writes the last pictures of a connection that marks their ends. If it marks each slice or field, the last
+// picture is whole if it has as many as every picture before it.
 func (a *pictureAssembler) endInput() {
-	a.markLoss(!a.isMarked || a.marksSlices)
+	hasEverySlice := len(a.held) > 0 && a.held[len(a.held)-1].countSlices() == a.sliceCount
+	a.markLoss(!a.isMarked || a.marksSlices && !hasEverySlice)
 	a.flushPictures()
 }
 
@@ -180,6 +193,11 @@ func (a *pictureAssembler) writeHeldPictures() {
 		if picture := a.stream.buildPicture(held.units, !held.isTruncated); picture.Payload != nil {
 			if a.deriveDecodeTime != nil {
 				times.decodeTime = a.deriveDecodeTime(picture.Payload, times.presentationTime)
+			}
+			if count := held.countSlices(); a.sliceCount == 0 {
+				a.sliceCount = count
+			} else if a.sliceCount != count && !held.isTruncated {
+				a.sliceCount = -1
 			}
 			a.stream.writePicture(picture, times)
 		}

@@ -34,10 +34,10 @@ func TestNamedPipeIsReopenedAfterAnotherCodec(t *testing.T) {
 
 func TestOversizedPictureIsCountedAndTheNextFollowsALoss(t *testing.T) {
 	_, small := encodeClip(t, "small.ts", "-c:v libx264 -crf 51 -g 1")
-	_, large := encodeClip(t, "large.ts", "-c:v libx264 -crf 1 -s 320x240 -frames:v 1")
+	_, large := encodeClip(t, "large.ts", "-vf scale=2048:1536,noise=alls=100 -c:v libx264 -preset ultrafast -qp 0 -frames:v 1")
 	var frames []*timedFrame
 	s, discardedCount := newTestStream(&frames), 0
-	s.config.MaxPayloadSize, s.config.OnDiscard = 3000, func() { discardedCount++ }
+	s.config.OnDiscard = func() { discardedCount++ }
 	require.NoError(t, readMPEGTS(t.Context(), bytes.NewReader(slices.Concat(small, large, small)), s))
 	require.Equal(t, 1, discardedCount)
 	require.Len(t, frames, 20)

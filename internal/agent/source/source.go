@@ -65,9 +65,7 @@ type Config struct {
 	// OnError, if set, receives the reason why the source gives no usable video, and nil once it does again. The
 	// error holds no secret. Calls come from one goroutine.
 	OnError func(error)
-	// MaxPayloadSize is the size above which a picture is discarded. Zero means media.MaxPayloadSize.
-	MaxPayloadSize int
-	// OnDiscard, if set, is called for each such picture.
+	// OnDiscard, if set, is called for each picture that exceeds media.MaxPayloadSize.
 	OnDiscard func()
 	Logger    *slog.Logger
 }

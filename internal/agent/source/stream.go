@@ -129,9 +129,9 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 		}
 	}
 	picture := s.normalizer.Normalize(units, isComplete)
-	if size, limit := len(picture.Payload), cmp.Or(s.config.MaxPayloadSize, media.MaxPayloadSize); size > limit {
+	if size := len(picture.Payload); size > media.MaxPayloadSize {
 		s.normalizer.MarkLoss()
-		s.reportDamage(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate", size, limit))
+		s.reportDamage(fmt.Errorf("a picture of %d bytes exceeds the limit of %d; lower the encoder's bitrate", size, media.MaxPayloadSize))
 		if s.config.OnDiscard != nil {
 			s.config.OnDiscard()
 		}

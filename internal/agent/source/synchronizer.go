@@ -164,9 +164,23 @@ func removeFirst[T any](queue []T) []T {
 	return queue[1:]
 }
 
+// findSilentTimeline returns the timeline with held frames that has been silent longest, or nil, and since when.
+func (s *synchronizer) findSilentTimeline(silentSince [media.TrackCount]media.Instant) (*timeline, media.Instant) {
+	switch video, audio := silentSince[media.TrackVideo], silentSince[media.TrackAudio]; {
+	case s.video.hasHeldFrames() && (video <= audio || !s.audio.hasHeldFrames()):
+		return &s.video, video
+	case s.audio.hasHeldFrames():
+		return &s.audio, audio
+	default:
+		return nil, 0
+	}
+}
+
 // emitFrames dates the queued frames and emits each one no earlier than its capture time.
 func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) error {
 	var s synchronizer
+	// silentSince has, by track, when the latest frame was read or reading was resumed.
+	var silentSince [media.TrackCount]media.Instant
 	for {
 		dueAt, err := s.emitDueFrames(config, true)
 		if err != nil || dueAt == media.Never && queue == nil {
@@ -179,13 +193,15 @@ func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) er
 				input = nil
 			}
 		}
-		if input != nil && (s.video.hasHeldFrames() || s.audio.hasHeldFrames()) {
-			silence = time.After(readTimeout)
+		silent, since := s.findSilentTimeline(silentSince)
+		if input != nil && silent != nil {
+			silence = time.After(since.Add(readTimeout).Sub(config.Now()))
 		}
 		select {
 		case frame, isOpen := <-input:
 			switch {
 			case frame != nil:
+				silentSince[frame.Track] = config.Now()
 				s.addFrame(frame)
 			case isOpen:
 				s.endInput(false)
@@ -194,8 +210,12 @@ func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) er
 				queue = nil
 			}
 		case <-due:
+			if input == nil {
+				silentSince[media.TrackVideo], silentSince[media.TrackAudio] = config.Now(), config.Now()
+			}
 		case <-silence:
-			s.endInput(false)
+			silent.flushFrames(false)
+			s.dateAudio(0)
 		case <-ctx.Done():
 			return cmp.Or(s.emitRemainingFrames(queue, config), ctx.Err())
 		}

@@ -33,8 +33,10 @@ const (
 type timeline struct {
 	// isRecorded is set while frames are paced by their timestamps.
 	isRecorded bool
-	// pacedAge is the Frame.ExtraAge of a paced pipe, which may be a live source with a backlog.
+	// pacedAge is the Frame.ExtraAge of a paced pipe, which may be a live source with a backlog, and while mayBeBacklog is set.
 	pacedAge time.Duration
+	// mayBeBacklog is set while a source has been faster than real time since its start. A fast clock looks the same.
+	mayBeBacklog bool
 	// previous is the latest dated frame, and position its capture time before that was made to rise.
 	previous *timedFrame
 	position media.Instant
@@ -74,6 +76,8 @@ func (t *timeline) addFrame(frame *timedFrame) {
 		t.flushFrames(false)
 		t.isRecorded, t.clockRate, frame.FollowsLoss = frame.isRecorded, clockRateEstimator{}, false
 	}
+	// A pipe drops no data. Counters that jump at a keyframe are those of a new encoder process.
+	frame.FollowsLoss = frame.FollowsLoss && (!frame.isPiped || !frame.Keyframe)
 	switch {
 	case t.isRecorded && (frame.isRecorded || frame.arrived.Sub(t.position) <= t.interval+stallTolerance):
 		t.dateRecordedFrame(frame, frame.arrived)
@@ -93,9 +97,12 @@ func (t *timeline) flushFrames(hasEnded bool) {
 	if t.burst.frames == nil {
 		return
 	}
+	t.clockRate = clockRateEstimator{} // The speed of a transfer is not the rate of a clock.
 	// A pipe that ends within a burst, or gives more video than time has passed, carried a recording.
 	isTooLong := t.previous != nil && t.position.Sub(t.findBurstOrigin()) > stallTolerance
-	t.pacedAge = 0
+	if t.pacedAge = 0; !hasEnded { // Live video may follow, and wait behind the burst.
+		t.pacedAge = max(t.burst.frames[len(t.burst.frames)-1].elapsed, burstTimeout)
+	}
 	t.abandonBurst(t.burst.frames[0].isPiped && (hasEnded || isTooLong))
 }
 
@@ -148,6 +155,9 @@ func (t *timeline) setLiveCaptureTime(frame *timedFrame, captured media.Instant)
 	t.setCaptureTime(frame, captured)
 	if excess := frame.Captured.Sub(min(captured, frame.arrived)); excess > probeTolerance {
 		frame.ExtraAge = excess
+	}
+	if t.mayBeBacklog = t.mayBeBacklog && t.clockRate.ratio != 0 && t.clockRate.ratio < 1; t.mayBeBacklog {
+		frame.IsTimeEstimated, frame.ExtraAge = true, frame.ExtraAge+t.pacedAge
 	}
 }
 

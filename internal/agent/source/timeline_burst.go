@@ -48,7 +48,7 @@ func (t *timeline) extendBurst(frame *timedFrame) {
 		t.clockRate = clockRateEstimator{} // The gain came from buffered frames, not from a fast clock.
 		t.endBurst(false)
 	} else if b.gainedAt.Sub(b.frames[0].arrived) > burstTimeout || b.byteCount > maxHeldBytes {
-		t.pacedAge = max(elapsed, burstTimeout)
+		t.pacedAge, t.mayBeBacklog = max(elapsed, burstTimeout), !frame.isPiped
 		t.abandonBurst(frame.isPiped)
 	}
 }

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,4 +108,63 @@ func TestPauseThatTheTimestampsOmitIsDatedExactly(t *testing.T) {
 		getArrival := func(nominal time.Duration) time.Duration { return nominal + pause*min(nominal/(5*time.Second), 1) }
 		requireMeasuredTimes(t, deliverFrames(t, timedFrame{isPiped: true}, 400, time.Minute, getArrival), getArrival)
 	}
+}
+
+func TestClipThatIsWrittenSlowlyKeepsItsIntervals(t *testing.T) {
+	frames := deliverFrames(t, timedFrame{isPiped: true}, 750, time.Minute, func(nominal time.Duration) time.Duration { return nominal / 10 })
+	require.Equal(t, 749*testInterval, frames[749].Captured.Sub(frames[0].Captured))
+}
+
+// requireNoUnmarkedDelay requires each frame that is dated over a second late to be estimated and not live.
+func requireNoUnmarkedDelay(t *testing.T, frames []Frame, firstCaptured time.Duration) {
+	for index, frame := range frames {
+		if frame.Captured.Sub(0)-firstCaptured-time.Duration(index)*testInterval > time.Second {
+			require.True(t, frame.IsTimeEstimated, "frame %d", index)
+			require.Greater(t, frame.ExtraAge, 1500*time.Millisecond, "frame %d", index)
+		}
+	}
+}
+
+func TestNetworkBacklogThatArrivesSlowlyIsNeitherLiveNorMeasured(t *testing.T) {
+	const backlog = 30 * time.Second
+	frames := deliverFrames(t, timedFrame{}, 3000, time.Minute, func(nominal time.Duration) time.Duration { return max(nominal-backlog, nominal/2) })
+	requireNoUnmarkedDelay(t, frames, -backlog)
+	require.False(t, frames[2999].IsTimeEstimated)
+}
+
+func TestLiveVideoBehindClipsOnAPipeIsNotLive(t *testing.T) {
+	const clipLength, pause = 20 * time.Second, 7 * time.Second
+	frames := deliverFrames(t, timedFrame{isPiped: true}, 2000, time.Minute, func(nominal time.Duration) time.Duration {
+		return max(min(nominal/clipLength, 2)*pause, nominal-2*clipLength+2*pause)
+	})
+	requireNoUnmarkedDelay(t, frames[1000:], 2*pause)
+}
+
+func TestKeyframeOfANewEncoderOnAPipeFollowsNoLoss(t *testing.T) {
+	template := timedFrame{isPiped: true, Frame: Frame{Keyframe: true, FollowsLoss: true}}
+	require.False(t, deliverFrames(t, template, 100, time.Minute, getNominalTime)[99].FollowsLoss)
+}
+
+func TestAudioGoesOnAfterTheVideoEndsWithHeldPictures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start, queue := time.Now(), make(chan *timedFrame, queueLength)
+		var emittedCount atomic.Int64
+		config := Config{
+			Now:  func() media.Instant { return media.Instant(time.Since(start)) },
+			Emit: func(Frame) error { emittedCount.Add(1); return nil },
+		}
+		go func() { _ = emitFrames(t.Context(), queue, config) }() // It ends with the test.
+		const onTimeCount, lateIndex, audioCount = 100, 150, 500
+		for index := range audioCount {
+			frame := timedFrame{decodeTime: time.Duration(index) * testInterval, arrived: config.Now(), isFirst: index == 0, followsPicture: true}
+			if picture := frame; index < onTimeCount || index == lateIndex {
+				picture.decodeTime = min(picture.decodeTime, onTimeCount*testInterval)
+				queue <- &picture
+			}
+			frame.Track = media.TrackAudio
+			queue <- &frame
+			time.Sleep(testInterval)
+		}
+		require.EqualValues(t, onTimeCount+1+audioCount, emittedCount.Load())
+	})
 }

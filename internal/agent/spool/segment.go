@@ -152,7 +152,7 @@ func parseSegment(data []byte, id media.RunID) segmentContents {
 		}
 		checksum := binary.BigEndian.Uint32(data[start+len(recordMagic):])
 		encoded := data[start+recordPrefixSize:]
-		frame, rest, err := media.ParseFrame(encoded)
+		frame, rest, err := media.ParseEncryptedFrame(encoded)
 		if err != nil || frame.Run != id || crc32.Checksum(encoded[:frame.EncodedSize()], castagnoli) != checksum {
 			data = data[start+1:]
 			continue

@@ -140,6 +140,11 @@ func (s *Spool) Append(frame media.Frame) (uint32, error) {
 	return index, nil
 }
 
+// HasQueueRoom reports whether a payload of size bytes fits beside the frames of series that wait for the disk.
+func (s *Spool) HasQueueRoom(series media.Series, size int) bool {
+	return s.writers[series].queuedBytes+media.FrameHeaderSize+size <= maxQueuedBytes
+}
+
 // Acknowledge releases the frames in sequences and calls visit for each one that was pending.
 func (s *Spool) Acknowledge(sequences media.SequenceRange, visit func(media.RunID, uint32, media.Sequence)) {
 	s.visitPending(sequences, func(l *frameLog, b binding, indexes media.SequenceRange) {

@@ -36,8 +36,12 @@ func ParseFrame(sequence media.Sequence, encoded []byte) (media.Frame, error) {
 		TimeUncertainty:    time.Duration(input.readUvarint(math.MaxUint32)) * time.Millisecond,
 		PresentationOffset: time.Duration(input.readVarint(-math.MinInt32)) * time.Microsecond,
 	}
-	if frame.Payload = input.Data; input.Failed || len(frame.Payload) > media.MaxPayloadSize {
-		return frame, fmt.Errorf("parse frame: %d bytes have a malformed header or a payload above %d", len(encoded), media.MaxPayloadSize)
+	maxSize := media.MaxPayloadSize
+	if frame.Flags&media.FlagEncrypted != 0 {
+		maxSize = media.MaxEncryptedPayloadSize
+	}
+	if frame.Payload = input.Data; input.Failed || len(frame.Payload) > maxSize {
+		return frame, fmt.Errorf("parse frame: %d bytes have a malformed header or a payload above %d", len(encoded), maxSize)
 	}
 	return frame, nil
 }

@@ -17,7 +17,7 @@ const (
 	MessageFlag      = 0x80
 	symbolFlag       = 0x40
 	ackDelayUnit     = 2 * time.Millisecond
-	MaxFrameSize     = media.FrameHeaderSize + media.MaxPayloadSize
+	MaxFrameSize     = media.FrameHeaderSize + media.MaxEncryptedPayloadSize
 	// maxSessionTime bounds the times in packets, so that arithmetic on them cannot overflow.
 	maxSessionTime = 20 * 365 * 24 * time.Hour
 )

@@ -11,7 +11,6 @@ import (
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/sim/scenario"
-	"example.com/fieldcam/internal/wire"
 )
 
 const (
@@ -129,7 +128,7 @@ func (e *Encoder) NextFrame() Frame {
 		size *= e.config.KeyframeRatio
 	}
 	size *= math.Exp(e.sigma*e.random.NormFloat64() - e.sigma*e.sigma/2)
-	frame.Size = int(min(max(math.Round(size), minFrameSize), wire.MaxSpooledPayloadSize))
+	frame.Size = int(min(max(math.Round(size), minFrameSize), media.MaxPayloadSize))
 	return frame
 }
 

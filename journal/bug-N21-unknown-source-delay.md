@@ -1,0 +1,11 @@
+# A source that is slower than its `source_delay` is marked live (open)
+
+**Found.** It was a documented limit.
+
+**Cause.** A constant delay before the agent gives the same arrivals and timestamps as none. RTCP sender reports are on the camera's
+own clock.
+
+**Fix.** The part that the agent can know, SRT's latency, is now subtracted. For the rest no fix is possible. A pause under 500 ms
+likewise cannot be told from a variable frame rate.
+
+**Test.** None: both cases give the agent identical input, so no test can assert a difference.

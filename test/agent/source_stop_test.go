@@ -1,0 +1,57 @@
+package agent_test
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/test/agent/h264forms"
+)
+
+func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
+	t.Parallel()
+	const frameCount = 200
+	c := addCamera(t, startCluster(t))
+	path, pipe := c.joinPath("clip.ts"), c.joinPath("pipe")
+	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
+		"-f lavfi -i testsrc2=size=320x240:rate=25:duration=8 -vf noise=alls=50:allf=t -c:v libx264 -preset ultrafast -qp 0"), path)...)
+	require.NoError(t, err)
+	clip, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Greater(t, len(clip), 16<<20, "twice what the spool queues")
+	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
+	agent := c.startAgent("--source", pipe)
+	// The padding leaves no video in the pipe's buffer.
+	padding := append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...)
+	require.NoError(t, os.WriteFile(pipe, append(clip, strings.Repeat(string(padding), 2000)...), 0o600))
+	agent.stopAgent()
+	require.NoError(t, c.startAgent("--upload-only").waitForExit())
+	require.GreaterOrEqual(t, len(c.replayFrames()), frameCount-1)
+}
+
+func TestTimeInWhichAReloadDisabledAudioIsNotLost(t *testing.T) {
+	t.Parallel()
+	c := addCamera(t, startCluster(t))
+	v := &twoCameraVehicle{front: c, clip: c.joinPath("clip.ts")}
+	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
+		"-f lavfi -i testsrc2=size=64x64:duration=2 -f lavfi -i sine=duration=2 -c:v libx264 -c:a aac"), v.clip)...)
+	require.NoError(t, err)
+	v.writeFile(frontEntry)
+	v.agentProcess = c.startAgentWithoutKey("--config", c.joinPath("vehicle.yaml"))
+	c.waitForTrack(media.TrackAudio, media.NewTimestamp(time.Now()))
+	v.reloadFile(strings.Replace(frontEntry, "loop", "no_audio: true, loop", 1), "the configuration is reloaded")
+	c.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now().Add(time.Second)))
+	v.reloadFile(frontEntry, "the configuration is reloaded")
+	c.waitForTrack(media.TrackAudio, media.NewTimestamp(time.Now().Add(time.Second)))
+	for item, err := range c.api.Replay(t.Context(), c.id, c.period, media.TrackAudio) {
+		require.NoError(t, err)
+		if item.Gap != nil {
+			require.NotEqualValues(t, "lost", item.Gap.Reason, "%+v", item.Gap)
+		}
+	}
+}
