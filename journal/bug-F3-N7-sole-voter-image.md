@@ -9,7 +9,10 @@ the cluster. `isFork` took only a peer's log as evidence, and a member with a le
 and a peer knows of one, the node takes the state of that peer, restarts its components and merges its own changes as an
 abandoned restore. The view of a member with a leader counts as evidence. A learner's does not: it passes through old configurations.
 
-**Tests.** `TestImageOfTheOnlyVoterThatHasAcceptedChangesRejoinsItsCluster`, `TestDecideMemberAction`.
+On a busy machine the original case then failed in 6 of 7 runs with three changes: the node applied the cluster's updates to the forked state, which thus listed several
+voters and was kept. An only voter now uses no other member, and no update is applied between the stop of the member and the replacement.
+
+**Tests.** `TestImageOfTheOnlyVoterThatHasAcceptedChangesRejoinsItsCluster`, `TestImageOfTheOnlyVoterAppliesNoUpdateOfTheIntactVoters`, `TestDecideMemberAction`.
 
 **Cost.** A header on the control port, a field in the status, and the file `control/fork`.
 

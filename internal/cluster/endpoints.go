@@ -117,6 +117,10 @@ func (e *endpoints) hasQuorum() bool {
 // listByPreference returns the local member first and recently failed endpoints last. The others
 // are rotated by this node's ID, which spreads the nodes over the voters.
 func (e *endpoints) listByPreference() []endpoint {
+	// The only voter has every commit. If it is a fork, the revisions of other members belong to another history.
+	if local := e.local.Load(); local != nil && local.IsOnlyVoter() {
+		return []endpoint{{e.self, local}}
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	var list []endpoint

@@ -40,24 +40,8 @@ func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters
 		return err
 	}
 	c.config.Logger.Warn("replacing the control state with that of another node", "error", ErrRolledBack, "address", witness.Address)
-	local.stopMember()
-	local.loadStoredLog()
-	if forked := c.store.mirror.Snapshot(""); !c.store.listsSeveralVoters() {
-		if forked.Revision > c.openedRevision {
-			if err := c.directory.WriteFork(statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: forked}); err != nil {
-				return err
-			}
-		}
-		c.store.applyMutex.Lock()
-		c.store.mirror.Replace(snapshot)
-		c.store.aheadRevision.Store(0)
-		c.store.applyMutex.Unlock()
-		c.saveMutex.Lock()
-		c.savedRevision = 0 // Both states may have one revision.
-		c.saveMutex.Unlock()
-		if c.copies.isStarted.Load() && !isClosed(c.rolledBack) {
-			close(c.rolledBack)
-		}
+	if err := c.replaceForkedState(snapshot); err != nil {
+		return err
 	}
 	// The member is deleted last, so that an interrupted call is repeated.
 	if err := c.saveState(); err != nil {
@@ -65,6 +49,32 @@ func (c *Cluster) leaveFork(ctx context.Context, peers map[control.NodeID]voters
 	}
 	c.copies.removeForked()
 	return local.discardMember(voters.LogPosition{})
+}
+
+// replaceForkedState stops the member, saves the changes of the fork and puts snapshot in the mirror.
+func (c *Cluster) replaceForkedState(snapshot control.Update) error {
+	// Without its member, the node would apply the cluster's updates to the forked state.
+	c.store.applyMutex.Lock()
+	defer c.store.applyMutex.Unlock()
+	c.supervisor.local.stopMember()
+	c.supervisor.local.loadStoredLog()
+	if c.store.listsSeveralVoters() {
+		return nil
+	}
+	if forked := c.store.mirror.Snapshot(""); forked.Revision > c.openedRevision {
+		if err := c.directory.WriteFork(statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: forked}); err != nil {
+			return err
+		}
+	}
+	c.store.mirror.Replace(snapshot)
+	c.store.aheadRevision.Store(0)
+	c.saveMutex.Lock()
+	c.savedRevision = 0 // Both states may have one revision.
+	c.saveMutex.Unlock()
+	if c.copies.isStarted.Load() && !isClosed(c.rolledBack) {
+		close(c.rolledBack)
+	}
+	return nil
 }
 
 // removeForked deletes the copies of this lineage that list one voter. Their revisions may be above the cluster's.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -118,4 +119,29 @@ func TestResumeMarkerPrecedesTheFirstCommitOfAResumedMember(t *testing.T) {
 	assert.True(t, slices.ContainsFunc(snapshot.Entries, func(entry control.Entry) bool {
 		return strings.HasPrefix(entry.Key, resumeMarkerPrefix) && entry.Revision > stoppedRevision && entry.Revision < outcome.Revision
 	}))
+}
+
+func TestImageOfTheOnlyVoterAppliesNoUpdateOfTheIntactVoters(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	forked, intact := c.nodes[0], c.joinNode("")
+	c.joinNode("")
+	forked.stop()
+	rollBack := forked.copyDisk()
+	startTogether(c.nodes...)
+	c.waitUntilSettled()
+	forked.crash()
+	intact.putValue("key", "intact")
+	rollBack()
+
+	for _, n := range c.nodes[1:] { // They neither probe the image nor answer it until it has elected itself.
+		n.cancel()
+		n.tasks.Wait()
+		n.supervisor.local.disk.writeStartedAt.Store(new(time.Time{}))
+	}
+	forked.config.Storage.DataDirectories = []string{t.TempDir()}
+	forked.start()
+	forked.putValue("key", "forked")
+	forked.store.endpoints.setRunning(intact.Self().ID, true)
+	assert.Never(t, func() bool { return forked.getCachedValue("key") != "forked" || forked.store.listsSeveralVoters() }, time.Second, testPollInterval)
 }

@@ -79,10 +79,13 @@ func (m *Member) proposeStep(ctx context.Context, step voters.Step) error {
 	return nil
 }
 
+// IsOnlyVoter reports whether the member's view has no other voter.
+func (m *Member) IsOnlyVoter() bool {
+	return slices.Equal(m.View().ListVoterNames(), []string{m.server.Cfg.Name})
+}
+
 // AcceptsPeer reports whether node may send raft messages. The only voter knows every member, so any other sender has a
 // later history of this member, whose messages would make raft panic on either side.
 func (m *Member) AcceptsPeer(node control.NodeID) bool {
-	view := m.View()
-	return !slices.Equal(view.ListVoterNames(), []string{m.server.Cfg.Name}) ||
-		slices.ContainsFunc(view.Members, func(member voters.Member) bool { return member.Node() == node })
+	return !m.IsOnlyVoter() || slices.ContainsFunc(m.View().Members, func(member voters.Member) bool { return member.Node() == node })
 }
