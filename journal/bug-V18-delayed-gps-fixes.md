@@ -6,6 +6,6 @@
 
 **Fix.** Fixes that arrive over 1 s later than the fastest are dropped. Only differences are compared, so wrong dates do no harm.
 
-**Test.** `TestOnlyCurrentFixesPass`.
+**Test.** `TestOnlyCurrentFixesPass`, `TestWatchDropsAFixThatWaitedInTheConnection`.
 
 **Cost and limits.** The stall has no positions. A backward step of the receiver's time costs two fixes.

@@ -63,3 +63,19 @@ func FuzzParseFix(f *testing.F) {
 		}
 	})
 }
+
+func TestWatchDropsAFixThatWaitedInTheConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	fixes := make(chan Fix, 3)
+	go Watch(t.Context(), listener.Addr().String(), slog.New(slog.DiscardHandler), func(fix Fix) { fixes <- fix })
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	fmt.Fprintf(connection, reportFormat, 0.0)
+	first := <-fixes
+	time.Sleep(time.Second + maxFixDelay + 100*time.Millisecond)
+	fmt.Fprintf(connection, reportFormat+reportFormat, 1.0, 59.0)
+	require.Equal(t, 59*time.Second, (<-fixes).Time.Sub(first.Time))
+}

@@ -135,7 +135,7 @@ func TestNetworkBacklogThatArrivesSlowlyIsNeitherLiveNorMeasured(t *testing.T) {
 func TestLiveVideoBehindClipsOnAPipeIsNotLive(t *testing.T) {
 	const clipLength, pause = 20 * time.Second, 7 * time.Second
 	frames := deliverFrames(t, timedFrame{isPiped: true}, 2000, time.Minute, func(nominal time.Duration) time.Duration {
-		return max(min(nominal/clipLength, 2)*pause, nominal-2*clipLength+2*pause)
+		return min(nominal/clipLength, 2)*pause + max(0, nominal-2*clipLength)
 	})
 	requireNoUnmarkedDelay(t, frames[1000:], 2*pause)
 }
