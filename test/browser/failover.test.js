@@ -43,14 +43,13 @@ test("a node without a quorum serves labeled alerts until a node with a quorum a
 
 test("live video moves after a no_quorum notice only if another node has a quorum", async (t) => {
   const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  /** The sockets that the page has used. It closes the others of a staggered attempt unused. */
   const sockets = [];
-  // The first socket repeats the notice, and later ones send heartbeats.
   await page.routeWebSocket(/live$/, (socket) => {
     const body = Buffer.from(JSON.stringify({ type: "no_quorum" }));
-    const isFirst = sockets.push(socket) === 1;
-    const record = isFirst ? Buffer.from([2, 0, 0, 0, body.length, ...body]) : Buffer.from([4, 0, 0, 0, 0]);
-    const timer = setInterval(() => socket.send(record), 50);
+    const timer = setInterval(() => socket.send(Buffer.from([2, 0, 0, 0, body.length, ...body])), 50);
     t.after(() => clearInterval(timer));
+    socket.onMessage(() => sockets.includes(socket) || sockets.push(socket));
   });
   await page.addInitScript((addresses) => {
     localStorage.setItem("fieldcam.addresses", addresses.join(" "));
@@ -59,8 +58,7 @@ test("live video moves after a no_quorum notice only if another node has a quoru
   let quorumOrigin = "";
   let probeCount = 0;
   await page.route("**/sign-in-methods", (route) => {
-    if (sockets.length === 0) return route.continue();
-    probeCount++;
+    if (sockets.length > 0) probeCount++;
     const mark = new URL(route.request().url()).origin === quorumOrigin ? {} : { "Fieldcam-No-Quorum": "true" };
     return route.fulfill({ json: {}, headers: { ...mark, "Access-Control-Expose-Headers": "*" } });
   });
@@ -69,8 +67,7 @@ test("live video moves after a no_quorum notice only if another node has a quoru
   assert.equal(sockets.length, 1);
   const getHost = (address) => new URL(address).host;
   quorumOrigin = cluster.addresses.find((address) => getHost(address) !== getHost(sockets[0].url()));
-  await waitUntil("a second socket opens", () => sockets[1]);
-  assert.equal(getHost(sockets[1].url()), getHost(quorumOrigin));
+  await waitUntil("the page uses the node with a quorum", () => getHost(sockets.at(-1).url()) === getHost(quorumOrigin));
 });
 
 for (const header of ["Fieldcam-No-Quorum", "Fieldcam-Single-Copy"]) {

@@ -11,7 +11,7 @@ import (
 
 func TestSingleFaultOfAnyDurationCausesNoGap(t *testing.T) {
 	names := []string{"kill", "pause", "isolate", "degrade", "graceful restart", "drain"}
-	for seed := *firstSeed; seed < *firstSeed+uint64(max(*seedCount/4, 1)); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
 		name := names[seed%uint64(len(names))]
 		t.Run(fmt.Sprint(seed, " ", name), func(t *testing.T) {
 			t.Parallel()
