@@ -88,11 +88,12 @@ func (d *decoder) validateDirectories(n *Node) {
 	for index, directory := range directories {
 		path := fmt.Sprintf("storage.data_directories[%d]", index)
 		directories[index] = filepath.Clean(directory)
-		if !filepath.IsAbs(directory) {
+		switch {
+		case !filepath.IsAbs(directory):
 			d.reportProblem(path, "%q is not an absolute path; start it with /", directory)
-		} else if slices.Contains(directories[:index], directories[index]) {
+		case slices.Contains(directories[:index], directories[index]):
 			d.reportProblem(path, "%q is listed twice; list one directory for each disk", directory)
-		} else if joinedPathsPattern.MatchString(directory) && !isExistingPath(directory) {
+		case joinedPathsPattern.MatchString(directory) && !isExistingPath(directory):
 			d.reportProblem(path, "%q looks like several paths; write [/first, /second], or create the directory if it is one path", directory)
 		}
 	}
