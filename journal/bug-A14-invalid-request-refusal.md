@@ -6,7 +6,7 @@
 
 **Cause.** The code was not among the refusals.
 
-**Fix.** It is a refusal if the other kind of client authentication is refused too, with status 400 or 401. By itself it may mean that the provider needs the other kind.
+**Fix.** It is a refusal in answer to the kind of client authentication that last succeeded ([Q12](bug-Q12-expired-client-secret.md)). Otherwise it may mean that the provider needs the other kind.
 
 **Rejected or failed.** Requiring the code from both kinds. The test failed, because its provider accepts only one kind.
 

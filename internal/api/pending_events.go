@@ -95,7 +95,12 @@ func (s *Server) auditCommits(ctx context.Context, rows []control.Row[pendingCom
 }
 
 func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) error {
-	event, isRecorded := commit.Caller, map[media.CameraID]bool{}
+	// A handler's event stands for all commits of its request, and has no action here. A recovered one stands for its own.
+	type eventKey struct {
+		camera media.CameraID
+		action string
+	}
+	event, isRecorded := commit.Caller, map[eventKey]bool{}
 	for stored, err := range s.Audit.Search(ctx, audit.Query{Period: media.TimeRange{End: event.Time + 1}, Actor: event.Actor}) {
 		if err != nil {
 			return err
@@ -104,7 +109,11 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 			break
 		}
 		if stored.Node == event.Node && keysByAction[stored.Action] != "" {
-			isRecorded[stored.Camera] = true
+			key := eventKey{camera: stored.Camera}
+			if strings.HasSuffix(stored.Detail, recoveredEventNote) {
+				key.action = stored.Action
+			}
+			isRecorded[key] = true
 		}
 	}
 	for _, pending := range commit.Events {
@@ -115,7 +124,7 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 			pending.Cameras = []pendingCamera{{}}
 		}
 		for _, camera := range pending.Cameras {
-			if !isRecorded[camera.ID] {
+			if !isRecorded[eventKey{camera: camera.ID}] && !isRecorded[eventKey{camera.ID, event.Action}] {
 				event.Camera, event.CameraName, event.Group = camera.ID, camera.Name, camera.Group
 				s.Audit.RecordWithBackpressure(event)
 			}

@@ -101,7 +101,9 @@ func (o *OIDC) VerifyCallback(ctx context.Context, signedAttempt, state, authori
 	if err != nil {
 		return User{}, err
 	}
-	tokens, err := o.newOAuthConfig(provider, attempt.RedirectURL).Exchange(ctx, authorizationCode, oauth2.VerifierOption(attempt.Verifier))
+	tokens, style, err := requestTokens(o.newOAuthConfig(provider, attempt.RedirectURL), 0, func(config *oauth2.Config) (*oauth2.Token, error) {
+		return config.Exchange(ctx, authorizationCode, oauth2.VerifierOption(attempt.Verifier))
+	})
 	if err != nil {
 		return User{}, apierror.Errorf(apierror.Unauthenticated, "exchange the authorization code: %v", err)
 	}
@@ -122,7 +124,7 @@ func (o *OIDC) VerifyCallback(ctx context.Context, signedAttempt, state, authori
 	}
 	user, err := o.provisionUser(ctx, idToken, claims)
 	if err == nil {
-		o.saveRefreshToken(ctx, user, idToken.Subject, tokens.RefreshToken)
+		o.saveRefreshToken(ctx, user, idToken.Subject, tokens.RefreshToken, style)
 	}
 	return user, err
 }

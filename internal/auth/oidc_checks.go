@@ -40,6 +40,8 @@ type refreshGrant struct {
 	Token   string `json:"token"`
 	Issuer  string `json:"issuer"`
 	Subject string `json:"subject"`
+	// AuthStyle is the kind of client authentication with which Token was issued. An earlier release stored none.
+	AuthStyle oauth2.AuthStyle `json:"auth_style,omitempty"`
 	// Generation is the User.Generation of the sessions that depend on Token, and ExpiresAt the end of the last.
 	Generation string    `json:"generation"`
 	ExpiresAt  time.Time `json:"expires_at"`
@@ -52,13 +54,13 @@ type refreshGrant struct {
 var refreshSchema = control.Schema[refreshGrant]{Prefix: "auth/refresh-tokens/", Version: 1}
 
 // saveRefreshToken does not fail a sign-in: without the row, limitSingleSignOn shortens the session.
-func (o *OIDC) saveRefreshToken(ctx context.Context, user User, subject, token string) {
+func (o *OIDC) saveRefreshToken(ctx context.Context, user User, subject, token string, style oauth2.AuthStyle) {
 	ctx, cancel := context.WithTimeout(ctx, refreshCommitTimeout)
 	defer cancel()
 	err := errors.New("the provider issued no refresh token; allow the refresh_token grant and the scope offline_access for oidc.client_id")
 	if token != "" {
 		_, err = o.service.store.Commit(ctx, refreshSchema.PutOp(user.Name, refreshGrant{
-			Token: token, Issuer: o.config.Issuer, Subject: subject, Generation: user.Generation,
+			Token: token, AuthStyle: style, Issuer: o.config.Issuer, Subject: subject, Generation: user.Generation,
 			ExpiresAt: time.Now().Add(oidcCodeLifetime + o.service.sessionLifetime),
 		}))
 	}
@@ -153,11 +155,13 @@ func (o *OIDC) checkUser(ctx context.Context, row control.Row[refreshGrant]) err
 	}
 	var isSent atomic.Bool
 	trace := &httptrace.ClientTrace{WroteHeaders: func() { isSent.Store(true) }}
-	tokens, err := o.refreshTokens(httptrace.WithClientTrace(ctx, trace), provider, row.Value.Token)
 	grant := row.Value
+	tokens, style, err := requestTokens(o.newOAuthConfig(provider, ""), grant.AuthStyle, func(config *oauth2.Config) (*oauth2.Token, error) {
+		return config.TokenSource(httptrace.WithClientTrace(ctx, trace), &oauth2.Token{RefreshToken: grant.Token}).Token()
+	})
 	switch code := findRefusalCode(err); {
 	case err == nil:
-		grant.Token, grant.MayBeUsed, grant.RenewBy = tokens.RefreshToken, false, time.Time{}
+		grant.Token, grant.AuthStyle, grant.MayBeUsed, grant.RenewBy = tokens.RefreshToken, style, false, time.Time{}
 	case code == "":
 		grant.MayBeUsed = grant.MayBeUsed || isSent.Load() && isAnswerLost(err)
 	case grant.MayBeUsed && grant.RenewBy.IsZero():
@@ -188,28 +192,30 @@ func (o *OIDC) updateGrant(ctx context.Context, row control.Row[refreshGrant], g
 	return err
 }
 
-// refreshTokens tries both kinds of client authentication. Package oauth2 does too, but it returns only the
-// second error, which would hide a refusal.
-func (o *OIDC) refreshTokens(ctx context.Context, provider *oidc.Provider, refreshToken string) (tokens *oauth2.Token, err error) {
-	for _, style := range []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams} {
-		config := o.newOAuthConfig(provider, "")
-		config.Endpoint.AuthStyle = style
-		previousErr := err
-		tokens, err = config.TokenSource(ctx, &oauth2.Token{RefreshToken: refreshToken}).Token()
-		answer, hasAnswer := errors.AsType[*oauth2.RetrieveError](err)
-		if code := findRefusalCode(err); !hasAnswer || code != "" && code != invalidRequestCode {
-			break
-		}
-		// The provider refuses this kind of authentication, so the first answer concerned the token.
-		if status := answer.Response.StatusCode; findRefusalCode(previousErr) != "" && status <= http.StatusUnauthorized {
-			return nil, previousErr
-		}
-		// After a failure of the provider, invalidRequestCode may concern only this kind of authentication.
-		if first, hasFirst := errors.AsType[*oauth2.RetrieveError](previousErr); hasFirst && first.Response.StatusCode > http.StatusUnauthorized {
-			return nil, previousErr
-		}
+// requestTokens calls request with knownStyle, the kind of client authentication that last succeeded, and with the other kind
+// if the provider may need that. knownStyle is zero if there is none. Package oauth2 also tries both, but it tells neither which
+// succeeded nor the first error.
+func requestTokens(
+	config *oauth2.Config, knownStyle oauth2.AuthStyle, request func(*oauth2.Config) (*oauth2.Token, error),
+) (*oauth2.Token, oauth2.AuthStyle, error) {
+	styles := []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+	if knownStyle == styles[1] {
+		slices.Reverse(styles)
 	}
-	return tokens, err
+	isCertainRefusal := func(err error) bool { return findRefusalCode(err) != "" && findRefusalCode(err) != invalidRequestCode }
+	config.Endpoint.AuthStyle = styles[0]
+	tokens, err := request(config)
+	answer, hasAnswer := errors.AsType[*oauth2.RetrieveError](err)
+	if !hasAnswer || knownStyle != 0 && (isCertainRefusal(err) || answer.Response.StatusCode >= http.StatusInternalServerError) {
+		return tokens, styles[0], err
+	}
+	config.Endpoint.AuthStyle = styles[1]
+	tokens, otherErr := request(config)
+	// invalidRequestCode concerns the token only in answer to the known kind, or to both.
+	if otherErr == nil || !isCertainRefusal(err) && (isCertainRefusal(otherErr) || knownStyle == 0 && findRefusalCode(otherErr) == "") {
+		return tokens, styles[1], otherErr
+	}
+	return nil, styles[0], err
 }
 
 // findRefusalCode returns the one of refusalCodes in err, or "".

@@ -89,7 +89,9 @@ func startProvider(t *testing.T) *testProvider {
 		isRefresh := r.FormValue("grant_type") == "refresh_token"
 		if _, secret, _ := r.BasicAuth(); secret != "secret" ||
 			!isRefresh && challenge != oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) {
+			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(http.StatusBadRequest)
+			_ = json.NewEncoder(w).Encode(claims{"error": "invalid_request"})
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
