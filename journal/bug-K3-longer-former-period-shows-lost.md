@@ -3,6 +3,7 @@
 - **Found by** the second record tester.
 - **Symptom:** after a node with an old catalog returned, all nodes reported a moved camera's expired footage as lost.
 - **Cause:** the old catalog was judged by the present period of the former group.
-- **Fix:** the catalog saves the periods, and the shorter of the saved and the present one applies.
-- **Cost:** one more field in the catalog file. A period that is both shortened and lengthened during one absence is not known.
+- **Fix:** the commit that lengthens or removes a period records how far the old one had reached.
+- **Failed attempt:** saving the periods in the catalog. The rerun still failed, since the short period was also set during the absence.
+- **Cost:** one more control row for each such group.
 - **Test:** `TestLongerPeriodOfAFormerGroupDoesNotMakeDeletedFootageLost`.

@@ -3,6 +3,6 @@
 - **Found by** the storage tester.
 - **Symptom:** footage that expired while no hold could be placed was deleted at once, if one node had kept running.
 - **Cause:** that node trusted its clock and renewed the checkpoint.
-- **Fix:** after a failure to reach a quorum, a node checks the age of the checkpoint like a starting one.
+- **Fix:** a running node checks the age of the checkpoint like a starting one.
 - **Cost:** such an outage needs `retention confirm`.
 - **Test:** `TestDoubtPausesDeletionUntilItIsConfirmed/outage_that_one_node_outlasts`.

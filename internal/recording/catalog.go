@@ -1,7 +1,6 @@
 package recording
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -34,8 +33,6 @@ type catalog struct {
 	Nodes []mesh.NodeID `cbor:"6,keyasint"`
 	// SeenAt has, for each camera of Missing, the last ObservedAt at which any of those frames was readable.
 	SeenAt map[media.CameraID]media.Timestamp `cbor:"7,keyasint"`
-	// Periods has the retention period of each group at ObservedAt.
-	Periods map[string]time.Duration `cbor:"8,keyasint"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()
@@ -99,21 +96,11 @@ func (s *Service) removeDeleted(
 	})
 }
 
-// buildPolicySince is buildPolicy with the shorter of each group's present period and its period in known. Retention
-// can have applied either since then.
-func (s *Service) buildPolicySince(known catalog) store.Policy {
-	inputs := s.readPolicyInputs()
-	for group, period := range known.Periods {
-		inputs.periods[group] = min(period, cmp.Or(inputs.periods[group], period))
-	}
-	return s.derivePolicy(inputs)
-}
-
-// buildDeletionFilter returns removeDeleted for the comparison that follows known.
-func (s *Service) buildDeletionFilter(known catalog) deletionFilter {
-	policy := s.buildPolicySince(known)
+// buildDeletionFilter returns removeDeleted for one comparison.
+func (s *Service) buildDeletionFilter() deletionFilter {
+	listInherited := s.buildInheritanceLookup()
 	return func(camera media.CameraID, missing store.SpanSet, deleted store.Expiry, observedAt media.Timestamp) store.SpanSet {
-		deleted.Inherited = policy(camera).Inherited
+		deleted.Inherited = listInherited(camera)
 		return s.removeDeleted(camera, missing, deleted, observedAt)
 	}
 }

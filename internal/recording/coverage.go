@@ -39,8 +39,10 @@ type coverage struct {
 	// readable is the union of byNode and archived.
 	readable store.SpanSet
 	// missing holds frames that are known to have been stored and cannot be read now.
-	missing   store.SpanSet
-	estimates store.Estimates
+	missing store.SpanSet
+	// unreadable holds the frames whose files a node has, and may read again.
+	unreadable store.SpanSet
+	estimates  store.Estimates
 	// isComplete is set when every acknowledged frame is in readable or missing.
 	isComplete bool
 	// isExhaustive is set when every disk that may hold a frame has been searched, so missing frames are gone.
@@ -51,7 +53,7 @@ type coverage struct {
 	isPartitioned bool
 	// deletedBefore is the end of the newest footage that any node has deleted.
 	deletedBefore media.Timestamp
-	// held are the times from which holds have prevented any deletion.
+	// held are the times from which holds and former groups have prevented any deletion.
 	held         []media.TimeRange
 	registration Camera
 	backlog      Backlog
@@ -72,7 +74,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 	camera := query.Camera
 	c := &coverage{camera: camera, query: query, byNode: map[mesh.NodeID]store.SpanSet{}}
 	c.registration, _ = s.config.FindCamera(camera)
-	c.held = s.holds.listIntactTimes(camera)
+	c.held = s.listKeptTimes(camera)
 	// The view must be older than the responses, so that it has no frame that is too new for them.
 	view := s.latest.Load()
 	c.deletedBefore = view.catalog.ExpiredBefore[camera]
@@ -82,7 +84,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 	for node, response := range responses {
 		c.byNode[node] = response.Summary.Spans
 		c.readable = c.readable.Add(response.Summary.Spans...)
-		c.missing = c.missing.Add(response.Summary.UnreadableSpans...)
+		c.unreadable = c.unreadable.Add(response.Summary.UnreadableSpans...)
 		c.estimates = append(c.estimates, response.Summary.Estimates...)
 		hasUnreadableDisk = hasUnreadableDisk || response.HasUnreadableDisk
 		c.deletedBefore = max(c.deletedBefore, response.Summary.ExpiredBefore)
@@ -100,7 +102,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 	})
 	c.isPartitioned = !c.isComplete && (2*len(responses) <= requiredCount || c.isTransient)
 	// The archive itself says which of its frames are missing.
-	c.missing = c.missing.Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
+	c.missing = slices.Clone(c.unreadable).Add(view.catalog.Readable[camera]...).Add(view.catalog.Missing[camera]...).Remove(view.archived[camera]...)
 	s.addArchive(ctx, c, archiveRevision)
 	if c.missing = c.missing.Remove(c.readable...); len(c.missing) > 0 {
 		c.missing = s.removeDeleted(camera, c.missing, s.buildPastExpiry(c), view.catalog.ObservedAt)
@@ -110,7 +112,7 @@ func (s *Service) fetchCoverage(ctx context.Context, query coverageQuery) (*cove
 
 // buildPastExpiry returns what retention can have deleted of the camera of c, apart from its holds.
 func (s *Service) buildPastExpiry(c *coverage) store.Expiry {
-	return store.Expiry{Before: c.deletedBefore, Inherited: s.buildPolicySince(s.latest.Load().catalog)(c.camera).Inherited}
+	return store.Expiry{Before: c.deletedBefore, Inherited: s.buildInheritanceLookup()(c.camera)}
 }
 
 // FindStoredFootage returns StateSaved if any frame of camera can be read, StateUnavailable if a node or a disk that cannot be
@@ -120,7 +122,7 @@ func (s *Service) FindStoredFootage(ctx context.Context, camera media.CameraID) 
 	switch {
 	case len(c.readable) > 0:
 		return StateSaved, err
-	case !c.isExhaustive || len(c.byNode) < len(s.listStorageNodes()):
+	case !c.isExhaustive || len(c.unreadable) > 0 || len(c.byNode) < len(s.listStorageNodes()):
 		return StateUnavailable, err
 	}
 	return "", err

@@ -112,6 +112,13 @@ func (s *Service) deleteExpired(ctx context.Context) error {
 	})
 }
 
+// runCheckpoints keeps the checkpoint recent during a long retention pass.
+func (s *Service) runCheckpoints(ctx context.Context) {
+	for wait.Sleep(ctx, checkpointInterval) == nil {
+		_ = s.clock.saveCheckpoint(ctx) // The next pass reports a lasting error.
+	}
+}
+
 func (s *Service) runRetention(ctx context.Context) {
 	for wait.Sleep(ctx, s.config.RetentionInterval) == nil {
 		if err := s.deleteExpired(ctx); err != nil && ctx.Err() == nil && s.rules.Len() > 0 {

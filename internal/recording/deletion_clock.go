@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -55,8 +54,6 @@ type deletionClock struct {
 	// anchor is the last trusted reading. It is zero at first, and valid until the next confirmation.
 	anchor      ClockReading
 	confirmedAt media.Timestamp
-	// hasLostQuorum is set from a failure to reach a quorum until the checkpoint has shown how long the outage lasted.
-	hasLostQuorum atomic.Bool
 }
 
 // readTrustedTime returns a reading whose ClusterTime is not ahead of the elapsed time, and the
@@ -71,8 +68,8 @@ func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
 	switch {
 	case checkpoint.SteppedTo != 0:
 		return reading, checkpoint
-	case c.hasLostQuorum.Load() && checkpoint.Time != 0 && c.rules.Len() > 0 && now.Sub(checkpoint.Time) > maxCheckpointAge:
-		expected = checkpoint.Time // The time is right, but no hold could be placed on what has expired since.
+	case checkpoint.Time != 0 && c.rules.Len() > 0 && now.Sub(checkpoint.Time) > maxCheckpointAge:
+		expected = checkpoint.Time // Even if the time is right, no hold could be placed on what has expired since.
 	case c.anchor != ClockReading{} && c.confirmedAt == checkpoint.ConfirmedAt:
 		elapsed := reading.Instant.Sub(c.anchor.Instant)
 		expected, tolerance = c.anchor.ClusterTime.Add(elapsed), maxClockStep
@@ -90,13 +87,11 @@ func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
 // needs a quorum, without which cluster time may be this node's own clock.
 func (c *deletionClock) saveCheckpoint(ctx context.Context) error {
 	if err := c.store.Sync(ctx); err != nil {
-		c.hasLostQuorum.Store(true)
 		return err
 	}
 	stored, _ := c.checkpoints.Get("")
 	reading, checkpoint := c.readTrustedTime()
 	if checkpoint.SteppedTo == 0 {
-		c.hasLostQuorum.Store(false)
 		c.mutex.Lock()
 		c.anchor, c.confirmedAt = reading, checkpoint.ConfirmedAt
 		c.mutex.Unlock()

@@ -18,6 +18,9 @@ import (
 type virtualClock struct {
 	mutex   sync.Mutex
 	reading ClockReading
+	// cluster, unless nil, runs while advanceTime lets time elapse. Otherwise its nodes are suspended.
+	cluster *testCluster
+	savedAt media.Instant
 }
 
 func newVirtualClock(start media.Timestamp) *virtualClock {
@@ -25,17 +28,34 @@ func newVirtualClock(start media.Timestamp) *virtualClock {
 }
 
 func (c *virtualClock) readClocks() ClockReading {
-	c.advanceTime(time.Microsecond, 0)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.reading
+	return c.moveClocks(time.Microsecond, 0)
 }
 
 // advanceTime moves both clocks by elapsed, and cluster time by a further step.
 func (c *virtualClock) advanceTime(elapsed, step time.Duration) {
+	for part := elapsed; c.cluster != nil && elapsed > 0; elapsed -= part {
+		part = min(elapsed, 4*checkpointInterval)
+		if now := c.moveClocks(part, 0).Instant; now.Sub(c.savedAt) >= 4*checkpointInterval {
+			c.savedAt = now
+			c.cluster.saveCheckpoints()
+		}
+	}
+	c.moveClocks(elapsed, step)
+}
+
+func (c *testCluster) saveCheckpoints() {
+	for _, node := range c.nodes {
+		if node.stop != nil {
+			_ = node.clock.saveCheckpoint(c.t.Context()) // It fails without a quorum.
+		}
+	}
+}
+
+func (c *virtualClock) moveClocks(elapsed, step time.Duration) ClockReading {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reading = ClockReading{Instant: c.reading.Instant.Add(elapsed), ClusterTime: c.reading.ClusterTime.Add(elapsed + step)}
+	return c.reading
 }
 
 // deleteExpired completes a retention pass on every running node.
@@ -89,6 +109,7 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 			clock.advanceTime(2*time.Hour, 0)
 			c.control.SetQuorum(true)
 		},
+		"suspension of all nodes": func(_ *testCluster, clock *virtualClock) { clock.moveClocks(2*time.Hour, 0) },
 		"step backward and forward": func(c *testCluster, clock *virtualClock) {
 			clock.advanceTime(0, -time.Hour)
 			c.deleteExpired()
@@ -110,6 +131,7 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 			stream := storetest.NewStream(1)
 			clock := newVirtualClock(stream.Time(20))
 			c := startCluster(t, 1, Config{ReadClocks: clock.readClocks})
+			clock.cluster = c
 			c.storeFrames(stream.Frames(0, 20), 0)
 			require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
 			c.requireCopiesAfterDeletion(1, stream, 0, 20)
@@ -134,6 +156,7 @@ func TestFootageKeepsTheLongerPeriodAfterAGroupChange(t *testing.T) {
 	clock := newVirtualClock(stream.Time(0).Add(2 * time.Hour))
 	moved := Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"long": stream.Time(100)}}
 	c := startCluster(t, 1, Config{ReadClocks: clock.readClocks, FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	clock.cluster = c
 	c.storeFrames(stream.Frames(0, 200), 0)
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"short", time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 150, 200)
@@ -151,6 +174,7 @@ func TestEstimatedFootageExpiresByArrivalAndIsHeldByItsPossibleTimes(t *testing.
 	misdated.Start = trusted.Time(121)
 	clock := newVirtualClock(trusted.Start.Add(3 * time.Hour))
 	c := startCluster(t, 3, Config{ReadClocks: clock.readClocks})
+	clock.cluster = c
 	c.storeFrames(trusted.Frames(100, 120), 0, 1)
 	c.storeFrames(markEstimated(misdated.Frames(0, 20)), 0, 1)
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))

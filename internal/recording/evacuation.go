@@ -148,8 +148,7 @@ func (s *Service) measureRemoval(ctx context.Context, id mesh.NodeID, own invent
 	}
 	m.updateArchive(ctx, &clusterView{}, view.catalog) // Without an answer, nothing counts as archived.
 	policy := s.buildPolicy()
-	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy,
-		s.buildDeletionFilter(view.catalog)))
+	unlisted := m.findUnlistedFootage(m.allNodes[index], compareInventories(m.nodes, m.archive, 0, view.catalog, policy, s.buildDeletionFilter()))
 	verifyCtx, cancel := context.WithTimeout(ctx, memoryQueryTimeout)
 	defer cancel()
 	onlyCopies = s.removeVerified(verifyCtx, onlyCopies)

@@ -169,10 +169,10 @@ func TestLongerPeriodOfAFormerGroupDoesNotMakeDeletedFootageLost(t *testing.T) {
 	stream.Start = media.NewTimestamp(time.Now().Add(-2 * time.Hour))
 	moved := Camera{Group: "current", FormerGroups: map[string]media.Timestamp{"former": stream.Time(100)}}
 	c := startCluster(t, 3, Config{FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", time.Hour}))
 	c.storeFrames(stream.Frames(0, 30), 0, 1)
 	c.waitForRepair()
 	c.stopNode(2)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"former", time.Hour}))
 	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"current", time.Hour}))
 	c.requireCopiesAfterDeletion(0, stream, 0, 30)
 	c.waitForRepair()
@@ -180,4 +180,24 @@ func TestLongerPeriodOfAFormerGroupDoesNotMakeDeletedFootageLost(t *testing.T) {
 	c.restartNode(2, c.nodes[2].storeConfig.FS)
 	c.waitForRepair()
 	require.Equal(t, []State{StateExpired}, c.listStates(2, stream.Times(0, 20)))
+}
+
+func TestFootageThatAFormerGroupKeepsIsNotExpired(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	restarted := stream
+	restarted.Incarnation++
+	// The camera was in the group "short" until an hour after frame -100, and then in "unlimited".
+	moved := Camera{Group: "short", FormerGroups: map[string]media.Timestamp{"short": stream.Time(35_900), "unlimited": stream.Time(40_000)}}
+	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow(), FindCamera: func(media.CameraID) (Camera, bool) { return moved, true }})
+	node, kept := c.nodes[0], stream.Times(0, 325)
+	c.storeFrames(slices.Concat(stream.Frames(0, 30), restarted.Frames(300, 330), restarted.Frames(50_000, 50_030)), 0)
+	require.NoError(t, node.SetRetention(t.Context(), RetentionRule{"short", time.Hour}))
+	c.requireCopiesAfterDeletion(0, restarted, 50_000, 50_030)
+	c.waitForStatus(func(Status) bool { return true })
+	require.Equal(t, []State{StateExpired, StateUnknown, StateSaved, StateUnknown, StateSaved}, c.listStates(0, stream.Times(-200, 325)))
+	require.Empty(t, node.FindPositionGap(t.Context(), 1, kept))
+	hold, err := node.AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: kept})
+	require.NoError(t, err)
+	require.Zero(t, hold.FindExpiryEnd(1))
 }

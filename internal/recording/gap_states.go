@@ -92,11 +92,14 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		lost = slices.Concat(lost, classifySpans(unreadable, nil).saved)
 	}
 	maxStep := computeMaxStep(estimateFrameInterval(slices.Concat(readable, unreadable)...))
+	onDisk := classifySpans(intersectSpans(c.unreadable, unreadable), nil).saved
+	onDisk = append(onDisk, listBorders(onDisk, slices.Concat(onDisk, stored.saved, stored.paused), maxStep)...)
 	return applyRules(times, []timelineRule{
 		{StateSaved, true, stored.saved},
 		{StateLowRate, selected.Contains(media.SeriesLow), listSpanTimes(c.readable, media.SeriesLow)},
 		{StateNeverCaptured, isBackfilled, paused},
 		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
+		{StateUnavailable, true, onDisk},
 		{StateUnavailable, !c.isComplete, always},
 		{StateNotUploaded, isBackfilled && c.isBacklogAfterDeletion, c.backlog.Pending},
 		// An earlier report can list frames that have since been uploaded and have expired.

@@ -135,9 +135,7 @@ func (s *Service) setIntactTimes(hold *Hold) {
 	hold.IntactFrom, hold.IntactTimes = hold.Start, nil
 	intactByCamera := make([][]media.TimeRange, len(hold.Cameras))
 	for i, camera := range hold.Cameras {
-		expiry := policy(camera)
-		expired := subtractRanges(hold.TimeRange, listTimesBefore(max(expiry.Before, expiredBefore[camera])),
-			append(s.holds.listIntactTimes(camera), expiry.Inherited...))
+		expired := subtractRanges(hold.TimeRange, listTimesBefore(max(policy(camera).Before, expiredBefore[camera])), s.listKeptTimes(camera))
 		if intactByCamera[i] = subtractRanges(hold.TimeRange, []media.TimeRange{hold.TimeRange}, expired); len(expired) > 0 {
 			hold.IntactFrom = max(hold.IntactFrom, expired[len(expired)-1].End)
 		}

@@ -91,6 +91,7 @@ func newModel(t *testing.T, seed uint64) *model {
 			return Backlog{ReportedAt: owner.ToClusterTime(owner.Status.Agent.SentAt), Pending: owner.Status.Agent.Pending}
 		},
 	}, disableCommitTimer)
+	m.device.clock.cluster = m.cluster
 	m.device.advanceTime(time.Minute)
 	return m
 }

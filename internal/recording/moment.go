@@ -18,13 +18,13 @@ type MomentRetention struct {
 // NewRetentionLookup returns a function, for one goroutine, that answers from the cached control state and asks no node.
 func (s *Service) NewRetentionLookup() func(media.CameraID, media.Timestamp) MomentRetention {
 	policy, deletedBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
-	holdsByCamera := map[media.CameraID][]Hold{}
+	holdsByCamera, listInherited := map[media.CameraID][]Hold{}, s.buildInheritanceLookup()
 	return func(camera media.CameraID, time media.Timestamp) (result MomentRetention) {
 		if _, isCached := holdsByCamera[camera]; !isCached {
 			holdsByCamera[camera] = s.holds.listByCamera(camera)
 		}
 		current := policy(camera)
-		deleted := store.Expiry{Before: deletedBefore[camera], Inherited: current.Inherited}
+		deleted := store.Expiry{Before: deletedBefore[camera], Inherited: listInherited(camera)}
 		for _, hold := range holdsByCamera[camera] {
 			if deleted.Holds = append(deleted.Holds, hold.listIntactTimes(camera)...); hold.Contains(time) {
 				result.CaseNumbers = append(result.CaseNumbers, hold.CaseNumber)

@@ -159,7 +159,7 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	s := m.service
 	previous, infos, startedAt := s.latest.Load(), s.listStorageNodes(), s.getClusterTime()
 	view := &clusterView{participants: s.listParticipants(infos)}
-	members, periods := s.nodes.List(), s.readPolicyInputs().periods
+	members := s.nodes.List()
 	presentCount := m.applyResponses(members, s.endpoints.inventory.callNodes(ctx, listNodeIDs(members), struct{}{}))
 	if ctx.Err() != nil {
 		return nil
@@ -167,7 +167,7 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 
 	m.updateArchive(ctx, view, previous.catalog)
 	comparisonStart := time.Now()
-	result := compareInventories(m.nodes, m.archive, s.self, previous.catalog, s.buildPolicy(), s.buildDeletionFilter(previous.catalog))
+	result := compareInventories(m.nodes, m.archive, s.self, previous.catalog, s.buildPolicy(), s.buildDeletionFilter())
 	m.comparisonTime = time.Since(comparisonStart)
 
 	// Frames are compared one round after they appear, so a conclusion needs two rounds with the same
@@ -184,9 +184,8 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	view.expectsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.isExpectedBack })
 	view.awaitsNode = slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && node.isExpectedBack })
 	view.catalog, view.hasAllNodes = result.catalog, presentCount == len(m.nodes)
-	if view.catalog.ObservedAt, view.catalog.Periods = startedAt, periods; view.awaitsNode {
-		// That node may know of deletions since then.
-		view.catalog.ObservedAt, view.catalog.Periods = previous.catalog.ObservedAt, previous.catalog.Periods
+	if view.catalog.ObservedAt = startedAt; view.awaitsNode {
+		view.catalog.ObservedAt = previous.catalog.ObservedAt // That node may know of deletions since then.
 	}
 	view.isCaughtUp = previous.isCaughtUp || view.status.RepairComplete &&
 		!slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return isUnknown(node) && !node.isAccountedFor })

@@ -70,7 +70,9 @@ func (d *Deletion) CheckConfirmation(ctx context.Context, isConfirmed bool) erro
 
 // policyChange is a write to the control state and its effect on expiry.
 type policyChange struct {
-	op         control.Op
+	op control.Op
+	// cutoffOps go into the same commit as op.
+	cutoffOps  []control.Op
 	checkpoint clockCheckpoint
 	// before and after are not paused at first, since a pause only postpones a deletion.
 	before, after policyInputs
@@ -108,7 +110,8 @@ func (s *Service) commitChange(ctx context.Context, isConfirmed bool, prepare fu
 		}
 		// The checkpoint's revision serializes changes, two of which can delete what neither does alone. The
 		// write also starts the checkpoint, which no node updates while there is no rule.
-		_, err := s.config.Control.Commit(ctx, change.op, checkpointSchema.PutOp("", change.checkpoint).IfRevision(stored.Revision))
+		_, err := s.config.Control.Commit(ctx,
+			append(change.cutoffOps, change.op, checkpointSchema.PutOp("", change.checkpoint).IfRevision(stored.Revision))...)
 		if !errors.Is(err, control.ErrConflict) {
 			return deletion, err
 		}

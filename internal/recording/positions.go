@@ -138,7 +138,7 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	backlog, dueBefore := s.config.GetBacklog(ctx, camera), s.getClusterTime().Add(-backlogReportDelay)
 	registration, _ := s.config.FindCamera(camera)
 	isOverdue := func(pending media.TimeRange) bool { return pending.Start < dueBefore && pending.Overlaps(times) }
-	held := s.holds.listIntactTimes(camera)
+	held := s.listKeptTimes(camera)
 	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
 	fetchArchived := sync.OnceValue(func() archive.Summary {
 		summary, _ := s.fetchArchiveSummary(ctx, 0, coverageQuery{camera, times, true})

@@ -143,8 +143,9 @@ func computeRank(preferences ...bool) (rank int) {
 }
 
 // selectTarget returns the node for the next copy of sequences, or 0. In order of importance it prefers
-// a node that is not avoided, one in another failure domain, and one that has the adjacent frames, which
-// keeps spans few. Hashing by free space decides among the rest, so all nodes share a repair.
+// a node that is not avoided, one without an unreadable copy, which only a whole extent can replace, one in another
+// failure domain, and one that has the adjacent frames, which keeps spans few.
+// Hashing by free space decides among the rest, so all nodes share a repair.
 func selectTarget(
 	nodes []*nodeState, source *nodeState, avoided map[mesh.NodeID]bool, camera media.CameraID, sequences media.SequenceRange,
 ) (target mesh.NodeID) {
@@ -156,6 +157,7 @@ func selectTarget(
 		}
 		rank := computeRank(
 			!avoided[node.id()],
+			len(node.unreadable[camera].Overlapping(sequences)) == 0,
 			!source.info.IsServing() || node.info.FailureDomain != source.info.FailureDomain,
 			len(node.current[camera].Overlapping(media.SequenceRange{Start: max(sequences.Start, 1) - 1, End: sequences.End + 1})) > 0,
 		)

@@ -19,11 +19,15 @@ func (s *Service) SetRetention(ctx context.Context, rule RetentionRule, isConfir
 		return Deletion{}, fmt.Errorf("set retention of group %q: %w: period %v is under 1s", rule.Group, ErrInvalidArgument, rule.Period)
 	}
 	return s.commitChange(ctx, isConfirmed, func(change *policyChange) error {
+		previous, hasRule := change.before.periods[rule.Group]
+		if hasRule && (rule.Period == 0 || rule.Period > previous) {
+			recorded, _ := s.cutoffs.Get(rule.Group)
+			change.cutoffOps = []control.Op{cutoffSchema.PutOp(rule.Group, max(recorded.Value, change.before.now.Add(-previous)))}
+		}
 		if rule.Period == 0 {
 			change.op = ruleSchema.DeleteOp(rule.Group)
 			return nil
 		}
-		previous, hasRule := change.before.periods[rule.Group]
 		change.op, change.mayDelete = ruleSchema.PutOp(rule.Group, rule), !hasRule || rule.Period < previous
 		change.after.periods[rule.Group] = rule.Period
 		// Footage of a camera that has changed its group can expire by the period of the other group.

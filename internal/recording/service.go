@@ -99,6 +99,7 @@ type Service struct {
 	self                  mesh.NodeID
 	nodes                 *control.NodeTable
 	rules                 *control.Table[RetentionRule]
+	cutoffs               *control.Table[media.Timestamp]
 	holds                 *holdTable
 	clock                 *deletionClock
 	stopRestoreWatch      func()
@@ -164,6 +165,7 @@ func New(config Config) (*Service, error) {
 		self:        config.Mesh.Self().Node,
 		nodes:       control.NewNodeTable(config.Control, config.Logger, nil),
 		rules:       control.NewTable(control.TableConfig[RetentionRule]{Store: config.Control, Schema: ruleSchema, Logger: config.Logger}),
+		cutoffs:     control.NewTable(control.TableConfig[media.Timestamp]{Store: config.Control, Schema: cutoffSchema, Logger: config.Logger}),
 		holds:       newHoldTable(config.Control),
 		keyframes:   keyframeCache{bounds: map[media.CameraID]map[media.Timestamp]keyframeBound{}},
 		replaySlots: semaphore.NewWeighted(config.MaxReplays),
@@ -194,6 +196,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.runRepair(ctx) })
 	group.Go(func() { s.runDrainVerification(ctx) })
 	group.Go(func() { s.runRetention(ctx) })
+	group.Go(func() { s.runCheckpoints(ctx) })
 	group.Go(func() { s.runCatalogWriter(ctx) })
 	group.Go(func() { s.pacer.run(ctx) })
 	group.Go(func() { s.runArchive(ctx) })
@@ -201,6 +204,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.stopArchiveWatch()
 	s.nodes.Close()
 	s.rules.Close()
+	s.cutoffs.Close()
 	s.holds.stopWatch()
 	s.clock.checkpoints.Close()
 	s.stopRestoreWatch()

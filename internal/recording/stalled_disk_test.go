@@ -1,14 +1,18 @@
 package recording
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
@@ -60,4 +64,42 @@ func TestNodeWhoseReadsHangReplaysTheOtherCopy(t *testing.T) {
 	frames, gaps := c.collectReplay(0, stream.Times(15, 28))
 	require.Equal(t, stream.Frames(10, 28), frames)
 	require.Empty(t, gaps)
+}
+
+// failReads restarts the node at index, after which its present segments give EIO, and has it try the frames [start, end).
+func (c *testCluster) failReads(index int, stream storetest.Stream, start, end int) {
+	node := c.nodes[index]
+	c.stopNode(index)
+	var isFailing atomic.Bool
+	paths := storetest.ListFiles(c.t, node.storeConfig.FS, "/data", ".segment")
+	c.restartNode(index, errorfs.Wrap(node.storeConfig.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFailing.Load() && op.Kind == errorfs.OpFileReadAt && slices.Contains(paths, op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	c.waitForStatus(func(Status) bool { return true })
+	isFailing.Store(true)
+	require.Error(c.t, node.config.Store.ReadFrames(c.t.Context(), 1, stream.Sequences(start, end), store.PriorityReplay,
+		func(media.Frame) error { return nil }))
+}
+
+func TestFootageWithReadErrorsIsUnavailable(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()}, disableCommitTimer), storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 60), 0)
+	c.failReads(0, stream, 20, 30)
+	require.Equal(t, []State{StateSaved, StateUnavailable, StateSaved}, c.listStates(0, stream.Times(0, 55)))
+}
+
+func TestRepairAvoidsANodeWithAnUnreadableCopy(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	var nodes []*nodeState
+	for id := range mesh.NodeID(3) {
+		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: id + 1}, isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1}}})
+	}
+	nodes[1].current, nodes[1].unreadable = store.Inventory{1: collectSpans(stream.Frames(0, 10))}, store.Inventory{1: collectSpans(stream.Frames(10, 20))}
+	require.EqualValues(t, 3, selectTarget(nodes, nodes[0], nil, 1, stream.Sequences(10, 15)))
+	require.EqualValues(t, 2, selectTarget(nodes[:2], nodes[0], nil, 1, stream.Sequences(10, 15)))
 }

@@ -1,0 +1,52 @@
+package recording
+
+import (
+	"math"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
+)
+
+// cutoffSchema has, for each group whose period was lengthened or removed, the capture time before which footage had expired by then.
+var cutoffSchema = control.Schema[media.Timestamp]{Prefix: "recording/cutoffs/", Version: 1}
+
+// buildInheritanceLookup returns a function that lists the capture times of a camera that its former groups have always kept.
+// store.Expiry.Inherited can be more: a period may have been shorter, and footage may have expired before the camera joined a group.
+func (s *Service) buildInheritanceLookup() func(media.CameraID) []media.TimeRange {
+	inputs := s.readPolicyInputs()
+	findCutoff := func(group string, at media.Timestamp) media.Timestamp {
+		cutoff := media.Timestamp(math.MinInt64)
+		if row, exists := s.cutoffs.Get(group); exists {
+			cutoff = min(row.Value, at)
+		}
+		if period, hasRule := inputs.periods[group]; hasRule {
+			cutoff = max(cutoff, at.Add(-period))
+		}
+		return cutoff
+	}
+	return func(id media.CameraID) (inherited []media.TimeRange) {
+		camera, _ := s.config.FindCamera(id)
+		for group, leftAt := range camera.FormerGroups {
+			kept := media.TimeRange{Start: findCutoff(group, inputs.now), End: leftAt.Add(store.MaxFrameInterval)}
+			for other, otherLeftAt := range camera.FormerGroups {
+				if otherLeftAt < leftAt {
+					kept.Start = max(kept.Start, findCutoff(other, otherLeftAt))
+				}
+			}
+			if kept.Start < kept.End {
+				inherited = append(inherited, kept)
+			}
+		}
+		return inherited
+	}
+}
+
+// listKeptTimes returns the times of camera from which holds and former groups have prevented any deletion.
+func (s *Service) listKeptTimes(camera media.CameraID) []media.TimeRange {
+	kept := s.holds.listIntactTimes(camera)
+	if registration, _ := s.config.FindCamera(camera); len(registration.FormerGroups) > 0 {
+		kept = append(kept, s.buildInheritanceLookup()(camera)...)
+	}
+	return kept
+}

@@ -1,0 +1,10 @@
+# K7: repair of held footage in an unreadable file never finished
+
+- **Found by** the second record tester, in the fix of [S4](bug-S4-S5-unreadable-segments.md).
+- **Symptom:** held frames kept one copy, with three writable nodes.
+- **Cause:** a node replaces an unreadable extent only when it has received all its frames, and those beyond the hold had expired.
+  Repair preferred that node for its adjacent frames.
+- **Fix:** repair prefers a node without an unreadable copy. **Open:** if no other node can take the copy, the extent at the
+  hold's end keeps one readable copy.
+- **Cost:** none.
+- **Test:** `TestRepairAvoidsANodeWithAnUnreadableCopy`.
