@@ -14,7 +14,7 @@ UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PA
 # Each package or file of tests that starts clusters gets at least three cores, or the whole machine.
 CLUSTER_JOBS := $(shell cores=$$(nproc); echo $$((cores >= 16 ? 4 : cores >= 6 ? 2 : 1)))
 
-.PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser dist release-check
+.PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser known-issues dist release-check
 
 build:
 	CGO_ENABLED=0 go build -buildvcs=auto -o bin/fieldcam ./cmd/fieldcam
@@ -22,7 +22,7 @@ build:
 test: lint test-go test-browser
 
 lint: $(GOLANGCI_LINT) node_modules/.package-lock.json
-	$(GOLANGCI_LINT) run --build-tags release ./...
+	$(GOLANGCI_LINT) run --build-tags release,knownissues ./...
 	GOOS=windows go vet ./cmd/fieldcam
 	npm run lint
 	npm run typecheck
@@ -46,6 +46,10 @@ test-cluster: bin/versitygw
 test-browser: bin/versitygw node_modules/.package-lock.json
 	go build -buildvcs=false -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster
 	TEST_JOBS=$(CLUSTER_JOBS) npm test
+
+known-issues: bin/versitygw
+	.ci/install-packages
+	test/knownissues/run
 
 dist:
 	packaging/build.sh

@@ -33,6 +33,8 @@ type catalog struct {
 	Nodes []mesh.NodeID `cbor:"6,keyasint"`
 	// SeenAt has, for each camera of Missing, the last ObservedAt at which any of those frames was readable.
 	SeenAt map[media.CameraID]media.Timestamp `cbor:"7,keyasint"`
+	// Released are the nodes that were evacuated and take no cameras.
+	Released []mesh.NodeID `cbor:"8,keyasint"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()

@@ -91,7 +91,7 @@ func (s *Service) registerEndpoints() {
 				return inventoryResponse{}, err
 			}
 			view := s.latest.Load()
-			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore, Lost: view.catalog.Lost, Nodes: view.catalog.Nodes}
+			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore, Lost: view.catalog.Lost, Nodes: view.catalog.Nodes, Released: view.catalog.Released}
 			if view.hasAllNodes {
 				known.Missing = view.catalog.Missing
 			}

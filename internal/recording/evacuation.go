@@ -75,6 +75,8 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	case !isStable:
 		status.EvacuationBlocker = blockerComparison
 		return status
+	case isNeeded && m.countRemainingNodes() < 2:
+		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage", true
 	case isNeeded:
 		status.EvacuationBlocker = "it holds footage that lacks two copies on other nodes"
 	case len(unlisted.spans) > 0:
@@ -89,6 +91,16 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	node.isReleased = !node.info.IsServing() && (isReplaced || node.isReleased && !node.isPresent)
 	status.Evacuated = isReplaced && !node.isPermanent()
 	return status
+}
+
+// countRemainingNodes counts the nodes whose copies count, or will when they are back.
+func (m *monitor) countRemainingNodes() (count int) {
+	for _, node := range m.nodes {
+		if node.isPermanent() || node.isExpectedBack {
+			count++
+		}
+	}
+	return count
 }
 
 // CheckEvacuation returns the status of node, after it has waited a few rounds for a comparison of the present nodes.

@@ -283,3 +283,30 @@ func TestDrainKeepsFootageInTwoFailureDomains(t *testing.T) {
 	c.waitForEvacuation(2)
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 20)}, c.nodes[3].config.Store.Sequences(1))
 }
+
+func TestDrainWithOnlyOneRemainingNodeIsStuck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{RepairDelay: pollInterval})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
+	c.waitForRepair()
+	c.stopNode(2)
+	c.drainNode(0)
+	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+}
+
+func TestDrainedAndStoppedNodesStayEvacuatedAfterARestartOfTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, Config{})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 2, 3)
+	for _, index := range []int{2, 3} {
+		c.drainNode(index)
+		c.waitForEvacuation(index)
+	}
+	for _, index := range []int{2, 3, 0, 1} {
+		c.stopNode(index)
+	}
+	c.restartNode(0, c.nodes[0].storeConfig.FS)
+	c.restartNode(1, c.nodes[1].storeConfig.FS)
+	c.waitForEvacuation(2)
+	c.waitForEvacuation(3)
+}

@@ -192,6 +192,9 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 	view.nodes = cloneNodeStates(m.allNodes)
 	view.inventories, view.currentInventories = map[mesh.NodeID]store.Inventory{}, map[mesh.NodeID]store.Inventory{}
 	for _, node := range m.nodes {
+		if node.isReleased {
+			view.catalog.Released = append(view.catalog.Released, node.id())
+		}
 		if !node.info.VoterOnly {
 			view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
 		}
@@ -230,12 +233,18 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 func (m *monitor) applyResponses(infos []control.NodeInfo, responses map[mesh.NodeID]inventoryResponse) (presentCount int) {
 	known := m.allNodes
 	m.nodes, m.allNodes = nil, make([]*nodeState, len(infos))
+	released := slices.Clone(m.service.latest.Load().catalog.Released)
+	for _, response := range responses {
+		released = append(released, response.Catalog.Released...)
+	}
 	for i, info := range infos {
 		node := &nodeState{absentSince: time.Now()}
 		if index := slices.IndexFunc(known, func(other *nodeState) bool { return other.info.ID == info.ID }); index >= 0 {
 			node = known[index]
 		}
 		response, isPresent := responses[info.ID]
+		// Of a node that this process has never reached, it knows only what was saved or is reported.
+		node.isReleased = node.isReleased || node.current == nil && !isPresent && slices.Contains(released, info.ID)
 		node.applyResponse(info, response, isPresent)
 		node.isExpectedBack = !isPresent && info.IsServing() && time.Since(node.absentSince) < m.service.config.RepairDelay
 		if m.allNodes[i] = node; !node.mayHoldFootage() {

@@ -1,0 +1,58 @@
+//go:build knownissues
+
+package recording
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestKnownIssueClockStepDuringAShortOutageDeletesFootageEarly(t *testing.T) {
+	stream := storetest.NewStream(1)
+	clock := newVirtualClock(stream.Time(20))
+	c := startCluster(t, 1, Config{ReadClocks: clock.readClocks})
+	c.storeFrames(stream.Frames(0, 20), 0)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", 5 * time.Minute}))
+	c.stopNode(0)
+	clock.advanceTime(0, 8*time.Minute)
+	c.restartNode(0, c.nodes[0].storeConfig.FS)
+	c.requireCopiesAfterDeletion(1, stream, 0, 20)
+}
+
+func TestKnownIssueUnreportedPauseAtTheEndOfAHoldBecomesUnknown(t *testing.T) {
+	stream := storetest.NewStream(1)
+	resumed := stream
+	resumed.Start = stream.Time(270)
+	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()})
+	c.storeFrames(slices.Concat(stream.Frames(0, 30), resumed.Frames(30, 60)), 0)
+	held := stream.Times(0, 200)
+	expected := c.listStates(0, held)
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	c.deleteExpired()
+	require.Equal(t, expected, c.listStates(0, held))
+}
+
+func TestKnownIssueOnlyOtherNodeCannotReplaceAPartOfAnUnreadableExtent(t *testing.T) {
+	c, stream := startCluster(t, 1, Config{}, disableCommitTimer), storetest.NewStream(1)
+	c.storeFrames(stream.Frames(0, 10), 0)
+	c.failReads(0, stream, 0, 10)
+	local := c.nodes[0].config.Store
+	for _, frame := range stream.Frames(0, 5) { // The others have expired.
+		require.NoError(t, local.AppendCopy(t.Context(), frame, media.TimeRange{}))
+	}
+	local.Commit()
+	require.Equal(t, media.SequenceSet{stream.Sequences(0, 5)}, local.Sequences(1))
+}
+
+func TestKnownIssueCameraThatHasNeverConnectedIsNotListedAsIncomplete(t *testing.T) {
+	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return Camera{HasUnusedKey: true}, true }})
+	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, storetest.NewStream(1).Times(0, 100)))
+}
