@@ -33,8 +33,9 @@ func (c *virtualClock) readClocks() ClockReading {
 
 // advanceTime moves both clocks by elapsed, and cluster time by a further step.
 func (c *virtualClock) advanceTime(elapsed, step time.Duration) {
-	for part := elapsed; c.cluster != nil && elapsed > 0; elapsed -= part {
-		part = min(elapsed, 4*checkpointInterval)
+	for c.cluster != nil && elapsed > 0 {
+		part := min(elapsed, 4*checkpointInterval)
+		elapsed -= part
 		if now := c.moveClocks(part, 0).Instant; now.Sub(c.savedAt) >= 4*checkpointInterval {
 			c.savedAt = now
 			c.cluster.saveCheckpoints()

@@ -51,8 +51,3 @@ func TestKnownIssueOnlyOtherNodeCannotReplaceAPartOfAnUnreadableExtent(t *testin
 	local.Commit()
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 5)}, local.Sequences(1))
 }
-
-func TestKnownIssueCameraThatHasNeverConnectedIsNotListedAsIncomplete(t *testing.T) {
-	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return Camera{HasUnusedKey: true}, true }})
-	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, storetest.NewStream(1).Times(0, 100)))
-}

@@ -153,8 +153,6 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 	case hasExpired(s.latest.Load().catalog.ExpiredBefore[camera]),
 		s.getArchiveRevision() != 0 && hasExpired(s.getHiddenExpiry(camera).Before) && hasExpired(fetchArchived().Camera.ExpiredBefore):
 		return PositionsExpired
-	case registration.HasUnusedKey && backlog.ReportedAt == 0:
-		return ""
 	case backlog.ReportedAt < min(times.End, dueBefore):
 		return PositionsNoContact
 	case slices.ContainsFunc(backlog.Pending, isOverdue):

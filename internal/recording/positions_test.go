@@ -111,3 +111,8 @@ func TestPositionsLostOnTheCameraAreAGap(t *testing.T) {
 	require.Empty(t, findGap(100, 120))
 	require.Empty(t, findGap(300, 400))
 }
+
+func TestCameraThatHasNeverConnectedMayHavePositions(t *testing.T) {
+	c := startCluster(t, 1, Config{FindCamera: func(media.CameraID) (Camera, bool) { return Camera{HasUnusedKey: true}, true }})
+	require.Equal(t, PositionsNoContact, c.nodes[0].FindPositionGap(t.Context(), 1, storetest.NewStream(1).Times(0, 100)))
+}

@@ -87,9 +87,9 @@ func TestManifestDescribesFramesAndGaps(t *testing.T) {
 	file := manifest.Cameras[0].Files[0]
 	require.Equal(t, []CameraEntry{{Camera: testRequest.Cameras[0], Gaps: []Gap{gap, {gap.TimeRange, StateNotUploaded, media.TrackEvent}},
 		TimesWithoutPosition: []media.TimeRange{testRequest.Range}, PendingBackfill: true, Files: []File{{
-		Name: testFileName, Bytes: file.Bytes, SHA256: file.SHA256, FirstCaptureTime: testStart, LastCaptureTime: frames[2].CaptureTime,
-		FirstSequence: 5, LastSequence: 7, FrameCount: 2, MaxTimeUncertaintyMs: 40, EstimatedTimeFrameCount: 1, ProvisionalFrameCount: 1,
-	}}}}, manifest.Cameras)
+			Name: testFileName, Bytes: file.Bytes, SHA256: file.SHA256, FirstCaptureTime: testStart, LastCaptureTime: frames[2].CaptureTime,
+			FirstSequence: 5, LastSequence: 7, FrameCount: 2, MaxTimeUncertaintyMs: 40, EstimatedTimeFrameCount: 1, ProvisionalFrameCount: 1,
+		}}}}, manifest.Cameras)
 }
 
 func TestLongGapOrBackwardClockStepStartsANewFile(t *testing.T) {
