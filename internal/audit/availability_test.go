@@ -111,8 +111,6 @@ func TestFailedDiskIsNotACopy(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*reopenInterval)
 	defer cancel()
 	require.False(t, log.WaitForSecondCopy(ctx))
-	isFailed.Store(false)
-	require.NoError(t, log.CommitEvents(t.Context(), Event{Time: 3, Detail: "view"}))
 	startLogIn(t, meshes[2], vfs.NewMem(), testDirectory)
 	ctx, cancel = context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -38,6 +38,7 @@ var restoreRules = map[string]restoreRule{
 	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera},
 	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned},
 	"recording/clock":      {merge: control.KeepLaterChange},
+	"recording/cutoffs/":   {merge: control.KeepLaterChange},
 	"recording/holds/":     {merge: control.KeepLaterChange},
 	"recording/last-hold":  {merge: control.KeepLaterChange},
 	"recording/retention/": {merge: control.KeepLaterChange},
