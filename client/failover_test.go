@@ -147,3 +147,21 @@ func TestSupersededChangeIsRepeatedAfterAConnectionTimeoutOfAnotherNode(t *testi
 	require.NoError(t, err)
 	require.Equal(t, "new", key.StreamKey)
 }
+
+func TestDownloadFailsWhenItsNodeIsPausedBehindAProxy(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), failoverTimeout)
+	defer cancel()
+	pausingNode := newPausingHandler()
+	download, err := newScriptedClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/livez" {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		pausingNode(w, r)
+	}).Export(ctx, client.ExportRequest{})
+	require.NoError(t, err)
+	defer download.Close()
+	_, err = io.ReadAll(download)
+	require.ErrorContains(t, err, "the response has stopped")
+}

@@ -42,7 +42,8 @@ func (b responseBody) watchNode(ctx context.Context) {
 		checkContext, cancel := context.WithTimeout(ctx, dialTimeout)
 		_, err := b.client.probeNode(checkContext, b.baseURL, livenessPath)
 		cancel()
-		if _, isAnswer := errors.AsType[*apierror.Error](err); err != nil && !isAnswer && ctx.Err() == nil {
+		// A running node never fails this check, so an answer with the code Unavailable is a proxy's.
+		if answer, isAnswer := errors.AsType[*apierror.Error](err); err != nil && (!isAnswer || answer.Code == apierror.Unavailable) && ctx.Err() == nil {
 			b.cancel(fmt.Errorf("the response has stopped: %w", err))
 			return
 		}

@@ -8,3 +8,6 @@
 - **Test:** `TestQueryFailsOverWhenItsNodeIsPausedDuringTheBody`, `TestDownloadFailsWhenItsNodeIsPaused`,
   `TestDownloadWaitsForANodeThatStillAnswers`.
 - **Cost and limits:** Behind a load balancer another node answers the check, so the balancer's own timeout applies.
+
+The clients tester then read that a proxy's 502 for the health check counted as an answer of the node. It now counts as none
+(`TestDownloadFailsWhenItsNodeIsPausedBehindAProxy`).
