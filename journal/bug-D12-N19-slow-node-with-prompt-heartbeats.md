@@ -17,3 +17,4 @@ ingest load returns after 5 s and is degraded again. A port that is slow only ou
 **What remains.** In the tester's case the node got no camera back, and pictures stayed under 0.9 s old. But it passed one load probe and
 counted as healthy for 14 s, and one camera had a gap of 100 ms at the onset. A probe of 2 s was run only on an overloaded machine, and
 was not kept.
+`TestKnownIssuePortSlightlyBelowTheLoadFailsTheLoadProbe` shows one way to pass the probe.

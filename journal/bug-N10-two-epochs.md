@@ -20,3 +20,4 @@ dead. Nothing told the device to prefer the majority, and each epoch could admit
 **What remains.** A device that reaches only the old pair is served by it, also during a `pending` revocation, and so is a copy of the
 enrolled spool. The pair's inputs are the same as when the other nodes are dead. Only a lease could stop it, and a lease would
 stop every camera when the quorum is really lost.
+`TestKnownIssueCutOffPairStopsServingARevokedKey` shows it.

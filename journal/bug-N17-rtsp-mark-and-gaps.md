@@ -11,3 +11,4 @@ defines for a source's state, says `live` or `degraded` at each change.
 
 **Cost and limits.** Few players show the note. It counts the age up to the node's write queue: RTSP has no acknowledgement or reader clock,
 so the node cannot bound the rest. Sender reports give a reader with a synchronized clock the true age.
+`TestKnownIssueMarkCountsTheDelayOfASlowReader` shows what remains.
