@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/test/agent/h264forms"
 )
@@ -45,13 +46,17 @@ func TestTimeInWhichAReloadDisabledAudioIsNotLost(t *testing.T) {
 	v.agentProcess = c.startAgentWithoutKey("--config", c.joinPath("vehicle.yaml"))
 	c.waitForTrack(media.TrackAudio, media.NewTimestamp(time.Now()))
 	v.reloadFile(strings.Replace(frontEntry, "loop", "no_audio: true, loop", 1), "the configuration is reloaded")
-	c.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now().Add(time.Second)))
+	disabledAt := media.NewTimestamp(time.Now().Add(time.Second))
+	c.waitForTrack(media.TrackVideo, disabledAt.Add(2*time.Second))
 	v.reloadFile(frontEntry, "the configuration is reloaded")
 	c.waitForTrack(media.TrackAudio, media.NewTimestamp(time.Now().Add(time.Second)))
-	for item, err := range c.api.Replay(t.Context(), c.id, c.period, media.TrackAudio) {
+	var state string
+	waitUntil(t, "the gap has its final state", func() bool {
+		timeline, err := c.api.GetTimeline(t.Context(), c.id, client.TimeRange{Start: disabledAt, End: disabledAt.Add(time.Second)}, media.TrackAudio)
 		require.NoError(t, err)
-		if item.Gap != nil {
-			require.NotEqualValues(t, "lost", item.Gap.Reason, "%+v", item.Gap)
-		}
-	}
+		require.NotEmpty(t, timeline.TrackGaps)
+		state = timeline.TrackGaps[0].Reason
+		return state != "not_uploaded"
+	})
+	require.Equal(t, "never_captured", state)
 }

@@ -142,3 +142,23 @@ func TestTimeThatTheSourceEstimatedStaysEstimatedAfterTheFirstContact(t *testing
 		require.GreaterOrEqual(t, frame.TimeUncertainty, time.Minute)
 	}
 }
+
+func TestShortLossOfInputIsAlsoReportedAsAPause(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	for index, step := range []time.Duration{frameInterval, frameInterval, time.Second} {
+		f.advanceTime(step)
+		_, err := f.core.Capture(f.now, Sample{Track: media.TrackAudio, Keyframe: true, Captured: f.now, FollowsLoss: index == 2, Payload: []byte("sound")})
+		require.NoError(t, err)
+	}
+	lostAt := f.owner.ToClusterTime(f.now.Add(-time.Second / 2))
+	f.drainSpool()
+	require.True(t, containsTime(f.listReportedLosses(), lostAt))
+	var paused []media.TimeRange
+	for _, frame := range f.otherFrames {
+		if _, err := media.ParsePause(frame.Payload); err == nil && frame.Track == media.TrackEvent {
+			paused = append(paused, frame.DescribedTimes())
+		}
+	}
+	require.True(t, containsTime(paused, lostAt))
+}

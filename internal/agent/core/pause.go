@@ -44,16 +44,25 @@ func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 		return nil
 	}
 	times := media.TimeRange{Start: frame.CaptureTime.Add(-step) + 1, End: frame.CaptureTime}
-	payload := media.Pause{Series: series, Times: times}.Encode()
+	var payloads [][]byte
 	if followsLoss {
-		payload = media.Loss{Series: series, Times: times, FrameCount: uint32((step+meanStep/2)/meanStep - 1)}.Encode()
+		payloads = append(payloads, media.Loss{Series: series, Times: times, FrameCount: uint32((step+meanStep/2)/meanStep - 1)}.Encode())
 	}
-	_, err := c.submitFrame(media.Frame{
-		Track:           media.TrackEvent,
-		Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource,
-		CaptureTime:     frame.CaptureTime - 1,
-		TimeUncertainty: frame.TimeUncertainty,
-		Payload:         payload,
-	}, c.now)
-	return err
+	// Only a pause takes a short step out of the saved times, since a loss may span frames that were uploaded.
+	if !followsLoss || step <= media.MaxFrameInterval {
+		payloads = append(payloads, media.Pause{Series: series, Times: times}.Encode())
+	}
+	for _, payload := range payloads {
+		_, err := c.submitFrame(media.Frame{
+			Track:           media.TrackEvent,
+			Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource,
+			CaptureTime:     frame.CaptureTime - 1,
+			TimeUncertainty: frame.TimeUncertainty,
+			Payload:         payload,
+		}, c.now)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
