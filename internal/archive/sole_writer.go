@@ -63,7 +63,7 @@ func (a *Archive) leaveGeneration(ctx context.Context, row control.Row[head], re
 
 // RegisterInstallations records the Config.Installation of the present nodes, which is empty for an earlier release. A node
 // that has moved is accepted on the word of one that has not. If all have moved, they may be a clone that has not
-// written yet, so the generation ends. That needs isComplete: no absent node is expected back.
+// written yet, so the generation ends. That needs isComplete: most nodes are present, and no other is expected back.
 func (a *Archive) RegisterInstallations(ctx context.Context, present map[control.NodeID]string, isComplete bool) error {
 	row := a.getCachedHead()
 	h := row.Value

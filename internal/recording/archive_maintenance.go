@@ -124,7 +124,9 @@ func (s *Service) registerInstallations(ctx context.Context) error {
 	for node, report := range view.archiveReports {
 		present[node] = report.Installation
 	}
-	return s.archive.RegisterInstallations(ctx, present, view.participants != nil && !view.expectsNode)
+	// The view of a moved node that started long before the others would otherwise decide as soon as they give it a quorum.
+	hasMajority := 2*len(present) > len(view.currentInventories)
+	return s.archive.RegisterInstallations(ctx, present, hasMajority && view.participants != nil && !view.expectsNode)
 }
 
 // mayStartArchive reports whether the cluster had an archive before, or every running node is of a release that reads one.
