@@ -121,12 +121,16 @@ func (a *Archive) appendTombstones(ctx context.Context, candidates []*Object, lo
 }
 
 // deleteBeforeManifest frees space in a bucket that refuses the manifest of row, as one at its quota does. The tombstones
-// wait in the head, where they also keep their objects from replacing a local copy.
+// wait in the head, where they also keep their objects from being read or replacing a local copy.
 func (a *Archive) deleteBeforeManifest(ctx context.Context, row control.Row[head], candidates []*Object, loadPolicy PolicyLoader) error {
 	if err := a.checkSoleWriter(ctx, row); err != nil {
 		return err
 	}
 	h := row.Value
+	// If deletions fail too, nothing is gained, and a hold could no longer save the objects. No object has this key.
+	if err := a.deleteKey(ctx, a.formatPrefix(h.Generation, "objects")+"probe"); err != nil {
+		return err
+	}
 	conditions, err := h.addPendingTombstones(ctx, candidates, loadPolicy)
 	h.PendingTombstones = h.PendingTombstones[:min(len(h.PendingTombstones), tombstonesPerManifest)]
 	if err == nil && len(h.PendingTombstones) > len(row.Value.PendingTombstones) {

@@ -40,7 +40,7 @@ func (a *Archive) listCandidates(camera media.CameraID, query PositionQuery, isS
 }
 
 func (a *Archive) readFixes(ctx context.Context, object *Object, times media.TimeRange, expiry store.Expiry) (fixes []store.Fix, err error) {
-	if object.isExpired(expiry) {
+	if object.isExpired(expiry) || slices.Contains(a.getCachedHead().Value.PendingTombstones, object.ID) {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)

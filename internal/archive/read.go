@@ -55,6 +55,12 @@ func (a *Archive) SummarizeCamera(ctx context.Context, camera media.CameraID, ti
 			summary.Camera.Estimates = append(summary.Camera.Estimates, object.Estimates...)
 			summary.Lost = summary.Lost.Add(slices.DeleteFunc(object.Lost, object.addEstimates(expiry).Covers)...)
 		}
+		for _, id := range a.getCachedHead().Value.PendingTombstones {
+			if id.Camera == camera {
+				object, _ := v.getObject(id)
+				expired = expired.Add(object.Spans...)
+			}
+		}
 		if expiry.Before <= max(times.Start, 0) {
 			return
 		}

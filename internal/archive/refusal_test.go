@@ -69,15 +69,25 @@ func TestRetentionFreesABucketAtItsQuota(t *testing.T) {
 	}
 }
 
-func TestObjectWhoseTombstoneIsPendingReplacesNoCopy(t *testing.T) {
+func TestObjectWhoseTombstoneIsPendingIsHiddenAndReplacesNoCopy(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()
 	w.runScript("capture, backup, upload 0, capture")
 	n := w.nodes[0]
-	n.config.Bucket = refusingBucket{w.bucket, func(key string) bool { return strings.Contains(key, "/manifests/") }, func(string) bool { return true }}
+	n.config.Bucket = refusingBucket{w.bucket, func(key string) bool { return strings.Contains(key, "/manifests/") },
+		func(key string) bool { return !strings.HasSuffix(key, "/probe") }}
 	w.runScript("upload 0, follow 0, expire, delete 0, hold, evict 1")
 	require.NotEmpty(t, n.getCachedHead().Value.PendingTombstones)
 	require.Equal(t, media.SequenceSet{storetest.NewStream(1).Sequences(0, 2*framesPerCapture)}, w.nodes[1].config.Store.Sequences(1))
+	n.requireArchived(0, 0)
+}
+
+func TestHoldSavesFootageThatExpiredWhileTheStoreRefusedAllWrites(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, backup, upload 0, evict 0, capture, refuse-manifests, refuse-deletions, upload 0, follow 0")
+	w.runScript("expire, delete 0, hold, restart 0, delete 0")
+	w.nodes[0].requireArchived(framesPerCapture, 2*framesPerCapture)
 }
 
 func TestRefusedObjectDelaysNoOtherAndIsRepeatedOncePerPeriod(t *testing.T) {
