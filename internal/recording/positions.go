@@ -137,7 +137,12 @@ const (
 func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, times media.TimeRange) PositionGap {
 	backlog, dueBefore := s.config.GetBacklog(ctx, camera), s.getClusterTime().Add(-backlogReportDelay)
 	registration, _ := s.config.FindCamera(camera)
-	isOverdue := func(pending media.TimeRange) bool { return pending.Start < dueBefore && pending.Overlaps(times) }
+	// A report has the times of whole spool segments, of which most may be stored.
+	hasOverdueFrames := func() bool {
+		due := media.TimeRange{Start: times.Start, End: min(times.End, dueBefore)}
+		return due.Start < due.End && slices.ContainsFunc(backlog.Pending, due.Overlaps) &&
+			len(subtractRanges(due, backlog.Pending, listSpanTimes(s.latest.Load().catalog.Readable[camera], media.SeriesMain))) > 0
+	}
 	held := s.listKeptTimes(camera)
 	// A search asks this of every camera, and the archive takes about a millisecond. If it cannot be read, the search says so.
 	fetchArchived := sync.OnceValue(func() archive.Summary {
@@ -155,7 +160,7 @@ func (s *Service) FindPositionGap(ctx context.Context, camera media.CameraID, ti
 		return PositionsExpired
 	case backlog.ReportedAt < min(times.End, dueBefore):
 		return PositionsNoContact
-	case slices.ContainsFunc(backlog.Pending, isOverdue):
+	case hasOverdueFrames():
 		return PositionsNotUploaded
 	}
 	return s.findPositionLoss(ctx, camera, times, listTimesBefore(registration.SharedKeyEnd), fetchArchived)

@@ -62,8 +62,9 @@ test("a replay leaves a node that stops in the middle of a response", async (t) 
     };
   };
   const page = await openConsole(t, `/?cameras=1&time=${recordedTime}&paused`, { prepare: (newPage) => newPage.addInitScript(stallFirstReplay) });
-  await page.locator(".tile.has-picture").waitFor();
-  assert.match(await page.evaluate(() => window.abortReason.message), /stopped answering/);
+  // A picture would prove nothing, because near the present the live subscription supplies one.
+  assert.match(await waitUntil("the request is aborted", () => page.evaluate(() => window.abortReason?.message)), /stopped answering/);
+  await page.waitForResponse(/\/replay\?/);
 });
 
 test("the incident log, its hold and its Unit filter have both names of a renamed camera", async (t) => {
