@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io/fs"
+	"strings"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
@@ -61,8 +62,8 @@ func (c *Cluster) replaceForkedState(snapshot control.Update) error {
 	if c.store.listsSeveralVoters() {
 		return nil
 	}
-	if forked := c.store.mirror.Snapshot(""); forked.Revision > c.openedRevision {
-		if err := c.directory.WriteFork(statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: forked}); err != nil {
+	if fork := c.findFork(loadMirror(snapshot)); fork.Snapshot.Revision > fork.Base {
+		if err := c.directory.WriteFork(fork); err != nil {
 			return err
 		}
 	}
@@ -75,6 +76,25 @@ func (c *Cluster) replaceForkedState(snapshot control.Update) error {
 		close(c.rolledBack)
 	}
 	return nil
+}
+
+// findFork returns the newest forked state on this node. It began with the first resume marker that intact lacks, which may
+// date from an earlier process.
+func (c *Cluster) findFork(intact *control.Mirror) statedir.Fork {
+	fork := statedir.Fork{ID: rand.Text(), Base: c.openedRevision, Snapshot: c.store.mirror.Snapshot("")}
+	for _, state := range []control.Update{fork.Snapshot, c.copies.readNewestCopy()} { // A crash leaves the copy newer.
+		if member.GetLineage(state.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(state)) {
+			continue
+		}
+		for _, entry := range state.Entries {
+			if strings.HasPrefix(entry.Key, resumeMarkerPrefix) && !intact.Lookup(entry.Key).Exists() {
+				if fork.Base = min(fork.Base, entry.Revision-1); state.Revision > fork.Snapshot.Revision {
+					fork.Snapshot = state
+				}
+			}
+		}
+	}
+	return fork
 }
 
 // removeForked deletes the copies of this lineage that list one voter. Their revisions may be above the cluster's.

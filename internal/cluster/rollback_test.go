@@ -145,3 +145,31 @@ func TestImageOfTheOnlyVoterAppliesNoUpdateOfTheIntactVoters(t *testing.T) {
 	forked.store.endpoints.setRunning(intact.Self().ID, true)
 	assert.Never(t, func() bool { return forked.getCachedValue("key") != "forked" || forked.store.listsSeveralVoters() }, time.Second, testPollInterval)
 }
+
+func TestChangesOnAnImageOfTheOnlyVoterAreMergedAfterItsRestart(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	forked := c.nodes[0]
+	forked.putValue(testTokenKey, "valid")
+	forked.stop()
+	rollBack := forked.copyDisk()
+	forked.start()
+	startTogether(c.joinNode(""), c.joinNode(""))
+	c.waitUntilSettled()
+	forked.deleteKey(testTokenKey)
+	crashTogether(c.nodes...)
+
+	rollBack()
+	forked.config.Storage.DataDirectories = []string{t.TempDir()}
+	forked.start()
+	forked.putValue(testHoldKey, "forked")
+	forked.stop()
+	startTogether(c.nodes[1:]...)
+	forked.start()
+	require.Eventually(t, forked.store.listsSeveralVoters, testTimeout, testPollInterval)
+	forked.stop()
+	forked.start()
+	require.Eventually(t, forked.HasCaughtUp, testTimeout, testPollInterval)
+	assert.Equal(t, "forked", c.nodes[1].getValue(testHoldKey))
+	assert.Empty(t, c.nodes[1].getValue(testTokenKey))
+}
