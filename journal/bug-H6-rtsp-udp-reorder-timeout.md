@@ -12,3 +12,4 @@ loss.
 
 **Cost and limits.** A packet that is reordered by over 200 ms counts as lost. Receiver reports count a placeholder as received. SRTP
 refuses placeholders, so `rtsps` over UDP, which is used only if the camera refuses TCP, still waits for 64 packets.
+`TestKnownIssueLostSRTPPacketHoldsTheFollowingPictures` shows that.

@@ -12,3 +12,4 @@ restarted.
 
 **Cost and limits.** The warning is still only in the agent's log: a source error makes the cluster show the camera as without video,
 and the status has no field for a warning. The configuration is not corrected, since it may be the one that the encoder used.
+`TestKnownIssueWrongAACSampleRateIsNotReportedToTheCluster` shows the missing report.

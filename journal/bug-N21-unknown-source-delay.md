@@ -8,4 +8,4 @@ own clock.
 **Fix.** The part that the agent can know, SRT's latency, is now subtracted. For the rest no fix is possible. A pause under 500 ms
 likewise cannot be told from a variable frame rate.
 
-**Test.** None: both cases give the agent identical input, so no test can assert a difference.
+**Test.** `TestKnownIssueDelayBeforeTheAgentIsNotMeasured`.

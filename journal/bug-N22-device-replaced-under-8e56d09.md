@@ -7,4 +7,4 @@
 **Fix.** None is possible for those records: they equal those of a camera with one device. Replacements under later releases are
 recorded. The alert that mixed versions can show twice was not examined.
 
-**Test.** None, for the same reason.
+**Test.** `TestKnownIssueDeviceThatWasReplacedUnder8e56d09IsUnknown`.

@@ -8,4 +8,5 @@
 
 **Test.** `TestFramesThatASourceHoldsAreSpooledAtAStop`.
 
-**Cost and limits.** With a failed disk, a stop takes up to 3 s longer.
+**Cost and limits.** A stop takes up to 3 s longer with a failed disk, and 30 s with a stalled one. A pipe that is being played in real time
+ends at the stop, as a file does. The test's first clip had 25 frames a second, which a loaded machine read slowly enough for that.

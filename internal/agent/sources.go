@@ -14,8 +14,9 @@ import (
 const (
 	// maxRestartDuration covers the reopening of a source and the wait for its keyframe. A longer gap is the source's own.
 	maxRestartDuration = 6 * time.Second
-	// spoolWriteTimeout is how long a source that stops waits for one write of the spool.
-	spoolWriteTimeout = 3 * time.Second
+	// A source that stops waits spoolIdleTimeout for a spool that does not write, and spoolWriteTimeout for one that does.
+	spoolIdleTimeout  = 3 * time.Second
+	spoolWriteTimeout = 30 * time.Second
 	spoolPollInterval = 10 * time.Millisecond
 )
 
@@ -99,11 +100,12 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 	}
 }
 
-// waitForSpoolQueue waits until frame fits into the spool's memory, and reports whether it did within spoolWriteTimeout.
+// waitForSpoolQueue waits until frame fits into the spool's memory, and reports whether it did before a timeout.
 func (c *camera) waitForSpoolQueue(frame source.Frame) (hasRoom bool) {
-	for deadline := readClock().Add(spoolWriteTimeout); ; time.Sleep(spoolPollInterval) {
-		c.loop.runInLoop(func(now media.Instant) { hasRoom = c.core.PollSpoolQueue(now, frame.Track, len(frame.Payload)) })
-		if hasRoom || readClock() > deadline {
+	for start := readClock(); ; time.Sleep(spoolPollInterval) {
+		var isWriting bool
+		c.loop.runInLoop(func(now media.Instant) { hasRoom, isWriting = c.core.PollSpoolQueue(now, frame.Track, len(frame.Payload)) })
+		if waited := readClock().Sub(start); hasRoom || waited > spoolWriteTimeout || waited > spoolIdleTimeout && !isWriting {
 			return hasRoom
 		}
 	}

@@ -124,11 +124,11 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 }
 
 // PollSpoolQueue starts the spool's due writes, and reports whether a payload of size bytes can be captured without
-// displacing a frame of track that is only in memory.
-func (c *Core) PollSpoolQueue(now media.Instant, track media.Track, size int) (hasRoom bool) {
+// displacing a frame of track that is only in memory, and whether a disk job is running.
+func (c *Core) PollSpoolQueue(now media.Instant, track media.Track, size int) (hasRoom, isWriting bool) {
 	c.now = now
 	c.spool.Poll(now)
-	return c.spool.HasQueueRoom(track.Series(), size)
+	return c.spool.HasQueueRoom(track.Series(), size), c.spool.IsJobRunning()
 }
 
 func (c *Core) submitFrame(frame media.Frame, captured media.Instant) (index uint32, err error) {

@@ -140,6 +140,9 @@ func (s *Spool) Append(frame media.Frame) (uint32, error) {
 	return index, nil
 }
 
+// IsJobRunning reports whether a job has been started and not completed.
+func (s *Spool) IsJobRunning() bool { return s.jobRunning }
+
 // HasQueueRoom reports whether a payload of size bytes fits beside the frames of series that wait for the disk.
 func (s *Spool) HasQueueRoom(series media.Series, size int) bool {
 	return s.writers[series].queuedBytes+media.FrameHeaderSize+size <= maxQueuedBytes
