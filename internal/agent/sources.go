@@ -104,7 +104,9 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 func (c *camera) waitForSpoolQueue(frame source.Frame) (hasRoom bool) {
 	for start := readClock(); ; time.Sleep(spoolPollInterval) {
 		var isWriting bool
-		c.loop.runInLoop(func(now media.Instant) { hasRoom, isWriting = c.core.PollSpoolQueue(now, frame.Track, len(frame.Payload)) })
+		c.loop.runInLoop(func(now media.Instant) {
+			hasRoom, isWriting = c.core.PollSpoolQueue(now, frame.Track, len(frame.Payload))
+		})
 		if waited := readClock().Sub(start); hasRoom || waited > spoolWriteTimeout || waited > spoolIdleTimeout && !isWriting {
 			return hasRoom
 		}
