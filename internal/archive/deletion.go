@@ -127,8 +127,8 @@ func (a *Archive) deleteBeforeManifest(ctx context.Context, row control.Row[head
 		return err
 	}
 	h := row.Value
-	// If deletions fail too, nothing is gained, and a hold could no longer save the objects. No object has this key.
-	if err := a.deleteKey(ctx, a.formatPrefix(h.Generation, "objects")+"probe"); err != nil {
+	// If deletions fail too, nothing is gained, and a hold could no longer save the objects.
+	if err := a.deleteKey(ctx, a.formatAbsentKey(h.Generation)); err != nil {
 		return err
 	}
 	conditions, err := h.addPendingTombstones(ctx, candidates, loadPolicy)

@@ -19,6 +19,9 @@ func (a *Archive) Evict(ctx context.Context, localRetention time.Duration) error
 
 // ConfirmArchived returns the frames of stored whose local copy an object may replace now. It reads each of them back.
 func (a *Archive) ConfirmArchived(ctx context.Context, stored store.Inventory) (store.Inventory, error) {
+	if err := a.checkErr.load(); err != nil {
+		return nil, err
+	}
 	var objects []Object
 	if err := a.index.viewComplete(func(v *view) {
 		for camera, spans := range stored {

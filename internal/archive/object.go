@@ -64,6 +64,9 @@ func (a *Archive) formatPrefix(g Generation, kind string) string {
 	return fmt.Sprintf("%s%016x/%s/", a.root, g, kind)
 }
 
+// formatAbsentKey returns a key that no object has.
+func (a *Archive) formatAbsentKey(g Generation) string { return a.formatPrefix(g, "objects") + "probe" }
+
 func (a *Archive) formatManifestKey(g Generation, number uint64) string {
 	return fmt.Sprintf("%s%012d", a.formatPrefix(g, "manifests"), number)
 }

@@ -24,13 +24,20 @@ const lostPolicySuffix = ".lost"
 // ErrNothingInherited refuses a take-over by a cluster that has inherited no generation.
 var ErrNothingInherited = errors.New("there is nothing to take over: this cluster was not restored from one that had an archive")
 
-// SavePolicy writes the control entries on which expiry depends to the bucket, unless they are unchanged. A cluster
+// SavePolicy writes the control entries on which expiry depends to the bucket, unless it has them. A cluster
 // that is restored from an older backup gets them from MergePolicies.
 func (a *Archive) SavePolicy(ctx context.Context, entries []control.Entry) error {
 	encoded, err := cbor.Marshal(entries)
 	digest, h := sha256.Sum256(encoded), a.getCachedHead().Value
-	if err != nil || h.Generation == 0 || h.isEmpty() || bytes.Equal(h.PolicyDigest, digest[:]) {
+	if err != nil || h.Generation == 0 || h.isEmpty() {
 		return err
+	}
+	if bytes.Equal(h.PolicyDigest, digest[:]) {
+		// Its writer may have had another bucket.
+		_, err := a.config.Bucket.Stat(ctx, h.Policy)
+		if isLost, err := a.classifyLoss(ctx, h, err); !isLost {
+			return err
+		}
 	}
 	if encoded, err = a.cipher.encodeDocument(cbor.RawMessage(encoded)); err != nil {
 		return err
@@ -147,7 +154,7 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 	if !takesOver && slices.Equal(merged, row.Value.Inherited) {
 		return nil
 	}
-	return a.modifyHead(ctx, func(h *head) error {
+	err = a.modifyHead(ctx, func(h *head) error {
 		if !slices.Equal(h.listGenerations(), row.Value.listGenerations()) {
 			return control.ErrConflict
 		}
@@ -157,4 +164,8 @@ func (a *Archive) MergePolicies(ctx context.Context, takesOver bool, merge Merge
 		h.Inherited, h.IsTakenOver = merged, h.IsTakenOver || takesOver
 		return nil
 	})
+	if err == nil && takesOver {
+		a.closeInheritedLogs(ctx, merged)
+	}
+	return err
 }

@@ -37,17 +37,18 @@ func (h *head) getMarkedGeneration() Generation {
 	return h.Generation
 }
 
-func (a *Archive) probeKey(ctx context.Context, key string) error {
+func (a *Archive) probeKey(ctx context.Context, key string) (size int64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, MaxRequestLatency)
 	defer cancel()
-	_, err := a.config.Bucket.Stat(ctx, key)
-	return err
+	return a.config.Bucket.Stat(ctx, key)
 }
 
 // probeBucket fails unless the bucket answers and is the one that holds the archive of h.
 func (a *Archive) probeBucket(ctx context.Context, h head) error {
 	key := a.formatMarkerKey(h.getMarkedGeneration())
-	switch err := a.probeKey(ctx, key); {
+	switch size, err := a.probeKey(ctx, key); {
+	case err == nil && size > 1: // A marker that an administrator has created may have a newline.
+		return fmt.Errorf("%w: check the endpoint, whose response for the empty object %q has %d bytes", bucket.ErrMisconfigured, key, size)
 	case err == nil:
 		return a.probeDisputedObject(ctx)
 	case !errors.Is(err, bucket.ErrNotFound):
@@ -66,7 +67,7 @@ func (a *Archive) probeDisputedObject(ctx context.Context) error {
 		return nil
 	}
 	key := a.formatObjectKey(*id)
-	if err := a.probeKey(ctx, key); err != nil && a.mayHaveFrames(*id) {
+	if _, err := a.probeKey(ctx, key); err != nil && a.mayHaveFrames(*id) {
 		return fmt.Errorf("%w: another node reads %q, so check that all nodes have the same endpoint and bucket: %s", bucket.ErrMisconfigured, key, err.Error())
 	}
 	a.disputedObject.CompareAndSwap(id, nil)
@@ -79,16 +80,21 @@ func (a *Archive) mayHaveFrames(id ObjectID) bool {
 	return a.index.viewComplete(func(v *view) { object, _ = v.getObject(id) }) != nil || len(object.Spans) > 0
 }
 
-// probeNewestObject has the newest object inspected if the bucket lacks it, and fails if the server cannot read ranges,
-// which the empty marker does not show.
+// probeNewestObject has the newest object inspected if the bucket lacks it, and fails for the wrong endpoints
+// that the empty marker does not show.
 func (a *Archive) probeNewestObject(ctx context.Context) error {
 	id := a.index.getState().NewestObject
 	if id.Generation == 0 {
 		return nil
 	}
-	err := a.probeKey(ctx, a.formatObjectKey(id))
+	size, err := a.probeKey(ctx, a.formatObjectKey(id))
 	if errors.Is(err, bucket.ErrRangeIgnored) {
 		return err
+	} else if err == nil && size <= 1 {
+		// Either the object is truncated, or the endpoint gives the marker's response for every key.
+		if _, err := a.probeKey(ctx, a.formatAbsentKey(id.Generation)); err == nil {
+			return fmt.Errorf("%w: check the endpoint, which also answers for keys that do not exist", bucket.ErrMisconfigured)
+		}
 	} else if errors.Is(err, bucket.ErrNotFound) && a.mayHaveFrames(id) {
 		a.suspects.addObject(id, 0)
 	}
@@ -127,6 +133,9 @@ type writeHealth struct {
 }
 
 func (a *Archive) putKey(ctx context.Context, key string, content io.Reader) error {
+	if err := a.checkInstallation(a.getCachedHead().Value); err != nil {
+		return err
+	}
 	err := a.config.Bucket.Put(ctx, key, content)
 	if errors.Is(err, bucket.ErrUnavailable) || errors.Is(err, bucket.ErrMisconfigured) {
 		a.writes.hasFailedPut.Store(true)

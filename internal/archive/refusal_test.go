@@ -146,3 +146,42 @@ func TestComparisonThatIsRequestedDuringAnotherStaysDue(t *testing.T) {
 	w.runScript("compare 0")
 	require.NotZero(t, n.GetStatus().ComparedAt)
 }
+
+func TestObjectInAnUnfitBucketIsNotConfirmedForADrain(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, backup, upload 0, add-lifecycle-rule")
+	_, err := w.nodes[0].ConfirmArchived(t.Context(), w.nodes[0].config.Store.Inventory(0))
+	require.ErrorIs(t, err, bucket.ErrMisconfigured)
+}
+
+func TestPolicyThatWentToAnotherBucketIsWrittenAgain(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0")
+	w.nodes[0].config.Bucket = w.bucket.Clone()
+	for _, n := range w.nodes {
+		require.NoError(t, n.SavePolicy(t.Context(), nil))
+	}
+	require.Equal(t, listPolicyCopies(w.nodes[1].getCachedHead().Value.Policy), w.bucket.ListKeys("/policies/"))
+}
+
+// fallbackPage is a web server that has a page of one size under every key.
+type fallbackPage struct {
+	bucket.Bucket
+	size int64
+}
+
+func (p fallbackPage) Stat(context.Context, string) (int64, error) { return p.size, nil }
+
+func TestEndpointThatAnswersForEveryKeyFailsTheProbe(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0")
+	for _, size := range []int64{0, 100} {
+		n := w.nodes[0]
+		n.config.Bucket = fallbackPage{w.bucket, size}
+		n.probeReads(t.Context())
+		require.Contains(t, n.GetStatus().Error, "check the endpoint", "size %d", size)
+	}
+}

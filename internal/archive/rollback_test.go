@@ -107,3 +107,30 @@ func TestGenerationEndsOnlyIfEveryNodeIsACopy(t *testing.T) {
 		})
 	}
 }
+
+func TestUnconfirmedCopyWritesNothingAndStillDetectsARollback(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0")
+	require.NoError(t, w.nodes[0].RegisterInstallations(t.Context(), map[control.NodeID]string{1: "original"}, true))
+	w.nodes[0].config.Installation = "original"
+	w.runScript("clone")
+	n, keys := w.nodes[2], w.bucket.ListKeys("")
+	w.runScript("capture 2, upload 2")
+	require.ErrorIs(t, n.SavePolicy(t.Context(), nil), errUnknownInstallation)
+	require.Equal(t, keys, w.bucket.ListKeys(""))
+	w.runScript("capture 0, upload 0")
+	n.detectRollback(t.Context())
+	require.Equal(t, 1, n.cluster.advanceCount)
+}
+
+func TestClusterThatReturnsToAGenerationThatWasTakenOverDetectsIt(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, upload 0, restore")
+	for _, takesOver := range []bool{false, true} {
+		require.NoError(t, w.nodes[2].MergePolicies(t.Context(), takesOver, nil))
+		w.nodes[0].detectRollback(t.Context())
+		require.Equal(t, takesOver, w.nodes[0].GetStatus().AwaitsTakeOver)
+	}
+}

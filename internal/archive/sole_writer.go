@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,17 +16,22 @@ import (
 
 var errUnknownInstallation = fmt.Errorf("%w: the node's host or state directory is new, and no other node has confirmed it yet", ErrNoIndex)
 
+// checkInstallation fails on a node that may be a copy, which must not write under the prefix of the original.
+func (a *Archive) checkInstallation(h head) error {
+	if len(h.Installations) > 0 && !slices.Contains(slices.Collect(maps.Values(h.Installations)), a.config.Installation) {
+		return errUnknownInstallation
+	}
+	return nil
+}
+
 // checkSoleWriter ends the generation if the bucket has a manifest beyond the head: the nodes were cloned or rolled back.
 // It returns control.ErrConflict if row is merely stale.
 func (a *Archive) checkSoleWriter(ctx context.Context, row control.Row[head]) error {
 	h := row.Value
-	if len(h.Installations) > 0 && !slices.Contains(slices.Collect(maps.Values(h.Installations)), a.config.Installation) {
-		return errUnknownInstallation
-	}
 	key := a.formatManifestKey(h.Generation, h.Number+1)
 	data, err := a.config.Bucket.Get(ctx, key, 0, bucket.ToEnd)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
+		return a.checkInstallation(h)
 	} else if err != nil {
 		return err
 	}
@@ -59,6 +65,24 @@ func (a *Archive) leaveGeneration(ctx context.Context, row control.Row[head], re
 		a.config.Logger.Error("the nodes were cloned or rolled back; starting a new generation of the archive", "reason", reason)
 	}
 	return err
+}
+
+// closeInheritedLogs adds an empty manifest to each of logs. A cluster that is rolled back to one of those generations, or
+// still runs, then finds that it is not the sole writer.
+func (a *Archive) closeInheritedLogs(ctx context.Context, logs []inheritedLog) {
+	for _, log := range logs {
+		m := manifest{Generation: log.Generation, Number: log.MinCount + 1}
+		key := a.formatManifestKey(m.Generation, m.Number)
+		data, err := a.cipher.encodeDocument(m)
+		if err == nil {
+			if _, err = a.config.Bucket.Stat(ctx, key); errors.Is(err, bucket.ErrNotFound) {
+				err = a.putKey(ctx, key, bytes.NewReader(data))
+			}
+		}
+		if err != nil { // A bucket at its quota needs the take-over to free space.
+			a.config.Logger.Warn("close an inherited generation of the archive", "key", key, "error", err)
+		}
+	}
 }
 
 // RegisterInstallations records the Config.Installation of the present nodes, which is empty for an earlier release. A node
