@@ -102,11 +102,13 @@ func (e *endpoints) recordLeaderSeen() {
 	e.leaderSeenAt = time.Now()
 }
 
-func (e *endpoints) hasSeenLeader() bool {
+func (e *endpoints) getLeaderSeenAt() time.Time {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return !e.leaderSeenAt.IsZero()
+	return e.leaderSeenAt
 }
+
+func (e *endpoints) hasSeenLeader() bool { return !e.getLeaderSeenAt().IsZero() }
 
 func (e *endpoints) hasQuorum() bool {
 	e.mutex.Lock()

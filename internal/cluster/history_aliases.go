@@ -14,8 +14,9 @@ import (
 const firstAliasLineage = 1 << 26
 
 // separateLineagesFrom renumbers each lineage of h whose number stands for another restore in other, and the
-// commits that a rollback has given the revisions of other's. It reports whether the last commit of h is one of those.
-func (h *stateHistory) separateLineagesFrom(other *stateHistory) (followsRollback bool) {
+// commits that a rollback has given the revisions of other's. isSeparated reports that the last commit of h is one of those, and
+// isLater that h was written after the rollback, which begins with a marker. If both begin with one, other is the restored node's.
+func (h *stateHistory) separateLineagesFrom(other *stateHistory) (isSeparated, isLater bool) {
 	for lineage, id := range h.restoreIDs {
 		if otherID := other.restoreIDs[lineage]; id != "" && otherID != "" && id != otherID {
 			h.moveToOwnLineage(control.Revision(lineage.FirstIndex()), id)
@@ -29,7 +30,7 @@ func (h *stateHistory) separateLineagesFrom(other *stateHistory) (followsRollbac
 		h.moveToOwnLineage(lastShared, key)
 		h.included.add(lastShared)
 	}
-	return h.revision != revision
+	return h.revision != revision, h.revision != revision && ownOrigin <= otherOrigin
 }
 
 // findUnsharedMarker returns the first resume marker of h at whose revision other has a different commit, if any.

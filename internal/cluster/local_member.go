@@ -83,12 +83,13 @@ func (l *localMember) getConfig() member.Config {
 
 // getStatus returns the part of the node's status that describes its member.
 func (l *localMember) getStatus() voters.Status {
+	lacksSpace := l.running.Load() == nil && !l.directory.HasFreeBytes(minJoiningBytes) // The last probe may be a second old.
 	l.mutex.Lock()
 	status := voters.Status{Version: voters.StatusVersion, Node: l.node, MemberName: l.offeredName, Log: l.log, Committed: l.record.Committed}
 	if err := l.disk.getError(); err != nil {
 		status.DiskError = err.Error()
 	}
-	if time.Now().Before(l.retryAt) || status.DiskError != "" {
+	if time.Now().Before(l.retryAt) || lacksSpace || status.DiskError != "" {
 		status.MemberName = ""
 	}
 	storedName, isUnreadable, running := l.record.MemberName, l.isUnreadable, l.running.Load()

@@ -29,13 +29,13 @@ func tryMerge(ctx context.Context, store *store, surviving stateHistory, config 
 	if err := errors.Join(recordErr, err); err != nil {
 		return err
 	}
-	followsRollback := surviving.separateLineagesFrom(current)
-	plan := &mergePlan{current: current, surviving: &surviving, config: config, ops: map[string]mergeOp{}}
+	isSeparated, isLater := surviving.separateLineagesFrom(current)
+	plan := &mergePlan{current: current, surviving: &surviving, config: config, isLater: isLater, ops: map[string]mergeOp{}}
 	isAncestor := current.ancestors.hasLineageOf(surviving.revision)
 	if current.ancestors.includes(surviving.revision) || !isAncestor && current.includes(surviving.revision) {
 		return plan.pauseDeletionIfNeeded(ctx, store)
 	}
-	if plan.isAbandoned = !isAncestor && !followsRollback && isAbandoned(&surviving, current); plan.isAbandoned {
+	if plan.isAbandoned = !isAncestor && !isSeparated && isAbandoned(&surviving, current); plan.isAbandoned {
 		// Without a common ancestor, the merge ignores its deletions and treats its changes as conflicts.
 		surviving.included = revisionSet{member.GetLineage(surviving.revision): surviving.revision}
 	}

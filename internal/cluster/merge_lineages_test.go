@@ -265,3 +265,23 @@ func TestBothClustersPauseDeletionWhileAQuorumRunsBesideARestoredNode(t *testing
 		require.Eventually(t, func() bool { return n.getCachedValue(pauseKey) != "" }, testTimeout, testPollInterval)
 	}
 }
+
+func TestRestoreDuringAnOutageIsNoDrillForAStateThatWasCopiedLater(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	first, second, newer := c.nodes[0], c.nodes[1], c.nodes[2]
+	first.putValue(testTokenKey, "valid")
+	second.crash()
+	newer.putValue("key", "the second node lacks this")
+	crashTogether(first, newer)
+	first.restoreAndStart("")
+	first.deleteKey(testTokenKey)
+	first.keepOnlyDataDirectory()
+
+	startTogether(second, newer) // They wait for the first node, and the second copies the newer state.
+	require.Eventually(t, func() bool { return second.getCachedValue("key") != "" }, testTimeout, testPollInterval)
+	crashTogether(second, newer)
+	second.restoreAndStart("")
+	first.joinAndStart(second)
+	assert.Empty(t, second.getValue(testTokenKey))
+}

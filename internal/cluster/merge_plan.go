@@ -21,8 +21,10 @@ type mergePlan struct {
 	config             Config
 	// isAbandoned ignores the deletions of surviving.
 	isAbandoned bool
-	ops         map[string]mergeOp
-	err         error
+	// isLater makes surviving win each conflict, because it was written after a rollback that current predates.
+	isLater bool
+	ops     map[string]mergeOp
+	err     error
 }
 
 // getResult returns the entry of key after the planned operations.
@@ -39,16 +41,26 @@ func (p *mergePlan) getResult(key string) control.Entry {
 
 func (p *mergePlan) mergeValue(key string, origin control.Revision) {
 	entry := p.current.getEntry(key)
-	mergeEntry := p.config.MergeEntry
-	if p.isAbandoned {
-		mergeEntry = p.config.MergeAbandonedEntry
-	}
-	value, err := mergeEntry(entry, p.surviving.getEntry(key), origin == 0)
+	value, err := p.mergeEntries(entry, p.surviving.getEntry(key), origin == 0)
 	if err != nil {
 		p.err = fmt.Errorf("merge key %q: %w", key, err)
 	} else if !bytes.Equal(value, entry.Value) {
 		p.ops[key] = mergeOp{control.Put(key, value).IfRevision(entry.Revision), origin}
 	}
+}
+
+func (p *mergePlan) mergeEntries(entry, survivor control.Entry, isConflict bool) (_ []byte, err error) {
+	switch {
+	case p.isAbandoned:
+		return p.config.MergeAbandonedEntry(entry, survivor, isConflict)
+	case p.isLater && isConflict && entry.Exists() && survivor.Exists():
+		// Both histories have issued the same revisions, so those cannot order the changes.
+		if survivor.Value, err = p.config.MergeAbandonedEntry(survivor, entry, true); err != nil {
+			return nil, err
+		}
+		isConflict = false
+	}
+	return p.config.MergeEntry(entry, survivor, isConflict)
 }
 
 func (p *mergePlan) deleteEntry(entry control.Entry) {

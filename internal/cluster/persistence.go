@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -65,8 +66,9 @@ func (c *Cluster) saveState() error {
 	return nil
 }
 
+// exportState dates the state at the last sign of a quorum. A later date would make a restore during the outage look like a drill.
 func (s *store) exportState() statedir.State {
-	return statedir.State{Node: s.endpoints.self, SavedAt: time.Now(), Snapshot: s.mirror.Snapshot("")}
+	return statedir.State{Node: s.endpoints.self, SavedAt: cmp.Or(s.endpoints.getLeaderSeenAt(), s.loadedAt), Snapshot: s.mirror.Snapshot("")}
 }
 
 // renewCertificates renews the certificates when they are due, and keeps etcd's files equal to them.

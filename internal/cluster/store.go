@@ -39,6 +39,8 @@ type store struct {
 	verifiedPeriod atomic.Int64
 	// restoreID holds lineageState.RestoreID.
 	restoreID atomic.Value
+	// loadedAt is the statedir.State.SavedAt of the state from which the store began.
+	loadedAt time.Time
 	// isPausePending makes the next Sync pause deletion. Nothing is deleted without a successful Sync.
 	isPausePending atomic.Bool
 }
@@ -60,7 +62,7 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 	if err != nil {
 		return nil, err
 	}
-	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials}
+	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials, loadedAt: state.SavedAt}
 	s.nodes = control.NewNodeTable(s, logger, nil)
 	s.Watch(sourceSchema.Prefix, s.trackRestoreID)
 	client := rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node))

@@ -56,14 +56,7 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	}
 	present, presentErr := cameraSchema.DecodeEntry(current)
 	earlier, err := cameraSchema.DecodeEntry(surviving)
-	if a, b := present.Value, earlier.Value; a.CreatedAt != b.CreatedAt && a.CreatedAt != 0 && b.CreatedAt != 0 {
-		// Rolled-back voters have issued the ID twice, so its footage may be that of either camera.
-		const separator = " or "
-		if !slices.Contains(strings.Split(a.Name, separator), b.Name) {
-			const partLength = (maxNameLength - len(separator)) / 2
-			a.Name = normalizeText(fmt.Sprintf("%.*s%s%.*s", partLength, a.Name, separator, partLength, b.Name))
-		}
-		current.Value = a.newPutOp().Value
+	if present.Value.sharesOnlyIDWith(earlier.Value) {
 		return MergeAbandonedCamera(current, surviving)
 	}
 	first, last := earlier.Value, present.Value
@@ -88,6 +81,11 @@ func MergeAbandonedCamera(current, abandoned control.Entry) ([]byte, error) {
 	}
 	present, presentErr := cameraSchema.DecodeEntry(current)
 	other, err := cameraSchema.DecodeEntry(abandoned)
+	const separator = " or "
+	if name := present.Value.Name; present.Value.sharesOnlyIDWith(other.Value) && !slices.Contains(strings.Split(name, separator), other.Value.Name) {
+		const partLength = (maxNameLength - len(separator)) / 2 // The footage may be that of either camera.
+		present.Value.Name = normalizeText(fmt.Sprintf("%.*s%s%.*s", partLength, name, separator, partLength, other.Value.Name))
+	}
 	leftTimes := map[string]media.Timestamp{}
 	maps.Copy(leftTimes, other.Value.FormerGroups)
 	if _, isKnown := present.Value.FormerGroups[other.Value.Group]; !isKnown || other.Value.findLastMoveTime() > present.Value.findLastMoveTime() {
@@ -99,6 +97,11 @@ func MergeAbandonedCamera(current, abandoned control.Entry) ([]byte, error) {
 	delete(leftTimes, present.Value.Group)
 	present.Value.FormerGroups = leftTimes
 	return present.Value.newPutOp().Value, errors.Join(presentErr, err)
+}
+
+// sharesOnlyIDWith reports whether rolled-back voters have issued the ID of c to another camera.
+func (c Camera) sharesOnlyIDWith(other Camera) bool {
+	return c.CreatedAt != other.CreatedAt && c.CreatedAt != 0 && other.CreatedAt != 0
 }
 
 func (c Camera) findLastMoveTime() (last media.Timestamp) {

@@ -59,6 +59,11 @@ func mergeRecords(current, surviving control.Entry, mergeEdits func(present, ear
 		return nil, err
 	}
 	merged := mergeEdits(present, earlier)
+	// Two first keys belong to two cameras that rolled-back voters have given one ID. The one in use stays.
+	if earlier.KeyGeneration == 1 && present.KeyGeneration == 1 && earlier.PublicKey != present.PublicKey &&
+		earlier.EnrolledSpool != 0 && present.EnrolledSpool == 0 {
+		merged = earlier.Clone()
+	}
 	merged.inheritSharedKeyEnd(present)
 	merged.inheritSharedKeyEnd(earlier)
 	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
@@ -97,10 +102,7 @@ func (r *Record) inheritSharedKeyEnd(other *Record) {
 func resolveConflict(present, earlier *Record) *Record {
 	// A revocation by an earlier release has no KeyRevision.
 	isKeyChangedSince := present.KeyRevision > earlier.Revision || present.Revoked && present.KeyRevision == 0
-	// Two first keys belong to two cameras that rolled-back voters have given one ID. The one in use stays.
-	isOnlyUsedKey := earlier.KeyGeneration == 1 && present.KeyGeneration == 1 && earlier.PublicKey != present.PublicKey &&
-		earlier.EnrolledSpool != 0 && present.EnrolledSpool == 0
-	if isOnlyUsedKey || earlier.KeyGeneration > present.KeyGeneration && !isKeyChangedSince {
+	if earlier.KeyGeneration > present.KeyGeneration && !isKeyChangedSince {
 		return earlier.Clone()
 	}
 	merged := present.Clone()
