@@ -123,6 +123,17 @@ func TestDiskWithNoFreeBlockKeepsItsIndexAndFreesExpiredFootage(t *testing.T) {
 	require.Empty(t, f.Sequences(1))
 }
 
+func TestIndexOutlastsACompactionOnAFullDisk(t *testing.T) {
+	f, hasSpace := openLimitedFixture(t)
+	stream := storetest.NewStream(1)
+	f.recordStreams(0, 20, stream)
+	f.indexAll()
+	hasSpace.Store(new(func() bool { return false }))
+	f.disks[0].index.monitor.ReportFailure(syscall.ENOSPC)
+	require.NoError(t, f.disks[0].updateIndex())
+	f.requireFrames(stream, 0, 20)
+}
+
 func TestUnindexedSegmentExpiresOnADiskWithNoFreeBlock(t *testing.T) {
 	f, hasSpace := openLimitedFixture(t)
 	stream := storetest.NewStream(1)

@@ -161,7 +161,7 @@ type indexUpdate map[string][]byte
 
 // applyUpdate applies update atomically and durably.
 func (x *index) applyUpdate(update indexUpdate) error {
-	if x.isInvalid() {
+	if x.reopenAfterLackOfSpace(); x.isInvalid() {
 		return errIndexInvalid
 	}
 	if x.database == nil || x.readOnly {
@@ -194,9 +194,15 @@ func (x *index) applyUpdate(update indexUpdate) error {
 	case <-flushed:
 	case <-x.monitor.Failed():
 	}
-	if err = x.monitor.Err(); isOutOfSpace(err) {
-		// The files are intact, and a rebuild would need more space than the update.
-		return errors.Join(err, x.openDatabase(true))
-	}
+	err = x.monitor.Err()
+	x.reopenAfterLackOfSpace()
 	return err
+}
+
+// reopenAfterLackOfSpace makes the index read-only after a flush or a compaction has found the disk full. Its files are
+// intact, and a rebuild would need more space.
+func (x *index) reopenAfterLackOfSpace() {
+	if x.monitor != nil && isOutOfSpace(x.monitor.Err()) {
+		_ = x.openDatabase(true) // After an error the index is invalid.
+	}
 }

@@ -55,13 +55,14 @@ func (d *disk) updateIndex() error {
 func (d *disk) indexClosedSegments() error {
 	defer func() {
 		// Closing stops Pebble from retrying a failed flush without pause until the next call.
-		if d.index.isInvalid() {
+		if d.index.reopenAfterLackOfSpace(); d.index.isInvalid() {
 			d.needsLoad, d.needsRebuild = true, true
 			d.index.close()
 		}
 	}()
-	if d.needsLoad || d.index.isInvalid() {
-		if err := d.load(d.index.isInvalid()); err != nil {
+	d.index.reopenAfterLackOfSpace()
+	if isInvalid := d.index.isInvalid(); d.needsLoad || isInvalid {
+		if err := d.load(isInvalid); err != nil {
 			return err
 		}
 	}

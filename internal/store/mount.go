@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +18,8 @@ var errNotMounted = errors.New("its disk is not mounted")
 
 // CheckMount fails if dataDirectory may be a mount point without its disk, where a later mount would hide what is written.
 func CheckMount(stateDirectory, dataDirectory string) error {
-	current, err := findFileSystemPath(dataDirectory)
-	if err == nil && current != "" {
+	current, err := locateDirectory(dataDirectory)
+	if err == nil && current.path != "" {
 		_, err = newMountRecord(vfs.Default, stateDirectory, dataDirectory).comparePath(current, newDirectory(vfs.Default, dataDirectory))
 	}
 	return err
@@ -30,8 +32,8 @@ func (d *disk) checkMount() error {
 		return nil
 	}
 	endOperation := d.startOperation()
-	current, err := findFileSystemPath(d.dataDirectory)
-	if endOperation(); err != nil || current == "" {
+	current, err := locateDirectory(d.dataDirectory)
+	if endOperation(); err != nil || current.path == "" {
 		return err
 	}
 	record := newMountRecord(config.FS, config.StateDirectory, d.dataDirectory)
@@ -41,7 +43,7 @@ func (d *disk) checkMount() error {
 	if err := record.parent.createPath(record.parent.path); err != nil {
 		return err
 	}
-	return record.parent.replaceFile(record.path, []byte(current))
+	return record.parent.replaceFile(record.path, []byte(current.path+"\x00"+current.mountPoint))
 }
 
 // mountRecord is a file with the path that a data directory last had within its file system. That path is the same
@@ -57,18 +59,20 @@ func newMountRecord(fileSystem vfs.FS, stateDirectory, dataDirectory string) mou
 }
 
 // comparePath reports whether the record holds current, and fails if current shows that recordings lacks its disk.
-func (r mountRecord) comparePath(current string, recordings directory) (isRecorded bool, _ error) {
+func (r mountRecord) comparePath(current mountLocation, recordings directory) (isRecorded bool, _ error) {
 	data, err := r.parent.readFile(r.path)
-	recorded := string(data)
+	var recorded mountLocation
+	recorded.path, recorded.mountPoint, _ = strings.Cut(string(data), "\x00")
+	isMoved := !hasPathSuffix(recorded.path, current.path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil || recorded == current:
 		return err == nil, err
-	case !hasPathSuffix(recorded, current):
+	case isMoved || len(current.mountPoint) < len(recorded.mountPoint):
 		// A directory that was moved with its files is accepted.
-		if _, err := recordings.fs.Stat(recordings.joinPath(formatFile)); err != nil || hasPathSuffix(current, recorded) {
-			return false, fmt.Errorf("%w: its path within its file system was %q and is now %q; mount the disk, or delete %q to record here",
-				errNotMounted, recorded, current, r.path)
+		if _, err := recordings.fs.Stat(recordings.joinPath(formatFile)); err != nil || isMoved && hasPathSuffix(current.path, recorded.path) {
+			return false, fmt.Errorf("%w: it was %q in the file system at %q, and is now %q in that at %q; mount the disk, or delete %q to record here",
+				errNotMounted, recorded.path, recorded.mountPoint, current.path, current.mountPoint, r.path)
 		}
 	}
 	return false, nil
@@ -86,14 +90,17 @@ func (s *Store) ListMountedDirectories() (directories []string) {
 
 func hasPathSuffix(path, suffix string) bool { return suffix == "/" || strings.HasSuffix(path, suffix) }
 
-// findFileSystemPath returns path relative to the root of its file system, or "" on a system that does not list its mounts.
-// path need not exist.
-func findFileSystemPath(path string) (string, error) {
+// mountLocation is a path relative to the root of its file system, and where that file system begins. A bind mount can
+// have the same path on its disk and on the file system below it.
+type mountLocation struct{ path, mountPoint string }
+
+// locateDirectory returns the zero location on a system that does not list its mounts. path need not exist.
+func locateDirectory(path string) (mountLocation, error) {
 	mounts, err := os.ReadFile("/proc/self/mountinfo")
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return mountLocation{}, nil
 	} else if err != nil {
-		return "", err
+		return mountLocation{}, err
 	}
 	if path, err = filepath.Abs(path); err == nil {
 		path, err = resolveSymlinks(path)
@@ -112,19 +119,28 @@ func resolveSymlinks(path string) (string, error) {
 
 // translateMountedPath replaces the deepest mount point in path with the root of its mount. mounts has the format of
 // proc_pid_mountinfo(5). The bind mounts of a service's sandbox therefore do not change the result.
-func translateMountedPath(mounts, path string) (translated string) {
-	const rootField, mountPointField = 3, 4
+func translateMountedPath(mounts, path string) (location mountLocation) {
+	const deviceField, rootField, mountPointField = 2, 3, 4
 	unescaper := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 	var deepest string
+	devices := map[string]string{}
 	for line := range strings.Lines(mounts) {
 		fields := strings.Split(line, " ")
 		if len(fields) <= mountPointField {
 			continue
 		}
 		mountPoint := unescaper.Replace(fields[mountPointField])
-		if relative, err := filepath.Rel(mountPoint, path); err == nil && filepath.IsLocal(relative) && len(mountPoint) >= len(deepest) {
-			deepest, translated = mountPoint, filepath.Join(unescaper.Replace(fields[rootField]), relative)
+		if relative, err := filepath.Rel(mountPoint, path); err == nil && filepath.IsLocal(relative) {
+			if devices[mountPoint] = fields[deviceField]; len(mountPoint) >= len(deepest) {
+				deepest, location.path = mountPoint, filepath.Join(unescaper.Replace(fields[rootField]), relative)
+			}
 		}
 	}
-	return translated
+	for _, mountPoint := range slices.Backward(slices.Sorted(maps.Keys(devices))) {
+		if devices[mountPoint] != devices[deepest] {
+			break
+		}
+		location.mountPoint = mountPoint
+	}
+	return location
 }

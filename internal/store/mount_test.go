@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,6 +50,19 @@ func TestMountedPathIsRelativeToItsFileSystem(t *testing.T) {
 		root + "2 1 8:2 / /mnt/disk rw\n": "/mnt/disk 1/fieldcam",
 		root + "2 1 8:1 /mnt/disk\\0401 /mnt/disk\\0401 rw\n": "/mnt/disk 1/fieldcam",
 	} {
-		require.Equal(t, expected, translateMountedPath(mounts, "/mnt/disk 1/fieldcam"), mounts)
+		require.Equal(t, expected, translateMountedPath(mounts, "/mnt/disk 1/fieldcam").path, mounts)
 	}
+}
+
+func TestAbsentBindMountWithThePathOfItsMountPointIsRefused(t *testing.T) {
+	const root, bind, sandbox = "1 0 8:1 / / rw\n", "2 1 8:2 /data /data rw\n", "3 2 8:2 /data/a /data/a rw\n"
+	fileSystem := vfs.NewMem()
+	record, recordings := newMountRecord(fileSystem, "/state", "/data/a"), newDirectory(fileSystem, "/data/a")
+	require.NoError(t, record.parent.createPath(record.parent.path))
+	require.NoError(t, record.parent.replaceFile(record.path, []byte("/data/a\x00/data")))
+	isRecorded, err := record.comparePath(translateMountedPath(root+bind+sandbox, "/data/a"), recordings)
+	require.NoError(t, err)
+	require.True(t, isRecorded)
+	_, err = record.comparePath(translateMountedPath(root, "/data/a"), recordings)
+	require.ErrorIs(t, err, errNotMounted)
 }

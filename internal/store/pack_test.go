@@ -44,6 +44,9 @@ func TestPacksOfAdjacentCamerasShareReadsAndTakeTheNewestFrames(t *testing.T) {
 		f.recordStreams(start, start+5*commitCount, streams...)
 		f.CloseSegments()
 	}
+	// A reopened index is read-only, so no compaction adds seeks. The first pass fills its cache.
+	f = f.reopen()
+	f.writePacks(time.Second)
 	disk.IsEnabled.Store(true)
 	packs := f.writePacks(time.Second)
 	require.Less(t, disk.SeekCount.Load(), int64(commitCount))
