@@ -18,3 +18,4 @@ have already collided.
 **What remains.** While the store is down, nothing shows the rollback. A new spool can then reuse sequences, whose frames stay
 on the nodes, and a new camera can get an archived camera's ID. Waiting for the store would stop recording at each restart
 during an outage.
+`TestKnownIssueRangeWithTwoRecordingsOfOneSequenceReplaysBoth` shows the effect on replay.

@@ -14,3 +14,4 @@ were rejected, since containers and some file systems change them at each start.
 
 **What remains.** A disk image with the same machine ID has the same inputs as a restart of the original, so no rule can let one
 delete and not the other. Ending the generation at every restart of all nodes would stop eviction after each power failure.
+`TestKnownIssueIndistinguishableCloneThatWritesFirstDeletesNoObject` shows it.

@@ -87,15 +87,15 @@ func (a *Archive) probeNewestObject(ctx context.Context) error {
 	if id.Generation == 0 {
 		return nil
 	}
-	size, err := a.probeKey(ctx, a.formatObjectKey(id))
-	if errors.Is(err, bucket.ErrRangeIgnored) {
+	switch size, err := a.probeKey(ctx, a.formatObjectKey(id)); {
+	case errors.Is(err, bucket.ErrRangeIgnored):
 		return err
-	} else if err == nil && size <= 1 {
+	case err == nil && size <= 1:
 		// Either the object is truncated, or the endpoint gives the marker's response for every key.
 		if _, err := a.probeKey(ctx, a.formatAbsentKey(id.Generation)); err == nil {
 			return fmt.Errorf("%w: check the endpoint, which also answers for keys that do not exist", bucket.ErrMisconfigured)
 		}
-	} else if errors.Is(err, bucket.ErrNotFound) && a.mayHaveFrames(id) {
+	case errors.Is(err, bucket.ErrNotFound) && a.mayHaveFrames(id):
 		a.suspects.addObject(id, 0)
 	}
 	return nil

@@ -28,3 +28,14 @@ func TestKnownIssueExpiredPartOfAnObjectStaysExpiredUnderALongerPeriod(t *testin
 	c.waitUntil("deletion applies the longer period", func() bool { return node.getHiddenExpiry(1).Before < stream.Start })
 	require.Equal(t, expected, c.listStates(0, stream.Times(0, 149)))
 }
+
+func TestKnownIssueRangeWithTwoRecordingsOfOneSequenceReplaysBoth(t *testing.T) {
+	c, earlier, later := startCluster(t, 2, Config{}), storetest.NewStream(1), storetest.NewStream(1)
+	later.Start = later.Start.Add(time.Hour)
+	c.storeFrames(earlier.Frames(0, 50), 0, 1)
+	c.enableArchive(&buckettest.Memory{}, 0, 1)
+	c.evictAll()
+	c.storeFrames(later.Frames(0, 30), 0, 1)
+	frames, _ := c.collectReplay(0, media.TimeRange{Start: earlier.Start, End: later.Time(30)})
+	require.Equal(t, 80, len(frames))
+}
