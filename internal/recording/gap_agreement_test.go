@@ -201,3 +201,16 @@ func TestFootageThatAFormerGroupKeepsIsNotExpired(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, hold.FindExpiryEnd(1))
 }
+
+func TestReplayThatStartsWithinAPauseHasItsEarlierSequencedEvents(t *testing.T) {
+	t.Parallel()
+	c, stream := startCluster(t, 1, Config{}, disableCommitTimer), storetest.NewStream(1)
+	events := stream.WithSeries(media.SeriesEvent).Frames(0, 3)
+	events[1].CaptureTime = stream.Time(8)
+	events[2].CaptureTime, events[2].Payload = stream.Time(12)-1, media.Pause{Times: stream.Times(2, 12)}.Encode()
+	for _, event := range events {
+		c.storeFrames([]media.Frame{event}, 0)
+	}
+	replayed, _ := c.collectReplay(0, stream.Times(5, 20), media.SeriesEvent)
+	require.Equal(t, events[1:], replayed)
+}

@@ -1,0 +1,45 @@
+//go:build knownissues
+
+package api_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/client"
+	"example.com/fieldcam/internal/sim/localcluster"
+)
+
+func TestKnownIssueRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, localcluster.Options{NodeCount: 4}), t.Context()
+	admin, name := f.newClient(t, 0, f.ClientConfig().Token), f.Nodes()[3].Name
+	require.NoError(t, admin.DrainNode(ctx, name, true))
+	waitUntil(t, "the node is evacuated", func() bool {
+		status, err := admin.GetStatus(ctx)
+		return err == nil && status.Nodes[3].Evacuated && !status.Nodes[3].Voter
+	})
+	// To the others, this looks the same as a node that confirmed an alert during a partition and was then stopped.
+	require.NoError(t, f.Kill(3))
+	require.ErrorContains(t, admin.RemoveNode(ctx, name, false), "alerts, bookmarks and audit events")
+}
+
+func TestKnownIssueDeletionThatLosesToAHoldRevokesNoKey(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
+	period := client.NewTimeRange(time.Now().Add(-time.Hour), time.Now())
+	for index := range 2000 {
+		camera, deleted := f.addPatrolCamera(t, fmt.Sprint("Unit ", index)), make(chan error, 1)
+		go func() { deleted <- f.admin.DeleteCameras(ctx, camera.ID) }()
+		time.Sleep(time.Duration(index%40) * 250 * time.Microsecond) // The offset varies the order of the commits.
+		_, _ = f.admin.AddHold(ctx, client.NewHold{CaseNumber: "1", Cameras: []client.CameraID{camera.ID}, TimeRange: period})
+		if <-deleted != nil {
+			kept, err := f.admin.GetCamera(ctx, camera.ID)
+			require.NoError(t, err)
+			require.Equal(t, client.CameraNeverConnected, kept.State)
+		}
+	}
+}
