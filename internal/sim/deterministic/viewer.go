@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"slices"
 	"time"
 
 	"example.com/fieldcam/internal/fanout"
@@ -54,6 +55,8 @@ func (v *viewer) pollConnection() {
 		}
 	case v.connection.NeedsOtherNode():
 		v.connectToNode(s.drawNode())
+	case s.config.ViewersFollowQuorum && v.process.lacksQuorum && slices.ContainsFunc(s.nodes, (*node).isReadyWithQuorum):
+		v.connectToNode(s.nodes[slices.IndexFunc(s.nodes, (*node).isReadyWithQuorum)])
 	default:
 		v.lastHeardAt = s.now
 		for item, exists := v.connection.TakeItem(v.process.getNow()); exists; item, exists = v.connection.TakeItem(v.process.getNow()) {
@@ -66,6 +69,11 @@ func (v *viewer) pollConnection() {
 	if v.pictureCapturedAt != 0 {
 		v.peakPictureAge = max(v.peakPictureAge, v.getPictureAge())
 	}
+}
+
+// isReadyWithQuorum models a 200 from /readyz without the header Fieldcam-No-Quorum.
+func (n *node) isReadyWithQuorum() bool {
+	return n.isRunning() && !n.process.lacksQuorum && n.process.hub.CheckHealth() == nil
 }
 
 func (v *viewer) connectToNode(n *node) {
