@@ -126,6 +126,18 @@ func TestSupersededRevocationIsRepeatedOnlyWithANewRevision(t *testing.T) {
 	require.Equal(t, []string{"application/json; revision=0", "application/json; revision=7"}, []string{<-headers, <-headers})
 }
 
+func TestSupersededChangeIsRepeatedWithTheRevisionOfAMarkedNode(t *testing.T) {
+	key, err := newScriptedClient(t, addHeader(client.NoQuorumHeader, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(client.RevisionHeader, "7")
+		if !strings.HasSuffix(r.Header.Get("Accept"), "revision=7") {
+			w.WriteHeader(http.StatusConflict)
+		}
+		fmt.Fprint(w, `{"code":"conflict","superseded":true,"stream_key":"new"}`)
+	})).RotateKey(t.Context(), 1)
+	require.NoError(t, err)
+	require.Equal(t, "new", key.StreamKey)
+}
+
 func TestSupersededChangeIsRepeatedAfterAConnectionTimeoutOfAnotherNode(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -149,11 +149,16 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelCauseFunc
 		return attempt{err: fmt.Errorf("no answer from %s: %w", baseURL, errors.Unwrap(err)), retryable: r.idempotent || !connected.Load()}
 	}
 	warning := describeMark(baseURL, response.Header)
-	if revision, err := strconv.ParseInt(response.Header.Get(RevisionHeader), 10, 64); err == nil && warning == "" {
+	var apiError *apierror.Error
+	if response.StatusCode >= http.StatusBadRequest {
+		apiError = readError(response)
+	}
+	// A marked node's revision may be stale, unless it has just synchronized to refuse a superseded change.
+	isCurrent := warning == "" || apiError != nil && apiError.Superseded
+	if revision, err := strconv.ParseInt(response.Header.Get(RevisionHeader), 10, 64); err == nil && isCurrent {
 		c.revision.Store(revision)
 	}
-	if response.StatusCode >= http.StatusBadRequest {
-		apiError := readError(response)
+	if apiError != nil {
 		// A download that a node refuses has no effect.
 		return attempt{err: apiError, warning: warning, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
 	}

@@ -100,6 +100,20 @@ test("a change names the last revision, and is repeated only after a prompt refu
   assert.ok(Number(revisions[0]) > 0, `the first request names revision ${revisions[0]}`);
 });
 
+test("a superseded change is repeated with the revision of a marked node", async (t) => {
+  const page = await openConsole(t, "/admin/");
+  const revisions = [];
+  await page.route("**/cameras/revoke", (route) => {
+    revisions.push(route.request().headers().accept.split("revision=")[1]);
+    const headers = { "Fieldcam-Revision": "900000", "Fieldcam-No-Quorum": "true", "Access-Control-Expose-Headers": "*" };
+    return route.fulfill({ status: 409, headers, json: { message: "the key has changed", superseded: revisions.at(-1) !== "900000" } });
+  });
+  await getButton(page, "Revoke").first().click();
+  await getButton(page, "Revoke key").click();
+  await page.getByText("the key has changed").waitFor();
+  assert.equal(revisions.at(-1), "900000");
+});
+
 test("Bookmark and Hold pass a node that stops answering, and Hold can be closed while it waits", async (t) => {
   const page = await openConsole(t, "/?cameras=3");
   /** The next node that gets a request with pattern in its URL answers no such request. */

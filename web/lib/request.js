@@ -160,12 +160,15 @@ export async function sendRequest(method, path, body, signal, options = {}) {
     );
     preferAddress(address);
     isLastAnswerMarked = lacksQuorum(response);
-    if (!isLastAnswerMarked) sentRevision = revision = response.headers.get(REVISION_HEADER) ?? revision;
+    const answeredRevision = response.headers.get(REVISION_HEADER) ?? revision;
+    if (!isLastAnswerMarked) revision = answeredRevision;
     if (response.ok) return response;
     if (response.status === 401 && sentToken) tokenReplacement.then(() => sentToken === token && endSession());
     const error = await readError(response);
     // A prompt refusal means only that the page did not know of an earlier change.
     if (!error.isSuperseded || attemptCount === MAX_CHANGE_ATTEMPTS || readClock() - sentAt > MAX_REPEATED_CHANGE_AGE_MS) throw error;
+    // A node synchronizes before this refusal, so its revision is current even if the answer is marked.
+    sentRevision = answeredRevision;
   }
 }
 
