@@ -126,6 +126,7 @@ func demuxUnnumbered(t *testing.T, data []byte) (frames []*timedFrame) {
 	demuxer := newTSDemuxer(newTestStream(&frames))
 	require.NoError(t, demuxer.addDatagram(datagram{data: data, isUnnumbered: true}))
 	demuxer.flushTracks(true)
+	demuxer.stream.flushAudio()
 	return frames
 }
 

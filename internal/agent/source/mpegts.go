@@ -40,9 +40,16 @@ type tsDemuxer struct {
 func newTSDemuxer(s *stream) *tsDemuxer {
 	d := &tsDemuxer{stream: s, audio: tsAudio{stream: s}}
 	d.video.pictures = pictureAssembler{stream: s, detectHiddenLoss: d.video.detectHiddenLoss}
-	d.video.packets = pesAssembler{clock: &d.clock, onPartial: d.video.addPartialPES, onPacket: d.video.addPES, onLoss: d.video.markLoss}
+	d.video.packets = pesAssembler{clock: &d.clock, onPartial: d.video.addPartialPES, onPacket: d.video.addPES, onLoss: d.markVideoLoss}
 	d.audio.packets = pesAssembler{clock: &d.clock, onPacket: d.audio.addPES, onLoss: d.audio.markLoss}
 	return d
+}
+
+// markVideoLoss also informs the audio track, whose continuity counter often hides a loss: ffmpeg's audio PES packets
+// have about 16 transport packets. It discards no audio.
+func (d *tsDemuxer) markVideoLoss() {
+	d.video.markLoss()
+	d.audio.packets.hasOtherLoss = true
 }
 
 // readMPEGTS reads a transport stream until input ends.

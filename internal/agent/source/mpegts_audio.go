@@ -32,6 +32,7 @@ type tsAudio struct {
 func (a *tsAudio) markLoss() { a.unparsed, a.stream.audio.followsLoss = nil, true }
 
 func (a *tsAudio) addPES(packet pesPacket) {
+	a.stream.audio.followsLoss = a.stream.audio.followsLoss || packet.followsOtherLoss
 	for a.unparsed = append(a.unparsed, packet.data...); len(a.unparsed) > 0; {
 		// The timestamp is that of the first audio packet that starts in the PES packet.
 		if packet.hasTime && len(a.unparsed) <= len(packet.data) {

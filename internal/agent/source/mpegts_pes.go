@@ -26,6 +26,8 @@ type pesPacket struct {
 	decodeTime, presentationTime time.Duration
 	// isComplete is false if the end of data may be missing.
 	isComplete bool
+	// followsOtherLoss is set if another track lost packets between the starts of the previous PES packet and this one.
+	followsOtherLoss bool
 }
 
 // pesAssembler joins the transport packets of one track into PES packets.
@@ -40,6 +42,8 @@ type pesAssembler struct {
 	previous tsPacket
 	// pes is the incomplete PES packet, or empty while waiting for the start of one.
 	pes []byte
+	// hasOtherLoss is set from a loss in another track to the start of the next PES packet, which moves it to followsOtherLoss.
+	hasOtherLoss, followsOtherLoss bool
 }
 
 func (a *pesAssembler) addPacket(packet *tsPacket) {
@@ -52,6 +56,7 @@ func (a *pesAssembler) addPacket(packet *tsPacket) {
 	}
 	if packet.startsPayloadUnit() {
 		a.flushPES(true)
+		a.followsOtherLoss, a.hasOtherLoss = a.hasOtherLoss, false
 	}
 	if a.previous = *packet; !packet.startsPayloadUnit() && len(a.pes) == 0 {
 		return
@@ -99,7 +104,7 @@ func (a *pesAssembler) parsePES(pes []byte) (packet pesPacket, ok bool) {
 			packet.decodeTime = a.decodeTimestamp(fields[pesTimestampSize:])
 		}
 	}
-	packet.data = pes[dataStart:]
+	packet.data, packet.followsOtherLoss = pes[dataStart:], a.followsOtherLoss
 	return packet, true
 }
 

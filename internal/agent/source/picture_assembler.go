@@ -37,7 +37,7 @@ type heldPicture struct {
 type pictureAssembler struct {
 	stream *stream
 	// deriveDecodeTime is set for a container that has only presentation times.
-	deriveDecodeTime func(payload []byte, presentationTime time.Duration) time.Duration
+	deriveDecodeTime func(picture h264.Picture, presentationTime time.Duration) time.Duration
 	// detectHiddenLoss is set for a container that may not notice a loss. It reports whether there was one before a new picture.
 	detectHiddenLoss func(h264.SliceHeader, h264.Boundary, pictureTimes) bool
 
@@ -192,7 +192,7 @@ func (a *pictureAssembler) writeHeldPictures() {
 		times := pictureTimes{a.times.decodeTime + offset, a.times.presentationTime + offset, a.times.arrived}
 		if picture := a.stream.buildPicture(held.units, !held.isTruncated); picture.Payload != nil {
 			if a.deriveDecodeTime != nil {
-				times.decodeTime = a.deriveDecodeTime(picture.Payload, times.presentationTime)
+				times.decodeTime = a.deriveDecodeTime(picture, times.presentationTime)
 			}
 			if count := held.countSlices(); a.sliceCount == 0 {
 				a.sliceCount = count

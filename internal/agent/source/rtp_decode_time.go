@@ -27,17 +27,20 @@ type decodeClock struct {
 
 // deriveDecodeTime uses the picture order count. Where the extractor cannot follow a stream, it estimates the
 // decoding times until the next IDR picture. Pictures always keep their presentation times.
-func (c *decodeClock) deriveDecodeTime(payload []byte, presentationTime time.Duration) time.Duration {
-	units, _ := h264.SplitLengthPrefixed(payload, h264.LengthSize) // the normalizer wrote the lengths
+// The clock restarts at a picture that follows a loss, since the extractor would spread the step over later pictures.
+func (c *decodeClock) deriveDecodeTime(picture h264.Picture, presentationTime time.Duration) time.Duration {
+	units, _ := h264.SplitLengthPrefixed(picture.Payload, h264.LengthSize) // the normalizer wrote the lengths
 	presentationTicks := int64(math.Round(presentationTime.Seconds() * videoClockRate))
 	c.presentationTicks = append(c.presentationTicks[max(0, len(c.presentationTicks)+1-presentationHistoryLength):], presentationTicks)
-	if c.extractor == nil {
+	if c.extractor == nil || picture.FollowsLoss {
 		c.extractor = &codec.DTSExtractor{}
 		c.extractor.Initialize()
 	}
 	ticks, err := c.extractor.Extract(units, presentationTicks)
 	if err != nil {
-		c.extractor, ticks = nil, c.estimateDecodeTicks(presentationTicks)
+		if c.extractor, ticks = nil, presentationTicks; !picture.FollowsLoss {
+			ticks = c.estimateDecodeTicks(presentationTicks)
+		}
 	}
 	if behind := c.decodeTicks - ticks; len(c.presentationTicks) > 1 && behind >= 0 && behind < videoClockRate {
 		ticks = c.decodeTicks + videoClockRate/1000

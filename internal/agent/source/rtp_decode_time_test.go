@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media/h264"
 )
 
 func TestDecodeTimesOfDeeplyReorderedPicturesAreEven(t *testing.T) {
@@ -16,7 +18,7 @@ func TestDecodeTimesOfDeeplyReorderedPicturesAreEven(t *testing.T) {
 	require.Len(t, frames, 200)
 	deriveDecodeTime := newRTPVideo(s).pictures.deriveDecodeTime
 	for index, frame := range frames {
-		frame.decodeTime = deriveDecodeTime(frame.Payload, frame.decodeTime+frame.PresentationOffset)
+		frame.decodeTime = deriveDecodeTime(h264.Picture{Payload: frame.Payload}, frame.decodeTime+frame.PresentationOffset)
 		if index > groupLength {
 			require.Positive(t, frame.decodeTime-frames[index-1].decodeTime, "frame %d", index)
 			require.LessOrEqual(t, frame.decodeTime-frames[index-1].decodeTime, 3*testInterval, "frame %d", index)

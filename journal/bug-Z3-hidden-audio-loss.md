@@ -1,0 +1,12 @@
+# Z3: lost sound on plain UDP read as never captured
+
+- **Found by** the tester of the source and client fixes.
+- **Symptom:** In 2 of 4 outages of 2.6 s, the video was `lost` and the audio `never_captured`.
+- **Cause:** Only the audio track's own 4-bit continuity counter marked its loss, and ffmpeg's audio PES packets have about 16 transport packets.
+- **Fix:** A loss that the video's counter shows also marks the next audio PES packet that starts. Ending the current one instead would
+  discard intact sound.
+- **Test:** `TestAudioLossThatOnlyTheVideoCounterShowsIsMarked`.
+- **Cost:** A true pause of the sound during which video packets were lost reads `lost`, as it does with RTP headers.
+- **Still open:** If the input resumes with an audio PES packet, or the video's counter hides the loss too, the sound is written before any
+  loss is known. A fix must hold the audio after a timestamp step until the next picture is checked, and was not attempted.
+  `TestKnownIssueHiddenAudioLossThatEndsBeforeTheNextVideoPacketIsNotMarked` shows the first case.
