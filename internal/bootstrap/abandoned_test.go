@@ -50,6 +50,7 @@ func TestAbandonedRestoreRevokesStreamKeysAndReplacesNone(t *testing.T) {
 	}{
 		"rotated in the drill":                  {newEntry(10), newEntry(drillRevision, rotate), false},
 		"rotated in the drill and revoked here": {newEntry(10, revoke), newEntry(drillRevision, rotate), true},
+		"revoked and rotated in the drill":      {newEntry(10), newEntry(drillRevision, record.Revoke(15), rotate), true},
 		"revoked in the drill":                  {newEntry(10), newEntry(drillRevision, revoke), true},
 	} {
 		value, err := MergeAbandonedEntry(test.current, test.abandoned, true)

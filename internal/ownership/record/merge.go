@@ -34,8 +34,15 @@ func MergeAbandoned(current, abandoned control.Entry) ([]byte, error) {
 	}
 	return mergeRecords(current, abandoned, func(present, other *Record) *Record {
 		merged, hasSameKey := present.Clone(), other.PublicKey == present.PublicKey
-		if other.Revoked && !present.Revoked && (hasSameKey || other.KeyGeneration > present.KeyGeneration) {
-			merged.Revoked, merged.RevokedAt, merged.KeyRevision = true, other.RevokedAt, present.Revision
+		isRevoked, revokedAt := other.Revoked, other.RevokedAt
+		// A revocation that a rotation has ended remains as a withheld range.
+		if index := slices.IndexFunc(other.Withheld, func(withheld media.TimeRange) bool {
+			return withheld.Start > present.RotatedAt && !slices.Contains(present.Withheld, withheld)
+		}); index >= 0 && !hasSameKey {
+			isRevoked, revokedAt = true, other.Withheld[index].Start
+		}
+		if isRevoked && !present.Revoked && (hasSameKey || other.KeyGeneration > present.KeyGeneration) {
+			merged.Revoked, merged.RevokedAt, merged.KeyRevision = true, revokedAt, present.Revision
 		}
 		if hasSameKey && present.EnrolledSpool == 0 {
 			merged.EnrolledSpool, merged.ProvisionalSpools = other.EnrolledSpool, other.ProvisionalSpools
