@@ -35,8 +35,11 @@ func PreallocateDatabase(directory string) {
 		return
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err == nil {
-		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, info.Size()+DatabaseHeadroomBytes)
+	// fallocate always sets the modification time, which ReplaceLockedFiles takes for a write.
+	const blockSize = 512
+	var info unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &info) == nil && info.Blocks*blockSize < info.Size+DatabaseHeadroomBytes {
+		_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, info.Size+DatabaseHeadroomBytes)
 	}
 }
 

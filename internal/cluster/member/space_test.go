@@ -3,12 +3,15 @@ package member
 import (
 	"crypto/rand"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"example.com/fieldcam/internal/cluster/control"
 )
@@ -49,4 +52,17 @@ func TestWritesResumeAfterTheSpaceAlarm(t *testing.T) {
 	_, err = m.server.Alarm(t.Context(), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: removedMemberID, Alarm: pb.AlarmType_NOSPACE})
 	require.NoError(t, err)
 	waitUntilWritable()
+}
+
+func TestRepeatedPreallocationKeepsTheModificationTime(t *testing.T) {
+	directory, modifiedAt := t.TempDir(), time.Unix(1000, 0)
+	path := datadir.ToBackendFileName(directory)
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, make([]byte, 4096), 0o600))
+	PreallocateDatabase(directory)
+	require.NoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	PreallocateDatabase(directory)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, modifiedAt, info.ModTime())
 }
