@@ -15,3 +15,7 @@ were rejected, since containers and some file systems change them at each start.
 **What remains.** A disk image with the same machine ID has the same inputs as a restart of the original, so no rule can let one
 delete and not the other. Ending the generation at every restart of all nodes would stop eviction after each power failure.
 `TestKnownIssueIndistinguishableCloneThatWritesFirstDeletesNoObject` shows it.
+
+**Second reader:** The argument holds only for an image on the same virtual hardware while the original is stopped. `identifyInstallation`
+could include the SMBIOS UUID where it is readable, and a lease in the head, which a starting cluster waits out before it deletes, would
+reveal a running original.

@@ -18,3 +18,6 @@ voters and was kept. An only voter now uses no other member, and no update is ap
 
 **What remains (N7).** An image that reaches no peer serves its old state. Its disk and inputs equal those of a new or restored node whose
 peers are dead, which must serve. `TestKnownIssueImageOfTheOnlyVoterServesItsOldStateWhileItReachesNoPeer` shows it.
+
+**Second reader:** The argument for N7 holds. `leaveFork` needs a peer as evidence, and an image whose data directories have no later copy
+equals a cluster of one node, which must start alone.

@@ -14,3 +14,7 @@
 - **Cost and limits:** Those requests take 500 ms. Open: a request without a revision that is delayed outside the node's host, and that its
   client neither cancels nor closes within 500 ms of its arrival, is applied
   (`TestKnownIssueDelayedRequestOnAnOpenConnectionUndoesNoLaterChange`). Nothing tells it from a new request.
+
+**Second reader:** The argument holds only if the connection was opened after the later change. In the known issue's test `mayPrecede`
+already detects the request, so a 409 would fix it, and requiring a revision would fix the rest; the obstacle to both is compatibility with
+clients that send none.

@@ -9,3 +9,6 @@ which `TestStalledDiskDoesNotDelayLiveVideo` requires. The restarted agent can j
 both run unsealed. Frames that are uploaded twice are replayed and exported once.
 
 **Test.** `TestKnownIssueStalledDiskAndThenACrashForgetTheEpoch`.
+
+**Second reader:** The argument holds only if the host also reboots. For a crash of the process, the agent could keep its epoch and binding
+in `/dev/shm`, where it already puts the sockets of a read-only spool, and use the higher epoch at its start.

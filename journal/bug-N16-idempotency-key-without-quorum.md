@@ -8,3 +8,5 @@
 - **Cost and limits:** One more call between nodes, of at most 250 ms for an alert. Open: two sides of a partition each store their event
   (`TestKnownIssueIdempotencyKeyAddsOneEventAcrossAPartition`). Neither can learn of the other, and refusing would lose an alert. Equal
   requests still merge into one event.
+
+**Second reader:** The argument holds. Two sides that cannot communicate can keep a key unique only if one of them refuses the event.

@@ -10,3 +10,6 @@
   users.
 - **Test:** `TestKnownIssueIsolatedNodeRefusesADisabledAccount` fails.
 - **Cost and limits:** Open.
+
+**Second reader:** The argument holds for a cut-off node, given service without a quorum. For a refused client secret it holds only for
+polling: OpenID Connect back-channel logout needs no client secret, and would end the sessions where the provider sends it.

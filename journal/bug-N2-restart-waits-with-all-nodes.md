@@ -15,3 +15,7 @@ rejected: two empty disks would then lose commits with no operator.
 
 **What remains.** Mostly the newest log is a removed member's or a learner's, which cannot lead, and its last entries may be committed. Seed 6198 is that case with intact
 disks (`TestKnownIssueRestartWaitsIfARemovedLeaderHasTheNewestLog`). The alarm names the remedy.
+
+**Second reader:** The rejection holds, but it does not show that no fix exists. If every node answers and no member is missing, the newest
+log reaches `commitBound`, so it could continue as the only voter, as `ActionRemovePeers` does for a survivor, even if its member was
+removed or is a learner.

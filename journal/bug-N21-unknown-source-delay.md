@@ -9,3 +9,6 @@ own clock.
 likewise cannot be told from a variable frame rate.
 
 **Test.** `TestKnownIssueDelayBeforeTheAgentIsNotMeasured`.
+
+**Second reader:** The argument holds for a source without a synchronized clock. For an RTSP camera that a setting declares synchronized,
+the sender reports that the agent already reads could raise the age of its pictures.

@@ -8,3 +8,7 @@
 recorded. The alert that mixed versions can show twice was not examined.
 
 **Test.** `TestKnownIssueDeviceThatWasReplacedUnder8e56d09IsUnknown`.
+
+**Second reader:** The argument holds for the record alone, but 8e56d09 audited `device.approve` and `camera.rotate` with the camera and the
+time, and audit events are never deleted. A migration could set `HasReplacedSpool` and `SharedKeyRotatedAt` from them, so that those gaps
+read `unknown`.

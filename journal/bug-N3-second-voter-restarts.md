@@ -13,3 +13,6 @@ the 30 s, so that stopping them in turn does not leave two that a restart needs.
 
 **What remains.** A restart within those 5 s, or within 30 s of a host's failure, still waits
 (`TestKnownIssueVoterThatRestartsJustAfterAnotherHasStoppedServesNothing`).
+
+**Second reader:** The argument holds: `boundCommits` needs two answers from each majority, and only C can exclude a commit of B and C.
+Shorter delays would narrow the window but not close it.

@@ -12,3 +12,7 @@
 - **Cost and limits:** Open: a node that reaches no other confirms events and exports on its own disk
   (`TestKnownIssueConfirmedAlertOfAnIsolatedNodeSurvivesItsDisk`). It cannot tell that it is not the last survivor, which must take alerts.
   A sign-out is never refused for its event.
+
+**Second reader:** The argument holds for alerts, which the last survivor must accept. It does not cover exports and audit downloads:
+`requireAudit` discards `Fieldcam-Single-Copy`, and could instead refuse them without a second copy, at the cost of exports from an isolated
+node.

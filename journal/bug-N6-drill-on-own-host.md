@@ -16,3 +16,6 @@ each other, both pause deletion, since each may lack the other's holds.
 **What remains.** The release itself stays, with its footage kept until `retention confirm`: it cannot be told from a release after a real restore
 (`TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased`). An administrator ends a split, because a rule for either side would let a drill
 replace a working cluster or undo a real restore.
+
+**Second reader:** The argument holds for a drill that is not declared, since its release equals one after a real restore. An option of
+`restore` that declares a drill, whose state no other node follows or merges, is still possible.

@@ -9,3 +9,6 @@
   - Never count the outage toward the age of earlier footage. Nothing is early, but all of that footage outlives its period
     by the sum of the outages, against the promise of deletion about a minute after expiry.
   - Save the boot ID and the boot clock. That proves the elapsed time only if a host did not reboot.
+
+**Second reader:** The argument holds only if every host has rebooted, since one host that kept its boot ID proves the elapsed time. Saving
+the boot ID and the boot clock would fix the other cases.
