@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/ownership/coordinator"
@@ -26,4 +27,20 @@ func TestKnownIssueCutOffPairStopsServingARevokedKey(t *testing.T) {
 	c.runFor(time.Second)
 	agent.streamFor(time.Second)
 	assert.Zero(t, len(c.published), "frames published after the revocation")
+}
+
+// The record lists an unsealed epoch, as it does after both members of the camera's pair have died.
+func TestKnownIssueProvisionalDeviceIsLiveAfterItsPairHasDied(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand = media.DemandWatched
+	agent := c.newAgent(c.requestProvisionalSession())
+	agent.streamFor(time.Second)
+	require.Contains(t, c.published, agent.next-1)
+
+	next := c.owner.entries.Get(testCamera).record.Clone()
+	next.Unsealed = []record.Pair{{}}
+	c.owner.group.ApplyUpdate(coordinator.Update{Camera: testCamera, Record: next})
+	c.runFor(2 * batchInterval)
+	welcome, _ := c.requestProvisionalSession()
+	assert.Zero(t, welcome.Refusal, "refusal of the provisional device by an owner with a quorum")
 }
