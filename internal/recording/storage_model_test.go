@@ -139,17 +139,21 @@ func (m *storageModel) runRound() {
 		m.finishDrain()
 	}
 	m.cluster.waitForRepair()
-	m.checkCopies()
+	m.checkCopies(m.required)
 	m.endFault()
 	m.cluster.waitForRepair()
-	m.checkCopies()
+	m.checkCopies(m.required)
 	m.checkDeletion()
 	m.checkReplay()
 }
 
+func (m *storageModel) isAffected(index int) bool {
+	return index == m.faultyIndex || index == m.drainingIndex
+}
+
 // drawHealthyIndexes returns, in random order, the members that neither have a fault nor drain.
 func (m *storageModel) drawHealthyIndexes() []int {
-	indexes := slices.DeleteFunc(slices.Clone(m.members), func(index int) bool { return index == m.faultyIndex || index == m.drainingIndex })
+	indexes := slices.DeleteFunc(slices.Clone(m.members), m.isAffected)
 	m.random.Shuffle(len(indexes), func(i, j int) { indexes[i], indexes[j] = indexes[j], indexes[i] })
 	return indexes
 }
@@ -246,9 +250,9 @@ func (m *storageModel) startFault() {
 	m.t.Logf("fault %q on node index %d", m.fault, m.faultyIndex)
 	switch m.fault {
 	case faultFailedDisk:
-		m.failWrites(syscall.EROFS)
+		m.failWrites(m.faultyIndex, syscall.EROFS)
 	case faultFullDisk:
-		m.failWrites(syscall.ENOSPC)
+		m.failWrites(m.faultyIndex, syscall.ENOSPC)
 	case faultReadErrors:
 		m.failSegmentReads()
 	default:
@@ -256,9 +260,9 @@ func (m *storageModel) startFault() {
 	}
 }
 
-func (m *storageModel) failWrites(errno syscall.Errno) {
-	m.writeErrors[m.faultyIndex].Store(uintptr(errno))
-	local := m.cluster.nodes[m.faultyIndex].config.Store
+func (m *storageModel) failWrites(index int, errno syscall.Errno) {
+	m.writeErrors[index].Store(uintptr(errno))
+	local := m.cluster.nodes[index].config.Store
 	m.cluster.waitUntil("the disk is unwritable", func() bool {
 		_ = local.Append(storetest.NewStream(9).Frame(0), 1) // The store detects the fault at a commit.
 		local.Commit()
@@ -303,15 +307,44 @@ func (m *storageModel) endFault() {
 	case node.stop == nil:
 		m.cluster.restartNode(index, node.storeConfig.FS)
 	}
-	m.cluster.waitUntil("the disk is writable", func() bool { return node.config.Store.Health() == store.Health{} })
+	m.waitUntilWritable(index)
 }
 
+func (m *storageModel) waitUntilWritable(index int) {
+	m.cluster.waitUntil("the disk is writable", func() bool { return m.cluster.nodes[index].config.Store.Health() == store.Health{} })
+}
+
+// startDrain begins each drain while the disks of all healthy nodes are full, so that a premature report of the
+// evacuation does not depend on the speed of repair.
 func (m *storageModel) startDrain() {
-	if m.random.IntN(4) != 0 {
-		m.drainingIndex = m.drawTarget(m.faultyIndex)
-		m.t.Logf("drain node index %d", m.drainingIndex)
-		m.cluster.drainNode(m.drainingIndex)
+	if m.random.IntN(4) == 0 {
+		return
 	}
+	m.drainingIndex = m.drawTarget(m.faultyIndex)
+	m.t.Logf("drain node index %d", m.drainingIndex)
+	healthy := slices.DeleteFunc(slices.Clone(m.members), m.isAffected)
+	for _, index := range healthy {
+		m.failWrites(index, syscall.ENOSPC)
+	}
+	m.cluster.drainNode(m.drainingIndex)
+	isEvacuated := false
+	m.cluster.waitForStatus(func(status Status) bool {
+		node := getNodeStatus(status, m.drainingIndex)
+		isEvacuated = isEvacuated || node.Evacuated
+		return node.EvacuationBlocker != blockerComparison
+	})
+	if isEvacuated && m.cluster.nodes[m.drainingIndex].stop != nil {
+		m.checkCopies(m.listRequiredFramesOn(m.drainingIndex))
+	}
+	for _, index := range healthy {
+		m.writeErrors[index].Store(0)
+		m.waitUntilWritable(index)
+	}
+}
+
+func (m *storageModel) listRequiredFramesOn(index int) []media.Frame {
+	stored := m.cluster.nodes[index].config.Store.Sequences(1)
+	return slices.DeleteFunc(slices.Clone(m.required), func(frame media.Frame) bool { return !stored.Contains(frame.Sequence) })
 }
 
 // retainsFormerlyExpiredFrame reports whether a later hold or period covers a frame that had expired. Such a frame can
@@ -334,7 +367,7 @@ func (m *storageModel) finishDrain() {
 		node := getNodeStatus(status, index)
 		return node.Evacuated || mayHoldLastCopy && node.IsEvacuationStuck && status.RepairComplete
 	})
-	m.checkCopies()
+	m.checkCopies(m.required)
 	if len(m.members) > 3 && m.random.IntN(2) == 0 {
 		m.t.Logf("remove node index %d", index)
 		deletion, err := m.drawHealthyNode().CheckNodeRemoval(m.t.Context(), id, mayHoldLastCopy)
@@ -350,8 +383,8 @@ func (m *storageModel) finishDrain() {
 	m.drainingIndex = -1
 }
 
-// checkCopies requires two copies of each required frame on readable disks of nodes that do not drain.
-func (m *storageModel) checkCopies() {
+// checkCopies requires two copies of each of frames on readable disks of nodes that do not drain.
+func (m *storageModel) checkCopies(frames []media.Frame) {
 	m.t.Helper()
 	stored := map[int]media.SequenceSet{}
 	for _, index := range m.members {
@@ -369,7 +402,7 @@ func (m *storageModel) checkCopies() {
 		}
 		stored[index] = sequences
 	}
-	for _, frame := range m.required {
+	for _, frame := range frames {
 		copyCount := 0
 		for _, sequences := range stored {
 			if sequences.Contains(frame.Sequence) {
