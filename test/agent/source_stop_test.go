@@ -17,15 +17,15 @@ import (
 func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
 	t.Parallel()
 	// At two frames a second, even a slow reader is too fast for the burst to pass for live video.
-	const frameCount = 100
+	const frameCount = 200
 	c := addCamera(t, startCluster(t))
 	path, pipe := c.joinPath("clip.ts"), c.joinPath("pipe")
 	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
-		"-f lavfi -i testsrc2=size=320x240:rate=2:duration=50 -vf noise=alls=50:allf=t -c:v libx264 -preset ultrafast -qp 0"), path)...)
+		"-f lavfi -i testsrc2=size=320x240:rate=2:duration=100 -vf noise=alls=50:allf=t -c:v libx264 -preset ultrafast -qp 0"), path)...)
 	require.NoError(t, err)
 	clip, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Greater(t, len(clip), 10<<20, "the spool queues 8 MiB")
+	require.Greater(t, len(clip), 16<<20, "twice what the spool queues")
 	require.NoError(t, syscall.Mkfifo(pipe, 0o600))
 	agent := c.startAgent("--source", pipe)
 	// The padding leaves no video in the pipe's buffer.
