@@ -11,3 +11,6 @@ only from confirmed paths was tried first, and failed `TestCamerasThatStartBehin
 **Test.** `TestLateWelcomeLeavesNoErrorInABorrowedBaseDelay`.
 
 **Cost and limits.** None.
+
+A later rerun on an overloaded machine failed once: one camera lacked 23 frames 25 s after the last fault, although its bitrate and
+round trip were normal. The cause is not known. Two runs on an idle machine passed.

@@ -2,6 +2,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"archive/zip"
 	"bytes"
 	"io"
@@ -36,6 +37,8 @@ type device struct {
 	// launcher precedes the agent's command line.
 	launcher []string
 	stdin    io.Reader
+	// binary replaces clustertest.BuildBinary.
+	binary string
 }
 
 type agentProcess struct {
@@ -77,7 +80,7 @@ func (d *device) startAgentWithoutKey(arguments ...string) *agentProcess {
 	log, err := os.OpenFile(d.joinPath("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	require.NoError(d.t, err)
 	defer log.Close()
-	arguments = slices.Concat(d.launcher, []string{clustertest.BuildBinary(d.t), "agent", "--spool-dir", d.joinPath("spool")}, arguments)
+	arguments = slices.Concat(d.launcher, []string{cmp.Or(d.binary, clustertest.BuildBinary(d.t)), "agent", "--spool-dir", d.joinPath("spool")}, arguments)
 	command := exec.CommandContext(d.t.Context(), arguments[0], arguments[1:]...)
 	command.Stdin, command.Stderr = d.stdin, log
 	startProcess(d.t, command)

@@ -11,14 +11,16 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/sim/localcluster/clustertest"
 	"example.com/fieldcam/test/agent/h264forms"
 )
 
 func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
-	t.Parallel()
 	// At two frames a second, even a slow reader is too fast for the burst to pass for live video.
 	const frameCount = 200
 	c := addCamera(t, startCluster(t))
+	// A burst that takes over 10 s to read is played in real time, so this agent runs alone and without the race detector.
+	c.binary = clustertest.BuildClientBinary(t)
 	path, pipe := c.joinPath("clip.ts"), c.joinPath("pipe")
 	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields(
 		"-f lavfi -i testsrc2=size=320x240:rate=2:duration=100 -vf noise=alls=50:allf=t -c:v libx264 -preset ultrafast -qp 0"), path)...)
