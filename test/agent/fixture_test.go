@@ -2,9 +2,9 @@
 package agent_test
 
 import (
-	"cmp"
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"io"
 	"os"
 	"os/exec"
