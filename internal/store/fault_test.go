@@ -166,6 +166,26 @@ func TestFlippedBitCostsOneExtent(t *testing.T) {
 	}
 }
 
+func TestReadContinuesInTheReplacementOfACorruptExtent(t *testing.T) {
+	f := openFixture(t, Config{})
+	stream := storetest.NewStream(1)
+	f.recordStreams(0, 30, stream)
+	storetest.CorruptPayload(t, f.config.FS, dataDirectory, stream.Frame(12).Payload)
+	_, err := f.readFrames(1, stream.Sequences(0, 30))
+	require.ErrorIs(t, err, ErrCorrupt)
+	frameCount := 0
+	require.NoError(t, f.ReadFrames(t.Context(), 1, stream.Sequences(0, 30), PriorityExport, func(frame media.Frame) error {
+		if frameCount == 0 {
+			require.NoError(t, f.disks[0].removeCorruptExtents())
+			f.recordStreams(10, 15, stream)
+		}
+		require.Equal(t, stream.Frame(frameCount), frame)
+		frameCount++
+		return nil
+	}))
+	require.Equal(t, 30, frameCount)
+}
+
 func TestDamagedCommitTableCostsNoFrame(t *testing.T) {
 	f := openFixture(t, Config{})
 	stream := storetest.NewStream(1)

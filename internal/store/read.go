@@ -113,7 +113,22 @@ func (s *Store) ReadFrames(
 		if err != nil {
 			return err
 		}
-		err = d.readSegment(ctx, found.segment, keepOverlapping(found.extents, sequences), priority, limits, newFrameVisitor(&sequences, visit))
+		var visitErr error
+		err = d.readSegment(ctx, found.segment, keepOverlapping(found.extents, sequences), priority, limits,
+			newFrameVisitor(&sequences, func(frame media.Frame) error {
+				visitErr = visit(frame)
+				return visitErr
+			}))
+		if visitErr != nil {
+			return visitErr
+		}
+		if errors.Is(err, ErrCorrupt) {
+			// Repair may have replaced the extent while the run still listed it.
+			other, replacement, findErr := s.findRun(ctx, camera, sequences.Start, priority)
+			if findErr == nil && (other != d || replacement.segment != found.segment) {
+				continue
+			}
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			// Compaction may have replaced the segment since the lookup.
 			if found.segment != missingSegment {
