@@ -55,8 +55,7 @@ type Config struct {
 	// AdvanceCounters raises the epochs and camera IDs in Control past those that were issued before it was rolled back by
 	// at most elapsed.
 	AdvanceCounters func(ctx context.Context, elapsed time.Duration) error
-	// Installation differs between this node and a copy of it, as far as that can be told.
-	Installation string
+	Installation    Installation
 	// Store supplies the frames. The index is in one of its data directories, on FS.
 	Store  *store.Store
 	FS     vfs.FS
@@ -170,8 +169,8 @@ type Status struct {
 	UncomparedSince media.Timestamp
 	// Error says why the node cannot use the bucket or its index, and WriteError why it can only read.
 	Error, WriteError string
-	// Installation is that of Config.
-	Installation string
+	// NodeInstallation is Config.Installation.
+	NodeInstallation Installation
 }
 
 // GetStatus answers from memory.
@@ -182,7 +181,7 @@ func (a *Archive) GetStatus() Status {
 		HasIndex:   followErr == nil && state.isCompleteFor(h) && a.index.isOnWorkingDisk(),
 		IsReadable: probeErr == nil, NeedsComparison: state.GapCount > 0,
 		KeyInBackup: a.backups.Len() > 0, AwaitsTakeOver: len(h.Inherited) > 0 && !h.IsTakenOver, UncomparedSince: h.getUncomparedSince(),
-		Installation: a.config.Installation,
+		NodeInstallation: a.config.Installation,
 	}
 	if !h.IsComparisonRequested {
 		status.ComparedAt = h.ComparedAt

@@ -10,7 +10,7 @@ import (
 	"example.com/fieldcam/internal/store/storetest"
 )
 
-// The clone has the original's Config.Installation, as a disk image has, and the head has none, as under an earlier release.
+// The clone has the original's Config.Installation, as a disk image on identical hardware has.
 func TestKnownIssueIndistinguishableCloneThatWritesFirstDeletesNoObject(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()

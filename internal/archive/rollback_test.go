@@ -81,23 +81,23 @@ func TestClusterInheritsTheFootageOfAnAbandonedRestore(t *testing.T) {
 }
 
 func TestGenerationEndsOnlyIfEveryNodeIsACopy(t *testing.T) {
-	type installations = map[control.NodeID]string
+	type installations = map[control.NodeID]Installation
 	for name, test := range map[string]struct {
 		present                      installations
 		isComplete, mayWrite, hasEnd bool
 	}{
-		"one node has moved":          {installations{1: "copy", 2: "second"}, false, true, false},
-		"a node is of a past release": {installations{1: "copy", 2: ""}, true, true, false},
-		"a node is expected back":     {installations{1: "copy"}, false, false, false},
-		"all nodes are copies":        {installations{1: "copy", 2: "other copy", 3: "new"}, true, false, true},
+		"one node has moved":          {installations{1: {ID: "copy"}, 2: {ID: "second"}}, false, true, false},
+		"a node is of a past release": {installations{1: {ID: "copy"}, 2: {ID: ""}}, true, true, false},
+		"a node is expected back":     {installations{1: {ID: "copy"}}, false, false, false},
+		"all nodes are copies":        {installations{1: {ID: "copy"}, 2: {ID: "other copy"}, 3: {ID: "new"}}, true, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			defer w.close()
 			w.runScript("capture, upload 0, expire")
 			n := w.nodes[0]
-			require.NoError(t, n.RegisterInstallations(t.Context(), installations{1: "first", 2: "second"}, true))
-			n.config.Installation = "copy"
+			require.NoError(t, n.RegisterInstallations(t.Context(), installations{1: {ID: "first"}, 2: {ID: "second"}}, true))
+			n.config.Installation.ID = "copy"
 			w.runScript("delete 0")
 			require.NotEmpty(t, w.bucket.ListKeys("/objects/"))
 			require.NoError(t, n.RegisterInstallations(t.Context(), test.present, test.isComplete))
@@ -112,8 +112,8 @@ func TestUnconfirmedCopyWritesNothingAndStillDetectsARollback(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()
 	w.runScript("capture, upload 0")
-	require.NoError(t, w.nodes[0].RegisterInstallations(t.Context(), map[control.NodeID]string{1: "original"}, true))
-	w.nodes[0].config.Installation = "original"
+	require.NoError(t, w.nodes[0].RegisterInstallations(t.Context(), map[control.NodeID]Installation{1: {ID: "original"}}, true))
+	w.nodes[0].config.Installation.ID = "original"
 	w.runScript("clone")
 	n, keys := w.nodes[2], w.bucket.ListKeys("")
 	w.runScript("capture 2, upload 2")
@@ -132,5 +132,33 @@ func TestClusterThatReturnsToAGenerationThatWasTakenOverDetectsIt(t *testing.T) 
 		require.NoError(t, w.nodes[2].MergePolicies(t.Context(), takesOver, nil))
 		w.nodes[0].detectRollback(t.Context())
 		require.Equal(t, takesOver, w.nodes[0].GetStatus().AwaitsTakeOver)
+	}
+}
+
+func TestCopyOfNodesOfAnEarlierReleaseDeletesNoObject(t *testing.T) {
+	type installations = map[control.NodeID]Installation
+	older, newer := Installation{"older", 1}, Installation{"newer", media.Timestamp(0).Add(time.Hour)}
+	for name, test := range map[string]struct {
+		present                      installations
+		isComplete, mayWrite, hasEnd bool
+	}{
+		"one node is new":         {installations{1: newer, 2: older}, false, true, false},
+		"a node is expected back": {installations{1: newer}, false, false, false},
+		"all nodes are copies":    {installations{1: newer, 2: newer}, true, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			defer w.close()
+			w.runScript("capture, upload 0, expire")
+			n, expected := w.nodes[0], w.bucket.ListKeys("")
+			n.config.Installation = newer
+			require.ErrorIs(t, n.Compare(t.Context(), newer.CreatedAt, n.uploader.ReadBack), errUnknownInstallation)
+			w.runScript("delete 0")
+			require.Equal(t, expected, w.bucket.ListKeys(""))
+			require.NoError(t, n.RegisterInstallations(t.Context(), test.present, test.isComplete))
+			w.runScript("delete 0")
+			require.Equal(t, test.mayWrite, len(w.bucket.ListKeys("/objects/")) == 0)
+			require.Equal(t, test.hasEnd, n.GetStatus().AwaitsTakeOver)
+		})
 	}
 }

@@ -12,13 +12,28 @@ import (
 
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
 
 var errUnknownInstallation = fmt.Errorf("%w: the node's host or state directory is new, and no other node has confirmed it yet", ErrNoIndex)
 
+// Installation tells a node from a copy of it, as far as that is possible. It is zero for a node of an earlier release.
+type Installation struct {
+	ID string
+	// CreatedAt is the creation time of the state directory, or zero if its file system records none.
+	CreatedAt media.Timestamp
+}
+
+// predatesInstallation reports whether an earlier release, which recorded no installations, has left h, and has begun no
+// generation or comparison since installation was created. The start time of a generation is rounded down to a second.
+func (h *head) predatesInstallation(installation Installation) bool {
+	return len(h.Installations) == 0 && h.StateSavedAt == 0 && !h.isEmpty() && installation.CreatedAt > h.getUncomparedSince().Add(time.Second)
+}
+
 // checkInstallation fails on a node that may be a copy, which must not write under the prefix of the original.
 func (a *Archive) checkInstallation(h head) error {
-	if len(h.Installations) > 0 && !slices.Contains(slices.Collect(maps.Values(h.Installations)), a.config.Installation) {
+	own := a.config.Installation
+	if len(h.Installations) > 0 && !slices.Contains(slices.Collect(maps.Values(h.Installations)), own.ID) || h.predatesInstallation(own) {
 		return errUnknownInstallation
 	}
 	return nil
@@ -85,24 +100,27 @@ func (a *Archive) closeInheritedLogs(ctx context.Context, logs []inheritedLog) {
 	}
 }
 
-// RegisterInstallations records the Config.Installation of the present nodes, which is empty for an earlier release. A node
-// that has moved is accepted on the word of one that has not. If all have moved, they may be a clone that has not
-// written yet, so the generation ends. That needs isComplete: most nodes are present, and no other is expected back.
-func (a *Archive) RegisterInstallations(ctx context.Context, present map[control.NodeID]string, isComplete bool) error {
+// RegisterInstallations records the Config.Installation of the present nodes. A node that has moved is accepted if one
+// that has not is present. If all have moved, they may be a clone that has not written yet, so the generation ends. That
+// needs isComplete: most nodes are present, and no other is expected back.
+func (a *Archive) RegisterInstallations(ctx context.Context, present map[control.NodeID]Installation, isComplete bool) error {
 	row := a.getCachedHead()
 	h := row.Value
 	h.Installations = maps.Collect(maps.All(h.Installations))
 	var hasOriginal, hasCopy bool
 	for node, installation := range present {
-		known := h.Installations[node]
-		if installation == "" || installation == known {
+		known, isNewer := h.Installations[node], row.Value.predatesInstallation(installation)
+		if installation.ID == "" || installation.ID == known || len(row.Value.Installations) == 0 && !isNewer {
 			hasOriginal = true
 		} else {
-			h.Installations[node], hasCopy = installation, hasCopy || known != ""
+			hasCopy = hasCopy || known != "" || isNewer
+		}
+		if installation.ID != "" {
+			h.Installations[node] = installation.ID
 		}
 	}
-	switch isFirst := len(row.Value.Installations) == 0; {
-	case h.Generation == 0 || maps.Equal(h.Installations, row.Value.Installations) || !isFirst && !hasOriginal && !isComplete:
+	switch {
+	case h.Generation == 0 || maps.Equal(h.Installations, row.Value.Installations) || !hasOriginal && !isComplete:
 		return nil
 	case hasCopy && !hasOriginal:
 		return a.leaveGeneration(ctx, row, "every running node has another host or a copy of its state directory")

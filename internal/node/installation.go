@@ -3,12 +3,47 @@ package node
 import (
 	"crypto/sha256"
 	"fmt"
-	"os"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/fieldcam/internal/archive"
+	"example.com/fieldcam/internal/media"
 )
 
-// identifyInstallation returns a value that differs on a host with another machine ID, and for a file-level copy of
-// stateDirectory. An image of the whole host has the same. It avoids inode numbers, which can change at each mount.
-func identifyInstallation(stateDirectory string) string {
-	machineID, _ := os.ReadFile("/etc/machine-id") // A container may have none.
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(machineID, readCreationTime(stateDirectory).UTC())))
+// permanentAddressType is the addr_assign_type of a hardware address that the adapter itself has.
+const permanentAddressType = "0"
+
+// identifyInstallation returns an ID that differs for a file-level copy of the state directory, which has another
+// createdAt, and for a disk image on another physical or virtual machine. root is the root directory of the host.
+// It avoids inode numbers, which can change at each mount.
+func identifyInstallation(root fs.FS, createdAt time.Time) archive.Installation {
+	// Only the superuser can read the firmware's UUID.
+	host := append(listAdapterAddresses(root), readOptionalFile(root, "etc/machine-id"), readOptionalFile(root, "sys/class/dmi/id/product_uuid"))
+	installation := archive.Installation{ID: fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, host, createdAt.UTC())))}
+	if !createdAt.IsZero() {
+		installation.CreatedAt = media.NewTimestamp(createdAt)
+	}
+	return installation
+}
+
+// listAdapterAddresses returns the sorted permanent addresses of the network adapters. It leaves out interfaces without a
+// device, such as those of containers, whose addresses can change at each start.
+func listAdapterAddresses(root fs.FS) (addresses []string) {
+	devices, _ := fs.Glob(root, "sys/class/net/*/device") // It fails only for a malformed pattern.
+	for _, device := range devices {
+		if directory := path.Dir(device); readOptionalFile(root, directory+"/addr_assign_type") == permanentAddressType {
+			addresses = append(addresses, readOptionalFile(root, directory+"/address"))
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// readOptionalFile returns "" for a file that is absent or unreadable.
+func readOptionalFile(root fs.FS, name string) string {
+	content, _ := fs.ReadFile(root, name)
+	return strings.TrimSpace(string(content))
 }

@@ -120,9 +120,9 @@ func (s *Service) runArchiveTask(ctx context.Context, task archiveTask) {
 }
 
 func (s *Service) registerInstallations(ctx context.Context) error {
-	view, present := s.latest.Load(), map[control.NodeID]string{}
+	view, present := s.latest.Load(), map[control.NodeID]archive.Installation{}
 	for node, report := range view.archiveReports {
-		present[node] = report.Installation
+		present[node] = report.NodeInstallation
 	}
 	// The view of a moved node that started long before the others would otherwise decide as soon as they give it a quorum.
 	hasMajority := 2*len(present) > len(view.currentInventories)

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestInstallationIDChangesWithTheMachineButNotAtARestart(t *testing.T) {
+	isIdentifying := map[string]bool{
+		"etc/machine-id": true, "sys/class/dmi/id/product_uuid": true, "sys/class/net/eth0/address": true,
+		"sys/class/net/usb0/address": false, "sys/class/net/veth0/address": false,
+	}
+	for changedFile, expectsChange := range isIdentifying {
+		root := fstest.MapFS{
+			"sys/class/net/eth0/device": {}, "sys/class/net/eth0/addr_assign_type": {Data: []byte("0\n")},
+			"sys/class/net/usb0/device": {}, "sys/class/net/usb0/addr_assign_type": {Data: []byte("1\n")},
+			"sys/class/net/veth0/addr_assign_type": {Data: []byte("0\n")},
+		}
+		for name := range isIdentifying {
+			root[name] = &fstest.MapFile{Data: []byte(name)}
+		}
+		original := identifyInstallation(root, time.Unix(1, 0))
+		root[changedFile].Data = []byte("changed")
+		assert.Equal(t, expectsChange, identifyInstallation(root, time.Unix(1, 0)).ID != original.ID, changedFile)
+	}
+}
