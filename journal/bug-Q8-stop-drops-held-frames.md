@@ -8,6 +8,6 @@
 
 **Test.** `TestFramesThatASourceHoldsAreSpooledAtAStop`.
 
-**Cost and limits.** A stop takes up to 3 s longer with a failed disk, and 30 s with a stalled one. A pipe that is being played in real time
-ends at the stop, as a file does. The test's first clip had 25 frames a second, which a loaded machine read slowly enough for that.
+**Cost and limits.** A stop takes up to 3 s longer with a failed disk, and 30 s with a stalled one.
+The test's first clip had 25 frames a second, which a loaded machine read slowly enough for that.
 With the race detector it also took over 10 s to read 200 frames, so the test now runs a plain build.

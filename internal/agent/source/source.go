@@ -95,10 +95,15 @@ func Run(ctx context.Context, config Config) error {
 	config.Logger = config.Logger.With("source", resolved.name)
 	queue := make(chan *timedFrame, queueLength)
 	group, ctx := errgroup.WithContext(ctx)
+	emitterDone := make(chan struct{})
 	s := newStream(config, func(frame *timedFrame) {
+		// After a stop, only the reader of a pipe can have a backlog that exists nowhere else.
+		if ctx.Err() != nil && (frame == nil || !frame.isPiped) {
+			return
+		}
 		select {
 		case queue <- frame:
-		case <-ctx.Done():
+		case <-emitterDone:
 		}
 	})
 	var readError error
@@ -112,7 +117,10 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return nil
 	})
-	group.Go(func() error { return emitFrames(ctx, queue, config) })
+	group.Go(func() error {
+		defer close(emitterDone)
+		return emitFrames(ctx, queue, config)
+	})
 	if err := group.Wait(); err != nil {
 		return err
 	}

@@ -222,14 +222,42 @@ func emitFrames(ctx context.Context, queue <-chan *timedFrame, config Config) er
 	}
 }
 
-// emitRemainingFrames emits what has been captured by the time that the source is stopped. queue may be nil.
+// emitRemainingFrames emits what has been read by the time that the source is stopped, except the frames of a file
+// that are not due. queue may be nil.
 func (s *synchronizer) emitRemainingFrames(queue <-chan *timedFrame, config Config) error {
-	for range len(queue) {
-		if frame := <-queue; frame != nil {
-			s.addFrame(frame)
+	if queue != nil {
+		for frame := range queue {
+			if frame != nil {
+				s.addFrame(frame)
+			}
 		}
 	}
 	s.endInput(false)
-	_, err := s.emitDueFrames(config, false)
-	return err
+	isPiped := s.lastPicture != nil && s.lastPicture.isPiped
+	if isPiped {
+		s.advanceFutureFrames(config.Now())
+	}
+	for {
+		dueAt, err := s.emitDueFrames(config, false)
+		if dueAt == media.Never || !isPiped {
+			return err
+		}
+		time.Sleep(dueAt.Sub(config.Now()))
+	}
+}
+
+// advanceFutureFrames dates the frames that are not due at minFrameInterval from now on, and adds the shift to their uncertainty.
+func (s *synchronizer) advanceFutureFrames(now media.Instant) {
+	advanceFrame := func(index int, frame *Frame) {
+		if captured := now.Add(time.Duration(index+1) * minFrameInterval); captured < frame.Captured {
+			frame.Uncertainty += frame.Captured.Sub(captured)
+			frame.Captured, frame.IsTimeEstimated = captured, true
+		}
+	}
+	for index, picture := range s.pictures {
+		advanceFrame(index, &picture.Frame)
+	}
+	for index := range s.datedAudio {
+		advanceFrame(index, &s.datedAudio[index])
+	}
 }

@@ -23,6 +23,7 @@ func deliverFrames(t *testing.T, template timedFrame, count int, silence time.Du
 		}
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
+			defer close(queue)
 			defer cancel()
 			for index := range count {
 				template.decodeTime, template.isFirst = time.Duration(index)*testInterval, index == 0
@@ -154,6 +155,7 @@ func TestAudioGoesOnAfterTheVideoEndsWithHeldPictures(t *testing.T) {
 			Emit: func(Frame) error { emittedCount.Add(1); return nil },
 		}
 		go func() { _ = emitFrames(t.Context(), queue, config) }() // It ends with the test.
+		t.Cleanup(func() { close(queue) })
 		const onTimeCount, lateIndex, audioCount = 100, 150, 500
 		for index := range audioCount {
 			frame := timedFrame{decodeTime: time.Duration(index) * testInterval, arrived: config.Now(), isFirst: index == 0, followsPicture: true}
