@@ -6,10 +6,10 @@ of intact video were discarded.
 **Cause.** gortsplib's reorder buffer skips a gap only when it is full. Version 5.8.0 does the same.
 
 **Fix.** After 200 ms the socket returns an empty placeholder for the missing packet. That releases the buffer, and the track sees the
-loss.
+loss. With SRTP, the socket authenticates its placeholders with the track's key. It also decrypts each packet, to follow the
+rollover counter and to ignore forged packets.
 
-**Test.** `TestLostUDPPacketDoesNotHoldTheFollowingPictures`.
+**Tests.** `TestLostUDPPacketDoesNotHoldTheFollowingPictures`, `TestLostSRTPPacketDoesNotHoldTheFollowingPictures`.
 
-**Cost and limits.** A packet that is reordered by over 200 ms counts as lost. Receiver reports count a placeholder as received. SRTP
-refuses placeholders, so `rtsps` over UDP, which is used only if the camera refuses TCP, still waits for 64 packets.
-`TestKnownIssueLostSRTPPacketHoldsTheFollowingPictures` shows that.
+**Cost and limits.** A packet that is reordered by over 200 ms counts as lost. Receiver reports count a placeholder as received. Each SRTP
+packet over UDP is decrypted twice.

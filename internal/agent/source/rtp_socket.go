@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pion/rtp"
+	"github.com/pion/srtp/v3"
 )
 
 const (
@@ -30,6 +31,8 @@ type rtpSocket struct {
 	*net.UDPConn
 	// guard is used if the socket receives multicast.
 	guard socketGuard
+	// srtp has the camera's key if the track uses SRTP, whose receiver drops a placeholder that is not authenticated.
+	srtp *srtp.Context
 
 	// sender sent the first packet, and highest is its highest sequence number.
 	sender  *net.UDPAddr
@@ -77,7 +80,10 @@ func (s *rtpSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	size, sender, err := s.ReadFromUDP(buffer)
 	if awaitsPacket && errors.Is(err, os.ErrDeadlineExceeded) {
 		size, err = s.missing[0].header.MarshalTo(buffer)
-		s.missing = s.missing[1:]
+		if s.missing = s.missing[1:]; err == nil && s.srtp != nil {
+			encrypted, err := s.srtp.EncryptRTP(nil, buffer[:size], nil)
+			return copy(buffer, encrypted), s.sender, err
+		}
 		return size, s.sender, err
 	}
 	if err == nil {
@@ -91,6 +97,12 @@ func (s *rtpSocket) addPacket(data []byte, sender *net.UDPAddr) {
 	var header rtp.Header
 	if _, err := header.Unmarshal(data); err != nil || header.PayloadType >= firstRTCPType && header.PayloadType <= lastRTCPType {
 		return
+	}
+	if s.srtp != nil {
+		// This follows the rollover counter, and keeps a forged packet from causing placeholders.
+		if _, err := s.srtp.DecryptRTP(nil, data, nil); err != nil {
+			return
+		}
 	}
 	if s.sender == nil {
 		s.sender, s.highest = sender, header.SequenceNumber

@@ -173,9 +173,9 @@ func (r *rtspSession) readTracks(ctx context.Context, address *base.URL, readsAu
 func (r *rtspSession) setUpTrack(session *description.Session, track *description.Media) error {
 	err := sendAuthorized(func() (*base.Response, error) { return r.client.Setup(session.BaseURL, track, 0, 0) })
 	if err != nil {
-		err = cmp.Or(r.udp.setupError, err)
+		return r.filter.explainError(cmp.Or(r.udp.setupError, err))
 	}
-	return r.filter.explainError(err)
+	return r.filter.explainError(r.udp.installKey(cmp.Or(track.KeyMgmtMikey, session.KeyMgmtMikey)))
 }
 
 // handlePackets passes a track's packets to handle, each with the camera's wall clock if a sender report has given it.

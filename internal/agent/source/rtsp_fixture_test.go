@@ -51,6 +51,8 @@ type mockCamera struct {
 	sessionParameters string
 	responseDelay     time.Duration
 	tlsConfig         *tls.Config
+	// keyExchange, if set, enables SRTP.
+	keyExchange *mockKeyExchange
 	// refuse, if set, returns the response to a request that is not served, or nil.
 	refuse func(*base.Request) *base.Response
 }
@@ -81,6 +83,9 @@ func (c mockCamera) startServer(t *testing.T) string {
 // serveConnection ignores write errors, since the client may leave at any time.
 func (c mockCamera) serveConnection(t *testing.T, connection net.Conn, datagrams net.PacketConn) {
 	defer connection.Close()
+	if c.keyExchange != nil {
+		c.keyExchange = new(*c.keyExchange)
+	}
 	session := conn.NewConn(bufio.NewReader(connection), connection)
 	transports := map[string]headers.Transport{}
 	for received, err := session.Read(); err == nil; received, err = session.Read() {
@@ -110,6 +115,10 @@ func (c mockCamera) sendPackets(t *testing.T, session *conn.Conn, datagrams net.
 		time.Sleep(time.Until(start.Add(c.getSendTime(packet))))
 		encoded, err := packet.Marshal()
 		assert.NoError(t, err)
+		if c.keyExchange != nil {
+			encoded, err = c.keyExchange.context.EncryptRTP(nil, encoded, nil)
+			assert.NoError(t, err)
+		}
 		if transport := transports[fmt.Sprint(packet.PayloadType)]; transport.InterleavedIDs != nil {
 			writeInterleaved(session, transport.InterleavedIDs[0], encoded)
 			if report, hasReport := c.senderReports[packet.PayloadType]; hasReport {
@@ -163,6 +172,9 @@ func (c mockCamera) buildResponse(t *testing.T, request *base.Request, transport
 		}
 		transports[strings.TrimPrefix(request.URL.Path, "/stream/")] = transport
 		response.Header["Transport"], response.Header["Session"] = transport.Marshal(), base.HeaderValue{"1" + c.sessionParameters}
+		if c.keyExchange != nil {
+			c.keyExchange.answerSetup(t, request, response)
+		}
 	}
 	return response
 }

@@ -12,9 +12,10 @@ import (
 
 	"github.com/bluenviron/gortsplib/v5/pkg/base"
 	"github.com/bluenviron/gortsplib/v5/pkg/headers"
+	"github.com/bluenviron/gortsplib/v5/pkg/mikey"
 )
 
-// rtspUDP supplies the UDP sockets of gortsplib's client. Only the client's goroutine calls its methods.
+// rtspUDP supplies the UDP sockets of gortsplib's client. Only the client's goroutine calls its methods, except installKey.
 //
 // For multicast, gortsplib opens its own sockets and takes only datagrams whose source port is the group's port. So it
 // always sets up unicast, and rtspUDP translates the Transport headers and moves the sockets to the group.
@@ -25,6 +26,8 @@ type rtspUDP struct {
 	sockets [2]*rtpSocket
 	// setupError is why the latest SETUP's multicast group could not be joined.
 	setupError error
+	// requestKey and responseKey are the MIKEY messages of the latest SETUP. requestKey is nil without SRTP.
+	requestKey, responseKey *mikey.Message
 }
 
 func (u *rtspUDP) getLocalAddress() netip.Addr {
@@ -45,6 +48,9 @@ func (u *rtspUDP) openSocket(network, address string) (net.PacketConn, error) {
 }
 
 func (u *rtspUDP) prepareRequest(request *base.Request) {
+	if request.Method == base.Setup {
+		u.requestKey = parseKeyMessage(request.Header)
+	}
 	var transport headers.Transport
 	if u.isMulticast && request.Method == base.Setup && transport.Unmarshal(request.Header["Transport"]) == nil {
 		transport.Delivery, transport.ClientPorts = new(headers.TransportDeliveryMulticast), nil
@@ -53,6 +59,9 @@ func (u *rtspUDP) prepareRequest(request *base.Request) {
 }
 
 func (u *rtspUDP) adaptResponse(response *base.Response) {
+	if u.control.method == base.Setup {
+		u.responseKey = parseKeyMessage(response.Header)
+	}
 	if !u.isMulticast || u.control.method != base.Setup || response.StatusCode != base.StatusOK {
 		return
 	}
@@ -66,6 +75,20 @@ func (u *rtspUDP) adaptResponse(response *base.Response) {
 	}
 	transport.Delivery, transport.ServerPorts = new(headers.TransportDeliveryUnicast), transport.Ports
 	response.Header["Transport"] = transport.Marshal()
+}
+
+// installKey gives the SRTP key of a track to its socket, directly after its SETUP has succeeded. sdpKey may be nil.
+func (u *rtspUDP) installKey(sdpKey *mikey.Message) (err error) {
+	if u.sockets[0] == nil || u.requestKey == nil {
+		return nil
+	}
+	message := cmp.Or(u.responseKey, sdpKey, u.requestKey)
+	// gortsplib gives its own key an identifier only for a camera that sends with the client's key.
+	if len(findMasterKey(u.requestKey).SPI) > 0 {
+		message = u.requestKey
+	}
+	u.sockets[0].srtp, err = newSRTPContext(message)
+	return err
 }
 
 func (u *rtspUDP) moveSocketsToGroup(transport headers.Transport) error {
