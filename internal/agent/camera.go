@@ -31,6 +31,7 @@ type camera struct {
 	logger         *slog.Logger
 	spoolDirectory string
 	spoolLock      io.Closer
+	epochFile      *epochFile
 	core           *core.Core
 	control        *control.Server
 	modems         []*modem.Modem
@@ -70,6 +71,7 @@ func (l *eventLoop) openCamera(settings config.Camera, key wire.StreamKey) (_ *c
 	if c.core, err = core.New(readClock(), c.buildCoreConfig()); err != nil {
 		return nil, errors.Join(err, c.spoolLock.Close())
 	}
+	c.restoreEpoch()
 	return c, nil
 }
 
@@ -81,7 +83,9 @@ func closeCameras(cameras []*camera) error {
 		cores = append(cores, c.core)
 	}
 	err := core.CloseAll(cores...)
+	isSaved := err == nil
 	for _, c := range cameras {
+		c.epochFile.close(isSaved)
 		err = errors.Join(err, c.spoolLock.Close())
 	}
 	return err
@@ -109,7 +113,10 @@ func (c *camera) buildCoreConfig() core.Config {
 		SourceDelay: c.config.SourceDelay,
 		WallClock:   media.NewTimestamp(time.Now()),
 		Observer: core.Observer{
-			OnSession: func(media.Instant, core.SessionInfo) { c.refusalCount = 0 },
+			OnSession: func(_ media.Instant, session core.SessionInfo) {
+				c.refusalCount = 0
+				c.logEpochFileError(c.epochFile.writeEpoch(session.Epoch))
+			},
 			OnRefusal: func(media.Instant, error) { c.refusalCount++ },
 		},
 		StartDiskJob: c.startDiskJob,

@@ -3,7 +3,6 @@
 package recording
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -23,21 +22,6 @@ func TestKnownIssueClockStepDuringAShortOutageDeletesFootageEarly(t *testing.T) 
 	clock.advanceTime(0, 8*time.Minute)
 	c.restartNode(0, c.nodes[0].storeConfig.FS)
 	c.requireCopiesAfterDeletion(1, stream, 0, 20)
-}
-
-func TestKnownIssueUnreportedPauseAtTheEndOfAHoldBecomesUnknown(t *testing.T) {
-	stream := storetest.NewStream(1)
-	resumed := stream
-	resumed.Start = stream.Time(270)
-	c := startCluster(t, 1, Config{GetBacklog: reportBacklogNow()})
-	c.storeFrames(slices.Concat(stream.Frames(0, 30), resumed.Frames(30, 60)), 0)
-	held := stream.Times(0, 200)
-	expected := c.listStates(0, held)
-	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: held})
-	require.NoError(t, err)
-	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
-	c.deleteExpired()
-	require.Equal(t, expected, c.listStates(0, held))
 }
 
 func TestKnownIssueOnlyOtherNodeCannotReplaceAPartOfAnUnreadableExtent(t *testing.T) {

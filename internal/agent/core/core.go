@@ -195,6 +195,7 @@ func (c *Core) buildDatagram(now media.Instant, buffer []byte) (Datagram, bool) 
 	if c.spool.TakeReadRetry() && c.session != nil {
 		c.sender.RequeueFrames(c.spool.Sendable())
 	}
+	_ = c.submitDeferredEvents() // The next pause returns the error from Capture.
 	c.notifyDurabilityWaiters()
 	c.advanceHandshake(now)
 	c.checkRebindTimers(now)

@@ -154,11 +154,36 @@ func TestShortLossOfInputIsAlsoReportedAsAPause(t *testing.T) {
 	lostAt := f.owner.ToClusterTime(f.now.Add(-time.Second / 2))
 	f.drainSpool()
 	require.True(t, containsTime(f.listReportedLosses(), lostAt))
-	var paused []media.TimeRange
+	require.True(t, containsTime(f.listReportedPauses(), lostAt))
+}
+
+func (f *fixture) listReportedPauses() (paused []media.TimeRange) {
 	for _, frame := range f.otherFrames {
 		if _, err := media.ParsePause(frame.Payload); err == nil && frame.Track == media.TrackEvent {
 			paused = append(paused, frame.DescribedTimes())
 		}
 	}
-	require.True(t, containsTime(paused, lostAt))
+	return paused
+}
+
+func TestPauseOfAnOfflineCameraWithAFullSpoolIsReportedAfterItReconnects(t *testing.T) {
+	for name, startsOffline := range map[string]bool{"measured clock": false, "estimated clock": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.config.SpoolLimit = 1_000_000
+			f.captureRun(startsOffline, time.Hour)
+			f.isOffline, f.payloadSize = true, 10_000
+			f.advanceTime(10 * time.Second)
+			require.True(t, f.core.Status(f.now).SpoolFull)
+			pausedAt := f.owner.ToClusterTime(f.now.Add(time.Second))
+			f.isCapturing = false
+			f.advanceTime(3 * time.Second)
+			pendingCount := f.core.PendingFrames()
+			f.captureFrame()
+			f.advanceTime(time.Second)
+			require.Equal(t, pendingCount+1, f.core.PendingFrames(), "the pause must not take the space of alerts")
+			f.drainSpool()
+			require.True(t, containsTime(f.listReportedPauses(), pausedAt))
+		})
+	}
 }

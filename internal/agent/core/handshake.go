@@ -253,7 +253,7 @@ func (c *Core) handleWelcome(now media.Instant, path int, port bond.PortIndex, i
 	}
 	c.endSession()
 	c.onlineUntil = now.Add(offlineTimeout)
-	c.raiseHighestEpoch(welcome.Epoch)
+	c.RaiseHighestEpoch(welcome.Epoch)
 	if welcome.Incarnation != c.spool.Incarnation() {
 		c.spool.Bind(welcome.Incarnation, c.firstUnsent)
 	}
@@ -284,12 +284,16 @@ func (c *Core) startSession(now media.Instant, granted *grant) {
 	c.reportSession(now)
 }
 
-func (c *Core) raiseHighestEpoch(epoch media.Epoch) {
+// RaiseHighestEpoch makes the Core refuse sessions of epochs below epoch.
+func (c *Core) RaiseHighestEpoch(epoch media.Epoch) {
 	if metadata := c.spool.Metadata(); epoch > metadata.HighestEpoch {
 		metadata.HighestEpoch = epoch
 		c.spool.SetMetadata(metadata)
 	}
 }
+
+// SpoolID returns the identity with which the Core connects.
+func (c *Core) SpoolID() media.SpoolID { return c.spool.ID() }
 
 func (c *Core) reportSession(now media.Instant) {
 	if report := c.config.Observer.OnSession; report != nil {

@@ -14,7 +14,7 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-func TestKnownIssueStalledDiskAndThenACrashForgetTheEpoch(t *testing.T) {
+func TestKnownIssueStalledDiskAndThenARebootForgetTheEpoch(t *testing.T) {
 	f := newFixture(t)
 	f.config.StartDiskJob = func(*spool.Job) {}
 	f.startRun()

@@ -14,6 +14,8 @@ const (
 	pauseFrameCount = 3
 	// meanStepDivisor is the inverse of the weight of a step in the moving mean.
 	meanStepDivisor = 8
+	// maxDeferredEvents limits pauseDetector.deferred. The oldest are dropped, like the frames around them.
+	maxDeferredEvents = 1024
 )
 
 // pauseDetector follows the frame rate of one track.
@@ -21,6 +23,8 @@ type pauseDetector struct {
 	// previous has the time fields of the latest frame, or is zero.
 	previous media.Frame
 	meanStep time.Duration
+	// deferred has the events that are not submitted yet, oldest first.
+	deferred []media.Frame
 }
 
 // reportPause submits a media.Pause if frame ends one, or a media.Loss if the frames before it were lost.
@@ -39,8 +43,7 @@ func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 	meanStep := cmp.Or(detector.meanStep, step)
 	limit := max(minPause, pauseFrameCount*meanStep)
 	detector.meanStep = meanStep + (min(max(step, 0), limit)-meanStep)/meanStepDivisor
-	// The space that a full spool has for events is kept for alerts.
-	if step <= limit || c.spool.IsBlocked(series) && c.now >= c.onlineUntil {
+	if step <= limit {
 		return nil
 	}
 	times := media.TimeRange{Start: frame.CaptureTime.Add(-step) + 1, End: frame.CaptureTime}
@@ -53,15 +56,27 @@ func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 		payloads = append(payloads, media.Pause{Series: series, Times: times}.Encode())
 	}
 	for _, payload := range payloads {
-		_, err := c.submitFrame(media.Frame{
+		detector.deferred = append(detector.deferred[max(0, len(detector.deferred)+1-maxDeferredEvents):], media.Frame{
 			Track:           media.TrackEvent,
 			Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource,
 			CaptureTime:     frame.CaptureTime - 1,
 			TimeUncertainty: frame.TimeUncertainty,
 			Payload:         payload,
-		}, c.now)
-		if err != nil {
-			return err
+		})
+	}
+	return c.submitDeferredEvents()
+}
+
+// submitDeferredEvents submits the events of reportPause. While the camera is offline, those of a series whose frames wait
+// in memory wait too, since the space that a full spool has for events is kept for alerts.
+func (c *Core) submitDeferredEvents() error {
+	for series := range media.Series(media.SeriesCount) {
+		detector := &c.pauseDetectors[series]
+		for len(detector.deferred) > 0 && (c.now < c.onlineUntil || !c.spool.IsBlocked(series)) {
+			if _, err := c.submitFrame(detector.deferred[0], c.now); err != nil {
+				return err
+			}
+			detector.deferred = detector.deferred[1:]
 		}
 	}
 	return nil

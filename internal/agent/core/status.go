@@ -130,7 +130,7 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 	}
 	if notice.Epoch > c.info.Epoch {
 		c.info.Epoch, c.nextStatusAt = notice.Epoch, now
-		c.raiseHighestEpoch(notice.Epoch)
+		c.RaiseHighestEpoch(notice.Epoch)
 		c.reportSession(now)
 	}
 	if notice.NoQuorum {
