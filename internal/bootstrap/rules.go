@@ -37,6 +37,7 @@ var restoreRules = map[string]restoreRule{
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
 	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera},
 	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned},
+	"recording/anchors/":   {merge: control.KeepLaterChange},
 	"recording/clock":      {merge: control.KeepLaterChange},
 	"recording/cutoffs/":   {merge: control.KeepLaterChange},
 	"recording/holds/":     {merge: control.KeepLaterChange},

@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/fleet"
@@ -60,6 +63,7 @@ func (n *node) buildRecording() (err error) {
 		ExportKey:            n.cluster.Secrets().ExportKey,
 		FindCamera:           n.findCamera,
 		GetBacklog:           n.getBacklog,
+		ReadUptime:           readUptime,
 		RepairDelay:          n.settings.Storage.RepairDelay,
 		RepairBytesPerSecond: int64(n.settings.Storage.RepairMiBPerSecond) * mebibyte,
 		MaxExports:           max(1, n.budget.exports/exportBytes),
@@ -71,6 +75,18 @@ func (n *node) buildRecording() (err error) {
 	}
 	n.addComponent("recording", n.recording.Run)
 	return nil
+}
+
+// readUptime returns an empty bootID on a host without procfs.
+func readUptime() (bootID string, uptime time.Duration) {
+	id, idErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	times, timesErr := os.ReadFile("/proc/uptime")
+	seconds, _, _ := strings.Cut(string(times), " ")
+	uptime, parseErr := time.ParseDuration(seconds + "s")
+	if errors.Join(idErr, timesErr, parseErr) != nil {
+		return "", 0
+	}
+	return strings.TrimSpace(string(id)), uptime
 }
 
 func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {

@@ -16,9 +16,11 @@ const (
 	// The deletion clock follows a smaller step forward at 1/catchUpDivisor of the elapsed time.
 	catchUpDivisor     = 100
 	checkpointInterval = time.Minute
-	// maxCheckpointAge replaces maxClockStep for a process that has just started. It cannot tell a step
+	// maxCheckpointAge replaces maxClockStep on a host that has rebooted. It cannot tell a step
 	// from a period in which no node ran.
 	maxCheckpointAge = 10 * time.Minute
+	// bootAnchorPrecision is the least change of bootAnchor.BootedAt that is written.
+	bootAnchorPrecision = time.Second
 )
 
 // ClockReading is one simultaneous reading of a node's clocks.
@@ -41,6 +43,16 @@ type clockCheckpoint struct {
 
 var checkpointSchema = control.Schema[clockCheckpoint]{Prefix: "recording/clock", Version: 1}
 
+// bootAnchor carries one node's anchor across restarts of its process, until its host reboots.
+type bootAnchor struct {
+	BootID string `json:"boot_id"`
+	// BootedAt is the trusted cluster time minus the host's uptime.
+	BootedAt    media.Timestamp `json:"booted_at"`
+	ConfirmedAt media.Timestamp `json:"confirmed_at,omitzero"`
+}
+
+var bootAnchorSchema = control.Schema[bootAnchor]{Prefix: "recording/anchors/", Version: 1}
+
 // deletionClock is the time by which footage expires. It is cluster time as far as the monotonic clock
 // confirms it.
 type deletionClock struct {
@@ -49,6 +61,10 @@ type deletionClock struct {
 	checkpoints *control.Table[clockCheckpoint]
 	// While rules is empty, only a step is written, so the age of the checkpoint proves nothing.
 	rules *control.Table[RetentionRule]
+	// nodeKey is this node's key in bootAnchors.
+	nodeKey     string
+	bootAnchors *control.Table[bootAnchor]
+	readUptime  func() (bootID string, uptime time.Duration)
 
 	mutex sync.Mutex
 	// anchor is the last trusted reading. It is zero at first, and valid until the next confirmation.
@@ -64,15 +80,16 @@ func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
 	row, _ := c.checkpoints.Get("")
 	reading, checkpoint := c.readClocks(), row.Value
 	now := reading.ClusterTime
+	anchor, confirmedAt := c.getAnchor(reading.Instant)
 	expected, tolerance := now, maxCheckpointAge
 	switch {
 	case checkpoint.SteppedTo != 0:
 		return reading, checkpoint
 	case checkpoint.Time != 0 && c.rules.Len() > 0 && now.Sub(checkpoint.Time) > maxCheckpointAge:
 		expected = checkpoint.Time // Even if the time is right, no hold could be placed on what has expired since.
-	case c.anchor != ClockReading{} && c.confirmedAt == checkpoint.ConfirmedAt:
-		elapsed := reading.Instant.Sub(c.anchor.Instant)
-		expected, tolerance = c.anchor.ClusterTime.Add(elapsed), maxClockStep
+	case anchor != ClockReading{} && confirmedAt == checkpoint.ConfirmedAt:
+		elapsed := reading.Instant.Sub(anchor.Instant)
+		expected, tolerance = anchor.ClusterTime.Add(elapsed), maxClockStep
 		reading.ClusterTime = min(now, expected.Add(elapsed/catchUpDivisor))
 	case checkpoint.Time != 0 && c.rules.Len() > 0:
 		expected = checkpoint.Time
@@ -81,6 +98,29 @@ func (c *deletionClock) readTrustedTime() (ClockReading, clockCheckpoint) {
 		checkpoint.Time, checkpoint.SteppedTo = expected, now
 	}
 	return reading, checkpoint
+}
+
+// getAnchor returns the anchor of this process, or else that of an earlier one of the same boot. It requires mutex.
+func (c *deletionClock) getAnchor(now media.Instant) (anchor ClockReading, confirmedAt media.Timestamp) {
+	if saved, isSaved := c.bootAnchors.Get(c.nodeKey); isSaved && c.anchor == (ClockReading{}) {
+		if bootID, uptime := c.readUptime(); bootID == saved.Value.BootID {
+			return ClockReading{Instant: now, ClusterTime: saved.Value.BootedAt.Add(uptime)}, saved.Value.ConfirmedAt
+		}
+	}
+	return c.anchor, c.confirmedAt
+}
+
+func (c *deletionClock) saveBootAnchor(ctx context.Context, trusted clockCheckpoint) error {
+	bootID, uptime := c.readUptime()
+	next := bootAnchor{bootID, trusted.Time.Add(-uptime), trusted.ConfirmedAt}
+	row, _ := c.bootAnchors.Get(c.nodeKey)
+	saved := row.Value
+	if bootID == "" || c.rules.Len() == 0 ||
+		saved.BootID == bootID && saved.ConfirmedAt == next.ConfirmedAt && next.BootedAt.Sub(saved.BootedAt).Abs() < bootAnchorPrecision {
+		return nil
+	}
+	_, err := c.store.Commit(ctx, bootAnchorSchema.PutOp(c.nodeKey, next))
+	return err
 }
 
 // saveCheckpoint makes a step durable, or else moves the anchor and the checkpoint to the present. It
@@ -95,6 +135,9 @@ func (c *deletionClock) saveCheckpoint(ctx context.Context) error {
 		c.mutex.Lock()
 		c.anchor, c.confirmedAt = reading, checkpoint.ConfirmedAt
 		c.mutex.Unlock()
+		if err := c.saveBootAnchor(ctx, checkpoint); err != nil {
+			return err
+		}
 	}
 	isDue := c.rules.Len() > 0 && checkpoint.Time.Sub(stored.Value.Time) >= checkpointInterval
 	if checkpoint.SteppedTo == stored.Value.SteppedTo && !isDue {

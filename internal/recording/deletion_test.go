@@ -3,6 +3,7 @@ package recording
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -147,6 +148,43 @@ func TestDoubtPausesDeletionUntilItIsConfirmed(t *testing.T) {
 			require.NoError(t, c.nodes[0].ResumeDeletion(t.Context()))
 			c.requireCopiesAfterDeletion(0, stream, 0, 20)
 			require.Empty(t, c.nodes[0].Status().DeletionPause)
+		})
+	}
+}
+
+func TestRestartWithoutARebootTellsAClockStepFromAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		elapsed, step time.Duration
+		isRebooted    bool
+		copyCount     int
+	}{
+		"step":   {step: 8 * time.Minute, copyCount: 1},
+		"outage": {elapsed: 8 * time.Minute},
+		"reboot": {elapsed: 8 * time.Minute, isRebooted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stream := storetest.NewStream(1)
+			clock := newVirtualClock(stream.Time(20))
+			var isRebooted atomic.Bool
+			c := startCluster(t, 1, Config{ReadClocks: clock.readClocks, ReadUptime: func() (string, time.Duration) {
+				if isRebooted.Load() {
+					return "second", time.Second
+				}
+				return "first", time.Duration(clock.readClocks().Instant)
+			}})
+			c.storeFrames(stream.Frames(0, 20), 0)
+			require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", 5 * time.Minute}))
+			c.deleteExpired()
+			c.stopNode(0)
+			clock.advanceTime(test.elapsed, test.step)
+			isRebooted.Store(test.isRebooted)
+			c.restartNode(0, c.nodes[0].storeConfig.FS)
+			c.requireCopiesAfterDeletion(test.copyCount, stream, 0, 20)
+			require.Equal(t, test.step != 0, c.nodes[0].Status().DeletionPause != "")
+			require.NoError(t, c.nodes[0].ResumeDeletion(t.Context()))
+			c.restartAll()
+			c.requireCopiesAfterDeletion(0, stream, 0, 20)
 		})
 	}
 }

@@ -50,6 +50,8 @@ type Config struct {
 	FindCamera func(media.CameraID) (Camera, bool)
 	// ReadClocks defaults to the monotonic clock and the cluster time of Mesh.
 	ReadClocks func() ClockReading
+	// ReadUptime identifies the host's boot. An empty bootID, the default, means that it is unknown.
+	ReadUptime func() (bootID string, uptime time.Duration)
 	// GetBacklog returns a camera's last report, or the zero Backlog if there is none.
 	GetBacklog func(context.Context, media.CameraID) Backlog
 	// RepairDelay is how long a node may be absent before its copies are replaced.
@@ -149,12 +151,16 @@ func New(config Config) (*Service, error) {
 	if config.GetBacklog == nil {
 		config.GetBacklog = func(context.Context, media.CameraID) Backlog { return Backlog{} }
 	}
+	if config.ReadUptime == nil {
+		config.ReadUptime = func() (string, time.Duration) { return "", 0 }
+	}
 	if config.ReadClocks == nil {
 		config.ReadClocks = func() ClockReading {
 			now, uncertainty := config.Mesh.ClusterTime()
 			return ClockReading{media.Now(), now, uncertainty}
 		}
 	}
+	bootAnchors := control.TableConfig[bootAnchor]{Store: config.Control, Schema: bootAnchorSchema, Logger: config.Logger}
 	checkpoints := control.TableConfig[clockCheckpoint]{Store: config.Control, Schema: checkpointSchema, Logger: config.Logger}
 	s := &Service{
 		pacer:       newReadPacer(),
@@ -172,6 +178,7 @@ func New(config Config) (*Service, error) {
 		exportSlots: semaphore.NewWeighted(config.MaxExports),
 	}
 	s.clock = &deletionClock{store: config.Control, readClocks: config.ReadClocks, checkpoints: control.NewTable(checkpoints),
+		nodeKey: fmt.Sprint(s.self), bootAnchors: control.NewTable(bootAnchors), readUptime: config.ReadUptime,
 		rules: s.rules}
 	s.stopRestoreWatch = config.Control.Watch(control.RestoreSchema.Prefix, func(update control.Update) {
 		for _, entry := range update.Entries {
@@ -207,6 +214,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.cutoffs.Close()
 	s.holds.stopWatch()
 	s.clock.checkpoints.Close()
+	s.clock.bootAnchors.Close()
 	s.stopRestoreWatch()
 	return nil
 }
