@@ -90,6 +90,10 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 			return keyframeIndex
 		}
 	}
+	// Late frames that make no later frame late are sent too, since a skip is a gap.
+	if pendingBytes <= spareBytes {
+		return keyframeIndex
+	}
 	return start
 }
 

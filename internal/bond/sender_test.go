@@ -77,6 +77,19 @@ func TestNewSessionResumesAfterLastLive(t *testing.T) {
 	assert.ElementsMatch(t, listRange(0, 5), p.listCounters(false))
 }
 
+func TestFailoverSkipsNoLateFrameIfTheNextGOPStaysOnTime(t *testing.T) {
+	p := newConnectedPair(t)
+	p.streamGOP(50)
+	p.route = routeNone
+	p.submitFrame(3000, 0)
+	p.advance(400 * time.Millisecond)
+	p.streamGOP(30)
+	p.route = routeAll
+	p.startSession(Session{})
+	p.advanceUntilDurable(5 * time.Second)
+	assert.Equal(t, listRange(0, 81), p.listCounters(true))
+}
+
 func TestFirstSessionStampsTheCurrentGOP(t *testing.T) {
 	p := newTestPair(t, 1<<20)
 	for index, flags := range []media.Flags{media.FlagKeyframe, 0, 0} {

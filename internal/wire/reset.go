@@ -15,7 +15,7 @@ const (
 	ResetStaleToken
 	// ResetUnknownKey answers a Hello that was not encrypted to this cluster's key.
 	ResetUnknownKey
-	// ResetPartitioned answers a data packet on a node that reaches no peer. The agent looks for another node.
+	// ResetPartitioned answers a data packet on a node that reaches no peer, or on a degraded edge. The agent looks for another node.
 	ResetPartitioned
 	// ResetOwnerLate answers a data packet on a replica whose owner has missed heartbeats. An agent that gets no acks
 	// starts a handshake with the Reset's token, so that its Hello is already waiting when the replica takes over.

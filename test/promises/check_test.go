@@ -201,6 +201,21 @@ func TestEveryCheckHasAFailingCase(t *testing.T) {
 	}
 }
 
+func TestSteadyGapCountExcludesFramesCapturedDuringTwoFaults(t *testing.T) {
+	for faultCount, expected := range []int{1, 1, 0} {
+		lines := newTestHistory()
+		lines.lines["camera"]["group"] = steadyGroup
+		lines.skipFrames(3, 10)
+		lines.lines["deliver 2"]["time_ns"] = convertSeconds(10)
+		for node := range faultCount {
+			lines.appendLine("fault", 2, object{"node": node, "fault": "node_pause", "end_ns": convertSeconds(4)})
+		}
+		history, err := ReadHistory(lines.encodeFiles(t))
+		require.NoError(t, err)
+		require.Equal(t, expected, history.ComputeSummary().SteadyGapCount, "faultCount %d", faultCount)
+	}
+}
+
 func TestInvalidHistoriesAreRefused(t *testing.T) {
 	for expectedMessage, change := range map[string]func(h *testHistory){
 		"version is 3, expected 1 to 2":   func(h *testHistory) { h.lines["run"]["version"] = 3 },

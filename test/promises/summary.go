@@ -45,7 +45,16 @@ func (h *History) ComputeSummary() Summary {
 
 func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
 	for i := 1; i < len(s.deliveries); i++ {
-		if d := s.deliveries[i]; len(d.gaps) > 0 && h.countFaultyNodes(s.deliveries[i-1].time, d.time) < 2 {
+		previous, next := s.deliveries[i-1], s.deliveries[i]
+		if len(next.gaps) == 0 {
+			continue
+		}
+		// The missing frames were captured after the previous one, which may have been delivered long after a fault.
+		start := previous.time
+		if f := s.camera.findMatch(previous.identity); f != nil {
+			start = f.capturedAt
+		}
+		if h.countFaultyNodes(start, next.time) < 2 {
 			summary.SteadyGapCount++
 		}
 	}

@@ -38,16 +38,18 @@ func (s *Shard) ReceiveDatagram(received *udpsocket.Datagram) {
 	if e != nil && e.isDeferred && header.Type == wire.TypeData {
 		kind = mesh.KindUplink
 	}
-	switch handler := s.chooseHandler(e); {
+	handler := s.chooseHandler(e)
+	isUnfitEdge := s.isPartitioned || handler != s.self.Node && s.health.Degraded
+	switch {
 	case header.Type == wire.TypeOwnerQuery:
 		if handler == s.self.Node && e.hasSession(header.Session) {
 			s.sendReply(&d.route, wire.AppendOwnerReply(s.datagram[:0], header))
 		}
-	case s.isPartitioned && header.Type == wire.TypeData && kind == mesh.KindUrgentUplink:
-		// This node's acks since the partition have postponed the agent's timeout.
+	case isUnfitEdge && header.Type == wire.TypeData && kind == mesh.KindUrgentUplink:
+		// This node's acks since the partition, or its late ones, have postponed the agent's timeout.
 		s.group.CountDrops(DropNoOwner, 1)
 		s.sendReset(&d, wire.ResetPartitioned, 0)
-	case handler == 0 || handler != s.self.Node && s.health.Degraded:
+	case handler == 0 || isUnfitEdge:
 		s.group.CountDrops(DropNoOwner, 1)
 	case kind == mesh.KindUplink && len(d.data) > wire.HelloSize && s.now.Sub(d.arrivedAt) > maxSocketDelay:
 		s.group.CountDrops(DropQueueFull, 1)

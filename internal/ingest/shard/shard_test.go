@@ -130,7 +130,20 @@ func TestHandshakeNegotiatesTheFormat(t *testing.T) {
 	}
 }
 
-func TestDegradedEdgeIsSilent(t *testing.T) {
+func TestDegradedEdgeRedirectsAWatchedCamera(t *testing.T) {
+	c := newTestCluster(t)
+	c.demand = media.DemandWatched
+	_, keys := c.completeHandshake(enrolledHello)
+	c.edge.health.Degraded = true
+	c.runFor(batchInterval)
+	data, err := keys.Encrypt(nil, wire.Packet{})
+	require.NoError(t, err)
+	reset, err := wire.ParseReset(c.exchangeDatagram(data))
+	require.NoError(t, err)
+	assert.Equal(t, wire.ResetPartitioned, reset.Reason)
+}
+
+func TestDegradedEdgeRelaysNothing(t *testing.T) {
 	c := newTestCluster(t)
 	agent := c.connectAgent()
 	c.edge.health.Degraded = true

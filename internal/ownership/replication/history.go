@@ -11,6 +11,9 @@ const (
 	// tailDuration is how long frames stay in a history after their GOP has ended. An owner can fail
 	// after the replica has accepted a keyframe and before the viewers have the frames ahead of it.
 	tailDuration = 300 * time.Millisecond
+	// watchedTailDuration replaces tailDuration for a watched camera, while memory allows. It equals the fan-out's history:
+	// the viewers of a slow owner lag behind the replica, and resume from its frames.
+	watchedTailDuration = 2 * time.Second
 	// maxHistoryBytes limits the GOP that is kept for one camera.
 	maxHistoryBytes = 16 << 20
 	// frameOverheadBytes is the memory of a retained frame beside its payload.
@@ -41,7 +44,7 @@ type history struct {
 }
 
 // pushFrame appends frame, and reports whether it cut a GOP short because keepsGOP is false.
-func (h *history) pushFrame(frame retainedFrame, keepsGOP bool) (isTruncated bool) {
+func (h *history) pushFrame(frame retainedFrame, keepsGOP, isWatched bool) (isTruncated bool) {
 	if h.getLastSequence()+1 != frame.Sequence {
 		*h = history{}
 	}
@@ -57,8 +60,11 @@ func (h *history) pushFrame(frame retainedFrame, keepsGOP bool) (isTruncated boo
 	case h.gopLength > 0:
 		h.gopLength++
 	}
-	expiredCount := 0
-	for expiredCount < len(h.frames)-h.gopLength && frame.receivedAt.Sub(h.frames[expiredCount].receivedAt) > tailDuration {
+	expiredCount, retention := 0, tailDuration
+	if isWatched && keepsGOP && h.bytes <= maxHistoryBytes {
+		retention = watchedTailDuration
+	}
+	for expiredCount < len(h.frames)-h.gopLength && frame.receivedAt.Sub(h.frames[expiredCount].receivedAt) > retention {
 		h.bytes -= h.frames[expiredCount].bytes
 		h.frames[expiredCount].ReleasePayload()
 		expiredCount++
@@ -103,7 +109,7 @@ func (r *Replicator) retainFrame(s *stream, frame retainedFrame) {
 	}
 	h := &s.histories[frame.Sequence.Series()]
 	previousBytes := h.bytes
-	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched())) {
+	if h.pushFrame(frame, r.memory.fitsGOP(s.isWatched()), s.isWatched()) {
 		r.statistics.TruncatedHistories++
 	}
 	r.memory.historyBytes += h.bytes - previousBytes

@@ -109,7 +109,7 @@ func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 	c := newTestCluster(t)
 	for counter := range uint32(12) {
 		c.submitLive(t, counter, counter+1)
-		c.runFor(100 * time.Millisecond)
+		c.runFor(600 * time.Millisecond)
 	}
 	c.applyPair(2, c.second, c.third)
 	assert.False(t, c.third.Status(watchedCamera).IsSynchronized)

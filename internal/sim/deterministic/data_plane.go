@@ -37,7 +37,7 @@ func (p *process) startDataPlane() {
 		Logger:      slog.New(slog.DiscardHandler),
 	})
 	p.outputs = shard.Outputs{
-		SendDatagram: s.sendToAgent,
+		SendDatagram: p.sendToAgent,
 		SendMessage:  p.Send,
 		AppendFrame:  p.appendFrame,
 		Fanout:       checkedFanout{p.hub, s},
@@ -66,10 +66,11 @@ func (p *process) receiveDatagram(from *agent, port bond.PortIndex, data []byte)
 	p.deliverInput(func() { p.shards.SelectShard(from.camera.id).ReceiveDatagram(&received) })
 }
 
-func (s *Simulation) sendToAgent(to *udpsocket.Endpoint, data []byte) {
+func (p *process) sendToAgent(to *udpsocket.Endpoint, data []byte) {
+	s, data := p.sim, bytes.Clone(data)
 	if header, err := wire.ParseHeader(data); s.requireSuccess(err) {
 		agentIndex, port := binary.BigEndian.Uint64(to[:]), binary.BigEndian.Uint64(to[8:])
-		s.agents[agentIndex].receiveDatagram(header.Path, bond.PortIndex(port), bytes.Clone(data))
+		p.node.transmitInOrder(func() { s.agents[agentIndex].receiveDatagram(header.Path, bond.PortIndex(port), data) })
 	}
 }
 

@@ -43,12 +43,13 @@ func (p *process) sendHeartbeats() {
 		next := mesh.NewHeartbeat(0)
 		next.SentAt, next.Health, next.Reaches = p.getNow(), p.health, p.reaches
 		p.detectors[index].FillEcho(&next)
-		receiver.deliverInput(func() {
+		receiveHeartbeat := func() {
 			detector := &receiver.detectors[receiver.findPeer(p.self.Node)]
 			if detector.ReceiveHeartbeat(receiver.getNow(), receiver.self.Process, p.self.Process, next) {
 				receiver.updatePeerStates()
 			}
-		})
+		}
+		p.node.transmitInOrder(func() { receiver.deliverInput(receiveHeartbeat) })
 	}
 }
 

@@ -66,7 +66,9 @@ func (p *process) sendInput(to mesh.NodeID, kind mesh.Kind, size int, input func
 	ln := &l.lanes[laneIndex]
 	ln.queue = append(ln.queue, queuedMessage{int64(size), func() { receiver.deliverInput(func() { input(receiver) }) }})
 	ln.queuedBytes += int64(size)
-	p.sim.scheduleAfter(p.sim.drawDuration(0, laneDelays[laneIndex]), func() { l.deliverQueued(laneIndex, 1) })
+	p.node.transmitInOrder(func() {
+		p.sim.scheduleAfter(p.sim.drawDuration(0, laneDelays[laneIndex]), func() { l.deliverQueued(laneIndex, 1) })
+	})
 	return true
 }
 

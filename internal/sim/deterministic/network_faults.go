@@ -2,8 +2,10 @@ package deterministic
 
 import (
 	"slices"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 )
 
 // cutLinks holds back links. When they heal, each connection either delivers its backlog or is reset.
@@ -89,4 +91,26 @@ func (s *Simulation) degradeNode(n *node) func() {
 	}
 	s.degradedNode = n
 	return func() { s.degradedNode = nil }
+}
+
+// delayNode raises the sendDelay of n to delay within rampDuration, as a filling queue does. Its peers degrade it
+// 200 ms after their first round trip of over 100 ms.
+func (s *Simulation) delayNode(n *node, delay, rampDuration time.Duration) func() {
+	const slowRoundTrip, reportDelay = 100 * time.Millisecond, 200 * time.Millisecond
+	startedAt, degradedAt, hasEnded := s.now, media.Never, false
+	s.scheduleEvery(tickInterval, func() bool {
+		if hasEnded {
+			n.sendDelay, s.degradedNode = 0, nil
+			return false
+		}
+		n.sendDelay = time.Duration(float64(delay) * min(s.now.Sub(startedAt).Seconds()/rampDuration.Seconds(), 1))
+		if n.sendDelay > slowRoundTrip {
+			degradedAt = min(degradedAt, s.now.Add(n.sendDelay+reportDelay))
+		}
+		if s.now >= degradedAt {
+			s.degradedNode = n
+		}
+		return true
+	})
+	return func() { hasEnded = true }
 }

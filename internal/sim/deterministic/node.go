@@ -2,9 +2,11 @@ package deterministic
 
 import (
 	"strconv"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/mesh"
+	"example.com/fieldcam/internal/media"
 )
 
 // node is a machine: it outlives its processes. The fault fields count overlapping faults.
@@ -18,6 +20,9 @@ type node struct {
 	isPoweredOff bool
 	// links holds the outgoing link to each node, by index.
 	links []link
+	// sendDelay is added to the messages, heartbeats and datagrams of a slow node. The last of them leaves at lastSendAt.
+	sendDelay  time.Duration
+	lastSendAt media.Instant
 
 	pauses, controlOutages, watchStalls, shardStalls int
 }
@@ -44,6 +49,16 @@ func (n *node) getLink(to *node) *link { return &n.links[to.info.ID-1] }
 // isConnectedTo reports whether packets pass in both directions.
 func (n *node) isConnectedTo(other *node) bool {
 	return n.getLink(other).cuts == 0 && other.getLink(n).cuts == 0
+}
+
+// transmitInOrder calls transmit after sendDelay, and after the node's earlier transmissions.
+func (n *node) transmitInOrder(transmit func()) {
+	if n.sendDelay == 0 && n.lastSendAt <= n.sim.now {
+		transmit()
+		return
+	}
+	n.lastSendAt = max(n.lastSendAt, n.sim.now.Add(n.sendDelay))
+	n.sim.scheduleAt(n.lastSendAt, transmit)
 }
 
 // startProcess starts a process unless one is running.
