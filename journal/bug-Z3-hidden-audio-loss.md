@@ -7,6 +7,6 @@
   discard intact sound.
 - **Test:** `TestAudioLossThatOnlyTheVideoCounterShowsIsMarked`.
 - **Cost:** A true pause of the sound during which video packets were lost reads `lost`, as it does with RTP headers.
-- **Still open:** If the input resumes with an audio PES packet, or the video's counter hides the loss too, the sound is written before any
-  loss is known. A fix must hold the audio after a timestamp step until the next picture is checked, and was not attempted.
-  `TestKnownIssueHiddenAudioLossThatEndsBeforeTheNextVideoPacketIsNotMarked` shows the first case.
+- **Second fix:** If the input resumed with audio, or the video's counter hid the loss too, the sound was written before any loss was known.
+  On plain UDP, audio after a timestamp step of over 250 ms now waits for two pictures, or 3 s, and any loss that they show marks it.
+  The tests are `TestHiddenAudioLossThatEndsBeforeTheNextVideoPacketIsMarked` and `TestAudioLossThatBothContinuityCountersHideIsMarked`.

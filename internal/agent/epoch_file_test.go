@@ -45,7 +45,7 @@ func connectAndCrash(t *testing.T, spoolDirectory string, owner *agenttest.Owner
 func TestEpochSurvivesACrashWhileTheSpoolDiskStalls(t *testing.T) {
 	spoolDirectory, owner := t.TempDir(), agenttest.NewOwner(t, "127.0.0.1:1")
 	joinEpoch := func(epoch media.Epoch) media.Epoch {
-		pair := *owner // Its nodes have not started, so the copies share only the keys.
+		pair := *owner                                                  // Its nodes have not started, so the copies share only the keys.
 		pair.EditRecord(func(r *record.Record) { r.Epoch = epoch - 1 }) // The assignment adds one.
 		return connectAndCrash(t, spoolDirectory, &pair)
 	}

@@ -9,7 +9,7 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// maxAudioHold limits how long a track's first packets wait for the measurement of its rate.
+// maxAudioHold limits how long packets wait for the measurement of their rate, or for pictures.
 const maxAudioHold = 3 * time.Second
 
 // audioOutput is the state of the audio of one input.
@@ -21,6 +21,8 @@ type audioOutput struct {
 	hasStarted          bool
 	// followsLoss is set from a loss of input to the next packet.
 	followsLoss bool
+	// awaitedPictureCount is the number of pictures that must yet show whether the held packets follow a loss.
+	awaitedPictureCount int
 }
 
 // reportAudioError logs that audio is skipped. That never affects the video.
@@ -84,11 +86,14 @@ func (s *stream) measureAudioRate(audio timedAudio) {
 		"codec", audio.packet.Codec, "declared_hz", audio.packet.SampleRate, "measured_hz", estimator.rate.sampleRate)
 }
 
-// flushDueAudio writes the held packets, unless they are the first and their rate may yet be corrected.
+// flushDueAudio writes the held packets, unless they await pictures, or are the first and their rate may yet be corrected.
 func (s *stream) flushDueAudio() {
 	a := &s.audio
-	if len(a.held) > 0 && (a.hasStarted || a.estimator.isSettled || s.isRecorded && !isG711(a.held[0].packet.Codec) || s.isPiped ||
-		len(a.held) >= maxQueuedFrames/2 || s.getArrivalTime().Sub(a.held[0].arrived) > maxAudioHold) {
+	if len(a.held) == 0 {
+		return
+	}
+	isRateKnown := a.hasStarted || a.estimator.isSettled || s.isRecorded && !isG711(a.held[0].packet.Codec) || s.isPiped
+	if isRateKnown && a.awaitedPictureCount == 0 || len(a.held) >= maxQueuedFrames/2 || s.getArrivalTime().Sub(a.held[0].arrived) > maxAudioHold {
 		s.flushAudio()
 	}
 }
@@ -112,5 +117,5 @@ func (s *stream) flushAudio() {
 		})
 		a.hasStarted = true
 	}
-	a.held = nil
+	a.held, a.awaitedPictureCount = nil, 0
 }

@@ -22,10 +22,6 @@ func TestKnownIssueSixteenPacketsMissingFromAPPictureAreNotMarked(t *testing.T) 
 	require.True(t, received[5].Damaged)
 }
 
-func TestKnownIssueHiddenAudioLossThatEndsBeforeTheNextVideoPacketIsNotMarked(t *testing.T) {
-	require.Equal(t, []bool{true}, listStepEnds(demuxHiddenAudioLoss(t, ffmpegAudioPID), media.TrackAudio))
-}
-
 func TestKnownIssueDelayBeforeTheAgentIsNotMeasured(t *testing.T) {
 	const delay = 3 * time.Second
 	last := deliverFrames(t, timedFrame{}, 100, time.Minute, func(nominal time.Duration) time.Duration { return nominal + delay })[99]

@@ -62,9 +62,9 @@ func convertToAnnexB(t *testing.T, payload []byte) []byte {
 	return bytes.Join(units, startCode)
 }
 
-// demuxHiddenAudioLoss drops a quarter of a clip, such that only the video's continuity counter shows the loss.
-// The input resumes with a PES packet of resumedPID.
-func demuxHiddenAudioLoss(t *testing.T, resumedPID int) []*timedFrame {
+// demuxHiddenAudioLoss drops a quarter of a clip, such that the audio's continuity counter hides the loss, and the
+// video's skips videoCounterStep values. The input resumes with a PES packet of resumedPID.
+func demuxHiddenAudioLoss(t *testing.T, resumedPID int, videoCounterStep byte) []*timedFrame {
 	_, clip := encodeClip(t, "clip.ts", "-f lavfi -i sine=duration=8 -vf loop=19:10,setpts=N/25/TB -c:v libx264 -g 25 -bf 0 -c:a aac")
 	packets := slices.Collect(slices.Chunk(clip, tsPacketSize))
 	findPESStart := func(from, pid int) int {
@@ -77,7 +77,7 @@ func demuxHiddenAudioLoss(t *testing.T, resumedPID int) []*timedFrame {
 	var received []byte
 	for index, data := range slices.Concat(packets[:start], packets[end:]) {
 		if index == start {
-			packetCounts[ffmpegVideoPID]++
+			packetCounts[ffmpegVideoPID] += videoCounterStep
 		}
 		pid := int((*tsPacket)(data).pid())
 		data[3] = data[3]&^counterMask | packetCounts[pid]&counterMask
@@ -88,5 +88,20 @@ func demuxHiddenAudioLoss(t *testing.T, resumedPID int) []*timedFrame {
 }
 
 func TestAudioLossThatOnlyTheVideoCounterShowsIsMarked(t *testing.T) {
-	require.Equal(t, []bool{true}, listStepEnds(demuxHiddenAudioLoss(t, ffmpegVideoPID), media.TrackAudio))
+	require.Equal(t, []bool{true}, listStepEnds(demuxHiddenAudioLoss(t, ffmpegVideoPID, 1), media.TrackAudio))
+}
+
+func TestHiddenAudioLossThatEndsBeforeTheNextVideoPacketIsMarked(t *testing.T) {
+	require.Equal(t, []bool{true}, listStepEnds(demuxHiddenAudioLoss(t, ffmpegAudioPID, 1), media.TrackAudio))
+}
+
+func TestAudioLossThatBothContinuityCountersHideIsMarked(t *testing.T) {
+	for _, resumedPID := range []int{ffmpegAudioPID, ffmpegVideoPID} {
+		require.Equal(t, []bool{true}, listStepEnds(demuxHiddenAudioLoss(t, resumedPID, 0), media.TrackAudio), "PID %d", resumedPID)
+	}
+}
+
+func TestAudioPauseOnPlainUDPIsNoLoss(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", `-f lavfi -i sine=duration=8 -vf loop=19:10,setpts=N/25/TB -af aselect=not(between(t\,4\,6)) -c:v libx264 -c:a aac`)
+	require.Equal(t, []bool{false}, listStepEnds(demuxUnnumbered(t, clip), media.TrackAudio))
 }

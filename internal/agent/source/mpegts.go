@@ -39,7 +39,7 @@ type tsDemuxer struct {
 
 func newTSDemuxer(s *stream) *tsDemuxer {
 	d := &tsDemuxer{stream: s, audio: tsAudio{stream: s}}
-	d.video.pictures = pictureAssembler{stream: s, detectHiddenLoss: d.video.detectHiddenLoss}
+	d.video.pictures = pictureAssembler{stream: s, detectHiddenLoss: d.video.detectHiddenLoss, onPicture: d.audio.observePicture}
 	d.video.packets = pesAssembler{clock: &d.clock, onPartial: d.video.addPartialPES, onPacket: d.video.addPES, onLoss: d.markVideoLoss}
 	d.audio.packets = pesAssembler{clock: &d.clock, onPacket: d.audio.addPES, onLoss: d.audio.markLoss}
 	return d
@@ -105,6 +105,7 @@ func readDatagrams(s *stream, receive func() (datagram, error)) error {
 // addDatagram takes the transport's report of loss, since a continuity counter misses one loss in 16.
 func (d *tsDemuxer) addDatagram(received datagram) error {
 	d.video.isUnnumbered, d.stream.normalizer.ChecksSliceData = received.isUnnumbered, received.isUnnumbered
+	d.audio.isUnnumbered = received.isUnnumbered
 	if d.stream.arrived = received.arrived; received.followsLoss {
 		d.isAligned = d.isAligned && len(d.unparsed) == 0
 		d.unparsed = nil

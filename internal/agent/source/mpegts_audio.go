@@ -11,10 +11,17 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 )
 
-// adtsSyncWord is the first 12 bits of an ADTS frame.
-const adtsSyncWord = 0xfff
+const (
+	// adtsSyncWord is the first 12 bits of an ADTS frame.
+	adtsSyncWord = 0xfff
+	// After a timestamp step of over maxUncheckedAudioStep, audio waits for lossCheckPictureCount pictures: the one that
+	// was being assembled, and the first that starts later.
+	maxUncheckedAudioStep = 250 * time.Millisecond
+	lossCheckPictureCount = 2
+)
 
 // tsAudio divides the audio track's PES packets into audio packets.
 type tsAudio struct {
@@ -22,6 +29,8 @@ type tsAudio struct {
 	packets      pesAssembler
 	streamType   astits.StreamType
 	channelCount int
+	// isUnnumbered is set if the transport can lose datagrams without noticing.
+	isUnnumbered bool
 
 	latm latmDecoder
 	// unparsed is the start of an audio packet that continues in the next PES packet, and nextTime is its timestamp.
@@ -31,11 +40,26 @@ type tsAudio struct {
 
 func (a *tsAudio) markLoss() { a.unparsed, a.stream.audio.followsLoss = nil, true }
 
+// observePicture marks the audio around a loss that only the video shows.
+func (a *tsAudio) observePicture(picture h264.Picture) {
+	output := &a.stream.audio
+	output.awaitedPictureCount = max(output.awaitedPictureCount-1, 0)
+	if a.isUnnumbered && picture.FollowsLoss {
+		a.packets.hasOtherLoss, a.packets.followsOtherLoss = true, true
+		for index := range output.held {
+			output.held[index].followsLoss = true
+		}
+	}
+}
+
 func (a *tsAudio) addPES(packet pesPacket) {
 	a.stream.audio.followsLoss = a.stream.audio.followsLoss || packet.followsOtherLoss
 	for a.unparsed = append(a.unparsed, packet.data...); len(a.unparsed) > 0; {
 		// The timestamp is that of the first audio packet that starts in the PES packet.
 		if packet.hasTime && len(a.unparsed) <= len(packet.data) {
+			if a.isUnnumbered && packet.presentationTime-a.nextTime > maxUncheckedAudioStep {
+				a.stream.audio.awaitedPictureCount = lossCheckPictureCount
+			}
 			a.nextTime, packet.hasTime = packet.presentationTime, false
 		}
 		packets, size, err := a.parsePackets(a.unparsed)

@@ -40,6 +40,8 @@ type pictureAssembler struct {
 	deriveDecodeTime func(picture h264.Picture, presentationTime time.Duration) time.Duration
 	// detectHiddenLoss is set for a container that may not notice a loss. It reports whether there was one before a new picture.
 	detectHiddenLoss func(h264.SliceHeader, h264.Boundary, pictureTimes) bool
+	// onPicture, if set, is called before each picture is written.
+	onPicture func(h264.Picture)
 
 	splitter h264.Splitter
 	// held has the unwritten pictures with times, and leading the units that wait for the next slice.
@@ -198,6 +200,9 @@ func (a *pictureAssembler) writeHeldPictures() {
 				a.sliceCount = count
 			} else if a.sliceCount != count && !held.isTruncated {
 				a.sliceCount = -1
+			}
+			if a.onPicture != nil {
+				a.onPicture(picture)
 			}
 			a.stream.writePicture(picture, times)
 		}
