@@ -44,18 +44,13 @@ func cutMessageField(data []byte) (value int, rest []byte) {
 
 // buildMessageUnit returns an SEI unit with one message, which consists of the low bitCount bits of fields.
 func buildMessageUnit(messageType byte, fields uint64, bitCount int) []byte {
-	const emulationPrevention, trailingBits = 3, 0x80
 	size := (bitCount + 7) / 8
 	if padding := 8*size - bitCount; padding > 0 {
 		fields = fields<<padding | 1<<(padding-1)
 	}
-	unit := []byte{byte(codec.NALUTypeSEI), messageType, byte(size)}
-	for index := range size {
-		b := byte(fields >> (8 * (size - 1 - index)))
-		if b <= emulationPrevention && unit[len(unit)-1] == 0 && unit[len(unit)-2] == 0 {
-			unit = append(unit, emulationPrevention)
-		}
-		unit = append(unit, b)
-	}
-	return append(unit, trailingBits)
+	var w bitWriter
+	w.writeBits(uint64(messageType), 8)
+	w.writeBits(uint64(size), 8)
+	w.writeBits(fields, 8*size)
+	return w.finishUnit(byte(codec.NALUTypeSEI))
 }

@@ -12,6 +12,8 @@ const (
 	slicePrefixSize = 12
 	referenceMask   = 0x60
 	maxLog2Minus4   = 12
+	// Values of memory_management_control_operation.
+	releaseOperation, resetOperation = 1, 5
 )
 
 // Values of slice_type, modulo sliceTypeCount.
@@ -115,6 +117,8 @@ type SliceHeader struct {
 	isRepetition bool
 	// resetsFrameNumber is set by memory_management_control_operation 5.
 	resetsFrameNumber bool
+	// releasedDistances has the difference of picture numbers of each releaseOperation.
+	releasedDistances []uint32
 	// hasParsableData is set if parseIntraSlice supports the slice.
 	hasParsableData bool
 }
@@ -141,7 +145,7 @@ func (p *parsedParameters) readSliceHeader(r *bitReader, unit []byte) SliceHeade
 		r.readBits(2) // no_output_of_prior_pics_flag, long_term_reference_flag
 	} else if header.isReference {
 		skipReferenceLists(r, sps, pps, referenceListCounts[sliceType])
-		header.resetsFrameNumber = readResetOperation(r)
+		header.readReferenceMarking(r)
 	}
 	header.hasParsableData = sliceType == sliceI && !header.isRepetition && getUnitType(unit) != codec.NALUTypeDataPartitionA &&
 		sps.FrameMbsOnlyFlag && sps.ChromaFormatIdc == 1 && max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxWidthInMacroblocks
@@ -202,17 +206,19 @@ func skipReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, li
 	}
 }
 
-// readResetOperation reads the dec_ref_pic_marking of a picture that is not an IDR picture.
-func readResetOperation(r *bitReader) (hasReset bool) {
-	const resetOperation = 5
+// readReferenceMarking reads the dec_ref_pic_marking of a picture that is not an IDR picture.
+func (h *SliceHeader) readReferenceMarking(r *bitReader) {
 	argumentCounts := [...]int{1: 1, 2: 1, 3: 2, 4: 1, 6: 1}
 	for isAdaptive := r.readFlag(); isAdaptive; {
 		operation := r.readGolomb()
 		if operation >= uint32(len(argumentCounts)) || operation == 0 {
 			break
 		}
-		hasReset = hasReset || operation == resetOperation
-		r.skipGolombs(argumentCounts[operation])
+		h.resetsFrameNumber = h.resetsFrameNumber || operation == resetOperation
+		if operation == releaseOperation {
+			h.releasedDistances = append(h.releasedDistances, r.readGolomb()+1)
+		} else {
+			r.skipGolombs(argumentCounts[operation])
+		}
 	}
-	return hasReset
 }

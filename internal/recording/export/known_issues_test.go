@@ -3,14 +3,13 @@
 package export
 
 import (
+	"path/filepath"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 // Chromium ends the playback at the error that ffmpeg only reports.
-func TestKnownIssueExportFromInsideAnOpenGOPDecodesWithoutAnError(t *testing.T) {
-	frames, _ := encodeClip(t, "96x64", "bframes=2:b-adapt=0:open-gop=1", 0)
-	_, pictures := exportAndDecode(t, frames[1:])
-	require.NotEmpty(t, pictures)
+func TestKnownIssueSeekIntoAnOpenGOPDecodesWithoutAnError(t *testing.T) {
+	frames, _ := encodeClip(t, "96x64", "bframes=2:open-gop=1", 0)
+	directory, manifest := extractArchive(t, buildArchive(t, frames))
+	runTool(t, "ffmpeg", "-threads 1 -ss 1 -i", filepath.Join(directory, manifest.Cameras[0].Files[0].Name), "-f", "null", "-")
 }

@@ -36,7 +36,7 @@ type seriesWriter struct {
 	// file and movie are nil while no file is open.
 	file  *fileWriter
 	movie *movieWriter
-	// pending is empty except during a split of continuous video.
+	// pending is empty except during a split of continuous video, and where decoding starts without an IDR picture.
 	pending pendingGOP
 
 	pullAudio func() (media.Frame, error, bool)
@@ -98,11 +98,13 @@ func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) 
 				return false, err
 			}
 		}
-		if w.needsNewFile(frame) {
-			if isContinuous := frame.Sequence != w.filter.firstKeyframe.Sequence; isContinuous {
-				w.pending.addFrame(frame)
-				return true, nil
-			}
+		needsNewFile, isContinuous := w.needsNewFile(frame), frame.Sequence != w.filter.firstKeyframe.Sequence
+		if isContinuous && needsNewFile || !isContinuous && h264.MayNeedPrimer(frame.Payload) {
+			w.pending = pendingGOP{isContinuous: isContinuous, needsNewFile: needsNewFile}
+			w.pending.addFrame(frame)
+			return true, nil
+		}
+		if needsNewFile {
 			if err := w.startVideoFile(frame); err != nil {
 				return false, err
 			}

@@ -1,6 +1,8 @@
 package export
 
 import (
+	"slices"
+
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
 )
@@ -12,6 +14,10 @@ const maxPendingBytes = 16 << 20
 type pendingGOP struct {
 	frames    []media.Frame
 	byteCount int
+	// isContinuous is set if the current file has all their references.
+	isContinuous bool
+	// If needsNewFile is false, they start a file only if they need an h264.Primer.
+	needsNewFile bool
 }
 
 func (g *pendingGOP) addFrame(frame *media.Frame) {
@@ -32,22 +38,37 @@ func countOverlapFrames(frames []media.Frame) (count int) {
 
 // finishSplit ends the current file with the pending pictures that only it can decode, and starts the next file at their keyframe.
 func (w *seriesWriter) finishSplit() error {
-	frames := w.pending.frames
+	frames, needsNewFile := w.pending.frames, w.pending.needsNewFile
 	if len(frames) == 0 {
 		return nil
 	}
+	overlapCount := 0
+	if w.pending.isContinuous {
+		overlapCount = countOverlapFrames(frames)
+	}
 	w.pending = pendingGOP{}
-	for index := range countOverlapFrames(frames) {
+	for index := range overlapCount {
 		if err := w.writePicture(&frames[index]); err != nil {
 			return err
 		}
 	}
 	w.filter.firstKeyframe, w.filter.refresh = frames[0], h264.RefreshTracker{}
-	err := w.startVideoFile(&frames[0])
-	for index := 0; err == nil && index < len(frames); index++ {
-		if !isLeadingPicture(&frames[index], &frames[0]) {
-			err = w.writeAudioAndPicture(&frames[index])
+	frames = slices.DeleteFunc(frames, func(frame media.Frame) bool { return isLeadingPicture(&frame, &w.filter.firstKeyframe) })
+	var payloads [][]byte
+	for _, frame := range frames {
+		payloads = append(payloads, frame.Payload)
+	}
+	// The edit list omits samples only at the start of a file.
+	if primer := h264.BuildPrimer(payloads); needsNewFile || len(primer.Payloads) > 0 {
+		if err := w.startVideoFile(&frames[0]); err != nil {
+			return err
+		}
+		w.movie.video.addPrimer(primer, frames[0].PresentationOffset)
+	}
+	for index := range frames {
+		if err := w.writeAudioAndPicture(&frames[index]); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

@@ -20,19 +20,36 @@ type videoTrack struct {
 	sampleTable
 	descriptions []parameterSets
 	orientation  h264.Orientation
+	// The first primerCount samples are those of an h264.Primer. Each lasts one tick, and the edit list omits them.
+	primerCount uint32
+	primerPPS   []byte
 
-	// Decoding times count from the first sample.
+	// Decoding times count from the first recorded sample.
 	lastDecodingTime, lastFrameInterval         int64
 	firstPresentationTime, lastPresentationTime int64
 	compositionOffsets                          []mp4.CttsEntry
 	syncSamples                                 []uint32
 }
 
+// addPrimer must be called before the first picture, whose presentation offset is offset.
+func (t *videoTrack) addPrimer(primer h264.Primer, offset time.Duration) {
+	if t.primerCount, t.primerPPS = uint32(len(primer.Payloads)), primer.PPS; t.primerCount == 0 {
+		return
+	}
+	for _, payload := range primer.Payloads {
+		t.addSamples(payload)
+	}
+	t.addDurations(int64(t.primerCount), 1)
+	t.compositionOffsets = []mp4.CttsEntry{{SampleCount: t.primerCount, SampleOffsetV1: int32(convertToTicks(offset, movieTimescale))}}
+}
+
 // writePicture appends the payload of frame unchanged. The first frame must be a keyframe captured at m.start.
 func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets) error {
 	t := &m.video
-	if t.sizes.SampleCount == 0 {
-		t.orientation = h264.ReadOrientation(frame.Payload)
+	syncSample := t.sizes.SampleCount + 1
+	if t.sizes.SampleCount == t.primerCount {
+		// Decoding must start at the primer.
+		t.orientation, syncSample = h264.ReadOrientation(frame.Payload), 1
 	}
 	if frame.IsKeyframe() {
 		index := slices.IndexFunc(t.descriptions, parameters.equals)
@@ -44,7 +61,7 @@ func (m *movieWriter) writePicture(frame *media.Frame, parameters *parameterSets
 			m.flushChunks()
 			t.descriptionIndex = index
 		}
-		t.syncSamples = append(t.syncSamples, t.sizes.SampleCount+1)
+		t.syncSamples = append(t.syncSamples, syncSample)
 	}
 	t.addSampleTimes(convertToTicks(frame.CaptureTime.Sub(m.start), movieTimescale), convertToTicks(frame.PresentationOffset, movieTimescale))
 	t.addSamples(frame.Payload)
@@ -57,7 +74,7 @@ func (t *videoTrack) measureLag(elapsed time.Duration) time.Duration {
 }
 
 func (t *videoTrack) addSampleTimes(decodingTime, offset int64) {
-	if t.sizes.SampleCount == 0 {
+	if t.sizes.SampleCount == t.primerCount {
 		t.firstPresentationTime, t.lastPresentationTime = offset, offset
 		t.lastFrameInterval = defaultFrameInterval
 	} else {
@@ -89,6 +106,9 @@ func (t *videoTrack) finish() finishedTrack {
 	for i, entry := range t.compositionOffsets {
 		t.compositionOffsets[i].SampleOffsetV0 = uint32(entry.SampleOffsetV1 + shift)
 	}
+	if first := &t.descriptions[0]; t.primerCount > 0 && len(first.pps) < maxPPSCount {
+		first.pps = append(slices.Clip(first.pps), t.primerPPS)
+	}
 	var descriptions []box
 	for i := range t.descriptions {
 		descriptions = append(descriptions, t.descriptions[i].buildSampleEntry())
@@ -102,8 +122,8 @@ func (t *videoTrack) finish() finishedTrack {
 			newBox(&mp4.Ctts{EntryCount: uint32(len(t.compositionOffsets)), Entries: t.compositionOffsets}),
 			newBox(&mp4.Stss{EntryCount: uint32(len(t.syncSamples)), SampleNumber: t.syncSamples})),
 		timescale:     movieTimescale,
-		mediaStart:    t.firstPresentationTime + int64(shift),
-		mediaDuration: duration,
+		mediaStart:    t.firstPresentationTime + int64(shift) + int64(t.primerCount),
+		mediaDuration: duration + int64(t.primerCount),
 		duration:      duration,
 	}
 }

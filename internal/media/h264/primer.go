@@ -1,0 +1,170 @@
+package h264
+
+import (
+	"math/bits"
+	"slices"
+
+	codec "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+const (
+	// maxPrimerDistance limits the number of pictures in a Primer, and maxReferenceFrames is H.264's limit of max_num_ref_frames.
+	maxPrimerDistance, maxReferenceFrames = 64, 16
+	// typeGray is the mb_type of Intra_16x16 with DC prediction and no coded AC or chroma block.
+	typeGray = 3
+)
+
+// Primer is a sequence of gray pictures that stand for the references before the keyframe of an open GOP. A strict decoder,
+// such as Chromium's, fails when a picture releases a reference that it has never decoded.
+type Primer struct {
+	// PPS has an identifier that the keyframe does not use.
+	PPS []byte
+	// Payloads are in decoding order, and start with an IDR picture.
+	Payloads [][]byte
+}
+
+// MayNeedPrimer reports whether the payload of a keyframe has a slice that is not of an IDR picture.
+func MayNeedPrimer(keyframe []byte) bool {
+	return slices.ContainsFunc(splitPayload(keyframe), func(unit []byte) bool { return IsSlice(unit) && !isIDRSlice(unit) })
+}
+
+// BuildPrimer returns what to decode before payloads, which start with a keyframe and have no leading picture.
+// It is empty if they release no earlier reference.
+func BuildPrimer(payloads [][]byte) Primer {
+	var references ReferenceTracker
+	units := splitPayload(payloads[0])
+	references.addUnits(units)
+	keyframe, ppsID := references.last, slices.Index(references.parameters.pps[:], nil)
+	if !keyframe.IsKnown || keyframe.isIDR || ppsID < 0 || !canBuildPrimer(keyframe.sps) {
+		return Primer{}
+	}
+	kept := listReleasedReferences(payloads)
+	if len(kept) == 0 {
+		return Primer{}
+	}
+	b := primerBuilder{keyframe, uint32(ppsID)}
+	copies := planCopies(kept, keyframe.sps.MaxNumRefFrames)
+	if (keyframe.frameNumber-uint32(len(copies)))%keyframe.maxFrameNumber == 0 {
+		copies = copies[1:] // The IDR picture has that frame_num.
+	}
+	pps, distance := b.buildPPS(), uint32(len(copies)+1)
+	units = slices.DeleteFunc(units, func(unit []byte) bool { return !isParameterSet(unit) })
+	primer := Primer{pps, [][]byte{joinLengthPrefixed(append(units, pps, b.buildGraySlice(distance)))}}
+	for _, released := range copies {
+		distance--
+		primer.Payloads = append(primer.Payloads, joinLengthPrefixed([][]byte{b.buildCopySlice(distance, released)}))
+	}
+	return primer
+}
+
+func canBuildPrimer(sps *codec.SPS) bool {
+	return !sps.SeparateColourPlaneFlag && sps.MaxNumRefFrames > 0 && sps.MaxNumRefFrames <= maxReferenceFrames &&
+		max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxWidthInMacroblocks
+}
+
+// listReleasedReferences returns how far before the first payload, in frame numbers, the references are that payloads release.
+func listReleasedReferences(payloads [][]byte) (distances []uint32) {
+	var references ReferenceTracker
+	var elapsed uint32
+	for index, payload := range payloads {
+		previousNumber := references.last.frameNumber
+		references.addUnits(splitPayload(payload))
+		header := references.last
+		if !header.IsKnown || header.isField || header.isIDR || header.resetsFrameNumber {
+			break
+		}
+		if index > 0 {
+			elapsed += (header.frameNumber - previousNumber) % header.maxFrameNumber
+		}
+		for _, distance := range header.releasedDistances {
+			if distance > elapsed && distance-elapsed <= maxPrimerDistance && !slices.Contains(distances, distance-elapsed) {
+				distances = append(distances, distance-elapsed)
+			}
+		}
+	}
+	return distances
+}
+
+// planCopies returns the distances that each copy of the IDR picture releases, so that exactly the references at
+// keptDistances before the keyframe remain. The first referenceCount copies displace what a decoder infers for a gap in frame_num.
+func planCopies(keptDistances []uint32, referenceCount uint32) [][]uint32 {
+	copies := make([][]uint32, referenceCount+1)
+	for index := range referenceCount {
+		copies[referenceCount] = append(copies[referenceCount], index+1)
+	}
+	for previous := slices.Max(keptDistances); previous > 1; previous-- {
+		var released []uint32
+		if !slices.Contains(keptDistances, previous) {
+			released = []uint32{1}
+		}
+		copies = append(copies, released)
+	}
+	return copies
+}
+
+type primerBuilder struct {
+	keyframe SliceHeader
+	ppsID    uint32
+}
+
+// buildPPS selects CAVLC, one slice group, one reference and no optional field.
+func (b primerBuilder) buildPPS() []byte {
+	var w bitWriter
+	w.writeGolombs(b.ppsID, b.keyframe.pps.spsID)
+	w.writeBits(0b00_111_000_111_000, 14)
+	return w.finishUnit(referenceMask | byte(codec.NALUTypePPS))
+}
+
+func (b primerBuilder) countMacroblocks() uint32 {
+	sps := b.keyframe.sps
+	return (sps.PicWidthInMbsMinus1 + 1) * (sps.PicHeightInMapUnitsMinus1 + 1) << countFlag(!sps.FrameMbsOnlyFlag)
+}
+
+// startSlice writes the fields that identify the picture at distance before the keyframe. An I slice is of an IDR picture.
+func (b primerBuilder) startSlice(sliceType, distance uint32) *bitWriter {
+	w, sps, frameNumber := &bitWriter{}, b.keyframe.sps, b.keyframe.frameNumber-distance
+	if sliceType == sliceI {
+		frameNumber = 0
+	}
+	w.writeGolombs(0, sliceType+sliceTypeCount, b.ppsID)
+	w.writeBits(uint64(frameNumber), bits.Len32(b.keyframe.maxFrameNumber)-1)
+	w.writeBits(0, countFlag(!sps.FrameMbsOnlyFlag)) // field_pic_flag
+	if sliceType == sliceI {
+		w.writeGolombs(0) // idr_pic_id
+	}
+	if sps.PicOrderCntType == 0 {
+		w.writeBits(uint64(b.keyframe.orderCount-2*distance), bits.Len32(b.keyframe.maxOrderCount)-1)
+	} else if sps.PicOrderCntType == 1 && !sps.DeltaPicOrderAlwaysZeroFlag {
+		w.writeGolombs(0)
+	}
+	return w
+}
+
+func (b primerBuilder) buildGraySlice(distance uint32) []byte {
+	w, sps := b.startSlice(sliceI, distance), b.keyframe.sps
+	w.writeBits(0, 2) // dec_ref_pic_marking
+	w.writeGolombs(0) // slice_qp_delta
+	for index := range b.countMacroblocks() {
+		w.writeBits(0, countFlag(sps.MbAdaptiveFrameFieldFlag && index%2 == 0)) // mb_field_decoding_flag
+		if w.writeGolombs(typeGray); sps.ChromaFormatIdc == 1 || sps.ChromaFormatIdc == 2 {
+			w.writeGolombs(0) // intra_chroma_pred_mode
+		}
+		w.writeGolombs(0)                                           // mb_qp_delta
+		w.writeBits(0b111, 1+2*countFlag(sps.ChromaFormatIdc == 3)) // an empty DC block for each plane that is coded like luma
+	}
+	return w.finishUnit(referenceMask | byte(codec.NALUTypeIDR))
+}
+
+// buildCopySlice returns a P slice that skips every macroblock.
+func (b primerBuilder) buildCopySlice(distance uint32, releasedDistances []uint32) []byte {
+	w := b.startSlice(sliceP, distance)
+	w.writeBits(0, 2) // the default reference list
+	if w.writeBits(uint64(countFlag(len(releasedDistances) > 0)), 1); len(releasedDistances) > 0 {
+		for _, released := range releasedDistances {
+			w.writeGolombs(releaseOperation, released-1)
+		}
+		w.writeGolombs(0)
+	}
+	w.writeGolombs(0, b.countMacroblocks()) // slice_qp_delta, mb_skip_run
+	return w.finishUnit(referenceMask | byte(codec.NALUTypeNonIDR))
+}
