@@ -38,7 +38,9 @@ type Camera struct {
 	// SourceError is why the agent got no video from its source when it last reported.
 	SourceError    string `json:"source_error,omitempty"`
 	LowSourceError string `json:"low_source_error,omitempty"`
-	AgentVersion   string `json:"agent_version,omitempty"`
+	// AudioError is why the recorded sound is wrong.
+	AudioError   string `json:"audio_error,omitempty"`
+	AgentVersion string `json:"agent_version,omitempty"`
 	// RateLimitKbps is set while the cluster slows this camera's upload for watched cameras.
 	RateLimitKbps uint32 `json:"rate_limit_kbps,omitempty"`
 	// LowRate means that the camera is live on its low-rate video, and uploads the main video later.

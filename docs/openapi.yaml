@@ -1564,6 +1564,8 @@ components:
       properties:
         agent_version:
           type: string
+        audio_error:
+          type: string
         awaiting_key:
           type: boolean
         backlog_bytes:
@@ -1629,6 +1631,8 @@ components:
     CameraDetail:
       properties:
         agent_version:
+          type: string
+        audio_error:
           type: string
         awaiting_key:
           type: boolean

@@ -6,10 +6,10 @@ agent's log warned.
 **Cause.** Each packet lasted twice its interval, and the export shortened it by at most a sixteenth, so the track overran and was
 restarted.
 
-**Fix.** A compressed packet is shortened to its capture interval.
+**Fix.** A compressed packet is shortened to its capture interval. The status has the new field `audio_error`, since a source
+error would show the camera as without video.
 
-**Test.** `TestAACThatDeclaresHalfItsSampleRateIsExportedInOneFile`.
+**Tests.** `TestAACThatDeclaresHalfItsSampleRateIsExportedInOneFile`, `TestWrongAACSampleRateIsReportedUntilItIsCorrected`,
+`TestWrongAudioSampleRateIsShownByTheCluster`.
 
-**Cost and limits.** The warning is still only in the agent's log: a source error makes the cluster show the camera as without video,
-and the status has no field for a warning. The configuration is not corrected, since it may be the one that the encoder used.
-`TestKnownIssueWrongAACSampleRateIsNotReportedToTheCluster` shows the missing report.
+**Cost and limits.** An older node ignores the field. The configuration is not corrected, since it may be the one that the encoder used.

@@ -114,6 +114,9 @@ func addAgentStatusRows(table textTable, status control.Status) {
 	if status.LowSourceError != "" {
 		table.addRow("Low source", status.LowSourceError)
 	}
+	if status.AudioError != "" {
+		table.addRow("Audio", status.AudioError)
+	}
 	table.addRow("Bitrate target", fmt.Sprintf("%d kbit/s", status.BitrateTargetKbps))
 	table.addRow("Backlog", fmt.Sprintf("%s in %d frames; %d withheld, %d refused, %d lost",
 		formatByteCount(int64(status.BacklogBytes)), status.BacklogFrames, status.WithheldFrames, status.RefusedFrames, status.LostFrames))

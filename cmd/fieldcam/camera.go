@@ -93,6 +93,7 @@ func formatCameraNotes(camera client.Camera) string {
 	addNote(camera.LowRate, "live at low quality")
 	addNote(camera.SourceError != "", "source: "+camera.SourceError)
 	addNote(camera.LowSourceError != "", "low-rate source: "+camera.LowSourceError)
+	addNote(camera.AudioError != "", "audio: "+camera.AudioError)
 	return strings.Join(notes, ", ")
 }
 

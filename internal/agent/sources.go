@@ -66,6 +66,7 @@ func (c *camera) startSources(ctx context.Context) {
 		}
 		if c.core.SetSourceError(track, nil); track == media.TrackVideo {
 			c.sourceEnded, c.sourceError, c.finishedAt = false, nil, 0
+			c.core.SetSourceError(media.TrackAudio, nil)
 		}
 		settings, wasInterrupted := buildSourceSettings(c.config, c.loop.config.Modems, track), c.wasInterrupted
 		if settings.Logger = c.logger; settings.Location != "" && !c.sourceEnded {
@@ -95,6 +96,11 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 	}
 	settings.OnDiscard = func() { c.loop.postEvent(ctx, func(media.Instant) { c.core.CountDiscardedFrame(videoTrack) }) }
 	settings.OnError = func(err error) { c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(videoTrack, err) }) }
+	if !settings.NoAudio {
+		settings.OnAudioError = func(err error) {
+			c.loop.postEvent(ctx, func(media.Instant) { c.core.SetSourceError(media.TrackAudio, err) })
+		}
+	}
 	if err := source.Run(ctx, settings); ctx.Err() == nil {
 		c.loop.postEvent(ctx, func(media.Instant) { c.endSource(videoTrack, err) })
 	}

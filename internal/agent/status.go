@@ -30,6 +30,7 @@ func (c *camera) buildStatus(now media.Instant) control.Status {
 		ReceivingVideo:  now < c.videoUntil,
 		SourceError:     current.Details.SourceError,
 		LowSourceError:  current.Details.LowSourceError,
+		AudioError:      current.Details.AudioError,
 		AgentStatus:     current.AgentStatus,
 		WithheldFrames:  current.Spool.WithheldFrames,
 		SpoolBytes:      current.Spool.DiskBytes,

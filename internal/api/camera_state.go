@@ -118,7 +118,7 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 		description.PositionLastKnown = !status.Connected || s.getClusterTime().Sub(status.PositionTime) > maxCurrentFixAge
 	}
 	if details := status.Agent.Details; details != nil {
-		description.AgentVersion = details.Version
+		description.AgentVersion, description.AudioError = details.Version, details.AudioError
 		description.SourceError, description.LowSourceError = details.SourceError, details.LowSourceError
 	}
 	if status.Connected {

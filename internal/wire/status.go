@@ -85,6 +85,8 @@ type AgentDetails struct {
 	Usage []ModemUsage `cbor:"5,keyasint,omitempty"`
 	// OrphanedBacklogs belong to cameras that have a spool on this device and are no longer configured there.
 	OrphanedBacklogs []OrphanedBacklog `cbor:"6,keyasint,omitempty"`
+	// AudioError is why the recorded sound is wrong.
+	AudioError string `cbor:"7,keyasint,omitempty"`
 }
 
 // OrphanedBacklog is a backlog that no agent uploads.
@@ -145,7 +147,7 @@ func (s AgentStatus) Encode() []byte {
 	}
 	details := *s.Details
 	s.Details = &details
-	for _, text := range []*string{&details.LowSourceError, &details.SourceError} {
+	for _, text := range []*string{&details.AudioError, &details.LowSourceError, &details.SourceError} {
 		excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
 		*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
 		data = encodeCBOR(s)

@@ -20,6 +20,7 @@ import { createField, createSelect } from "./forms.js";
  * @property {boolean} [awaiting_key]
  * @property {string} [source_error]
  * @property {string} [low_source_error]
+ * @property {string} [audio_error]
  * @property {number} [rate_limit_kbps]
  * @property {boolean} [low_rate]
  * @property {string} [agent_version]
@@ -59,6 +60,7 @@ export const CAMERA_COLUMNS = {
     Boolean(camera.backlog_orphaned_on) && createElement("small", { className: "error" },
       `Backlog left on the device of camera ${camera.backlog_orphaned_on}, which no longer has this camera's key.`),
     camera.source_error && createElement("small", { className: "error" }, `Source: ${camera.source_error}`),
+    camera.audio_error && createElement("small", { className: "error" }, `Audio: ${camera.audio_error}`),
     camera.low_source_error && createElement("small", { className: "error" }, `Low-rate source: ${camera.low_source_error}`)),
   Agent: (camera) => camera.agent_version,
   "Last contact": (camera) => createTime(camera.last_contact),

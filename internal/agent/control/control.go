@@ -39,6 +39,7 @@ type Status struct {
 	ReceivingVideo bool   `json:"receiving_video"`
 	SourceError    string `json:"source_error,omitempty"`
 	LowSourceError string `json:"low_source_error,omitempty"`
+	AudioError     string `json:"audio_error,omitempty"`
 	wire.AgentStatus
 	// WithheldFrames wait for a supervisor's approval.
 	WithheldFrames  int    `json:"withheld_frames"`

@@ -20,11 +20,11 @@ const (
 
 // report is what a Core keeps only for its status.
 type report struct {
-	videoCapturedAt             media.Instant
-	position                    Sample
-	sourceError, lowSourceError string
-	orphanedBacklogs            []wire.OrphanedBacklog
-	usage                       [wire.MaxPaths]wire.ModemUsage
+	videoCapturedAt  media.Instant
+	position         Sample
+	sourceErrors     [media.TrackCount]string
+	orphanedBacklogs []wire.OrphanedBacklog
+	usage            [wire.MaxPaths]wire.ModemUsage
 	// usageResetCount is added to the run's ID, under which the cluster keeps the counters of usage.
 	usageResetCount media.RunID
 	// headerSizes has the size of the IP and UDP headers of each path's latest datagram.
@@ -62,12 +62,9 @@ func (r *report) advanceStatusCount() bool {
 	return r.statusCount <= detailsRepeatCount || r.statusCount%detailsPeriod == 0
 }
 
-// SetSourceError tells the cluster what is wrong with the source of media.TrackVideo or media.TrackLowVideo. Nil clears it.
+// SetSourceError tells the cluster what is wrong with the source of a video track or media.TrackAudio. Nil clears it.
 func (c *Core) SetSourceError(track media.Track, err error) {
-	target, text := &c.report.sourceError, ""
-	if track == media.TrackLowVideo {
-		target = &c.report.lowSourceError
-	}
+	target, text := &c.report.sourceErrors[track], ""
 	if err != nil {
 		text = strings.ToValidUTF8(err.Error(), "?")
 	}
@@ -105,8 +102,9 @@ func (c *Core) buildDetails() *wire.AgentDetails {
 	}
 	return &wire.AgentDetails{
 		Version:          c.config.Version,
-		SourceError:      c.report.sourceError,
-		LowSourceError:   c.report.lowSourceError,
+		SourceError:      c.report.sourceErrors[media.TrackVideo],
+		LowSourceError:   c.report.sourceErrors[media.TrackLowVideo],
+		AudioError:       c.report.sourceErrors[media.TrackAudio],
 		Run:              c.run + c.report.usageResetCount,
 		Usage:            usage,
 		OrphanedBacklogs: c.report.orphanedBacklogs,

@@ -33,6 +33,12 @@ func (s *stream) reportAudioError(err error) {
 	}
 }
 
+func (s *stream) setAudioError(err error) {
+	if s.config.OnAudioError != nil {
+		s.config.OnAudioError(err)
+	}
+}
+
 // writeAudio outputs consecutive packets from the time start on the video's clock, and returns the time of their end.
 func (s *stream) writeAudio(packets []media.AudioPacket, start time.Duration) time.Duration {
 	return s.writeOffsetAudio(packets, start, new(time.Duration))
@@ -75,12 +81,18 @@ func (s *stream) measureAudioRate(audio timedAudio) {
 		return
 	}
 	previous := estimator.rate.sampleRate
-	if estimator.addPacket(audio, videoLateness); estimator.rate.sampleRate == previous || estimator.rate.sampleRate == 0 {
+	if estimator.addPacket(audio, videoLateness); estimator.rate.sampleRate == previous {
+		return
+	}
+	if estimator.rate.sampleRate == 0 {
+		s.setAudioError(nil)
 		return
 	}
 	consequence := "it will play at the wrong pitch; correct the encoder's audio settings"
 	if isG711(audio.packet.Codec) {
 		consequence = "it is recorded at the measured rate"
+	} else {
+		s.setAudioError(fmt.Errorf("the sample rate is %d Hz, not the declared %d Hz, so %s", estimator.rate.sampleRate, audio.packet.SampleRate, consequence))
 	}
 	s.config.Logger.Warn("the sound does not have its declared sample rate, so "+consequence,
 		"codec", audio.packet.Codec, "declared_hz", audio.packet.SampleRate, "measured_hz", estimator.rate.sampleRate)

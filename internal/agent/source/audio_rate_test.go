@@ -55,3 +55,21 @@ func TestSampleRateIsCorrectedOrReportedOnlyIfItIsWrong(t *testing.T) {
 		})
 	}
 }
+
+func TestWrongAACSampleRateIsReportedUntilItIsCorrected(t *testing.T) {
+	const interval = 64 * time.Millisecond
+	var frames []*timedFrame
+	var reported error
+	var now time.Duration
+	s := newTestStream(&frames)
+	s.frameCount, s.config.Now, s.config.OnAudioError = 1, func() media.Instant { return media.Instant(now) }, func(err error) { reported = err }
+	packet := media.AudioPacket{Codec: media.CodecAAC, ChannelCount: 1, SampleRate: 8000, Config: []byte{0x15, 0x88}, Data: []byte{1}}
+	for ; now < 8*time.Second; now += interval {
+		s.writeAudio([]media.AudioPacket{packet}, now)
+	}
+	require.Equal(t, 16000, s.audio.estimator.rate.sampleRate)
+	require.ErrorContains(t, reported, "the sample rate is 16000 Hz, not the declared 8000 Hz")
+	packet.SampleRate, packet.Config = 16000, []byte{0x14, 0x08}
+	s.writeAudio([]media.AudioPacket{packet}, now)
+	require.NoError(t, reported)
+}

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/media"
 )
 
 func TestKnownIssueSixteenPacketsMissingFromAPPictureAreNotMarked(t *testing.T) {
@@ -26,19 +24,4 @@ func TestKnownIssueDelayBeforeTheAgentIsNotMeasured(t *testing.T) {
 	const delay = 3 * time.Second
 	last := deliverFrames(t, timedFrame{}, 100, time.Minute, func(nominal time.Duration) time.Duration { return nominal + delay })[99]
 	require.LessOrEqual(t, last.Captured.Sub(0)-last.ExtraAge, 99*testInterval)
-}
-
-func TestKnownIssueWrongAACSampleRateIsNotReportedToTheCluster(t *testing.T) {
-	const interval = 64 * time.Millisecond
-	var frames []*timedFrame
-	var reported error
-	var now time.Duration
-	s := newTestStream(&frames)
-	s.frameCount, s.config.Now, s.config.OnError = 1, func() media.Instant { return media.Instant(now) }, func(err error) { reported = err }
-	packet := media.AudioPacket{Codec: media.CodecAAC, ChannelCount: 1, SampleRate: 8000, Config: []byte{0x15, 0x88}, Data: []byte{1}}
-	for ; now < 8*time.Second; now += interval {
-		s.writeAudio([]media.AudioPacket{packet}, now)
-	}
-	require.Equal(t, 16000, s.audio.estimator.rate.sampleRate)
-	require.ErrorContains(t, reported, "sample rate")
 }

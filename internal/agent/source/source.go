@@ -65,6 +65,8 @@ type Config struct {
 	// OnError, if set, receives the reason why the source gives no usable video, and nil once it does again. The
 	// error holds no secret. Calls come from one goroutine.
 	OnError func(error)
+	// OnAudioError, if set, receives the reason why the recorded sound is wrong, and nil once it is not.
+	OnAudioError func(error)
 	// OnDiscard, if set, is called for each picture that exceeds media.MaxPayloadSize.
 	OnDiscard func()
 	Logger    *slog.Logger

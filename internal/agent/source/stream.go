@@ -88,6 +88,7 @@ func (s *stream) endInput(ctx context.Context, err error) {
 		s.failureLog = rate.Sometimes{Interval: s.failureLog.Interval}
 	}
 	s.flushAudio()
+	s.setAudioError(nil)
 	s.output(nil)
 	if s.input = (input{}); ctx.Err() == nil {
 		s.reportFailure(err)
