@@ -50,26 +50,31 @@ func newRestoreCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	overwrite := command.Flags().Bool("overwrite", false, "restore even if a node has a newer state")
+	isDrill := command.Flags().Bool("drill", false, "rehearse on a spare host; no node of the real cluster follows this restore")
 	identity := addIdentityFlag(command)
 	return runWithConfig(command, func(command *cobra.Command, node config.Node, arguments []string) error {
 		savedAt, err := cluster.Restore(command.Context(), node, cluster.RestoreOptions{
 			BackupFile: cmp.Or(arguments...),
 			Identities: []age.Identity{identity},
 			Overwrite:  *overwrite,
+			IsDrill:    *isDrill,
 			Advance:    bootstrap.AdvanceCounters,
 			Logger:     node.Log.NewLogger(command.ErrOrStderr()),
 		})
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), `Restored the control state of %s.
-Start %s with %s.
-Then start the other nodes. Those that still have their state_directory, know this node at this
+		nextSteps := `Then start the other nodes. Those that still have their state_directory, know this node at this
 address and have no quorum follow it. On the others, run "fieldcam cluster join"
 with a new token from "fieldcam cluster token". Earlier join tokens are invalid.
 Later holds, revocations and other changes return from each node's data directories when it starts.
-No footage is deleted until an administrator runs "fieldcam retention confirm".
-`, savedAt.Format(time.RFC1123), node.Name, startHint)
+No footage is deleted until an administrator runs "fieldcam retention confirm".`
+		if *isDrill {
+			nextSteps = `This is a drill. Join only spare hosts to it, with a token from "fieldcam cluster token".
+Afterward, erase their state_directory and data directories.`
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Restored the control state of %s.\nStart %s with %s.\n%s\n",
+			savedAt.Format(time.RFC1123), node.Name, startHint, nextSteps)
 		return err
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/fieldcam/internal/cluster/member"
 	"example.com/fieldcam/internal/cluster/statedir"
 	"example.com/fieldcam/internal/diskcall"
+	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wait"
 )
 
@@ -77,8 +78,8 @@ func accessDirectory[T any](c *stateCopies, directory *copyDirectory, call func(
 	}, nil)
 }
 
-func (c *stateCopies) readCopy(directory *copyDirectory) (control.Update, error) {
-	return accessDirectory(c, directory, func() (control.Update, error) { return c.codec.Read(directory.path) })
+func (c *stateCopies) readCopy(directory *copyDirectory) (statedir.Copy, error) {
+	return accessDirectory(c, directory, func() (statedir.Copy, error) { return c.codec.Read(directory.path) })
 }
 
 func (c *stateCopies) modifyCopy(directory *copyDirectory, modify func() error) error {
@@ -90,7 +91,7 @@ func (c *stateCopies) readNewestCopy() (newest control.Update) {
 	for _, directory := range c.directories {
 		snapshot, _ := c.readCopy(directory) // An unreadable copy has revision 0.
 		if snapshot.Revision > newest.Revision {
-			newest = snapshot
+			newest = snapshot.Update
 		}
 	}
 	return newest
@@ -152,7 +153,7 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 	var surviving *stateHistory
 	snapshot, err := c.readCopy(directory)
 	if err == nil {
-		surviving, err = readHistory(snapshot)
+		surviving, err = readHistory(snapshot.Update)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, statedir.ErrDamaged):
@@ -164,6 +165,7 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 	default:
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		surviving.inUseAt = max(surviving.inUseAt, snapshot.InUseAt)
 		if err := mergeSurvivingState(ctx, c.store, surviving, c.config); err != nil {
 			return err
 		}
@@ -177,7 +179,10 @@ func (c *stateCopies) encodeState() ([]byte, control.Revision, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.contentRevision != c.store.mirror.Revision() {
-		snapshot := c.store.mirror.Snapshot("")
+		snapshot := statedir.Copy{Update: c.store.mirror.Snapshot("")}
+		if c.store.endpoints.hasSeenLeader() {
+			snapshot.InUseAt = media.NewTimestamp(c.store.endpoints.getLeaderSeenAt())
+		}
 		snapshot.Entries = slices.DeleteFunc(snapshot.Entries, func(entry control.Entry) bool { return !isCopied(entry.Key) })
 		content, err := c.codec.Encode(snapshot)
 		if err != nil {

@@ -101,7 +101,7 @@ func (c *Cluster) findFork(intact *control.Mirror) statedir.Fork {
 func (c *stateCopies) removeForked() {
 	for _, directory := range c.directories {
 		snapshot, err := c.readCopy(directory)
-		if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(snapshot)) {
+		if err != nil || member.GetLineage(snapshot.Revision) != c.store.getLineage() || hasSeveralVoters(listNodes(snapshot.Update)) {
 			continue
 		}
 		if err := c.modifyCopy(directory, func() error { return c.codec.Remove(directory.path) }); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/media"
 )
 
 type keyHash uint64
@@ -31,6 +32,8 @@ type stateSource struct {
 	IsForeign bool `json:"foreign,omitempty"`
 	// RestoreID is set with IsComplete to the lineageState.RestoreID of Revision, if that is known.
 	RestoreID string `json:"restore_id,omitempty"`
+	// InUseAt is set with IsComplete to the stateHistory.inUseAt of the merged state.
+	InUseAt media.Timestamp `json:"in_use_at,omitzero"`
 	// KeyHashes tells a key that was deleted since from one that never arrived.
 	KeyHashes []keyHash `json:"key_hashes,omitempty"`
 	// Origins has, for each of KeyHashes, the revision that wrote the carried value. A key may be repeated
@@ -76,6 +79,8 @@ type stateHistory struct {
 	restoreIDs          map[member.Lineage]string
 	// restore is that of the seed, or zero.
 	restore control.Restore
+	// inUseAt is the latest time at which a copy shows that one of ancestors had a quorum, or zero.
+	inUseAt media.Timestamp
 	origins map[carriedKey]control.Revision
 	// firstOrigins has the lowest origin of each key that was ever carried.
 	firstOrigins map[keyHash]control.Revision
@@ -117,6 +122,7 @@ func (h *stateHistory) addSource(row control.Row[stateSource]) {
 		h.restoreIDs[lineage] = cmp.Or(h.restoreIDs[lineage], source.RestoreID)
 		if !source.IsForeign {
 			h.ancestors.add(source.Revision)
+			h.inUseAt = max(h.inUseAt, source.InUseAt)
 		}
 	}
 	if source.Target != member.GetLineage(h.revision) {
@@ -181,7 +187,7 @@ func (h *stateHistory) findOrigin(entry control.Entry) control.Revision {
 // listInheritedOps returns the records by which a later lineage includes all that h includes.
 func (h *stateHistory) listInheritedOps() (ops []control.Op) {
 	for lineage, revision := range h.included {
-		source := stateSource{Revision: h.ancestors[lineage], IsComplete: true, RestoreID: h.restoreIDs[lineage]}
+		source := stateSource{Revision: h.ancestors[lineage], IsComplete: true, RestoreID: h.restoreIDs[lineage], InUseAt: h.inUseAt}
 		if source.Revision != 0 {
 			ops = append(ops, source.newPutOp())
 		}

@@ -52,20 +52,7 @@ func TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased(t *testing.
 	assert.NotEmpty(t, follower.getValue(testHoldKey))
 }
 
-func TestKnownIssueDrillIsMergedAsARealRestoreAfterItsBackupIsRestored(t *testing.T) {
+func TestKnownIssueUndeclaredDrillThatJoinsBeforeAnyRealDiskIsMergedAsARealRestore(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, 1)
-	live, drill := c.nodes[0], c.configureNode("")
-	live.putValue(testTokenKey, "saved")
-	backupFile := live.writeBackup()
-	live.stop()
-	drill.restoreAndStart(backupFile)
-	drill.deleteKey(testTokenKey)
-	drill.keepOnlyDataDirectory()
-	live.start()
-	live.putValue("key", "after the drill")
-	live.keepOnlyDataDirectory()
-	live.restoreAndStart(backupFile)
-	drill.joinAndStart(live)
-	assert.NotEmpty(t, live.getValue(testTokenKey))
+	assert.NotEmpty(t, joinDrillToRestoreOfItsBackup(t, false, false).getValue(testTokenKey))
 }

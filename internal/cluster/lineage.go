@@ -17,6 +17,7 @@ type lineageState struct {
 	// RestoreID is random, and tells apart restores that chose one Number. It is empty before the first restore.
 	RestoreID          string `json:"restore_id,omitempty"`
 	ListsSeveralVoters bool   `json:"lists_several_voters,omitempty"`
+	IsDrill            bool   `json:"drill,omitempty"`
 }
 
 // collidesWith reports whether two different restores have the same Number, so that their revisions are not comparable.
@@ -29,6 +30,7 @@ func (s *store) trackRestoreID(update control.Update) {
 	for _, entry := range update.Entries {
 		if row, _ := sourceSchema.DecodeEntry(entry); row.Value.IsSeed { // A merge reports a row that cannot be decoded.
 			s.restoreID.Store(row.Name)
+			s.isDrill.Store(row.Value.Restore.IsDrill)
 		}
 	}
 }
@@ -36,7 +38,7 @@ func (s *store) trackRestoreID(update control.Update) {
 // getLineageState returns fields that belong to one lineage, even while the node follows a restore.
 func (s *store) getLineageState() lineageState {
 	for {
-		state := lineageState{Number: s.getLineage()}
+		state := lineageState{Number: s.getLineage(), IsDrill: s.isDrill.Load()}
 		state.RestoreID, _ = s.restoreID.Load().(string)
 		if state.ListsSeveralVoters = s.listsSeveralVoters(); state.Number == s.getLineage() {
 			return state
@@ -57,12 +59,15 @@ func (t lineageTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return t.Transport.RoundTrip(request)
 }
 
+func parseLineageHeader(r *http.Request) (sender lineageState) {
+	_ = json.Unmarshal([]byte(r.Header.Get(lineageHeader)), &sender) // The zero value matches no lineage.
+	return sender
+}
+
 // refuseOtherHistories passes on the requests of nodes for which this node's revisions mean the same commits.
 func (c *Cluster) refuseOtherHistories(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var sender lineageState
-		_ = json.Unmarshal([]byte(r.Header.Get(lineageHeader)), &sender) // The zero value matches no lineage.
-		switch own := c.store.getLineageState(); {
+		switch own, sender := c.store.getLineageState(), parseLineageHeader(r); {
 		case own.collidesWith(sender):
 			http.Error(w, "it runs another restore of this cluster; to abandon one of the two, stop its nodes, "+
 				"delete their control directories and join them to the other", http.StatusConflict)

@@ -141,7 +141,7 @@ func TestImageOfTheOnlyVoterThatHasAcceptedChangesRejoinsItsCluster(t *testing.T
 		saved, err := n.copies.codec.Read(n.config.Storage.DataDirectories[0])
 		require.NoError(t, err)
 		for key, expected := range map[string]string{"key": "acknowledged", testTokenKey: "", testHoldKey: "forked"} {
-			assert.Equal(t, expected, string(loadMirror(saved).Lookup(key).Value), key)
+			assert.Equal(t, expected, string(loadMirror(saved.Update).Lookup(key).Value), key)
 		}
 	}
 }

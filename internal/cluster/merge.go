@@ -6,6 +6,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/member"
+	"example.com/fieldcam/internal/media"
 )
 
 // opsPerMerge keeps a commit small enough to succeed while cameras change owners.
@@ -57,17 +58,18 @@ func tryMerge(ctx context.Context, store *store, surviving stateHistory, config 
 	return err
 }
 
-// isAbandoned reports whether restored, which is no ancestor of current, began while current or its ancestor was in use.
-// Otherwise it may be a drill or the cluster's real state between two restores of one backup.
+// isAbandoned reports whether restored, which is no ancestor of current, is a declared drill or began while current or its
+// ancestor was in use. Otherwise it may be a drill or the cluster's real state between two restores of one backup.
 func isAbandoned(restored, current *stateHistory) bool {
-	if restored.included.hasLineageOf(current.revision) {
+	if restored.restore.IsDrill || restored.included.hasLineageOf(current.revision) {
 		return true
 	}
 	restoredAt := restored.restore.RestoredAt
 	if restoredAt.IsZero() || current.restore.RestoredAt.IsZero() {
 		return restored.revision > current.revision
 	}
-	return restoredAt.Before(current.restore.StateSavedAt) || restoredAt.After(current.restore.RestoredAt)
+	return restoredAt.Before(current.restore.StateSavedAt) || media.NewTimestamp(restoredAt) < current.inUseAt ||
+		restoredAt.After(current.restore.RestoredAt)
 }
 
 func (p *mergePlan) pauseDeletionIfNeeded(ctx context.Context, store *store) error {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/statedir"
 )
 
 // preferLaterChange marks the value of a key that was deleted before a restore and changed after it.
@@ -151,7 +152,7 @@ func TestStartWaitsForAQuorumToMergeACopyFromBeforeARestore(t *testing.T) {
 	require.NoError(t, err)
 	copies, err := newStateCopies(Config{Node: n.config, Logger: n.logger}, isolated)
 	require.NoError(t, err)
-	content, err := copies.codec.Encode(control.Update{Revision: 1})
+	content, err := copies.codec.Encode(statedir.Copy{Update: control.Update{Revision: 1}})
 	require.NoError(t, errors.Join(err, copies.codec.Write(n.config.Storage.DataDirectories[0], content)))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)

@@ -30,6 +30,8 @@ type RestoreOptions struct {
 	Identities []age.Identity
 	// Overwrite allows the restore to replace a state that is newer, or of another cluster.
 	Overwrite bool
+	// IsDrill starts a cluster that no real node follows, and whose copies are merged as those of an abandoned restore.
+	IsDrill bool
 	// Advance moves each entry's counters past all that the cluster can have issued in the time
 	// since the state was saved.
 	Advance func(entry control.Entry, elapsed time.Duration) (control.Entry, error)
@@ -65,9 +67,13 @@ func Restore(ctx context.Context, node config.Node, options RestoreOptions) (sav
 	if err != nil {
 		return time.Time{}, err
 	}
+	copied := copies.readNewestCopy()
+	if err := checkDrill(node, options, state.Snapshot, local.Snapshot, copied); err != nil {
+		return time.Time{}, err
+	}
 	b := bootstrapper{
 		directory: directory, node: node, logger: options.Logger,
-		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copies.readNewestCopy().Revision)).Next(time.Now()),
+		lineage: member.GetLineage(max(newest, local.Snapshot.Revision, copied.Revision)).Next(time.Now()),
 	}
 	ops, err := b.adoptNodes(restored)
 	if err != nil {
@@ -90,7 +96,7 @@ func buildSeed(state statedir.State, lineage member.Lineage, options RestoreOpti
 		return nil, err
 	}
 	elapsed := max(0, time.Since(state.SavedAt))
-	restore := control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt}
+	restore := control.Restore{RestoredAt: time.Now(), StateSavedAt: state.SavedAt, IsDrill: options.IsDrill}
 	source := stateSource{Revision: history.revision, Target: lineage, IsSeed: true, Restore: restore}
 	history.addMissingTombstones()
 	unlisted := maps.Clone(history.firstOrigins)

@@ -77,6 +77,8 @@ func (c *Cluster) newServer() *http.Server {
 			case peer == 0:
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, "this is the control port of a fieldcam node; it needs a node certificate", http.StatusForbidden)
+			case c.isRealProbeOfDrill(r):
+				http.Error(w, "this node runs a drill", http.StatusServiceUnavailable)
 			case c.isRemovedNode(peer) && c.mayLackRow(peer, *r.TLS):
 				c.metrics.refusedRequests.Inc()
 				http.Error(w, fmt.Sprintf("node %d is not in the restored state", peer), http.StatusServiceUnavailable)

@@ -37,8 +37,9 @@ type store struct {
 	aheadRevision atomic.Int64
 	// verifiedPeriod is the last endpoints.quorumPeriod in which the mirror was compared with a snapshot of etcd.
 	verifiedPeriod atomic.Int64
-	// restoreID holds lineageState.RestoreID.
+	// restoreID and isDrill hold those fields of lineageState.
 	restoreID atomic.Value
+	isDrill   atomic.Bool
 	// loadedAt is the statedir.State.SavedAt of the state from which the store began.
 	loadedAt time.Time
 	// isPausePending makes the next Sync pause deletion. Nothing is deleted without a successful Sync.

@@ -7,6 +7,8 @@ import "time"
 type Restore struct {
 	RestoredAt   time.Time `json:"restored_at"`
 	StateSavedAt time.Time `json:"state_saved_at"`
+	// IsDrill is set if the administrator has declared the restore to be a drill.
+	IsDrill bool `json:"drill,omitempty"`
 }
 
 // RestoreSchema has at most one row, whose name is empty.

@@ -11,7 +11,15 @@ import (
 	"path/filepath"
 
 	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/media"
 )
+
+// Copy is the control state in a data directory.
+type Copy struct {
+	control.Update
+	// InUseAt is the writer's last sign of a quorum. It is zero if that is unknown, and in copies of earlier releases.
+	InUseAt media.Timestamp
+}
 
 // CopyCodec reads and writes the copy of the control state in a data directory. The file is encrypted
 // with AES-GCM under a secret of the cluster, so a disk of recordings gives up no password hash.
@@ -37,7 +45,7 @@ func NewCopyCodec(secret []byte) (CopyCodec, error) {
 }
 
 // Encode returns the content for Write.
-func (c CopyCodec) Encode(snapshot control.Update) ([]byte, error) {
+func (c CopyCodec) Encode(snapshot Copy) ([]byte, error) {
 	data, err := encodeFile(snapshot)
 	return c.aead.Seal(nil, nil, data, nil), err
 }
@@ -51,7 +59,7 @@ func (c CopyCodec) Write(dataDirectory string, content []byte) error {
 }
 
 // Read returns the copy in dataDirectory.
-func (c CopyCodec) Read(dataDirectory string) (snapshot control.Update, err error) {
+func (c CopyCodec) Read(dataDirectory string) (snapshot Copy, err error) {
 	content, err := os.ReadFile(filepath.Join(dataDirectory, c.fileName))
 	if err != nil {
 		return snapshot, err
