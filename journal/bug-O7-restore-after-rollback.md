@@ -6,8 +6,12 @@ Found by the operator tester. A revoked token worked, and footage replayed under
 
 **Fix.** A history that was separated at a resume marker is not abandoned, and includes the shared commits. Two cameras with one ID get both names, both retention periods and the key that is in use.
 
-**Tests.** `TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision`, `TestMergeOfTwoCamerasWithOneIDNamesBothAndKeepsTheRetentionOfBoth`, `TestMergeOfTwoCamerasWithOneIDKeepsTheKeyThatIsInUse`.
+Voters that all return to a snapshot have no witness of the IDs issued since, except the clock. After each resume from disk, the allocator
+therefore skips one ID for each second since its last skip. IDs taken from the clock alone were rejected: every cluster's would have eight digits from the start.
 
-**Cost.** None.
+**Tests.** `TestRolledBackVotersIssueNoCameraIDAgain`, `TestLateNodeRevealsARollbackAfterTheVotersHavePassedItsRevision`, `TestMergeOfTwoCamerasWithOneIDNamesBothAndKeepsTheRetentionOfBoth`, `TestMergeOfTwoCamerasWithOneIDKeepsTheKeyThatIsInUse`.
 
-**What remains.** Voters that all return to a snapshot, with their data directories and without an archive, have no witness of the IDs issued since, and footage is stored by ID (`TestKnownIssueRolledBackVotersIssueACameraIDAgain`).
+**Cost.** A camera that is added after a restart of all nodes has a long ID.
+
+**What remains.** An ID repeats if the snapshot includes the nodes' memory, or if more cameras were added after it than seconds have passed
+(`TestKnownIssueVotersFromAMemorySnapshotIssueACameraIDAgain`).

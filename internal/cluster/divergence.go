@@ -25,10 +25,6 @@ func (s *store) isAheadOfEtcd() bool {
 	return revision != 0 && member.GetLineage(revision) == s.getLineage()
 }
 
-// resumeMarkerPrefix precedes a random name. A member that was resumed from disk first writes such a key, which is never deleted.
-// If its disk was old, the key contradicts every state that has the lost commits.
-const resumeMarkerPrefix = "restore/resumes/"
-
 // isPrefixOf reports whether the commits of earlier can be the first ones of later.
 func isPrefixOf(earlier *control.Mirror, later control.Update) bool {
 	revision := earlier.Revision()

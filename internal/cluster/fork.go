@@ -87,7 +87,7 @@ func (c *Cluster) findFork(intact *control.Mirror) statedir.Fork {
 			continue
 		}
 		for _, entry := range state.Entries {
-			if strings.HasPrefix(entry.Key, resumeMarkerPrefix) && !intact.Lookup(entry.Key).Exists() {
+			if strings.HasPrefix(entry.Key, control.ResumeMarkerPrefix) && !intact.Lookup(entry.Key).Exists() {
 				if fork.Base = min(fork.Base, entry.Revision-1); state.Revision > fork.Snapshot.Revision {
 					fork.Snapshot = state
 				}

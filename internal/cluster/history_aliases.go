@@ -38,7 +38,7 @@ func (h *stateHistory) findUnsharedMarker(other *stateHistory) (firstKey string,
 	firstOrigin = math.MaxInt64
 	for key, entry := range h.entries {
 		origin := h.findOrigin(entry)
-		if strings.HasPrefix(key, resumeMarkerPrefix) && origin < firstOrigin && other.includes(origin) && other.findOrigin(other.entries[key]) != origin {
+		if strings.HasPrefix(key, control.ResumeMarkerPrefix) && origin < firstOrigin && other.includes(origin) && other.findOrigin(other.entries[key]) != origin {
 			firstKey, firstOrigin = key, origin
 		}
 	}

@@ -240,7 +240,7 @@ func (l *localMember) startMember(leader voters.View) error {
 	memberConfig := l.getConfig()
 	memberConfig.Peers, memberConfig.JoinIndex, memberConfig.HasMovedPeers = leader.Members, leader.MaxIndex, l.hasMovedPeers
 	if l.getRecord().Position.Generation > 0 {
-		memberConfig.ResumeMarker = resumeMarkerPrefix + rand.Text()
+		memberConfig.ResumeMarker = control.ResumeMarkerPrefix + rand.Text()
 	}
 	started, err := member.Start(memberConfig)
 	if err == nil {

@@ -119,7 +119,7 @@ func TestResumeMarkerPrecedesTheFirstCommitOfAResumedMember(t *testing.T) {
 	snapshot, err := n.store.endpoints.local.Load().ReadSnapshot(t.Context())
 	require.NoError(t, err)
 	assert.True(t, slices.ContainsFunc(snapshot.Entries, func(entry control.Entry) bool {
-		return strings.HasPrefix(entry.Key, resumeMarkerPrefix) && entry.Revision > stoppedRevision && entry.Revision < outcome.Revision
+		return strings.HasPrefix(entry.Key, control.ResumeMarkerPrefix) && entry.Revision > stoppedRevision && entry.Revision < outcome.Revision
 	}))
 }
 

@@ -4,16 +4,15 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"example.com/fieldcam/internal/cluster/control/controltest"
 )
 
-// Two empty stores stand for one state before and after a rollback of all voters.
-func TestKnownIssueRolledBackVotersIssueACameraIDAgain(t *testing.T) {
-	before, after := newRegistry(t, controltest.NewStore()), newRegistry(t, controltest.NewStore())
-	importRows(t, before, "Unit 1/patrol")
-	importRows(t, after, "Engine 2/fire")
-	require.NotEqual(t, before.FindCamera("Unit 1").ID, after.FindCamera("Engine 2").ID)
+// Voters that return to a snapshot of their memory do not restart.
+func TestKnownIssueVotersFromAMemorySnapshotIssueACameraIDAgain(t *testing.T) {
+	snapshot := NewSeedOp()
+	before, _ := addCamerasToSnapshot(t, snapshot, 0, time.Now(), 1)
+	after, _ := addCamerasToSnapshot(t, snapshot, 0, time.Now().Add(time.Hour), 1)
+	require.NotEqual(t, before, after)
 }

@@ -17,8 +17,10 @@ import (
 const skippedIDsPerSecond = 10
 
 // NewSeedOp returns the write that starts the registry of a new cluster, so that every backup has
-// the row that AdvanceForRestore rewrites.
-func NewSeedOp() control.Op { return allocatorSchema.PutOp("", allocator{}) }
+// the row that AdvanceForRestore rewrites. The first start of the first node is a resume that needs no skip.
+func NewSeedOp() control.Op {
+	return allocatorSchema.PutOp("", allocator{ResumeCount: 1, SkippedAt: media.NewTimestamp(time.Now())})
+}
 
 // AdvanceForRestore rewrites an entry of a backup that is elapsed old, so that the IDs of cameras
 // added since, whose footage may still be stored, are not issued again. The step grows with elapsed
@@ -36,7 +38,8 @@ func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entr
 	if lastID > math.MaxUint32-MaxCameraCount {
 		return entry, fmt.Errorf("advance camera IDs: a backup that is %v old would exhaust them", elapsed)
 	}
-	entry.Value = codec.Encode(allocator{LastID: media.CameraID(lastID)})
+	value.LastID = media.CameraID(lastID)
+	entry.Value = codec.Encode(value)
 	return entry, nil
 }
 
@@ -44,7 +47,8 @@ func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entr
 func MergeAllocators(first, second control.Entry, _ bool) ([]byte, error) {
 	firstRow, firstErr := allocatorSchema.DecodeEntry(first)
 	secondRow, err := allocatorSchema.DecodeEntry(second)
-	merged := allocator{LastID: max(firstRow.Value.LastID, secondRow.Value.LastID)}
+	merged := firstRow.Value
+	merged.LastID = max(merged.LastID, secondRow.Value.LastID)
 	return allocatorSchema.PutOp("", merged).Value, errors.Join(firstErr, err)
 }
 

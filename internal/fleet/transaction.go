@@ -9,14 +9,6 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// allocator is the row that every change of the registry rewrites conditionally. That serializes
-// the changes, so names checked against the cache are unique without an index in the store.
-type allocator struct {
-	LastID media.CameraID `json:"last_id"`
-}
-
-var allocatorSchema = control.Schema[allocator]{Prefix: "fleet/allocator", Version: 1}
-
 // transaction commits changes that were planned against the registry at one revision.
 type transaction struct {
 	store     control.Store
@@ -36,6 +28,7 @@ func (r *Registry) runTransaction(ctx context.Context, change func(*transaction)
 		r.mutex.RLock()
 		row.Value.LastID = max(row.Value.LastID, r.highestID)
 		r.mutex.RUnlock()
+		row.Value.skipIDsAfterResume(len(control.ListEntries(r.config.Store, control.ResumeMarkerPrefix)), r.config.Now())
 		if err := change(&transaction{r.config.Store, row}); !errors.Is(err, control.ErrConflict) {
 			return err
 		}

@@ -14,6 +14,10 @@ type Restore struct {
 // RestoreSchema has at most one row, whose name is empty.
 var RestoreSchema = Schema[Restore]{Prefix: "restore/pending", Version: 1}
 
+// ResumeMarkerPrefix precedes a random name. A member that was resumed from disk first writes such a key, which is never deleted.
+// If its disk was old, the key contradicts every state that has the lost commits.
+const ResumeMarkerPrefix = "restore/resumes/"
+
 // Backup describes the latest backup of the control state, which contains the cluster's secrets.
 type Backup struct {
 	SavedAt time.Time `json:"saved_at"`
