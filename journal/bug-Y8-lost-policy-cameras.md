@@ -5,6 +5,7 @@ was added after the backup answered 404. Its objects stayed, and its holds could
 
 **Cause.** In the bucket, only the policy has the camera rows.
 
-**Open.** A fix was not attempted. The take-over could add a placeholder camera for each ID in the index that has no row.
+**Fix.** The take-over adds a placeholder for each camera that has an object, and neither a row nor a tombstone. Its group has no
+retention period, so nothing expires by a guess.
 
-**Test.** `TestKnownIssueArchivedFootageHasACameraAfterTheLossOfThePolicy`, expected to fail.
+**Test.** `TestArchivedFootageHasACameraAfterTheLossOfThePolicy`.

@@ -76,6 +76,7 @@ type Archive struct {
 	// comparison is the progress of an unfinished Compare.
 	comparison                    *comparison
 	suspects                      suspectSet
+	orphans                       orphanSet
 	checkErr, probeErr, followErr latestError
 	writes                        writeHealth
 	// disputedObject is one that this node found missing, and another did not.
@@ -98,6 +99,7 @@ func New(config Config) *Archive {
 		config:      config,
 		index:       index{fs: cmp.Or(config.FS, diskcall.DefaultFS), store: config.Store, logger: config.Logger},
 		indexWriter: semaphore.NewWeighted(1), suspects: suspectSet{failureCounts: map[ObjectID]int{}},
+		orphans: orphanSet{byCamera: map[media.CameraID][]*Object{}},
 	}
 	a.root, a.cipher = deriveKeys(config.Secret)
 	a.heads = control.NewTable(control.TableConfig[head]{Store: config.Control, Schema: headSchema, Logger: config.Logger})

@@ -113,28 +113,31 @@ func (a *Archive) planComparison(ctx context.Context, h head, now media.Timestam
 }
 
 func (a *Archive) compareCamera(ctx context.Context, generations []Generation, camera media.CameraID, readBack ReadBackFunc) error {
-	sizes := map[ObjectID]int64{}
+	entries := map[ObjectID]bucket.Entry{}
 	for _, g := range generations {
 		for entry, err := range a.config.Bucket.List(ctx, bucket.Query{Prefix: a.formatCameraPrefix(g, camera)}) {
 			if err != nil {
 				return err
 			} else if id, isValid := a.parseObjectKey(entry.Key); isValid {
-				sizes[id] = entry.Size
+				entries[id] = entry
 			}
 		}
 	}
 	var ids []ObjectID
 	if err := a.index.view(func(v *view) {
 		for object := range v.scanByEnd(prefixObject, camera, allTimes) {
-			if sizes[object.ID] != object.Size || len(object.Lost) > 0 {
+			if entries[object.ID].Size != object.Size || len(object.Lost) > 0 {
 				ids = append(ids, object.ID)
 			}
-			delete(sizes, object.ID)
+			delete(entries, object.ID)
 		}
 	}); err != nil {
 		return err
 	}
-	return a.inspectObjects(ctx, slices.AppendSeq(ids, maps.Keys(sizes)), false, readBack)
+	if err := a.inspectObjects(ctx, slices.AppendSeq(ids, maps.Keys(entries)), false, readBack); err != nil {
+		return err
+	}
+	return a.recordOrphans(camera, entries)
 }
 
 // SampleObject has one random object inspected by the next call of InspectSuspects.
@@ -152,6 +155,20 @@ func (a *Archive) SampleObject(now media.Timestamp) error {
 			}
 			a.suspects.addObject(sampled.ID, 0)
 			return
+		}
+	})
+}
+
+// suspectReplacedLosses has the objects inspected whose lost frames are in uploaded, which ends those losses.
+func (a *Archive) suspectReplacedLosses(uploaded []Object) {
+	_ = a.index.view(func(v *view) { // After an error, the next comparison inspects them.
+		for _, object := range uploaded {
+			isReplaced := func(lost store.Span) bool { return len(object.Spans.Overlapping(lost.Sequences)) > 0 }
+			for other := range v.scanByTime(prefixException, object.ID.Camera, object.computeTimes()) {
+				if slices.ContainsFunc(other.Lost, isReplaced) {
+					a.suspects.addObject(other.ID, 0)
+				}
+			}
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/store"
 	"example.com/fieldcam/internal/store/storetest"
 )
 
@@ -100,4 +101,37 @@ func TestTakeOverAfterTheLossOfAllCopiesOfAPolicyNeedsAnAcknowledgement(t *testi
 	require.ErrorContains(t, w.nodes[2].MergePolicies(t.Context(), true, nil), keys[0]+".lost")
 	require.NoError(t, w.bucket.Put(t.Context(), keys[0]+".lost", bytes.NewReader(nil)))
 	require.NoError(t, w.nodes[2].MergePolicies(t.Context(), true, nil))
+}
+
+func TestMissingObjectCountIsZeroOnceTheFootageIsUploadedAgain(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, backup, upload 0, destroy, destroy, compare 0")
+	n := w.nodes[0]
+	require.EqualValues(t, 2, n.GetStatus().MissingObjectCount)
+	w.runScript("upload 0, inspect 0")
+	n.requireArchived(framesPerCapture, 2*framesPerCapture)
+	require.Zero(t, n.GetStatus().MissingObjectCount, "MissingObjectCount after the second upload")
+}
+
+func TestDamagedObjectThatNoManifestListsIsDeletedOnceNoHoldCanCoverIt(t *testing.T) {
+	w, stream := newWorld(t), storetest.NewStream(1)
+	defer w.close()
+	c := w.nodes[0].cluster
+	w.storeFrames(c, stream.Frames(0, framesPerCapture))
+	// The node crashes directly after the PUT of the object.
+	for step := 0; len(w.bucket.ListKeys("/objects/")) == 0; step++ {
+		require.True(t, w.runWithFault("upload 0", crashAfter, step, ""))
+	}
+	w.runScript("flip-bit, compare 0, expire")
+	for _, expiry := range []store.Expiry{{Before: stream.Time(1)}, {Before: c.expiry.Before, Holds: []media.TimeRange{stream.Times(0, 1)}}} {
+		c.expiry = expiry
+		w.runScript("delete 0")
+		require.Len(t, w.bucket.ListKeys("/objects/"), 1, "objects under %+v", expiry)
+	}
+	w.runScript("expire, delete 0")
+	require.Empty(t, w.bucket.ListKeys("/objects/"), "objects after the expiry of all footage")
+	expected := w.bucket.ListKeys("")
+	w.runScript("delete 0")
+	require.Equal(t, expected, w.bucket.ListKeys(""), "keys after a further pass")
 }

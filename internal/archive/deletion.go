@@ -23,9 +23,13 @@ type PolicyLoader func(context.Context) (store.Policy, []control.Op, error)
 // the policy, stores that manifest, and only then deletes. The next call, on any node, finishes what has failed.
 func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (cleanupErr error) {
 	var cameras []media.CameraID
-	if err := a.index.viewComplete(func(v *view) { cameras = slices.Sorted(maps.Keys(v.listCameras())) }); err != nil {
+	if err := a.index.viewComplete(func(v *view) { cameras = slices.Collect(maps.Keys(v.listCameras())) }); err != nil {
 		return err
 	}
+	orphans := a.orphans.listByCamera()
+	cameras = slices.AppendSeq(cameras, maps.Keys(orphans))
+	slices.Sort(cameras)
+	cameras = slices.Compact(cameras)
 	for len(cameras) > 0 {
 		row, syncErr := a.syncLog(ctx, false)
 		if syncErr != nil && !errors.Is(syncErr, errManifestRefused) {
@@ -34,7 +38,8 @@ func (a *Archive) DeleteExpired(ctx context.Context, loadPolicy PolicyLoader) (c
 		policy, _, err := loadPolicy(ctx)
 		var expired []*Object
 		for err == nil && len(cameras) > 0 && len(expired) < tombstonesPerManifest {
-			if expired, err = a.appendExpired(expired, row.Value, cameras[0], policy(cameras[0])); len(expired) < tombstonesPerManifest {
+			camera := cameras[0]
+			if expired, err = a.appendExpired(expired, row.Value, camera, orphans[camera], policy(camera)); len(expired) < tombstonesPerManifest {
 				cameras = cameras[1:]
 			}
 		}
@@ -59,13 +64,18 @@ func (a *Archive) HasUnfinishedDeletions() bool {
 
 // appendExpired appends expired objects of camera until there are tombstonesPerManifest. It skips those that end within
 // a range that is kept, so held footage costs nothing.
-func (a *Archive) appendExpired(expired []*Object, h head, camera media.CameraID, expiry store.Expiry) ([]*Object, error) {
+func (a *Archive) appendExpired(expired []*Object, h head, camera media.CameraID, orphans []*Object, expiry store.Expiry) ([]*Object, error) {
 	if expiry.Before == 0 {
 		return expired, nil
 	}
 	kept := append(slices.Concat(expiry.Holds, expiry.Inherited), media.TimeRange{Start: expiry.Before, End: allTimes.End})
 	slices.SortFunc(kept, func(a, b media.TimeRange) int { return cmp.Compare(a.Start, b.Start) })
 	err := a.index.viewComplete(func(v *view) {
+		for _, orphan := range orphans {
+			if len(expired) < tombstonesPerManifest && h.mayDelete(orphan, expiry) && a.isUnlisted(v, orphan.ID) {
+				expired = append(expired, orphan)
+			}
+		}
 		start := allTimes.Start
 		for _, times := range kept {
 			for object := range v.scanRemaining(camera, media.TimeRange{Start: start, End: times.Start + 1}) {

@@ -44,10 +44,11 @@ type world struct {
 	pausedNode           *faultyNode
 	lateWrites           []func() error
 	destroyedKeys        []string
-	flippedKeys          []string
 	captureCount         int
 	history              []string
 	parsedManifests      map[string]manifest
+	// orphanKeys are those of the objects that were damaged before a stored manifest listed them.
+	orphanKeys []string
 	// hasRefusedManifests allows the deletion of an expired object before its tombstone is in the bucket.
 	hasRefusedManifests bool
 }
@@ -214,7 +215,9 @@ func (w *world) changeEnvironment(verb string, n *faultyNode) {
 	case "flip-bit":
 		// A second flip would repair the object.
 		if keys := w.bucket.ListKeys("/objects/"); len(keys) > 0 && !slices.Contains(w.destroyedKeys, keys[0]) {
-			w.flippedKeys = append(w.flippedKeys, keys[0])
+			if !w.isListed(keys[0]) {
+				w.orphanKeys = append(w.orphanKeys, keys[0])
+			}
 			w.changeEnvironment("corrupt", n)
 			w.excuseUnrecoverable()
 		}
@@ -254,6 +257,16 @@ func (w *world) parseManifest(data []byte) manifest {
 		w.parsedManifests[string(data)] = m
 	}
 	return m
+}
+
+// isListed reports whether a stored manifest of its own generation has an entry of the object with objectKey.
+func (w *world) isListed(objectKey string) bool {
+	id, _ := w.nodes[0].parseObjectKey(objectKey)
+	return slices.ContainsFunc(w.bucket.ListKeys(w.nodes[0].formatPrefix(id.Generation, "manifests")), func(key string) bool {
+		data, err := w.bucket.Get(w.t.Context(), key, 0, bucket.ToEnd)
+		assert.NoError(w.t, err)
+		return slices.ContainsFunc(w.parseManifest(data).Objects, func(object Object) bool { return object.ID == id })
+	})
 }
 
 // listRecoverable returns the frames of the objects of c that stored manifests list. It uses no index, and fails the test
@@ -373,8 +386,9 @@ func (w *world) requireConvergence() {
 		id, _ := n.parseObjectKey(key)
 		require.NoError(w.t, n.index.viewComplete(func(v *view) {
 			_, isKnown := v.getObject(id)
-			// An object that was damaged before any manifest listed it does not describe itself.
-			assert.True(w.t, isKnown || slices.Contains(w.flippedKeys, key), "%s is unknown after %q", key, w.history)
+			// An object that was damaged before any manifest listed it may have any capture time before its end.
+			isKeptOrphan := slices.Contains(w.orphanKeys, key) && !n.cluster.expiry.Covers(store.Span{Time: media.TimeRange{End: id.End}})
+			assert.True(w.t, isKnown || isKeptOrphan, "%s is unknown after %q", key, w.history)
 		}))
 	}
 	w.restoreCluster(n.cluster, nil)

@@ -125,6 +125,19 @@ func (a *Archive) ListInventory(selection map[media.CameraID]media.SequenceSet) 
 	})
 }
 
+// ListCameras returns the cameras that have an object. It sends no request.
+func (a *Archive) ListCameras() (cameras []media.CameraID, err error) {
+	err = a.index.viewComplete(func(v *view) {
+		for camera := range v.listCameras() {
+			for range v.scanRemaining(camera, allTimes) {
+				cameras = append(cameras, camera)
+				break
+			}
+		}
+	})
+	return cameras, err
+}
+
 // ListAll returns all spans of camera, merged as in an Inventory, and all its estimates. It sends no request.
 func (a *Archive) ListAll(camera media.CameraID) (summary store.CameraSummary, err error) {
 	err = a.index.viewComplete(func(v *view) {

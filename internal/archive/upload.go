@@ -146,6 +146,7 @@ func (u *Uploader) publishWritten(ctx context.Context, minCount int) error {
 	}
 	rejected, err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
 	if err == nil || errors.Is(err, errReadBackFailed) {
+		u.Archive.suspectReplacedLosses(objects)
 		u.mutex.Lock()
 		defer u.mutex.Unlock()
 		u.written = u.written[len(objects):]

@@ -37,7 +37,7 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 	return recording.ArchiveConfig{
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
 		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras, MergeDrillCamera: fleet.MergeDrillCamera,
-		ReadOrigins: func() (recording.Origins, error) { return n.cluster.ReadOrigins() },
+		NewPlaceholderOp: fleet.NewPlaceholderOp, ReadOrigins: func() (recording.Origins, error) { return n.cluster.ReadOrigins() },
 	}, nil
 }
 

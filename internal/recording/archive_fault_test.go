@@ -14,6 +14,7 @@ import (
 	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -183,4 +184,27 @@ func TestStoreThatIsTooSlowForAReplayIsAnErrorAndUnavailable(t *testing.T) {
 	isSlow.Store(true)
 	c.waitForArchive(func(status *ArchiveStatus) bool { return len(listFailingNodes(status)) == 2 })
 	require.Equal(t, []State{StateUnavailable}, c.listStates(0, stream.Times(0, 19)))
+}
+
+func TestArchivedFootageHasACameraAfterTheLossOfThePolicy(t *testing.T) {
+	t.Parallel()
+	original, shared, stream := startCluster(t, 2, Config{}, disableCommitTimer), &buckettest.Memory{}, storetest.NewStream(3)
+	original.commitOps(control.Put("cameras/3", []byte("added after the backup")))
+	original.storeFrames(stream.Frames(0, 50), 0, 1)
+	original.enableArchive(shared, 0, 1)
+	original.evictAll()
+	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
+	original.stopNode(0)
+	original.stopNode(1)
+	for _, key := range shared.ListKeys("/policies/") {
+		require.NoError(t, shared.Delete(t.Context(), key))
+		require.NoError(t, shared.Put(t.Context(), key+".lost", strings.NewReader("")))
+	}
+
+	c := startCluster(t, 1, Config{})
+	c.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
+	c.enableArchive(shared, 0)
+	c.waitUntil("the take-over succeeds", func() bool { return c.nodes[0].TakeOverArchive(t.Context()) == nil })
+	require.NotEmpty(t, shared.ListKeys("/objects/3/"))
+	require.Len(t, control.ListEntries(c.control, "cameras/"), 1, "camera rows after the take-over")
 }

@@ -4,14 +4,12 @@ package recording
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/archive/bucket/buckettest"
-	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/store/storetest"
 )
@@ -40,26 +38,4 @@ func TestKnownIssueRangeWithTwoRecordingsOfOneSequenceReplaysBoth(t *testing.T) 
 	c.storeFrames(later.Frames(0, 30), 0, 1)
 	frames, _ := c.collectReplay(0, media.TimeRange{Start: earlier.Start, End: later.Time(30)})
 	require.Equal(t, 80, len(frames))
-}
-
-func TestKnownIssueArchivedFootageHasACameraAfterTheLossOfThePolicy(t *testing.T) {
-	original, shared, stream := startCluster(t, 2, Config{}, disableCommitTimer), &buckettest.Memory{}, storetest.NewStream(3)
-	original.commitOps(control.Put("cameras/3", []byte("added after the backup")))
-	original.storeFrames(stream.Frames(0, 50), 0, 1)
-	original.enableArchive(shared, 0, 1)
-	original.evictAll()
-	original.waitUntil("the policy is in the bucket", func() bool { return original.nodes[0].exchangePolicy(t.Context()) == nil })
-	original.stopNode(0)
-	original.stopNode(1)
-	for _, key := range shared.ListKeys("/policies/") {
-		require.NoError(t, shared.Delete(t.Context(), key))
-		require.NoError(t, shared.Put(t.Context(), key+".lost", strings.NewReader("")))
-	}
-
-	c := startCluster(t, 1, Config{})
-	c.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
-	c.enableArchive(shared, 0)
-	c.waitUntil("the take-over succeeds", func() bool { return c.nodes[0].TakeOverArchive(t.Context()) == nil })
-	require.NotEmpty(t, shared.ListKeys("/objects/3/"))
-	require.Len(t, control.ListEntries(c.control, "cameras/"), 1, "camera rows after the take-over")
 }

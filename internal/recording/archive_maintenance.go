@@ -34,10 +34,11 @@ type ArchiveConfig struct {
 	LocalRetention time.Duration
 	// MemoryBytes is archive.Uploader.MemoryBytes.
 	MemoryBytes int64
-	// CameraPrefix, MergeCameras and MergeDrillCamera describe the control rows behind Config.FindCamera. They and
-	// ReadOrigins are required with a bucket.
+	// CameraPrefix and the functions after it describe the control rows behind Config.FindCamera. They are required with a bucket.
 	CameraPrefix string
 	MergeCameras control.MergeFunc
+	// NewPlaceholderOp returns the write of a row for a camera whose name and group are unknown.
+	NewPlaceholderOp func(media.CameraID) control.Op
 	// MergeDrillCamera returns nil for a camera that is not to be added. knownBefore is that of archive.Policy.
 	MergeDrillCamera func(current, drill control.Entry, knownBefore, now media.Timestamp) ([]byte, error)
 	ReadOrigins      func() (Origins, error)
@@ -165,7 +166,12 @@ func (s *Service) CompareArchive(ctx context.Context) error {
 // TakeOverArchive records an administrator's statement that the clusters from which this one was restored are gone. It
 // merges their holds and rules. Their objects then expire, and replace local copies, like this cluster's own.
 func (s *Service) TakeOverArchive(ctx context.Context) error {
-	return s.administerArchive("take over", func() error { return s.archive.MergePolicies(ctx, true, s.mergePolicy) })
+	return s.administerArchive("take over", func() error {
+		if err := s.archive.MergePolicies(ctx, true, s.mergePolicy); err != nil {
+			return err
+		}
+		return s.addPlaceholderCameras(ctx)
+	})
 }
 
 func (s *Service) administerArchive(verb string, run func() error) error {

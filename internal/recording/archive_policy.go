@@ -127,3 +127,27 @@ func (s *Service) mergePolicyEntry(current, archived control.Entry, policy archi
 	}
 	return archived.Value, nil
 }
+
+// addPlaceholderCameras adds each camera that has archived objects and no row, as after the loss of a policy, unless it was deleted.
+func (s *Service) addPlaceholderCameras(ctx context.Context) error {
+	entries, policyErr := s.listPolicyEntries(ctx)
+	cameras, indexErr := s.archive.ListCameras()
+	origins, err := s.config.Archive.ReadOrigins()
+	if err := errors.Join(policyErr, indexErr, err); err != nil {
+		return err
+	}
+	hasRow := map[string]bool{}
+	for _, entry := range entries {
+		hasRow[entry.Key] = true
+	}
+	for _, camera := range cameras {
+		op := s.config.Archive.NewPlaceholderOp(camera)
+		if hasRow[op.Key] || origins.HasTombstone(op.Key) {
+			continue
+		}
+		if _, err := s.config.Control.Commit(ctx, op.IfRevision(0)); err != nil && !errors.Is(err, control.ErrConflict) {
+			return err
+		}
+	}
+	return nil
+}

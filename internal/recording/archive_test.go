@@ -36,6 +36,9 @@ func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
 	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }
 	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
+	config.Archive.NewPlaceholderOp = func(id media.CameraID) control.Op {
+		return control.Put(fmt.Sprint("cameras/", id), []byte("placeholder"))
+	}
 	return config.Archive, opened.Close
 }
 
