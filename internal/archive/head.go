@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -39,6 +40,8 @@ type head struct {
 	PendingTombstones []ObjectID `json:"pending_tombstones,omitempty"`
 	// Installations has the last Config.Installation of each node.
 	Installations map[control.NodeID]string `json:"installations,omitempty"`
+	// FormerInstallations are the Installations of a restored state, until Start.
+	FormerInstallations []string `json:"former_installations,omitempty"`
 	// StateSavedAt is a time up to which the control state that began the generation had all changes, or zero.
 	StateSavedAt media.Timestamp `json:"state_saved_at,omitzero"`
 	// Inherited are the generations before a restore. Their clusters may still run, until IsTakenOver is set.
@@ -102,7 +105,9 @@ func (h *head) endGeneration(savedAt media.Timestamp) head {
 // AdvanceForRestore returns the head of a restored cluster, which inherits the generation that it wrote before.
 func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entry, error) {
 	h, err := control.Codec[head]{Version: headSchema.Version}.Decode(entry.Value)
-	entry.Value = headSchema.PutOp("", h.endGeneration(media.NewTimestamp(time.Now().Add(-elapsed)))).Value
+	next := h.endGeneration(media.NewTimestamp(time.Now().Add(-elapsed)))
+	next.FormerInstallations = slices.Sorted(maps.Values(h.Installations))
+	entry.Value = headSchema.PutOp("", next).Value
 	return entry, err
 }
 
@@ -146,6 +151,10 @@ func (a *Archive) Start(ctx context.Context, now media.Timestamp) error {
 	_, err := a.config.Control.Commit(ctx, headSchema.PutOp("", h).IfRevision(row.Revision))
 	if errors.Is(err, control.ErrConflict) {
 		return nil // Another node has started it.
+	}
+	// Without a creation time, a spare container can have the ID of a node.
+	if own := a.config.Installation; err == nil && own.CreatedAt != 0 && slices.Contains(row.Value.FormerInstallations, own.ID) {
+		return a.recordRestore(ctx, h.Generation)
 	}
 	return err
 }

@@ -162,3 +162,43 @@ func TestCopyOfNodesOfAnEarlierReleaseDeletesNoObject(t *testing.T) {
 		})
 	}
 }
+
+func TestRollbackToBeforeARestoreOnTheSameNodeIsDetectedWithoutATakeOver(t *testing.T) {
+	for name, test := range map[string]struct {
+		restored   Installation
+		isDetected bool
+	}{
+		"a node of the cluster":            {Installation{"first", 1}, true},
+		"a drill's host, which then joins": {Installation{"spare", 1}, false},
+		"no creation time":                 {Installation{"first", 0}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			defer w.close()
+			w.runScript("capture, upload 0")
+			n := w.nodes[0]
+			present := map[control.NodeID]Installation{1: {ID: "first"}}
+			require.NoError(t, n.RegisterInstallations(t.Context(), present, true))
+			snapshot := control.ListEntries(n.cluster.control, HeadKey)[0]
+			restored, err := AdvanceForRestore(snapshot, 0)
+			require.NoError(t, err)
+			w.commitOps(n.cluster, control.Put(HeadKey, restored.Value))
+			n.config.Installation, present[2] = test.restored, test.restored
+			require.NoError(t, n.Start(t.Context(), 1))
+			w.runScript("follow 0, capture, upload 0")
+			n.detectRollback(t.Context())
+			require.Zero(t, n.cluster.advanceCount)
+
+			w.commitOps(n.cluster, control.Put(HeadKey, snapshot.Value))
+			require.NoError(t, n.RegisterInstallations(t.Context(), present, true))
+			n.detectRollback(t.Context())
+			if require.Equal(t, test.isDetected, n.GetStatus().AwaitsTakeOver); test.isDetected {
+				require.NoError(t, n.Start(t.Context(), 1))
+				n.detectRollback(t.Context())
+				require.Equal(t, 1, n.cluster.advanceCount)
+				w.runScript("follow 0")
+				n.requireArchived(0, 2*framesPerCapture)
+			}
+		})
+	}
+}

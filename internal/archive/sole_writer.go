@@ -59,9 +59,32 @@ func (a *Archive) checkSoleWriter(ctx context.Context, row control.Row[head]) er
 
 // detectRollback does not wait for the next write, before which cameras could get the sequences and IDs of archived footage.
 func (a *Archive) detectRollback(ctx context.Context) {
-	if row := a.getCachedHead(); row.Value.Generation != 0 {
-		_ = a.checkSoleWriter(ctx, row) // The next write reports an error that lasts.
+	// The next write or probe reports an error that lasts.
+	if row := a.getCachedHead(); row.Value.Generation != 0 && a.checkSoleWriter(ctx, row) == nil {
+		_ = a.checkLastRestore(ctx, row)
 	}
+}
+
+func (a *Archive) recordRestore(ctx context.Context, g Generation) error {
+	data, err := a.cipher.encodeDocument(g)
+	if err != nil {
+		return err
+	}
+	return a.putKey(ctx, a.formatRestoreKey(), bytes.NewReader(data))
+}
+
+// checkLastRestore ends the generation if this node has started a later one that row lacks. A later generation of other
+// nodes proves nothing, since it may be a drill.
+func (a *Archive) checkLastRestore(ctx context.Context, row control.Row[head]) error {
+	var g Generation
+	data, err := a.config.Bucket.Get(ctx, a.formatRestoreKey(), 0, bucket.ToEnd)
+	if err == nil {
+		err = a.cipher.parseDocument(data, &g)
+	}
+	if err != nil || g < row.Value.Generation || slices.Contains(row.Value.listGenerations(), g) {
+		return err
+	}
+	return a.leaveGeneration(ctx, row, fmt.Sprintf("this node has started the generation %016x, which this cluster's state lacks", g))
 }
 
 // leaveGeneration makes a running cluster continue as a restored one, unless row is stale.
