@@ -18,7 +18,7 @@ func TestKnownIssueIndistinguishableCloneThatWritesFirstDeletesNoObject(t *testi
 	require.Equal(t, expected, w.bucket.ListKeys("/objects/"))
 }
 
-// The nodes 0 and 1 keep the state from before the restore, as a snapshot does.
+// The nodes 0 and 1 keep the state from before the restore on the nodes 2 and 3, as a snapshot does.
 func TestKnownIssueRollbackToBeforeARestoreWithoutATakeOverIsDetected(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()

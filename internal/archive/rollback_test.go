@@ -165,12 +165,13 @@ func TestCopyOfNodesOfAnEarlierReleaseDeletesNoObject(t *testing.T) {
 
 func TestRollbackToBeforeARestoreOnTheSameNodeIsDetectedWithoutATakeOver(t *testing.T) {
 	for name, test := range map[string]struct {
-		restored   Installation
-		isDetected bool
+		restored            Installation
+		isDrill, isDetected bool
 	}{
-		"a node of the cluster":            {Installation{"first", 1}, true},
-		"a drill's host, which then joins": {Installation{"spare", 1}, false},
-		"no creation time":                 {Installation{"first", 0}, false},
+		"a node of the cluster":            {Installation{"first", 1}, false, true},
+		"a drill on a node":                {Installation{"first", 1}, true, false},
+		"a drill's host, which then joins": {Installation{"spare", 1}, false, false},
+		"no creation time":                 {Installation{"first", 0}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -182,7 +183,7 @@ func TestRollbackToBeforeARestoreOnTheSameNodeIsDetectedWithoutATakeOver(t *test
 			snapshot := control.ListEntries(n.cluster.control, HeadKey)[0]
 			restored, err := AdvanceForRestore(snapshot, 0)
 			require.NoError(t, err)
-			w.commitOps(n.cluster, control.Put(HeadKey, restored.Value))
+			w.commitOps(n.cluster, control.Put(HeadKey, restored.Value), control.RestoreSchema.PutOp("", control.Restore{IsDrill: test.isDrill}))
 			n.config.Installation, present[2] = test.restored, test.restored
 			require.NoError(t, n.Start(t.Context(), 1))
 			w.runScript("follow 0, capture, upload 0")

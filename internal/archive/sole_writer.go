@@ -65,7 +65,11 @@ func (a *Archive) detectRollback(ctx context.Context) {
 	}
 }
 
+// recordRestore stores g for checkLastRestore, unless the restore is a declared drill.
 func (a *Archive) recordRestore(ctx context.Context, g Generation) error {
+	if restore, err := control.RestoreSchema.Read(ctx, a.config.Control, ""); err != nil || restore.Value.IsDrill {
+		return err
+	}
 	data, err := a.cipher.encodeDocument(g)
 	if err != nil {
 		return err
