@@ -19,3 +19,10 @@ have already collided.
 on the nodes, and a new camera can get an archived camera's ID. Waiting for the store would stop recording at each restart
 during an outage.
 `TestKnownIssueRangeWithTwoRecordingsOfOneSequenceReplaysBoth` shows the effect on replay.
+
+Two fixes of that were checked against the code, and not built:
+
+- Replaying the two recordings in turn repeats sequences, which must strictly increase. A resumed replay of the Go client would drop
+  frames silently (`replayProgress.trimItem`), where it now gets an `unavailable` gap whose own range replays.
+- Skipping epochs at each restart of all nodes takes 1,024 and one for every 10 s since the last skip, of 4 million. That exhausts them
+  in 16 months. Skipping only while the store is down races with the first connections.
