@@ -80,9 +80,9 @@ func (f *archiveFixture) recordFootage(t *testing.T) {
 			"--spool-dir", createSpoolDirectory(t), "--gpsd", startGPSD(t, float64(key.ID), 10)).Run)
 	}
 	require.NoError(t, agents.Wait())
-	// Position searches include the agents' last reports, which are only in memory.
-	for index := range f.Nodes() {
-		require.NoError(t, f.Kill(index))
+	// Position searches depend on the agents' last reports, which a node saves every 15 s and which the archive does not have.
+	for index, node := range f.Nodes() {
+		require.NoError(t, errors.Join(f.Kill(index), os.RemoveAll(filepath.Join(node.DiskDirectory, "camera-statuses-v1.cbor"))))
 	}
 	for index := range f.Nodes() {
 		require.NoError(t, f.Restart(index, localcluster.DiskKeep))

@@ -16,7 +16,11 @@ const browser = await launchBrowser(["--host-resolver-rules=MAP console.test 127
 after(() => Promise.all([browser.close(), cluster.stop()]));
 
 const idleCameras = Array.from({ length: 4000 }, (_, index) => ({ name: `Body camera ${1000 + index}`, group: `precinct-${index % 8}` }));
-await cluster.requestJSON("POST", "/cameras", { cameras: [...idleCameras, { name: MARKUP_NAME }] });
+// One commit of all can exceed its timeout on a host that also runs browsers.
+for (let offset = 0; offset < idleCameras.length; offset += 250) {
+  await cluster.requestJSON("POST", "/cameras", { cameras: idleCameras.slice(offset, offset + 250) });
+}
+await cluster.requestJSON("POST", "/cameras", { cameras: [{ name: MARKUP_NAME }] });
 await cluster.requestJSON("POST", "/users", { name: "shift-lead", role: "supervisor", groups: ["*"], password: PASSWORD });
 await cluster.requestJSON("POST", "/users", { name: "dispatcher", role: "viewer", groups: ["patrol"], password: PASSWORD });
 
