@@ -11,6 +11,7 @@ after(() => Promise.all([browser.close(), cluster.stop()]));
 const { added: idleCameras } = await cluster.requestJSON("POST", "/cameras", {
   cameras: Array.from({ length: 31 }, (_, index) => ({ name: `Northeast County Sheriff Patrol Supervisor Unit ${700 + index} dashboard` })),
 });
+const DOUBLE_CLICK_MS = 500;
 const PERIOD = `start=${new Date(Date.now() - 3_600_000).toISOString()}&end=${new Date(Date.now() + 3_600_000).toISOString()}`;
 
 const listEvents = async (cameraId) => (await cluster.requestJSON("GET", `/cameras/${cameraId}/events?${PERIOD}`)).events;
@@ -51,6 +52,21 @@ function recordAcknowledgements(page) {
   });
 }
 
+/**
+ * Defers each timer over DOUBLE_CLICK_MS that starts after the removal of row, until the returned function is called.
+ * To the page, the test's next step then follows the removal within that time, however slow the host is.
+ */
+async function deferTimersAfterRemoval(row) {
+  const resolver = await row.evaluateHandle((element, limitMs) => {
+    const { promise, resolve } = Promise.withResolvers();
+    const originalSetTimeout = setTimeout;
+    globalThis.setTimeout = (callback, delayMs) =>
+      originalSetTimeout(delayMs > limitMs && !element.isConnected ? () => promise.then(callback) : callback, delayMs);
+    return resolve;
+  }, DOUBLE_CLICK_MS);
+  return () => resolver.evaluate((resolve) => resolve());
+}
+
 const isTopmost = (locator) => locator.evaluate((element) => {
   const [{ x, y, width, height }] = element.getClientRects();
   return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
@@ -63,11 +79,13 @@ test("a second click or tap on Acknowledge clears no other alert", async (t) => 
     const alerts = await raiseThreeAlerts(t, page);
     const ids = await recordAcknowledgements(page);
     const pressButton = () => (hasTouch ? page.touchscreen.tap(...alerts[0].point) : page.mouse.click(...alerts[0].point));
-    await pressButton();
     const row = findRow(page, alerts[0].text);
+    const resumeTimers = await deferTimersAfterRemoval(row);
+    await pressButton();
     await (hasTouch ? row : row.getByRole("button", { name: /^(Acknowledge|Sending…)$/ })).waitFor({ state: "hidden" });
     await pressButton();
     assert.deepEqual(new Set(await ids.jsonValue()), new Set([alerts[0].id]));
+    await resumeTimers();
     await Promise.all(alerts.map(acknowledgeAlert));
     await page.locator(".alerts").waitFor({ state: "hidden" });
   }
@@ -193,6 +211,18 @@ test("a room display shows alerts without Acknowledge, and says when it receives
   await findRow(page, "Flood").waitFor();
   await page.getByText("not receiving alerts").waitFor({ state: "hidden" });
   assert.deepEqual(await findRow(page, "Flood").getByRole("button").allTextContents(), ["Watch"]);
+});
+
+test("the console warns of missing alerts while its requests have no answer", async (t) => {
+  const page = await openTestPage(t, browser, { serviceWorkers: "block" });
+  await page.addInitScript(() => {
+    const originalFetch = fetch;
+    const responses = [Promise.resolve(new Response("{}\n"))];
+    // Later requests never end, so the warning cannot depend on their timeout.
+    globalThis.fetch = (url, options) => (url.endsWith("/alerts") ? responses.pop() ?? new Promise(() => {}) : originalFetch(url, options));
+  });
+  await signInWithLink(page, cluster);
+  await page.getByText("not receiving alerts").waitFor();
 });
 
 test("a replay that is paused on a gap is one audit event, from its start to its end", async (t) => {

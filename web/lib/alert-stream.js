@@ -1,5 +1,4 @@
 import { pollRepeatedly } from "./async.js";
-import { readClock } from "./clock.js";
 import { lacksQuorum, sendRequest, setAlertStreamMarked } from "./request.js";
 
 /**
@@ -37,13 +36,15 @@ export function listCameraIds(alert) {
  * @param {(isReceiving: boolean) => void} onStatus
  */
 export function followAlerts(onChange, onStatus) {
-  let receivedAt = readClock();
+  const startOutageTimer = () => setTimeout(() => onStatus(false), OUTAGE_TIMEOUT_MS);
+  let outageTimer = startOutageTimer();
   const followStream = async () => {
     const controller = new AbortController();
     /** @type {Promise<void> | undefined} */
     let search;
     await readStream(controller, onChange, (isMarked) => {
-      receivedAt = readClock();
+      clearTimeout(outageTimer);
+      outageTimer = startOutageTimer();
       setAlertStreamMarked(isMarked);
       onStatus(true);
       if (!isMarked) return;
@@ -53,8 +54,7 @@ export function followAlerts(onChange, onStatus) {
       });
     }).finally(() => setAlertStreamMarked(false));
   };
-  const onError = () => onStatus(readClock() - receivedAt < OUTAGE_TIMEOUT_MS);
-  pollRepeatedly(followStream, { getIntervalMs: () => RECONNECT_DELAY_MS, onError });
+  pollRepeatedly(followStream, { getIntervalMs: () => RECONNECT_DELAY_MS, onError: () => {} });
 }
 
 /** @param {AbortSignal} signal */
