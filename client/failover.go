@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"example.com/fieldcam/client/apierror"
 )
 
 const (
@@ -97,13 +99,11 @@ func (c *Client) sendToNodes(ctx context.Context, r request) attempt {
 
 func (c *Client) acceptAnswer(answer *attempt) {
 	c.preferAddress(answer.baseURL)
-	if answer.warning == "" {
-		return
-	}
-	if answer.err != nil {
+	apiError, isAPIError := errors.AsType[*apierror.Error](answer.err)
+	if answer.err != nil && (answer.warning != "" || !isAPIError || apiError.Code == apierror.Unavailable) {
 		c.avoidAddress(answer.baseURL) // A change is sent to one node only, so its repetition needs another.
 	}
-	if c.config.OnWarning != nil {
+	if answer.warning != "" && c.config.OnWarning != nil {
 		c.config.OnWarning(answer.warning)
 	}
 }

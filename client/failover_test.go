@@ -105,6 +105,17 @@ func TestDownloadWaitsForANodeThatStillAnswers(t *testing.T) {
 	require.Equal(t, "complete", string(archive))
 }
 
+func TestNextChangeAvoidsANodeThatFailedOne(t *testing.T) {
+	for name, failingNode := range map[string]http.HandlerFunc{
+		"status 503":        newFixedHandler(http.StatusServiceUnavailable, `{"code":"unavailable"}`, new(atomic.Int64)),
+		"broken connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		apiClient := newScriptedClient(t, failingNode, newFixedHandler(http.StatusNoContent, "", new(atomic.Int64)))
+		require.Error(t, apiClient.DeleteCameras(t.Context(), 1), name)
+		require.NoError(t, apiClient.DeleteCameras(t.Context(), 1), name)
+	}
+}
+
 func TestSignInSkipsANodeThatIsStarting(t *testing.T) {
 	var requestCount atomic.Int64
 	session, err := newScriptedClient(t, newFixedHandler(http.StatusServiceUnavailable, `{"code":"unavailable"}`, &requestCount),
