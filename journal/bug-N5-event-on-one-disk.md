@@ -16,3 +16,8 @@
 **Second reader:** The argument holds for alerts, which the last survivor must accept. It does not cover exports and audit downloads:
 `requireAudit` discards `Fieldcam-Single-Copy`, and could instead refuse them without a second copy, at the cost of exports from an isolated
 node.
+
+**Second fix:** Refusing every download with one copy would take exports, the audit log and sign-in links from the last survivor, whose
+replay gives the same footage. They now get 503 only if the node lacks most voters on the mesh port while a quorum read proves that they
+run (`TestDownloadWithOneCopyOfItsEventIsRefusedOnlyIfOtherVotersRun`). If the mesh ports of all nodes are blocked, every node refuses
+them. With both ports cut the bug stays open: that node has the same inputs as one whose peers have lost power.

@@ -121,10 +121,15 @@ func (c *call) waitForAudit() {
 	}
 }
 
-// requireAudit is commitEvents for a download or a sign-in link, which has no commit that could hold its events.
+// requireAudit is commitEvents for a download or a sign-in link, which has no commit that could hold its events. A node
+// that is cut off fails with one copy if its control port proves that the others run. Otherwise it may be the last survivor.
 func (c *call) requireAudit(events ...audit.Event) error {
-	err := c.commitEvents(events...)
-	c.response.Header().Del(client.SingleCopyHeader) // Neither is repeated on another node.
+	s, err := c.server, c.commitEvents(events...)
+	hasSingleCopy := c.response.Header().Get(client.SingleCopyHeader) != ""
+	c.response.Header().Del(client.SingleCopyHeader) // Neither is repeated on another node after a success.
+	if hasSingleCopy && s.HasQuorum() && s.lacksMostVoters() && s.Store.Sync(c.ctx) == nil {
+		return apierror.Errorf(apierror.Unavailable, "store the event: the other nodes are running, but their mesh ports are unreachable")
+	}
 	return err
 }
 

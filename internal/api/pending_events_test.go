@@ -1,12 +1,8 @@
 package api
 
 import (
-	"context"
-	"log/slog"
-	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/audit"
@@ -14,15 +10,7 @@ import (
 )
 
 func TestEachCommitOfAnInterruptedDeletionIsAuditedOnce(t *testing.T) {
-	log, err := audit.Open(audit.Config{
-		Directories: []string{"/audit"}, FS: vfs.NewMem(), Mesh: meshtest.New(t, 1).Meshes[0], Logger: slog.New(slog.DiscardHandler),
-	})
-	require.NoError(t, err)
-	var writer sync.WaitGroup
-	defer writer.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	writer.Go(func() { _ = log.Run(ctx) })
+	log, ctx := runAuditLog(t, meshtest.New(t, 1).Meshes[0]), t.Context()
 	s := &Server{Config: Config{Audit: log}}
 	for _, action := range []string{"camera.revoke", "camera.delete", "camera.delete"} {
 		events := []pendingEvent{{Action: action, Cameras: []pendingCamera{{ID: 1}}}}

@@ -16,5 +16,9 @@ func (s *Server) isIsolated() bool {
 // lacksQuorum reports whether a majority may be running without this node, on the control port or on the mesh port,
 // which carries the events. The node cannot tell that from the failure of the others, so it serves and marks its answers.
 func (s *Server) lacksQuorum() bool {
-	return !s.HasQuorum() || mesh.LacksMostVoters(s.Mesh.Self().Node, s.Nodes.List(), s.Mesh.Peers())
+	return !s.HasQuorum() || s.lacksMostVoters()
+}
+
+func (s *Server) lacksMostVoters() bool {
+	return mesh.LacksMostVoters(s.Mesh.Self().Node, s.Nodes.List(), s.Mesh.Peers())
 }
