@@ -1,14 +1,14 @@
-# A device that was replaced under 8e56d09 is unknown (open)
+# N22: a device that an earlier release replaced was unknown
 
-**Found.** It was reasoned from the record format.
-
-**Cause.** That release stored nothing about an approval or a rotation's former spool, and frames have no device ID.
-
-**Fix.** None is possible for those records: they equal those of a camera with one device. Replacements under later releases are
-recorded. The alert that mixed versions can show twice was not examined.
-
-**Test.** `TestKnownIssueDeviceThatWasReplacedUnder8e56d09IsUnknown`.
-
-**Second reader:** The argument holds for the record alone, but 8e56d09 audited `device.approve` and `camera.rotate` with the camera and the
-time, and audit events are never deleted. A migration could set `HasReplacedSpool` and `SharedKeyRotatedAt` from them, so that those gaps
-read `unknown`.
+- **Found by** reasoning from the record format.
+- **Symptom:** One device's pause read `never_captured`, and missing frames `lost`, although another device may have footage of that time.
+- **Cause:** 8e56d09 stored no approval in the ownership record, and neither it nor 997b6b5 stored the former spool of a rotation.
+- **Fix:** Each node reads `device.approve` and `camera.rotate` from its audit log, at its start and each minute. A rotation now has a
+  detail. One without is from an earlier release, and counts as a replacement.
+- **Rejected:** Migrating the records once: during a rolling upgrade, an old node drops the new fields and makes further rotations.
+- **Test:** `TestDevicesThatAnEarlierReleaseReplacedAreKnownFromTheLog`, and with the real release
+  `TestPauseIsNeverCapturedOnlyIfNoEarlierReleaseReplacedTheDevice`.
+- **Cost and limits:** Gaps before an earlier release's rotation lose those two states even if the device stayed. A node knows a
+  replacement only once it has read the event: not while an empty log is refilled, or after a recovery from the bucket alone.
+- **Open:** A node of 8e56d09 drops an alert's press ID, so while it runs, one press can show once for each camera (by reading). Merging
+  by text and time instead could hide a second press.

@@ -36,5 +36,4 @@ The note is now made after a job's writes are planned, and 60 seeds pass.
 - The frame interval is a mean over two spans, and positions lower it. At 1 frame/s with GPS, or far below the mean rate, a restart of
   all nodes can still leave one interval `unknown`.
 - An offline agent with a full spool reports no pause, to keep the events' space for alerts.
-- 8e56d09 recorded no approval, so a device that it replaced is unknown.
 - A timeline reads the events in its range. The cost with thousands of pauses is not measured.

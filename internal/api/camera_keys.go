@@ -9,6 +9,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
@@ -26,7 +27,7 @@ func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
 	}
 	key, err := s.issueKey(c.ctx, camera)
 	if err == nil {
-		c.auditChange("camera.rotate", camera, "")
+		c.auditChange(audit.ActionRotateKey, camera, "replaces the earlier key")
 	}
 	return key, err
 }
@@ -68,7 +69,7 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 	for index, key := range keys {
 		if key.StreamKey != "" {
 			result.Keys = append(result.Keys, key)
-			c.auditChange("camera.rotate", cameras[index], "the earlier key was never used")
+			c.auditChange(audit.ActionRotateKey, cameras[index], "the earlier key was never used")
 		}
 	}
 	if err != nil && len(result.Keys) > 0 {

@@ -61,6 +61,7 @@ func (n *node) buildAPI() error {
 		return err
 	}
 	n.addComponent("audit log", auditLog.Run)
+	n.addComponent("device histories", func(ctx context.Context) error { return n.devices.Run(ctx, auditLog) })
 	n.addComponent("alerted cameras", func(ctx context.Context) error { return auditLog.FollowAlertedCameras(ctx, n.hub.SetAlerted) })
 	n.addComponent("cluster events", func(ctx context.Context) error {
 		n.cluster.ForwardEvents(ctx, func(ctx context.Context, event cluster.Event) error {

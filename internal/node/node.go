@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"example.com/fieldcam/internal/api"
+	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/bootstrap"
 	"example.com/fieldcam/internal/cluster"
 	"example.com/fieldcam/internal/cluster/mesh"
@@ -60,6 +61,7 @@ type node struct {
 	shortage  *shortage.Service
 	directory *ingest.Directory
 	events    ingest.EventRecorder
+	devices   audit.DeviceHistories
 	fleet     *fleet.Registry
 	recording *recording.Service
 	api       *api.Server

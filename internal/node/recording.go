@@ -96,7 +96,8 @@ func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
 	}
 	registration := recording.Camera{Group: camera.Group, FormerGroups: camera.FormerGroups, CreatedAt: camera.CreatedAt}
 	if record, hasRecord := n.ownership.Lookup(id); hasRecord {
-		registration.HasUnusedKey, registration.SharedKeyEnd = record.EnrolledSpool == 0, record.GetSharedKeyEnd()
+		registration.HasUnusedKey = record.EnrolledSpool == 0
+		registration.SharedKeyEnd = max(record.GetSharedKeyEnd(), n.devices.GetSharedKeyEnd(id, record.RotatedAt))
 	}
 	return registration, true
 }
