@@ -17,6 +17,8 @@ type ModemMinute struct {
 	MinCapacityKbps uint32  `json:"min_capacity_kbps"`
 	RTTMs           uint32  `json:"rtt_ms"`
 	MaxRTTMs        uint32  `json:"max_rtt_ms"`
+	// IsClusterFault marks a minute with an UpShare of 0 in which the cluster was down, so the modem may have worked.
+	IsClusterFault bool `json:"cluster_fault,omitempty"`
 }
 
 // ModemMonth is a camera's traffic on one modem in a calendar month of UTC, such as "2027-01".

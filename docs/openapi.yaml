@@ -2296,6 +2296,8 @@ components:
       properties:
         capacity_kbps:
           type: integer
+        cluster_fault:
+          type: boolean
         loss:
           type: number
         max_rtt_ms:

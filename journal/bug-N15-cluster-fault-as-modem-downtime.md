@@ -5,7 +5,8 @@
 **Cause.** Every second without a stored report counted as down, also if a crash had lost the report or no node was running.
 
 **Fix.** Each process stores the seconds in which it collected reports and reached a peer. Seconds that no process covers, and the 14 s
-after the end of the owner's, are left out of the share. A minute with no other second has no entry.
+after the end of the owner's, are left out of the share. A minute with no other second is listed as 0% up, as every minute without contact is,
+and has `cluster_fault`. The first fix left such a minute out, which broke that promise.
 
 **Tests.** `TestFaultOfTheClusterIsNoDowntimeOfAModem`.
 

@@ -57,10 +57,11 @@ func newModemHistoryCommand() *cobra.Command {
 	return command
 }
 
-// countOutageMinutes returns the number of consecutive minutes without uptime at the start of minutes.
+// countOutageMinutes returns the number of consecutive minutes without uptime, and with one cause, at the start of minutes.
 func countOutageMinutes(minutes []client.ModemMinute) int {
 	for index, minute := range minutes {
-		if minute.UpShare > 0 || minute.Start != minutes[0].Start.Add(time.Duration(index)*time.Minute) {
+		if minute.UpShare > 0 || minute.IsClusterFault != minutes[0].IsClusterFault ||
+			minute.Start != minutes[0].Start.Add(time.Duration(index)*time.Minute) {
 			return index
 		}
 	}
@@ -74,7 +75,11 @@ func addModemHistoryRows(table textTable, modems []client.ModemHistory) {
 			minute := modem.Minutes[index]
 			if minute.UpShare == 0 {
 				count := countOutageMinutes(modem.Minutes[index:])
-				table.addRow(modem.Name, formatTimestamp(minute.Start), fmt.Sprintf("0%% for %d min", count), "", "", "", "", "", "")
+				uptime := fmt.Sprintf("0%% for %d min", count)
+				if minute.IsClusterFault {
+					uptime += " (cluster fault)"
+				}
+				table.addRow(modem.Name, formatTimestamp(minute.Start), uptime, "", "", "", "", "", "")
 				index += count - 1
 				continue
 			}

@@ -129,7 +129,7 @@ func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
 		expected       []float32
 	}{
 		"crash of the owner":       {80, false, []float32{1, 1, 1, 1}},
-		"outage of the cluster":    {190, true, []float32{1, 1, 1}},
+		"outage of the cluster":    {190, true, []float32{1, 1, 0, 1}},
 		"camera leaves at a crash": {240, false, []float32{1, 11.0 / 46, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -153,6 +153,7 @@ func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
 			f.nodes[1].collector.takeRows()
 			var shares []float32
 			for _, minute := range f.readCamera(0).Minutes["wwan0"] {
+				require.Equal(t, test.isWholeCluster && minute.UpShare == 0, minute.IsClusterFault)
 				shares = append(shares, minute.UpShare)
 			}
 			require.Equal(t, test.expected, shares)

@@ -28,6 +28,8 @@ type Minute struct {
 	UpShare, Loss                           float32
 	RateKbps, CapacityKbps, MinCapacityKbps uint32
 	RTTMs, MaxRTTMs                         uint32
+	// IsClusterFault marks a minute without contact in which the cluster could not receive or keep a report.
+	IsClusterFault bool
 }
 
 // modemTotals adds up the reports of one modem, one for each second of contact.
@@ -109,14 +111,15 @@ func computeMinutes(rows []row, unknown secondSet, now media.Timestamp) (map[str
 	return minutes, nil
 }
 
-// insertOutages adds a minute with no uptime for each one after the first of reported that has no report, unless it is all unknown.
+// insertOutages adds a minute with no uptime for each one after the first of reported that has no report.
 func insertOutages(reported []Minute, unknown secondSet, now media.Timestamp) (minutes []Minute) {
 	end := now.Add(-contactTimeout)
 	for start := reported[0].Start; start < end; start = start.Add(time.Minute) {
 		if len(reported) > 0 && reported[0].Start == start {
 			minutes, reported = append(minutes, reported[0]), reported[1:]
-		} else if unknown.countOthers(media.TimeRange{Start: start, End: min(start.Add(time.Minute), end)}) > 0 {
-			minutes = append(minutes, Minute{Start: start})
+		} else {
+			knownSecondCount := unknown.countOthers(media.TimeRange{Start: start, End: min(start.Add(time.Minute), end)})
+			minutes = append(minutes, Minute{Start: start, IsClusterFault: knownSecondCount == 0 && unknown.contains(countPeriods(start, time.Second))})
 		}
 	}
 	return append(minutes, reported...)

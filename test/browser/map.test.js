@@ -263,12 +263,13 @@ test("a modem chart shows only the minute under the pointer, zooms, and keeps it
   const start = Date.parse("2026-03-01T18:00:00Z");
   const figures = { up_share: 1, loss: 0, rate_kbps: 0, min_capacity_kbps: 0, rtt_ms: 1, max_rtt_ms: 1 };
   const minutes = [100, 102].map((index) => ({ ...figures, start: new Date(start + index * 60_000), capacity_kbps: 10 * index }));
+  minutes.unshift({ ...figures, start: new Date(start + 99 * 60_000), capacity_kbps: 0, up_share: 0, cluster_fault: true });
   await page.route("**/cameras/1/modems", (route) => route.fulfill({ json: { modems: [{ name: "wwan0", months: [], minutes }] } }));
   await signInWithLink(page, cluster);
   await page.goto(`${cluster.addresses[0]}/admin/#modems?camera=1&hours=6&zoom=${start}-${start + 200 * 60_000}`);
   const chart = page.locator(".modem-charts .panel").first();
   const { x, y, width } = await chart.locator("svg").boundingBox();
-  for (const [index, legend] of [[100, /Mar 1, 2026, 13:40:00 CST.*1\.00/], [101, "No data"], [102, /13:42:00 CST.*1\.02/]]) {
+  for (const [index, legend] of [[99, "(cluster fault)"], [100, /Mar 1, 2026, 13:40:00 CST.*1\.00/], [101, "No data"], [102, /13:42:00 CST.*1\.02/]]) {
     await page.mouse.move(x + width * (index + 0.5) / 200, y + 10);
     await chart.locator("small", { hasText: legend }).waitFor();
   }

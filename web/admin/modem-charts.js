@@ -3,7 +3,7 @@ import { formatDateTime, formatDuration } from "../lib/format.js";
 
 /**
  * @typedef {"up_share" | "loss" | "rate_kbps" | "capacity_kbps" | "min_capacity_kbps" | "rtt_ms" | "max_rtt_ms"} Figure
- * @typedef {{start: string} & Record<Figure, number>} Minute
+ * @typedef {{start: string, cluster_fault?: boolean} & Record<Figure, number>} Minute
  * @typedef {{title: string, minScale: number, formatValue: (value: number) => string, lines: [string, Figure][]}} Chart
  * @typedef {import("../lib/time-range.js").TimeRange} TimeRange
  */
@@ -104,7 +104,7 @@ function createChart({ title, minScale, formatValue, lines }, minutes, range) {
 
   /** @param {Minute | undefined} minute */
   const showLegend = (minute) => {
-    setText(time, minute ? formatDateTime(minute.start) : "No data");
+    setText(time, minute ? formatDateTime(minute.start) + (minute.cluster_fault ? " (cluster fault)" : "") : "No data");
     lines.forEach(([label, figure], index) =>
       setText(legends[index], minute && hasFigure(minute, figure) ? `${label} ${formatValue(minute[figure])}` : ""));
   };
