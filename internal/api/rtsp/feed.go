@@ -35,6 +35,7 @@ type feed struct {
 	track       media.Track
 	packetizers map[media.Track]*packetizer
 	stream      *gortsplib.ServerStream
+	sendDelay   sendDelayMeter
 
 	// ctx ends with the connection or its session.
 	ctx      context.Context
@@ -173,7 +174,7 @@ func (f *feed) sendFrames(session *gortsplib.ServerSession) error {
 			ssrc, packets = packets[0].SSRC, packets[1:]
 		}
 		if err == nil && frame.Track == f.track {
-			mark.observePicture(ssrc, item.EarliestCapture.Add(-item.SourceDelay.Duration()))
+			mark.observePicture(ssrc, item.EarliestCapture.Add(-item.SourceDelay.Duration()), f.sendDelay.measureDelay(media.Now()))
 		}
 		return err
 	})

@@ -1,12 +1,15 @@
 package rtsp
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +26,10 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-const testTimeout = 20 * time.Second
+const (
+	testTimeout     = 20 * time.Second
+	readBufferBytes = 64 << 10
+)
 
 // feedServer serves camera 1, whose first keyframe is cached.
 type feedServer struct {
@@ -58,9 +64,15 @@ func startFeedServer(t *testing.T) *feedServer {
 }
 
 func (s *feedServer) publishKeyframe(counter uint32, age time.Duration) {
+	s.publishPicture(counter, age, []byte{1})
+}
+
+// publishPicture publishes a keyframe whose only NAL unit holds content.
+func (s *feedServer) publishPicture(counter uint32, age time.Duration, content []byte) {
+	payload := slices.Concat(binary.BigEndian.AppendUint32(nil, uint32(1+len(content))), []byte{0x65}, content)
 	frame := media.Frame{
 		Camera: 1, Flags: media.FlagKeyframe, Sequence: media.NewSequence(media.NewIncarnation(1, 0), counter),
-		CaptureTime: media.NewTimestamp(time.Now()), Payload: []byte{0, 0, 0, 2, 0x65, 1},
+		CaptureTime: media.NewTimestamp(time.Now()), Payload: payload,
 	}
 	s.hub.Publish(1, media.Delivery{Frame: frame, Live: true, EarliestCapture: media.Now().Add(-age)})
 }
@@ -74,11 +86,12 @@ func receiveValue[T any](t *testing.T, values <-chan T) (value T) {
 	return value
 }
 
-func TestTeardownEndsTheViewAndClosesTheConnection(t *testing.T) {
-	s := startFeedServer(t)
+// startRawReader starts playing the video, and returns the connection and its Session header.
+func (s *feedServer) startRawReader(t *testing.T) (net.Conn, []byte) {
 	conn, err := net.Dial("tcp", s.url.Host)
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
+	require.NoError(t, conn.(*net.TCPConn).SetReadBuffer(readBufferBytes))
 	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	fmt.Fprintf(conn, "SETUP %s/trackID=0 RTSP/1.0\r\nCSeq: 1\r\nTransport: RTP/AVP/TCP;unicast;interleaved=0-1\r\n\r\n", s.url)
 	response := make([]byte, 1024)
@@ -87,6 +100,37 @@ func TestTeardownEndsTheViewAndClosesTheConnection(t *testing.T) {
 	session := regexp.MustCompile(`Session: \w+`).Find(response[:size])
 	fmt.Fprintf(conn, "PLAY %s RTSP/1.0\r\nCSeq: 2\r\n%s\r\n\r\n", s.url, session)
 	receiveValue(t, s.startedViews)
+	return conn, session
+}
+
+func TestMarkCountsTheWaitInTheSendBuffer(t *testing.T) {
+	const pictureCount, pictureInterval, lastContent = 40, 100 * time.Millisecond, "last picture"
+	s := startFeedServer(t)
+	conn, _ := s.startRawReader(t)
+	var received []byte
+	readUntil := func(text string) []byte {
+		require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+		for buffer := make([]byte, 4096); !bytes.Contains(received, []byte(text)); {
+			size, err := conn.Read(buffer)
+			require.NoError(t, err)
+			received = append(received, buffer[:size]...)
+		}
+		before, _, _ := bytes.Cut(received, []byte(text))
+		return before
+	}
+	readUntil("degraded")
+	for counter := range uint32(pictureCount) {
+		s.publishPicture(1+counter, 0, bytes.Repeat([]byte{1}, 1+4*readBufferBytes>>counter))
+		time.Sleep(pictureInterval)
+	}
+	s.publishPicture(1+pictureCount, 0, []byte(lastContent))
+	marks := regexp.MustCompile("live|degraded").FindAll(readUntil(lastContent), -1)
+	require.Equal(t, "degraded", string(marks[len(marks)-1]))
+}
+
+func TestTeardownEndsTheViewAndClosesTheConnection(t *testing.T) {
+	s := startFeedServer(t)
+	conn, session := s.startRawReader(t)
 	fmt.Fprintf(conn, "TEARDOWN %s RTSP/1.0\r\nCSeq: 3\r\n%s\r\n\r\n", s.url, session)
 	rest, err := io.ReadAll(conn)
 	require.NoError(t, err)

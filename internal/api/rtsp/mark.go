@@ -38,10 +38,10 @@ func newMarkSender(session *gortsplib.ServerSession, video *description.Media, n
 	return m
 }
 
-// observePicture takes a picture whose packets have been queued.
-func (m *markSender) observePicture(ssrc uint32, earliestCapture media.Instant) {
+// observePicture takes a picture whose packets have been queued, and will wait for about sendDelay.
+func (m *markSender) observePicture(ssrc uint32, earliestCapture media.Instant, sendDelay time.Duration) {
 	m.mutex.Lock()
-	m.ssrc, m.liveUntil = ssrc, earliestCapture.Add(maxLiveAge)
+	m.ssrc, m.liveUntil = ssrc, earliestCapture.Add(maxLiveAge-sendDelay)
 	m.mutex.Unlock()
 	m.sendMark()
 }

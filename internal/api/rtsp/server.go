@@ -223,6 +223,7 @@ func (s *server) openStream(
 		return refuseRequest(base.StatusServiceUnavailable, err.Error())
 	}
 	f.ctx, f.cancel = context.WithCancel(s.ctx)
+	f.sendDelay.socket = preauth.FindConn(conn.NetConn()).Conn
 	conn.SetUserData(f)
 	s.feeds.Go(func() {
 		s.Logger.Debug("RTSP feed ended", "camera", f.camera, "error", f.serveReader())
