@@ -15,7 +15,7 @@ const (
 	reportAfterTicks = 4
 	reportTicks      = 100
 	// In the last loadProbeTicks of a report the peer gets a normal node's traffic, because a slow port is
-	// fast while it is idle.
+	// fast while it is idle. The probe goes on while it has a backlog, which grows slowly at a port just below the load.
 	loadProbeTicks = 20
 )
 
@@ -24,8 +24,10 @@ type slownessReport struct {
 	slowTicks, remainingTicks int
 }
 
-func (r *slownessReport) observeTick(isSlow bool) {
-	r.remainingTicks = max(r.remainingTicks-1, 0)
+func (r *slownessReport) observeTick(isSlow, hasBacklog bool) {
+	if r.remainingTicks > 1 || !hasBacklog {
+		r.remainingTicks = max(r.remainingTicks-1, 0)
+	}
 	if r.slowTicks++; !isSlow {
 		r.slowTicks = 0
 	}
@@ -61,25 +63,27 @@ func (d *laneDelay) observeTick(ackedBytes, enteredBytes int64) time.Duration {
 }
 
 // isSlowRoundTrip compares roundTrips[index] with the others. A slow observer sees no slow peer.
-func isSlowRoundTrip(roundTrips []time.Duration, index int) bool {
-	if roundTrips[index] <= slowMargin || len(roundTrips) < 2 {
+func isSlowRoundTrip(roundTrips []time.Duration, index int, margin time.Duration) bool {
+	if roundTrips[index] <= margin || len(roundTrips) < 2 {
 		return false
 	}
 	others := slices.Concat(roundTrips[:index], roundTrips[index+1:])
 	slices.Sort(others)
-	return roundTrips[index] > slowMargin+slowFactor*others[(len(others)-1)/2]
+	return roundTrips[index] > margin+slowFactor*others[(len(others)-1)/2]
 }
 
 // classifyPeers advances the report on each reachable peer by one tick, and returns the reported ones.
 func (m *Mesh) classifyPeers(reachable []*peer) (slow []NodeID) {
-	roundTrips := make([]time.Duration, len(reachable))
+	roundTrips, isLaneSlower := make([]time.Duration, len(reachable)), make([]bool, len(reachable))
 	var normalBytes int64
 	for index, p := range reachable {
-		roundTrips[index] = max(p.estimateRoundTrip(), p.measureLaneDelay())
+		heartbeatRoundTrip, laneRoundTrip := p.estimateRoundTrip(), p.measureLaneDelay()
+		roundTrips[index], isLaneSlower[index] = max(heartbeatRoundTrip, laneRoundTrip), laneRoundTrip > heartbeatRoundTrip
 	}
 	for index, p := range reachable {
 		sentBytes := p.recentSentBytes.Swap(0)
-		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index)); p.slowness.isActive() {
+		hasBacklog := isLaneSlower[index] && isSlowRoundTrip(roundTrips, index, 0)
+		if p.slowness.observeTick(isSlowRoundTrip(roundTrips, index, slowMargin), hasBacklog); p.slowness.isActive() {
 			slow = append(slow, p.node)
 		} else {
 			normalBytes += sentBytes

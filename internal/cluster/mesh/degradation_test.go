@@ -37,7 +37,7 @@ func TestOnlyAMuchSlowerMinorityIsDegraded(t *testing.T) {
 				}
 			}
 			for index, node := range nodes {
-				if isSlowRoundTrip(roundTrips, index) {
+				if isSlowRoundTrip(roundTrips, index, slowMargin) {
 					states[observer].slowPeers = append(states[observer].slowPeers, node)
 				}
 			}
@@ -50,7 +50,7 @@ func TestReportNeedsLastingSlownessAndEndsAfterALoadProbe(t *testing.T) {
 	var report slownessReport
 	observeTicks := func(count int, isSlow bool) {
 		for range count {
-			report.observeTick(isSlow)
+			report.observeTick(isSlow, false)
 		}
 	}
 	for range 10 {
@@ -100,4 +100,26 @@ func TestPeerWithPromptHeartbeatsIsSlowIfItsVideoWaits(t *testing.T) {
 		}
 		assert.Equal(t, test.expected, slow, name)
 	}
+}
+
+func TestPortSlightlyBelowTheLoadFailsTheLoadProbe(t *testing.T) {
+	const probeBytesPerTick = 1000
+	peers := []*peer{newPeer(t.Context(), 2, &queueBudget{}), newPeer(t.Context(), 3, &queueBudget{})}
+	for _, p := range peers {
+		p.receiveHeartbeat(1, 1, 2, Heartbeat{EchoProcess: 1, EchoSentAt: 1})
+	}
+	var ackedBytes, enteredBytes int64
+	peers[0].setOutbound(laneBulk, &queueOutput{measureProgress: func() (int64, int64) { return ackedBytes, enteredBytes }})
+	peers[0].slowness.remainingTicks = reportTicks
+	runTicks := func(count int, portBytesPerTick int64) (slow []NodeID) {
+		for range count {
+			if slow = new(Mesh).classifyPeers(peers); peers[0].slowness.needsLoadProbe() {
+				enteredBytes += probeBytesPerTick
+			}
+			ackedBytes = min(ackedBytes+portBytesPerTick, enteredBytes)
+		}
+		return slow
+	}
+	assert.Equal(t, []NodeID{2}, runTicks(10*reportTicks, probeBytesPerTick*85/100))
+	assert.Empty(t, runTicks(reportTicks, 2*probeBytesPerTick))
 }
