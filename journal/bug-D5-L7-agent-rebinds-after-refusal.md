@@ -8,6 +8,7 @@ one blocked port.
 **Fix.** A node without a quorum refuses no key. The path that got a refusal rebinds. Heartbeats say whether a node has a quorum,
 and nodes that have one raise `node_down` for a peer that does not.
 
-**Tests.** `TestRefusedPathTriesAnotherNode`, `TestNodeWithoutQuorumAnswersOnlyForAWorkingPair`, `TestAlarmsFollowClusterState`.
+**Tests.** `TestRefusedPathTriesAnotherNode`, `TestNodeWithoutQuorumAnswersOnlyForAWorkingPair`, `TestAlarmsFollowClusterState`. With the alarm's
+condition replaced by `false`, the last fails in its case "peer without quorum".
 
 **Cost and limits.** While no node has a quorum, an agent with a wrong or revoked key gets no answer, and so no reason.

@@ -12,5 +12,7 @@ only from confirmed paths was tried first, and failed `TestCamerasThatStartBehin
 
 **Cost and limits.** None.
 
-A later rerun on an overloaded machine failed once: one camera lacked 23 frames 25 s after the last fault, although its bitrate and
-round trip were normal. The cause is not known. Two runs on an idle machine passed.
+**Reruns under overload.** The tester's case can still miss its limit of 25 s when its link emulator lacks CPU. That happened in 2 runs at a load
+average of about 80, with the emulator up to 89 and 177 ms late. The round trips were right, so the cause is another: the agent measures the
+emulator's pauses as a slower link, 4-5 of 10 Mbit/s, and backfill gets little beside 3 Mbit/s of live video. The 23 and 59 frames were listed as
+pending and `not_uploaded`, and all replayed within another 25 s. Runs with the emulator under 40 ms late passed.
