@@ -1,13 +1,24 @@
-# Single node faults cause occasional live gaps (open)
+# Single node faults caused occasional live gaps
 
-**Found.** The random promise scenarios: 4 of 36 runs, and seeds 770020 and 770024 in 2 of 5 runs each. The gaps are reported, and the
-recording is complete.
+**Found.** The random promise scenarios: 4 of 36 runs. The gaps are reported, and the recording is complete. On an idle machine, 2 of 42
+runs of six single faults each had gaps, both after a node's port fell to 10 Mbit/s.
 
-**Cause.** Not established. One gap of 100 ms was seen 0.6 s after a node's port became slow, before the node counted as degraded. It ended
-at a keyframe, which fits the sender's rule that skips the rest of a GOP when it predicts a late one.
+**Causes and fixes.** The deterministic simulation had missed them, because its degraded node had no delay.
 
-**Tests.** `TestSingleFaultOfAnyDurationCausesNoGap` passes, so it does not show the bug.
+| cause | fix | test |
+| --- | --- | --- |
+| The viewers of a slow owner lag behind its replica, which kept only 300 ms before the current GOP. | For a watched camera it keeps 2 s, as the fan-out does. | `TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt` |
+| A degraded node went silent after the hand-over. Its late acks had lengthened the agent's timers, so the agent stayed. | It sends the Reset that a partitioned node sends. | `TestDegradedEdgeRedirectsAWatchedCamera` |
+| The sender skipped frames over 1.5 s old, even if they delayed nothing. | It sends them if the next GOP stays on time. | `TestFailoverSkipsNoLateFrameIfTheNextGOPStaysOnTime` |
+| A new session skipped at once, by the capacity that it had measured through the slow port. | No forecast causes a skip in a session's first 400 ms. | `TestEstimateOfASlowOwnerSkipsNoFrameAfterTheTakeover` |
+| The checker dated a gap by the delivery before it. The 7 gaps of seed 880013 date from a time with two of three nodes absent. | It uses that frame's capture. | `TestSteadyGapCountExcludesFramesCapturedDuringTwoFaults` |
 
-**Attempts.** 720 deterministic runs of one fault on 3 to 5 nodes had no gap; their degraded node has no delay. Both seeds had no gap at
-scale 0.25 at a load average under 20, and 11 each at scale 0.1 at one over 130. The simulator lagged in all four, so the checker still only
-prints the count.
+`TestSlowNodeCausesNoGap` delays a node by up to 800 ms. It failed for 17 of 300 seeds, for 5 after the first fix, for 3 of 600 after the
+second, and for none after the third. The fourth fix lowered the cases with a gap from 77 to 4 in a sweep of 252 port rates, durations and GOP phases.
+
+**Cost.** A replica holds up to twice the memory for a watched camera with 2 s GOPs, within the same budget. The third fix changed the on-time
+ratios of `two-modems` and `handover` in `bondlab` by under 0.001.
+
+**What remains.** Until the hand-over, a slow port looks to the agent like weak modems, for which skipping is right. The 4 cases of the sweep
+had a hand-over after 1 s or more. `TestKnownIssueSenderSkipsNoFrameBeforeASlowOwnerIsReplaced` shows one. Frames that a failover holds up for over 2 s are
+skipped too. The promise checker therefore still prints the count and does not assert it.

@@ -72,7 +72,8 @@ func (s *Sender) findSkipStart(now media.Instant, q *liveQueue, keyframeIndex in
 	if s.isFirstGOPObsolete(now, q, frames[keyframeIndex]) {
 		return 0
 	}
-	if frames[0].CapturedAt >= q.heldFrom {
+	// A new session's capacity estimates may be those of the previous owner's slow port.
+	if frames[0].CapturedAt >= q.heldFrom || now.Sub(s.sessionStartedAt) < minSkipAge {
 		return keyframeIndex
 	}
 	start := slices.IndexFunc(frames[:keyframeIndex], func(frame *outgoingFrame) bool { return !frame.pending.IsEmpty() })

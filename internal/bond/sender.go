@@ -60,8 +60,9 @@ type Sender struct {
 	// isBacklogUrgent says that the recording outranks picture quality and other programs' traffic.
 	isBacklogUrgent bool
 
-	hasSession bool
-	clock      sessionClock
+	hasSession       bool
+	sessionStartedAt media.Instant
+	clock            sessionClock
 	// feedback is the header of the newest ack.
 	feedback            codec.AckHeader
 	appliedOutcomeCount uint16

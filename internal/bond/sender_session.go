@@ -32,7 +32,7 @@ type Session struct {
 // Packet numbers restart at zero. Each series resumes after ResumeAfter if the sender still has that
 // frame's successor, and else at a keyframe.
 func (s *Sender) StartSession(now media.Instant, session Session) {
-	s.hasSession = true
+	s.hasSession, s.sessionStartedAt = true, now
 	s.clock = sessionClock{origin: now, updatedAt: now, reportedUntil: now}
 	s.feedback = codec.AckHeader{Demand: s.feedback.Demand, IsWatched: true, LiveCredit: codec.MaxCredit}
 	s.appliedOutcomeCount = 0
