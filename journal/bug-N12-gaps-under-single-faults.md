@@ -17,7 +17,8 @@ runs of six single faults each had gaps, both after a node's port fell to 10 Mbi
 second, and for none after the third. The fourth fix lowered the cases with a gap from 77 to 4 in a sweep of 252 port rates, durations and GOP phases.
 
 **Cost.** A replica holds up to twice the memory for a watched camera with 2 s GOPs, within the same budget. The third fix changed the on-time
-ratios of `two-modems` and `handover` in `bondlab` by under 0.001.
+ratios of `two-modems` and `handover` in `bondlab` by under 0.001. With the third and fourth, the p99 of `BenchmarkTakeover` for a failed owner went from 1,790 to 1,742 ms
+in `weak-fixed`, and from 1,497 to 1,513 ms in `weak-adaptive`.
 
 **What remains.** Until the hand-over, a slow port looks to the agent like weak modems, for which skipping is right. The 4 cases of the sweep
 had a hand-over after 1 s or more. `TestKnownIssueSenderSkipsNoFrameBeforeASlowOwnerIsReplaced` shows one. Frames that a failover holds up for over 2 s are

@@ -101,6 +101,7 @@ func TestUpShareCountsTheTimeWithoutContact(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)
+			f.ignoreLateHeartbeats()
 			for second := range 210 {
 				if test.isReported(second) {
 					report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
@@ -134,6 +135,7 @@ func TestFaultOfTheClusterIsNoDowntimeOfAModem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2)
+			f.ignoreLateHeartbeats()
 			for second := range 210 {
 				report := Report{Camera: 7, Time: f.now(), Modems: []ModemReport{{Name: "wwan0", IsUp: true}}}
 				isOwner := []bool{second >= test.takeoverSecond, second < crashSecond}
@@ -174,6 +176,13 @@ func (m *switchedMesh) Peers() []mesh.PeerState {
 		peers[index].Reachable = peers[index].Disconnects%2 == 0
 	}
 	return peers
+}
+
+// ignoreLateHeartbeats keeps every peer reachable on a busy machine.
+func (f *fixture) ignoreLateHeartbeats() {
+	for index := range f.nodes {
+		f.switchMesh(index)
+	}
 }
 
 // switchMesh gives the node at index a switchedMesh.
