@@ -178,6 +178,9 @@ func (a *Archive) FindSeekPoint(
 			})
 		}
 	}
+	if point.IsKeyframe {
+		return point, nil // An unreadable earlier object does not keep the video from playing.
+	}
 	return point, err
 }
 

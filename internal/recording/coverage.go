@@ -174,7 +174,8 @@ func (s *Service) findSeekPoint(ctx context.Context, c *coverage, request seekRe
 		maps.Copy(points, s.endpoints.seek.callNodes(s.outages.includeSuspects(ctx), holders, request))
 	}
 	addPoint := func(point store.SeekPoint) {
-		isBetter := point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence
+		isBetter := point.IsKeyframe && !best.IsKeyframe || point.IsKeyframe == best.IsKeyframe && point.Sequence > best.Sequence ||
+			point.IsKeyframe && point.Sequence == best.Sequence && best.PositionSequence == 0
 		if isBetter && request.Sequences.Contains(point.Sequence) {
 			best = point
 		}

@@ -130,8 +130,8 @@ func (r *replay) findStart(ctx context.Context, span store.Span) (store.SeekPoin
 		return point, cmp.Or(ctx.Err(), fmt.Errorf("%w: no holder can seek to %v", ErrUnavailable, r.times.Start))
 	}
 	// If only positions follow, no picture needs the keyframe.
-	return store.SeekPoint{Sequence: max(point.Sequence, span.Sequences.Start), IsKeyframe: point.IsKeyframe &&
-		span.Video.End > r.times.Start}, nil
+	point.Sequence, point.IsKeyframe = max(point.Sequence, span.Sequences.Start), point.IsKeyframe && span.Video.End > r.times.Start
+	return point, nil
 }
 
 // seekAndReadSpan reads spans[index] from its seek point, and returns the index of the last span that it has read. A pause
@@ -185,6 +185,13 @@ func (r *replay) startsWithinGOP(ctx context.Context, span store.Span) bool {
 }
 
 func (r *replay) readSpan(ctx context.Context, span store.Span, start store.SeekPoint) (err error) {
+	if start.PositionSequence != 0 && start.Sequence > span.Sequences.Start {
+		earlier := span
+		earlier.Sequences.End, earlier.Time.End = start.Sequence, start.Time
+		if err := r.readSpan(ctx, earlier, store.SeekPoint{Sequence: max(start.PositionSequence, span.Sequences.Start)}); err != nil {
+			return err
+		}
+	}
 	r.yieldedUntil = max(span.Time.Start, r.times.Start)
 	request := readRequest{
 		Camera: r.camera, Sequences: media.SequenceRange{Start: start.Sequence, End: span.Sequences.End}, EndTime: r.times.End, Priority: r.priority,

@@ -16,6 +16,10 @@ type SeekPoint struct {
 	Sequence   media.Sequence  `cbor:"1,keyasint"`
 	Time       media.Timestamp `cbor:"2,keyasint"`
 	IsKeyframe bool            `cbor:"3,keyasint"`
+	// PositionSequence, unless zero, precedes the keyframe and each position from the given time on that has overtaken it.
+	PositionSequence media.Sequence `cbor:"4,keyasint,omitempty"`
+	// positionSearchEnd is the time at which the search for such positions ends.
+	positionSearchEnd media.Timestamp
 }
 
 // FindSeekPoint returns the last keyframe at or before target among this node's frames of camera in
@@ -39,7 +43,9 @@ func (s *Store) FindSeekPoint(
 			}
 			_, current, err = s.findRun(ctx, camera, current.Sequences.Start-1, PriorityReplay)
 		}
-		if err != nil {
+		if point.IsKeyframe {
+			break
+		} else if err != nil {
 			return SeekPoint{}, err
 		}
 	}
@@ -49,6 +55,14 @@ func (s *Store) FindSeekPoint(
 // moveBackward continues the search through extents and reports whether it has ended.
 func (p *SeekPoint) moveBackward(extents []extent, target media.Timestamp) bool {
 	for _, e := range slices.Backward(extents) {
+		if p.IsKeyframe {
+			if e.Time.End < p.positionSearchEnd {
+				return true
+			} else if e.Time.End > target && e.Video.End <= target {
+				p.PositionSequence, p.positionSearchEnd = e.Sequences.Start, min(p.positionSearchEnd, e.Time.Start.Add(-MaxFrameInterval))
+			}
+			continue
+		}
 		start := e.Time.Start
 		if e.isKeyframe && e.HasVideo() {
 			start = e.Video.Start
@@ -58,9 +72,9 @@ func (p *SeekPoint) moveBackward(extents []extent, target media.Timestamp) bool 
 		}
 		isTooOld := start < target.Add(-MaxGOPDuration)
 		if p.Sequence == 0 || e.HasVideo() && !isTooOld {
-			*p = SeekPoint{e.Sequences.Start, start, e.isKeyframe && !isTooOld}
+			*p = SeekPoint{e.Sequences.Start, start, e.isKeyframe && !isTooOld, 0, start.Add(-MaxFrameInterval)}
 		}
-		if e.isKeyframe || isTooOld {
+		if isTooOld {
 			return true
 		}
 	}

@@ -167,7 +167,7 @@ func TestSeekFindsTheLastKeyframeAtOrBeforeATime(t *testing.T) {
 		var expected SeekPoint
 		if keyframe := index - index%storetest.GOPLength; index >= 3 {
 			frame := stream.Frame(max(keyframe, 3))
-			expected = SeekPoint{frame.Sequence, frame.CaptureTime, frame.IsKeyframe()}
+			expected = SeekPoint{frame.Sequence, frame.CaptureTime, frame.IsKeyframe(), 0, frame.CaptureTime.Add(-MaxFrameInterval)}
 		}
 		for _, offset := range []time.Duration{0, storetest.FrameInterval / 2} {
 			actual, err := f.FindSeekPoint(t.Context(), 1, stream.Sequences(0, 1000), stream.Time(index).Add(offset))
