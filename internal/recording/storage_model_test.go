@@ -33,12 +33,16 @@ const (
 type storageFault string
 
 const (
-	faultNone       storageFault = "none"
-	faultFailedDisk storageFault = "failed disk"
-	faultFullDisk   storageFault = "full disk"
-	faultReadErrors storageFault = "read errors"
-	faultStopped    storageFault = "stopped node"
+	faultNone        storageFault = "none"
+	faultFailedDisk  storageFault = "failed disk"
+	faultFullDisk    storageFault = "full disk"
+	faultReadErrors  storageFault = "read errors"
+	faultStopped     storageFault = "stopped node"
+	faultStalledDisk storageFault = "stalled disk"
 )
+
+// stallErrno is the value of storageModel.writeErrors that blocks reads and writes until it is reset.
+const stallErrno = syscall.ETIMEDOUT
 
 // modelHold is a hold whose Start is the time of its keyframe.
 type modelHold struct {
@@ -59,6 +63,8 @@ type storageModel struct {
 	// faultyIndex and drainingIndex are -1 if there is no such node.
 	faultyIndex, drainingIndex int
 	fault                      storageFault
+	faults                     []storageFault
+	stallCount                 int
 	// writeErrors has, by node index, the syscall.Errno of each write, or 0.
 	writeErrors []*atomic.Uintptr
 
@@ -72,10 +78,21 @@ type storageModel struct {
 
 func TestStorageFaultsAndDrainsLoseNoRetainedFrame(t *testing.T) {
 	t.Parallel()
+	runStorageModel(t, faultNone, faultFailedDisk, faultFailedDisk, faultFullDisk, faultFullDisk, faultReadErrors, faultReadErrors, faultStopped)
+}
+
+func TestStalledDisksAndDrainsLoseNoRetainedFrame(t *testing.T) {
+	t.Parallel()
+	runStorageModel(t, faultStalledDisk)
+}
+
+func runStorageModel(t *testing.T, faults ...storageFault) {
+	t.Helper()
 	for seed := range *storageSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newStorageModel(t, seed)
+			m.faults = faults
 			defer m.logStatusOnFailure()
 			m.setRetention()
 			for range storageRoundCount {
@@ -115,6 +132,9 @@ func (m *storageModel) newDisk(index int) vfs.FS {
 	writeError := m.writeErrors[index]
 	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		errno := syscall.Errno(writeError.Load())
+		for ; errno == stallErrno; errno = syscall.Errno(writeError.Load()) {
+			time.Sleep(10 * time.Millisecond)
+		}
 		if errno == 0 || op.Kind.ReadOrWrite() != errorfs.OpIsWrite || strings.Contains(op.Path, "/index") ||
 			errno == syscall.ENOSPC && op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt {
 			return nil
@@ -242,8 +262,7 @@ func (m *storageModel) isOverdue(frame media.Frame) bool {
 }
 
 func (m *storageModel) startFault() {
-	faults := []storageFault{faultNone, faultFailedDisk, faultFailedDisk, faultFullDisk, faultFullDisk, faultReadErrors, faultReadErrors, faultStopped}
-	if m.fault = faults[m.random.IntN(len(faults))]; m.fault == faultNone {
+	if m.fault = m.faults[m.random.IntN(len(m.faults))]; m.fault == faultNone {
 		return
 	}
 	m.faultyIndex = m.drawTarget(m.drainingIndex)
@@ -255,9 +274,26 @@ func (m *storageModel) startFault() {
 		m.failWrites(m.faultyIndex, syscall.ENOSPC)
 	case faultReadErrors:
 		m.failSegmentReads()
+	case faultStalledDisk:
+		m.restartWithStallTimeout(m.faultyIndex, time.Second)
+		m.writeErrors[m.faultyIndex].Store(uintptr(stallErrno))
+		local := m.cluster.nodes[m.faultyIndex].config.Store
+		m.cluster.waitUntil("the disk is stalled", func() bool {
+			_ = local.Append(storetest.NewStream(9).Frame(len(m.frames)+m.stallCount), 1) // Its commit blocks.
+			return local.Disks()[0].Stalled
+		})
+		m.stallCount++
 	default:
 		m.cluster.stopNode(m.faultyIndex)
 	}
+}
+
+// restartWithStallTimeout lets only the faulty node have a timeout that a busy machine could reach.
+func (m *storageModel) restartWithStallTimeout(index int, timeout time.Duration) {
+	node := m.cluster.nodes[index]
+	m.cluster.stopNode(index)
+	node.storeConfig.StallTimeout = timeout
+	m.cluster.restartNode(index, node.storeConfig.FS)
 }
 
 func (m *storageModel) failWrites(index int, errno syscall.Errno) {
@@ -297,7 +333,7 @@ func (m *storageModel) endFault() {
 	}
 	node, isReplaced := m.cluster.nodes[index], m.fault == faultReadErrors || m.random.IntN(3) == 0
 	m.t.Logf("end the fault, with an empty disk: %t", isReplaced)
-	m.writeErrors[index].Store(0)
+	m.resetDisk(index)
 	switch {
 	case isReplaced:
 		if node.stop != nil {
@@ -308,6 +344,14 @@ func (m *storageModel) endFault() {
 		m.cluster.restartNode(index, node.storeConfig.FS)
 	}
 	m.waitUntilWritable(index)
+}
+
+func (m *storageModel) resetDisk(index int) {
+	if syscall.Errno(m.writeErrors[index].Swap(0)) == stallErrno {
+		m.waitUntilWritable(index)
+		m.checkReplay()
+		m.restartWithStallTimeout(index, time.Hour)
+	}
 }
 
 func (m *storageModel) waitUntilWritable(index int) {
@@ -374,7 +418,7 @@ func (m *storageModel) finishDrain() {
 		require.NoError(m.t, err, "removal of an evacuated node: %+v", deletion)
 		m.cluster.commitOps(control.NodeSchema.DeleteOp(id.String()))
 		m.members = slices.DeleteFunc(m.members, func(member int) bool { return member == index })
-		if m.writeErrors[index].Store(0); m.cluster.nodes[index].stop != nil {
+		if m.resetDisk(index); m.cluster.nodes[index].stop != nil {
 			m.cluster.stopNode(index)
 		}
 	} else {

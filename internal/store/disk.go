@@ -53,6 +53,8 @@ type disk struct {
 	maintenanceMutex sync.Mutex
 	// needsLoad is set until cameras and the index agree with the files.
 	needsLoad bool
+	// isClosed is set by Store.Close.
+	isClosed bool
 	// needsRebuild is set if the next load must not trust the index.
 	needsRebuild bool
 	// salvagedSegments are the unloaded segments whose readable frames were copied.

@@ -45,6 +45,9 @@ func (d *disk) requestRebuild(cause error) {
 func (d *disk) updateIndex() error {
 	d.maintenanceMutex.Lock()
 	defer d.maintenanceMutex.Unlock()
+	if d.isClosed { // A call that was abandoned during a stall can outlast Store.Close.
+		return fs.ErrClosed
+	}
 	err := d.indexClosedSegments()
 	if isOutOfSpace(err) && d.releaseReserveFile() {
 		return d.indexClosedSegments()

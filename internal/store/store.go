@@ -109,7 +109,7 @@ func (s *Store) Close() (err error) {
 	for _, d := range s.disks {
 		d.commitMutex.Lock()
 		d.maintenanceMutex.Lock()
-		err = errors.Join(err, d.closeFiles())
+		err, d.isClosed = errors.Join(err, d.closeFiles()), true
 		d.maintenanceMutex.Unlock()
 		d.commitMutex.Unlock()
 	}
