@@ -8,5 +8,5 @@
   silent. Deletions and holds commit on condition of each other. **Open:** a deletion that loses that race has already revoked an
   unused key.
 - **Cost:** a camera that has recorded cannot be deleted while a node is down.
-- **Test:** `TestHoldAndDeletionOfItsCameraNeverBothSucceed`, `TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval`. The
-  refusal after a restore has none.
+- **Test:** `TestHoldAndDeletionOfItsCameraNeverBothSucceed`, `TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval`,
+  `TestUnconfirmedRestoreBlocksACameraDeletion`.

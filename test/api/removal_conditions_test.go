@@ -33,6 +33,10 @@ func TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval(t *testing.T) 
 	require.NoError(t, admin.RevokeCameras(ctx, camera.ID))
 	_, err := admin.RotateKey(ctx, camera.ID) // Its record no longer proves that it never connected.
 	require.NoError(t, err)
+	waitUntil(t, "the first node knows the footage of the last one", func() bool {
+		status, err := admin.GetStatus(ctx)
+		return err == nil && status.Storage.RepairComplete && status.Nodes[3].FreeBytes > 0
+	})
 	require.NoError(t, f.Partition(3))
 	name := f.Nodes()[3].Name
 	waitUntil(t, "the node is evacuated", func() bool {
