@@ -18,3 +18,7 @@
 **Second reader:** The argument holds only if the connection was opened after the later change. In the known issue's test `mayPrecede`
 already detects the request, so a 409 would fix it, and requiring a revision would fix the rest; the obstacle to both is compatibility with
 clients that send none.
+
+**Attempt:** With 409 whenever `mayPrecede` holds, the known issue's test passed, and `TestLateChangeDoesNotUndoALaterOne` failed for a new
+request on a pooled connection. The node has the same input in both: an open connection, a change on another, and then a request. It was not
+kept. A client that is still waiting overlaps the later change, so either order is linearizable; one that gives up must close or name a revision.

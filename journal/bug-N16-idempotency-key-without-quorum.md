@@ -10,3 +10,6 @@
   requests still merge into one event.
 
 **Second reader:** The argument holds. Two sides that cannot communicate can keep a key unique only if one of them refuses the event.
+
+**Attempt:** Refusing an event with a key without a quorum passed the known issue's test, and failed
+`TestIdempotencyKeyAddsOneEventWithoutAQuorum`: the survivors of a failure could store no such alert. It was not kept.

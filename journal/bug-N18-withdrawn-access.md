@@ -13,3 +13,7 @@
 
 **Second reader:** The argument holds for a cut-off node, given service without a quorum. For a refused client secret it holds only for
 polling: OpenID Connect back-channel logout needs no client secret, and would end the sessions where the provider sends it.
+
+**Attempt:** Refusing accounts on a node that has no peer and no quorum failed `TestLastNodeKeepsTheAuditLogAndSignsUsersIn`, and was not
+kept. Nothing was built for the refused secret. Back-channel logout needs a new anonymous route and a registration at the provider. UserInfo needs
+no secret, but works only until the last access token expires, and each of those would have to be stored.
