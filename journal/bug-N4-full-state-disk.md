@@ -10,9 +10,16 @@ acknowledge unsynced entries, and `runtime.Goexit` would release locks on incons
 works its files are replaced with copies, and it is an ordinary stored member. Treating it as an empty disk was rejected: one fault of shared
 storage would then need a restore.
 
-**Tests.** `TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace`, `TestNodeOutlivesWriteErrorsOfItsMemberAndVotesAgain`,
+Two faults, found by reading, also ended each start: the write of `node.pem` to a full disk, which is now retried in the background, and a failed read
+of the stored database's member list, after which the node now joins as a learner.
+
+**Tests.** `TestNodeStartsWhileItCannotWriteItsCertificates`, `TestNodeWithAnUnreadableDatabaseStartsAndVotesAgain`,
+`TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace`, `TestNodeOutlivesWriteErrorsOfItsMemberAndVotesAgain`,
 `TestVotersResumeTheirLogsAfterWriteErrorsOnAllOfThem`.
 
 **Cost.** 8 MiB for each voter. Each failure leaks that member's memory and open files until a restart, so the delay before the next member doubles from 2 s.
 
-**What remains.** By reading, a failed read of a page of etcd's memory-mapped database is a SIGBUS in a goroutine of the library, which ends the process.
+**What remains.** In a running member, a failed read of the memory-mapped database is a SIGBUS, which ends the process
+(`TestKnownIssueFailedReadOfTheDatabaseOfARunningMemberEndsTheProcess`). `debug.SetPanicOnFault` and `recover` apply only to the calling goroutine,
+and etcd starts its own. etcd's `MemoryMlock` would prevent the reads, and was not tried: it needs an `RLIMIT_MEMLOCK` that the test machine may not
+raise, and locks up to the quota of 4 GiB outside `memory_mib`. After the restart, a cluster with a quorum replaces the member.

@@ -120,10 +120,9 @@ func (c *Cluster) loadState(ctx context.Context) error {
 		return fmt.Errorf("%q belongs to node %q, not to %q; set `name: %s`, or delete that directory and join as a new node",
 			c.directory.Path(), row.Name, node.Name, row.Name)
 	}
-	_, _ = c.directory.AdjustReserve() // This makes room on a full disk. persistPeriodically reports errors.
-	if err := c.renewCertificates(); err != nil {
-		return err
-	}
+	// A node needs no write in order to serve. persistPeriodically repeats both calls, and reports their errors.
+	_, _ = c.directory.AdjustReserve()
+	_ = c.renewCertificates()
 	local, err := loadLocalMember(state.Node, c.directory, newMemberConfig(c.directory, node, logger), &c.store.endpoints.local)
 	if err != nil {
 		return err

@@ -3,6 +3,9 @@
 package cluster
 
 import (
+	"errors"
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,4 +58,17 @@ func TestKnownIssueHoldThatADrillOnAClusterHostReleasedStaysReleased(t *testing.
 func TestKnownIssueUndeclaredDrillThatJoinsBeforeAnyRealDiskIsMergedAsARealRestore(t *testing.T) {
 	t.Parallel()
 	assert.NotEmpty(t, joinDrillToRestoreOfItsBackup(t, false, false).getValue(testTokenKey))
+}
+
+// A read of a mapped page beyond the end of its file raises SIGBUS, as a bad sector does.
+func TestKnownIssueFailedReadOfTheDatabaseOfARunningMemberEndsTheProcess(t *testing.T) {
+	t.Parallel()
+	c := startProcessCluster(t)
+	failed := c.waitForLeader()
+	require.NoError(t, os.Truncate(c.nodes[failed].getDatabasePath(), 0))
+	c.client.putValue("key", "during the fault")
+	assert.Never(t, func() bool {
+		_, err := c.client.supervisor.prober.probeNode(t.Context(), c.client.Nodes().List()[failed], false)
+		return errors.Is(err, syscall.ECONNREFUSED)
+	}, knownIssueTimeout, testPollInterval)
 }

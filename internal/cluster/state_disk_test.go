@@ -108,3 +108,49 @@ func TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace(t *testing.T) {
 	c.waitUntilSettled()
 	require.Eventually(t, func() bool { return full.GetDiskError() == nil }, testTimeout, testPollInterval)
 }
+
+func TestNodeStartsWhileItCannotWriteItsCertificates(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	failing := c.nodes[2]
+	keyPairPath := failing.directory.KeyPairPath()
+	failing.stop()
+	require.NoError(t, os.Remove(keyPairPath))
+	require.NoError(t, os.Mkdir(keyPairPath, 0o700)) // No file can replace it.
+	failing.start()
+	failing.putValue("key", "during the fault")
+
+	require.NoError(t, os.Remove(keyPairPath))
+	c.waitUntilSettled()
+}
+
+func (n *testNode) getDatabasePath() string {
+	return filepath.Join(n.config.ControlDirectory(), "etcd/member/snap/db")
+}
+
+func TestNodeWithAnUnreadableDatabaseStartsAndVotesAgain(t *testing.T) {
+	t.Parallel()
+	if !runInMountNamespace(t) {
+		return
+	}
+	c := startTestCluster(t, 3)
+	damaged := c.nodes[2]
+	damaged.putValue("key", "acknowledged")
+	damaged.stop()
+
+	// On a full tmpfs, a read of a mapped hole raises SIGBUS, as a bad sector does. Only the two meta pages fit.
+	mountPoint := t.TempDir()
+	require.NoError(t, unix.Mount("tmpfs", mountPoint, "tmpfs", 0, "nr_blocks=2"))
+	defer func() { assert.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
+	sparsePath := filepath.Join(mountPoint, "db")
+	content, err := os.ReadFile(damaged.getDatabasePath())
+	require.NoError(t, err)
+	require.ErrorIs(t, os.WriteFile(sparsePath, content, 0o600), syscall.ENOSPC)
+	require.NoError(t, os.Truncate(sparsePath, int64(len(content))))
+	require.NoError(t, os.Remove(damaged.getDatabasePath()))
+	require.NoError(t, os.Symlink(sparsePath, damaged.getDatabasePath()))
+
+	damaged.start()
+	c.waitUntilSettled()
+	assert.Equal(t, "acknowledged", damaged.getValue("key"))
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"slices"
 
 	bolt "go.etcd.io/bbolt"
@@ -130,6 +131,7 @@ func readStoredMember(c Config) (voters.Log, memberSet, error) {
 }
 
 func readStoredMemberSet(path string) (members memberSet, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // A failed read of the mapped file is a SIGBUS.
 	defer func() {
 		if cause := recover(); cause != nil { // bbolt panics on a damaged page.
 			err = fmt.Errorf("the database is damaged: %v", cause)
