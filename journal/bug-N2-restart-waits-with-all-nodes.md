@@ -9,13 +9,17 @@ survivor's unsynced commit index still showed the removal as pending.
 during membership changes, 13 waited before and 6 after, and none lost a commit. Continuing from the newest log whenever a majority of members is gone was
 rejected: two empty disks would then lose commits with no operator.
 
-**Test.** `TestSurvivorOfTwoVotersNeedsNoCommitIndexForTheRemovalOfTheThird`.
+A learner or removed member with the same entries as the survivor of two voters also hid that survivor, by its later commit index. The voter's
+log now counts as the newest. That ended 8 of the 18 waits in 2,000 runs.
+
+**Tests.** `TestSurvivorOfTwoVotersContinuesBesideAnEqualLogWithoutAVote`, `TestSurvivorOfTwoVotersNeedsNoCommitIndexForTheRemovalOfTheThird`.
 
 **Cost.** None.
 
 **What remains.** Mostly the newest log is a removed member's or a learner's, which cannot lead, and its last entries may be committed. Seed 6198 is that case with intact
 disks (`TestKnownIssueRestartWaitsIfARemovedLeaderHasTheNewestLog`). The alarm names the remedy.
 
-**Second reader:** The rejection holds, but it does not show that no fix exists. If every node answers and no member is missing, the newest
-log reaches `commitBound`, so it could continue as the only voter, as `ActionRemovePeers` does for a survivor, even if its member was
-removed or is a learner.
+**Second reader:** If every node answers, the newest log could continue as the only voter, even if its member was removed or is a learner.
+
+That was applied to equal logs only. With a longer log, `RemovePeers` would leave no voter, and etcd refuses a removed ID for ever. The member
+would need a new identity in its log and database, which is what `restore` gives it.

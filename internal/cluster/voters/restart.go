@@ -38,8 +38,8 @@ func PlanRestart(nodes []control.NodeInfo, statuses map[control.NodeID]Status) R
 	if a.isIncomplete(a.newest) {
 		return Restart{Missing: a.silent}
 	}
-	if len(a.silent) == 0 && a.hasLostPartner(statuses) {
-		return Restart{Survivor: a.newest, Term: a.maxTerm + 1}
+	if survivor := a.getNewestOfVoters(); len(a.silent) == 0 && a.hasLostPartner(survivor.MemberName, statuses) {
+		return Restart{Survivor: survivor, Term: a.maxTerm + 1}
 	}
 	// No more members resume than an election needs, so that it needs the vote of the newest log.
 	restart, active := Restart{Term: a.maxTerm + 1}, a.running
@@ -145,9 +145,19 @@ func (a answers) boundCommits(configuration Configuration) (bound LogPosition, m
 	return logs[intactHolderCount-1].LastEntry, nil
 }
 
-// hasLostPartner reports whether the newest log is one of two voters, and the other's node has answered without that
-// member. No election can then succeed, and no commit has happened or can happen without the newest log.
-func (a answers) hasLostPartner(statuses map[control.NodeID]Status) bool {
+// getNewestOfVoters returns the newest log. If that is a learner's or a removed member's, and a voter has the same entries, it
+// has that voter's name.
+func (a answers) getNewestOfVoters() Log {
+	newest := a.newest
+	if !newest.countsVoteOf(newest) && a.candidate.LastEntry == newest.LastEntry {
+		newest.MemberName = a.candidate.MemberName
+	}
+	return newest
+}
+
+// hasLostPartner reports whether survivorName, which has the newest log, is one of two voters, and the other's node has answered
+// without that member. No election can then succeed, and no commit has happened or can happen without the newest log.
+func (a answers) hasLostPartner(survivorName string, statuses map[control.NodeID]Status) bool {
 	names := a.newest.getCommittedConfiguration().Voters
 	isLost := func(name string) bool {
 		node := Member{Name: name}.Node()
@@ -160,7 +170,7 @@ func (a answers) hasLostPartner(statuses map[control.NodeID]Status) bool {
 				statuses[Member{Name: name}.Node()].Committed.Compare(a.newest.Committed) > 0
 		})
 	}
-	lacksNewest := func(c Configuration) bool { return !slices.Contains(c.Voters, a.newest.MemberName) }
+	lacksNewest := func(c Configuration) bool { return !slices.Contains(c.Voters, survivorName) }
 	return len(names) == minVoterCount && slices.ContainsFunc(names, isLost) && !slices.ContainsFunc(a.newest.Configurations, lacksNewest)
 }
 
