@@ -12,7 +12,9 @@ only from confirmed paths was tried first, and failed `TestCamerasThatStartBehin
 
 **Cost and limits.** None.
 
-**Reruns under overload.** The tester's case can still miss its limit of 25 s when its link emulator lacks CPU. That happened in 2 runs at a load
-average of about 80, with the emulator up to 89 and 177 ms late. The round trips were right, so the cause is another: the agent measures the
-emulator's pauses as a slower link, 4-5 of 10 Mbit/s, and backfill gets little beside 3 Mbit/s of live video. The 23 and 59 frames were listed as
-pending and `not_uploaded`, and all replayed within another 25 s. Runs with the emulator under 40 ms late passed.
+**Reruns under overload.** The tester's case missed its limit of 25 s in 3 of 9 runs at a load average of up to 80 on 8 cores. The round trips were
+right, so it is not this bug. The agent estimated 2.5-5.3 of the link's 10 Mbit/s, which left backfill little beside 3 Mbit/s of live video. The missing frames
+read `not_uploaded` and were pending in the spool. Three of the four affected cameras had uploaded them 25 s later; the fourth was still uploading when its
+run ended. The likely cause is an agent that lacks CPU, since backfill queues only 15 ms per wake-up. With no injected node fault, repeated pauses of the
+agent of up to 25, 60 or 120 ms gave the same result in 3 of 3 runs, and every frame was uploaded after the pauses ended. Pauses of the link emulator left no
+frame missing in 3 runs. The machine was overloaded in these runs too.

@@ -15,11 +15,14 @@ runs of six single faults each had gaps, both after a node's port fell to 10 Mbi
 
 `TestSlowNodeCausesNoGap` delays a node by up to 800 ms. It failed for 17 of 300 seeds, for 5 after the first fix, for 3 of 600 after the
 second, and for none after the third. The fourth fix lowered the cases with a gap from 77 to 4 in a sweep of 252 port rates, durations and GOP phases.
+On real processes and an idle machine, with six slow ports in each run, 13 of 21 runs had gaps before the fixes (40 in all), and 1 after (4). The promise
+seeds 880001 to 880024 then had none.
 
 **Cost.** A replica holds up to twice the memory for a watched camera with 2 s GOPs, within the same budget. The third fix changed the on-time
 ratios of `two-modems` and `handover` in `bondlab` by under 0.001. With the third and fourth, the p99 of `BenchmarkTakeover` for a failed owner went from 1,790 to 1,742 ms
 in `weak-fixed`, and from 1,497 to 1,513 ms in `weak-adaptive`.
 
 **What remains.** Until the hand-over, a slow port looks to the agent like weak modems, for which skipping is right. The 4 cases of the sweep
-had a hand-over after 1 s or more. `TestKnownIssueSenderSkipsNoFrameBeforeASlowOwnerIsReplaced` shows one. Frames that a failover holds up for over 2 s are
+had a hand-over after 1 s or more; in the real run, two cameras skipped 0.6 s after the port slowed.
+`TestKnownIssueSenderSkipsNoFrameBeforeASlowOwnerIsReplaced` shows one. Frames that a failover holds up for over 2 s are
 skipped too. The promise checker therefore still prints the count and does not assert it.
