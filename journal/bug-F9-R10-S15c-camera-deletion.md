@@ -5,8 +5,9 @@
   holder was down.
 - **Cause:** the restored record was trusted, neither commit depended on the other, and one absent node was tolerated.
 - **Fix:** a deletion is refused while a restore is unconfirmed or, for a camera that may have recorded, any node or disk is
-  silent. Deletions and holds commit on condition of each other. **Open:** a deletion that loses that race has already revoked an
-  unused key.
+  silent. Deletions and holds commit on condition of each other. An unused key is revoked in the commit of the deletion, so a
+  deletion that loses that race changes nothing. Only a camera that connects for the first time during its deletion can still lose its key.
 - **Cost:** a camera that has recorded cannot be deleted while a node is down.
-- **Test:** `TestHoldAndDeletionOfItsCameraNeverBothSucceed`, `TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval`,
+- **Tests:** `TestDeletionThatLosesToAHoldRevokesNoKey`,
+  `TestHoldAndDeletionOfItsCameraNeverBothSucceed`, `TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval`,
   `TestUnconfirmedRestoreBlocksACameraDeletion`.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership/record"
 	"example.com/fieldcam/internal/recording"
 )
 
@@ -33,27 +35,42 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	if err := c.commitClaims(slices.Concat(rowKeys, convertSlice(cameras, formatRecordKey))); err != nil {
 		return noContent{}, err
 	}
-	ids := convertSlice(cameras, getCameraID)
-	pending, err := s.Ownership.Revoke(c.ctx, ids)
-	if err != nil {
-		return noContent{}, err
-	}
-	if len(pending) > 0 {
-		return noContent{}, apierror.Errorf(apierror.Conflict,
-			"the revocation of cameras %v is pending; restore or remove the unreachable nodes first", pending)
-	}
-	// A camera may have connected for the first time between the first check and the revocation.
-	if err := s.checkDeletable(c.ctx, cameras); err != nil {
-		return noContent{}, err
-	}
 	ctx := control.WithPrecondition(c.ctx, recording.LastHoldKey, func(control.Entry) error { return s.checkUnheld(c.ctx, cameras) })
-	if err := s.Fleet.DeleteCameras(ctx, ids, c.principal); err != nil {
+	listRevocations := func() ([]control.Op, error) { return s.prepareDeletion(c.ctx, cameras) }
+	if err := s.Fleet.DeleteCameras(ctx, convertSlice(cameras, getCameraID), c.principal, listRevocations); err != nil {
 		return noContent{}, err
 	}
 	for _, camera := range cameras {
 		c.auditChange("camera.delete", camera, "")
 	}
 	return noContent{}, nil
+}
+
+// prepareDeletion returns the revocations to commit with the deletion of cameras, so that a refused deletion revokes no unused key.
+// They conflict with a first connection.
+func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera) (revocations []control.Op, _ error) {
+	var running []media.CameraID
+	for _, camera := range cameras {
+		switch current, exists := s.Ownership.Lookup(camera.ID); {
+		case !exists || current.IsAssigned() || len(current.Unsealed) > 0:
+			running = append(running, camera.ID)
+		case current.Revoked:
+			revocations = append(revocations, control.Check(formatRecordKey(camera), current.Revision))
+		default:
+			revoked := current.Clone()
+			_, _ = record.Revoke(s.getClusterTime())(revoked) // This edit cannot fail.
+			revocations = append(revocations, record.NewSwapOp(revoked))
+		}
+	}
+	if err := s.checkDeletable(ctx, cameras); err != nil || len(running) == 0 {
+		return revocations, err
+	}
+	// Only the coordinator can seal an epoch. The next attempt checks what that epoch has recorded.
+	pending, err := s.Ownership.Revoke(ctx, running)
+	if err == nil && len(pending) > 0 {
+		err = apierror.Errorf(apierror.Conflict, "the revocation of cameras %v is pending; restore or remove the unreachable nodes first", pending)
+	}
+	return nil, cmp.Or(err, control.ErrConflict)
 }
 
 func (s *Server) checkUnheld(ctx context.Context, cameras []*fleet.Camera) error {

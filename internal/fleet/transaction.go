@@ -76,11 +76,14 @@ func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, gr
 	return updated, err
 }
 
-// DeleteCameras removes cameras from the registry and frees their names, but not their IDs. The
-// caller revokes their keys first.
-func (r *Registry) DeleteCameras(ctx context.Context, ids []media.CameraID, scope Scope) error {
+// DeleteCameras removes cameras from the registry and frees their names, but not their IDs. Each
+// attempt calls listRevocations, and commits its operations with the deletion.
+func (r *Registry) DeleteCameras(ctx context.Context, ids []media.CameraID, scope Scope, listRevocations func() ([]control.Op, error)) error {
 	return r.runTransaction(ctx, func(t *transaction) error {
-		var ops []control.Op
+		ops, err := listRevocations()
+		if err != nil {
+			return err
+		}
 		for _, id := range ids {
 			if camera := r.GetCamera(id); camera == nil || !scope.CoversGroup(camera.Group) {
 				return NewNotFoundError(id)

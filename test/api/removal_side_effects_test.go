@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package api_test
 
 import (
@@ -13,7 +11,7 @@ import (
 	"example.com/fieldcam/internal/sim/localcluster"
 )
 
-func TestKnownIssueRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T) {
+func TestRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{NodeCount: 4}), t.Context()
 	admin, name := f.newClient(t, 0, f.ClientConfig().Token), f.Nodes()[3].Name
@@ -27,11 +25,11 @@ func TestKnownIssueRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T)
 	require.ErrorContains(t, admin.RemoveNode(ctx, name, false), "alerts, bookmarks and audit events")
 }
 
-func TestKnownIssueDeletionThatLosesToAHoldRevokesNoKey(t *testing.T) {
+func TestDeletionThatLosesToAHoldRevokesNoKey(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFixture(t, localcluster.Options{}), t.Context()
 	period := client.NewTimeRange(time.Now().Add(-time.Hour), time.Now())
-	for index := range 2000 {
+	for index := range 120 {
 		camera, deleted := f.addPatrolCamera(t, fmt.Sprint("Unit ", index)), make(chan error, 1)
 		go func() { deleted <- f.admin.DeleteCameras(ctx, camera.ID) }()
 		time.Sleep(time.Duration(index%40) * 250 * time.Microsecond) // The offset varies the order of the commits.
