@@ -42,11 +42,13 @@ type seriesWriter struct {
 	pullAudio func() (media.Frame, error, bool)
 	// nextAudio is the first audio frame that is not written, or nil if it has not been read.
 	nextAudio *media.Frame
+	// runs has the agent runs of the frames that addFrame has taken.
+	runs map[media.RunID]bool
 }
 
 // writeSeries writes the frames that read passes to the writer.
 func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Frame, error], read func(*seriesWriter) error) error {
-	w := &seriesWriter{camera: c, track: track}
+	w := &seriesWriter{camera: c, track: track, runs: map[media.RunID]bool{}}
 	w.filter.OnOmitted = func(omitted media.TimeRange) { c.addGap(Gap{omitted, StateUndecodable, track}) }
 	var stop func()
 	w.pullAudio, stop = iter.Pull2(audio)
@@ -73,6 +75,7 @@ func (c *cameraWriter) writeSeries(track media.Track, audio iter.Seq2[media.Fram
 
 // addFrame takes the series' frames in sequence order, and reports whether frame is exported.
 func (w *seriesWriter) addFrame(frame *media.Frame) (isWritten bool, err error) {
+	w.runs[frame.Run] = true
 	if frame.Track.IsVideo() && frame.IsKeyframe() || w.pending.byteCount >= maxPendingBytes {
 		if err := w.finishSplit(); err != nil {
 			return false, err
@@ -132,10 +135,11 @@ func (w *seriesWriter) writePicture(frame *media.Frame) error {
 func (w *seriesWriter) writeAudioUntil(picture *media.Frame, offset time.Duration) error {
 	incarnation := picture.Sequence.Incarnation().WithSeries(media.SeriesAudio)
 	return w.writeAudioWhile(func(audio *media.Frame) bool {
-		if audio.Run != picture.Run {
+		if audio.Run != picture.Run && audio.Sequence.Incarnation() != incarnation {
 			return audio.Sequence.Incarnation() < incarnation
 		}
-		return audio.CaptureTime <= picture.CaptureTime.Add(offset)
+		// Runs that never connected share the incarnation of the next that did.
+		return audio.Run != picture.Run && w.runs[audio.Run] || audio.CaptureTime <= picture.CaptureTime.Add(offset)
 	})
 }
 
