@@ -71,7 +71,7 @@ func Run(ctx context.Context, settings Config) error {
 	cancel()
 	loop.drainEvents()
 	if err = errors.Join(err, closeCameras(loop.cameras)); isFinished {
-		err = errors.Join(err, checkSecondSpools(settings.SpoolDirectory, loop.cameras))
+		err = errors.Join(err, checkOtherSpools(settings, loop.cameras))
 	}
 	if isFinished && err == nil {
 		settings.Logger.Info("every frame is acknowledged")

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,10 +23,7 @@ import (
 func (l *eventLoop) watchOrphanedSpools(ctx context.Context, cameras []*camera) {
 	for {
 		orphans := findOrphanedSpools(l.config.SpoolDirectory, cameras)
-		for _, orphan := range orphans {
-			l.config.Logger.Warn("a camera that is not configured has a backlog; upload it with --upload-only, its key and this --spool-dir",
-				"directory", orphan.Directory, "bytes", orphan.BacklogBytes)
-		}
+		logOrphanedSpools(l.config.Logger, orphans)
 		err := l.callInLoop(ctx, func(media.Instant) error {
 			for _, c := range l.cameras {
 				c.setOrphanedSpools(orphans)
@@ -35,6 +33,13 @@ func (l *eventLoop) watchOrphanedSpools(ctx context.Context, cameras []*camera) 
 		if err != nil || len(orphans) == 0 || wait.Sleep(ctx, time.Minute) != nil {
 			return
 		}
+	}
+}
+
+func logOrphanedSpools(logger *slog.Logger, orphans []control.OrphanedSpool) {
+	for _, orphan := range orphans {
+		logger.Warn("a camera that is not configured has a backlog; upload it with --upload-only, its key and this --spool-dir",
+			"directory", orphan.Directory, "bytes", orphan.BacklogBytes)
 	}
 }
 

@@ -42,13 +42,20 @@ func checkSpoolExists(root string, cameras []config.Camera) error {
 	return fmt.Errorf("the directory %q has no spool of %s; check --spool-dir and the key", root, strings.Join(descriptions, " or "))
 }
 
-// checkSecondSpools fails if one of cameras, which have finished, has a backlog in another directory.
-func checkSecondSpools(root string, cameras []*camera) error {
-	for _, orphan := range findOrphanedSpools(root, cameras) {
+// checkOtherSpools fails if one of cameras, which have finished, has a backlog in another directory. An upload with a
+// vehicle file stands for the whole device, so it also fails for the backlog of any other camera.
+func checkOtherSpools(settings Config, cameras []*camera) error {
+	orphans := findOrphanedSpools(settings.SpoolDirectory, cameras)
+	logOrphanedSpools(settings.Logger, orphans)
+	for _, orphan := range orphans {
 		if slices.ContainsFunc(cameras, func(c *camera) bool { return c.key.DescribeCamera() == orphan.Camera }) {
 			return fmt.Errorf("%s has a further backlog of %d bytes; upload it with --upload-only --spool-dir %q",
 				orphan.Camera, orphan.BacklogBytes, orphan.Directory)
 		}
+	}
+	if len(orphans) > 0 && settings.UploadOnly && settings.Cameras[0].Name != "" {
+		return fmt.Errorf("%s is not configured, and has a backlog of %d bytes in %q; upload it with --upload-only and its key",
+			orphans[0].Camera, orphans[0].BacklogBytes, orphans[0].Directory)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/client"
 	"example.com/fieldcam/internal/agent/control"
 )
 
@@ -39,4 +40,28 @@ func TestUploadOnlySucceedsOnlyIfTheBacklogIsSaved(t *testing.T) {
 	require.NoError(t, os.Rename(c.joinPath("segment"), segments[0]))
 	require.NoError(t, c.startAgent("--upload-only").waitForExit())
 	require.Len(t, c.replayFrames(), clipFrameCount)
+}
+
+func TestUploadOfAVehicleFailsWhileARemovedCameraHasABacklog(t *testing.T) {
+	t.Parallel()
+	api, clip := startCluster(t), generateClip(t, "baseline")
+	c := addCamera(t, api)
+	keys, err := api.AddCameras(t.Context(), client.NewCamera{Name: "cabin"})
+	require.NoError(t, err)
+	front := fmt.Sprintf("cameras:\n  - {name: front, key_file: key, source: %q}\n", clip)
+	both := front + fmt.Sprintf("  - {name: cabin, key: %q, source: %q}\n", keys[0].StreamKey, clip)
+	startVehicle := func(vehicle string, arguments ...string) *agentProcess {
+		require.NoError(t, os.WriteFile(c.joinPath("vehicle.yaml"), []byte(vehicle), 0o600))
+		return c.startAgentWithoutKey(append(arguments, "--config", c.joinPath("vehicle.yaml"))...)
+	}
+	offline := startVehicle("modems: [absent0]\n" + both)
+	waitUntil(t, "cabin has a backlog", func() bool {
+		status, _ := control.FetchStatus(t.Context(), c.joinPath("spool/cabin.sock"))
+		return status.BacklogFrames > 0
+	})
+	offline.stopAgent()
+	require.Error(t, startVehicle(front, "--upload-only").waitForExit())
+	require.Contains(t, c.readLog(), "is not configured, and has a backlog")
+	require.NoError(t, c.startAgent("--upload-only").waitForExit(), "one key stands only for its own camera")
+	require.NoError(t, startVehicle(both, "--upload-only").waitForExit())
 }
