@@ -12,3 +12,6 @@ likewise cannot be told from a variable frame rate.
 
 **Second reader:** The argument holds for a source without a synchronized clock. For an RTSP camera that a setting declares synchronized,
 the sender reports that the agent already reads could raise the age of its pictures.
+
+That was not built. The installer would have to vouch for the camera's clock, as for `source_delay` now. A report's RTP timestamp
+needs no synchronized clock, but shows the delay only if the camera stamps pictures at the sensor, which no field states.

@@ -47,8 +47,10 @@ type camera struct {
 
 	lastCaptured  media.Instant
 	nextCaptureAt [media.TrackCount]media.Instant
-	videoUntil    media.Instant
-	finishedAt    media.Instant
+	// receivedAt is when the source gave the latest frame of each track.
+	receivedAt [media.TrackCount]media.Instant
+	videoUntil media.Instant
+	finishedAt media.Instant
 	// wasInterrupted has the tracks that the main source was giving when a reload last stopped it.
 	wasInterrupted [media.TrackCount]bool
 	sourceEnded    bool

@@ -28,7 +28,7 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 	if overlap := c.nextCaptureAt[frame.Track].Sub(frame.Captured); overlap > 0 && c.nextCaptureAt[frame.Track] != 0 {
 		frame.Captured, frame.ExtraAge = frame.Captured.Add(overlap), frame.ExtraAge+overlap
 	}
-	c.nextCaptureAt[frame.Track] = frame.Captured.Add(minCaptureStep)
+	c.nextCaptureAt[frame.Track], c.receivedAt[frame.Track] = frame.Captured.Add(minCaptureStep), now
 	c.captureSample(now, core.Sample{
 		Track:              frame.Track,
 		Keyframe:           frame.Keyframe,
@@ -38,6 +38,7 @@ func (c *camera) captureFrame(now media.Instant, frame source.Frame) {
 		ExtraAge:           frame.ExtraAge,
 		IsTimeEstimated:    frame.IsTimeEstimated,
 		FollowsLoss:        frame.FollowsLoss,
+		MayFollowLoss:      frame.MayFollowLoss,
 		PresentationOffset: frame.PresentationOffset,
 		Payload:            frame.Payload,
 	})

@@ -51,8 +51,10 @@ func (c *camera) takeObsoleteSources(now media.Instant, next config.Camera, mode
 		}
 		obsolete = append(obsolete, running.task)
 		if delete(c.sources, track); track == media.TrackVideo {
-			wasActive := now < c.videoUntil && !c.sourceEnded
-			c.wasInterrupted = [media.TrackCount]bool{media.TrackVideo: wasActive, media.TrackAudio: wasActive && !old.NoAudio}
+			wasActive := func(track media.Track) bool {
+				return !c.sourceEnded && !c.core.IsPause(track, now.Sub(c.receivedAt[track]))
+			}
+			c.wasInterrupted = [media.TrackCount]bool{media.TrackVideo: wasActive(track), media.TrackAudio: wasActive(media.TrackAudio) && !old.NoAudio}
 		}
 	}
 	return obsolete

@@ -61,7 +61,9 @@ type Sample struct {
 	// IsTimeEstimated sets media.FlagEstimatedTime, however well the clock is measured.
 	IsTimeEstimated bool
 	// FollowsLoss says that samples of the track were lost since the previous one.
-	FollowsLoss        bool
+	FollowsLoss bool
+	// MayFollowLoss says that nothing shows whether the source paused or samples were lost.
+	MayFollowLoss      bool
 	PresentationOffset time.Duration
 	// Payload must not be modified after it has been passed to Capture.
 	Payload []byte

@@ -118,7 +118,7 @@ func (c *Core) Capture(now media.Instant, sample Sample) (FrameID, error) {
 	c.report.observeSample(sample)
 	index, err := c.submitFrame(frame, sample.Captured.Add(-sample.ExtraAge))
 	if err == nil {
-		err = c.reportPause(frame, sample.FollowsLoss)
+		err = c.reportPause(frame, sample.FollowsLoss, sample.MayFollowLoss)
 	}
 	return FrameID{c.run, index, sample.Track.Series()}, err
 }

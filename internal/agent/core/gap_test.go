@@ -187,3 +187,18 @@ func TestPauseOfAnOfflineCameraWithAFullSpoolIsReportedAfterItReconnects(t *test
 		})
 	}
 }
+
+func TestPauseThatMayBeALossIsReportedAsEstimated(t *testing.T) {
+	f := newFixture(t)
+	f.captureRun(false, 0)
+	for index, step := range []time.Duration{frameInterval, frameInterval, 7 * time.Second} {
+		f.advanceTime(step)
+		_, err := f.core.Capture(f.now, Sample{Track: media.TrackAudio, Keyframe: true, Captured: f.now, MayFollowLoss: index == 2, Payload: []byte("sound")})
+		require.NoError(t, err)
+	}
+	f.drainSpool()
+	require.Len(t, f.listReportedPauses(), 1)
+	for _, frame := range f.otherFrames {
+		require.Equal(t, frame.Track == media.TrackEvent, frame.Flags&media.FlagEstimatedTime != 0)
+	}
+}

@@ -27,9 +27,18 @@ type pauseDetector struct {
 	deferred []media.Frame
 }
 
+func computeMaxStep(meanStep time.Duration) time.Duration {
+	return max(minPause, pauseFrameCount*meanStep)
+}
+
+// IsPause reports whether silence is longer than a step between two frames of track can be.
+func (c *Core) IsPause(track media.Track, silence time.Duration) bool {
+	return silence > computeMaxStep(c.pauseDetectors[track.Series()].meanStep)
+}
+
 // reportPause submits a media.Pause if frame ends one, or a media.Loss if the frames before it were lost.
 // The cluster's index shows none below media.MaxFrameInterval.
-func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
+func (c *Core) reportPause(frame media.Frame, followsLoss, mayFollowLoss bool) error {
 	if frame.Track != media.TrackVideo && frame.Track != media.TrackAudio {
 		return nil
 	}
@@ -41,7 +50,7 @@ func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 	}
 	step := c.spool.Resolve(spool.Record{Frame: frame}).CaptureTime.Sub(c.spool.Resolve(spool.Record{Frame: previous}).CaptureTime)
 	meanStep := cmp.Or(detector.meanStep, step)
-	limit := max(minPause, pauseFrameCount*meanStep)
+	limit := computeMaxStep(meanStep)
 	detector.meanStep = meanStep + (min(max(step, 0), limit)-meanStep)/meanStepDivisor
 	if step <= limit {
 		return nil
@@ -55,10 +64,14 @@ func (c *Core) reportPause(frame media.Frame, followsLoss bool) error {
 	if !followsLoss || step <= media.MaxFrameInterval {
 		payloads = append(payloads, media.Pause{Series: series, Times: times}.Encode())
 	}
+	flags := media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource
+	if mayFollowLoss && !followsLoss {
+		flags |= spool.FlagEstimatedBySource // The timeline shows an estimated pause as unknown.
+	}
 	for _, payload := range payloads {
 		detector.deferred = append(detector.deferred[max(0, len(detector.deferred)+1-maxDeferredEvents):], media.Frame{
 			Track:           media.TrackEvent,
-			Flags:           media.FlagKeyframe | frame.Flags&media.FlagEstimatedTime | (frame.Flags|previous.Flags)&spool.FlagEstimatedBySource,
+			Flags:           flags,
 			CaptureTime:     frame.CaptureTime - 1,
 			TimeUncertainty: frame.TimeUncertainty,
 			Payload:         payload,

@@ -120,8 +120,10 @@ func (s *stream) flushAudio() {
 			audio.videoTime = nil
 		}
 		a.position, a.lastStart = a.position+rate.scaleInterval(audio.start-a.lastStart), audio.start
+		frame := Frame{Track: media.TrackAudio, Keyframe: true, FollowsLoss: audio.followsLoss, Payload: audio.packet.Append(nil)}
+		frame.MayFollowLoss = !a.hasStarted && (s.mayFollowLoss || s.isReopened && s.frameCount == 0)
 		s.writeFrame(&timedFrame{
-			Frame:      Frame{Track: media.TrackAudio, Keyframe: true, FollowsLoss: audio.followsLoss, Payload: audio.packet.Append(nil)},
+			Frame:      frame,
 			decodeTime: a.position,
 			arrived:    audio.arrived,
 			isFirst:    !a.hasStarted,

@@ -45,6 +45,13 @@ func newTSDemuxer(s *stream) *tsDemuxer {
 	return d
 }
 
+// buildSuccessor returns the demuxer of the next input, which detects a loss of video between the two.
+func (d *tsDemuxer) buildSuccessor() *tsDemuxer {
+	next := newTSDemuxer(d.stream)
+	next.clock, next.video.packets.previous = d.clock, d.video.packets.previous
+	return next
+}
+
 // markVideoLoss also informs the audio track, whose continuity counter often hides a loss: ffmpeg's audio PES packets
 // have about 16 transport packets. It discards no audio.
 func (d *tsDemuxer) markVideoLoss() {
@@ -89,12 +96,15 @@ type datagram struct {
 
 // readDatagrams reads a transport stream until receive fails.
 func readDatagrams(s *stream, receive func() (datagram, error)) error {
-	demuxer := newTSDemuxer(s)
-	defer demuxer.flushTracks(false)
+	return newTSDemuxer(s).readDatagrams(receive)
+}
+
+func (d *tsDemuxer) readDatagrams(receive func() (datagram, error)) error {
+	defer d.flushTracks(false)
 	for {
 		received, err := receive()
 		if err == nil && (len(received.data) > 0 || received.followsLoss) {
-			err = demuxer.addDatagram(received)
+			err = d.addDatagram(received)
 		}
 		if err != nil {
 			return err

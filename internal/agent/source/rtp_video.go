@@ -18,18 +18,20 @@ type rtpSequence struct {
 	expected uint16
 	source   uint32
 	started  bool
+	// mayRestart is set if the next packet may be the first of a new sender, and so is no repetition.
+	mayRestart bool
 }
 
 // detectLoss takes the next packet, and reports whether packets are missing before it.
 func (s *rtpSequence) detectLoss(packet *rtp.Packet) bool {
 	isLost := s.started && packet.SequenceNumber != s.expected
-	s.expected, s.source, s.started = packet.SequenceNumber+1, packet.SSRC, true
+	*s = rtpSequence{expected: packet.SequenceNumber + 1, source: packet.SSRC, started: true}
 	return isLost
 }
 
 // isRepeated reports whether packet is a duplicate, or arrives after its loss was detected.
 func (s *rtpSequence) isRepeated(packet *rtp.Packet) bool {
-	return s.started && packet.SSRC == s.source && s.expected-1-packet.SequenceNumber < reorderCapacity
+	return s.started && !s.mayRestart && packet.SSRC == s.source && s.expected-1-packet.SequenceNumber < reorderCapacity
 }
 
 // unwrapTimestamp returns the value nearest to previous whose low 32 bits are the timestamp of packet.

@@ -40,6 +40,8 @@ type Frame struct {
 	Damaged bool
 	// FollowsLoss is set if input was lost since the previous frame of the track, so the time between them is no pause.
 	FollowsLoss bool
+	// MayFollowLoss is set if nothing shows whether it was.
+	MayFollowLoss bool
 	// IsTimeEstimated is set if the arrival times did not show when the frame was captured.
 	IsTimeEstimated bool
 	// The frame may have been captured ExtraAge before Captured. Uncertainty is any further error.

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,10 @@ func (c *srtConnection) closeConnection() {
 func (c *srtConnection) readDatagram() (datagram, error) {
 	packet, err := c.ReadPacket()
 	if err != nil {
+		// gosrt returns io.EOF for every closed connection, but only the peer's shutdown shows that no video is missed.
+		if reason := c.CloseReason(); errors.Is(err, io.EOF) && reason != nil && !errors.Is(reason, srt.ErrPeerShutdown) {
+			err = reason
+		}
 		return datagram{}, err
 	}
 	c.readCount.Add(1)

@@ -48,6 +48,8 @@ type stream struct {
 	config Config
 	// output receives each frame, and nil at the end of a network source's input.
 	output func(*timedFrame)
+	// isConnectionless is set if the reader goes on receiving between two inputs.
+	isConnectionless bool
 	input
 
 	damageLog, failureLog, audioLog rate.Sometimes
@@ -67,6 +69,8 @@ type input struct {
 	latency time.Duration
 	// arrived is when the data that is being parsed reached this host, or nil if the transport does not say.
 	arrived *media.Instant
+	// isReopened is set for each input but the first, and mayFollowLoss if video may have been missed before its first picture.
+	isReopened, mayFollowLoss bool
 }
 
 func newStream(config Config, output func(*timedFrame)) *stream {
@@ -90,7 +94,9 @@ func (s *stream) endInput(ctx context.Context, err error) {
 	s.flushAudio()
 	s.setAudioError(nil)
 	s.output(nil)
-	if s.input = (input{}); ctx.Err() == nil {
+	mayMissVideo := !s.isConnectionless && !errors.Is(err, errClosed) || s.frameCount == 0 && s.accessUnitCount > 0
+	s.input = input{isReopened: true, mayFollowLoss: mayMissVideo || s.frameCount == 0 && s.mayFollowLoss, videoLateness: s.videoLateness}
+	if ctx.Err() == nil {
 		s.reportFailure(err)
 	}
 }
@@ -145,7 +151,11 @@ func (s *stream) buildPicture(units [][]byte, isComplete bool) h264.Picture {
 }
 
 func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
+	lateness := times.arrived.Sub(0) - times.decodeTime
 	if s.frameCount++; s.frameCount == 1 {
+		// The counters of a restarted encoder jump too, but so do its timestamps.
+		showsLoss := s.accessUnitCount > 1 || picture.FollowsLoss && (lateness-s.videoLateness).Abs() <= maxLiveSkew
+		s.mayFollowLoss = s.mayFollowLoss || s.isReopened && showsLoss
 		s.setError(nil)
 		if !s.isRecorded {
 			s.config.Logger.Info("receiving video")
@@ -157,10 +167,11 @@ func (s *stream) writePicture(picture h264.Picture, times pictureTimes) {
 		Keyframe:           picture.IsKeyframe,
 		Damaged:            picture.IsDamaged,
 		FollowsLoss:        picture.FollowsLoss,
+		MayFollowLoss:      s.mayFollowLoss && s.frameCount == 1,
 		Payload:            picture.Payload,
 	}
 	s.writeFrame(&timedFrame{Frame: frame, decodeTime: times.decodeTime, arrived: times.arrived, isFirst: s.frameCount == 1})
-	s.videoLateness = times.arrived.Sub(0) - times.decodeTime
+	s.videoLateness = lateness
 	s.flushDueAudio()
 }
 

@@ -76,8 +76,10 @@ func (t *timeline) addFrame(frame *timedFrame) {
 		t.flushFrames(false)
 		t.isRecorded, t.clockRate, frame.FollowsLoss = frame.isRecorded, clockRateEstimator{}, false
 	}
-	// A pipe drops no data. Counters that jump at a keyframe are those of a new encoder process.
-	frame.FollowsLoss = frame.FollowsLoss && (!frame.isPiped || !frame.Keyframe)
+	// A pipe drops no data. Counters that jump at a keyframe are those of a new encoder process, or of a relay that lost input.
+	if frame.FollowsLoss && frame.isPiped && frame.Keyframe {
+		frame.FollowsLoss, frame.MayFollowLoss = false, true
+	}
 	switch {
 	case t.isRecorded && (frame.isRecorded || frame.arrived.Sub(t.position) <= t.interval+stallTolerance):
 		t.dateRecordedFrame(frame, frame.arrived)
@@ -138,7 +140,8 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 	case isDiscontinuous || !isCatchingUp && t.clockRate.addInterval(sourceInterval, waited):
 		mayBeBuffered := isDiscontinuous && (frame.isPiped || frame.arrived.Sub(t.position) > stallTolerance)
 		t.releaseLateFrames(len(t.late.frames), true)
-		if t.minLateness, t.pendingSlew, frame.FollowsLoss = 0, 0, false; mayBeBuffered {
+		frame.FollowsLoss, frame.MayFollowLoss = false, false
+		if t.minLateness, t.pendingSlew = 0, 0; mayBeBuffered {
 			t.extendBurst(frame)
 		} else {
 			t.setLiveCaptureTime(frame, frame.arrived)

@@ -43,12 +43,14 @@ func newUDPReader(location *url.URL, modems []string) (reader, error) {
 		receiver := udpReceiver{connection: connection, stream: s, buffer: make([]byte, maxDatagramSize), arrived: s.config.Now()}
 		// The socket stays open between inputs, so that no datagram of a starting encoder is lost.
 		interrupt := func() { _ = connection.SetReadDeadline(time.Now()) } // It fails only on a closed socket.
-		for ctx.Err() == nil {
+		s.isConnectionless = true
+		defer func() { s.isConnectionless = false }()
+		for demuxer := newTSDemuxer(s); ctx.Err() == nil; demuxer = demuxer.buildSuccessor() {
 			if err := connection.SetReadDeadline(time.Time{}); err != nil {
 				return err
 			}
-			receiver.interfaceIndex, receiver.sequence = 0, rtpSequence{}
-			err := s.readWithWatchdog(ctx, interrupt, func() error { return readDatagrams(s, receiver.receiveDatagram) })
+			receiver.interfaceIndex, receiver.sequence.mayRestart = 0, true
+			err := s.readWithWatchdog(ctx, interrupt, func() error { return demuxer.readDatagrams(receiver.receiveDatagram) })
 			if errors.Is(err, errVideoTimeout) {
 				err = policy.explainSilence(err)
 				if joinError := guard.membership.getError(); joinError != nil {

@@ -1,0 +1,11 @@
+# The second of two clips that arrive faster than real time is compressed (open)
+
+**Found.** The clients tester published two clips of 30 s over RTMP, 7 s apart and without pacing. 19 s of the second played in 20 ms.
+
+**Cause.** A burst is dated back from its end, and capture times must rise. No frame is lost, and all are marked as estimated.
+
+**Options.** None was built. Overlapping times would make replays omit frames, since a read ends at the first picture past its range.
+Playing the clip in real time, as for a pipe, keeps it only in memory for its whole length. A network source cannot be made to wait,
+so live video behind it would be dropped or compressed instead.
+
+**Test.** `TestKnownIssueSecondClipOfANetworkSourceKeepsItsIntervals`.
