@@ -148,6 +148,21 @@ func (c *camera) replayFrames(extraTracks ...media.Track) []client.Frame {
 	return frames
 }
 
+// waitForBackfill returns the recording once it has at least minCount frames, and no sequence is missing before its last.
+func (c *camera) waitForBackfill(minCount int) (frames []client.Frame) {
+	c.t.Helper()
+	waitUntil(c.t, "the recording is complete", func() bool {
+		frames = c.replayFrames()
+		for index, frame := range frames {
+			if frame.Sequence.Counter() != 0 && (index == 0 || frame.Sequence != frames[index-1].Sequence+1) {
+				return false
+			}
+		}
+		return len(frames) >= minCount
+	})
+	return frames
+}
+
 // exportPictures exports the whole recording and decodes its files, in order, with ffmpeg.
 func (c *camera) exportPictures() (pictures h264forms.Pictures, fileCount int) {
 	data := c.downloadExport()

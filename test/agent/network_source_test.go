@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"net"
 	"os/exec"
 	"slices"
 	"strings"
@@ -10,23 +9,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/test/agent/h264forms"
 )
 
 // clipFrameCount is the length of each form that these tests loop.
 const clipFrameCount = 60
 
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 	api := startCluster(t)
 	subtests := map[string]func(*testing.T){"rtsp-wrong-password": func(t *testing.T) {
-		c, address := addCamera(t, api), findFreeAddress(t)
+		c, address := addCamera(t, api), agenttest.AllocateAddress()
 		startRTSPCamera(t, address, generateClip(t, "baseline"))
 		c.startAgent("--source", "rtsp://admin:mistyped@"+address+"/stream")
 		waitUntil(t, "the agent names the cause", func() bool { return strings.Contains(c.readLog(), "refused the user name or password") })
@@ -34,7 +27,7 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 	}}
 	for _, formName := range []string{"baseline", "high-b-frames", "sixty-slices", "no-vui"} {
 		subtests["rtsp-"+formName] = func(t *testing.T) {
-			c, clip, address := addCamera(t, api), generateClip(t, formName), findFreeAddress(t)
+			c, clip, address := addCamera(t, api), generateClip(t, formName), agenttest.AllocateAddress()
 			server := startRTSPCamera(t, address, clip)
 			c.checkLoopedSource("rtsp://"+rtspCredentials+"@"+address+"/stream", clip, func() { (<-server.players).Close() })
 		}
@@ -45,7 +38,7 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 		"srt-caller":   {"srt://ADDRESS", "srt://ADDRESS?mode=listener"},
 	} {
 		subtests[name] = func(t *testing.T) {
-			c, clip, address := addCamera(t, api), generateClip(t, "high-b-frames"), strings.NewReplacer("ADDRESS", findFreeAddress(t))
+			c, clip, address := addCamera(t, api), generateClip(t, "high-b-frames"), strings.NewReplacer("ADDRESS", agenttest.AllocateAddress())
 			startEncoder := func() *exec.Cmd {
 				encoder := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", clip, "-c", "copy", "-f", "mpegts", address.Replace(urls.encoder))
 				startProcess(t, encoder)
@@ -60,10 +53,10 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 		}
 	}
 	subtests["rtsp-packet-loss"] = func(t *testing.T) {
-		c, clip, address := addCamera(t, api), generateClip(t, "four-slices"), findFreeAddress(t)
+		c, clip, address := addCamera(t, api), generateClip(t, "four-slices"), agenttest.AllocateAddress()
 		startRTSPCamera(t, address, clip, 20)
 		c.startAgent("--source", "rtsp://"+rtspCredentials+"@"+address+"/stream")
-		waitUntil(t, "a loop of the clip is recorded", func() bool { return len(c.replayFrames()) > clipFrameCount })
+		c.waitForBackfill(clipFrameCount + 1)
 		exported, _ := c.exportPictures()
 		expected := slices.Delete(decodePictures(t, clip).Hashes, 20, 30)
 		assert.Subset(t, expected, exported.Hashes)
@@ -78,7 +71,7 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 		c.checkRecording(clip)
 	}
 	subtests["rtmp"] = func(t *testing.T) {
-		c, clip, location := addCamera(t, api), generateClip(t, "fragmented"), "rtmp://"+findFreeAddress(t)+"/live/password"
+		c, clip, location := addCamera(t, api), generateClip(t, "fragmented"), "rtmp://"+agenttest.AllocateAddress()+"/live/password"
 		c.startAgent("--source", location)
 		waitUntil(t, "the encoder has published the clip", func() bool {
 			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-re", "-i", clip, "-c", "copy", "-f", "flv", location).Run() == nil
@@ -96,7 +89,7 @@ func TestNetworkSourcesAreRecordedAndReopened(t *testing.T) {
 func (c *camera) checkLoopedSource(location, clip string, interruptSource func()) {
 	expected := slices.Repeat(decodePictures(c.t, clip).Hashes, 2)
 	agent := c.startAgent("--source", location)
-	waitUntil(c.t, "a loop of the clip is recorded", func() bool { return len(c.replayFrames()) > clipFrameCount+10 })
+	c.waitForBackfill(clipFrameCount + 11)
 	exported, _ := c.exportPictures()
 	start := slices.Index(expected, exported.Hashes[0])
 	require.GreaterOrEqual(c.t, start, 0)

@@ -86,7 +86,7 @@ func checkReload(t *testing.T, api *client.Client) {
 	v.reloadFile(frontEntry+rearEntry, accepted)
 	waitForVideo(v.rear)
 	waitForVideo(v.front)
-	frames := v.front.replayFrames()
+	frames := v.front.waitForBackfill(1)
 	assert.EqualValues(t, len(frames)-1, frames[len(frames)-1].Sequence-frames[0].Sequence, "the unchanged camera has one run")
 
 	v.reloadFile("spool_limit: 1GB\n"+frontEntry, accepted)
@@ -131,7 +131,7 @@ func checkReloadsDuringFile(t *testing.T, api *client.Client) {
 	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()))
 	var frames []client.Frame
 	waitUntil(t, "the recording has no gap", func() bool {
-		frames = v.rear.replayFrames()
+		frames = v.rear.waitForBackfill(2)
 		first, last := frames[0], frames[len(frames)-1]
 		require.Equal(t, first.Run, last.Run)
 		interval := frames[1].CaptureTime.Sub(first.CaptureTime)

@@ -35,7 +35,7 @@ func TestFramesThatASourceHoldsAreSpooledAtAStop(t *testing.T) {
 	require.NoError(t, os.WriteFile(pipe, append(clip, strings.Repeat(string(padding), 2000)...), 0o600))
 	agent.stopAgent()
 	require.NoError(t, c.startAgent("--upload-only").waitForExit())
-	require.GreaterOrEqual(t, len(c.replayFrames()), frameCount-1)
+	require.Equal(t, frameCount, len(c.replayFrames()))
 }
 
 func TestTimeInWhichAReloadDisabledAudioIsNotLost(t *testing.T) {

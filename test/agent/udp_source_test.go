@@ -100,9 +100,10 @@ func TestUDPVideoThatArrivesDuringASuspensionIsRecordedAtItsArrivalTime(t *testi
 	t.Parallel()
 	const interval, stopIndex, endIndex = 100 * time.Millisecond, 25, 90
 	pictures := splitPictures(encodeTransportStream(t, 10*time.Second))
-	c, address := addCamera(t, startCluster(t)), findFreeAddress(t)
+	c, address := addCamera(t, startCluster(t)), agenttest.AllocateAddress()
 	agent := c.startAgent("--source", "udp://"+address)
 	c.waitForActiveModem(0)
+	waitUntil(t, "the source listens", func() bool { return agenttest.IsUDPBound(address) })
 	sender, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.MustParseAddrPort(address)))
 	require.NoError(t, err)
 	defer sender.Close()

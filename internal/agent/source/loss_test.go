@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/media/h264"
 )
@@ -179,25 +179,21 @@ func TestSixteenDatagramsMissingFromAKeyframeAreMarked(t *testing.T) {
 	require.Greater(t, len(original[10]), 20*7*tsPacketSize)
 	datagrams = slices.Delete(datagrams, start, start+16)
 
-	probe, err := net.ListenPacket("udp", "127.0.0.1:0")
+	address := agenttest.AllocateAddress()
+	sender, err := net.Dial("udp", address)
 	require.NoError(t, err)
-	sender, err := net.Dial("udp", probe.LocalAddr().String())
-	require.NoError(t, errors.Join(err, probe.Close()))
 	defer sender.Close()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() {
-		assert.Eventually(t, func() bool {
-			sockets, _ := os.ReadFile("/proc/net/udp")
-			return bytes.Contains(sockets, fmt.Appendf(nil, ": 0100007F:%04X ", probe.LocalAddr().(*net.UDPAddr).Port))
-		}, sourceTestTimeout, time.Millisecond)
+		assert.Eventually(t, func() bool { return agenttest.IsUDPBound(address) }, sourceTestTimeout, time.Millisecond)
 		pace := time.Tick(15 * time.Millisecond)
 		for _, data := range datagrams {
 			<-pace
 			_, _ = sender.Write(data) // The source may have stopped.
 		}
 	})
-	received := receiveFrames(t, "udp://"+probe.LocalAddr().String(), 22)
+	received := receiveFrames(t, "udp://"+address, 22)
 	require.True(t, slices.EqualFunc(slices.Concat(original[:10], original[20:22]), listPayloads(received, media.TrackVideo), bytes.Equal))
 }
 

@@ -17,22 +17,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/internal/media"
 )
-
-func findFreeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
-}
 
 func TestRTMPPublisherIsRecordedOnlyWithTheRightPath(t *testing.T) {
 	t.Parallel()
 	var subtests sync.WaitGroup
 	for _, audioCodec := range []string{"aac", "nellymoser"} {
 		path, _ := encodeClip(t, "clip.flv", audioClipOptions+"-s 160x96 -x264-params slice-max-mbs=1 -c:a "+audioCodec)
-		location := "rtmp://" + findFreeAddress(t) + "/live/secret"
+		location := "rtmp://" + agenttest.AllocateAddress() + "/live/secret"
 		// The clip arrives faster than real time, so its frames are held until the connection ends.
 		publishClip := func(location string) error {
 			return exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-i", path, "-c", "copy", "-f", "flv", location).Run()
@@ -143,7 +137,7 @@ func TestUnusualRTMPPublisherGivesEveryPicture(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			address, data := findFreeAddress(t), publisher.encodeSession(t, "key", payloads)
+			address, data := agenttest.AllocateAddress(), publisher.encodeSession(t, "key", payloads)
 			frames := receivePublished(t, "rtmp://"+address+"/live/key", len(payloads), func() { sendToListener(t, address, data) })
 			require.Equal(t, payloads, listPayloads(frames, media.TrackVideo))
 			require.Equal(t, time.Duration(len(frames)-1)*testInterval, frames[len(frames)-1].Captured.Sub(frames[0].Captured))
@@ -163,7 +157,7 @@ func TestPicturesNeedNotCoincideWithRTMPMessages(t *testing.T) {
 		divided = append(divided, data[:4+binary.BigEndian.Uint32(data)])
 	}
 	for _, messages := range [][][]byte{divided, joined} {
-		address, data := findFreeAddress(t), mockPublisher{basicHeader: "\x06"}.encodeSession(t, "key", messages)
+		address, data := agenttest.AllocateAddress(), mockPublisher{basicHeader: "\x06"}.encodeSession(t, "key", messages)
 		frames := receivePublished(t, "rtmp://"+address+"/live/key", 25, func() { sendToListener(t, address, data) })
 		require.Equal(t, payloads[:25], listPayloads(frames, media.TrackVideo))
 	}
@@ -173,7 +167,7 @@ func TestRTMPClientsWithoutTheKeyDoNotAffectThePublisher(t *testing.T) {
 	t.Parallel()
 	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
 	payloads := listPayloads(readClipFrames(t, path), media.TrackVideo)
-	address, publisher := findFreeAddress(t), mockPublisher{basicHeader: "\x03"}
+	address, publisher := agenttest.AllocateAddress(), mockPublisher{basicHeader: "\x03"}
 	session := publisher.encodeSession(t, "key", payloads)
 	nestedObjects := bytes.Repeat([]byte("\x03\x00\x01a"), 2_500_000)
 	receivePublished(t, "rtmp://"+address+"/live/key", len(payloads), func() {
@@ -191,7 +185,7 @@ func TestRTMPSourcesShareAPortAndStopSeparately(t *testing.T) {
 	t.Parallel()
 	path, _ := encodeClip(t, "clip.ts", slicedClipOptions)
 	payloads := listPayloads(readClipFrames(t, path), media.TrackVideo)
-	address, publisher := findFreeAddress(t), mockPublisher{basicHeader: "\x03"}
+	address, publisher := agenttest.AllocateAddress(), mockPublisher{basicHeader: "\x03"}
 	mainSession, lowSession := publisher.encodeSession(t, "main", payloads[:20]), publisher.encodeSession(t, "low", payloads[20:40])
 	frames := receivePublished(t, "rtmp://"+address+"/live/main", 20, func() {
 		t.Run("second source", func(t *testing.T) {

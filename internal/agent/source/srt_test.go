@@ -16,19 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/agent/agenttest"
 	"example.com/fieldcam/internal/media"
 )
 
-func findFreeUDPAddress(t *testing.T) string {
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, socket.Close())
-	return socket.LocalAddr().String()
-}
-
 // startSRTListener returns the address of a listening source.
 func startSRTListener(t *testing.T) string {
-	address := findFreeUDPAddress(t)
+	address := agenttest.AllocateAddress()
 	reports := watchErrors(t, "srt://"+address+"?mode=listener")
 	require.ErrorIs(t, <-reports, errNoCaller)
 	return address
@@ -94,7 +88,7 @@ func TestVideoInTheSRTLatencyBufferIsRecordedAtItsArrivalTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config, address := srt.DefaultConfig(), findFreeUDPAddress(t)
+			config, address := srt.DefaultConfig(), agenttest.AllocateAddress()
 			config.Latency = test.latency
 			location, connect := "srt://"+address+"?mode=listener", func() (connection srt.Conn, err error) {
 				for connection == nil && t.Context().Err() == nil {
