@@ -1,12 +1,17 @@
-# A loss of 16 MPEG-TS packets within a P or B slice is not detected on plain UDP (open)
+# A loss of 16 MPEG-TS packets within a P or B slice was not detected on plain UDP
 
-**Found.** It was reasoned from the format, and a test of the demultiplexer shows it.
+**Found.** It was reasoned from the format, and a test of the demultiplexer showed it.
 
 **Cause.** The continuity counter has four bits, plain UDP has no sequence numbers, and an encoder's video PES packets usually have no
-length. Only I slices are parsed to their end.
+length. Only I slices were parsed to their end.
 
-**Fix.** None. Detection needs an entropy decoder for inter slices, run on every picture; it was not built. RTP headers or SRT avoid
-the case. The export's half is unchanged: it trusts `frame_num` across a sequence jump only within one run and a step of 100 ms or 1.5
-frame intervals, in which 16 reference pictures fit only above 160 frames a second.
+**Fix.** P and B slices are parsed too, with both entropy codings. An encoder whose inter slices never pass is exempt from that check alone.
+Of 54 conformance and test streams from OpenH264's repository, with 5,539 P and B pictures, only `Error_I_P.264` was refused.
 
-**Test.** `TestKnownIssueSixteenPacketsMissingFromAPPictureAreNotMarked`.
+**Tests.** `TestSixteenPacketsMissingFromAPPictureAreMarked`, `TestInterPictureIsDamagedOnlyIfBytesAreMissing`,
+`TestStreamWhoseInterSlicesCannotBeParsedIsStillRecorded`.
+
+**Cost and limits.** One EPYC core parsed 2.3 to 4.3 MB/s of the longer CABAC streams, so a plain UDP source of 1.5 Mbit/s takes 4 to 8% of it. No ARM
+device was measured. x264 produces no B partition below 8x8, so no test has one. Interlaced pictures are still not parsed.
+The export trusts `frame_num` across a sequence jump only within one run and a step of 100 ms or 1.5 frame intervals, in which 16
+reference pictures fit only above 160 frames a second.

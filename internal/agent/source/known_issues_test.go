@@ -3,22 +3,11 @@
 package source
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
-
-func TestKnownIssueSixteenPacketsMissingFromAPPictureAreNotMarked(t *testing.T) {
-	_, clip := encodeClip(t, "clip.ts", "-vf scale=320:240,noise=alls=50:allf=t -c:v libx264 -bf 0 -qp 20")
-	packets := listVideoPackets(clip)
-	starts := slices.DeleteFunc(slices.Clone(packets), func(index int) bool { return !(*tsPacket)(clip[index*tsPacketSize:]).startsPayloadUnit() })
-	first := slices.Index(packets, starts[5]) + 2
-	require.Less(t, packets[first+16], starts[6]-1)
-	received := demuxUnnumbered(t, slices.Concat(clip[:packets[first]*tsPacketSize], clip[packets[first+16]*tsPacketSize:]))
-	require.True(t, received[5].Damaged)
-}
 
 func TestKnownIssueDelayBeforeTheAgentIsNotMeasured(t *testing.T) {
 	const delay = 3 * time.Second

@@ -105,3 +105,14 @@ func TestAudioPauseOnPlainUDPIsNoLoss(t *testing.T) {
 	_, clip := encodeClip(t, "clip.ts", `-f lavfi -i sine=duration=8 -vf loop=19:10,setpts=N/25/TB -af aselect=not(between(t\,4\,6)) -c:v libx264 -c:a aac`)
 	require.Equal(t, []bool{false}, listStepEnds(demuxUnnumbered(t, clip), media.TrackAudio))
 }
+
+func TestSixteenPacketsMissingFromAPPictureAreMarked(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", "-vf scale=320:240,noise=alls=50:allf=t -c:v libx264 -bf 0 -qp 20")
+	packets := listVideoPackets(clip)
+	starts := slices.DeleteFunc(slices.Clone(packets), func(index int) bool { return !(*tsPacket)(clip[index*tsPacketSize:]).startsPayloadUnit() })
+	first := slices.Index(packets, starts[5]) + 2
+	require.Less(t, packets[first+16], starts[6]-1)
+	received := demuxUnnumbered(t, slices.Concat(clip[:packets[first]*tsPacketSize], clip[packets[first+16]*tsPacketSize:]))
+	require.False(t, received[4].Damaged)
+	require.True(t, received[5].Damaged)
+}

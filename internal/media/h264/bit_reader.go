@@ -2,6 +2,7 @@ package h264
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	mathbits "math/bits"
 
@@ -18,6 +19,12 @@ type bitReader struct {
 }
 
 func (r *bitReader) readBits(count int) uint32 {
+	// The entropy readers call this for every few bits.
+	if rest := r.data[r.position/8:]; len(rest) >= 8 && r.err == nil {
+		word := binary.BigEndian.Uint64(rest) << (r.position % 8)
+		r.position += count
+		return uint32(word >> (64 - count))
+	}
 	var value uint64
 	if r.err == nil {
 		value, r.err = bits.ReadBits(r.data, &r.position, count)

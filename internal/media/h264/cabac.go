@@ -31,9 +31,9 @@ type cabacReader struct {
 	hadQuantizerChange bool
 }
 
-func newCABACReader(input *bitReader, quantizer int) *cabacReader {
+func newCABACReader(input *bitReader, quantizer int, initializers map[int][]int8) *cabacReader {
 	r := &cabacReader{bits: input}
-	for first, pairs := range contextInitializers {
+	for first, pairs := range initializers {
 		for index := range len(pairs) / 2 {
 			state := min(max(int(pairs[2*index])*min(max(quantizer, 0), 51)>>4+int(pairs[2*index+1]), 1), 126)
 			context := &r.contexts[first+index]
@@ -100,19 +100,43 @@ func (r *cabacReader) readUnary(contextIndex, limit int) (count int) {
 	return count
 }
 
-func (r *cabacReader) readMacroblockType(left, top *macroblock) uint32 {
+// readBypassGolomb reads an Exp-Golomb code of the given order.
+func (r *cabacReader) readBypassGolomb(order int) (value uint64) {
+	const maxOrder = 32
+	for ; order < maxOrder && r.readBypass(); order++ {
+		value += 1 << order
+	}
+	for order--; order >= 0; order-- {
+		value += uint64(countFlag(r.readBypass())) << order
+	}
+	return value
+}
+
+func (r *cabacReader) readMacroblockType(sliceType uint32, left, top *macroblock) uint32 {
+	switch sliceType {
+	case sliceP:
+		return r.readTypeP()
+	case sliceB:
+		return r.readTypeB(left, top)
+	}
 	const first = contextMacroblockType
-	if !r.readDecision(first + countFlag(left.mbType != typeIntraNxN) + countFlag(top.mbType != typeIntraNxN)) {
+	increment := countFlag(left.mbType != typeIntraNxN) + countFlag(top.mbType != typeIntraNxN)
+	return r.readIntraType([6]int{first + increment, first + 3, first + 4, first + 5, first + 6, first + 7})
+}
+
+// readIntraType takes the context of each decision of table 9-36.
+func (r *cabacReader) readIntraType(contexts [6]int) uint32 {
+	if !r.readDecision(contexts[0]) {
 		return typeIntraNxN
 	}
 	if r.readTermination() {
 		return typePCM
 	}
-	mbType := 1 + 12*countFlag(r.readDecision(first+3))
-	if r.readDecision(first + 4) {
-		mbType += 4 + 4*countFlag(r.readDecision(first+5))
+	mbType := 1 + 12*countFlag(r.readDecision(contexts[1]))
+	if r.readDecision(contexts[2]) {
+		mbType += 4 + 4*countFlag(r.readDecision(contexts[3]))
 	}
-	return uint32(mbType + 2*countFlag(r.readDecision(first+6)) + countFlag(r.readDecision(first+7)))
+	return uint32(mbType + 2*countFlag(r.readDecision(contexts[4])) + countFlag(r.readDecision(contexts[5])))
 }
 
 func (r *cabacReader) readTransformFlag(left, top *macroblock) bool {
@@ -135,7 +159,7 @@ func (r *cabacReader) readChromaMode(left, top *macroblock) bool {
 	return isNonzero
 }
 
-func (r *cabacReader) readCodedBlockPattern(left, top *macroblock) (pattern uint32) {
+func (r *cabacReader) readCodedBlockPattern(left, top *macroblock, _ bool) (pattern uint32) {
 	for quadrant := range 4 {
 		leftPattern := [...]uint32{left.codedBlockPattern, pattern}[quadrant%2]
 		topPattern := [...]uint32{top.codedBlockPattern, pattern}[quadrant/2]
@@ -184,19 +208,13 @@ func (r *cabacReader) readBlock(category blockCategory, leftCount, topCount int8
 }
 
 func (r *cabacReader) skipLevels(firstContext int, count int8) {
-	const maxPrefix, maxSuffixBits = 13, 32
+	const maxPrefix = 13
 	oneCount, largerCount := 0, 0
 	for range count {
 		if !r.readDecision(firstContext + countFlag(largerCount == 0)*min(1+oneCount, 4)) {
 			oneCount++
 		} else if largerCount++; r.readUnary(firstContext+4+min(largerCount, 5), maxPrefix) == maxPrefix {
-			suffixBits := 0
-			for suffixBits < maxSuffixBits && r.readBypass() {
-				suffixBits++
-			}
-			for range suffixBits {
-				r.readBypass()
-			}
+			r.readBypassGolomb(0)
 		}
 		r.readBypass() // sign
 	}

@@ -27,9 +27,13 @@ func newCodeTables(texts ...string) (tables []codeTable) {
 }
 
 // cavlcReader is the entropyReader for variable-length codes (H.264 section 9.2).
-type cavlcReader struct{ *bitReader }
+type cavlcReader struct {
+	*bitReader
+	// runLength counts the rest of the current mb_skip_run, and the macroblock after it.
+	runLength uint32
+}
 
-func (r cavlcReader) readCode(table codeTable) int {
+func (r *cavlcReader) readCode(table codeTable) int {
 	node := table[0][r.readBits(1)]
 	for node > 0 {
 		node = table[node][r.readBits(1)]
@@ -38,31 +42,64 @@ func (r cavlcReader) readCode(table codeTable) int {
 	return max(int(^node), 0)
 }
 
-func (r cavlcReader) readBoundedGolomb(limit uint32) uint32 {
+func (r *cavlcReader) readBoundedGolomb(limit uint32) uint32 {
 	value := r.readGolomb()
 	r.checkSyntax(value <= limit)
 	return min(value, limit)
 }
 
-func (cavlcReader) restart()                                     {}
-func (cavlcReader) checkEndOfSlice(bool)                         {} // Only the end of the data ends a slice.
-func (r cavlcReader) readMacroblockType(_, _ *macroblock) uint32 { return r.readBoundedGolomb(typePCM) }
-func (r cavlcReader) readTransformFlag(_, _ *macroblock) bool    { return r.readFlag() }
-func (r cavlcReader) readChromaMode(_, _ *macroblock) bool       { return r.readBoundedGolomb(3) > 0 }
+func (*cavlcReader) restart()                                  {}
+func (r *cavlcReader) readTransformFlag(_, _ *macroblock) bool { return r.readFlag() }
+func (r *cavlcReader) readChromaMode(_, _ *macroblock) bool    { return r.readBoundedGolomb(3) > 0 }
 
-func (r cavlcReader) skipPredictionMode() {
+// checkEndOfSlice checks only the skipped macroblocks, since the end of the data ends a slice.
+func (r *cavlcReader) checkEndOfSlice(expected bool) { r.checkSyntax(!expected || r.runLength <= 1) }
+
+func (r *cavlcReader) readSkipFlag(uint32, *macroblock, *macroblock) bool {
+	if r.runLength == 0 {
+		r.runLength = r.readBoundedGolomb(maxMacroblocks) + 1
+	}
+	r.runLength--
+	return r.runLength > 0
+}
+
+func (r *cavlcReader) readMacroblockType(sliceType uint32, _, _ *macroblock) uint32 {
+	return r.readBoundedGolomb(uint32(len(macroblockPartitionings[sliceType])) + typePCM)
+}
+
+func (r *cavlcReader) readQuadrantType(sliceType uint32) uint32 {
+	return r.readBoundedGolomb(uint32(len(quadrantPartitionings[sliceType]) - 1))
+}
+
+func (r *cavlcReader) readReference(_, _ motion, referenceCount uint32) (isNonzero bool) {
+	if referenceCount == 2 {
+		return !r.readFlag()
+	}
+	return r.readBoundedGolomb(referenceCount-1) > 0
+}
+
+func (r *cavlcReader) readMotionDifferences(_, _ motion) [2]uint8 {
+	r.skipGolombs(2)
+	return [2]uint8{} // No code depends on them.
+}
+
+func (r *cavlcReader) skipPredictionMode() {
 	if !r.readFlag() {
 		r.readBits(3)
 	}
 }
 
-func (r cavlcReader) readCodedBlockPattern(_, _ *macroblock) uint32 {
-	return uint32(intraBlockPatterns[r.readBoundedGolomb(uint32(len(intraBlockPatterns)-1))])
+func (r *cavlcReader) readCodedBlockPattern(_, _ *macroblock, isInter bool) uint32 {
+	code := r.readBoundedGolomb(uint32(len(intraBlockPatterns) - 1))
+	if isInter {
+		return uint32(interBlockPatterns[code])
+	}
+	return uint32(intraBlockPatterns[code])
 }
 
-func (r cavlcReader) skipQuantizerDelta(isPresent bool) { r.skipGolombs(countFlag(isPresent)) }
+func (r *cavlcReader) skipQuantizerDelta(isPresent bool) { r.skipGolombs(countFlag(isPresent)) }
 
-func (r cavlcReader) readBlock(category blockCategory, leftCount, topCount int8) int8 {
+func (r *cavlcReader) readBlock(category blockCategory, leftCount, topCount int8) int8 {
 	predicted := max(leftCount, topCount, 0)
 	if leftCount != unavailable && topCount != unavailable {
 		predicted = (leftCount + topCount + 1) / 2
@@ -85,7 +122,7 @@ func (r cavlcReader) readBlock(category blockCategory, leftCount, topCount int8)
 	return int8(count)
 }
 
-func (r cavlcReader) skipLevels(count, trailingOneCount int) {
+func (r *cavlcReader) skipLevels(count, trailingOneCount int) {
 	const maxPrefix, maxSuffixLength = 31, 6
 	for range trailingOneCount {
 		r.readFlag() // sign

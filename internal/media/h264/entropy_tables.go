@@ -1,8 +1,8 @@
 package h264
 
-// This file holds the constants of H.264's entropy coding, for I slices of frames.
+// This file holds the constants of H.264's entropy coding of frames.
 
-// contextInitializers has m and n of consecutive contexts, by the index of the first (tables 9-12 and 9-17 to 9-24).
+// contextInitializers has m and n of consecutive contexts of I slices, by the index of the first (tables 9-12 and 9-17 to 9-24).
 var contextInitializers = map[int][]int8{
 	3: {
 		20, -15, 2, 54, 3, 74, -28, 127, -23, 104, -6, 53, -1, 54, 7, 51,
@@ -67,6 +67,12 @@ var (
 var intraBlockPatterns = [48]uint8{
 	47, 31, 15, 0, 23, 27, 29, 30, 7, 11, 13, 14, 39, 43, 45, 46, 16, 3, 5, 10, 12, 19, 21, 26, 28, 35, 37, 42, 44, 1, 2, 4, 8, 17,
 	18, 20, 24, 6, 9, 22, 25, 32, 33, 34, 36, 40, 38, 41,
+}
+
+// interBlockPatterns is intraBlockPatterns for the other macroblocks.
+var interBlockPatterns = [48]uint8{
+	0, 16, 1, 2, 4, 8, 32, 3, 5, 10, 12, 15, 47, 7, 11, 13, 14, 6, 9, 31, 35, 37, 42, 44, 33, 34, 36, 40, 39, 43, 45, 46, 17, 18,
+	20, 24, 19, 21, 26, 28, 23, 27, 29, 30, 22, 25, 38, 41,
 }
 
 // tokenTables has coeff_token for nC from 0, 2, 4 and 8, and for chroma DC (table 9-5). A value is 4*TotalCoeff + TrailingOnes.

@@ -21,7 +21,7 @@ const (
 	// maxKeyframeInterval is the number of pictures without an IDR picture or a recovery point after which a stream
 	// is taken to have none. An encoder that marks its keyframes may refer across its other intra pictures.
 	maxKeyframeInterval = 300
-	// maxInitialFailures is the number of intra pictures at the start of a stream after which, if none could be parsed, the
+	// maxInitialFailures is the number of intra or of other pictures at the start of a stream after which, if none could be parsed, the
 	// cause is taken to be the encoder and not loss, until one can be.
 	maxInitialFailures = 3
 )
@@ -41,7 +41,7 @@ type Picture struct {
 type Normalizer struct {
 	// Orientation, unless it is zero, is added to each picture as an SEI message.
 	Orientation Orientation
-	// ChecksSliceData makes Normalize parse every I slice, to find a loss that the container does not show.
+	// ChecksSliceData makes Normalize parse every slice, to find a loss that the container does not show.
 	ChecksSliceData bool
 
 	sps, pps   map[uint32][]byte
@@ -53,10 +53,15 @@ type Normalizer struct {
 	// followsLoss is set from a loss to the next picture.
 	followsLoss bool
 	// intraHoldoff is the number of pictures for which an intra picture is not yet taken as a keyframe.
-	intraHoldoff int
-	// initialFailureCount is the number of pictures that checkSliceData refused before hasValidSliceData was set.
+	intraHoldoff             int
+	intraChecks, interChecks checkHistory
+}
+
+// checkHistory has the results of checkSliceData for one kind of picture.
+type checkHistory struct {
+	// initialFailureCount is the number of pictures that were refused before hasPassed was set.
 	initialFailureCount int
-	hasValidSliceData   bool
+	hasPassed           bool
 }
 
 // MarkLoss reports that pictures may be missing before the next access unit.
@@ -118,15 +123,19 @@ func (n *Normalizer) AddParameterSets(units ...[]byte) {
 	}
 }
 
-// checkSliceData reports whether the I slices among units are whole, as far as that is known.
+// checkSliceData reports whether the slices among units are whole, as far as that is known.
 func (n *Normalizer) checkSliceData(units [][]byte) bool {
 	if !n.ChecksSliceData {
 		return true
 	}
-	isChecked, isComplete := n.references.parameters.checkIntraSlices(units)
-	if n.hasValidSliceData = n.hasValidSliceData || isChecked && isComplete; !isComplete && !n.hasValidSliceData {
-		n.initialFailureCount++
-		return n.initialFailureCount > maxInitialFailures
+	history := &n.interChecks
+	if isIntraReference(units) {
+		history = &n.intraChecks
+	}
+	isChecked, isComplete := n.references.parameters.checkSlices(units)
+	if history.hasPassed = history.hasPassed || isChecked && isComplete; !isComplete && !history.hasPassed {
+		history.initialFailureCount++
+		return history.initialFailureCount > maxInitialFailures
 	}
 	return isComplete
 }

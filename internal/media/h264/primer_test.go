@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzBuildPrimer(f *testing.F) {
-	pictures := encodeIntraPictures(f, "32x32", "-frames 12 -g 4 -x264-params bframes=2:b-adapt=0:open-gop=1:scenecut=0")
+	pictures := encodePictures(f, "32x32", "-frames 12 -g 4 -x264-params bframes=2:b-adapt=0:open-gop=1:scenecut=0")
 	keyframe, next := joinLengthPrefixed(pictures[4]), joinLengthPrefixed(pictures[5])
 	require.NotEmpty(f, BuildPrimer([][]byte{keyframe, next}).Payloads)
 	f.Add(keyframe, next)

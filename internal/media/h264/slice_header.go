@@ -8,10 +8,11 @@ import (
 
 const (
 	// maxHeaderSize covers a slice header with full weight tables, and slicePrefixSize its first two fields.
-	maxHeaderSize   = 1024
-	slicePrefixSize = 12
-	referenceMask   = 0x60
-	maxLog2Minus4   = 12
+	maxHeaderSize     = 1024
+	slicePrefixSize   = 12
+	referenceMask     = 0x60
+	maxLog2Minus4     = 12
+	maxReferenceCount = 32
 	// Values of memory_management_control_operation.
 	releaseOperation, resetOperation = 1, 5
 )
@@ -109,7 +110,9 @@ type SliceHeader struct {
 	sps *codec.SPS
 	pps *pictureParameters
 
-	firstMacroblock uint32
+	firstMacroblock, sliceType uint32
+	// referenceCounts has the size of each reference list.
+	referenceCounts [2]uint32
 	// maxOrderCount is 0 if the slice has no pic_order_cnt_lsb.
 	maxFrameNumber, maxOrderCount uint32
 	isFirstSlice                  bool
@@ -119,7 +122,7 @@ type SliceHeader struct {
 	resetsFrameNumber bool
 	// releasedDistances has the difference of picture numbers of each releaseOperation.
 	releasedDistances []uint32
-	// hasParsableData is set if parseIntraSlice supports the slice.
+	// hasParsableData is set if parseSlice supports the slice.
 	hasParsableData bool
 }
 
@@ -136,18 +139,17 @@ func (p *parsedParameters) readSliceHeader(r *bitReader, unit []byte) SliceHeade
 		return SliceHeader{isFirstSlice: header.isFirstSlice}
 	}
 	sps := p.sps[pps.spsID]
-	header.sps, header.pps = sps, pps
+	header.sps, header.pps, header.sliceType = sps, pps, sliceType
 	header.isIDR, header.isReference = getUnitType(unit) == codec.NALUTypeIDR, unit[0]&referenceMask != 0
 	if header.readIdentity(r); r.err != nil {
 		return SliceHeader{isFirstSlice: header.isFirstSlice}
 	}
 	if header.IsKnown = true; header.isIDR {
 		r.readBits(2) // no_output_of_prior_pics_flag, long_term_reference_flag
-	} else if header.isReference {
-		skipReferenceLists(r, sps, pps, referenceListCounts[sliceType])
+	} else if header.referenceCounts = readReferenceLists(r, sps, pps, referenceListCounts[sliceType]); header.isReference {
 		header.readReferenceMarking(r)
 	}
-	header.hasParsableData = sliceType == sliceI && !header.isRepetition && getUnitType(unit) != codec.NALUTypeDataPartitionA &&
+	header.hasParsableData = sliceType <= sliceI && !header.isRepetition && getUnitType(unit) != codec.NALUTypeDataPartitionA &&
 		sps.FrameMbsOnlyFlag && sps.ChromaFormatIdc == 1 && max(sps.PicWidthInMbsMinus1, sps.PicHeightInMapUnitsMinus1) < maxWidthInMacroblocks
 	return header
 }
@@ -170,9 +172,9 @@ func (h *SliceHeader) readIdentity(r *bitReader) {
 	h.isRepetition = h.pps.hasRedundantCount && r.readGolomb() > 0 || h.isRepetition
 }
 
-// skipReferenceLists skips the sizes, modifications and weights of a slice's reference lists.
-func skipReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, listCount int) {
-	const endOfModifications, maxReferenceCount, highProfile = 3, 32, 100
+// readReferenceLists returns the sizes of a slice's reference lists, and skips their modifications and weights.
+func readReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, listCount int) [2]uint32 {
+	const endOfModifications, highProfile = 3, 100
 	if listCount == 2 {
 		r.readFlag() // direct_spatial_mv_pred_flag
 	}
@@ -188,7 +190,7 @@ func skipReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, li
 		}
 	}
 	if !pps.hasWeights[listCount] {
-		return
+		return counts
 	}
 	hasChroma := sps.ProfileIdc < highProfile || sps.ChromaFormatIdc != 0 && !sps.SeparateColourPlaneFlag
 	if r.skipGolombs(1); hasChroma {
@@ -204,6 +206,7 @@ func skipReferenceLists(r *bitReader, sps *codec.SPS, pps *pictureParameters, li
 			}
 		}
 	}
+	return counts
 }
 
 // readReferenceMarking reads the dec_ref_pic_marking of a picture that is not an IDR picture.
