@@ -122,3 +122,12 @@ func TestSurvivorOfTwoVotersNeedsNoCommitIndexForTheRemovalOfTheThird(t *testing
 	statuses[3] = Status{Node: 3, Committed: LogPosition{1, 20}}
 	assert.Equal(t, "1-a", PlanRestart(nodes, statuses).Survivor.MemberName)
 }
+
+func TestSurvivorOfTwoVotersContinuesBesideAnEqualLogWithoutAVote(t *testing.T) {
+	nodes, learner := []control.NodeInfo{{ID: 1}, {ID: 2}, {ID: 3}}, newStoredStatus(3, 20, "12")
+	learner.Log.Committed = learner.Log.LastEntry
+	statuses := map[control.NodeID]Status{1: newStoredStatus(1, 20, "12"), 2: {Node: 2}, 3: learner}
+	assert.Equal(t, "1-a", PlanRestart(nodes, statuses).Survivor.MemberName)
+	statuses[1] = newStoredStatus(1, 19, "12")
+	assert.Empty(t, PlanRestart(nodes, statuses).Survivor.MemberName, "the voter lacks an entry")
+}

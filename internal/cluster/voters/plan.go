@@ -108,11 +108,13 @@ func Plan(s LeaderState) Step {
 	return Step{}
 }
 
-// planRepair removes a member that can never vote again, or promotes a learner.
+// planRepair removes a member that can never vote again, or promotes a learner. A silent voter is removed before its successor
+// is added, because a starting member waits up to 21 s for each member that does not answer.
 func (s LeaderState) planRepair(chosen map[control.NodeID]bool) Step {
 	for _, member := range s.Members {
 		orphaned := !slices.ContainsFunc(s.Nodes, func(n control.NodeInfo) bool { return n.ID == member.Node() })
-		if (member.IsAbandoned(s.Statuses) || orphaned || member.Learner && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
+		_, answered := s.Statuses[member.Node()]
+		if (member.IsAbandoned(s.Statuses) || orphaned || (member.Learner || !answered) && !chosen[member.Node()]) && s.keepsQuorumWithout(member) {
 			return s.planRemoval(member)
 		}
 	}

@@ -87,6 +87,15 @@ func TestSilentVoterIsReplacedAfterTheDelay(t *testing.T) {
 	assert.Equal(t, []control.NodeID{1, 3, 4}, s.applyAllSteps(t))
 }
 
+func TestSilentVoterIsRemovedBeforeItsSuccessorStarts(t *testing.T) {
+	s := newLeaderState("", "", "", "")
+	s.applyAllSteps(t)
+	s.Nodes[1].Draining = true
+	assert.Equal(t, ActionAddLearner, Plan(*s).Action)
+	delete(s.Statuses, 2)
+	assert.Equal(t, Step{ActionRemove, s.Members[1]}, Plan(*s))
+}
+
 func TestSilentVotersWithNoReplacementAreRemovedDownToTwo(t *testing.T) {
 	s := newLeaderState("", "", "", "", "")
 	s.applyAllSteps(t)

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/assert"
 )
 
 var (
@@ -105,37 +103,23 @@ func TestOneOldOrEmptyDiskAmongTwoVotersNeedsNoOperator(t *testing.T) {
 func TestOneOldOrEmptyDiskLosesNoCommitDuringMembershipChanges(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, []int{3, 4, 5, 6}, func(c *modelCluster, _ uint64) {
-		c.restartWithOneBadDisk()
+		c.injectFaults(c.random.IntN(8))
+		faulty := c.nodes[c.random.IntN(len(c.nodes))]
+		image := []modelDisk{faulty.disk, faulty.disk, faulty.disk, {}}[c.random.IntN(4)]
+		c.injectFaults(c.random.IntN(12))
+		for _, n := range c.nodes {
+			if n == faulty || c.random.IntN(4) > 0 {
+				c.stopNode(n)
+			}
+		}
+		faulty.disk = image
+		for _, index := range c.random.Perm(len(c.nodes)) {
+			c.startNode(c.nodes[index])
+			c.injectFaults(c.random.IntN(3))
+		}
+		c.endFaults()
 		c.runRounds(40)
 	})
-}
-
-// In these seeds one of two voters has lost its member, and a learner or a removed member has the same entries as the other.
-func TestSurvivorOfTwoVotersContinuesBesideAnEqualLogWithoutAVote(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{304, 1153, 1230, 1241, 1356, 1416, 1740, 1916} {
-		c := newModelCluster(seed, 3+int(seed%4))
-		c.restartWithOneBadDisk()
-		assert.NotPanics(t, c.requireSettled, "seed %d", seed)
-	}
-}
-
-func (c *modelCluster) restartWithOneBadDisk() {
-	c.injectFaults(c.random.IntN(8))
-	faulty := c.nodes[c.random.IntN(len(c.nodes))]
-	image := []modelDisk{faulty.disk, faulty.disk, faulty.disk, {}}[c.random.IntN(4)]
-	c.injectFaults(c.random.IntN(12))
-	for _, n := range c.nodes {
-		if n == faulty || c.random.IntN(4) > 0 {
-			c.stopNode(n)
-		}
-	}
-	faulty.disk = image
-	for _, index := range c.random.Perm(len(c.nodes)) {
-		c.startNode(c.nodes[index])
-		c.injectFaults(c.random.IntN(3))
-	}
-	c.endFaults()
 }
 
 func (c *modelCluster) injectFaults(count int) {
