@@ -45,6 +45,20 @@ func MergeAbandonedUser(current, abandoned control.Entry) ([]byte, error) {
 	return userSchema.PutOp(present.Name, present.Value).Value, cmp.Or(presentErr, err)
 }
 
+// AdoptLostEdits is the control.RollbackMergeFunc of users. Both entries may have the same revisions above rollbackRevision, so a
+// field of later with such a revision always wins.
+func AdoptLostEdits(later, lost control.Entry, rollbackRevision control.Revision) ([]byte, error) {
+	lostRow, err := userSchema.DecodeEntry(lost)
+	if err != nil {
+		return nil, err
+	}
+	for _, revision := range []*control.Revision{&lostRow.Value.PasswordRevision, &lostRow.Value.RoleRevision, &lostRow.Value.GroupsRevision} {
+		*revision = min(*revision, rollbackRevision)
+	}
+	lost.Value = userSchema.PutOp(lostRow.Name, lostRow.Value).Value
+	return MergeUsers(lost, later, true)
+}
+
 // adoptLaterFields prefers other at equal revisions, because earlier releases changed a field and not its revision.
 func (u *User) adoptLaterFields(other User) {
 	if other.PasswordRevision >= u.PasswordRevision {

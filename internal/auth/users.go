@@ -22,7 +22,8 @@ type User struct {
 	OIDCGroups []string `json:"oidc_groups,omitempty"`
 	// Generation is random. Replacing it ends all of the user's sessions.
 	Generation string `json:"generation"`
-	// Each of these is the revision of the row before the last change of that field. It orders changes across a restore.
+	// Each of these is the revision of the row, or of a later resume, before the last change of that field. It orders changes
+	// across a restore or a rollback.
 	PasswordRevision control.Revision `json:"password_revision,omitempty"`
 	RoleRevision     control.Revision `json:"role_revision,omitempty"`
 	GroupsRevision   control.Revision `json:"groups_revision,omitempty"`
@@ -86,7 +87,7 @@ func (s *Service) UpdateUser(ctx context.Context, actor Principal, name string, 
 		if update.OnRead != nil {
 			update.OnRead(*user)
 		}
-		user.applyUpdate(update, hash, row.Revision)
+		user.applyUpdate(update, hash, max(row.Revision, control.FindLastResume(s.store)))
 		// No one can reduce their own permissions, so the last administrator cannot be lost.
 		if actor.Name == name && (user.Disabled || !user.Includes(actor.Grant)) {
 			return errOwnAccount

@@ -19,6 +19,8 @@ type restoreRule struct {
 	// mergeAbandoned is set if merge takes the higher revision or the later time for the change that counts. It needs a
 	// surviving entry that exists.
 	mergeAbandoned func(current, surviving control.Entry) ([]byte, error)
+	// adoptLostEdits is set if the record has fields that are edited separately.
+	adoptLostEdits control.RollbackMergeFunc
 }
 
 // restoreRules has the prefix of each control.Schema, except those that package cluster restores itself. No
@@ -31,12 +33,14 @@ var restoreRules = map[string]restoreRule{
 	"auth/refresh-tokens/": {merge: control.KeepLaterChange},
 	"auth/sign-outs/":      {merge: control.KeepLaterChange},
 	"auth/tokens/":         {merge: control.KeepLaterChange},
-	"auth/users/":          {merge: auth.MergeUsers, mergeAbandoned: auth.MergeAbandonedUser},
+	"auth/users/":          {merge: auth.MergeUsers, mergeAbandoned: auth.MergeAbandonedUser, adoptLostEdits: auth.AdoptLostEdits},
 	"backup/latest":        {merge: control.KeepLaterChange},
 	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
-	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera},
-	"ownership/":           {advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned},
+	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera, adoptLostEdits: fleet.AdoptLostMove},
+	"ownership/": {
+		advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned, adoptLostEdits: record.AdoptLostEdits,
+	},
 	"recording/anchors/":   {merge: control.KeepLaterChange},
 	"recording/clock":      {merge: control.KeepLaterChange},
 	"recording/cutoffs/":   {merge: control.KeepLaterChange},
@@ -80,4 +84,15 @@ func MergeAbandonedEntry(current, surviving control.Entry, isConflict bool) ([]b
 	default:
 		return rule.merge(current, surviving, isConflict)
 	}
+}
+
+// MergeLostEntry is the value for cluster.Config.MergeLostEntry. The lost entry provides the fields that only it has changed, and all
+// that an abandoned restore may.
+func MergeLostEntry(later, lost control.Entry, rollbackRevision control.Revision) (_ []byte, err error) {
+	if adoptLostEdits := findRule(later.Key).adoptLostEdits; adoptLostEdits != nil {
+		if later.Value, err = adoptLostEdits(later, lost, rollbackRevision); err != nil {
+			return nil, err
+		}
+	}
+	return MergeAbandonedEntry(later, lost, true)
 }

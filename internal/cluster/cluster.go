@@ -35,6 +35,8 @@ type Config struct {
 	MergeEntry control.MergeFunc
 	// MergeAbandonedEntry replaces MergeEntry for the state of an abandoned restore, such as a drill.
 	MergeAbandonedEntry control.MergeFunc
+	// MergeLostEntry adds the edits that a rollback of the voters has lost to an entry that has changed since.
+	MergeLostEntry control.RollbackMergeFunc
 	// CheckMount, unless nil, fails for a data directory that may be a mount point without its disk.
 	CheckMount func(dataDirectory string) error
 	// ShortensRetention reports whether a change of the existing entry before to after can end the life of footage.

@@ -165,6 +165,7 @@ func (n *testNode) open() (err error) {
 	n.Cluster, err = Open(ctx, Config{
 		Node: n.config, MergeEntry: preferLaterChange, ShortensRetention: releasesTestHold, ListRequiredKeys: listKeysOfTestHold, Logger: n.logger,
 		MergeAbandonedEntry: control.KeepLaterChange, CheckMount: n.checkMount,
+		MergeLostEntry: func(later, _ control.Entry, _ control.Revision) ([]byte, error) { return later.Value, nil },
 	})
 	return err
 }

@@ -14,9 +14,10 @@ import (
 const firstAliasLineage = 1 << 26
 
 // separateLineagesFrom renumbers each lineage of h whose number stands for another restore in other, and the
-// commits that a rollback has given the revisions of other's. isSeparated reports that the last commit of h is one of those, and
-// isLater that h was written after the rollback, which begins with a marker. If both begin with one, other is the restored node's.
-func (h *stateHistory) separateLineagesFrom(other *stateHistory) (isSeparated, isLater bool) {
+// commits that a rollback has given the revisions of other's. isSeparated reports that the last commit of h is one of those. If h was
+// written after the rollback, which begins with a marker, rollbackRevision is the revision to which it returned, and otherwise 0. If both
+// begin with a marker, other is the restored node's.
+func (h *stateHistory) separateLineagesFrom(other *stateHistory) (isSeparated bool, rollbackRevision control.Revision) {
 	for lineage, id := range h.restoreIDs {
 		if otherID := other.restoreIDs[lineage]; id != "" && otherID != "" && id != otherID {
 			h.moveToOwnLineage(control.Revision(lineage.FirstIndex()), id)
@@ -30,7 +31,10 @@ func (h *stateHistory) separateLineagesFrom(other *stateHistory) (isSeparated, i
 		h.moveToOwnLineage(lastShared, key)
 		h.included.add(lastShared)
 	}
-	return h.revision != revision, h.revision != revision && ownOrigin <= otherOrigin
+	if h.revision != revision && ownOrigin <= otherOrigin {
+		rollbackRevision = ownOrigin - 1
+	}
+	return h.revision != revision, rollbackRevision
 }
 
 // findUnsharedMarker returns the first resume marker of h at whose revision other has a different commit, if any.

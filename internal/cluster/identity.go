@@ -23,7 +23,7 @@ func applyConfig(row control.NodeInfo, node config.Node) control.NodeInfo {
 	return row
 }
 
-var errDuplicateNode = errors.New("another host is running as this node")
+var errDuplicateNode = errors.New("another host has the identity of this node")
 
 // publishSelf catches up with the control state and writes the node's configuration to its row.
 func (c *Cluster) publishSelf(ctx context.Context) error {
@@ -35,7 +35,8 @@ func (c *Cluster) publishSelf(ctx context.Context) error {
 	if !listed || row == self {
 		return nil
 	}
-	if row.ControlAddress != self.ControlAddress && c.supervisor.prober.isRunningElsewhere(ctx, row, self.ControlAddress) {
+	isReplaced := row.JoinRevision > c.store.joinRevision
+	if row.ControlAddress != self.ControlAddress && (isReplaced || c.supervisor.prober.isRunningElsewhere(ctx, row, self.ControlAddress)) {
 		return fmt.Errorf("%w at %s; delete %q and join under another name", errDuplicateNode, row.ControlAddress, c.directory.Path())
 	}
 	_, err := control.NodeSchema.Modify(ctx, c.store, self.ID.String(), func(row *control.NodeInfo, exists bool) error {

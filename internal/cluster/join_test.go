@@ -175,3 +175,25 @@ func TestSurvivorWithoutAQuorumDoesNotRefuseTheTokenOfARestore(t *testing.T) {
 	joining.config.Cluster.JoinAddresses = []string{survivor.config.Cluster.Advertise}
 	require.NoError(t, joining.join(restored.getJoinToken()))
 }
+
+func TestReplacedHostCannotTakeOverWhileItsReplacementIsStopped(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	replaced, replacement := c.nodes[2], c.configureNode("")
+	replaced.stop()
+	replacement.config.Name = replaced.config.Name
+	replacement.joinAndStart(c.nodes[0])
+	c.waitUntilSettled()
+	replacement.stop()
+	for range 2 { // The first start saves the replacement's row.
+		err := replaced.open()
+		if err == nil { // Open waits only for startTimeout.
+			err = replaced.WaitUntilCaughtUp(t.Context())
+		}
+		replaced.stop()
+		require.ErrorIs(t, err, errDuplicateNode)
+	}
+	c.changeAddress(replacement)
+	replacement.start()
+	require.NoError(t, replacement.WaitUntilCaughtUp(t.Context()))
+}

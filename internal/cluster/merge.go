@@ -30,8 +30,8 @@ func tryMerge(ctx context.Context, store *store, surviving stateHistory, config 
 	if err := errors.Join(recordErr, err); err != nil {
 		return err
 	}
-	isSeparated, isLater := surviving.separateLineagesFrom(current)
-	plan := &mergePlan{current: current, surviving: &surviving, config: config, isLater: isLater, ops: map[string]mergeOp{}}
+	isSeparated, rollbackRevision := surviving.separateLineagesFrom(current)
+	plan := &mergePlan{current: current, surviving: &surviving, config: config, rollbackRevision: rollbackRevision, ops: map[string]mergeOp{}}
 	isAncestor := current.ancestors.hasLineageOf(surviving.revision)
 	if current.ancestors.includes(surviving.revision) || !isAncestor && current.includes(surviving.revision) {
 		return plan.pauseDeletionIfNeeded(ctx, store)

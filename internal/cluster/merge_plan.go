@@ -21,10 +21,10 @@ type mergePlan struct {
 	config             Config
 	// isAbandoned ignores the deletions of surviving.
 	isAbandoned bool
-	// isLater makes surviving win each conflict, because it was written after a rollback that current predates.
-	isLater bool
-	ops     map[string]mergeOp
-	err     error
+	// rollbackRevision, unless 0, makes the edits of surviving win each conflict: they follow a rollback to it, which current predates.
+	rollbackRevision control.Revision
+	ops              map[string]mergeOp
+	err              error
 }
 
 // getResult returns the entry of key after the planned operations.
@@ -53,9 +53,9 @@ func (p *mergePlan) mergeEntries(entry, survivor control.Entry, isConflict bool)
 	switch {
 	case p.isAbandoned:
 		return p.config.MergeAbandonedEntry(entry, survivor, isConflict)
-	case p.isLater && isConflict && entry.Exists() && survivor.Exists():
+	case p.rollbackRevision != 0 && isConflict && entry.Exists() && survivor.Exists():
 		// Both histories have issued the same revisions, so those cannot order the changes.
-		if survivor.Value, err = p.config.MergeAbandonedEntry(survivor, entry, true); err != nil {
+		if survivor.Value, err = p.config.MergeLostEntry(survivor, entry, p.rollbackRevision); err != nil {
 			return nil, err
 		}
 		isConflict = false

@@ -59,6 +59,7 @@ func (c *Cluster) saveState() error {
 		return nil
 	}
 	state := c.store.exportState()
+	state.JoinRevision = c.store.joinRevision
 	if err := c.directory.WriteState(state); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -42,6 +43,8 @@ type store struct {
 	isDrill   atomic.Bool
 	// loadedAt is the statedir.State.SavedAt of the state from which the store began.
 	loadedAt time.Time
+	// joinRevision is statedir.State.JoinRevision.
+	joinRevision control.Revision
 	// isPausePending makes the next Sync pause deletion. Nothing is deleted without a successful Sync.
 	isPausePending atomic.Bool
 }
@@ -65,6 +68,8 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 	}
 	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials, loadedAt: state.SavedAt}
 	s.nodes = control.NewNodeTable(s, logger, nil)
+	self, _ := s.nodes.Get(state.Node)
+	s.joinRevision = cmp.Or(state.JoinRevision, self.JoinRevision, 1)
 	s.Watch(sourceSchema.Prefix, s.trackRestoreID)
 	client := rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node))
 	client.Transport = lineageTransport{client.Transport.(*http.Transport), s}

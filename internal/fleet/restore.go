@@ -77,6 +77,11 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	return merged.newPutOp().Value, errors.Join(presentErr, err)
 }
 
+// AdoptLostMove is the control.RollbackMergeFunc of cameras. Moves have times, which order them across a rollback.
+func AdoptLostMove(later, lost control.Entry, _ control.Revision) ([]byte, error) {
+	return MergeCameras(later, lost, true)
+}
+
 // MergeAbandonedCamera keeps the current name and group. The groups of the abandoned row only extend the retention of the
 // footage so far.
 func MergeAbandonedCamera(current, abandoned control.Entry) ([]byte, error) {

@@ -86,12 +86,12 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 	n.cluster, err = cluster.Open(ctx, cluster.Config{
 		Node:                settings,
 		MergeEntry:          bootstrap.MergeEntry,
-		MergeAbandonedEntry: bootstrap.MergeAbandonedEntry,
-		CheckMount:          func(dataDirectory string) error { return store.CheckMount(settings.StateDirectory, dataDirectory) },
-		ShortensRetention:   bootstrap.ShortensRetention,
-		ListRequiredKeys:    bootstrap.ListRequiredKeys,
-		Logger:              logger,
-		Registerer:          n.registry,
+		MergeAbandonedEntry: bootstrap.MergeAbandonedEntry, MergeLostEntry: bootstrap.MergeLostEntry,
+		CheckMount:        func(dataDirectory string) error { return store.CheckMount(settings.StateDirectory, dataDirectory) },
+		ShortensRetention: bootstrap.ShortensRetention,
+		ListRequiredKeys:  bootstrap.ListRequiredKeys,
+		Logger:            logger,
+		Registerer:        n.registry,
 	})
 	if err != nil {
 		return err

@@ -18,6 +18,14 @@ var RestoreSchema = Schema[Restore]{Prefix: "restore/pending", Version: 1}
 // If its disk was old, the key contradicts every state that has the lost commits.
 const ResumeMarkerPrefix = "restore/resumes/"
 
+// FindLastResume returns the revision of the newest resume marker, or 0. It exceeds that to which any rollback has returned.
+func FindLastResume(store Store) (revision Revision) {
+	for _, marker := range ListEntries(store, ResumeMarkerPrefix) {
+		revision = max(revision, marker.Revision)
+	}
+	return revision
+}
+
 // Backup describes the latest backup of the control state, which contains the cluster's secrets.
 type Backup struct {
 	SavedAt time.Time `json:"saved_at"`
@@ -30,6 +38,9 @@ var BackupSchema = Schema[Backup]{Prefix: "backup/latest", Version: 1}
 // exist. isConflict means that current has also changed, without knowledge of surviving; only then may
 // surviving not exist.
 type MergeFunc func(current, surviving Entry, isConflict bool) ([]byte, error)
+
+// RollbackMergeFunc returns the value for a key that changed both before a rollback to rollbackRevision, to lost, and after it, to later.
+type RollbackMergeFunc func(later, lost Entry, rollbackRevision Revision) ([]byte, error)
 
 // KeepLaterChange is the MergeFunc for rows that are only written as a whole.
 func KeepLaterChange(current, surviving Entry, isConflict bool) ([]byte, error) {

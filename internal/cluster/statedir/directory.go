@@ -39,6 +39,8 @@ type State struct {
 	Node     control.NodeID
 	SavedAt  time.Time
 	Snapshot control.Update
+	// JoinRevision is that of the node's row when this directory was admitted, and at least 1. With 0, Snapshot has it.
+	JoinRevision control.Revision
 	// Removed marks a node that has been removed from its cluster. It keeps no snapshot.
 	Removed bool
 }

@@ -51,6 +51,26 @@ func MergeAbandoned(current, abandoned control.Entry) ([]byte, error) {
 	})
 }
 
+// AdoptLostEdits is the control.RollbackMergeFunc of records. The later rotation and approval win, and a revocation after the
+// rollback revokes whichever key results.
+func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision control.Revision) ([]byte, error) {
+	later, laterErr := Decode(laterEntry)
+	lost, err := Decode(lostEntry)
+	if err := cmp.Or(laterErr, err); err != nil {
+		return nil, err
+	}
+	hasLaterApproval := lost.PublicKey == later.PublicKey && min(lost.ApprovalRevision, rollbackRevision) > later.ApprovalRevision
+	if lost.RotatedAt <= later.RotatedAt && !hasLaterApproval {
+		return laterEntry.Value, nil
+	}
+	if later.Revoked && !lost.Revoked && later.RevokedAt > lost.RotatedAt {
+		lost.Revoked, lost.RevokedAt = true, later.RevokedAt
+	}
+	lost.inheritSharedKeyEnd(later)
+	lost.Epoch = max(lost.Epoch, later.Epoch)
+	return NewSwapOp(lost).Value, nil
+}
+
 // mergeRecords takes the operators' edits from mergeEdits, and an epoch above those of both entries.
 func mergeRecords(current, surviving control.Entry, mergeEdits func(present, earlier *Record) *Record) ([]byte, error) {
 	if !surviving.Exists() {
