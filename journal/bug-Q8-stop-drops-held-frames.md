@@ -11,3 +11,6 @@
 **Cost and limits.** A stop takes up to 3 s longer with a failed disk, and 30 s with a stalled one.
 The test's first clip had 25 frames a second, which a loaded machine read slowly enough for that.
 With the race detector it also took over 10 s to read 200 frames, so the test now runs a plain build.
+
+**Second reader:** The test still fails if a stop does not wait for the queue. Since a stop also keeps what a paced pipe has read, its result
+no longer depends on the reader's speed, and it now requires every frame.

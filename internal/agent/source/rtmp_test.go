@@ -138,7 +138,12 @@ func TestUnusualRTMPPublisherGivesEveryPicture(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			address, data := agenttest.AllocateAddress(), publisher.encodeSession(t, "key", payloads)
-			frames := receivePublished(t, "rtmp://"+address+"/live/key", len(payloads), func() { sendToListener(t, address, data) })
+			var sender sync.WaitGroup
+			defer sender.Wait()
+			startSender := sync.OnceFunc(func() { sender.Go(func() { sendToListener(t, address, data) }) })
+			// The first error says that the source waits for a publisher.
+			config := Config{Location: "rtmp://" + address + "/live/key", OnError: func(error) { startSender() }}
+			frames := receiveOnVirtualClock(t, config, func(frames []Frame) bool { return len(frames) == len(payloads) })
 			require.Equal(t, payloads, listPayloads(frames, media.TrackVideo))
 			require.Equal(t, time.Duration(len(frames)-1)*testInterval, frames[len(frames)-1].Captured.Sub(frames[0].Captured))
 		})

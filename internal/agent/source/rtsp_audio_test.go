@@ -49,7 +49,7 @@ func TestUnusualRTSPAudioKeepsItsPitchAndStaysLive(t *testing.T) {
 		slices.SortStableFunc(camera.packets, func(a, b *rtp.Packet) int { return int(camera.getSendTime(a) - camera.getSendTime(b)) })
 		subtests.Go(func() {
 			t.Run(name, func(t *testing.T) {
-				received, _ := receiveUntil(t, "rtsp://"+camera.startServer(t)+"/stream", func(received []Frame, _ error) bool {
+				received := receiveOnVirtualClock(t, Config{Location: "rtsp://" + camera.startServer(t) + "/stream"}, func(received []Frame) bool {
 					return len(selectTrack(received, media.TrackVideo)) == len(frames)
 				})
 				audio := selectTrack(received, media.TrackAudio)

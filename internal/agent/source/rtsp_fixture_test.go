@@ -239,6 +239,37 @@ func receiveUntil(t *testing.T, location string, isDone func([]Frame, error) boo
 	return frames, sourceError
 }
 
+// receiveOnVirtualClock reads a source over TCP until isDone accepts its undated frames, and returns them dated. The clock
+// advances by testInterval at each picture, so the result does not depend on scheduling.
+func receiveOnVirtualClock(t *testing.T, config Config, isDone func([]Frame) bool) (dated []Frame) {
+	ctx, cancel := context.WithTimeout(t.Context(), sourceTestTimeout)
+	defer cancel()
+	var now media.Instant
+	config.Now, config.Logger = func() media.Instant { return now }, slog.New(slog.DiscardHandler)
+	config.Emit = func(frame Frame) error { dated = append(dated, frame); return nil }
+	resolved, err := resolveLocation(config)
+	require.NoError(t, err)
+	var tracks synchronizer
+	var undated []Frame
+	s := newStream(config, func(frame *timedFrame) {
+		if ctx.Err() != nil {
+			return
+		}
+		if tracks.addFrame(frame); frame.Track == media.TrackVideo {
+			now = now.Add(testInterval)
+		}
+		if undated = append(undated, frame.Frame); isDone(undated) {
+			cancel()
+		}
+	})
+	err = resolved.read(ctx, s)
+	s.flushAudio()
+	require.ErrorIs(t, ctx.Err(), context.Canceled, "the source ended with %v", err)
+	now = now.Add(time.Hour)
+	require.NoError(t, tracks.emitRemainingFrames(nil, config))
+	return dated
+}
+
 func receiveFrames(t *testing.T, location string, count int) []Frame {
 	frames, _ := receiveUntil(t, location, func(frames []Frame, _ error) bool { return len(frames) == count })
 	return frames

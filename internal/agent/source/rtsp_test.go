@@ -131,7 +131,9 @@ func TestRTSPAudioIsUnchangedAndFollowsSenderReports(t *testing.T) {
 		}
 		subtests.Go(func() {
 			t.Run(rtpMap, func(t *testing.T) {
-				received := receiveFrames(t, "rtsp://"+camera.startServer(t)+"/stream", 2*len(frames))
+				received := receiveOnVirtualClock(t, Config{Location: "rtsp://" + camera.startServer(t) + "/stream"}, func(received []Frame) bool {
+					return len(received) == 2*len(frames)
+				})
 				require.Equal(t, slices.Repeat([][]byte{test.expected.Append(nil)}, len(frames)), listPayloads(received, media.TrackAudio))
 				var offsets []time.Duration
 				for index, audio := range selectTrack(received, media.TrackAudio) {
