@@ -1,6 +1,7 @@
 package source
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -35,6 +36,9 @@ func (e *clockRateEstimator) addInterval(sourceInterval, realInterval time.Durat
 	e.sourceElapsed, e.realElapsed = 0, 0
 	sorted, count := slices.Sorted(slices.Values(e.ratios)), len(e.ratios)
 	isWrong := count >= minRateWindows && (sorted[count/4] > 1+rateTolerance || sorted[count-1-count/4] < 1-rateTolerance)
+	// Arrival jitter can put a few windows on one side, but its error does not accumulate.
+	accumulatedError := math.Abs(1-1/sorted[count/2]) * float64(count) * float64(rateWindow)
+	isWrong = isWrong && (e.ratio != 0 || accumulatedError >= float64(minAccumulatedError))
 	hasChanged = isWrong != (e.ratio != 0)
 	if e.ratio = 0; isWrong {
 		e.ratio = sorted[count/2]

@@ -156,3 +156,37 @@ func TestAudioStaysSynchronizedThroughDriftAndJumps(t *testing.T) {
 		assert.LessOrEqual(t, maxSkew, test.tolerance, name)
 	}
 }
+
+func TestStallShiftsNeitherTrack(t *testing.T) {
+	const pictureInterval, soundInterval = 100 * time.Millisecond, 64 * time.Millisecond
+	for _, soundsPerPacket := range []int{1, 2, 3, 5} {
+		for _, stall := range []time.Duration{600 * time.Millisecond, time.Second, 3 * time.Second} {
+			for stallStart := 500 * time.Millisecond; stallStart < 5*time.Second; stallStart += pictureInterval {
+				var s synchronizer
+				random := rand.New(rand.NewPCG(1, uint64(stallStart)))
+				for index, soundIndex := 0, 0; index < 140; index++ {
+					nominal := time.Duration(index) * pictureInterval
+					arrived := media.Instant(nominal + time.Duration(random.Int64N(int64(20*time.Millisecond))))
+					if nominal >= stallStart {
+						arrived = max(arrived, media.Instant(stallStart+stall))
+					}
+					s.addFrame(&timedFrame{decodeTime: nominal, arrived: arrived, isFirst: index == 0})
+					for ; time.Duration(soundIndex-soundIndex%soundsPerPacket)*soundInterval <= nominal; soundIndex++ {
+						start := time.Duration(soundIndex) * soundInterval
+						s.addFrame(&timedFrame{
+							Frame: Frame{Track: media.TrackAudio}, decodeTime: start, videoTime: &start, arrived: arrived, isFirst: soundIndex == 0, followsPicture: true,
+						})
+					}
+				}
+				var maxError time.Duration
+				for index, picture := range s.pictures {
+					maxError = max(maxError, (picture.Captured.Sub(0) - time.Duration(index)*pictureInterval).Abs())
+				}
+				for index, sound := range s.datedAudio {
+					maxError = max(maxError, (sound.Captured.Sub(0) - time.Duration(index)*soundInterval).Abs())
+				}
+				assert.Less(t, maxError, pictureInterval, "soundsPerPacket=%d stall=%v stallStart=%v", soundsPerPacket, stall, stallStart)
+			}
+		}
+	}
+}
