@@ -143,7 +143,7 @@ func (w *seriesWriter) writeAudioUntil(picture *media.Frame, offset time.Duratio
 	})
 }
 
-// writeAudioWhile stops at a change of format within a file of video, which can end only at a keyframe.
+// writeAudioWhile stops at a change of format, or after a long silence, within a file of video, which can end only at a keyframe.
 func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 	for {
 		if w.nextAudio == nil {
@@ -153,7 +153,7 @@ func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 			}
 			w.nextAudio = &frame
 		}
-		if !isDue(w.nextAudio) || w.isAtAudioFormatChange() && w.file.Track != media.TrackAudio {
+		if !isDue(w.nextAudio) || (w.isAtAudioFormatChange() || w.isAtEndOfLongSilence()) && w.file.Track != media.TrackAudio {
 			return nil
 		}
 		if err := w.writeAudio(w.nextAudio); err != nil {
@@ -165,6 +165,15 @@ func (w *seriesWriter) writeAudioWhile(isDue func(*media.Frame) bool) error {
 
 func (w *seriesWriter) isAtAudioFormatChange() bool {
 	return w.file != nil && w.nextAudio != nil && w.movie.changesAudioFormat(w.nextAudio)
+}
+
+// isAtEndOfLongSilence reports whether nextAudio follows the file's audio by more than maxSilence.
+func (w *seriesWriter) isAtEndOfLongSilence() bool {
+	if w.file == nil || w.nextAudio == nil || len(w.movie.audio) == 0 {
+		return false
+	}
+	last := w.movie.audio[len(w.movie.audio)-1]
+	return last.measureGap(w.nextAudio) > convertToTicks(maxSilence, last.timescale)
 }
 
 func (w *seriesWriter) writeAudio(frame *media.Frame) error {
@@ -205,7 +214,8 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 	}
 	// Players play only the first audio track unless told otherwise.
 	isFull := w.file.FrameCount >= maxFileFrames || movie.countTableEntries() >= maxTableEntries || movie.size >= maxFileBytes ||
-		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1 || w.isAtAudioFormatChange()
+		len(movie.video.descriptions) >= maxDescriptions || len(movie.audio) > 1 || w.isAtAudioFormatChange() ||
+		w.isAtEndOfLongSilence() && w.nextAudio.CaptureTime <= keyframe.CaptureTime
 	return isFull || keyframe.CaptureTime.Sub(cmp.Or(w.file.LastCaptureTime, movie.start)) > maxGap ||
 		movie.video.measureLag(keyframe.CaptureTime.Sub(movie.start)) > maxBackwardStep
 }

@@ -215,3 +215,24 @@ func TestEachFileHasOneAudioFormat(t *testing.T) {
 		require.Equal(t, []int{packetCount, len(video)}, []int{audioCount, pictureCount}, "change at packet %d", changeIndex)
 	}
 }
+
+func TestSoundAfterALongSilenceIsInTheFirstAudioTrack(t *testing.T) {
+	var frames []media.Frame
+	for index := range 310 {
+		frames = append(frames, newKeyframe(media.Sequence(1+index), time.Duration(index)*2*time.Second))
+	}
+	packet := media.AudioPacket{Codec: media.CodecOpus, ChannelCount: 1, SampleRate: 48000, Data: []byte{0xf8}}
+	for index := range 400 {
+		captureTime := testStart.Add(time.Duration(index%200)*20*time.Millisecond + time.Duration(index/200)*611*time.Second)
+		frames = append(frames, media.Frame{Track: media.TrackAudio, Flags: media.FlagKeyframe, CaptureTime: captureTime, Payload: packet.Append(nil)})
+	}
+	directory, manifest := extractArchive(t, buildArchive(t, frames))
+	audioCount := 0
+	for _, file := range manifest.Cameras[0].Files {
+		content, err := os.ReadFile(filepath.Join(directory, file.Name))
+		require.NoError(t, err)
+		require.Equal(t, 1, bytes.Count(content, []byte("smhd")), "audio tracks of %s", file.Name)
+		audioCount += file.AudioFrameCount
+	}
+	require.Equal(t, 400, audioCount)
+}
