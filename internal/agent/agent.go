@@ -88,13 +88,17 @@ func listModems(vehicle config.Vehicle) []config.Modem {
 
 // restartWatchers runs outside the event loop, on the goroutine that changes the configuration.
 func (l *eventLoop) restartWatchers(ctx context.Context) {
-	if stopTasks(l.watchers); l.config.UploadOnly {
+	if stopTasks(l.orphanWatchers); l.config.UploadOnly {
 		return
 	}
-	cameras := l.cameras
-	l.watchers = []*task{l.startTask(ctx, func(ctx context.Context) { l.watchOrphanedSpools(ctx, cameras) })}
-	if address := l.config.GPSDAddress; address != "" {
-		l.watchers = append(l.watchers, l.startTask(ctx, func(ctx context.Context) { l.watchPosition(ctx, address) }))
+	cameras, address := l.cameras, l.config.GPSDAddress
+	l.orphanWatchers = []*task{l.startTask(ctx, func(ctx context.Context) { l.watchOrphanedSpools(ctx, cameras) })}
+	if address == l.watchedGPSDAddress {
+		return // A new watcher would not know which fixes are late.
+	}
+	stopTasks(l.positionWatchers)
+	if l.positionWatchers, l.watchedGPSDAddress = nil, address; address != "" {
+		l.positionWatchers = []*task{l.startTask(ctx, func(ctx context.Context) { l.watchPosition(ctx, address) })}
 	}
 }
 

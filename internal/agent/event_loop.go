@@ -22,8 +22,9 @@ type eventLoop struct {
 	diskJobs        chan func(now media.Instant)
 	goroutines      sync.WaitGroup
 	runningJobCount int
-	// watchers belongs to restartWatchers.
-	watchers []*task
+	// These belong to restartWatchers.
+	orphanWatchers, positionWatchers []*task
+	watchedGPSDAddress               string
 	// modems are the views of the modems that the cameras share.
 	modems          []*bond.Modem
 	budget          *spool.Budget
