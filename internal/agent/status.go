@@ -21,21 +21,22 @@ const (
 func (c *camera) buildStatus(now media.Instant) control.Status {
 	current := c.core.Status(now)
 	status := control.Status{
-		Name:            c.config.Name,
-		SendErrors:      map[string]string{},
-		Camera:          current.Camera,
-		Connected:       current.Connected,
-		Epoch:           current.Session.Epoch,
-		Provisional:     current.Session.Provisional,
-		ReceivingVideo:  now < c.videoUntil,
-		SourceError:     current.Details.SourceError,
-		LowSourceError:  current.Details.LowSourceError,
-		AudioError:      current.Details.AudioError,
-		AgentStatus:     current.AgentStatus,
-		WithheldFrames:  current.Spool.WithheldFrames,
-		SpoolBytes:      current.Spool.DiskBytes,
-		SpoolLimitBytes: current.Spool.LimitBytes,
-		OrphanedSpools:  c.orphanedSpools,
+		Name:             c.config.Name,
+		SendErrors:       map[string]string{},
+		Camera:           current.Camera,
+		Connected:        current.Connected,
+		Epoch:            current.Session.Epoch,
+		Provisional:      current.Session.Provisional,
+		ReceivingVideo:   now < c.videoUntil,
+		SourceError:      current.Details.SourceError,
+		LowSourceError:   current.Details.LowSourceError,
+		AudioError:       current.Details.AudioError,
+		AgentStatus:      current.AgentStatus,
+		WithheldFrames:   current.Spool.WithheldFrames,
+		UnreadableFrames: current.Spool.UnreadableFrames,
+		SpoolBytes:       current.Spool.DiskBytes,
+		SpoolLimitBytes:  current.Spool.LimitBytes,
+		OrphanedSpools:   c.orphanedSpools,
 	}
 	if current.Refusal != nil && c.refusalCount >= finalRefusalCount {
 		status.Refusal = current.Refusal.Error()
@@ -63,8 +64,10 @@ func (c *camera) checkFinished(status control.Status) (bool, error) {
 		return true, nil
 	case status.Refusal != "":
 		return true, fmt.Errorf("%s; %d frames stay in the spool %q", status.Refusal, status.BacklogFrames, c.spoolDirectory)
-	case status.BacklogFrames > uint64(status.WithheldFrames)+status.RefusedFrames:
+	case status.BacklogFrames > uint64(status.WithheldFrames+status.UnreadableFrames)+status.RefusedFrames:
 		return false, nil
+	case status.UnreadableFrames > 0:
+		return true, fmt.Errorf("%d frames that cannot be read stay in the spool %q: %s", status.UnreadableFrames, c.spoolDirectory, status.SpoolError)
 	case status.WithheldFrames > 0:
 		return true, fmt.Errorf("%d frames that may follow the revocation stay in the spool %q until a supervisor approves them",
 			status.WithheldFrames, c.spoolDirectory)

@@ -42,10 +42,12 @@ type Status struct {
 	AudioError     string `json:"audio_error,omitempty"`
 	wire.AgentStatus
 	// WithheldFrames wait for a supervisor's approval.
-	WithheldFrames  int    `json:"withheld_frames"`
-	SpoolBytes      int64  `json:"spool_bytes"`
-	SpoolLimitBytes int64  `json:"spool_limit_bytes"`
-	SpoolError      string `json:"spool_error,omitempty"`
+	WithheldFrames int `json:"withheld_frames"`
+	// UnreadableFrames are in segments whose reads have failed for a minute.
+	UnreadableFrames int    `json:"unreadable_frames,omitempty"`
+	SpoolBytes       int64  `json:"spool_bytes"`
+	SpoolLimitBytes  int64  `json:"spool_limit_bytes"`
+	SpoolError       string `json:"spool_error,omitempty"`
 	// FrameRefusal is why the cluster refused the latest of RefusedFrames.
 	FrameRefusal string `json:"frame_refusal,omitempty"`
 	// SendErrors says, by modem, why its latest datagram was not sent.

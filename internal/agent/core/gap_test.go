@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -200,5 +201,23 @@ func TestPauseThatMayBeALossIsReportedAsEstimated(t *testing.T) {
 	require.Len(t, f.listReportedPauses(), 1)
 	for _, frame := range f.otherFrames {
 		require.Equal(t, frame.Track == media.TrackEvent, frame.Flags&media.FlagEstimatedTime != 0)
+	}
+}
+
+func TestFramesOfAMissingSegmentAreCountedUntilTheClusterKnows(t *testing.T) {
+	f := newFixture(t)
+	_, frameCount := f.captureRun(true, 0)
+	require.NoError(t, f.core.Close())
+	names, err := f.disk.List(f.config.Directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.Contains(name, "-") {
+			require.NoError(t, f.disk.Remove(f.disk.PathJoin(f.config.Directory, name)))
+		}
+	}
+	for index, expected := range []int{frameCount, frameCount, 0} {
+		f.captureRun(index == 0, 0)
+		require.EqualValues(t, expected, f.core.Status(f.now).LostFrames, "run %d", index)
+		require.NoError(t, f.core.Close())
 	}
 }

@@ -125,6 +125,7 @@ func (c *Core) handleNotice(now media.Instant, message []byte) {
 		return
 	}
 	if notice.ClusterTime != 0 {
+		c.spool.ReleaseMissingFrames()
 		c.answeredStatusAt = max(c.answeredStatusAt, notice.StatusSentAt)
 		c.clock.addMeasurement(notice.StatusSentAt, now, notice.ClusterTime, notice.TimeUncertainty)
 	}

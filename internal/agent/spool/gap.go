@@ -137,3 +137,8 @@ func (s *Spool) releaseGaps(indexes media.SequenceRange) {
 		s.stateDirty = s.stateDirty || len(l.Gaps) < count
 	}
 }
+
+// ReleaseMissingFrames keeps later runs from counting the frames that Open did not find. Call it once the cluster has a Status.
+func (s *Spool) ReleaseMissingFrames() {
+	s.stateDirty, s.state.MissingFrameCount = s.stateDirty || s.state.MissingFrameCount > 0, 0
+}

@@ -166,7 +166,7 @@ func (s *Spool) recoverLog(l *frameLog, isLatest bool) {
 		}
 	}
 	if !l.unscanned {
-		s.lostFrames += max(int(l.StoredCount)-int(l.pending.Count()), 0)
+		s.state.MissingFrameCount += max(int(l.StoredCount)-int(l.pending.Count()), 0)
 	}
 	s.stateDirty, l.StoredCount = s.stateDirty || l.StoredCount > 0, 0
 	l.Gaps, l.Unwritten = append(l.Gaps, l.Unwritten...), nil
@@ -224,6 +224,7 @@ func (s *Spool) startRun() {
 			s.lostFrames += int(g.LostFrames)
 		}
 	}
+	s.lostFrames += s.state.MissingFrameCount
 	s.state.Runs = append(s.state.Runs, s.current)
 	s.job.disk.segmentHeader = encodeSegmentHeader(s.state.ID, s.current)
 }

@@ -117,9 +117,13 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 	if job.loadError != nil && !errors.Is(job.loadError, fs.ErrNotExist) {
 		// An I/O error may be transient, so the frames stay pending while other segments are sent.
 		s.readError, s.retryReadAt = job.loadError, now.Add(readRetryInterval)
-		s.unreadable, s.sendableStale = append(s.unreadable, target), true
+		if !slices.Contains(s.unreadable, target) {
+			s.unreadable, s.sendableStale = append(s.unreadable, target), true
+			target.failedReadCount++
+		}
 		return
 	}
+	target.failedReadCount = 0
 	cache := &s.cache[target.log.series]
 	*cache = append(*cache, loadedSegment{target, job.loaded})
 	missing := media.NewSequenceSet(target.indexes())
@@ -141,4 +145,19 @@ func (s *Spool) completeLoad(now media.Instant, job *Job) {
 	for _, indexes := range missing {
 		s.loseDamagedFrames(target.log, indexes, job.loaded.records)
 	}
+}
+
+// countUnreadableFrames returns Status.UnreadableFrames.
+func (s *Spool) countUnreadableFrames() (count int) {
+	for _, target := range s.unreadable {
+		if target.failedReadCount <= maxTransientReadFailures {
+			continue
+		}
+		pending := slices.Clone(target.log.pending.Intersect(target.indexes()))
+		for _, indexes := range slices.Concat(target.log.withheld, target.log.refused) {
+			pending.Remove(indexes)
+		}
+		count += int(pending.Count())
+	}
+	return count
 }

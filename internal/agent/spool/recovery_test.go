@@ -27,6 +27,8 @@ func TestFramesThatVanishAfterAnOrderlyCloseAreCountedAsLost(t *testing.T) {
 		damageSpool(f, f.listSegments())
 		f.startRun()
 		require.Equal(t, 90-len(f.uploadAll()), f.Status().LostFrames, name)
+		f.ReleaseMissingFrames()
+		f.Poll(f.clock)
 		f.startRun()
 		require.Zero(t, f.Status().LostFrames, "%s: frames that were acknowledged before a crash are not lost", name)
 	}
@@ -92,4 +94,29 @@ func TestSoundThatEndsAfterARevocationIsWithheld(t *testing.T) {
 		_, _, isSendable := f.Read(f.FindSequence(media.SeriesAudio, index))
 		require.Equal(t, start == revokedAt/2, isSendable)
 	}
+}
+
+func TestSegmentCountsAsUnreadableAfterAMinuteOfFailedReads(t *testing.T) {
+	f := newOpenFixture(t)
+	f.appendFrames(90)
+	require.NoError(t, f.Close())
+	f.startRun()
+	name := f.listSegments()[1]
+	f.injectError = func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, name) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	uploaded := f.uploadAll()
+	for range 2 {
+		require.Zero(t, f.Status().UnreadableFrames)
+		f.advanceTime(readRetryInterval)
+		require.Empty(t, f.uploadAll())
+	}
+	require.Less(t, len(uploaded), 90)
+	require.Equal(t, 90-len(uploaded), f.Status().UnreadableFrames)
+	f.injectError = nil
+	f.advanceTime(readRetryInterval)
+	require.Len(t, f.uploadAll(), 90-len(uploaded))
 }

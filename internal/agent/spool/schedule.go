@@ -13,6 +13,8 @@ const (
 	SyncInterval       = 250 * time.Millisecond
 	writeRetryInterval = time.Second
 	readRetryInterval  = 30 * time.Second
+	// A segment that fails more often in a row counts as unreadable. It is still retried.
+	maxTransientReadFailures = 2
 )
 
 // schedule is the part of a Spool that decides what the next job does.

@@ -41,6 +41,9 @@ var (
 
 // segment describes the file that holds the frames [first, end) of a log.
 type segment struct {
+	// failedReadCount is the number of consecutive periods of readRetryInterval in which a read has failed.
+	failedReadCount int
+
 	log        *frameLog
 	first, end uint32
 	size       int64

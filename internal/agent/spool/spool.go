@@ -64,6 +64,8 @@ type Status struct {
 	PendingFrames  int
 	WithheldFrames int
 	RefusedFrames  int
+	// UnreadableFrames are the other pending frames whose segments have been unreadable for a minute.
+	UnreadableFrames int
 	// PendingBytes estimates the size of PendingFrames.
 	PendingBytes int64
 	// LostFrames could be neither written nor sent, or were damaged on disk. They include those of earlier runs
@@ -240,10 +242,11 @@ func (s *Spool) PendingFrames() int {
 // Status returns the backlog and the health of the disk.
 func (s *Spool) Status() Status {
 	status := Status{
-		PendingFrames: s.PendingFrames(),
-		LostFrames:    s.lostFrames,
-		DiskBytes:     s.diskBytes,
-		LimitBytes:    s.config.Budget.computeLimit(s),
+		PendingFrames:    s.PendingFrames(),
+		LostFrames:       s.lostFrames,
+		UnreadableFrames: s.countUnreadableFrames(),
+		DiskBytes:        s.diskBytes,
+		LimitBytes:       s.config.Budget.computeLimit(s),
 	}
 	for i := range s.writers {
 		w := &s.writers[i]

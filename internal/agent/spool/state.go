@@ -55,6 +55,8 @@ type state struct {
 	Camera   string        `cbor:"2,keyasint"`
 	Metadata Metadata      `cbor:"3,keyasint"`
 	Runs     []*run        `cbor:"4,keyasint"` // oldest first
+	// MissingFrameCount is the number of frames that an Open did not find, and of which the cluster has not been told.
+	MissingFrameCount int `cbor:"5,keyasint,omitempty"`
 }
 
 func (s *state) encode() []byte {
