@@ -5,10 +5,11 @@
 **Cause.** The buffers had shares of the whole budget, although 56 MiB of it are not heap. At 128 MiB they came to twice the heap's limit,
 and the node needs about 100 MiB with no viewer.
 
-**Fix.** The shares are taken from the budget less 75 MiB, which keeps their ratio to the heap's limit at every size. That alone left 134
-MiB, so the minimum is now 256.
+**Partial fix.** The shares are taken from the budget less 75 MiB, which keeps their ratio to the heap's limit at every size.
 
-**Tests.** `TestFullBuffersOfLiveVideoFitTheHeapLimit`, and the range in the tests of the configuration.
+**Test.** `TestFullBuffersOfLiveVideoFitTheHeapLimit`.
 
-**Cost and limits.** A node with less than 256 does not start until the setting is raised. Buffers and the viewer limit shrink by 2% at the
-default, 7% at 1 GiB and 29% at the minimum.
+**Cost.** Buffers and the viewer limit shrink by 2% at the default, 7% at 1 GiB, 29% at 256 MiB and 58% at the minimum.
+
+**What remains.** The tester's load then took 134 MiB. A minimum of 256 was tried and undone: it kept a node with a documented setting, such as a small
+`voter_only` one, from starting after an upgrade. No test in the repository shows the excess.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -196,4 +197,24 @@ func TestReplacedHostCannotTakeOverWhileItsReplacementIsStopped(t *testing.T) {
 	c.changeAddress(replacement)
 	replacement.start()
 	require.NoError(t, replacement.WaitUntilCaughtUp(t.Context()))
+}
+
+func TestControlPortChargesAnonymousHeadersByTheirParsedSize(t *testing.T) {
+	t.Parallel()
+	const connectionCount = 80
+	n := startTestCluster(t, 1).nodes[0]
+	tlsConfig := &tls.Config{RootCAs: n.store.credentials.Authority().Pool(), ServerName: pki.PeerServerName}
+	var connections []*tls.Conn
+	for range connectionCount {
+		connection, err := tls.Dial("tcp", n.config.Cluster.Advertise, tlsConfig)
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		_, err = connection.Write([]byte("GET / HTTP/1.1\n" + strings.Repeat("a:\n", maxHeaderBytes/3)))
+		require.NoError(t, err)
+		connections = append(connections, connection)
+	}
+	require.NoError(t, connections[0].SetReadDeadline(time.Now().Add(requestReadTimeout*3/4)))
+	_, err := connections[0].Read(make([]byte, 1))
+	require.Error(t, err)
+	assert.NotErrorIs(t, err, os.ErrDeadlineExceeded, "the oldest connection is still open")
 }

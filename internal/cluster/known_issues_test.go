@@ -72,3 +72,12 @@ func TestKnownIssueFailedReadOfTheDatabaseOfARunningMemberEndsTheProcess(t *test
 		return errors.Is(err, syscall.ECONNREFUSED)
 	}, knownIssueTimeout, testPollInterval)
 }
+
+func TestKnownIssueCrashAfterTheDrainOfOneOfThreeNodesEndsTheQuorum(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3)
+	require.NoError(t, c.nodes[0].Nodes().SetDraining(t.Context(), c.nodes[2].config.Name, true))
+	c.waitUntilSettled()
+	c.nodes[1].crash()
+	assert.NoError(t, c.nodes[0].Nodes().SetDraining(t.Context(), c.nodes[2].config.Name, false))
+}

@@ -24,6 +24,8 @@ const (
 	idleTimeout        = 2 * time.Minute
 	maxHeaderBytes     = 16 << 10
 	maxRequestsPerPeer = 4096
+	// preauthBudgetBytes admits about maxNodeCount TLS handshakes at once, which are charged as parsed headers.
+	preauthBudgetBytes = 3 * preauth.MinBudgetBytes
 	// unacknowledgedTimeout drops a connection across a partition. TCP's own backoff would keep
 	// etcd's streams silent for about as long again after the partition has ended.
 	unacknowledgedTimeout = 3 * time.Second
@@ -45,7 +47,7 @@ func listenOnControlPort(ctx context.Context, address string, credentials *pki.C
 	tlsConfig := credentials.NewServerTLS()
 	tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven // A joining node has no certificate.
 	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
-	return tls.NewListener(preauth.NewListener(listener, preauth.MinBudgetBytes), tlsConfig), nil
+	return tls.NewListener(preauth.NewListener(listener, preauthBudgetBytes), tlsConfig), nil
 }
 
 func (c *Cluster) newServer() *http.Server {
@@ -91,6 +93,7 @@ func (c *Cluster) newServer() *http.Server {
 		}),
 	}
 	preauth.ConfigureServer(server)
+	preauth.ChargeParsedHeaders(server)
 	return server
 }
 

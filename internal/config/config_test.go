@@ -50,7 +50,7 @@ func TestErrorsNameTheLocationAndTheFix(t *testing.T) {
 		{"api:\n  host: a", "", "f:2: api.host: unknown setting; it belongs at the top level"},
 		{"api.listen: x", "", "write `api:` and indent `listen:` under it"},
 		{"host: a\nmemory_mib: 4GB", "", `f:2: memory_mib: expected a whole number with no unit, not "4GB"`},
-		{"host: a\nmemory_mib: 255", "", "f:2: memory_mib: 255 is out of range; use 256"},
+		{"host: a\nmemory_mib: 127", "", "f:2: memory_mib: 127 is out of range; use 128"},
 		{"host: a\nstorage:\n  repair_delay: 30", "", "f:3: storage.repair_delay: expected a duration with a unit"},
 		{"host: a\nstorage:\n  data_directories:\n  - /a\n  - /a/", "", "f:5: storage.data_directories[1]: \"/a/\" is listed twice"},
 		{"host: a\nstate_directory: data", "", "f:2: state_directory: \"data\" is not an absolute path"},

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	minMemoryMiB          = 256
+	minMemoryMiB          = 128
 	maxMemoryMiB          = 4 << 20
 	maxRepairMiBPerSecond = 100_000
 	minCommitInterval     = 10 * time.Millisecond
