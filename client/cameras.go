@@ -35,6 +35,8 @@ type Camera struct {
 	State CameraState `json:"state"`
 	// AwaitingKey means that the camera is offline because no device has used its new key.
 	AwaitingKey bool `json:"awaiting_key,omitempty"`
+	// AwaitingApproval means that the camera is offline, and that its ProvisionalDevices are refused while nodes are unreachable.
+	AwaitingApproval bool `json:"awaiting_approval,omitempty"`
 	// SourceError is why the agent got no video from its source when it last reported.
 	SourceError    string `json:"source_error,omitempty"`
 	LowSourceError string `json:"low_source_error,omitempty"`

@@ -1566,6 +1566,8 @@ components:
           type: string
         audio_error:
           type: string
+        awaiting_approval:
+          type: boolean
         awaiting_key:
           type: boolean
         backlog_bytes:
@@ -1634,6 +1636,8 @@ components:
           type: string
         audio_error:
           type: string
+        awaiting_approval:
+          type: boolean
         awaiting_key:
           type: boolean
         backlog_bytes:

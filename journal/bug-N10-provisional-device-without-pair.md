@@ -6,7 +6,13 @@ Its live video stopped until `approve-device`. The camera read `offline`, and on
 **Cause.** It is the cost of N10's fix. `isFenced` admits only the enrolled spool while an epoch is unsealed, because the majority
 cannot tell a dead pair from one that is cut off and still serves the enrolled device.
 
-**Open.** A fix was not attempted. Admitting the device needs another fence between the epochs.
-`TestOnlyTheEnrolledSpoolIsServedWhileAnotherEpochMayRun` requires today's refusal. Reporting the reason needs no new fence.
+**Partial fix.** The API, the camera list and the console give the reason, as `awaiting_approval`.
 
-**Test.** `TestKnownIssueProvisionalDeviceIsLiveAfterItsPairHasDied`, expected to fail, shows the refusal. No test shows the missing reason.
+**Open.** Admitting the device needs another fence. The record could name the one spool that both sides admit, committed before its session starts. But
+a copied key would then lock the enrolled device out for a whole quorum outage, although the enrolled device must always win. A refused
+connection does not prove that the pair is dead, since a firewall can send it.
+
+By reading, an approval on the majority's side lets a cut-off pair serve the former device beside the approved one. The guarantees state that limit.
+Refusing the approval would remove the remedy for a pair that is dead.
+
+**Tests.** `TestOfflineCameraReportsThatItsProvisionalDeviceIsRefused`. `TestKnownIssueProvisionalDeviceIsLiveAfterItsPairHasDied` is expected to fail.

@@ -88,6 +88,7 @@ func formatCameraNotes(camera client.Camera) string {
 	addNote(camera.BacklogOrphanedOn != 0, fmt.Sprintf("backlog left on the device of camera %d", camera.BacklogOrphanedOn))
 	addNote(len(camera.ProvisionalDevices) > 0, "provisional device")
 	addNote(len(camera.Withheld) > 0, "withheld footage")
+	addNote(camera.AwaitingApproval, "refused until approved, because nodes are unreachable")
 	addNote(camera.AwaitingKey, "waiting for its new key")
 	addNote(camera.RateLimitKbps != 0, fmt.Sprintf("upload slowed to %d kbit/s for watched cameras", camera.RateLimitKbps))
 	addNote(camera.LowRate, "live at low quality")

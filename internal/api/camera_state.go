@@ -145,6 +145,7 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 		description.State = client.CameraUnknown
 	case record.EnrolledSpool != 0 || status.LastContact != 0:
 		description.State = client.CameraOffline
+		description.AwaitingApproval = len(record.ProvisionalSpools) > 0 && record.AdmitsOnlyEnrolledSpool(s.HasQuorum())
 	}
 	return description
 }

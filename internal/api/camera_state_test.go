@@ -30,3 +30,16 @@ func TestCameraIsNotOfflineWhileItsOwnerSendsNoStatuses(t *testing.T) {
 	require.Equal(t, client.CameraOffline, server.describeCamera(&fleet.Camera{ID: 1}, ingest.CameraStatus{}).State)
 	require.Equal(t, client.CameraUnknown, server.describeCamera(&fleet.Camera{ID: 2}, ingest.CameraStatus{}).State)
 }
+
+// replacedDevices has a provisional device for each camera, and an unsealed epoch for camera 2.
+type replacedDevices struct{ Ownership }
+
+func (replacedDevices) Lookup(camera media.CameraID) (*record.Record, bool) {
+	return &record.Record{EnrolledSpool: 1, ProvisionalSpools: []media.SpoolID{2}, Unsealed: make([]record.Pair, camera-1)}, true
+}
+
+func TestOfflineCameraReportsThatItsProvisionalDeviceIsRefused(t *testing.T) {
+	server := Server{Config: Config{Directory: overloadedCluster{}, Ownership: replacedDevices{}, HasQuorum: func() bool { return true }}}
+	require.False(t, server.describeCamera(&fleet.Camera{ID: 1}, ingest.CameraStatus{}).AwaitingApproval)
+	require.True(t, server.describeCamera(&fleet.Camera{ID: 2}, ingest.CameraStatus{}).AwaitingApproval)
+}

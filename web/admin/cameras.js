@@ -18,6 +18,7 @@ import { createField, createSelect } from "./forms.js";
  * @property {string} group
  * @property {keyof typeof CAMERA_STATES} state
  * @property {boolean} [awaiting_key]
+ * @property {boolean} [awaiting_approval]
  * @property {string} [source_error]
  * @property {string} [low_source_error]
  * @property {string} [audio_error]
@@ -53,6 +54,7 @@ export const CAMERA_COLUMNS = {
   Group: (camera) => camera.group,
   State: (camera) => createElement("div", { className: "row" },
     createStateBadge(camera), camera.spool_full && createBadge("Spool full", "danger"),
+    camera.awaiting_approval && createBadge("Refused until approved", "warning"),
     camera.awaiting_key && createBadge("Waiting for its new key", "warning"),
     Boolean(camera.rate_limit_kbps) && createElement("small", { className: "muted" },
       `Limited to ${camera.rate_limit_kbps} kbit/s: watched cameras need the capacity. Footage is kept on the camera.`),

@@ -11,6 +11,7 @@
  * @property {boolean} [spool_full]
  * @property {boolean} [provisional]
  * @property {boolean} [awaiting_key]
+ * @property {boolean} [awaiting_approval]
  * @property {string} [source_error]
  * @property {string} [agent_version]
  * @property {number} [rate_limit_kbps]

@@ -69,6 +69,7 @@ export function selectNearest(cameras, origin, count) {
  */
 export function describeCause(camera) {
   if (camera?.awaiting_key) return "Waiting for its new key";
+  if (camera?.awaiting_approval) return "Its new device needs approval, because nodes are unreachable";
   if (!camera || !isConnected(camera)) return "";
   if (camera.source_error) return `${camera.source_error} (agent ${camera.agent_version})`;
   if (camera.rate_limit_kbps) return "Upload waits: watched cameras need the capacity";

@@ -49,7 +49,7 @@ func (c *camera) mayReplaceSession(hello wire.Hello) bool {
 // at a time, so at most one epoch gets frames if each admits only the enrolled spool.
 func (c *camera) isFenced(spool media.SpoolID) bool {
 	record := c.entry.record
-	return (c.shard.lacksQuorum || len(record.Unsealed) > 0) && record.EnrolledSpool != 0 && spool != record.EnrolledSpool
+	return record.AdmitsOnlyEnrolledSpool(!c.shard.lacksQuorum) && spool != record.EnrolledSpool
 }
 
 // shouldRejectHello reports whether the current session is active enough to refuse hello.

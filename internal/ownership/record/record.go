@@ -99,6 +99,11 @@ func (r *Record) ListRunningPairs() []Pair {
 	return slices.DeleteFunc([]Pair{r.Previous, r.Pair}, func(pair Pair) bool { return !pair.IsAssigned() })
 }
 
+// AdmitsOnlyEnrolledSpool reports whether another epoch may be serving the enrolled spool, for a node with or without a quorum.
+func (r *Record) AdmitsOnlyEnrolledSpool(hasQuorum bool) bool {
+	return (!hasQuorum || len(r.Unsealed) > 0) && r.EnrolledSpool != 0
+}
+
 // IsUnsealed reports whether epoch is in r.Unsealed.
 func (r *Record) IsUnsealed(epoch media.Epoch) bool {
 	return slices.ContainsFunc(r.Unsealed, func(pair Pair) bool { return pair.Epoch == epoch })
