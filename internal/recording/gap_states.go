@@ -84,8 +84,9 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
-	paused := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))),
-		slices.Concat(sharedKeyTimes, c.records.lost[series]))
+	// No frame of these times reached the agent. Its source paused, or the input was lost.
+	withoutInput := subtractRanges(times, c.removeEstimated(slices.Concat(stored.paused, c.records.listPauses(series))), sharedKeyTimes)
+	paused := subtractRanges(times, withoutInput, c.records.lost[series])
 	idle := subtractRanges(times, []media.TimeRange{{Start: c.backlog.IdleSince, End: unreportedFrom}}, sharedKeyTimes)
 	lost := c.records.lost[series]
 	if c.isExhaustive {
@@ -101,6 +102,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateUnavailable, !c.isExhaustive, listSpanTimes(c.missing, series)},
 		{StateUnavailable, true, onDisk},
 		{StateUnavailable, !c.isComplete, always},
+		{StateLost, isBackfilled, withoutInput},
 		{StateNotUploaded, isBackfilled && c.isBacklogAfterDeletion, c.backlog.Pending},
 		// An earlier report can list frames that have since been uploaded and have expired.
 		{StateNotUploaded, isBackfilled, subtractRanges(times, c.backlog.Pending, expired)},
