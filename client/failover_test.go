@@ -116,6 +116,15 @@ func TestNextChangeAvoidsANodeThatFailedOne(t *testing.T) {
 	}
 }
 
+func TestNodeThatRemovesItselfCausesNoWarning(t *testing.T) {
+	node := httptest.NewServer(addHeader(client.NoQuorumHeader, newFixedHandler(http.StatusNoContent, "", new(atomic.Int64))))
+	defer node.Close()
+	apiClient, err := client.New(client.Config{Addresses: []string{node.URL}, OnWarning: func(message string) { t.Error(message) }})
+	require.NoError(t, err)
+	defer apiClient.Close()
+	require.NoError(t, apiClient.RemoveNode(t.Context(), "node1", false))
+}
+
 func TestSignInSkipsANodeThatIsStarting(t *testing.T) {
 	var requestCount atomic.Int64
 	session, err := newScriptedClient(t, newFixedHandler(http.StatusServiceUnavailable, `{"code":"unavailable"}`, &requestCount),

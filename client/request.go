@@ -162,6 +162,9 @@ func (c *Client) sendAttempt(ctx context.Context, cancel context.CancelCauseFunc
 		// A download that a node refuses has no effect.
 		return attempt{err: apiError, warning: warning, retryable: (r.idempotent || r.method == http.MethodGet) && apiError.Code == apierror.Unavailable}
 	}
+	if !r.idempotent && r.method == http.MethodDelete {
+		warning = "" // A quorum has committed the deletion. A node that has removed itself marks its answer.
+	}
 	response.Body = responseBody{response.Body, c, baseURL, cancel}
 	return attempt{response: response, warning: warning}
 }
