@@ -88,7 +88,8 @@ func (s *Server) keepsFootageFor(days float64, rules []recording.RetentionRule) 
 func (l *alarmList) addOutages(nodes []client.NodeStatus, hasQuorum bool, recovery string) {
 	var runningCount, writableCount int
 	for _, node := range nodes {
-		if node.Reachable && !node.VoterOnly {
+		// Cameras return to a draining node only with a quorum.
+		if node.Reachable && !node.VoterOnly && (hasQuorum || !node.Draining) {
 			runningCount++
 			if !node.DiskFull && !node.DiskStalled {
 				writableCount++

@@ -140,3 +140,11 @@ func TestSummaryKeepsTheLargestBacklogsInOrder(t *testing.T) {
 	require.Equal(t, []int64{22, 21, 20, 19, 18, 17, 16, 15, 14, 13},
 		convertSlice(totals.LargestBacklogs, func(camera client.Camera) int64 { return camera.BacklogBytes }))
 }
+
+func TestDrainingNodeSavesNoFramesWithoutAQuorum(t *testing.T) {
+	for _, hasQuorum := range []bool{false, true} {
+		var alarms alarmList
+		alarms.addOutages([]client.NodeStatus{{Reachable: true}, {}, {Reachable: true, Draining: true}}, hasQuorum, "")
+		require.Equal(t, !hasQuorum, slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Kind == client.AlarmNotSaving }))
+	}
+}
