@@ -13,11 +13,10 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
-	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/mesh/meshtest"
 )
 
-func runAuditLog(t *testing.T, peers *mesh.Mesh) *audit.Log {
+func runAuditLog(t *testing.T, peers audit.Peers) *audit.Log {
 	log, err := audit.Open(audit.Config{Directories: []string{"/audit"}, FS: vfs.NewMem(), Mesh: peers, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	var writer sync.WaitGroup

@@ -56,29 +56,32 @@ func (s *Server) addEvent(c *call, request client.NewEvent) (client.Event, error
 	return s.addEventOnce(c, request, event)
 }
 
-// claimKey returns the marker of the first among the running requests with event's idempotency key. Without a
-// quorum it is the first on the nodes that this one reaches, so that an alert is never refused.
+// claimKey returns the marker of the first among the running requests with event's idempotency key. The nodes that
+// this one reaches decide first, so that an alert need not wait for a quorum that is absent or slow.
 func (s *Server) claimKey(ctx context.Context, event audit.Event) (first audit.MarkerReference, release func()) {
 	name := fmt.Sprintf("%d-%x", event.Camera, event.Marker.Number&^contentMask)
 	timeout := durabilityTimeout
 	if event.Action == audit.ActionAlert {
 		timeout = keyLookupTimeout
 	}
+	if !s.HasQuorum() {
+		return s.Audit.ClaimMarker(ctx, name, event.Marker, timeout), func() {}
+	}
+	first = s.Audit.ClaimMarker(ctx, name, event.Marker, keyLookupTimeout)
 	claiming, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if !s.HasQuorum() {
-		return s.Audit.ClaimMarker(claiming, name, event.Marker), func() {}
-	}
 	_, err := keyClaimSchema.Modify(claiming, s.Store, name, func(claim *audit.MarkerReference, exists bool) error {
-		if first, *claim = *claim, event.Marker; exists {
+		if exists {
+			first = *claim
 			return errKeyClaimed
 		}
+		*claim = first
 		return nil
 	})
 	if errors.Is(err, errKeyClaimed) {
 		return first, func() {}
 	}
-	return event.Marker, func() {
+	return first, func() {
 		releasing, cancel := context.WithTimeout(context.WithoutCancel(ctx), keyLookupTimeout)
 		defer cancel()
 		_, _ = s.Store.Commit(releasing, keyClaimSchema.DeleteOp(name)) // A claim that remains refuses only other content.

@@ -3,14 +3,19 @@ package audit
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/cluster/rpc"
 )
 
 // claimLifetime exceeds the time that a request needs to store its marker, which then takes the place of the claim.
 const claimLifetime = 10 * time.Second
+
+// maxArbiterCount leaves two callers a common arbiter if each misses one.
+const maxArbiterCount = 3
 
 type markerClaim struct {
 	Name   string          `json:"name"`
@@ -45,19 +50,25 @@ func (s *claimSet) addClaim(_ context.Context, claim markerClaim) (first MarkerR
 	return claim.Marker, nil
 }
 
-// ClaimMarker returns the marker of the first recent claim of name among the nodes that reach each other. It needs no
-// quorum: the node with the lowest ID decides, or this one if that does not answer before ctx ends.
-func (l *Log) ClaimMarker(ctx context.Context, name string, marker MarkerReference) MarkerReference {
+// ClaimMarker returns the marker of the first recent claim of name. It needs no quorum: it asks the reachable nodes with the
+// lowest IDs in order, each for at most timeout, and passes each answer on. Callers agree if one of those nodes answers them all.
+func (l *Log) ClaimMarker(ctx context.Context, name string, marker MarkerReference, timeout time.Duration) MarkerReference {
 	claim, self := markerClaim{name, marker}, l.config.Mesh.Self().Node
-	arbiter := self
+	arbiters := []mesh.NodeID{self}
 	for _, peer := range l.listReachablePeers() {
-		arbiter = min(arbiter, peer.Node)
+		arbiters = append(arbiters, peer.Node)
 	}
-	if arbiter != self {
-		if first, err := claimMethod.Send(ctx, rpc.BindNode(l.config.Mesh.SendRequest, arbiter), claim); err == nil {
-			return first
+	slices.Sort(arbiters)
+	for _, arbiter := range arbiters[:min(len(arbiters), maxArbiterCount)] {
+		if arbiter == self {
+			claim.Marker, _ = l.claims.addClaim(ctx, claim)
+			continue
 		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		if first, err := claimMethod.Send(ctx, rpc.BindNode(l.config.Mesh.SendRequest, arbiter), claim); err == nil {
+			claim.Marker = first
+		}
+		cancel()
 	}
-	first, _ := l.claims.addClaim(ctx, claim)
-	return first
+	return claim.Marker
 }
