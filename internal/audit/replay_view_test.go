@@ -45,3 +45,17 @@ func TestContiguousRequestsOfAPlayerAreOneViewing(t *testing.T) {
 	require.Equal(t, []string{"desk1 saw 500-505 from 205 to 208", "desk2 saw 100-105 from 2 to 12", "desk1 saw 95-125 from 1 to 205"},
 		viewings)
 }
+
+func TestMoveOfACameraAddsNoViewingForAnIdlePlayer(t *testing.T) {
+	start := media.Timestamp(1)
+	log := openLog(t, meshtest.New(t, 1).Meshes[0], vfs.NewMem())
+	log.config.Now = func() media.Timestamp { return start.Add(time.Minute) }
+	runLog(t, log)
+	log.ContinueReplay(Event{Time: start, Camera: 1, Group: "patrol"}, "player", media.TimeRange{}, func(media.TimeRange) string { return "" }, nil)
+	log.RenewMovedViewings(func(media.CameraID) (name, group string) { return "214", "covert" })
+	require.NoError(t, log.CommitEvents(t.Context()))
+	page, err := log.SearchPage(t.Context(), Query{}, 2, waitTimeout)
+	require.NoError(t, err)
+	require.Len(t, page.Events, 1)
+	require.Equal(t, start.Add(replayRequestInterval), page.Events[0].Until)
+}

@@ -93,6 +93,11 @@ func (l *Log) EndAbandonedViewings(ctx context.Context, node, action string, onA
 func (l *Log) RenewMovedViewings(describeCamera func(media.CameraID) (name, group string)) {
 	l.viewings.mutex.Lock()
 	defer l.viewings.mutex.Unlock()
+	for key, view := range l.viewings.replays {
+		if _, group := describeCamera(key.camera); group != "" && group != view.event.Group {
+			l.endReplay(key) // Its player may have gone. Otherwise the next request starts a new viewing.
+		}
+	}
 	for event := range l.viewings.open {
 		if name, group := describeCamera(event.Camera); group != "" && group != event.Group {
 			event.CameraName, event.Group = name, group
