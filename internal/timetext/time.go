@@ -228,7 +228,7 @@ func parseCalendarDate(text string, today time.Time) (time.Time, error) {
 		return time.Time{}, fmt.Errorf("the date is ambiguous: it may be %s or %s; write the month's name, or the year first",
 			date.Format("January 2"), dayFirst.Format("January 2"))
 	}
-	if yearFirst, err := time.Parse("06/01/02", text); err == nil && yearFirst.Sub(today).Abs() < date.Sub(today).Abs() {
+	if yearFirst, err := time.Parse("06/1/2", text); err == nil && yearFirst.Sub(today).Abs() < date.Sub(today).Abs() {
 		return time.Time{}, fmt.Errorf("the date is ambiguous: it may be %s or %s; write the year with four digits",
 			yearFirst.Format(time.DateOnly), date.Format(time.DateOnly))
 	}

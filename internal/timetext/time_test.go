@@ -56,7 +56,7 @@ func TestTextWithTwoReadingsIsRefused(t *testing.T) {
 	now := time.Date(2027, 1, 31, 9, 0, 0, 0, zone)
 	for _, text := range []string{
 		"Jan 8 2000", "8 December 2015", "14:00-15:00", "yesterday 9:00-10:00", "0900-1000", "2027-01-28 22:00-02:00", "14:00 -15:00",
-		"27-01-02", "tue jan 4",
+		"27-01-02", "27-1-08", "27/1/02", "27-1-12", "tue jan 4",
 	} {
 		parsed, err := ParseTime(text, now)
 		assert.Error(t, err, "%q is %v", text, parsed)
