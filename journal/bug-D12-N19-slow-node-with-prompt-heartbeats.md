@@ -19,3 +19,6 @@ counted as healthy for 14 s, and one camera had a gap of 100 ms at the onset. A 
 was not kept.
 At a port just below the load, the probe's backlog grew too slowly to count within its second. The probe now goes on while its lane is slower than
 the heartbeats and than three times the other peers (`TestPortSlightlyBelowTheLoadFailsTheLoadProbe`).
+
+The tester's case then passed 3 of 3 times on an idle machine, with no gap. The node was degraded in the first five of ten samples; the others were not
+kept. It failed once at a load average of about 150 on 8 cores, where round trips reached 13 s and the whole cluster stalled.
