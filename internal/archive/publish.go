@@ -75,16 +75,19 @@ func (a *Archive) verifyFrames(ctx context.Context, object *Object, selected med
 // publishObjects adds to the log those of objects that another node can read. If that is not all, it returns the others
 // with errReadBackFailed.
 func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack ReadBackFunc) (rejected []Object, _ error) {
-	isValid, err := readBack(ctx, objects)
-	if err != nil {
-		return nil, fmt.Errorf("read objects back on another node: %w", err)
-	}
 	var valid []Object
-	for i, object := range objects {
-		if i < len(isValid) && isValid[i] {
-			valid = append(valid, object)
-		} else {
-			rejected = append(rejected, object)
+	// Each call has a timeout, which all objects together could exceed on a slow link.
+	for batch := range slices.Chunk(objects, maxConcurrentRequests) {
+		isValid, err := readBack(ctx, batch)
+		if err != nil {
+			return nil, fmt.Errorf("read objects back on another node: %w", err)
+		}
+		for i, object := range batch {
+			if i < len(isValid) && isValid[i] {
+				valid = append(valid, object)
+			} else {
+				rejected = append(rejected, object)
+			}
 		}
 	}
 	if err := a.appendObjects(ctx, valid); err != nil || len(rejected) == 0 {
