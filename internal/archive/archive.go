@@ -19,6 +19,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -171,6 +172,8 @@ type Status struct {
 	UncomparedSince media.Timestamp
 	// Error says why the node cannot use the bucket or its index, and WriteError why it can only read.
 	Error, WriteError string
+	// IsRefused is set if Error is no outage: the bucket is unfit, or not the one that holds the archive.
+	IsRefused bool
 	// NodeInstallation is Config.Installation.
 	NodeInstallation Installation
 }
@@ -189,7 +192,7 @@ func (a *Archive) GetStatus() Status {
 		status.ComparedAt = h.ComparedAt
 	}
 	if err := cmp.Or(a.checkErr.load(), probeErr, followErr); err != nil && a.HasBucket() {
-		status.Error = err.Error()
+		status.Error, status.IsRefused = err.Error(), errors.Is(err, bucket.ErrMisconfigured)
 	}
 	if err := cmp.Or(a.writes.putErr.load(), a.writes.deleteErr.load()); err != nil {
 		status.WriteError = err.Error()

@@ -1,6 +1,11 @@
 package recording
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/store"
+)
 
 const (
 	day = 24 * time.Hour
@@ -63,4 +68,14 @@ func computeCapacity(nodes []*nodeState, underReplicatedBytes int64) int64 {
 		total, largest = total+free, max(largest, free)
 	}
 	return max(min((total-underReplicatedBytes)/2, total-largest), 0)
+}
+
+// countRecordingNodes counts the nodes that computeCapacity includes.
+func countRecordingNodes(nodes []*nodeState) (count int) {
+	for _, node := range nodes {
+		if (node.isPermanent() || node.isExpectedBack) && slices.ContainsFunc(node.disks, func(disk store.DiskStatus) bool { return !disk.Failed }) {
+			count++
+		}
+	}
+	return count
 }

@@ -35,6 +35,8 @@ type catalog struct {
 	SeenAt map[media.CameraID]media.Timestamp `cbor:"7,keyasint"`
 	// Released are the nodes that were evacuated and take no cameras.
 	Released []mesh.NodeID `cbor:"8,keyasint"`
+	// RepairedDisks are this node's unreadable data directories, if their footage has two copies elsewhere.
+	RepairedDisks []string `cbor:"9,keyasint"`
 }
 
 var catalogDecoder, _ = cbor.DecOptions{MaxMapPairs: math.MaxInt32}.DecMode()

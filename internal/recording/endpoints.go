@@ -92,6 +92,7 @@ func (s *Service) registerEndpoints() {
 			}
 			view := s.latest.Load()
 			known := catalog{ExpiredBefore: view.catalog.ExpiredBefore, Lost: view.catalog.Lost, Nodes: view.catalog.Nodes, Released: view.catalog.Released}
+			known.RepairedDisks = view.catalog.RepairedDisks
 			if view.hasAllNodes {
 				known.Missing = view.catalog.Missing
 			}

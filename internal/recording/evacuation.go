@@ -19,13 +19,13 @@ const blockerComparison = "the copies of the nodes have not been compared yet"
 // isSilent reports whether the node may hold frames that it did not list in the last round.
 func (n *nodeState) isSilent() bool { return !n.isPresent || n.isIncomplete }
 
-func listUnreadableDisks(disks []store.DiskStatus) (indexes []int) {
-	for index, disk := range disks {
+func listUnreadableDisks(disks []store.DiskStatus) (directories []string) {
+	for _, disk := range disks {
 		if disk.Failed || disk.Stalled {
-			indexes = append(indexes, index)
+			directories = append(directories, disk.Directory)
 		}
 	}
-	return indexes
+	return directories
 }
 
 // unlistedFootage is the footage that no node can read, and of which one node may have the last copy.
@@ -77,6 +77,8 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 		return status
 	case isNeeded && m.countRemainingNodes() < 2:
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage", true
+	case result.lacksTarget[node.id()] && !m.archive.replacesCopies && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack }):
+		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage, because disks are full or have failed", true
 	case isNeeded:
 		status.EvacuationBlocker = "it holds footage that lacks two copies on other nodes"
 	case len(unlisted.spans) > 0:

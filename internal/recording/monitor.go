@@ -195,6 +195,9 @@ func (m *monitor) runRound(ctx context.Context) store.Inventory {
 		if node.isReleased {
 			view.catalog.Released = append(view.catalog.Released, node.id())
 		}
+		if node.id() == s.self && node.isAccountedFor {
+			view.catalog.RepairedDisks = listUnreadableDisks(node.disks)
+		}
 		if !node.info.VoterOnly {
 			view.inventories[node.id()], view.currentInventories[node.id()] = node.previous, node.current
 		}
@@ -221,7 +224,7 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 			m.archive.Spans = store.Inventory{}
 		}
 		inventories, revision = append(inventories, node.current), max(revision, node.archive.Revision)
-		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.IsConfigured && node.archive.KeyInBackup
+		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.IsConfigured && node.archive.KeyInBackup && !node.archive.IsRefused
 	}
 	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
 		m.archive.Inventory = archived
@@ -267,13 +270,19 @@ func (n *nodeState) applyResponse(info control.NodeInfo, response inventoryRespo
 		unreadableDisks := listUnreadableDisks(response.Disks)
 		hasSameFault := n.isPresent && n.isIncomplete && slices.Equal(unreadableDisks, listUnreadableDisks(n.disks))
 		n.isIncomplete = response.IsIncomplete || len(unreadableDisks) > 0
-		n.isAccountedFor = !n.isIncomplete || n.isAccountedFor && hasSameFault
+		n.isAccountedFor = !n.isIncomplete || n.isAccountedFor && hasSameFault || hasOnlyRepairedFaults(response)
 		n.current, n.histories, n.disks = response.Inventory, response.Histories, response.Disks
 	} else {
 		n.isAccountedFor = n.isReleased
 	}
 	n.isPresent, n.catalog, n.archive, n.verification = isPresent, response.Catalog, response.Archive, response.Verification
 	n.unreadable, n.expired, n.unlocated = response.Unreadable, response.Expired, response.Unlocated
+}
+
+func hasOnlyRepairedFaults(response inventoryResponse) bool {
+	return len(response.Catalog.RepairedDisks) > 0 && !slices.ContainsFunc(response.Disks, func(disk store.DiskStatus) bool {
+		return (disk.Failed || disk.Stalled || disk.UnreadableFileCount > 0) && !slices.Contains(response.Catalog.RepairedDisks, disk.Directory)
+	})
 }
 
 func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
@@ -301,7 +310,9 @@ func (m *monitor) buildStatus(result redundancy, isStable bool) Status {
 	if isStable && unknownCount <= 1 {
 		m.growth.addSample(time.Now(), result.uniqueBytes+status.UnavailableBytes)
 	}
-	status.DaysLeft = m.growth.estimateDaysLeft(computeCapacity(m.nodes, result.underReplicatedBytes), m.service.rules.Len() > 0)
+	if countRecordingNodes(m.nodes) >= 2 { // Otherwise a node is lacking, and not space.
+		status.DaysLeft = m.growth.estimateDaysLeft(computeCapacity(m.nodes, result.underReplicatedBytes), m.service.rules.Len() > 0)
+	}
 	return status
 }
 

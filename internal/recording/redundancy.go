@@ -25,6 +25,8 @@ type redundancy struct {
 	// isNeeded is set for the nodes that hold a readable frame without two copies on other nodes. It is computed
 	// only for nodes that are absent or out of service.
 	isNeeded map[mesh.NodeID]bool
+	// lacksTarget is set for those of them with such a frame that too few nodes have or can write.
+	lacksTarget map[mesh.NodeID]bool
 }
 
 // deletionFilter removes from missing the frames of camera that retention may have deleted.
@@ -67,7 +69,7 @@ func compareInventories(
 		toCopy:   store.Inventory{},
 		isNeeded: map[mesh.NodeID]bool{},
 	}
-	result.SeenAt = map[media.CameraID]media.Timestamp{}
+	result.SeenAt, result.lacksTarget = map[media.CameraID]media.Timestamp{}, map[mesh.NodeID]bool{}
 	result.Lost, result.unlocated, result.Nodes = store.Inventory{}, store.Inventory{}, listWitnessedNodes(previous, nodes)
 	for camera, end := range archived.ExpiredBefore {
 		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
@@ -217,8 +219,23 @@ func (r *redundancy) markNeededNodes(c cameraCopies, atRisk store.SpanSet) {
 		}
 		if slices.ContainsFunc(slices.Concat(holder.current[c.camera], holder.unreadable[c.camera]), isAtRisk) || len(c.findUnsettled(holder)) > 0 {
 			r.isNeeded[holder.id()] = true
+			r.lacksTarget[holder.id()] = r.lacksTarget[holder.id()] || c.lacksTarget(holder, atRisk)
 		}
 	}
+}
+
+// lacksTarget reports whether repair cannot give two copies to the frames of holder in atRisk.
+func (c cameraCopies) lacksTarget(holder *nodeState, atRisk store.SpanSet) bool {
+	if len(c.writableDomains) >= 2 {
+		return false
+	}
+	blocked := intersectSpans(atRisk, holder.current[c.camera])
+	for _, other := range c.holders {
+		if len(c.writableDomains) == 1 && other.isPermanent() && other.sumFreeBytes() == 0 {
+			blocked = blocked.Remove(other.current[c.camera]...)
+		}
+	}
+	return len(blocked) > 0
 }
 
 // findUnsettled returns the frames that holder has gained since its previous inventory. Their second

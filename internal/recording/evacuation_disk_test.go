@@ -1,0 +1,106 @@
+package recording
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/archive/bucket"
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/store/storetest"
+)
+
+func TestRepairCopiesFootageThatIsArchivedInARefusedBucket(t *testing.T) {
+	t.Parallel()
+	var isRefused atomic.Bool
+	c, stream := startCluster(t, 3, Config{}), storetest.NewStream(1)
+	shared := interceptedBucket{&unreadableBucket{}, func(context.Context, string, bool) error {
+		if isRefused.Load() {
+			return bucket.ErrMisconfigured
+		}
+		return nil
+	}}
+	c.config.Archive.ObjectDuration = time.Second
+	for _, node := range c.nodes {
+		node.bucket = shared
+	}
+	c.restartAll()
+	c.storeFrames(stream.Frames(0, 50), 0, 1)
+	c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+	c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.KeyInBackup })
+	isRefused.Store(true)
+	c.stopNode(0)
+	c.restartNode(0, vfs.NewMem())
+	c.waitUntil("the frames have two local copies", func() bool { return c.countCopies(stream, 0, 50)[0] >= 2 })
+}
+
+func TestDrainIsStuckOnlyIfAnUnwritableNodeLacksItsFootage(t *testing.T) {
+	t.Parallel()
+	for secondHolder, isStuck := range map[int]bool{1: true, 2: false} {
+		c := startCluster(t, 3, Config{})
+		c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, secondHolder)
+		c.waitForRepair()
+		var isFull atomic.Bool
+		c.stopNode(2)
+		c.restartNode(2, errorfs.Wrap(c.nodes[2].storeConfig.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == errorfs.OpFileWrite && !strings.Contains(op.Path, "/index") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		isFull.Store(true)
+		c.waitUntil("the disk is full", func() bool {
+			_ = c.nodes[2].config.Store.Append(storetest.NewStream(9).Frame(0), 1)
+			return c.nodes[2].config.Store.Health().Full
+		})
+		c.drainNode(0)
+		c.waitForStatus(func(status Status) bool {
+			node := getNodeStatus(status, 0)
+			require.False(t, isStuck && node.Evacuated || !isStuck && node.IsEvacuationStuck, "%+v", node)
+			return node.Evacuated || node.IsEvacuationStuck
+		})
+	}
+}
+
+func TestRepairedDisksStayRepairedAfterARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4, Config{RepairDelay: pollInterval})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
+	for _, index := range []int{2, 3} {
+		c.waitForRepair()
+		c.stopNode(index)
+		config := &c.nodes[index].storeConfig
+		config.Directories = append(config.Directories, "/failed")
+		c.restartNode(index, errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasPrefix(op.Path, "/failed") {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		c.waitForStatus(func(status Status) bool {
+			return status.RepairComplete && getNodeStatus(status, index).EvacuationBlocker == ""
+		})
+	}
+	c.restartAll()
+	c.drainNode(3)
+	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 3).Evacuated })
+}
+
+func TestOneRecordingNodeHasNoEstimateOfTheDaysLeft(t *testing.T) {
+	t.Parallel()
+	m := monitor{service: startCluster(t, 1, Config{}).nodes[0].Service}
+	m.growth.addSample(time.Now().Add(-time.Hour), 1)
+	m.growth.addSample(time.Now(), 1000)
+	for _, hasEstimate := range []bool{false, true} {
+		m.nodes = append(m.nodes, &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1 << 30}}})
+		require.Equal(t, hasEstimate, m.buildStatus(redundancy{}, false).DaysLeft != nil)
+	}
+}
