@@ -22,6 +22,7 @@ func AllocateAddress() string {
 // IsUDPBound reports whether a UDP socket is bound to the IPv4 address.
 func IsUDPBound(address string) bool {
 	parsed := netip.MustParseAddrPort(address)
-	sockets, _ := os.ReadFile("/proc/net/udp") // The caller's wait fails without it.
+	// /proc/net describes the main thread, which stays in another network namespace if a test has called setns on it.
+	sockets, _ := os.ReadFile("/proc/thread-self/net/udp") // The caller's wait fails without it.
 	return bytes.Contains(sockets, fmt.Appendf(nil, ": %08X:%04X ", binary.NativeEndian.Uint32(parsed.Addr().AsSlice()), parsed.Port()))
 }
