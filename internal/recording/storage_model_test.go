@@ -414,7 +414,8 @@ func (m *storageModel) finishDrain() {
 	m.checkCopies(m.required)
 	if len(m.members) > 3 && m.random.IntN(2) == 0 {
 		m.t.Logf("remove node index %d", index)
-		deletion, err := m.drawHealthyNode().CheckNodeRemoval(m.t.Context(), id, mayHoldLastCopy)
+		node := m.drawHealthyNode()
+		deletion, err := node.CheckNodeRemoval(m.t.Context(), id, mayHoldLastCopy && !getNodeStatus(node.Status(), index).Evacuated)
 		require.NoError(m.t, err, "removal of an evacuated node: %+v", deletion)
 		m.cluster.commitOps(control.NodeSchema.DeleteOp(id.String()))
 		m.members = slices.DeleteFunc(m.members, func(member int) bool { return member == index })
