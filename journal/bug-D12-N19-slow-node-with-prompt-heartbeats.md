@@ -20,5 +20,5 @@ was not kept.
 At a port just below the load, the probe's backlog grew too slowly to count within its second. The probe now goes on while its lane is slower than
 the heartbeats and than three times the other peers (`TestPortSlightlyBelowTheLoadFailsTheLoadProbe`).
 
-The tester's case then passed 3 of 3 times on an idle machine, with no gap. The node was degraded in the first five of ten samples; the others were not
-kept. It failed once at a load average of about 150 on 8 cores, where round trips reached 13 s and the whole cluster stalled.
+The tester's case then passed 3 of 3 times on an idle machine, with no gap. In two further runs the node read healthy in 1 of 10 samples each, but got no
+camera, and there was no gap. That remainder is open, and no test shows it every time. It failed once at a load average of about 150 on 8 cores, where round trips reached 13 s and the whole cluster stalled.

@@ -5,6 +5,10 @@
 - **Cause:** a node replaces an unreadable extent only when it has received all its frames, and those beyond the hold had expired.
   Repair preferred that node for its adjacent frames.
 - **Fix:** repair prefers a node without an unreadable copy. **Open:** if no other node can take the copy, the extent at the
-  hold's end keeps one readable copy.
+  hold's end keeps one readable copy. No fix of that was built:
+  - Replacing the extent once the node has every retained frame needs the times of the others, which are in the unreadable bytes.
+    The received frames end within the hold, so they do not show that the next one is outside it. A wrong guess destroys a held
+    frame's last copy, whose read error may be transient.
+  - Keeping both needs a disk that lists a frame twice, which its index cannot.
 - **Cost:** none.
 - **Test:** `TestRepairAvoidsANodeWithAnUnreadableCopy`.

@@ -1,6 +1,6 @@
 # N9: a clock step under 10 minutes while no node runs deletes footage that much early
 
-- **Found by** reasoning; not shown on real processes.
+- **Found by** reasoning. A tester later confirmed the fix on real processes.
 - **Cause:** a starting node had only the last checkpoint and its wall clock. An outage of 9 minutes gives the same
   two readings as an outage of 1 minute and a step of 8.
 - **Fix:** each node saves its host's boot ID and the cluster time of that boot. After a restart without a reboot, the uptime proves the

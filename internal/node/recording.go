@@ -2,10 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"example.com/fieldcam/internal/fleet"
@@ -75,18 +72,6 @@ func (n *node) buildRecording() (err error) {
 	}
 	n.addComponent("recording", n.recording.Run)
 	return nil
-}
-
-// readUptime returns an empty bootID on a host without procfs.
-func readUptime() (bootID string, uptime time.Duration) {
-	id, idErr := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	times, timesErr := os.ReadFile("/proc/uptime")
-	seconds, _, _ := strings.Cut(string(times), " ")
-	uptime, parseErr := time.ParseDuration(seconds + "s")
-	if errors.Join(idErr, timesErr, parseErr) != nil {
-		return "", 0
-	}
-	return strings.TrimSpace(string(id)), uptime
 }
 
 func (n *node) findCamera(id media.CameraID) (recording.Camera, bool) {
