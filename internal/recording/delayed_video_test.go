@@ -47,3 +47,24 @@ func TestReplayHasThePositionsThatOvertookItsKeyframe(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestReplayWithinAPauseWithPositionsStartsAtTheKeyframe(t *testing.T) {
+	t.Parallel()
+	stream, c := storetest.NewStream(1), startCluster(t, 1, Config{})
+	// The positions 13 to 16 overtake picture 17, which is the last before a pause of 5 s.
+	frames := stream.Frames(0, 30)
+	for index := 13; index < len(frames); index++ {
+		switch frame := &frames[index]; {
+		case index < 17:
+			frame.Track, frame.CaptureTime = media.TrackPosition, stream.Time(13+10*(index-12))
+		case index == 17:
+			frame.Track, frame.CaptureTime = media.TrackVideo, stream.Time(13)
+		default:
+			frame.CaptureTime = stream.Time(index + 45)
+		}
+	}
+	c.storeFrames(frames, 0)
+	replayed, _ := c.collectReplay(0, stream.Times(35, 200))
+	require.Equal(t, frames[10].Sequence, replayed[0].Sequence)
+	require.Equal(t, frames[10:], replayed)
+}

@@ -142,8 +142,11 @@ func (r *replay) seekAndReadSpan(ctx context.Context, spans store.SpanSet, index
 		return index, err
 	}
 	last := index
-	for last+1 < len(spans) && spans[last].Video.End <= r.times.Start && spans[last+1].Time.Overlaps(r.times) {
-		last++
+	for next := index + 1; next < len(spans) && spans[next-1].Video.End <= r.times.Start && spans[next].Time.Start < r.times.End; next++ {
+		// A picture that positions have overtaken is in a later span, which can end before r.times.
+		if spans[next].Time.Overlaps(r.times) {
+			last = next
+		}
 	}
 	if !start.IsKeyframe {
 		if first, keyframe := r.findEarlierKeyframe(ctx, spans, last); keyframe.IsKeyframe && first <= index {
