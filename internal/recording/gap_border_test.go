@@ -77,3 +77,25 @@ func TestBacklogOfOneDeviceProvesNoLossOfAnother(t *testing.T) {
 	c.records.lost[media.SeriesMain] = []media.TimeRange{hole}
 	assert.Equal(t, []Interval{{hole, StateLost}}, c.buildTimeline(hole), "a loss record needs no backlog report")
 }
+
+func TestFrameIntervalBesideExpiredFootageIsNotLost(t *testing.T) {
+	frames := storetest.NewStream(1).Frames(0, 60)
+	for i := range frames {
+		frames[i].Track, frames[i].CaptureTime = media.TrackVideo, media.Timestamp(i+1)*500_000
+	}
+	hole := media.TimeRange{Start: frames[19].CaptureTime + 1, End: frames[40].CaptureTime}
+	c := coverage{isComplete: true, isExhaustive: true, readable: collectSpans(frames[:20], frames[40:])}
+	c.deletedBefore, c.backlog.ReportedAt = frames[39].CaptureTime+1, 100*hole.End
+	assert.Equal(t, []Interval{{hole, StateExpired}}, c.buildTimeline(hole))
+	border := media.TimeRange{Start: hole.End - 1000, End: hole.End}
+	assert.Equal(t, []Interval{{border, StateExpired}}, c.buildTimeline(border))
+
+	c.held, c.deletedBefore = []media.TimeRange{{End: hole.Start + 200_000}, {Start: hole.End - 200_000, End: 2 * hole.End}}, 3*hole.End
+	assert.Equal(t, []Interval{{hole, StateExpired}}, c.buildTimeline(hole), "holds that end and start between two frames")
+	c.held[1].Start = frames[37].CaptureTime
+	expected := []Interval{
+		{media.TimeRange{Start: hole.Start, End: c.held[1].Start}, StateExpired},
+		{media.TimeRange{Start: c.held[1].Start, End: hole.End}, StateLost},
+	}
+	assert.Equal(t, expected, c.buildTimeline(hole), "a hold that lacks three frames")
+}

@@ -79,9 +79,11 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 	sharedKeyTimes := listTimesBefore(c.registration.SharedKeyEnd)
 	// The camera no longer has the frames of these holes. Its backlog lists only the main series of one device.
 	abandoned := subtractRanges(times, c.removeEstimated(slices.DeleteFunc(stored.capturedHoles, mayBePending)), sharedKeyTimes)
+	maxStep := computeMaxStep(estimateFrameInterval(slices.Concat(readable, unreadable)...))
 	var expired []media.TimeRange
 	if c.deletedBefore != 0 {
-		expired = subtractRanges(times, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
+		expired = subtractRanges(allTimes, listTimesBefore(c.deletedBefore.Add(expiryTolerance)), c.held)
+		expired = append(expired, listBorders(expired, slices.Concat(expired, stored.saved, stored.paused), maxStep)...)
 	}
 	hasConnected := !c.registration.HasUnusedKey || len(c.readable)+len(c.missing) > 0 || c.deletedBefore != 0 || c.backlog.ReportedAt != 0
 	// No frame of these times reached the agent. Its source paused, or the input was lost.
@@ -92,7 +94,6 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 	if c.isExhaustive {
 		lost = slices.Concat(lost, classifySpans(unreadable, nil).saved)
 	}
-	maxStep := computeMaxStep(estimateFrameInterval(slices.Concat(readable, unreadable)...))
 	onDisk := classifySpans(intersectSpans(c.unreadable, unreadable), nil).saved
 	onDisk = append(onDisk, listBorders(onDisk, slices.Concat(onDisk, stored.saved, stored.paused), maxStep)...)
 	return applyRules(times, []timelineRule{
