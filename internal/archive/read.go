@@ -86,10 +86,10 @@ func (a *Archive) SummarizeCamera(ctx context.Context, camera media.CameraID, ti
 
 // listExpiredExtents also returns the spans of the objects whose tables it cannot read.
 func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, expiry store.Expiry) (expired []store.Span, unreadable store.SpanSet) {
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
-	defer cancel()
 	extents, isRead := make([][]store.Span, len(objects)), make([]bool, len(objects))
 	_ = runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error { // isRead shows a timeout.
+		ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+		defer cancel()
 		expiry := objects[i].addEstimates(expiry)
 		isRead[i] = a.readObject(ctx, objects[i], func(pack *store.Pack) error {
 			extents[i] = slices.DeleteFunc(pack.ListExtents(), func(span store.Span) bool { return !expiry.Covers(span) })

@@ -60,7 +60,7 @@ func registerArchiveEndpoint[Query, Response any](
 
 func (s *Service) registerArchiveEndpoints() archiveEndpoints {
 	return archiveEndpoints{
-		summary: registerArchiveEndpoint(s, "summary", diskQueryTimeout, func(ctx context.Context, q coverageQuery) (archive.Summary, error) {
+		summary: registerArchiveEndpoint(s, "summary", searchTimeout, func(ctx context.Context, q coverageQuery) (archive.Summary, error) {
 			var expiry store.Expiry
 			if q.HidesExpired {
 				expiry = s.getHiddenExpiry(q.Camera)
