@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -48,14 +49,26 @@ type segment struct {
 	first, end uint32
 	size       int64
 	isClosed   bool
-	// startTime and endTime enclose the capture times of the frames.
+	// startTime and endTime enclose the capture times of the pending frames.
 	startTime, endTime spooledTime
+	// checkpointTime, unless it is zero, becomes startTime once no frame before checkpointIndex is pending.
+	checkpointIndex uint32
+	checkpointTime  spooledTime
 	// unscanned marks a file that Open could not read. It may hold more frames, so it is never removed.
 	unscanned bool
 	// omittedCount is the number of released frames that the file is known not to hold.
 	omittedCount uint32
 	// isCompactable is true while the segment is in schedule.compactable.
 	isCompactable bool
+}
+
+// addRecord extends s by record, and advances startTime past released frames.
+func (s *segment) addRecord(record *Record) {
+	s.end, s.endTime = record.Index+1, newSpooledTime(&record.Frame)
+	// A position is no checkpoint, since a later picture can have an earlier capture time.
+	if record.Track != media.TrackPosition && len(s.log.pending.Intersect(newIndexRange(s.first, max(s.first, s.checkpointIndex)))) == 0 {
+		s.startTime, s.checkpointIndex, s.checkpointTime = cmp.Or(s.checkpointTime, s.startTime), record.Index, s.endTime
+	}
 }
 
 func (s *segment) countStoredFrames() uint32 { return s.end - s.first - s.omittedCount }

@@ -98,7 +98,7 @@ func (s *Spool) takeRecords(w *writer) (records []Record, segmentFull bool) {
 		s.job.plannedBytes += int64(record.EncodedSize() + maxRecordOverhead)
 		remaining -= int64(record.EncodedSize())
 		w.queuedBytes -= record.EncodedSize()
-		w.active.end, w.active.endTime = record.Index+1, newSpooledTime(&record.Frame)
+		w.active.addRecord(record)
 	}
 	w.unsynced = append(w.unsynced, w.queued[:count]...)
 	w.queued = slices.Delete(w.queued, 0, count)
