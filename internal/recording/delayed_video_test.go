@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,20 @@ func TestReplayWithinAPauseWithPositionsStartsAtTheKeyframe(t *testing.T) {
 	replayed, _ := c.collectReplay(0, stream.Times(35, 200))
 	require.Equal(t, frames[10].Sequence, replayed[0].Sequence)
 	require.Equal(t, frames[10:], replayed)
+}
+
+func TestReplayWithinAnInputStallWithPositionsStartsAtTheKeyframe(t *testing.T) {
+	t.Parallel()
+	stream, c := storetest.NewStream(1), startCluster(t, 1, Config{})
+	frames := stream.Frames(0, 30)
+	// Each position is dated seconds after the delayed pictures around it. The last is after the requested period.
+	for index, timeIndex := range map[int]int{12: 30, 13: 45, 15: 55} {
+		frames[index].Track, frames[index].CaptureTime = media.TrackPosition, stream.Time(timeIndex)
+	}
+	frames[14].Track = media.TrackVideo
+	c.storeFrames(frames, 0)
+	replayed, _ := c.collectReplay(0, stream.Times(17, 35))
+	isPosition := func(frame media.Frame) bool { return frame.Track == media.TrackPosition }
+	require.Equal(t, frames[10].Sequence, replayed[0].Sequence)
+	require.Equal(t, slices.DeleteFunc(slices.Clone(frames[10:]), isPosition), slices.DeleteFunc(replayed, isPosition))
 }

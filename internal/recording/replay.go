@@ -142,8 +142,8 @@ func (r *replay) seekAndReadSpan(ctx context.Context, spans store.SpanSet, index
 		return index, err
 	}
 	last := index
-	for next := index + 1; next < len(spans) && spans[next-1].Video.End <= r.times.Start && spans[next].Time.Start < r.times.End; next++ {
-		// A picture that positions have overtaken is in a later span, which can end before r.times.
+	for next := index + 1; next < len(spans) && spans[next-1].Video.End <= r.times.Start; next++ {
+		// Positions that overtake delayed pictures divide them into spans, which can be before or after r.times.
 		if spans[next].Time.Overlaps(r.times) {
 			last = next
 		}
