@@ -24,6 +24,8 @@ const (
 	// copyBurstWindow is the idle time that counts toward later pauses. Only a sustained series of commits,
 	// such as the takeovers of a large fleet, therefore delays a copy.
 	copyBurstWindow = time.Minute
+	// copyRefreshInterval bounds the age of statedir.Copy.InUseAt in a cluster that commits nothing.
+	copyRefreshInterval = time.Minute
 )
 
 // stateCopies keeps a copy of the control state, without the cluster's keys, in each data directory.
@@ -33,6 +35,8 @@ type stateCopies struct {
 	codec       statedir.CopyCodec
 	directories []*copyDirectory
 	isStarted   atomic.Bool
+	// refreshInterval is a time.Duration.
+	refreshInterval atomic.Int64
 
 	// mutex serializes merges and guards the encoding that the directories share.
 	mutex           sync.Mutex
@@ -57,6 +61,7 @@ func (d *copyDirectory) isMergedInto(revision control.Revision) bool {
 func newStateCopies(config Config, store *store) (*stateCopies, error) {
 	codec, err := statedir.NewCopyCodec(store.secrets.SignInKey)
 	copies := &stateCopies{config: config, store: store, codec: codec}
+	copies.refreshInterval.Store(int64(copyRefreshInterval))
 	for _, path := range config.Node.Storage.DataDirectories {
 		copies.directories = append(copies.directories, &copyDirectory{
 			path: path, disk: diskcall.Disk{Timeout: diskcall.DefaultTimeout}, urgent: make(chan struct{}, 1),
@@ -112,9 +117,15 @@ func (c *stateCopies) start(ctx context.Context, tasks *sync.WaitGroup) {
 func (c *stateCopies) keepCurrent(ctx context.Context, directory *copyDirectory) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	var nextCopy time.Time
-	for ctx.Err() == nil && c.store.mirror.WaitForRevision(ctx, control.Revision(directory.savedRevision.Load()+1)) == nil {
+	for ctx.Err() == nil {
+		waitCtx, cancel := context.WithTimeout(ctx, time.Duration(c.refreshInterval.Load()))
+		isRefresh := c.store.mirror.WaitForRevision(waitCtx, control.Revision(directory.savedRevision.Load()+1)) != nil
+		cancel()
+		if ctx.Err() != nil || isRefresh && !c.store.endpoints.hasQuorum() {
+			continue
+		}
 		start := time.Now()
-		err := c.saveCopy(ctx, directory)
+		err := c.saveCopy(ctx, directory, isRefresh)
 		pause := min(max(nextCopy.Sub(start), -copyBurstWindow)+time.Since(start)*saveIntervalFactor, maxSaveInterval)
 		nextCopy = start.Add(pause)
 		if err != nil && ctx.Err() == nil {
@@ -131,12 +142,14 @@ func (c *stateCopies) keepCurrent(ctx context.Context, directory *copyDirectory)
 	}
 }
 
-func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory) error {
+// saveCopy writes a state that is newer than the directory's. With isRefresh it also writes the same revision again, to renew InUseAt.
+func (c *stateCopies) saveCopy(ctx context.Context, directory *copyDirectory, isRefresh bool) error {
 	if err := c.mergeIfRestored(ctx, directory); err != nil {
 		return err
 	}
-	content, revision, err := c.encodeState()
-	if err != nil || !directory.isMergedInto(revision) || int64(revision) <= directory.savedRevision.Load() {
+	content, revision, err := c.encodeState(isRefresh)
+	savedRevision := control.Revision(directory.savedRevision.Load())
+	if err != nil || !directory.isMergedInto(revision) || revision < savedRevision || revision == savedRevision && !isRefresh {
 		return err
 	}
 	if err = c.modifyCopy(directory, func() error { return c.codec.Write(directory.path, content) }); err == nil {
@@ -175,10 +188,10 @@ func (c *stateCopies) mergeIfRestored(ctx context.Context, directory *copyDirect
 	return nil
 }
 
-func (c *stateCopies) encodeState() ([]byte, control.Revision, error) {
+func (c *stateCopies) encodeState(isRefresh bool) ([]byte, control.Revision, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.contentRevision != c.store.mirror.Revision() {
+	if isRefresh || c.contentRevision != c.store.mirror.Revision() {
 		snapshot := statedir.Copy{Update: c.store.mirror.Snapshot("")}
 		if c.store.endpoints.hasSeenLeader() {
 			snapshot.InUseAt = media.NewTimestamp(c.store.endpoints.getLeaderSeenAt())
