@@ -60,6 +60,19 @@ func TestKnownIssueUndeclaredDrillThatJoinsBeforeAnyRealDiskIsMergedAsARealResto
 	assert.NotEmpty(t, joinDrillToRestoreOfItsBackup(t, false, false).getValue(testTokenKey))
 }
 
+func TestKnownIssueHoldReleasedAfterARestoreStaysReleasedInARestoreOfAnOlderBackup(t *testing.T) {
+	t.Parallel()
+	n := startTestCluster(t, 1).nodes[0]
+	n.putValue(testHoldKey, "saved")
+	backupFile := n.writeBackup()
+	n.stop()
+	n.restoreAndStart("")
+	n.deleteKey(testHoldKey)
+	n.keepOnlyDataDirectory()
+	n.restoreAndStart(backupFile)
+	assert.Empty(t, n.getValue(testHoldKey))
+}
+
 // A read of a mapped page beyond the end of its file raises SIGBUS, as a bad sector does.
 func TestKnownIssueFailedReadOfTheDatabaseOfARunningMemberEndsTheProcess(t *testing.T) {
 	t.Parallel()

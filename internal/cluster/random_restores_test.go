@@ -13,7 +13,8 @@ import (
 var restoreSeedCount = flag.Uint64("restore-seeds", 3, "number of seeds of TestRepeatedRestoresOfRandomBackupsUndoNoChange")
 
 // The data directory survives each restore, so the result must be the latest state, whichever backup is restored. The
-// exception is a released hold that the backup has: the state of an earlier restore may be a drill, and releases none.
+// exception is a backup that is restored twice: its hold returns if it was released after the first of those restores.
+// Some seeds above the default count, such as 3, show TestKnownIssueHoldReleasedAfterARestoreStaysReleasedInARestoreOfAnOlderBackup.
 func TestRepeatedRestoresOfRandomBackupsUndoNoChange(t *testing.T) {
 	t.Parallel()
 	const restoreCount, changesPerRestore = 4, 6
@@ -24,18 +25,22 @@ func TestRepeatedRestoresOfRandomBackupsUndoNoChange(t *testing.T) {
 			random, n := rand.New(rand.NewPCG(seed, 0)), startTestCluster(t, 1).nodes[0]
 			// The empty name restores the node's own state directory.
 			backupFiles, expected := []string{"", n.writeBackup()}, map[string]string{}
-			hasHold := map[string]bool{}
+			// isReleasedSinceRestore has a key for each backup file that has been restored.
+			savedHolds, isReleasedSinceRestore := map[string]string{}, map[string]bool{}
 			for restore := range restoreCount {
 				for change := range changesPerRestore {
 					switch key := keys[random.IntN(len(keys))]; {
 					case random.IntN(4) == 0:
 						t.Logf("write backup %d", len(backupFiles))
 						backupFile := n.writeBackup()
-						backupFiles, hasHold[backupFile] = append(backupFiles, backupFile), expected[testHoldKey] != ""
+						backupFiles, savedHolds[backupFile] = append(backupFiles, backupFile), expected[testHoldKey]
 					case expected[key] != "" && random.IntN(2) == 0:
 						t.Logf("delete %q", key)
 						n.deleteKey(key)
 						delete(expected, key)
+						for backupFile, isReleased := range isReleasedSinceRestore {
+							isReleasedSinceRestore[backupFile] = isReleased || key == testHoldKey
+						}
 					default:
 						expected[key] = fmt.Sprintf("value %d.%d", restore, change)
 						t.Logf("set %q to %q", key, expected[key])
@@ -49,12 +54,15 @@ func TestRepeatedRestoresOfRandomBackupsUndoNoChange(t *testing.T) {
 				} else {
 					n.keepOnlyDataDirectory()
 				}
-				n.restoreAndStart(backupFiles[index])
+				backupFile := backupFiles[index]
+				n.restoreAndStart(backupFile)
+				if isReleased, isRestored := isReleasedSinceRestore[backupFile]; !isRestored {
+					isReleasedSinceRestore[backupFile] = false
+				} else if isReleased && expected[testHoldKey] == "" {
+					expected[testHoldKey] = savedHolds[backupFile]
+				}
 				for _, key := range keys {
 					actual := strings.ReplaceAll(n.getValue(key), ", advanced", "")
-					if key == testHoldKey && expected[key] == "" && restore > 0 && hasHold[backupFiles[index]] {
-						expected[key] = actual
-					}
 					require.Equal(t, expected[key], actual, key)
 				}
 				require.NotEmpty(t, n.getValue(pauseKey))
