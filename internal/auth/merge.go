@@ -46,14 +46,14 @@ func MergeAbandonedUser(current, abandoned control.Entry) ([]byte, error) {
 }
 
 // AdoptLostEdits is the control.RollbackMergeFunc of users. Both entries may have the same revisions above rollbackRevision, so a
-// field of later with such a revision always wins.
+// field of later with such a revision wins, unless the field was edited after the restore.
 func AdoptLostEdits(later, lost control.Entry, rollbackRevision control.Revision) ([]byte, error) {
 	lostRow, err := userSchema.DecodeEntry(lost)
 	if err != nil {
 		return nil, err
 	}
 	for _, revision := range []*control.Revision{&lostRow.Value.PasswordRevision, &lostRow.Value.RoleRevision, &lostRow.Value.GroupsRevision} {
-		*revision = min(*revision, rollbackRevision)
+		*revision = control.ClampLostRevision(*revision, rollbackRevision)
 	}
 	lost.Value = userSchema.PutOp(lostRow.Name, lostRow.Value).Value
 	return MergeUsers(lost, later, true)

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,7 +13,28 @@ import (
 	"example.com/fieldcam/internal/wire"
 )
 
-const testRollbackRevision = 50
+const (
+	testRollbackRevision = 50
+	testRestoreRevision  = 1<<control.LineageShift + 10
+)
+
+func TestMergeAfterARollbackKeepsEditsAfterTheRestore(t *testing.T) {
+	for _, test := range []struct{ key, later, lost, expected string }{
+		{
+			"auth/users/bob", `{"role":"administrator","role_revision":51,"groups":["fire"],"groups_revision":51}`,
+			fmt.Sprintf(`{"role":"viewer","role_revision":%d,"groups":["roads"],"groups_revision":90}`, int64(testRestoreRevision)),
+			`"role":"viewer","groups":["fire"]`,
+		},
+		{"recording/holds/1", `"after the rollback"`, `"after the restore"`, "after the restore"},
+	} {
+		newEntry := func(value string, revision control.Revision) control.Entry {
+			return control.Entry{Key: test.key, Value: []byte(`{"version":1,"value":` + value + `}`), Revision: revision}
+		}
+		merged, err := MergeLostEntry(newEntry(test.later, 100), newEntry(test.lost, testRestoreRevision+1), testRollbackRevision)
+		require.NoError(t, err)
+		assert.Contains(t, string(merged), test.expected, test.key)
+	}
+}
 
 func TestMergeAfterARollbackKeepsTheLastEditOfEachField(t *testing.T) {
 	for _, test := range []struct{ key, later, lost, expected string }{
@@ -59,5 +81,42 @@ func TestMergeAfterARollbackKeepsTheLastKeyAndApproval(t *testing.T) {
 		merged, err := record.Decode(control.Entry{Key: record.FormatKey(1), Value: value, Revision: 100})
 		require.NoError(t, err, name)
 		assert.Equal(t, []any{test.key, test.spool, test.isRevoked}, []any{merged.PublicKey[0], merged.EnrolledSpool, merged.Revoked}, name)
+	}
+}
+
+func TestMergeAfterARollbackKeepsFootageApprovalsAndKeyEditsAfterTheRestore(t *testing.T) {
+	newEntry := func(revision control.Revision, edit record.Edit) control.Entry {
+		r := record.New(1, wire.PublicKey{1})
+		r.Revision, r.EnrolledSpool, r.ProvisionalSpools = revision, 1, []media.SpoolID{2, 3}
+		r.RotatedAt, r.Withheld = 10, []media.TimeRange{{Start: 5, End: 10}}
+		_, err := edit(r)
+		require.NoError(t, err)
+		return control.Entry{Key: record.FormatKey(1), Value: record.NewSwapOp(r).Value, Revision: revision + 1}
+	}
+	type outcome struct {
+		key           byte
+		spool         media.SpoolID
+		isRevoked     bool
+		withheldCount int
+	}
+	rotate := record.RotateKey(30, wire.PublicKey{2})
+	for name, test := range map[string]struct {
+		lostRevision control.Revision
+		lost, later  record.Edit
+		expected     outcome
+	}{
+		"lost footage approval":                 {90, record.ApproveWithheld, record.ApproveSpool(2), outcome{1, 2, false, 0}},
+		"lost footage approval, later rotation": {90, record.ApproveWithheld, rotate, outcome{2, 0, false, 0}},
+		"lost rotation, later footage approval": {90, rotate, record.ApproveWithheld, outcome{2, 0, false, 0}},
+		"no footage approval":                   {90, rotate, record.ApproveSpool(2), outcome{2, 0, false, 1}},
+		"device approval after the restore":     {testRestoreRevision, record.ApproveSpool(3), record.ApproveSpool(2), outcome{1, 3, false, 1}},
+		"revocation after the restore":          {testRestoreRevision, record.Revoke(40), rotate, outcome{1, 1, true, 1}},
+		"rotation after the restore":            {testRestoreRevision, rotate, record.Revoke(20), outcome{2, 0, false, 2}},
+	} {
+		value, err := MergeLostEntry(newEntry(60, test.later), newEntry(test.lostRevision, test.lost), testRollbackRevision)
+		require.NoError(t, err, name)
+		merged, err := record.Decode(control.Entry{Key: record.FormatKey(1), Value: value, Revision: 100})
+		require.NoError(t, err, name)
+		assert.Equal(t, test.expected, outcome{merged.PublicKey[0], merged.EnrolledSpool, merged.Revoked, len(merged.Withheld)}, name)
 	}
 }

@@ -37,7 +37,7 @@ var restoreRules = map[string]restoreRule{
 	"backup/latest":        {merge: control.KeepLaterChange},
 	"events/":              {merge: control.KeepLaterChange},
 	"fleet/allocator":      {advance: fleet.AdvanceForRestore, merge: fleet.MergeAllocators},
-	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera, adoptLostEdits: fleet.AdoptLostMove},
+	"fleet/cameras/":       {merge: fleet.MergeCameras, mergeAbandoned: fleet.MergeAbandonedCamera, adoptLostEdits: fleet.AdoptLostEdits},
 	"ownership/": {
 		advance: record.AdvanceForRestore, merge: record.MergeSurviving, mergeAbandoned: record.MergeAbandoned, adoptLostEdits: record.AdoptLostEdits,
 	},
@@ -86,13 +86,15 @@ func MergeAbandonedEntry(current, surviving control.Entry, isConflict bool) ([]b
 	}
 }
 
-// MergeLostEntry is the value for cluster.Config.MergeLostEntry. The lost entry provides the fields that only it has changed, and all
-// that an abandoned restore may.
+// MergeLostEntry is the value for cluster.Config.MergeLostEntry. The lost entry provides the fields that only it has changed, its edits
+// after the restore, and all that an abandoned restore may.
 func MergeLostEntry(later, lost control.Entry, rollbackRevision control.Revision) (_ []byte, err error) {
 	if adoptLostEdits := findRule(later.Key).adoptLostEdits; adoptLostEdits != nil {
 		if later.Value, err = adoptLostEdits(later, lost, rollbackRevision); err != nil {
 			return nil, err
 		}
+	} else if lost.Revision.HasLaterLineageThan(rollbackRevision) {
+		return MergeEntry(lost, later, true)
 	}
 	return MergeAbandonedEntry(later, lost, true)
 }

@@ -85,6 +85,8 @@ type stateHistory struct {
 	// firstOrigins has the lowest origin of each key that was ever carried.
 	firstOrigins map[keyHash]control.Revision
 	seedCommit   control.Revision
+	// mergeCommits has the commits of this lineage that carried entries or resolved conflicts.
+	mergeCommits map[control.Revision]bool
 }
 
 func readHistory(snapshot control.Update) (*stateHistory, error) {
@@ -97,6 +99,7 @@ func readHistory(snapshot control.Update) (*stateHistory, error) {
 		restoreIDs:   map[member.Lineage]string{},
 		origins:      map[carriedKey]control.Revision{},
 		firstOrigins: map[keyHash]control.Revision{},
+		mergeCommits: map[control.Revision]bool{},
 	}
 	for _, entry := range snapshot.Entries {
 		switch {
@@ -128,6 +131,7 @@ func (h *stateHistory) addSource(row control.Row[stateSource]) {
 	if source.Target != member.GetLineage(h.revision) {
 		return
 	}
+	h.mergeCommits[commit] = true
 	if source.IsSeed {
 		h.seedCommit, h.restore, h.restoreIDs[source.Target] = commit, source.Restore, row.Name
 	}

@@ -21,7 +21,8 @@ type mergePlan struct {
 	config             Config
 	// isAbandoned ignores the deletions of surviving.
 	isAbandoned bool
-	// rollbackRevision, unless 0, makes the edits of surviving win each conflict: they follow a rollback to it, which current predates.
+	// rollbackRevision, unless 0, is the revision of a rollback that the edits of surviving follow. They win each conflict
+	// with an edit that current has from before its restore.
 	rollbackRevision control.Revision
 	ops              map[string]mergeOp
 	err              error
@@ -55,7 +56,11 @@ func (p *mergePlan) mergeEntries(entry, survivor control.Entry, isConflict bool)
 		return p.config.MergeAbandonedEntry(entry, survivor, isConflict)
 	case p.rollbackRevision != 0 && isConflict && entry.Exists() && survivor.Exists():
 		// Both histories have issued the same revisions, so those cannot order the changes.
-		if survivor.Value, err = p.config.MergeLostEntry(survivor, entry, p.rollbackRevision); err != nil {
+		lost := entry
+		if lost.Revision = p.current.findOrigin(entry); p.current.mergeCommits[lost.Revision] || !p.current.ancestors.includes(lost.Revision) {
+			lost.Revision = p.rollbackRevision // The merge of an older copy of surviving is no edit after the restore.
+		}
+		if survivor.Value, err = p.config.MergeLostEntry(survivor, lost, p.rollbackRevision); err != nil {
 			return nil, err
 		}
 		isConflict = false

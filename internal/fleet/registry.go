@@ -30,6 +30,8 @@ type Camera struct {
 	Group string         `json:"group"`
 	// CreatedAt is the cluster time of the registration. It is zero for a camera that the first release added.
 	CreatedAt media.Timestamp `json:"created_at,omitzero"`
+	// RenamedAt is the cluster time of the last rename, or zero if that is unknown.
+	RenamedAt media.Timestamp `json:"renamed_at,omitzero"`
 	// FormerGroups has the cluster time at which the camera last left each group.
 	FormerGroups map[string]media.Timestamp `json:"former_groups,omitempty"`
 

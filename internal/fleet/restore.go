@@ -77,8 +77,17 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	return merged.newPutOp().Value, errors.Join(presentErr, err)
 }
 
-// AdoptLostMove is the control.RollbackMergeFunc of cameras. Moves have times, which order them across a rollback.
-func AdoptLostMove(later, lost control.Entry, _ control.Revision) ([]byte, error) {
+// AdoptLostEdits is the control.RollbackMergeFunc of cameras. Renames and moves have times, which order them across a rollback.
+func AdoptLostEdits(later, lost control.Entry, _ control.Revision) ([]byte, error) {
+	laterRow, laterErr := cameraSchema.DecodeEntry(later)
+	lostRow, err := cameraSchema.DecodeEntry(lost)
+	if err := errors.Join(laterErr, err); err != nil {
+		return nil, err
+	}
+	if camera := laterRow.Value; lostRow.Value.RenamedAt > camera.RenamedAt && !camera.sharesOnlyIDWith(lostRow.Value) {
+		camera.Name, camera.RenamedAt = lostRow.Value.Name, lostRow.Value.RenamedAt
+		later.Value = camera.newPutOp().Value
+	}
 	return MergeCameras(later, lost, true)
 }
 

@@ -61,6 +61,9 @@ func (r *Registry) UpdateCamera(ctx context.Context, id media.CameraID, name, gr
 				return err
 			}
 		}
+		if updated.Name != camera.Name {
+			updated.RenamedAt = max(r.config.Now(), camera.RenamedAt+1)
+		}
 		if other := r.FindCamera(updated.Name); other != nil && other.ID != id {
 			return apierror.Errorf(apierror.Conflict, "name %q is already used by camera %d", updated.Name, other.ID)
 		}

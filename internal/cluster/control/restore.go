@@ -40,7 +40,25 @@ var BackupSchema = Schema[Backup]{Prefix: "backup/latest", Version: 1}
 type MergeFunc func(current, surviving Entry, isConflict bool) ([]byte, error)
 
 // RollbackMergeFunc returns the value for a key that changed both before a rollback to rollbackRevision, to lost, and after it, to later.
+// lost.Revision is of a later lineage than rollbackRevision only if lost was edited again after the restore that repaired the rollback.
 type RollbackMergeFunc func(later, lost Entry, rollbackRevision Revision) ([]byte, error)
+
+// LineageShift is the number of low bits of a Revision that count the commits of one lineage. Each restore starts a higher lineage.
+const LineageShift = 36
+
+// HasLaterLineageThan reports whether a restore lies between other and r.
+func (r Revision) HasLaterLineageThan(other Revision) bool {
+	return r>>LineageShift > other>>LineageShift
+}
+
+// ClampLostRevision orders a revision that a rollback has lost before all that were issued again above rollbackRevision. It returns a
+// revision from after the restore unchanged.
+func ClampLostRevision(revision, rollbackRevision Revision) Revision {
+	if revision.HasLaterLineageThan(rollbackRevision) {
+		return revision
+	}
+	return min(revision, rollbackRevision)
+}
 
 // KeepLaterChange is the MergeFunc for rows that are only written as a whole.
 func KeepLaterChange(current, surviving Entry, isConflict bool) ([]byte, error) {

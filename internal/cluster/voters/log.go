@@ -3,10 +3,12 @@ package voters
 import (
 	"cmp"
 	"slices"
+
+	"example.com/fieldcam/internal/cluster/control"
 )
 
 // LineageShift is the number of bits below the lineage in terms, log indexes and revisions.
-const LineageShift = 36
+const LineageShift = control.LineageShift
 
 // LogPosition identifies an entry of the raft log. The high bits of both fields hold the lineage.
 type LogPosition struct{ Term, Index uint64 }

@@ -83,6 +83,9 @@ func ApproveWithheld(r *Record) (bool, error) {
 	if len(r.Withheld) == 0 {
 		return false, nil
 	}
+	for _, withheld := range r.Withheld {
+		r.ApprovedUntil = max(r.ApprovedUntil, withheld.End)
+	}
 	r.Withheld = nil
 	r.Epoch++
 	return true, nil

@@ -52,23 +52,40 @@ func MergeAbandoned(current, abandoned control.Entry) ([]byte, error) {
 }
 
 // AdoptLostEdits is the control.RollbackMergeFunc of records. The later rotation and approval win, and a revocation after the
-// rollback revokes whichever key results.
+// rollback revokes whichever key results. A rotation or revocation after the restore makes it an ordinary conflict.
 func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision control.Revision) ([]byte, error) {
 	later, laterErr := Decode(laterEntry)
 	lost, err := Decode(lostEntry)
 	if err := cmp.Or(laterErr, err); err != nil {
 		return nil, err
 	}
-	hasLaterApproval := lost.PublicKey == later.PublicKey && min(lost.ApprovalRevision, rollbackRevision) > later.ApprovalRevision
-	if lost.RotatedAt <= later.RotatedAt && !hasLaterApproval {
-		return laterEntry.Value, nil
+	lost.ApprovalRevision = control.ClampLostRevision(lost.ApprovalRevision, rollbackRevision)
+	merged := later.Clone()
+	switch {
+	case lost.KeyRevision.HasLaterLineageThan(rollbackRevision):
+		later.Revision = rollbackRevision // resolveConflict compares it with lost.KeyRevision.
+		merged = resolveConflict(lost, later)
+	case lost.RotatedAt > later.RotatedAt || lost.PublicKey == later.PublicKey && lost.ApprovalRevision > later.ApprovalRevision:
+		merged = lost.Clone()
+		if later.Revoked && !lost.Revoked && later.RevokedAt > lost.RotatedAt {
+			merged.Revoked, merged.RevokedAt = true, later.RevokedAt
+		}
+		merged.inheritFootageApproval(later)
+	default:
+		merged.inheritFootageApproval(lost)
 	}
-	if later.Revoked && !lost.Revoked && later.RevokedAt > lost.RotatedAt {
-		lost.Revoked, lost.RevokedAt = true, later.RevokedAt
+	merged.inheritSharedKeyEnd(later)
+	merged.Epoch = max(merged.Epoch, later.Epoch)
+	return NewSwapOp(merged).Value, nil
+}
+
+// inheritFootageApproval removes the withheld ranges that only other has approved. The key of other must not be newer than that of r,
+// or its approval would cover ranges that it never had.
+func (r *Record) inheritFootageApproval(other *Record) {
+	if other.ApprovedUntil > r.ApprovedUntil {
+		r.ApprovedUntil = other.ApprovedUntil
+		r.Withheld = slices.DeleteFunc(r.Withheld, func(withheld media.TimeRange) bool { return withheld.End <= other.ApprovedUntil })
 	}
-	lost.inheritSharedKeyEnd(later)
-	lost.Epoch = max(lost.Epoch, later.Epoch)
-	return NewSwapOp(lost).Value, nil
 }
 
 // mergeRecords takes the operators' edits from mergeEdits, and an epoch above those of both entries.

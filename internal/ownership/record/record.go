@@ -62,6 +62,8 @@ type Record struct {
 	// Withheld lists the capture times between a revocation and the next key. Frames from these
 	// times stay on the camera until a supervisor approves them.
 	Withheld []media.TimeRange `json:"withheld,omitempty"`
+	// ApprovedUntil is the end of the latest approved range. It carries the approval through the merge after a rollback.
+	ApprovedUntil media.Timestamp `json:"approved_until,omitzero"`
 
 	// EnrolledSpool is the first spool that used the key, or the one that an operator approved.
 	EnrolledSpool media.SpoolID `json:"enrolled_spool,omitempty"`
