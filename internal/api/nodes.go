@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
+	"syscall"
+	"time"
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
@@ -12,6 +15,8 @@ import (
 	"example.com/fieldcam/internal/cluster/mesh"
 	"example.com/fieldcam/internal/recording"
 )
+
+const portProbeTimeout = time.Second
 
 // describeNodes joins the node table, the failure detector and the storage status.
 func (s *Server) describeNodes(storage recording.Status) []client.NodeStatus {
@@ -111,15 +116,24 @@ func (s *Server) checkNodeRemoval(c *call, node control.NodeInfo, isForced bool)
 	})
 }
 
-// collectEvents waits until another node has the alerts and audit events of node. It returns false if node does not answer:
-// even a stopped node may have been cut off before, and have confirmed events that only its own disk has.
+// collectEvents waits until another node has the alerts and audit events of node. It returns false if node does not answer and
+// may be running, or went silent before it stopped: a node that is cut off confirms events that only its own disk has.
 func (s *Server) collectEvents(ctx context.Context, node control.NodeInfo) bool {
 	if node.ID == s.Mesh.Self().Node {
 		s.Audit.WaitUntilDurable(ctx)
 		return slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Reachable })
 	}
-	unreachable, err := s.Audit.WaitUntilCaughtUp(ctx)
-	return err == nil && !slices.Contains(unreachable, node.ID)
+	if unreachable, err := s.Audit.WaitUntilCaughtUp(ctx); err == nil && !slices.Contains(unreachable, node.ID) {
+		return true
+	}
+	if slices.ContainsFunc(s.Mesh.Peers(), func(peer mesh.PeerState) bool { return peer.Member.Node == node.ID && peer.WentSilent }) {
+		return false
+	}
+	connection, err := (&net.Dialer{Timeout: portProbeTimeout}).DialContext(ctx, "tcp", node.MeshAddress)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // listNodeNames leaves out the nodes that were removed.

@@ -13,6 +13,12 @@ import (
 
 func TestRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T) {
 	t.Parallel()
+	f := startClusterWithASilentAndThenStoppedNode(t)
+	admin := f.newClient(t, 0, f.ClientConfig().Token)
+	require.ErrorContains(t, admin.RemoveNode(t.Context(), f.Nodes()[3].Name, false), "alerts, bookmarks and audit events")
+}
+
+func startClusterWithASilentAndThenStoppedNode(t *testing.T) fixture {
 	f, ctx := newFixture(t, localcluster.Options{NodeCount: 4}), t.Context()
 	admin, name := f.newClient(t, 0, f.ClientConfig().Token), f.Nodes()[3].Name
 	require.NoError(t, admin.DrainNode(ctx, name, true))
@@ -21,8 +27,13 @@ func TestRemovalOfAStoppedNodeAsksBeforeItDropsItsAlerts(t *testing.T) {
 		return err == nil && status.Nodes[3].Evacuated && !status.Nodes[3].Voter
 	})
 	// To the others, this looks the same as a node that confirmed an alert during a partition and was then stopped.
+	require.NoError(t, f.Pause(3))
+	waitUntil(t, "the node is unreachable", func() bool {
+		status, err := admin.GetStatus(ctx)
+		return err == nil && !status.Nodes[3].Reachable
+	})
 	require.NoError(t, f.Kill(3))
-	require.ErrorContains(t, admin.RemoveNode(ctx, name, false), "alerts, bookmarks and audit events")
+	return f
 }
 
 func TestDeletionThatLosesToAHoldRevokesNoKey(t *testing.T) {

@@ -33,6 +33,7 @@ type peer struct {
 	inbound     [laneCount]context.CancelFunc
 	disconnects uint64
 	detector    Detector
+	wentSilent  bool
 }
 
 func newPeer(ctx context.Context, node NodeID, budget *queueBudget) *peer {
@@ -75,6 +76,7 @@ func (p *peer) receiveHeartbeat(now media.Instant, self, process ProcessID, rece
 	defer p.mutex.Unlock()
 	hasChanged := p.detector.ReceiveHeartbeat(now, self, process, received)
 	p.clock.Store(p.detector.clock)
+	p.wentSilent = p.wentSilent && p.detector.silentTicks > 0
 	return hasChanged
 }
 
@@ -87,6 +89,7 @@ func (p *peer) fillEcho(next *Heartbeat) {
 func (p *peer) advanceTick() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.wentSilent = p.wentSilent || p.detector.silentTicks == suspectAfterTicks && !slices.Contains(p.outbound[:], nil)
 	if shouldReconnect := p.detector.AdvanceTick(); !shouldReconnect {
 		return
 	}
@@ -123,6 +126,6 @@ func (p *peer) getState() PeerState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	state := p.detector.GetState(!slices.Contains(p.outbound[:], nil))
-	state.Disconnects = p.disconnects
+	state.Disconnects, state.WentSilent = p.disconnects, p.wentSilent
 	return state
 }

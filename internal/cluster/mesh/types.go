@@ -58,6 +58,8 @@ type PeerState struct {
 	IsOutdated bool
 	// IsLate is set once the peer has missed its latest heartbeats, before it is suspected. Observers get no call for it.
 	IsLate bool
+	// WentSilent is set if the peer became unreachable while its connections were open. Observers get no call for it.
+	WentSilent bool
 
 	// slowPeers lists the nodes that the peer reports as slow.
 	slowPeers []NodeID
