@@ -61,8 +61,26 @@ func (c *coverage) removeEstimated(ranges []media.TimeRange) []media.TimeRange {
 	for _, estimate := range c.estimates {
 		stated = append(stated, estimate.Stated)
 	}
-	stated = widenRanges(append(stated, c.records.estimated...), store.MaxFrameInterval)
-	return slices.DeleteFunc(slices.Clone(ranges), func(r media.TimeRange) bool { return slices.ContainsFunc(stated, r.Overlaps) })
+	return removeBordering(ranges, append(stated, c.records.estimated...))
+}
+
+// removeBordering removes the ranges that are within store.MaxFrameInterval of one of others.
+func removeBordering(ranges, others []media.TimeRange) []media.TimeRange {
+	others = widenRanges(others, store.MaxFrameInterval)
+	return slices.DeleteFunc(slices.Clone(ranges), func(r media.TimeRange) bool { return slices.ContainsFunc(others, r.Overlaps) })
+}
+
+// listMeasuredPauses returns the reported pauses of series between frames with measured times, intersected with consecutive.
+// The camera has no frame of them, even if the report is estimated because the pause may be a loss.
+func (c *coverage) listMeasuredPauses(series media.Series, consecutive []media.TimeRange) []media.TimeRange {
+	var stated []media.TimeRange
+	for _, estimate := range c.estimates {
+		if estimate.Sequences.Start.Series() == series {
+			stated = append(stated, estimate.Stated)
+		}
+	}
+	pauses := removeBordering(c.records.listPauses(series), stated)
+	return subtractRanges(allTimes, pauses, subtractRanges(allTimes, pauses, consecutive))
 }
 
 // buildTimeline gives each time the state of the strongest evidence about it, or StateUnknown.
@@ -104,6 +122,7 @@ func (c *coverage) buildTimeline(times media.TimeRange, requested ...media.Serie
 		{StateUnavailable, true, onDisk},
 		{StateUnavailable, !c.isComplete, always},
 		{StateLost, isBackfilled, withoutInput},
+		{StateUnknown, isBackfilled, subtractRanges(times, c.listMeasuredPauses(series, stored.paused), lost)},
 		{StateNotUploaded, isBackfilled && c.isBacklogAfterDeletion, c.backlog.Pending},
 		// An earlier report can list frames that have since been uploaded and have expired.
 		{StateNotUploaded, isBackfilled, subtractRanges(times, c.backlog.Pending, expired)},
