@@ -8,4 +8,4 @@
 
 **Test.** `TestReloadInterruptsOnlyATrackThatHasNotPaused`.
 
-**Cost.** A restart within a pause counts as a part of that pause.
+**Cost.** Such a pause reads `unknown`, since [silence does not prove one](bug-AC1-reload-during-silence.md).

@@ -51,8 +51,8 @@ type camera struct {
 	receivedAt [media.TrackCount]media.Instant
 	videoUntil media.Instant
 	finishedAt media.Instant
-	// wasInterrupted has the tracks that the main source was giving when a reload last stopped it.
-	wasInterrupted [media.TrackCount]bool
+	// statesAtReload has the state of each track when a reload last stopped the main source.
+	statesAtReload [media.TrackCount]trackState
 	sourceEnded    bool
 	sourceError    error
 	refusalCount   int

@@ -12,12 +12,23 @@ import (
 )
 
 const (
-	// maxRestartDuration covers the reopening of a source and the wait for its keyframe. A longer gap is the source's own.
+	// maxRestartDuration covers the reopening of a source and the wait for its keyframe. A longer gap may include a pause.
 	maxRestartDuration = 6 * time.Second
 	// A source that stops waits spoolIdleTimeout for a spool that does not write, and spoolWriteTimeout for one that does.
 	spoolIdleTimeout  = 3 * time.Second
 	spoolWriteTimeout = 30 * time.Second
 	spoolPollInterval = 10 * time.Millisecond
+)
+
+// trackState is what a source shows about the capture of one track.
+type trackState int
+
+const (
+	// trackInactive is a track that is disabled, or whose input has ended.
+	trackInactive trackState = iota
+	// trackSilent is a track without recent frames. The camera may have paused, or its frames may not be arriving.
+	trackSilent
+	trackActive
 )
 
 // runningSource is a source that was started with settings. It may have ended since.
@@ -51,13 +62,23 @@ func (c *camera) takeObsoleteSources(now media.Instant, next config.Camera, mode
 		}
 		obsolete = append(obsolete, running.task)
 		if delete(c.sources, track); track == media.TrackVideo {
-			wasActive := func(track media.Track) bool {
-				return !c.sourceEnded && !c.core.IsPause(track, now.Sub(c.receivedAt[track]))
-			}
-			c.wasInterrupted = [media.TrackCount]bool{media.TrackVideo: wasActive(track), media.TrackAudio: wasActive(media.TrackAudio) && !old.NoAudio}
+			c.statesAtReload[media.TrackVideo] = c.getTrackState(now, media.TrackVideo, old)
+			c.statesAtReload[media.TrackAudio] = c.getTrackState(now, media.TrackAudio, old)
 		}
 	}
 	return obsolete
+}
+
+// getTrackState returns the state of track in the main source, which was started with settings.
+func (c *camera) getTrackState(now media.Instant, track media.Track, settings source.Config) trackState {
+	switch {
+	case c.sourceEnded && c.sourceError == nil || track == media.TrackAudio && settings.NoAudio:
+		return trackInactive
+	case c.sourceEnded || c.core.IsPause(track, now.Sub(c.receivedAt[track])):
+		return trackSilent
+	default:
+		return trackActive
+	}
 }
 
 // startSources starts those of the camera's sources that are not running. The low one lasts as long as the main one.
@@ -70,15 +91,15 @@ func (c *camera) startSources(ctx context.Context) {
 			c.sourceEnded, c.sourceError, c.finishedAt = false, nil, 0
 			c.core.SetSourceError(media.TrackAudio, nil)
 		}
-		settings, wasInterrupted := buildSourceSettings(c.config, c.loop.config.Modems, track), c.wasInterrupted
+		settings, previousStates := buildSourceSettings(c.config, c.loop.config.Modems, track), c.statesAtReload
 		if settings.Logger = c.logger; settings.Location != "" && !c.sourceEnded {
-			c.sources[track] = runningSource{c.loop.startTask(ctx, func(ctx context.Context) { c.runSource(ctx, settings, track, wasInterrupted) }), settings}
+			c.sources[track] = runningSource{c.loop.startTask(ctx, func(ctx context.Context) { c.runSource(ctx, settings, track, previousStates) }), settings}
 		}
 	}
 }
 
-// runSource captures the pictures of a source as videoTrack. wasInterrupted has the tracks that its predecessor was giving.
-func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, wasInterrupted [media.TrackCount]bool) {
+// runSource captures the pictures of a source as videoTrack. previousStates has the final track states of its predecessor.
+func (c *camera) runSource(ctx context.Context, settings source.Config, videoTrack media.Track, previousStates [media.TrackCount]trackState) {
 	settings.Stdin, settings.Now = c.loop.config.Stdin, readClock
 	isDiskWorking := true
 	settings.Emit = func(frame source.Frame) error {
@@ -88,10 +109,11 @@ func (c *camera) runSource(ctx context.Context, settings source.Config, videoTra
 		if ctx.Err() != nil && isDiskWorking { // A source that stops emits all that it holds at once.
 			isDiskWorking = c.waitForSpoolQueue(frame)
 		}
-		followsRestart := wasInterrupted[frame.Track]
-		wasInterrupted[frame.Track] = false
+		previousState := previousStates[frame.Track]
+		previousStates[frame.Track] = trackInactive
 		c.loop.events <- func(now media.Instant) { // also after ctx has ended
-			frame.FollowsLoss = frame.FollowsLoss || followsRestart && frame.Captured.Sub(c.nextCaptureAt[frame.Track]) < maxRestartDuration
+			frame.FollowsLoss = frame.FollowsLoss || previousState == trackActive && frame.Captured.Sub(c.nextCaptureAt[frame.Track]) < maxRestartDuration
+			frame.MayFollowLoss = frame.MayFollowLoss || previousState != trackInactive
 			c.captureFrame(now, frame)
 		}
 		return nil

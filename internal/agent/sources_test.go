@@ -18,11 +18,11 @@ import (
 func TestReloadInterruptsOnlyATrackThatHasNotPaused(t *testing.T) {
 	for _, test := range []struct {
 		interval, silence time.Duration
-		expected          bool
+		expected          trackState
 	}{
-		{40 * time.Millisecond, 100 * time.Millisecond, true},
-		{40 * time.Millisecond, time.Second, false},
-		{time.Second, time.Second, true},
+		{40 * time.Millisecond, 100 * time.Millisecond, trackActive},
+		{40 * time.Millisecond, time.Second, trackSilent},
+		{time.Second, time.Second, trackActive},
 	} {
 		c := &camera{loop: &eventLoop{}, logger: slog.New(slog.DiscardHandler), sources: map[media.Track]runningSource{media.TrackVideo: {}}}
 		now := media.Instant(time.Hour)
@@ -37,6 +37,6 @@ func TestReloadInterruptsOnlyATrackThatHasNotPaused(t *testing.T) {
 			c.captureFrame(now, source.Frame{Track: media.TrackVideo, Keyframe: true, Captured: now, Payload: []byte{1}})
 		}
 		c.takeObsoleteSources(now.Add(test.silence), config.Camera{Source: "other.ts"}, nil)
-		require.Equal(t, [media.TrackCount]bool{media.TrackVideo: test.expected}, c.wasInterrupted, "%+v", test)
+		require.Equal(t, [media.TrackCount]trackState{media.TrackVideo: test.expected, media.TrackAudio: trackSilent}, c.statesAtReload, "%+v", test)
 	}
 }

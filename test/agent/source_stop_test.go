@@ -63,3 +63,27 @@ func TestTimeInWhichAReloadDisabledAudioIsNotLost(t *testing.T) {
 	})
 	require.Equal(t, "never_captured", state)
 }
+
+func TestSilenceOfASourceThatAReloadReplacesIsNoPause(t *testing.T) {
+	t.Parallel()
+	c := addCamera(t, startCluster(t))
+	v := &twoCameraVehicle{front: c, clip: c.joinPath("clip.ts")}
+	_, err := h264forms.RunFFmpeg(t.Context(), append(strings.Fields("-f lavfi -i testsrc2=size=64x64:duration=2 -c:v libx264"), v.clip)...)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Mkfifo(c.joinPath("pipe"), 0o600))
+	v.writeFile(frontEntry)
+	v.agentProcess = c.startAgentWithoutKey("--config", c.joinPath("vehicle.yaml"))
+	c.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()))
+	c.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now().Add(time.Second))) // The pause detector needs the frame interval.
+	v.reloadFile(strings.Replace(frontEntry, "CLIP, loop: true", c.joinPath("pipe"), 1), "the configuration is reloaded")
+	silentAt := media.NewTimestamp(time.Now().Add(time.Second))
+	time.Sleep(3 * time.Second) // the minimum duration of the gap
+	v.reloadFile(frontEntry, "the configuration is reloaded")
+	c.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now().Add(time.Second)))
+	waitUntil(t, "the gap is unknown or lost, and precedes saved video", func() bool {
+		timeline, err := c.api.GetTimeline(t.Context(), c.id, client.TimeRange{Start: silentAt, End: media.NewTimestamp(time.Now())})
+		require.NoError(t, err)
+		ranges := timeline.Ranges
+		return len(ranges) > 1 && (ranges[0].State == "unknown" || ranges[0].State == "lost") && ranges[1].State == "saved"
+	})
+}
