@@ -8,4 +8,4 @@
 
 **Test.** `TestStallShiftsNeitherTrack`, of whose 540 cases 56 failed.
 
-**Cost.** A clock that is 10% wrong is rescaled after about 4 s instead of 1.2 s. Drift correction covers that time.
+**Cost.** A clock that is 10% wrong is rescaled after about 4 s instead of 1.2 s. Until then its frames are up to 500 ms early.

@@ -19,6 +19,8 @@ const (
 	driftTolerance = 50 * time.Millisecond
 	// A frame that is later than stallTolerance was delayed, or follows a pause that its timestamp omits.
 	stallTolerance = 500 * time.Millisecond
+	// maxCorrectionStep limits how much of timeline.rateError one frame interval absorbs, so that it does not become a pause.
+	maxCorrectionStep = stallTolerance / 2
 	// maxHeldBytes limits the frames of one track that wait for their capture time to be decided.
 	maxHeldBytes = 32 << 20
 	// frameOverhead is the memory that a held frame takes besides its payload.
@@ -44,6 +46,8 @@ type timeline struct {
 	// restartAt is the earliest time at which a looped recording starts again.
 	restartAt media.Instant
 	clockRate clockRateEstimator
+	// rateError is how far capture times still lag position because of the time before a slow clock was detected.
+	rateError time.Duration
 
 	burst burst
 	late  lateFrames
@@ -75,6 +79,7 @@ func (t *timeline) addFrame(frame *timedFrame) {
 	if frame.isFirst {
 		t.flushFrames(false)
 		t.isRecorded, t.clockRate, frame.FollowsLoss = frame.isRecorded, clockRateEstimator{}, false
+		t.rateError = 0
 	}
 	// A pipe drops no data. Counters that jump at a keyframe are those of a new encoder process, or of a relay that lost input.
 	if frame.FollowsLoss && frame.isPiped && frame.Keyframe {
@@ -136,11 +141,15 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 	lateness := frame.arrived.Sub(captured)
 	isDiscontinuous := interval < 0 || -lateness > maxLiveTimestampJump
 	isCatchingUp := len(t.late.frames) > 0 && t.late.isCatchingUp // Such frames say nothing about the clock's rate.
+	t.rateError -= min(t.rateError, max(interval, 0), maxCorrectionStep)
 	switch {
 	case isDiscontinuous || !isCatchingUp && t.clockRate.addInterval(sourceInterval, waited):
 		mayBeBuffered := isDiscontinuous && (frame.isPiped || frame.arrived.Sub(t.position) > stallTolerance)
 		t.releaseLateFrames(len(t.late.frames), true)
 		frame.FollowsLoss, frame.MayFollowLoss = false, false
+		if t.rateError = 0; !isDiscontinuous {
+			t.rateError = max(frame.arrived.Sub(t.previous.Captured)-waited, 0)
+		}
 		if t.minLateness, t.pendingSlew = 0, 0; mayBeBuffered {
 			t.extendBurst(frame)
 		} else {
@@ -166,7 +175,10 @@ func (t *timeline) setLiveCaptureTime(frame *timedFrame, captured media.Instant)
 
 func (t *timeline) setCaptureTime(frame *timedFrame, captured media.Instant) {
 	if frame.Captured = captured; t.previous != nil {
-		frame.Captured = max(captured, t.previous.Captured.Add(minFrameInterval))
+		frame.Captured = max(captured.Add(-t.rateError), t.previous.Captured.Add(minFrameInterval))
+	}
+	if t.rateError > stallTolerance {
+		frame.IsTimeEstimated, frame.Uncertainty = true, t.rateError
 	}
 	frame.isDated = true
 	t.previous, t.position = frame, captured

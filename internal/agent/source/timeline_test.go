@@ -190,3 +190,28 @@ func TestStallShiftsNeitherTrack(t *testing.T) {
 		}
 	}
 }
+
+func TestRescalingASlowClockLeavesNoGap(t *testing.T) {
+	for _, interval := range []time.Duration{testInterval, 100 * time.Millisecond, 200 * time.Millisecond} {
+		for _, ratio := range []float64{0.011, 0.5, 0.7, 0.8, 0.83, 0.86, 0.9, 0.92} {
+			var s synchronizer
+			var nominal time.Duration
+			for ; nominal < 15*time.Second; nominal += interval {
+				timestamp := time.Duration(float64(nominal) * ratio)
+				frame := timedFrame{decodeTime: timestamp, arrived: media.Instant(nominal), isFirst: nominal == 0, followsPicture: true}
+				s.addFrame(new(frame))
+				frame.Track, frame.videoTime = media.TrackAudio, &timestamp
+				s.addFrame(new(frame))
+			}
+			var maxStep time.Duration
+			for index, picture := range s.pictures[1:] {
+				maxStep = max(maxStep, picture.Captured.Sub(s.pictures[index].Captured), s.datedAudio[index+1].Captured.Sub(s.datedAudio[index].Captured))
+				if index >= probeWaitCount { // Earlier frames are dated before the rate is measured.
+					require.LessOrEqual(t, picture.arrived.Sub(picture.Captured), max(stallTolerance, picture.Uncertainty)+time.Millisecond)
+				}
+			}
+			assert.Less(t, maxStep, 500*time.Millisecond, "interval=%v ratio=%v", interval, ratio)
+			assert.InDelta(t, nominal-interval, s.lastPicture.Captured.Sub(0), float64(time.Millisecond), "interval=%v ratio=%v", interval, ratio)
+		}
+	}
+}
