@@ -107,12 +107,32 @@ func TestAudioPauseOnPlainUDPIsNoLoss(t *testing.T) {
 }
 
 func TestSixteenPacketsMissingFromAPPictureAreMarked(t *testing.T) {
-	_, clip := encodeClip(t, "clip.ts", "-vf scale=320:240,noise=alls=50:allf=t -c:v libx264 -bf 0 -qp 20")
+	checkHiddenLossIsMarked(t, "")
+}
+
+func TestInterSlicesAreNotParsedWhileTheReaderLags(t *testing.T) {
+	clip := encodeClipWithHiddenLoss(t, "")
+	for lag, isParsed := range map[time.Duration]bool{10 * time.Millisecond: true, 200 * time.Millisecond: false} {
+		var received []*timedFrame
+		demuxer := newTSDemuxer(newTestStream(&received))
+		demuxer.stream.config.Now = func() media.Instant { return media.Instant(lag) }
+		require.NoError(t, demuxer.addDatagram(datagram{data: clip, isUnnumbered: true, arrived: new(media.Instant(0))}))
+		require.Equal(t, isParsed, received[5].Damaged, "lag=%v", lag)
+	}
+}
+
+// encodeClipWithHiddenLoss returns a clip, encoded with encoderOptions, that lacks 16 packets of the P picture at index 5.
+func encodeClipWithHiddenLoss(t *testing.T, encoderOptions string) []byte {
+	_, clip := encodeClip(t, "clip.ts", "-vf scale=320:240,noise=alls=50:allf=t -c:v libx264 -bf 0 -qp 20 "+encoderOptions)
 	packets := listVideoPackets(clip)
 	starts := slices.DeleteFunc(slices.Clone(packets), func(index int) bool { return !(*tsPacket)(clip[index*tsPacketSize:]).startsPayloadUnit() })
 	first := slices.Index(packets, starts[5]) + 2
 	require.Less(t, packets[first+16], starts[6]-1)
-	received := demuxUnnumbered(t, slices.Concat(clip[:packets[first]*tsPacketSize], clip[packets[first+16]*tsPacketSize:]))
+	return slices.Concat(clip[:packets[first]*tsPacketSize], clip[packets[first+16]*tsPacketSize:])
+}
+
+func checkHiddenLossIsMarked(t *testing.T, encoderOptions string) {
+	received := demuxUnnumbered(t, encodeClipWithHiddenLoss(t, encoderOptions))
 	require.False(t, received[4].Damaged)
 	require.True(t, received[5].Damaged)
 }

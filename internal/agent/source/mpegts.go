@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
 
@@ -85,6 +86,9 @@ func readMPEGTS(ctx context.Context, input io.Reader, s *stream) error {
 	}
 }
 
+// maxParsingLag is the age of a datagram above which inter slices are not parsed, so that the socket's buffer does not overflow.
+const maxParsingLag = 50 * time.Millisecond
+
 // datagram is a part of a transport stream.
 type datagram struct {
 	data []byte
@@ -116,6 +120,7 @@ func (d *tsDemuxer) readDatagrams(receive func() (datagram, error)) error {
 func (d *tsDemuxer) addDatagram(received datagram) error {
 	d.video.isUnnumbered, d.stream.normalizer.ChecksSliceData = received.isUnnumbered, received.isUnnumbered
 	d.audio.isUnnumbered = received.isUnnumbered
+	d.stream.normalizer.SkipsInterSlices = received.arrived != nil && d.stream.config.Now().Sub(*received.arrived) > maxParsingLag
 	if d.stream.arrived = received.arrived; received.followsLoss {
 		d.isAligned = d.isAligned && len(d.unparsed) == 0
 		d.unparsed = nil

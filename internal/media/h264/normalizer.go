@@ -43,6 +43,8 @@ type Normalizer struct {
 	Orientation Orientation
 	// ChecksSliceData makes Normalize parse every slice, to find a loss that the container does not show.
 	ChecksSliceData bool
+	// SkipsInterSlices limits ChecksSliceData to intra pictures.
+	SkipsInterSlices bool
 
 	sps, pps   map[uint32][]byte
 	references ReferenceTracker
@@ -131,6 +133,8 @@ func (n *Normalizer) checkSliceData(units [][]byte) bool {
 	history := &n.interChecks
 	if isIntraReference(units) {
 		history = &n.intraChecks
+	} else if n.SkipsInterSlices {
+		return true
 	}
 	isChecked, isComplete := n.references.parameters.checkSlices(units)
 	if history.hasPassed = history.hasPassed || isChecked && isComplete; !isComplete && !history.hasPassed {
