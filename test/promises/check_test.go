@@ -202,17 +202,20 @@ func TestEveryCheckHasAFailingCase(t *testing.T) {
 }
 
 func TestSteadyGapCountExcludesFramesCapturedDuringTwoFaults(t *testing.T) {
-	for faultCount, expected := range []int{1, 1, 0} {
+	for _, test := range []struct {
+		faultCount, expected int
+		deliverySeconds      float64
+	}{{0, 1, 10}, {1, 1, 10}, {2, 0, 10}, {2, 1, 13}} {
 		lines := newTestHistory()
 		lines.lines["camera"]["group"] = steadyGroup
-		lines.skipFrames(3, 10)
-		lines.lines["deliver 2"]["time_ns"] = convertSeconds(10)
-		for node := range faultCount {
+		lines.skipFrames(3, int(test.deliverySeconds))
+		lines.lines["deliver 2"]["time_ns"] = convertSeconds(test.deliverySeconds)
+		for node := range test.faultCount {
 			lines.appendLine("fault", 2, object{"node": node, "fault": "node_pause", "end_ns": convertSeconds(4)})
 		}
 		history, err := ReadHistory(lines.encodeFiles(t))
 		require.NoError(t, err)
-		require.Equal(t, expected, history.ComputeSummary().SteadyGapCount, "faultCount %d", faultCount)
+		require.Equal(t, test.expected, history.ComputeSummary().SteadyGapCount, "%+v", test)
 	}
 }
 

@@ -49,10 +49,10 @@ func (h *History) addSteadyFigures(summary *Summary, s *subscription) {
 		if len(next.gaps) == 0 {
 			continue
 		}
-		// The missing frames were captured after the previous one, which may have been delivered long after a fault.
+		// The missing frames were captured after the previous one, which may have been delivered up to maxStallDuration later.
 		start := previous.time
 		if f := s.camera.findMatch(previous.identity); f != nil {
-			start = f.capturedAt
+			start = max(f.capturedAt, previous.time-maxStallDuration)
 		}
 		if h.countFaultyNodes(start, next.time) < 2 {
 			summary.SteadyGapCount++

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestOnlyAMuchSlowerMinorityIsDegraded(t *testing.T) {
@@ -120,6 +121,8 @@ func TestPortSlightlyBelowTheLoadFailsTheLoadProbe(t *testing.T) {
 		}
 		return slow
 	}
-	assert.Equal(t, []NodeID{2}, runTicks(10*reportTicks, probeBytesPerTick*85/100))
+	for tick := range 10 * reportTicks {
+		require.Equal(t, []NodeID{2}, runTicks(1, probeBytesPerTick*90/100), "tick %d", tick)
+	}
 	assert.Empty(t, runTicks(reportTicks, 2*probeBytesPerTick))
 }

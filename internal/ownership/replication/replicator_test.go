@@ -127,6 +127,19 @@ func TestPromotedReplicaPublishesTheGOPAndTheRecentTailBeforeIt(t *testing.T) {
 	assert.Equal(t, media.SequenceSet{newRange(11, 12)}, c.second.durable)
 }
 
+func TestHistoryOfAnUnwatchedCameraKeepsAShorterTail(t *testing.T) {
+	var h history
+	for counter := range uint32(12) {
+		frame := liveFrame{newDelivery(unwatchedCamera, counter, true), media.Instant(time.Duration(counter) * 100 * time.Millisecond)}
+		h.pushFrame(retainedFrame{liveFrame: frame}, true, false)
+	}
+	var counters []uint32
+	for _, frame := range h.frames {
+		counters = append(counters, frame.Sequence.Counter())
+	}
+	assert.Equal(t, []uint32{8, 9, 10, 11}, counters)
+}
+
 func TestOwnerKeepsUnacceptedFramesForItsNextReplica(t *testing.T) {
 	c := newTestCluster(t)
 	c.submitLive(t, 0, 3)
