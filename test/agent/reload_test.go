@@ -130,16 +130,25 @@ func checkReloadsDuringFile(t *testing.T, api *client.Client) {
 	v.reloadFile("modems: [lo]\nspool_limit: 1GB\n"+frontEntry+strings.Replace(rearEntry, "name: rear", "name: cabin", 1), "the configuration is reloaded")
 	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()))
 	var frames []client.Frame
+	// The last frames before the rotation may be backfill, which no later sequence reveals.
 	waitUntil(t, "the recording has no gap", func() bool {
 		frames = v.rear.waitForBackfill(2)
-		first, last := frames[0], frames[len(frames)-1]
-		require.Equal(t, first.Run, last.Run)
-		interval := frames[1].CaptureTime.Sub(first.CaptureTime)
-		return last.CaptureTime.Sub(first.CaptureTime) < time.Duration(len(frames))*interval-interval/2
+		require.Equal(t, frames[0].Run, frames[len(frames)-1].Run)
+		return !hasTimeGap(frames, time.Second/30)
 	})
 	for index, frame := range frames {
 		require.Equal(t, frames[index%clipFrameCount].Payload, frame.Payload, "frame %d", index)
 	}
+}
+
+// hasTimeGap compares neighbors, since the slew of a clock correction adds up to more than an interval over many frames.
+func hasTimeGap(frames []client.Frame, interval time.Duration) bool {
+	for index, frame := range frames[1:] {
+		if frame.CaptureTime.Sub(frames[index].CaptureTime) >= interval+interval/2 {
+			return true
+		}
+	}
+	return false
 }
 
 func checkReloadWithBlockedSpool(t *testing.T, api *client.Client) {
