@@ -14,6 +14,10 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 )
 
+// A log entry of more than largeTransactionBytes can delay the heartbeats of a slow member until an election starts.
+// Proposing it again after that election would cause the next.
+const largeTransactionBytes = 1 << 20
+
 // Transaction is a commit that may be sent to any members, any number of times. It is executed at
 // most once, and every copy gets the same Outcome. A client can therefore retry it at once when the
 // leader fails, instead of waiting to learn what became of the first copy.
@@ -66,7 +70,7 @@ func (m *Member) Execute(ctx context.Context, transaction Transaction) (Outcome,
 		return Outcome{}, err
 	}
 	return runAttached(ctx, m, func(ctx context.Context) (Outcome, error) {
-		response, err := m.submitRequest(ctx, encodeTransaction(transaction))
+		response, err := m.submitTransaction(ctx, transaction)
 		if err != nil {
 			return Outcome{}, err
 		}
@@ -131,9 +135,30 @@ func (m *Member) readEntries(ctx context.Context, keys []string, etcdRevision in
 	return entries, nil
 }
 
-// submitRequest submits request again whenever a leader is elected. etcd itself waits more than
-// 5 s for a proposal that was lost with the old leader.
+// submitTransaction proposes a large transaction only if a linearizable read finds no executed copy.
+func (m *Member) submitTransaction(ctx context.Context, transaction Transaction) (*pb.TxnResponse, error) {
+	request, byteCount := encodeTransaction(transaction), 0
+	for _, op := range transaction.Ops {
+		byteCount += op.Size()
+	}
+	return m.retryAfterElections(ctx, func(ctx context.Context) (*pb.TxnResponse, error) {
+		if byteCount > largeTransactionBytes {
+			response, err := m.server.Txn(ctx, &pb.TxnRequest{Compare: request.Compare, Failure: request.Failure})
+			if err != nil || !response.Succeeded {
+				return response, err
+			}
+		}
+		return m.server.Txn(ctx, request)
+	})
+}
+
 func (m *Member) submitRequest(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return m.retryAfterElections(ctx, func(ctx context.Context) (*pb.TxnResponse, error) { return m.server.Txn(ctx, request) })
+}
+
+// retryAfterElections calls submit again whenever a leader is elected. etcd itself waits more than
+// 5 s for a proposal that was lost with the old leader.
+func (m *Member) retryAfterElections(ctx context.Context, submit func(context.Context) (*pb.TxnResponse, error)) (*pb.TxnResponse, error) {
 	for {
 		leaderChanged := m.server.LeaderChangedNotify()
 		attempt, cancel := context.WithCancel(ctx)
@@ -144,7 +169,7 @@ func (m *Member) submitRequest(ctx context.Context, request *pb.TxnRequest) (*pb
 			case <-attempt.Done():
 			}
 		})
-		response, err := m.server.Txn(attempt, request)
+		response, err := submit(attempt)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return response, err
