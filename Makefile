@@ -13,6 +13,8 @@ SIMULATION_PACKAGES := ./internal/sim/bondlab ./internal/sim/deterministic
 UNIT_PACKAGES = $(filter-out $(shell go list $(CLUSTER_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 # Each package or file of tests that starts clusters gets at least three cores, or the whole machine.
 CLUSTER_JOBS := $(shell cores=$$(nproc); echo $$((cores >= 16 ? 4 : cores >= 6 ? 2 : 1)))
+# All of those packages together run one cluster per core.
+CLUSTERS_PER_JOB := $(shell echo $$(($$(nproc) / $(CLUSTER_JOBS))))
 
 .PHONY: build test lint test-go test-unit test-simulation test-cluster test-browser known-issues dist release-check
 
@@ -41,7 +43,7 @@ test-simulation:
 # Results are not cached, because the cache does not track the sources of the binary that the tests start.
 test-cluster: bin/versitygw
 	.ci/install-packages
-	go test -race -p $(CLUSTER_JOBS) -count 1 $(CLUSTER_PACKAGES)
+	go test -race -p $(CLUSTER_JOBS) -parallel $(CLUSTERS_PER_JOB) -count 1 $(CLUSTER_PACKAGES)
 
 test-browser: bin/versitygw node_modules/.package-lock.json
 	go build -buildvcs=false -o bin/test/ ./cmd/fieldcam ./test/browser/testcluster

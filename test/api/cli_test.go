@@ -163,39 +163,6 @@ func TestCommands(t *testing.T) {
 		w.waitForOutput("camera list --needs-approval --json", "[]")
 	})
 
-	t.Run("import", func(t *testing.T) {
-		w := f.newWorkstation(t)
-		w.writeFile("fleet.csv", newSheet(4000)+"unit-7;fire\r\n")
-		w.requireFailure("camera import fleet.csv", `row 4002: name "unit-7" is also in row 8`)
-		w.writeFile("fleet.csv", newSheet(4000))
-		w.requireFailure("camera import fleet.csv --keys-file missing/keys.csv", "--keys-file")
-		require.Regexp(t, `New cameras: +4000`, w.runCommand("camera import fleet.csv"))
-		require.Regexp(t, `Unchanged: +4000`, w.runCommand("camera import fleet.csv"))
-		keys, err := os.ReadFile(filepath.Join(w.directory, "stream-keys.csv"))
-		require.NoError(t, err)
-		require.Equal(t, 4000, strings.Count(string(keys), ",fieldcam1_"))
-
-		w.requireFailure("agent --upload-only --spool-dir spool --key-file stream-keys.csv", "this camera's stream_key")
-		w.requireFailure("agent --upload-only --spool-dir spool --key-file "+w.runCommand("camera rotate unit-1"), "not a path")
-		w.runRedirected("camera rotate unit-1", "unit-1.key")
-		info, err := os.Stat(filepath.Join(w.directory, "unit-1.key"))
-		require.NoError(t, err)
-		require.EqualValues(t, 0o600, info.Mode())
-
-		w.requireFailure("agent --key-file a.key --key-file b.key --source clip.mp4", "--key-file is given more than once")
-		w.requireFailure("camera list --group a --group b", "--group is given more than once")
-		w.requireFailure("camera reissue-keys", "--all")
-		require.Contains(t, w.runCommand("camera reissue-keys --all"), "reissued-keys.csv: 4000.")
-		w.writeFile("moves.csv", "name,group\nunit-3,jail\nunit-0,jail")
-		w.waitForOutput("camera import moves.csv --dry-run", "move unit-3 district 2 jail add unit-0 - jail")
-
-		w.runCommand("camera delete unit-1 unit-2")
-		w.waitForOutput("audit unit-2 --text Deleted", "camera.delete unit-2")
-		w.runCommand("camera rename unit-9 drone-9")
-		w.waitForOutput("camera move drone-9 air", "drone-9 air")
-		w.waitForOutput("__complete camera show dro", "drone-9 air")
-	})
-
 	t.Run("accounts", func(t *testing.T) {
 		w := f.newWorkstation(t)
 		w.writeFile("scraper.token", w.runCommand("token create scraper --no-groups --expires-in 90d"))
@@ -220,4 +187,39 @@ func TestCommands(t *testing.T) {
 		w.runCommand("logout")
 		w.requireFailure("status", "no credential")
 	})
+}
+
+// It is not parallel: with the race detector, these commits need several cores to finish within the nodes' timeouts.
+func TestImportCommands(t *testing.T) {
+	f := newFixture(t, localcluster.Options{})
+	w := f.newWorkstation(t)
+	w.writeFile("fleet.csv", newSheet(4000)+"unit-7;fire\r\n")
+	w.requireFailure("camera import fleet.csv", `row 4002: name "unit-7" is also in row 8`)
+	w.writeFile("fleet.csv", newSheet(4000))
+	w.requireFailure("camera import fleet.csv --keys-file missing/keys.csv", "--keys-file")
+	require.Regexp(t, `New cameras: +4000`, w.runCommand("camera import fleet.csv"))
+	require.Regexp(t, `Unchanged: +4000`, w.runCommand("camera import fleet.csv"))
+	keys, err := os.ReadFile(filepath.Join(w.directory, "stream-keys.csv"))
+	require.NoError(t, err)
+	require.Equal(t, 4000, strings.Count(string(keys), ",fieldcam1_"))
+
+	w.requireFailure("agent --upload-only --spool-dir spool --key-file stream-keys.csv", "this camera's stream_key")
+	w.requireFailure("agent --upload-only --spool-dir spool --key-file "+w.runCommand("camera rotate unit-1"), "not a path")
+	w.runRedirected("camera rotate unit-1", "unit-1.key")
+	info, err := os.Stat(filepath.Join(w.directory, "unit-1.key"))
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode())
+
+	w.requireFailure("agent --key-file a.key --key-file b.key --source clip.mp4", "--key-file is given more than once")
+	w.requireFailure("camera list --group a --group b", "--group is given more than once")
+	w.requireFailure("camera reissue-keys", "--all")
+	require.Contains(t, w.runCommand("camera reissue-keys --all"), "reissued-keys.csv: 4000.")
+	w.writeFile("moves.csv", "name,group\nunit-3,jail\nunit-0,jail")
+	w.waitForOutput("camera import moves.csv --dry-run", "move unit-3 district 2 jail add unit-0 - jail")
+
+	w.runCommand("camera delete unit-1 unit-2")
+	w.waitForOutput("audit unit-2 --text Deleted", "camera.delete unit-2")
+	w.runCommand("camera rename unit-9 drone-9")
+	w.waitForOutput("camera move drone-9 air", "drone-9 air")
+	w.waitForOutput("__complete camera show dro", "drone-9 air")
 }
