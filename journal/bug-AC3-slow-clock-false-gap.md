@@ -6,7 +6,8 @@
 350 ms, so the step could exceed the limit of a pause. Slower clocks had that gap before.
 
 **Fix.** Each following frame absorbs at most one frame interval of the error, and at most 250 ms. Frames are marked as estimated while over 500 ms remain.
+A change of the rate also keeps the mark of a loss before its frame, which it used to clear.
 
-**Test.** `TestRescalingASlowClockLeavesNoGap`.
+**Tests.** `TestRescalingASlowClockLeavesNoGap`, `TestRescalingAClockKeepsALossMark`.
 
 **Cost and limits.** Capture times stay early for about as long again as the error. The first five frames are dated before any rate is measured.

@@ -57,6 +57,6 @@ func TestKnownIssueStopEmitsTheVideoInTheSRTLatencyBuffer(t *testing.T) {
 	require.NoError(t, err)
 	sendOverSRT(t, connection, clip)
 	cancel()
-	<-result
+	require.ErrorIs(t, <-result, context.Canceled)
 	require.Equal(t, 10, frameCount)
 }

@@ -146,8 +146,9 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 	case isDiscontinuous || !isCatchingUp && t.clockRate.addInterval(sourceInterval, waited):
 		mayBeBuffered := isDiscontinuous && (frame.isPiped || frame.arrived.Sub(t.position) > stallTolerance)
 		t.releaseLateFrames(len(t.late.frames), true)
-		frame.FollowsLoss, frame.MayFollowLoss = false, false
-		if t.rateError = 0; !isDiscontinuous {
+		if isDiscontinuous {
+			frame.FollowsLoss, frame.MayFollowLoss, t.rateError = false, false, 0
+		} else {
 			t.rateError = max(frame.arrived.Sub(t.previous.Captured)-waited, 0)
 		}
 		if t.minLateness, t.pendingSlew = 0, 0; mayBeBuffered {

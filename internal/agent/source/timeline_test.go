@@ -215,3 +215,14 @@ func TestRescalingASlowClockLeavesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestRescalingAClockKeepsALossMark(t *testing.T) {
+	var line timeline
+	for index := range 100 {
+		nominal := time.Duration(index) * testInterval
+		frame := &timedFrame{Frame: Frame{FollowsLoss: true}, decodeTime: nominal / 2, arrived: media.Instant(nominal), isFirst: index == 0}
+		line.addFrame(frame)
+		require.Equal(t, index > 0, frame.FollowsLoss, "index=%d", index)
+	}
+	require.NotZero(t, line.clockRate.ratio)
+}
