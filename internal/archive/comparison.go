@@ -222,7 +222,7 @@ func (a *Archive) inspectObjects(ctx context.Context, ids []ObjectID, readsAll b
 // publishInspected is publishObjects for the results of inspectObject. If another node reads an object of which this
 // one has found nothing, they have different buckets.
 func (a *Archive) publishInspected(ctx context.Context, objects []Object, readBack ReadBackFunc) error {
-	rejected, err := a.publishObjects(ctx, objects, readBack)
+	_, rejected, err := a.publishObjects(ctx, objects, readBack)
 	for _, object := range rejected {
 		if len(object.Spans) == 0 {
 			a.disputedObject.Store(&object.ID)

@@ -73,14 +73,16 @@ func (a *Archive) verifyFrames(ctx context.Context, object *Object, selected med
 }
 
 // publishObjects adds to the log those of objects that another node can read. If that is not all, it returns the others
-// with errReadBackFailed.
-func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack ReadBackFunc) (rejected []Object, _ error) {
+// with errReadBackFailed. doneCount is the number of leading objects that are listed or rejected, also after an error.
+func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack ReadBackFunc) (doneCount int, rejected []Object, _ error) {
 	var valid []Object
-	// Each call has a timeout, which all objects together could exceed on a slow link.
+	var readBackErr error
+	// A failed call discards only the downloads of its own batch.
 	for batch := range slices.Chunk(objects, maxConcurrentRequests) {
 		isValid, err := readBack(ctx, batch)
 		if err != nil {
-			return nil, fmt.Errorf("read objects back on another node: %w", err)
+			readBackErr = fmt.Errorf("read objects back on another node: %w", err)
+			break
 		}
 		for i, object := range batch {
 			if i < len(isValid) && isValid[i] {
@@ -90,10 +92,13 @@ func (a *Archive) publishObjects(ctx context.Context, objects []Object, readBack
 			}
 		}
 	}
-	if err := a.appendObjects(ctx, valid); err != nil || len(rejected) == 0 {
-		return nil, err
+	if err := a.appendObjects(ctx, valid); err != nil {
+		return 0, nil, err
 	}
-	return rejected, fmt.Errorf("%d objects are not archived: %w", len(rejected), errReadBackFailed)
+	if len(rejected) > 0 && readBackErr == nil {
+		readBackErr = fmt.Errorf("%d objects are not archived: %w", len(rejected), errReadBackFailed)
+	}
+	return len(valid) + len(rejected), rejected, readBackErr
 }
 
 func (a *Archive) appendObjects(ctx context.Context, objects []Object) error {

@@ -144,8 +144,8 @@ func (u *Uploader) publishWritten(ctx context.Context, minCount int) error {
 	if len(objects) < minCount {
 		return nil
 	}
-	rejected, err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
-	if err == nil || errors.Is(err, errReadBackFailed) {
+	doneCount, rejected, err := u.Archive.publishObjects(ctx, objects, u.ReadBack)
+	if objects = objects[:doneCount]; doneCount > 0 {
 		u.Archive.suspectReplacedLosses(objects)
 		u.mutex.Lock()
 		defer u.mutex.Unlock()

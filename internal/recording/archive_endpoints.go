@@ -17,6 +17,10 @@ import (
 	"example.com/fieldcam/internal/store"
 )
 
+// readBackTimeout allows for a slow link to the store that other downloads share. The call fails earlier if a request to
+// the store makes no progress, or the failure detector suspects the node.
+const readBackTimeout = 30 * time.Minute
+
 // archiveEndpoints are the queries that a node answers from the archive. A node that lacks the setting, the bucket or a
 // current index asks another.
 type archiveEndpoints struct {
@@ -78,7 +82,7 @@ func (s *Service) registerArchiveEndpoints() archiveEndpoints {
 			return s.archive.ListAll(camera)
 		}),
 		fixes:    registerArchiveEndpoint(s, "fixes", searchTimeout, s.handleArchivePositions),
-		readBack: registerArchiveEndpoint(s, "read-back", searchTimeout, s.archive.VerifyObjects),
+		readBack: registerArchiveEndpoint(s, "read-back", readBackTimeout, s.archive.VerifyObjects),
 	}
 }
 

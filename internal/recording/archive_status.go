@@ -59,9 +59,8 @@ func (s *Service) buildArchiveReport() archiveReport {
 		report.UploadError = "uploads are slower than recording"
 	}
 	if upload := s.upload.Load(); upload != nil {
-		if report.IsStalled = time.Since(upload.since) > 2*s.config.Archive.ObjectDuration; upload.err != nil {
-			report.UploadError = upload.err.Error()
-		}
+		report.IsStalled = time.Since(upload.since) > 2*s.config.Archive.ObjectDuration
+		report.UploadError = cmp.Or(upload.describeFailure(s.config.Archive.ObjectDuration), report.UploadError)
 	}
 	for _, text := range s.maintenanceErrors.Range {
 		report.MaintenanceError = max(report.MaintenanceError, text.(string))

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,8 +15,21 @@ import (
 
 // uploadState describes the attempts of this node since its last successful upload.
 type uploadState struct {
-	since time.Time
-	err   error
+	since    time.Time
+	err      error
+	failedAt time.Time
+}
+
+// describeFailure returns the text of err, or "". An attempt returns archive.ErrNoIndex at once, so one that is older than
+// maxAge shows that a later attempt has passed that check and is still running.
+func (u *uploadState) describeFailure(maxAge time.Duration) string {
+	switch {
+	case u.err == nil:
+		return ""
+	case errors.Is(u.err, archive.ErrNoIndex) && time.Since(u.failedAt) > maxAge:
+		return "an upload or its read-back is still running"
+	}
+	return u.err.Error()
 }
 
 // minGrowingPeriods is the number of consecutive periods with a growing backlog after which uploads are too slow.
@@ -72,12 +86,12 @@ func (s *Service) runUploads(ctx context.Context) {
 		pause = s.getArchiveInterval()
 		if previous := s.upload.Load(); err != nil {
 			selectsSingleCopies = false // Otherwise one frame that keeps failing would exclude the others from all later periods.
-			if s.upload.Store(&uploadState{previous.since, err}); previous.err == nil && ctx.Err() == nil && s.getArchiveRevision() != 0 {
+			if s.upload.Store(&uploadState{previous.since, err, time.Now()}); previous.err == nil && ctx.Err() == nil && s.getArchiveRevision() != 0 {
 				s.config.Logger.Warn("upload to the archive failed and will be repeated", "error", err)
 			}
 			continue
 		} else if failure := uploader.GetFailure(); failure != nil {
-			s.upload.Store(&uploadState{previous.since, failure})
+			s.upload.Store(&uploadState{previous.since, failure, time.Now()})
 		} else {
 			s.upload.Store(nil)
 		}
