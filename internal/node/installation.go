@@ -13,8 +13,11 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// permanentAddressType is the addr_assign_type of a hardware address that the adapter itself has.
-const permanentAddressType = "0"
+// These are the addr_assign_type of a hardware address that the adapter itself has, and of one that software has set.
+const (
+	permanentAddressType = "0"
+	assignedAddressType  = "3"
+)
 
 // identifyInstallation returns an ID that differs for a file-level copy of the state directory, which has another
 // createdAt, and for a disk image on another physical or virtual machine. root is the root directory of the host.
@@ -30,13 +33,24 @@ func identifyInstallation(root fs.FS, createdAt time.Time) archive.Installation 
 }
 
 // listAdapterAddresses returns the sorted permanent addresses of the network adapters. It leaves out interfaces without a
-// device, such as those of containers, whose addresses can change at each start.
+// device, such as those of containers, whose addresses can change at each start. An assigned address can too, so
+// those count only on a host that shows no permanent one.
 func listAdapterAddresses(root fs.FS) (addresses []string) {
+	var assigned []string
 	devices, _ := fs.Glob(root, "sys/class/net/*/device") // It fails only for a malformed pattern.
 	for _, device := range devices {
-		if directory := path.Dir(device); readOptionalFile(root, directory+"/addr_assign_type") == permanentAddressType {
-			addresses = append(addresses, readOptionalFile(root, directory+"/address"))
+		readAttribute := func(name string) string { return readOptionalFile(root, path.Join(path.Dir(device), name)) }
+		switch assignType, beforeBonding := readAttribute("addr_assign_type"), readAttribute("bonding_slave/perm_hwaddr"); {
+		case beforeBonding != "":
+			addresses = append(addresses, beforeBonding)
+		case assignType == permanentAddressType:
+			addresses = append(addresses, readAttribute("address"))
+		case assignType == assignedAddressType:
+			assigned = append(assigned, readAttribute("address"))
 		}
+	}
+	if len(addresses) == 0 {
+		addresses = assigned
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)

@@ -27,3 +27,18 @@ func TestInstallationIDChangesWithTheMachineButNotAtARestart(t *testing.T) {
 		assert.Equal(t, expectsChange, identifyInstallation(root, time.Unix(1, 0)).ID != original.ID, changedFile)
 	}
 }
+
+func TestInstallationIDIncludesAdaptersWithAssignedAddresses(t *testing.T) {
+	identifyHost := func(assignType, address, beforeBonding string) string {
+		return identifyInstallation(fstest.MapFS{
+			"sys/class/net/eth0/device":                    {},
+			"sys/class/net/eth0/addr_assign_type":          {Data: []byte(assignType)},
+			"sys/class/net/eth0/address":                   {Data: []byte(address)},
+			"sys/class/net/eth0/bonding_slave/perm_hwaddr": {Data: []byte(beforeBonding)},
+		}, time.Unix(1, 0)).ID
+	}
+	const original, image, bond = "52:54:00:00:00:01", "52:54:00:00:00:02", "52:54:00:00:00:03"
+	assert.Equal(t, identifyHost("0", original, ""), identifyHost("3", bond, original), "the adapter joins a bond")
+	assert.NotEqual(t, identifyHost("3", bond, original), identifyHost("3", bond, image), "an image of a bonded host")
+	assert.NotEqual(t, identifyHost("3", original, ""), identifyHost("3", image, ""), "an image without a permanent address")
+}
