@@ -7,10 +7,15 @@ import (
 	"example.com/fieldcam/internal/media"
 )
 
-// placeholderGroup has no retention period until an administrator sets one.
-const placeholderGroup = "recovered"
+func formatPlaceholderName(id media.CameraID) string { return fmt.Sprintf("recovered camera %d", id) }
 
-// NewPlaceholderOp returns the write of a row for a camera that has footage, and whose name and group are lost.
-func NewPlaceholderOp(id media.CameraID) control.Op {
-	return Camera{ID: id, Name: fmt.Sprintf("recovered camera %d", id), Group: placeholderGroup}.newPutOp()
+// NewPlaceholderOp returns the write of a row for a camera that has footage, and whose name and group are lost. The name
+// of its group includes now, so that no existing retention rule or user's group applies to it.
+func NewPlaceholderOp(id media.CameraID, now media.Timestamp) control.Op {
+	return Camera{ID: id, Name: formatPlaceholderName(id), Group: "recovered-" + now.Time().UTC().Format("20060102-150405")}.newPutOp()
+}
+
+// isPlaceholder reports whether c is from NewPlaceholderOp, and was neither renamed nor moved.
+func (c Camera) isPlaceholder() bool {
+	return c.CreatedAt == 0 && c.Name == formatPlaceholderName(c.ID) && len(c.FormerGroups) == 0
 }

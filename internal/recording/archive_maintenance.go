@@ -38,7 +38,7 @@ type ArchiveConfig struct {
 	CameraPrefix string
 	MergeCameras control.MergeFunc
 	// NewPlaceholderOp returns the write of a row for a camera whose name and group are unknown.
-	NewPlaceholderOp func(media.CameraID) control.Op
+	NewPlaceholderOp func(camera media.CameraID, now media.Timestamp) control.Op
 	// MergeDrillCamera returns nil for a camera that is not to be added. knownBefore is that of archive.Policy.
 	MergeDrillCamera func(current, drill control.Entry, knownBefore, now media.Timestamp) ([]byte, error)
 	ReadOrigins      func() (Origins, error)
@@ -71,9 +71,12 @@ func (s *Service) runArchive(ctx context.Context) {
 	isStarted := func() bool { return s.getArchiveRevision() != 0 }
 	// It does no harm if two nodes run the maintainer's tasks for a while.
 	isMaintainer := func() bool { return s.latest.Load().findArchiveMaintainer() == s.self }
+	group.Go(func() {
+		// If this waited for the bucket, nodes that change one at a time during an outage would all be new at its end.
+		s.runArchiveTask(ctx, archiveTask{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return s.registerInstallations(ctx) }})
+	})
 	for _, task := range []archiveTask{
 		{"start the archive", pollInterval, true, s.mayStartArchive, func() error { return a.Start(ctx, s.getClusterTime()) }},
-		{"check whether the nodes are a clone", pollInterval, true, isStarted, func() error { return s.registerInstallations(ctx) }},
 		// The errors of these two are those of a disk or an object, which have their own alarms.
 		{"evict archived footage", pollInterval, false, isStarted, func() error { return a.Evict(ctx, config.LocalRetention) }},
 		{"inspect archived objects", pollInterval, false, isStarted, func() error { return a.InspectSuspects(ctx, s.readBackObjects) }},
@@ -86,11 +89,13 @@ func (s *Service) runArchive(ctx context.Context) {
 			return status.NeedsComparison || isMaintainer() && s.getClusterTime().Sub(status.ComparedAt).Abs() > comparisonInterval
 		}, func() error { return a.Compare(ctx, s.getClusterTime(), s.readBackObjects) }},
 	} {
+		isDue := task.isDue
+		task.isDue = func() bool { return a.GetStatus().IsReadable && isDue() }
 		group.Go(func() { s.runArchiveTask(ctx, task) })
 	}
 }
 
-// archiveTask is a step that runs at interval, while the node reaches the bucket and isDue.
+// archiveTask is a step that runs at interval, while isDue.
 type archiveTask struct {
 	description string
 	interval    time.Duration
@@ -103,7 +108,7 @@ type archiveTask struct {
 func (s *Service) runArchiveTask(ctx context.Context, task archiveTask) {
 	for hasFailed := false; wait.Sleep(ctx, task.interval) == nil; {
 		var err error
-		if s.archive.GetStatus().IsReadable && task.isDue() {
+		if task.isDue() {
 			err = task.run()
 		}
 		if errors.Is(err, archive.ErrNoIndex) || errors.Is(err, control.ErrConflict) || ctx.Err() != nil {

@@ -136,12 +136,12 @@ func (s *Service) addPlaceholderCameras(ctx context.Context) error {
 	if err := errors.Join(policyErr, indexErr, err); err != nil {
 		return err
 	}
-	hasRow := map[string]bool{}
+	hasRow, now := map[string]bool{}, s.getClusterTime()
 	for _, entry := range entries {
 		hasRow[entry.Key] = true
 	}
 	for _, camera := range cameras {
-		op := s.config.Archive.NewPlaceholderOp(camera)
+		op := s.config.Archive.NewPlaceholderOp(camera, now)
 		if hasRow[op.Key] || origins.HasTombstone(op.Key) {
 			continue
 		}

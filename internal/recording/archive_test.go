@@ -31,12 +31,12 @@ import (
 func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 	opened := archive.New(archive.Config{
 		Bucket: node.bucket, CheckBucket: func(context.Context) error { return nil }, Secret: config.ExportKey.Seed(),
-		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger,
+		Control: config.Control, Store: config.Store, FS: node.storeConfig.FS, Logger: config.Logger, Installation: node.installation,
 	})
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
 	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }
 	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
-	config.Archive.NewPlaceholderOp = func(id media.CameraID) control.Op {
+	config.Archive.NewPlaceholderOp = func(id media.CameraID, _ media.Timestamp) control.Op {
 		return control.Put(fmt.Sprint("cameras/", id), []byte("placeholder"))
 	}
 	return config.Archive, opened.Close

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/cluster/control/controltest"
@@ -44,7 +45,8 @@ type testNode struct {
 	*Service
 	storeConfig store.Config
 	// bucket is nil for a node without the archive setting.
-	bucket bucket.Bucket
+	bucket       bucket.Bucket
+	installation archive.Installation
 	// stop is nil while the node is down.
 	stop func()
 }
