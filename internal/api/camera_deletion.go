@@ -18,6 +18,10 @@ import (
 // maxDeletedCameras keeps a deletion within one atomic commit.
 const maxDeletedCameras = 5000
 
+// checkedRevisions holds the revision of each ownership record at which its camera had no footage. An epoch begins and is sealed
+// with a new revision, so a retry after a conflict repeats the slow lookups only for records that have changed.
+type checkedRevisions map[media.CameraID]control.Revision
+
 // deleteCameras leaves each camera's revoked ownership record, which goes on refusing its key.
 func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (noContent, error) {
 	if err := checkCameraCount(request.Cameras, maxDeletedCameras); err != nil {
@@ -27,7 +31,8 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	if err != nil {
 		return noContent{}, err
 	}
-	if err := s.checkDeletable(c.ctx, cameras); err != nil {
+	checked := checkedRevisions{}
+	if err := s.checkDeletable(c.ctx, cameras, checked); err != nil {
 		return noContent{}, err
 	}
 	// The camera's row is claimed here too, so that a superseded deletion revokes no key.
@@ -36,7 +41,7 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 		return noContent{}, err
 	}
 	ctx := control.WithPrecondition(c.ctx, recording.LastHoldKey, func(control.Entry) error { return s.checkUnheld(c.ctx, cameras) })
-	listRevocations := func() ([]control.Op, error) { return s.prepareDeletion(c.ctx, cameras) }
+	listRevocations := func() ([]control.Op, error) { return s.prepareDeletion(c.ctx, cameras, checked) }
 	if err := s.Fleet.DeleteCameras(ctx, convertSlice(cameras, getCameraID), c.principal, listRevocations); err != nil {
 		return noContent{}, err
 	}
@@ -48,7 +53,7 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 
 // prepareDeletion returns the revocations to commit with the deletion of cameras, so that a refused deletion revokes no unused key.
 // They conflict with a first connection.
-func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera) (revocations []control.Op, _ error) {
+func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera, checked checkedRevisions) (revocations []control.Op, _ error) {
 	var running []media.CameraID
 	for _, camera := range cameras {
 		switch current, exists := s.Ownership.Lookup(camera.ID); {
@@ -62,7 +67,7 @@ func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera) (
 			revocations = append(revocations, record.NewSwapOp(revoked))
 		}
 	}
-	if err := s.checkDeletable(ctx, cameras); err != nil || len(running) == 0 {
+	if err := s.checkDeletable(ctx, cameras, checked); err != nil || len(running) == 0 {
 		return revocations, err
 	}
 	// Only the coordinator can seal an epoch. The next attempt checks what that epoch has recorded.
@@ -91,8 +96,8 @@ func (s *Server) checkUnheld(ctx context.Context, cameras []*fleet.Camera) error
 	return nil
 }
 
-// checkDeletable refuses cameras that are in use or that footage or a hold refers to.
-func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) error {
+// checkDeletable refuses cameras that are in use or that footage or a hold refers to. It adds the others to checked.
+func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera, checked checkedRevisions) error {
 	if err := s.checkUnheld(ctx, cameras); err != nil {
 		return err
 	}
@@ -113,6 +118,9 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 		if trustsRecords && exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 && !s.Recording.IsInCatalog(camera.ID) {
 			continue // It has never connected.
 		}
+		if exists && checked[camera.ID] == record.Revision {
+			continue
+		}
 		if err := s.checkNoFootage(ctx, camera); err != nil {
 			return err
 		}
@@ -121,6 +129,9 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera) er
 			return err
 		} else if hasObjects {
 			return apierror.Errorf(apierror.Conflict, "camera %q has archived objects; it can be deleted once retention has deleted them", camera.Name)
+		}
+		if exists {
+			checked[camera.ID] = record.Revision
 		}
 	}
 	return nil
