@@ -48,10 +48,14 @@ func (c *Cluster) catchUp(ctx context.Context) {
 }
 
 // publishPeriodically commits what commands have saved without a quorum, and rewrites this node's row after a restore has
-// replaced it, until ctx ends.
+// replaced it, until ctx ends or another host replaces the node.
 func (c *Cluster) publishPeriodically(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: warningInterval}
 	for publishedLineage := c.store.getLineage(); wait.Sleep(ctx, saveInterval) == nil; {
+		if row, _ := c.store.nodes.Get(c.Self().ID); c.HasCaughtUp() && c.isReplacedBy(row) {
+			c.replaced <- c.newDuplicateNodeError(row)
+			return
+		}
 		if !c.HasCaughtUp() || !c.HasQuorum() {
 			continue
 		}

@@ -57,6 +57,7 @@ type Cluster struct {
 	server     *http.Server
 	metrics    metrics
 	removed    chan struct{}
+	replaced   chan error
 	rolledBack chan struct{}
 	cancel     context.CancelFunc
 	tasks      sync.WaitGroup
@@ -88,7 +89,7 @@ func Open(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{
-		config: clusterConfig, directory: directory,
+		config: clusterConfig, directory: directory, replaced: make(chan error, 1),
 		removed: make(chan struct{}), rolledBack: make(chan struct{}), catchUpDone: make(chan struct{}),
 	}
 	if err := c.loadState(ctx); err != nil {

@@ -25,6 +25,23 @@ func applyConfig(row control.NodeInfo, node config.Node) control.NodeInfo {
 
 var errDuplicateNode = errors.New("another host has the identity of this node")
 
+func (c *Cluster) newDuplicateNodeError(row control.NodeInfo) error {
+	return fmt.Errorf("%w at %s; delete %q and join again, under another name if that host is in use",
+		errDuplicateNode, row.ControlAddress, c.directory.Path())
+}
+
+func (c *Cluster) hasLaterJoin(row control.NodeInfo) bool {
+	return int64(row.JoinRevision) > c.store.joinRevision.Load()
+}
+
+// isReplacedBy reports whether row, which has this node's ID, is that of a host that has joined later at another address.
+func (c *Cluster) isReplacedBy(row control.NodeInfo) bool {
+	return c.hasLaterJoin(row) && row.ControlAddress != c.config.Node.Cluster.Advertise
+}
+
+// Replaced delivers one error if another host replaces this node after it has caught up. It should then stop.
+func (c *Cluster) Replaced() <-chan error { return c.replaced }
+
 // publishSelf catches up with the control state and writes the node's configuration to its row.
 func (c *Cluster) publishSelf(ctx context.Context) error {
 	if err := c.store.Sync(ctx); err != nil {
@@ -32,12 +49,17 @@ func (c *Cluster) publishSelf(ctx context.Context) error {
 	}
 	self := c.Self()
 	row, listed := c.store.nodes.Get(self.ID)
-	if !listed || row == self {
+	if !listed {
 		return nil
 	}
-	isReplaced := row.JoinRevision > c.store.joinRevision
-	if row.ControlAddress != self.ControlAddress && (isReplaced || c.supervisor.prober.isRunningElsewhere(ctx, row, self.ControlAddress)) {
-		return fmt.Errorf("%w at %s; delete %q and join under another name", errDuplicateNode, row.ControlAddress, c.directory.Path())
+	if c.isReplacedBy(row) || (row.ControlAddress != self.ControlAddress && c.supervisor.prober.isRunningElsewhere(ctx, row, self.ControlAddress)) {
+		return c.newDuplicateNodeError(row)
+	}
+	if c.hasLaterJoin(row) { // This disk is an image from before a join at the same address.
+		c.adoptJoinRevision(row.JoinRevision)
+	}
+	if row == self {
+		return nil
 	}
 	_, err := control.NodeSchema.Modify(ctx, c.store, self.ID.String(), func(row *control.NodeInfo, exists bool) error {
 		if !exists {

@@ -59,12 +59,20 @@ func (c *Cluster) saveState() error {
 		return nil
 	}
 	state := c.store.exportState()
-	state.JoinRevision = c.store.joinRevision
+	state.JoinRevision = control.Revision(c.store.joinRevision.Load())
 	if err := c.directory.WriteState(state); err != nil {
 		return err
 	}
 	c.savedRevision = state.Snapshot.Revision
 	return nil
+}
+
+// adoptJoinRevision raises the node's join revision to revision, and makes the next saveState write it.
+func (c *Cluster) adoptJoinRevision(revision control.Revision) {
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	c.store.joinRevision.Store(int64(revision))
+	c.savedRevision = 0
 }
 
 // exportState dates the state at the last sign of a quorum. A later date would make a restore during the outage look like a drill.

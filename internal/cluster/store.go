@@ -44,7 +44,7 @@ type store struct {
 	// loadedAt is the statedir.State.SavedAt of the state from which the store began.
 	loadedAt time.Time
 	// joinRevision is statedir.State.JoinRevision.
-	joinRevision control.Revision
+	joinRevision atomic.Int64
 	// isPausePending makes the next Sync pause deletion. Nothing is deleted without a successful Sync.
 	isPausePending atomic.Bool
 }
@@ -69,7 +69,7 @@ func newStore(state statedir.State, node config.Node, logger *slog.Logger) (*sto
 	s := &store{mirror: mirror, secrets: record.Value.Secrets, credentials: credentials, loadedAt: state.SavedAt}
 	s.nodes = control.NewNodeTable(s, logger, nil)
 	self, _ := s.nodes.Get(state.Node)
-	s.joinRevision = cmp.Or(state.JoinRevision, self.JoinRevision, 1)
+	s.joinRevision.Store(int64(cmp.Or(state.JoinRevision, self.JoinRevision, 1)))
 	s.Watch(sourceSchema.Prefix, s.trackRestoreID)
 	client := rpc.NewClient(credentials.NewClientTLS(), getSourceIP(node))
 	client.Transport = lineageTransport{client.Transport.(*http.Transport), s}

@@ -119,6 +119,8 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 		return err
 	case <-n.cluster.Removed():
 		return cluster.ErrRemoved
+	case err := <-n.cluster.Replaced():
+		return err
 	case <-n.cluster.RolledBack():
 		return cluster.ErrRolledBack
 	case <-ctx.Done():
