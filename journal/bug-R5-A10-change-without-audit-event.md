@@ -6,5 +6,5 @@
 - **Fix:** The commit also writes its events under `api/pending-events/`. After the request, its node, or the first running one, records
   those that the log lacks, and deletes the row once two nodes have them.
 - **Test:** `TestEveryCommittedChangeOfAKilledNodeIsAudited`.
-- **Cost and limits:** Larger commits, and a deletion up to twice a second. An event that only the absent node had shows twice after it
-  returns. A revocation is now recorded when it commits, not when it is requested.
+- **Cost and limits:** Larger commits, and a deletion up to twice a second.
+  A revocation is now recorded when it commits, not when it is requested.

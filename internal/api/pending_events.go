@@ -13,10 +13,7 @@ import (
 	"example.com/fieldcam/internal/wait"
 )
 
-const (
-	pendingCommitPollInterval = 500 * time.Millisecond
-	recoveredEventNote        = "recorded from the commit; the request may have had no answer"
-)
+const pendingCommitPollInterval = 500 * time.Millisecond
 
 // pendingCommit is written in the commit of a change, and is deleted once two nodes have the change's audit events.
 // Normally the request's handler has recorded those by then. After a crash or a timeout they are made from this row.
@@ -110,7 +107,7 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 		}
 		if stored.Node == event.Node && keysByAction[stored.Action] != "" {
 			key := eventKey{camera: stored.Camera}
-			if strings.HasSuffix(stored.Detail, recoveredEventNote) {
+			if stored.IsRecovered() {
 				key.action = stored.Action
 			}
 			isRecorded[key] = true
@@ -118,7 +115,7 @@ func (s *Server) recordMissingEvents(ctx context.Context, commit pendingCommit) 
 	}
 	for _, pending := range commit.Events {
 		if event.Action, event.Detail = pending.Action, pending.Detail; commit.Change != "" {
-			event.Detail = strings.TrimPrefix(pending.Detail+"; "+recoveredEventNote, "; ")
+			event.Detail = strings.TrimPrefix(pending.Detail+"; "+audit.RecoveredEventNote, "; ")
 		}
 		if len(pending.Cameras) == 0 {
 			pending.Cameras = []pendingCamera{{}}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +21,25 @@ func TestEachCommitOfAnInterruptedDeletionIsAuditedOnce(t *testing.T) {
 	page, err := log.SearchPage(ctx, audit.Query{}, 3, requestTimeout)
 	require.NoError(t, err)
 	require.Equal(t, []string{"camera.delete", "camera.revoke"}, convertSlice(page.Events, func(event audit.Event) string { return event.Action }))
+}
+
+func TestSearchOmitsRecoveredEventsThatRepeatAnotherEvent(t *testing.T) {
+	log, ctx := runAuditLog(t, meshtest.New(t, 1).Meshes[0]), t.Context()
+	original := audit.Event{Time: 1, Node: "node3", Actor: "admin", Action: "hold.add", Camera: 1}
+	recovered := original
+	recovered.Detail = audit.RecoveredEventNote
+	others := slices.Repeat([]audit.Event{recovered}, 5)
+	others[0].Time, others[1].Node, others[2].Actor, others[3].Action, others[4].Camera = 2, "node2", "bob", "camera.delete", 0
+	recordAndSearch := func(events ...audit.Event) []audit.Event {
+		for _, event := range events {
+			log.RecordWithBackpressure(event)
+		}
+		require.NoError(t, log.CommitEvents(ctx))
+		page, err := log.SearchPage(ctx, audit.Query{}, 100, requestTimeout)
+		require.NoError(t, err)
+		return page.Events
+	}
+	require.ElementsMatch(t, others, recordAndSearch(others...))
+	require.ElementsMatch(t, append(others, recovered), recordAndSearch(recovered, recovered))
+	require.ElementsMatch(t, append(others, original), recordAndSearch(original))
 }

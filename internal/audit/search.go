@@ -204,6 +204,9 @@ func (c *searchCursor) testEntry(db *pebble.DB, id, value []byte) (event Event, 
 	if isRepeated, err := isRepeatedMarker(db, &event, id); err != nil || isRepeated {
 		return Event{}, false, err
 	}
+	if isRedundant, err := isRedundantRecovery(db, &event, id); err != nil || isRedundant {
+		return Event{}, false, err
+	}
 	err = readViewingEnd(db, &event)
 	return event, event.latestEnd() >= c.Period.Start, err
 }
