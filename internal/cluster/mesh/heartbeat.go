@@ -57,7 +57,9 @@ func (m *Mesh) runHeartbeats(ctx context.Context, writers *sync.WaitGroup) {
 				continue
 			}
 			for _, p := range *m.peers.Load() {
-				p.advanceTick()
+				if m.config.IsKnownToRun == nil || !m.config.IsKnownToRun(p.node) {
+					p.advanceTick()
+				}
 			}
 			// Takeovers wait for every node's suspicion, so it goes out in the same tick.
 			m.publishStates()

@@ -34,6 +34,8 @@ type Config struct {
 	GetHealth func() Health
 	// GetPollDelay is too. It returns how long video waits for this node to handle it.
 	GetPollDelay func() time.Duration
+	// IsKnownToRun is nil except in tests. The silence of a peer for which it is true is not counted.
+	IsKnownToRun func(NodeID) bool
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
 }

@@ -170,6 +170,8 @@ func TestEveryLaneEndsWithItsConnection(t *testing.T) {
 
 func TestNodeIsSuspectedWhileItsEventLoopIsBlocked(t *testing.T) {
 	cluster := meshtest.New(t, 2)
+	cluster.AllowSuspicion(0)
+	cluster.AllowSuspicion(1)
 	ctx, unblock := context.WithCancel(t.Context())
 	defer unblock()
 	// The loop has at most GOMAXPROCS workers.

@@ -23,6 +23,8 @@ import (
 )
 
 // Cluster is a set of running meshes. The mesh at index i has NodeID i+1.
+//
+// A mesh is suspected only after Stop, AllowSuspicion or DelayHeartbeats, and not because the test process lacks CPU time.
 type Cluster struct {
 	Meshes []*mesh.Mesh
 	// Loops has the event loop of each, which outlives a restart.
@@ -35,6 +37,7 @@ type Cluster struct {
 	stops           []func()
 	health          []atomic.Pointer[mesh.Health]
 	heartbeatDelays []atomic.Int64
+	isKnownToRun    []atomic.Bool
 }
 
 // New starts nodeCount meshes and waits until all reach each other. They stop when the test ends.
@@ -43,7 +46,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	c := &Cluster{
 		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
-		heartbeatDelays: make([]atomic.Int64, nodeCount),
+		heartbeatDelays: make([]atomic.Int64, nodeCount), isKnownToRun: make([]atomic.Bool, nodeCount),
 	}
 	for index := range nodeCount {
 		c.Loops = append(c.Loops, eventlooptest.StartLoop(t))
@@ -56,6 +59,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 // Stop ends the mesh at index, as if its process had exited.
 func (c *Cluster) Stop(index int) {
 	if stop := c.stops[index]; stop != nil {
+		c.AllowSuspicion(index)
 		stop()
 		c.stops[index] = nil
 	}
@@ -72,8 +76,12 @@ func (c *Cluster) Restart(index int) {
 // SetHealth sets what the mesh at index reports in its heartbeats.
 func (c *Cluster) SetHealth(index int, health mesh.Health) { c.health[index].Store(&health) }
 
+// AllowSuspicion makes the peers of the mesh at index count its silence, until it restarts.
+func (c *Cluster) AllowSuspicion(index int) { c.isKnownToRun[index].Store(false) }
+
 // DelayHeartbeats makes the mesh at index wait for delay before each heartbeat.
 func (c *Cluster) DelayHeartbeats(index int, delay time.Duration) {
+	c.AllowSuspicion(index)
 	c.heartbeatDelays[index].Store(int64(delay))
 }
 
@@ -87,9 +95,11 @@ func (c *Cluster) start(index int) {
 	require.NoError(c.t, err)
 	self := mesh.Member{Node: mesh.NodeID(index + 1), Process: mesh.NewProcessID()}
 	c.SetHealth(index, mesh.Health{})
+	c.isKnownToRun[index].Store(true)
 	m := mesh.New(mesh.Config{
 		Self: self, Loop: c.Loops[index], Listener: listener, ServerTLS: c.tls, ClientTLS: c.tls, QueueBytes: 64 << 20,
 		GetHealth: func() mesh.Health { return c.getHealth(index) }, Logger: slog.New(slog.DiscardHandler),
+		IsKnownToRun: func(node mesh.NodeID) bool { return int(node) <= len(c.isKnownToRun) && c.isKnownToRun[node-1].Load() },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
