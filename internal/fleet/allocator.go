@@ -28,13 +28,17 @@ var allocatorSchema = control.Schema[allocator]{Prefix: "fleet/allocator", Versi
 // skipIDsAfterResume skips one ID for each second since the last skip, if the voters have resumed from their disks since.
 // Those disks may be a snapshot, and only the clock shows for how long the cluster issued IDs after it.
 func (a *allocator) skipIDsAfterResume(resumeCount int, now media.Timestamp) {
-	if resumeCount <= a.ResumeCount {
-		return
+	if resumeCount > a.ResumeCount {
+		a.ResumeCount = resumeCount
+		a.skipIDsUntil(now)
 	}
+}
+
+func (a *allocator) skipIDsUntil(now media.Timestamp) {
 	lastID := int64(now.Sub(firstSkipTime) / time.Second)
 	if a.SkippedAt != 0 {
 		lastID = int64(a.LastID) + int64(now.Sub(a.SkippedAt)/time.Second)
 	}
 	a.LastID = media.CameraID(max(int64(a.LastID), min(lastID, maxSkippedID)))
-	a.ResumeCount, a.SkippedAt = resumeCount, now
+	a.SkippedAt = now
 }

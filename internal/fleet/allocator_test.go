@@ -42,6 +42,17 @@ func TestRolledBackVotersIssueNoCameraIDAgain(t *testing.T) {
 	}
 }
 
+func TestRestoreIssuesNoCameraIDThatFollowedASkip(t *testing.T) {
+	for name, backup := range map[string]control.Op{"this release": NewSeedOp(), "earlier release": allocatorSchema.PutOp("", allocator{LastID: 7})} {
+		now := time.Now()
+		_, lastBefore := addCamerasToSnapshot(t, backup, 1, now, 50)
+		entry, err := AdvanceForRestore(control.Entry{Key: backup.Key, Value: backup.Value}, time.Second)
+		require.NoError(t, err)
+		firstAfter, _ := addCamerasToSnapshot(t, control.Put(entry.Key, entry.Value), 1, now.Add(time.Second), 1)
+		require.Greater(t, firstAfter, lastBefore, name)
+	}
+}
+
 func TestCameraIDsStartAtOneUntilAllVotersRestart(t *testing.T) {
 	first, _ := addCamerasToSnapshot(t, NewSeedOp(), 0, time.Now().Add(time.Hour), 1)
 	require.EqualValues(t, 1, first)

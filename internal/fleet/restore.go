@@ -34,6 +34,7 @@ func AdvanceForRestore(entry control.Entry, elapsed time.Duration) (control.Entr
 	if err != nil {
 		return entry, err
 	}
+	value.skipIDsUntil(media.NewTimestamp(time.Now())) // The cluster may have skipped since the backup.
 	lastID := int64(value.LastID) + MaxCameraCount + int64(max(elapsed, 0)/time.Second)*skippedIDsPerSecond
 	if lastID > math.MaxUint32-MaxCameraCount {
 		return entry, fmt.Errorf("advance camera IDs: a backup that is %v old would exhaust them", elapsed)
