@@ -73,8 +73,7 @@ test("a camera is added, changed, revoked, given a new key and deleted", async (
 
 test("a spreadsheet is checked, imported and paged", async (t) => {
   const page = await openAdministration(t, "Cameras");
-  const rows = ["Name;Group", ...Array.from({ length: 4000 }, (_, index) => `Body camera ${index + 1};jail`)];
-  const sheet = rows.join("\r\n");
+  const sheet = ["Name;Group", ...Array.from({ length: 4000 }, (_, index) => `Body camera ${index + 1};jail`)].join("\r\n");
   const chooseFile = (text) => page.getByLabel("CSV file").setInputFiles({ name: "fleet.csv", mimeType: "text/csv",
     buffer: Buffer.from(text) });
   await clickButton(page, "Import CSV");
@@ -84,14 +83,11 @@ test("a spreadsheet is checked, imported and paged", async (t) => {
 
   await chooseFile(sheet);
   await page.getByText(/4,000 new cameras.*New groups: jail/).waitFor();
-  // A commit of 4,000 cameras can exceed its timeout on a host that also runs browsers. test/api imports that many.
-  await chooseFile(rows.slice(0, 1 + 120).join("\r\n"));
-  await page.getByText("120 new cameras").waitFor();
   await clickButton(page, "Import");
-  assert.equal((await readDownload(page, "Download")).match(/fieldcam1_/g).length, 120);
+  assert.equal((await readDownload(page, "Download")).match(/fieldcam1_/g).length, 4000);
   await clickButton(page, "Done");
   await page.getByLabel("Search").fill("body");
-  await page.getByText("1–50 of 120 cameras").waitFor();
+  await page.getByText("1–50 of 4,000 cameras").waitFor();
   await clickButton(page, "Next");
   await getRow(page, "Body camera 51").waitFor();
 });
