@@ -2,20 +2,33 @@ package fleet
 
 import (
 	"fmt"
+	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 )
+
+const placeholderGroupLayout = "recovered-20060102-150405"
 
 func formatPlaceholderName(id media.CameraID) string { return fmt.Sprintf("recovered camera %d", id) }
 
 // NewPlaceholderOp returns the write of a row for a camera that has footage, and whose name and group are lost. The name
 // of its group includes now, so that no existing retention rule or user's group applies to it.
 func NewPlaceholderOp(id media.CameraID, now media.Timestamp) control.Op {
-	return Camera{ID: id, Name: formatPlaceholderName(id), Group: "recovered-" + now.Time().UTC().Format("20060102-150405")}.newPutOp()
+	return Camera{ID: id, Name: formatPlaceholderName(id), Group: now.Time().UTC().Format(placeholderGroupLayout)}.newPutOp()
 }
 
 // isPlaceholder reports whether c is from NewPlaceholderOp, and was neither renamed nor moved.
 func (c Camera) isPlaceholder() bool {
 	return c.CreatedAt == 0 && c.Name == formatPlaceholderName(c.ID) && len(c.FormerGroups) == 0
+}
+
+// replacePlaceholder returns original. Its recovered footage keeps the retention of c's group, since its holds may be lost.
+func (c Camera) replacePlaceholder(original Camera) Camera {
+	if recoveredAt, err := time.Parse(placeholderGroupLayout, c.Group); err == nil {
+		group := original.Group
+		original.Group = c.Group
+		original.moveToGroup(group, media.NewTimestamp(recoveredAt.Add(time.Second)))
+	}
+	return original
 }

@@ -32,7 +32,9 @@ func TestCameraOnAReturningDiskReplacesOnlyAnUneditedPlaceholder(t *testing.T) {
 		return merged
 	}
 	placeholder, _ := ParseCameraOp(NewPlaceholderOp(original.ID, 20))
-	require.Equal(t, original, mergeOriginal(placeholder))
+	expected := original
+	expected.FormerGroups = map[string]media.Timestamp{placeholder.Group: media.Timestamp(0).Add(time.Second)}
+	require.Equal(t, expected, mergeOriginal(placeholder))
 	renamed, moved := placeholder, placeholder
 	renamed.Name = "Plow 4"
 	moved.moveToGroup("parks", 30)

@@ -62,7 +62,7 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	present, presentErr := cameraSchema.DecodeEntry(current)
 	earlier, err := cameraSchema.DecodeEntry(surviving)
 	if present.Value.isPlaceholder() {
-		return surviving.Value, err
+		return present.Value.replacePlaceholder(earlier.Value).newPutOp().Value, err
 	}
 	if present.Value.sharesOnlyIDWith(earlier.Value) {
 		return MergeAbandonedCamera(current, surviving)
