@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"example.com/fieldcam/internal/archive"
 	"example.com/fieldcam/internal/archive/bucket"
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/store"
@@ -102,5 +103,22 @@ func TestOneRecordingNodeHasNoEstimateOfTheDaysLeft(t *testing.T) {
 	for _, hasEstimate := range []bool{false, true} {
 		m.nodes = append(m.nodes, &nodeState{isPresent: true, disks: []store.DiskStatus{{FreeBytes: 1 << 30}}})
 		require.Equal(t, hasEstimate, m.buildStatus(redundancy{}, false).DaysLeft != nil)
+	}
+}
+
+func TestNodeWithAnOutageOfTheStoreDoesNotOverruleARefusal(t *testing.T) {
+	t.Parallel()
+	m := monitor{service: startCluster(t, 1, Config{}).nodes[0].Service}
+	for _, step := range []struct {
+		status         archive.Status
+		replacesCopies bool
+	}{
+		{archive.Status{KeyInBackup: true, Error: "outage"}, true},
+		{archive.Status{KeyInBackup: true, Error: "expiry rule", IsRefused: true}, false},
+		{archive.Status{KeyInBackup: true}, true},
+	} {
+		m.nodes = append(m.nodes, &nodeState{isPresent: true, archive: archiveReport{Status: step.status, IsConfigured: true}})
+		m.updateArchive(t.Context(), &clusterView{}, catalog{})
+		require.Equal(t, step.replacesCopies, m.archive.replacesCopies, "%+v", step.status)
 	}
 }

@@ -216,6 +216,8 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 	view.archiveReports, m.archive.replacesCopies = map[mesh.NodeID]archiveReport{}, false
 	inventories := []store.Inventory{previous.Readable, previous.Missing}
 	var revision control.Revision
+	// Only a node that can use the bucket overrules one that refuses it.
+	isRefused := slices.ContainsFunc(m.nodes, func(node *nodeState) bool { return node.archive.IsRefused })
 	for _, node := range m.nodes {
 		if node.isPresent && !node.info.VoterOnly {
 			view.archiveReports[node.id()] = node.archive
@@ -224,7 +226,8 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 			m.archive.Spans = store.Inventory{}
 		}
 		inventories, revision = append(inventories, node.current), max(revision, node.archive.Revision)
-		m.archive.replacesCopies = m.archive.replacesCopies || node.archive.IsConfigured && node.archive.KeyInBackup && !node.archive.IsRefused
+		m.archive.replacesCopies = m.archive.replacesCopies ||
+			node.archive.IsConfigured && node.archive.KeyInBackup && (node.archive.Error == "" || !isRefused)
 	}
 	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
 		m.archive.Inventory = archived
