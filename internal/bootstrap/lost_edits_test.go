@@ -120,3 +120,37 @@ func TestMergeAfterARollbackKeepsFootageApprovalsAndKeyEditsAfterTheRestore(t *t
 		assert.Equal(t, test.expected, outcome{merged.PublicKey[0], merged.EnrolledSpool, merged.Revoked, len(merged.Withheld)}, name)
 	}
 }
+
+func newEditedRecordEntry(t *testing.T, r *record.Record, revision control.Revision, edits ...record.Edit) control.Entry {
+	r = r.Clone()
+	r.Revision = revision
+	for _, edit := range edits {
+		_, err := edit(r)
+		require.NoError(t, err)
+	}
+	return control.Entry{Key: record.FormatKey(1), Value: record.NewSwapOp(r).Value, Revision: revision + 1}
+}
+
+func TestMergeAfterARollbackKeepsAnUnapprovedWithheldRange(t *testing.T) {
+	initial := record.New(1, wire.PublicKey{1})
+	lost := newEditedRecordEntry(t, initial, 60, record.Revoke(10), record.RotateKey(20, wire.PublicKey{2}))
+	later := newEditedRecordEntry(t, initial, 70, record.RotateKey(30, wire.PublicKey{3}))
+	var err error
+	later.Value, err = MergeLostEntry(later, lost, testRollbackRevision)
+	require.NoError(t, err)
+	merged, err := record.Decode(later)
+	require.NoError(t, err)
+	assert.Equal(t, []media.TimeRange{{Start: 10, End: 20}}, merged.Withheld)
+}
+
+func TestRevocationOfARevokedCameraAfterARestoreOverridesASurvivingKey(t *testing.T) {
+	restored, err := record.Decode(newEditedRecordEntry(t, record.New(1, wire.PublicKey{1}), 10, record.Revoke(10)))
+	require.NoError(t, err)
+	surviving := newEditedRecordEntry(t, restored, 60, record.RotateKey(20, wire.PublicKey{2}))
+	current := newEditedRecordEntry(t, restored, testRestoreRevision, record.Revoke(30))
+	current.Value, err = record.MergeSurviving(current, surviving, true)
+	require.NoError(t, err)
+	merged, err := record.Decode(current)
+	require.NoError(t, err)
+	assert.True(t, merged.Revoked)
+}

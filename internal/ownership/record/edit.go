@@ -30,7 +30,12 @@ type Edit func(*Record) (isChanged bool, err error)
 func Revoke(now media.Timestamp) Edit {
 	return func(r *Record) (bool, error) {
 		if r.Revoked {
-			return false, nil
+			// A disk that has not returned since a restore may have a later key, which this revocation must override.
+			isRenewed := r.Revision.HasLaterLineageThan(r.KeyRevision)
+			if isRenewed {
+				r.KeyRevision = r.Revision
+			}
+			return isRenewed, nil
 		}
 		r.Revoked, r.RevokedAt, r.KeyRevision = true, now, r.Revision
 		r.clearMembers()

@@ -79,12 +79,17 @@ func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision contro
 	return NewSwapOp(merged).Value, nil
 }
 
-// inheritFootageApproval removes the withheld ranges that only other has approved. The key of other must not be newer than that of r,
-// or its approval would cover ranges that it never had.
+// inheritFootageApproval removes the withheld ranges that only other has approved, and adds those that neither has. The key of
+// other must not be newer than that of r, or its approval would cover ranges that it never had.
 func (r *Record) inheritFootageApproval(other *Record) {
 	if other.ApprovedUntil > r.ApprovedUntil {
 		r.ApprovedUntil = other.ApprovedUntil
 		r.Withheld = slices.DeleteFunc(r.Withheld, func(withheld media.TimeRange) bool { return withheld.End <= other.ApprovedUntil })
+	}
+	for _, withheld := range other.Withheld {
+		if withheld.End > r.ApprovedUntil && !slices.Contains(r.Withheld, withheld) {
+			r.addWithheld(withheld)
+		}
 	}
 }
 
