@@ -3,6 +3,6 @@
 - **Found by** the third operator tester.
 - **Symptom:** With an expiry rule on the bucket, two disk replacements destroyed both local copies while nothing read as under-replicated.
 - **Cause:** The fix of [Y5](bug-Y5-drain-to-unfit-bucket.md) covered eviction and drains. Repair asked only whether an archive was configured and backed up.
-- **Fix:** An object replaces a copy only while some node does not refuse the bucket. An outage of the store is no refusal.
+- **Fix:** No object replaces a copy while the bucket is refused ([AD2](bug-AD2-outage-overrules-refusal.md)). An outage of the store is no refusal.
 - **Cost:** During a refusal, footage that one holder has evicted is copied again.
 - **Test:** `TestRepairCopiesFootageThatIsArchivedInARefusedBucket`.

@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 	if configText := os.Getenv(childConfigVariable); configText != "" {
 		runChildNode(configText)
 	}
-	if os.Getenv(mountNamespaceVariable) != "" {
+	if os.Getenv(mountNamespaceVariable) == "TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace" {
 		os.Exit(m.Run()) // As in runChildNode, a member can fail here, and member.ErrFailed leaves its goroutines blocked by design.
 	}
 	// etcd keeps the idle connections of its peer client, and the prober of a removed peer, after it stops.

@@ -66,7 +66,7 @@ func TestVotersResumeTheirLogsAfterWriteErrorsOnAllOfThem(t *testing.T) {
 	assert.Equal(t, "acknowledged", c.client.getValue("key"))
 }
 
-// mountNamespaceVariable is set in a test process that has a mount namespace of its own.
+// mountNamespaceVariable names the test of a process that has a mount namespace of its own.
 const mountNamespaceVariable = "FIELDCAM_TEST_MOUNT_NAMESPACE"
 
 // runInMountNamespace reports whether this process may mount. Otherwise it has run t in a process that may.
@@ -75,7 +75,7 @@ func runInMountNamespace(t *testing.T) bool {
 		return true
 	}
 	command := exec.Command(os.Args[0], "-test.run", "^"+t.Name()+"$")
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), mountNamespaceVariable+"=1"), t.Output(), t.Output()
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), mountNamespaceVariable+"="+t.Name()), t.Output(), t.Output()
 	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
 	if err := command.Start(); err != nil {
 		t.Skipf("a mount namespace needs root: %v", err)

@@ -43,25 +43,29 @@ func TestRepairCopiesFootageThatIsArchivedInARefusedBucket(t *testing.T) {
 	c.waitUntil("the frames have two local copies", func() bool { return c.countCopies(stream, 0, 50)[0] >= 2 })
 }
 
+func (c *testCluster) fillDisk(index int) {
+	var isFull atomic.Bool
+	c.stopNode(index)
+	c.restartNode(index, errorfs.Wrap(c.nodes[index].storeConfig.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isFull.Load() && op.Kind == errorfs.OpFileWrite && !strings.Contains(op.Path, "/index") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	isFull.Store(true)
+	c.waitUntil("the disk is full", func() bool {
+		_ = c.nodes[index].config.Store.Append(storetest.NewStream(9).Frame(0), 1)
+		return c.nodes[index].config.Store.Health().Full
+	})
+}
+
 func TestDrainIsStuckOnlyIfAnUnwritableNodeLacksItsFootage(t *testing.T) {
 	t.Parallel()
 	for secondHolder, isStuck := range map[int]bool{1: true, 2: false} {
 		c := startCluster(t, 3, Config{})
 		c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, secondHolder)
 		c.waitForRepair()
-		var isFull atomic.Bool
-		c.stopNode(2)
-		c.restartNode(2, errorfs.Wrap(c.nodes[2].storeConfig.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if isFull.Load() && op.Kind == errorfs.OpFileWrite && !strings.Contains(op.Path, "/index") {
-				return syscall.ENOSPC
-			}
-			return nil
-		})))
-		isFull.Store(true)
-		c.waitUntil("the disk is full", func() bool {
-			_ = c.nodes[2].config.Store.Append(storetest.NewStream(9).Frame(0), 1)
-			return c.nodes[2].config.Store.Health().Full
-		})
+		c.fillDisk(2)
 		c.drainNode(0)
 		c.waitForStatus(func(status Status) bool {
 			node := getNodeStatus(status, 0)

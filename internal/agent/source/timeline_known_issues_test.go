@@ -24,3 +24,31 @@ func TestKnownIssueFirstFramesOfASlowClockAreAccurateOrEstimated(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssueLinkThatSlowsAfterTheOpeningIsTakenForASlowClock(t *testing.T) {
+	var s synchronizer
+	for nominal := time.Duration(0); nominal < 15*time.Second; nominal += testInterval {
+		arrived := max(nominal, min(2*nominal, 6*time.Second)) // The delay grows to 3 s, and then the link recovers.
+		s.addFrame(&timedFrame{decodeTime: nominal, arrived: media.Instant(arrived), isFirst: nominal == 0, followsPicture: true})
+	}
+	for index, picture := range s.pictures {
+		if !picture.IsTimeEstimated {
+			require.LessOrEqual(t, picture.Captured.Sub(0)-time.Duration(index)*testInterval, stallTolerance, "capture time error of frame %d", index)
+		}
+	}
+}
+
+func TestKnownIssueRescalingASlowClockLeavesAudioGaps(t *testing.T) {
+	const maxAudioPause = 128 * time.Millisecond
+	var s synchronizer
+	for nominal := time.Duration(0); nominal < 15*time.Second; nominal += testInterval {
+		timestamp := nominal * 7 / 10
+		frame := timedFrame{decodeTime: timestamp, arrived: media.Instant(nominal), isFirst: nominal == 0, followsPicture: true}
+		s.addFrame(new(frame))
+		frame.Track, frame.videoTime = media.TrackAudio, &timestamp
+		s.addFrame(new(frame))
+	}
+	for index, frame := range s.datedAudio[1:] {
+		require.LessOrEqual(t, frame.Captured.Sub(s.datedAudio[index].Captured), maxAudioPause, "interval before audio frame %d", index+1)
+	}
+}
