@@ -3,5 +3,6 @@
 - **Found by** the tester of the last merge and repair fixes.
 - **Symptom:** Its footage expires by that group's period, without a pause.
 - **Cause:** The merge dates the departure from the placeholder's group at the earlier move.
-- **Open:** no fix was attempted.
-- **Test:** `TestKnownIssueRenamedPlaceholderLosesTheRetentionOfItsGroup`.
+- **Fix:** The merge dates that departure no earlier than the take-over.
+- **Cost:** None.
+- **Test:** `TestRenamedPlaceholderKeepsTheRetentionOfItsGroup`.

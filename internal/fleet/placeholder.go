@@ -18,6 +18,16 @@ func NewPlaceholderOp(id media.CameraID, now media.Timestamp) control.Op {
 	return Camera{ID: id, Name: formatPlaceholderName(id), Group: now.Time().UTC().Format(placeholderGroupLayout)}.newPutOp()
 }
 
+// parseRecoveryEnd returns the end of the second in which a take-over created group, or zero if group is not a placeholder's.
+// All recovered footage is older, so a merge never dates the departure from group earlier.
+func parseRecoveryEnd(group string) media.Timestamp {
+	recoveredAt, err := time.Parse(placeholderGroupLayout, group)
+	if err != nil {
+		return 0
+	}
+	return media.NewTimestamp(recoveredAt.Add(time.Second))
+}
+
 // isPlaceholder reports whether c is from NewPlaceholderOp, and was neither renamed nor moved.
 func (c Camera) isPlaceholder() bool {
 	return c.CreatedAt == 0 && c.Name == formatPlaceholderName(c.ID) && len(c.FormerGroups) == 0
@@ -25,10 +35,10 @@ func (c Camera) isPlaceholder() bool {
 
 // replacePlaceholder returns original. Its recovered footage keeps the retention of c's group, since its holds may be lost.
 func (c Camera) replacePlaceholder(original Camera) Camera {
-	if recoveredAt, err := time.Parse(placeholderGroupLayout, c.Group); err == nil {
+	if recoveredUntil := parseRecoveryEnd(c.Group); recoveredUntil != 0 {
 		group := original.Group
 		original.Group = c.Group
-		original.moveToGroup(group, media.NewTimestamp(recoveredAt.Add(time.Second)))
+		original.moveToGroup(group, recoveredUntil)
 	}
 	return original
 }

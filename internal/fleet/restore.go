@@ -77,7 +77,7 @@ func MergeCameras(current, surviving control.Entry, isConflict bool) ([]byte, er
 	for group, leftAt := range last.FormerGroups {
 		merged.FormerGroups[group] = max(leftAt, merged.FormerGroups[group])
 	}
-	merged.moveToGroup(last.Group, last.findLastMoveTime())
+	merged.moveToGroup(last.Group, max(last.findLastMoveTime(), parseRecoveryEnd(first.Group)))
 	return merged.newPutOp().Value, errors.Join(presentErr, err)
 }
 
@@ -126,8 +126,12 @@ func (c Camera) sharesOnlyIDWith(other Camera) bool {
 	return c.CreatedAt != other.CreatedAt && c.CreatedAt != 0 && other.CreatedAt != 0
 }
 
+// findLastMoveTime returns zero if c was never moved. The replacement of a placeholder sorts before every move by a user.
 func (c Camera) findLastMoveTime() (last media.Timestamp) {
-	for _, leftAt := range c.FormerGroups {
+	for group, leftAt := range c.FormerGroups {
+		if leftAt == parseRecoveryEnd(group) {
+			leftAt = min(leftAt, 1)
+		}
 		last = max(last, leftAt)
 	}
 	return last
