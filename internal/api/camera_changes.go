@@ -7,6 +7,7 @@ import (
 
 	"example.com/fieldcam/client"
 	"example.com/fieldcam/client/apierror"
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
 )
@@ -120,9 +121,10 @@ func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.Re
 	if err := c.claimStreamKeys(cameras...); err != nil {
 		return client.RevokeResult{}, err
 	}
+	resumeRevision := control.FindLastResume(s.Store)
 	unrevoked := slices.DeleteFunc(slices.Clone(cameras), func(camera *fleet.Camera) bool {
 		record, exists := s.Ownership.Lookup(camera.ID)
-		return exists && record.Revoked
+		return exists && record.HasCurrentRevocation(resumeRevision)
 	})
 	pending, err := s.Ownership.Revoke(c.ctx, convertSlice(cameras, getCameraID))
 	if err != nil {

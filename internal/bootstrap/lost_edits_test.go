@@ -154,3 +154,42 @@ func TestRevocationOfARevokedCameraAfterARestoreOverridesASurvivingKey(t *testin
 	require.NoError(t, err)
 	assert.True(t, merged.Revoked)
 }
+
+func mergeEditsAcrossARollback(t *testing.T, snapshot *record.Record, lost record.Edit, later ...record.Edit) *record.Record {
+	entry := newEditedRecordEntry(t, snapshot, 20, later...)
+	var err error
+	entry.Value, err = MergeLostEntry(entry, newEditedRecordEntry(t, snapshot, 20, lost), testRollbackRevision)
+	require.NoError(t, err)
+	merged, err := record.Decode(entry)
+	require.NoError(t, err)
+	return merged
+}
+
+func TestRepeatedRevocationAfterARollbackOverridesALostKey(t *testing.T) {
+	snapshot, err := record.Decode(newEditedRecordEntry(t, record.New(1, wire.PublicKey{1}), 10, record.Revoke(10)))
+	require.NoError(t, err)
+	rotate := record.RotateKey(20, wire.PublicKey{2})
+	merged := mergeEditsAcrossARollback(t, snapshot, rotate, record.RevokeAfterResume(30, testRollbackRevision+1))
+	assert.True(t, merged.Revoked)
+	assert.Equal(t, media.Timestamp(20), merged.RevokedAt)
+	assert.False(t, mergeEditsAcrossARollback(t, snapshot, rotate).Revoked, "the snapshot's revocation precedes the lost key")
+
+	rotateBeforeAndAfterRestore := func(r *record.Record) (bool, error) {
+		_, err := rotate(r)
+		require.NoError(t, err)
+		r.Revision = testRestoreRevision
+		return record.RotateKey(40, wire.PublicKey{3})(r)
+	}
+	merged = mergeEditsAcrossARollback(t, snapshot, rotateBeforeAndAfterRestore, record.RevokeAfterResume(30, testRollbackRevision+1))
+	assert.Equal(t, []media.TimeRange{{Start: 10, End: 20}, {Start: 20, End: 40}}, merged.Withheld)
+	assert.Equal(t, []media.TimeRange{{Start: 10, End: 20}}, mergeEditsAcrossARollback(t, snapshot, rotateBeforeAndAfterRestore).Withheld)
+}
+
+func TestMergeAfterARollbackWithholdsTheTimeOfALostRevocation(t *testing.T) {
+	initial, revoke, rotate := record.New(1, wire.PublicKey{1}), record.Revoke(10), record.RotateKey(20, wire.PublicKey{2})
+	expected := []media.TimeRange{{Start: 10, End: 20}}
+	assert.Equal(t, expected, mergeEditsAcrossARollback(t, initial, revoke, rotate).Withheld)
+	assert.Equal(t, expected, mergeEditsAcrossARollback(t, initial, revoke, revoke, rotate).Withheld, "both sides have the revocation")
+	approved := mergeEditsAcrossARollback(t, initial, revoke, revoke, rotate, record.ApproveWithheld, record.RotateKey(30, wire.PublicKey{3}))
+	assert.Empty(t, approved.Withheld)
+}

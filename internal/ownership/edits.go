@@ -18,7 +18,7 @@ import (
 // repeated call reports whether that is still so. After an error, some keys may be revoked.
 func (s *Service) Revoke(ctx context.Context, cameras []media.CameraID) (pending []media.CameraID, err error) {
 	now, _ := s.config.Mesh.ClusterTime()
-	return s.applyEdit(ctx, record.Revoke(now), cameras...)
+	return s.applyEdit(ctx, record.RevokeAfterResume(now, control.FindLastResume(s.config.Control)), cameras...)
 }
 
 // RotateKey replaces the camera's key, which may be revoked. pending has the meaning that it has for

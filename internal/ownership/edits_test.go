@@ -50,6 +50,26 @@ func TestRevocationIsPendingUntilAMemberOfTheLostPairReturns(t *testing.T) {
 	assert.Empty(t, pending)
 }
 
+func TestRepeatedRevocationWritesOnceAfterAResume(t *testing.T) {
+	c := newTestCluster(t, 2, 1)
+	revokeCamera := func() *ownership.Record {
+		_, err := c.nodes[1].Revoke(t.Context(), []media.CameraID{testCamera})
+		require.NoError(t, err)
+		revoked, _ := c.nodes[1].Lookup(testCamera)
+		return revoked
+	}
+	first := revokeCamera()
+	assert.Equal(t, first, revokeCamera())
+
+	resumeRevision, err := c.control.Commit(t.Context(), control.Put(control.ResumeMarkerPrefix+"1", []byte("1")))
+	require.NoError(t, err)
+	require.NoError(t, c.control.Sync(t.Context()))
+	renewed, expected := revokeCamera(), first.Clone()
+	expected.Revision, expected.KeyRevision = renewed.Revision, resumeRevision
+	assert.Equal(t, expected, renewed)
+	assert.Equal(t, renewed, revokeCamera())
+}
+
 func TestEditWithoutQuorumLeavesTheStreamRunning(t *testing.T) {
 	c := newTestCluster(t, 3, 1)
 	c.claimCamera(testCamera)

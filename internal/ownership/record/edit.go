@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
 	"example.com/fieldcam/internal/wire"
 )
@@ -27,20 +28,27 @@ var (
 type Edit func(*Record) (isChanged bool, err error)
 
 // Revoke returns the Edit that revokes the current key at cluster time now.
-func Revoke(now media.Timestamp) Edit {
+func Revoke(now media.Timestamp) Edit { return RevokeAfterResume(now, 0) }
+
+// RevokeAfterResume is Revoke with an order that survives a rollback. resumeRevision is the result of control.FindLastResume.
+func RevokeAfterResume(now media.Timestamp, resumeRevision control.Revision) Edit {
 	return func(r *Record) (bool, error) {
-		if r.Revoked {
-			// A disk that has not returned since a restore may have a later key, which this revocation must override.
-			isRenewed := r.Revision.HasLaterLineageThan(r.KeyRevision)
-			if isRenewed {
-				r.KeyRevision = r.Revision
-			}
-			return isRenewed, nil
+		if r.HasCurrentRevocation(resumeRevision) {
+			return false, nil
 		}
-		r.Revoked, r.RevokedAt, r.KeyRevision = true, now, r.Revision
-		r.clearMembers()
+		r.KeyRevision = max(r.Revision, resumeRevision)
+		if !r.Revoked {
+			r.Revoked, r.RevokedAt = true, now
+			r.clearMembers()
+		}
 		return true, nil
 	}
+}
+
+// HasCurrentRevocation reports whether the key was revoked after the last restore and after resumeRevision. Otherwise a disk
+// that has not returned since a restore or rollback may have a later key, which a repeated revocation must override.
+func (r *Record) HasCurrentRevocation(resumeRevision control.Revision) bool {
+	return r.Revoked && r.KeyRevision >= resumeRevision && !r.Revision.HasLaterLineageThan(r.KeyRevision)
 }
 
 // RotateKey returns the Edit that replaces the key at cluster time now.

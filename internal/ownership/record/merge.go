@@ -64,15 +64,22 @@ func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision contro
 	switch {
 	case lost.KeyRevision.HasLaterLineageThan(rollbackRevision):
 		later.Revision = rollbackRevision // resolveConflict compares it with lost.KeyRevision.
+		// A lost rotation has ended the snapshot's revocation, so its repetition after the rollback is a later one.
+		if index := slices.IndexFunc(lost.Withheld, func(withheld media.TimeRange) bool {
+			return withheld.Start == later.RevokedAt && withheld.End < lost.RotatedAt
+		}); index >= 0 && later.Revoked && later.KeyRevision > rollbackRevision {
+			later.RevokedAt = lost.Withheld[index].End
+		}
 		merged = resolveConflict(lost, later)
 	case lost.RotatedAt > later.RotatedAt || lost.PublicKey == later.PublicKey && lost.ApprovalRevision > later.ApprovalRevision:
 		merged = lost.Clone()
-		if later.Revoked && !lost.Revoked && later.RevokedAt > lost.RotatedAt {
-			merged.Revoked, merged.RevokedAt = true, later.RevokedAt
+		if later.Revoked && !lost.Revoked && (later.RevokedAt > lost.RotatedAt || later.KeyRevision > rollbackRevision) {
+			merged.Revoked, merged.RevokedAt = true, max(later.RevokedAt, lost.RotatedAt) // A repeated revocation has no time of its own.
 		}
 		merged.inheritFootageApproval(later)
 	default:
 		merged.inheritFootageApproval(lost)
+		merged.inheritRevokedTime(lost)
 	}
 	merged.inheritSharedKeyEnd(later)
 	merged.Epoch = max(merged.Epoch, later.Epoch)
@@ -90,6 +97,16 @@ func (r *Record) inheritFootageApproval(other *Record) {
 		if withheld.End > r.ApprovedUntil && !slices.Contains(r.Withheld, withheld) {
 			r.addWithheld(withheld)
 		}
+	}
+}
+
+// inheritRevokedTime withholds the time from the revocation of other to the rotation of r, unless r withholds or has approved its start.
+func (r *Record) inheritRevokedTime(other *Record) {
+	containsRevocation := func(withheld media.TimeRange) bool {
+		return withheld.Start <= other.RevokedAt && other.RevokedAt < withheld.End
+	}
+	if other.Revoked && r.ApprovedUntil <= other.RevokedAt && other.RevokedAt < r.RotatedAt && !slices.ContainsFunc(r.Withheld, containsRevocation) {
+		r.addWithheld(media.TimeRange{Start: other.RevokedAt, End: r.RotatedAt})
 	}
 }
 

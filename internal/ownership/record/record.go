@@ -77,7 +77,8 @@ type Record struct {
 	SharedKeyRotatedAt media.Timestamp `json:"shared_key_rotated_at,omitzero"`
 
 	// KeyRevision and ApprovalRevision are the revisions of the record before the last Revoke or
-	// RotateKey, and the last ApproveSpool. They order those edits across a restore.
+	// RotateKey, and the last ApproveSpool. They order those edits across a restore. RevokeAfterResume
+	// raises KeyRevision to the last resume marker.
 	KeyRevision      control.Revision `json:"key_revision,omitempty"`
 	ApprovalRevision control.Revision `json:"approval_revision,omitempty"`
 }
