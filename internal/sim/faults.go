@@ -137,7 +137,8 @@ func (n *localNode) beginFault(action plan.Action, start media.Instant) (faultIn
 		err = n.cluster.Partition(n.index)
 	}
 	n.record.Faults = append(n.record.Faults, history.Fault{
-		Type: string(action.Type), Start: start, End: media.Never, BytesPerSecond: newDegradation(action.Event).BytesPerSecond,
+		Type: string(action.Type), Disk: action.Disk, Start: start, End: media.Never,
+		BytesPerSecond: newDegradation(action.Event).BytesPerSecond,
 	})
 	return len(n.record.Faults) - 1, err
 }

@@ -91,10 +91,24 @@ func checkReplaysHaveAcknowledgedFrames(h *History, report reportFunc) {
 	for _, p := range h.replays {
 		if h.isReplayPromised(p) {
 			for _, f := range listMissingFrames(p) {
-				report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
+				if !h.mayLastCopyBeUnreachable(f, p) {
+					report("%v of [%v, %v) lacks %v, acknowledged at %v", p, p.start, p.end, f, f.ackedAt)
+				}
 			}
 		}
 	}
+}
+
+// mayLastCopyBeUnreachable reports whether a node restarted before p with a disk that can have lost f, and
+// another node was absent from that restart until p, so that repair could not read its copy.
+func (h *History) mayLastCopyBeUnreachable(f *frame, p *replay) bool {
+	return slices.ContainsFunc(h.faults, func(kill line) bool {
+		lacksFrame := kill.Disk == "empty" || kill.Disk == "old" && f.ackedAt >= h.run.WarmupEnd
+		return lacksFrame && f.sentAt < kill.Time && kill.End <= p.time && slices.ContainsFunc(h.faults, func(absence line) bool {
+			return absence.Node != kill.Node && absence.Fault != "node_degrade" &&
+				absence.Time <= kill.End && absence.End >= p.time-nodeRecoveryTime
+		})
+	})
 }
 
 // checkMissingFramesAreUnavailable applies under any number of faults: a replay may report an

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -48,6 +49,14 @@ var checkCases = []struct {
 		h.appendLine("fault", 1, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
 		h.appendLine("fault", 2, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(3)})
 	}},
+	{"replay fails before the return of a voter that was killed after a majority", nil, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.addClusterRestart(2, 2, 2, 11)
+	}},
+	{"replay fails after the return of a voter that was killed after a majority", []string{"replay_failed"}, func(h *testHistory) {
+		h.lines["recent"]["error"] = "unavailable"
+		h.addClusterRestart(2, 2, 2, 6)
+	}},
 	{"replay fails although a resumed node has restored the quorum", []string{"replay_failed"}, func(h *testHistory) {
 		h.lines["recent"]["error"] = "unavailable"
 		h.appendLine("node", 0, object{"node": 1})
@@ -76,13 +85,13 @@ var checkCases = []struct {
 		h.appendLine("fault", 1, object{"node": 0, "fault": "node_kill", "end_ns": convertSeconds(2)})
 		h.appendLine("fault", 3, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(11)})
 	}},
-	{"acknowledged frame is unavailable", []string{"replay_incomplete"}, func(h *testHistory) {
-		h.removeLines(7, 8, "recent")
-		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "unavailable"})
+	{"acknowledged frame is unavailable", []string{"replay_incomplete"}, func(h *testHistory) { h.addReplayGap("unavailable") }},
+	{"frame of a lost disk and an absent node is called lost", []string{"false_absence", "false_loss"}, func(h *testHistory) {
+		h.addReplayGap("lost")
+		h.addDiskLossAndAbsence()
 	}},
 	{"acknowledged frame is called not uploaded", []string{"replay_incomplete", "false_absence"}, func(h *testHistory) {
-		h.removeLines(7, 8, "recent")
-		h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": "not_uploaded"})
+		h.addReplayGap("not_uploaded")
 	}},
 	{"backlog is called not uploaded", nil, func(h *testHistory) { h.addBacklogGap("not_uploaded") }},
 	{"backlog is called never captured", []string{"false_never_captured"}, func(h *testHistory) { h.addBacklogGap("never_captured") }},
@@ -187,6 +196,38 @@ func TestChecksFindExactlyTheExpectedViolations(t *testing.T) {
 				failedChecks = append(failedChecks, violation.Check)
 			}
 			require.Equal(t, testCase.expected, failedChecks)
+		})
+	}
+}
+
+// The missing frame is sent at 7.1 s and acknowledged at 7.5 s. The replay is at 15 s.
+func TestReplayMayLackOnlyAFrameWhoseLastCopyCanBeOnAnAbsentNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		run, diskLoss, absence object
+		isViolation            bool
+	}{
+		"old disk":                       {},
+		"empty disk":                     {run: object{"warmup_end_ns": 8e9}, diskLoss: object{"disk": "empty"}},
+		"old disk that has the frame":    {run: object{"warmup_end_ns": 8e9}, isViolation: true},
+		"kept disk":                      {diskLoss: object{"disk": "keep"}, isViolation: true},
+		"disk lost before the send":      {diskLoss: object{"time_ns": 7e9}, isViolation: true},
+		"disk lost after the replay":     {diskLoss: object{"time_ns": 18e9, "end_ns": 19e9}, isViolation: true},
+		"absence of the same node":       {absence: object{"node": 0}, isViolation: true},
+		"degraded node":                  {absence: object{"fault": "node_degrade"}, isViolation: true},
+		"absence after the restart":      {absence: object{"time_ns": 14e9}, isViolation: true},
+		"absence ends before the replay": {absence: object{"end_ns": 11e9}, isViolation: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lines := newTestHistory()
+			lines.addReplayGap("unavailable")
+			lines.addDiskLossAndAbsence()
+			maps.Copy(lines.lines["run"], test.run)
+			maps.Copy(lines.lines["disk loss"], test.diskLoss)
+			maps.Copy(lines.lines["absence"], test.absence)
+			history, err := ReadHistory(lines.encodeFiles(t))
+			require.NoError(t, err)
+			isIncomplete := func(v Violation) bool { return v.Check == "replay_incomplete" }
+			require.Equal(t, test.isViolation, slices.ContainsFunc(history.CheckPromises(), isIncomplete))
 		})
 	}
 }

@@ -100,6 +100,31 @@ func (h *testHistory) addRevocation(successSeconds float64) {
 	h.appendLine("revoke", 0, object{"cameras": []int{1}, "success_ns": convertSeconds(successSeconds)})
 }
 
+// addClusterRestart kills node i at 1+i/10 s and restarts it at restartSeconds[i].
+func (h *testHistory) addClusterRestart(restartSeconds ...float64) {
+	delete(h.lines, "node")
+	for node, end := range restartSeconds {
+		h.appendLine("node", 0, object{"node": node})
+		h.appendLine("fault", 1+float64(node)/10, object{"node": node, "fault": "node_kill", "end_ns": convertSeconds(end)})
+	}
+}
+
+// addDiskLossAndAbsence kills two of five nodes, and moves the replay "recent" to a time when only the second is faulty.
+func (h *testHistory) addDiskLossAndAbsence() {
+	for node := 1; node < 5; node++ {
+		h.appendLine("node", 0, object{"node": node})
+	}
+	h.addLine("disk loss", "fault", 8, object{"node": 0, "fault": "node_kill", "disk": "old", "end_ns": convertSeconds(9)})
+	h.addLine("absence", "fault", 8, object{"node": 1, "fault": "node_kill", "end_ns": convertSeconds(16)})
+	h.lines["recent"]["time_ns"] = convertSeconds(15)
+}
+
+// addReplayGap replaces frame 7 of the replay "recent" with a gap that has reason.
+func (h *testHistory) addReplayGap(reason string) {
+	h.removeLines(7, 8, "recent")
+	h.appendLine("replay_gap", 0, object{"replay": 1, "start_utc_us": 6_500_000, "end_utc_us": 7_500_000, "reason": reason})
+}
+
 // addLowFrame adds a low-rate keyframe that is delivered after every main frame, and returns its deliver line.
 func (h *testHistory) addLowFrame(captureSeconds float64) object {
 	fields := object{"frame": testFrameCount, "track": "low_video", "sequence": fmt.Sprint(1<<62 + 100), "keyframe": true, "epoch": 2}

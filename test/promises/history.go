@@ -212,6 +212,7 @@ func (h *History) findRecoveryStart(fault line) time.Duration {
 	if len(h.nodes) >= minNodesForFiveVoters || fault.Fault != "node_kill" {
 		return fault.End
 	}
+	recoveryStart := fault.End
 	for _, other := range h.faults {
 		absentNodes, lastReturn := map[int]bool{}, fault.End
 		for _, absence := range h.faults {
@@ -220,10 +221,10 @@ func (h *History) findRecoveryStart(fault line) time.Duration {
 			}
 		}
 		if fault.Time <= other.Time && other.Time < fault.End && 2*len(absentNodes) > len(h.nodes) {
-			return lastReturn
+			recoveryStart = max(recoveryStart, lastReturn)
 		}
 	}
-	return fault.End
+	return recoveryStart
 }
 
 // gapKind is the track of a replay's gap and its timeline state.

@@ -30,6 +30,7 @@ type line struct {
 	Group           string        `json:"group"`
 	Node            int           `json:"node"`
 	Fault           string        `json:"fault"`
+	Disk            string        `json:"disk"`
 	PeakRSSBytes    int64         `json:"peak_rss_bytes"`
 	Reason          string        `json:"reason"`
 	Device          int           `json:"device"`

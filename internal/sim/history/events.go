@@ -27,7 +27,8 @@ func (h *History) writeRunEvents(w *lineWriter) {
 		begin := func(eventType string) *lineWriter { return w.beginEvent(eventType).addInteger("node", int64(index)) }
 		begin("node").addInteger("peak_rss_bytes", node.PeakRSSBytes).addInteger("cpu_ns", int64(node.CPUTime)).endEvent()
 		for _, fault := range node.Faults {
-			begin("fault").addValue("fault", fault.Type).addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).endEvent()
+			begin("fault").addValue("fault", fault.Type).addValue("disk", fault.Disk).
+				addInstant("time_ns", fault.Start).addInstant("end_ns", fault.End).endEvent()
 		}
 		for _, crash := range node.Crashes {
 			begin("crash").addValue("reason", crash.Reason).endEvent()

@@ -192,6 +192,8 @@ type Cell struct {
 type Fault struct {
 	Type       string
 	Start, End media.Instant
+	// Disk is the scenario's disk option, or empty for a manual fault.
+	Disk string
 	// BytesPerSecond is the rate limit of the node's port, or zero.
 	BytesPerSecond float64
 }
