@@ -21,6 +21,8 @@ const (
 	stallTolerance = 500 * time.Millisecond
 	// maxCorrectionStep limits how much of timeline.rateError one frame interval absorbs, so that it does not become a pause.
 	maxCorrectionStep = stallTolerance / 2
+	// rateConfirmationPeriod is how long a slow rate that was measured in fewer than maxRateWindows may be a growing link delay.
+	rateConfirmationPeriod = maxRateWindows * rateWindow
 	// maxHeldBytes limits the frames of one track that wait for their capture time to be decided.
 	maxHeldBytes = 32 << 20
 	// frameOverhead is the memory that a held frame takes besides its payload.
@@ -48,6 +50,8 @@ type timeline struct {
 	clockRate clockRateEstimator
 	// rateError is how far capture times still lag position because of the time before a slow clock was detected.
 	rateError time.Duration
+	// unconfirmedRate is nil except during rateConfirmationPeriod.
+	unconfirmedRate *unconfirmedRate
 
 	burst burst
 	late  lateFrames
@@ -55,6 +59,13 @@ type timeline struct {
 	windowEnd   media.Instant
 	minLateness time.Duration
 	pendingSlew time.Duration
+}
+
+// unconfirmedRate is a slow clock rate that may instead be a growing delay of the source's link.
+type unconfirmedRate struct {
+	confirmedAt media.Instant
+	// shift is how far capture times have gained on the timestamps since the detection. It is their error if the clock is correct.
+	shift time.Duration
 }
 
 // heldFrames are consecutive frames that are not dated yet.
@@ -79,7 +90,7 @@ func (t *timeline) addFrame(frame *timedFrame) {
 	if frame.isFirst {
 		t.flushFrames(false)
 		t.isRecorded, t.clockRate, frame.FollowsLoss = frame.isRecorded, clockRateEstimator{}, false
-		t.rateError = 0
+		t.rateError, t.unconfirmedRate = 0, nil
 	}
 	// A pipe drops no data. Counters that jump at a keyframe are those of a new encoder process, or of a relay that lost input.
 	if frame.FollowsLoss && frame.isPiped && frame.Keyframe {
@@ -150,6 +161,9 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 			frame.FollowsLoss, frame.MayFollowLoss, t.rateError = false, false, 0
 		} else {
 			t.rateError = max(frame.arrived.Sub(t.previous.Captured)-waited, 0)
+			if t.unconfirmedRate == nil && t.clockRate.ratio > 1 && len(t.clockRate.ratios) < maxRateWindows {
+				t.unconfirmedRate = &unconfirmedRate{confirmedAt: frame.arrived.Add(rateConfirmationPeriod)}
+			}
 		}
 		if t.minLateness, t.pendingSlew = 0, 0; mayBeBuffered {
 			t.extendBurst(frame)
@@ -165,12 +179,27 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 }
 
 func (t *timeline) setLiveCaptureTime(frame *timedFrame, captured media.Instant) {
+	previous := t.previous
 	t.setCaptureTime(frame, captured)
 	if excess := frame.Captured.Sub(min(captured, frame.arrived)); excess > probeTolerance {
 		frame.ExtraAge = excess
 	}
 	if t.mayBeBacklog = t.mayBeBacklog && t.clockRate.ratio != 0 && t.clockRate.ratio < 1; t.mayBeBacklog {
 		frame.IsTimeEstimated, frame.ExtraAge = true, frame.ExtraAge+t.pacedAge
+	}
+	t.markUnconfirmedShift(frame, previous)
+}
+
+// markUnconfirmedShift marks frame as estimated if an unconfirmed rate has moved its capture time. It changes no capture time.
+func (t *timeline) markUnconfirmedShift(frame, previous *timedFrame) {
+	rate := t.unconfirmedRate
+	if rate == nil || frame.arrived >= rate.confirmedAt {
+		t.unconfirmedRate = nil
+		return
+	}
+	rate.shift = max(0, rate.shift+frame.Captured.Sub(previous.Captured)-max(frame.decodeTime-previous.decodeTime, 0))
+	if rate.shift > driftTolerance {
+		frame.IsTimeEstimated, frame.ExtraAge = true, max(frame.ExtraAge, rate.shift)
 	}
 }
 

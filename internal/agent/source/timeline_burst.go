@@ -23,6 +23,8 @@ type burst struct {
 	gainedAt   media.Instant
 	gainOrigin media.Instant
 	waitCount  int
+	// slowCount is the number of frames whose arrival interval exceeded their timestamp interval by over rateTolerance.
+	slowCount int
 }
 
 func (t *timeline) extendBurst(frame *timedFrame) {
@@ -36,6 +38,9 @@ func (t *timeline) extendBurst(frame *timedFrame) {
 		}
 		if waited > interval/2 {
 			b.waitCount++
+		}
+		if float64(waited) > (1+rateTolerance)*float64(interval) {
+			b.slowCount++
 		}
 		t.clockRate.addInterval(interval, waited)
 		elapsed = last.elapsed + interval
@@ -84,6 +89,10 @@ func (t *timeline) endBurst(isRecorded bool) {
 			continue
 		}
 		captured := origin.Add(t.clockRate.scaleInterval(frame.elapsed))
+		// If every interval was slow, the lateness may be the error of a slow clock whose rate is not measured yet.
+		if lateness := frame.arrived.Sub(captured); lateness > stallTolerance && t.burst.slowCount == len(frames)-1 {
+			frame.IsTimeEstimated, frame.Uncertainty = true, lateness
+		}
 		// A relay whose buffer overflowed omits video, so the time across a jump within its backlog is unknown.
 		if jump := (last.decodeTime - frame.decodeTime) - (last.elapsed - frame.elapsed); jump != 0 && frame.arrived.Sub(captured) > stallTolerance {
 			frame.IsTimeEstimated, frame.Uncertainty = true, jump.Abs()
