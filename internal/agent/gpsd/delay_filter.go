@@ -16,6 +16,8 @@ type delayFilter struct {
 	// An origin is a fix's time minus the elapsed time at its arrival. A delay makes it earlier.
 	fastestOrigin, previousOrigin time.Time
 	steadyCount                   int
+	// initialBurstEnd is steadyTolerance after the first fix's arrival, or zero. A further fix before it waited behind the first.
+	initialBurstEnd time.Duration
 }
 
 // addFix reports whether a fix that arrived at the monotonic time elapsed is current.
@@ -27,5 +29,9 @@ func (f *delayFilter) addFix(elapsed time.Duration, fixTime time.Time) bool {
 	if f.previousOrigin = origin; origin.After(f.fastestOrigin) || f.steadyCount >= steadyFixCount {
 		f.fastestOrigin = origin
 	}
-	return f.fastestOrigin.Sub(origin) <= maxFixDelay
+	if f.initialBurstEnd == 0 {
+		f.initialBurstEnd = elapsed + steadyTolerance
+		return true
+	}
+	return elapsed >= f.initialBurstEnd && f.fastestOrigin.Sub(origin) <= maxFixDelay
 }

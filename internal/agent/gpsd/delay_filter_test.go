@@ -20,3 +20,13 @@ func TestOnlyCurrentFixesPass(t *testing.T) {
 		assert.Equal(t, second < 5 || second >= 5+steadyFixCount, stepped.addFix(elapsed, start.Add(elapsed+step)), "time step, second %d", second)
 	}
 }
+
+func TestFixesThatWaitedBehindTheFirstAreDropped(t *testing.T) {
+	const stallEnd = 14500 * time.Millisecond
+	start := time.Date(2027, 1, 8, 3, 0, 0, 0, time.UTC)
+	var delays delayFilter
+	delays.addFix(stallEnd, start)
+	for elapsed := time.Second; elapsed < 20*time.Second; elapsed += time.Second {
+		assert.Equal(t, elapsed > stallEnd, delays.addFix(max(elapsed, stallEnd), start.Add(elapsed)), "elapsed=%v", elapsed)
+	}
+}
