@@ -10,6 +10,12 @@ That applies after a connection that failed, when pictures precede the first key
 counters and its clock across a silence, so its pauses and restarts still read `never_captured`.
 
 **Tests.** `TestSilenceOfAUDPSourceIsAPauseOnlyIfNothingShowsALoss`, `TestTimeAfterAFailedConnectionIsNoPause`,
-`TestCounterJumpAtAKeyframeOfAPipeIsNoPause`, `TestPauseThatMayBeALossIsReportedAsEstimated`.
+`TestCounterJumpAtAKeyframeOfAPipeIsNoPause`, `TestPauseThatMayBeALossIsReportedAsEstimated`, `TestClosedConnectionDoesNotHideMissedPictures`,
+`TestUDPReaderKeepsItsCountersAcrossATimeout`. Each fails when its part of the fix is disabled.
 
 **Cost.** An RTSP, RTMP or SRT camera that is off, or silent for over 5 s, reads `unknown`: the agent cannot tell it from a broken link.
+
+**Open.** A true pause should read `never_captured`, as `TestKnownIssueLongPauseOfAConnectedRTSPCameraIsAPause` requires. Its proof is that the
+counters continue, and they end when the agent closes the silent connection. Video can also be missed until the next connection.
+A camera that answers `PLAY` and sends nothing is no proof, since blocked RTP ports look the same. Keeping silent connections
+open beside their replacements would give the proof, and was not built.

@@ -5,6 +5,7 @@ package source
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,4 +60,13 @@ func TestKnownIssueStopEmitsTheVideoInTheSRTLatencyBuffer(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 	require.Equal(t, 10, frameCount)
+}
+
+func TestKnownIssueLongPauseOfAConnectedRTSPCameraIsAPause(t *testing.T) {
+	path, _ := encodeClip(t, "clip.mp4", "-c:v libx264 -bf 0")
+	pictures := readClipFrames(t, path)
+	// The camera stays connected and produces no video after the clip, until the next PLAY.
+	camera := mockCamera{sdp: videoSDP, packets: slices.Concat(packetizeVideo(t, pictures, false)...)}
+	frames, _ := receiveUntil(t, "rtsp://"+camera.startServer(t)+"/stream", func(frames []Frame, _ error) bool { return len(frames) > len(pictures) })
+	require.False(t, frames[len(pictures)].MayFollowLoss)
 }
