@@ -5,7 +5,8 @@ The default latency loses 0.2 to 0.3 s.
 
 **Cause.** A stop closes the connection without draining it, and only a pipe's reader queues frames after a stop.
 
-**Options.** None was built. gosrt returns a packet only after its latency. Draining would delay each stop and reload by that time, which
-the encoder can raise, while more video arrives on the open connection.
+**Attempt.** Draining before the close, and queuing those frames, passed the test. But gosrt returns a packet only after its latency,
+so the test took 31 s with a latency of 30 s, which the encoder can choose. A reload would wait as long. A live encoder also refills
+the buffer meanwhile, so as much video would be discarded at the close. The change was not kept. It needs a way to read gosrt's buffer early.
 
 **Test.** `TestKnownIssueStopEmitsTheVideoInTheSRTLatencyBuffer`.
