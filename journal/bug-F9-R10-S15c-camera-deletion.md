@@ -6,7 +6,7 @@
 - **Cause:** the restored record was trusted, neither commit depended on the other, and one absent node was tolerated.
 - **Fix:** a deletion is refused while a restore is unconfirmed or, for a camera that may have recorded, any node or disk is
   silent. Deletions and holds commit on condition of each other. An unused key is revoked in the commit of the deletion, so a
-  deletion that loses that race changes nothing. Only a camera that connects for the first time during its deletion can still lose its key.
+  deletion that loses that race changes nothing. So does one that [finds an unsealed epoch](bug-refused-deletion-revokes-key.md).
 - **Cost:** a camera that has recorded cannot be deleted while a node is down.
 - **Tests:** `TestDeletionThatLosesToAHoldRevokesNoKey`,
   `TestHoldAndDeletionOfItsCameraNeverBothSucceed`, `TestCutOffNodeBlocksACameraDeletionAndNeedsAConfirmedRemoval`,

@@ -51,13 +51,16 @@ func (s *Server) deleteCameras(c *call, request client.DeleteCamerasRequest) (no
 	return noContent{}, nil
 }
 
-// prepareDeletion returns the revocations to commit with the deletion of cameras, so that a refused deletion revokes no unused key.
+// prepareDeletion returns the revocations to commit with the deletion of cameras, so that a refused deletion revokes no key.
 // They conflict with a first connection.
 func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera, checked checkedRevisions) (revocations []control.Op, _ error) {
 	var running []media.CameraID
 	for _, camera := range cameras {
 		switch current, exists := s.Ownership.Lookup(camera.ID); {
 		case !exists || current.IsAssigned() || len(current.Unsealed) > 0:
+			if exists && !current.Revoked { // Its revocation would need a commit before the deletion's.
+				return nil, newUnrevokedError(camera)
+			}
 			running = append(running, camera.ID)
 		case current.Revoked:
 			revocations = append(revocations, control.Check(formatRecordKey(camera), current.Revision))
@@ -76,6 +79,10 @@ func (s *Server) prepareDeletion(ctx context.Context, cameras []*fleet.Camera, c
 		err = apierror.Errorf(apierror.Conflict, "the revocation of cameras %v is pending; restore or remove the unreachable nodes first", pending)
 	}
 	return nil, cmp.Or(err, control.ErrConflict)
+}
+
+func newUnrevokedError(camera *fleet.Camera) error {
+	return apierror.Errorf(apierror.Conflict, "camera %q has a device; revoke its key first", camera.Name)
 }
 
 func (s *Server) checkUnheld(ctx context.Context, cameras []*fleet.Camera) error {
@@ -113,7 +120,7 @@ func (s *Server) checkDeletable(ctx context.Context, cameras []*fleet.Camera, ch
 	for _, camera := range cameras {
 		record, exists := s.Ownership.Lookup(camera.ID)
 		if exists && record.EnrolledSpool != 0 && !record.Revoked {
-			return apierror.Errorf(apierror.Conflict, "camera %q has a device; revoke its key first", camera.Name)
+			return newUnrevokedError(camera)
 		}
 		if trustsRecords && exists && record.EnrolledSpool == 0 && record.KeyGeneration == 1 && !s.Recording.IsInCatalog(camera.ID) {
 			continue // It has never connected.

@@ -36,7 +36,7 @@ var codeByCause = map[error]apierror.Code{
 	control.ErrUnknownNode:       apierror.NotFound,
 	control.ErrTooFewNodes:       apierror.Conflict,
 	control.ErrNotDraining:       apierror.Conflict,
-	ownership.ErrUnknownCamera:   apierror.NotFound,
+	ownership.ErrUnknownCamera:   apierror.Conflict,
 	ownership.ErrUnknownSpool:    apierror.NotFound,
 	ownership.ErrRevoked:         apierror.Conflict,
 	recording.ErrInvalidArgument: apierror.Invalid,

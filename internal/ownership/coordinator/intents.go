@@ -8,8 +8,9 @@ import (
 	"example.com/fieldcam/internal/ownership/record"
 )
 
-// ErrUnknownCamera reports a camera that has no record.
-var ErrUnknownCamera = errors.New("camera does not exist")
+// ErrUnknownCamera reports a camera that has no record. A registered camera lacks one only if it was recovered from the archive.
+var ErrUnknownCamera = errors.New(`a camera that was recovered from the archive has no stream key; ` +
+	`register its device under another name with "fieldcam camera add"`)
 
 // intents are the changes that this process has been asked to make to one camera's record.
 type intents struct {
