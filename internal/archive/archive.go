@@ -172,7 +172,7 @@ type Status struct {
 	UncomparedSince media.Timestamp
 	// Error says why the node cannot use the bucket or its index, and WriteError why it can only read.
 	Error, WriteError string
-	// IsRefused is set if Error is no outage: the bucket is unfit, or not the one that holds the archive.
+	// IsRefused is set if the bucket is unfit, or not the one that holds the archive. An outage does not clear it.
 	IsRefused bool
 	// NodeInstallation is Config.Installation.
 	NodeInstallation Installation
@@ -192,7 +192,8 @@ func (a *Archive) GetStatus() Status {
 		status.ComparedAt = h.ComparedAt
 	}
 	if err := cmp.Or(a.checkErr.load(), probeErr, followErr); err != nil && a.HasBucket() {
-		status.Error, status.IsRefused = err.Error(), errors.Is(err, bucket.ErrMisconfigured)
+		status.Error = err.Error()
+		status.IsRefused = errors.Is(err, bucket.ErrMisconfigured) || a.checkErr.isMisconfigured.Load() || a.probeErr.isMisconfigured.Load()
 	}
 	if err := cmp.Or(a.writes.putErr.load(), a.writes.deleteErr.load()); err != nil {
 		status.WriteError = err.Error()

@@ -18,9 +18,18 @@ import (
 const MaxRequestLatency = 3 * time.Second
 
 // latestError is the result of the last run of a periodic step. The zero value is nil.
-type latestError struct{ pointer atomic.Pointer[error] }
+type latestError struct {
+	pointer atomic.Pointer[error]
+	// isMisconfigured is set if a run since the last successful one has returned bucket.ErrMisconfigured.
+	isMisconfigured atomic.Bool
+}
 
-func (e *latestError) store(err error) { e.pointer.Store(&err) }
+func (e *latestError) store(err error) {
+	if err == nil || errors.Is(err, bucket.ErrMisconfigured) {
+		e.isMisconfigured.Store(err != nil)
+	}
+	e.pointer.Store(&err)
+}
 
 func (e *latestError) load() error {
 	if err := e.pointer.Load(); err != nil {

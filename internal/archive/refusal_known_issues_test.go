@@ -12,10 +12,10 @@ import (
 	"example.com/fieldcam/internal/archive/bucket"
 )
 
-func TestKnownIssueOutageEndsTheRefusalOfTheBucket(t *testing.T) {
+func TestKnownIssueRestartDuringAnOutageEndsTheRefusalOfTheBucket(t *testing.T) {
 	w := newWorld(t)
 	defer w.close()
-	w.runScript("capture, backup, upload 0, add-lifecycle-rule")
+	w.runScript("capture, backup, upload 0, add-lifecycle-rule, restart 0")
 	node := w.nodes[0]
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

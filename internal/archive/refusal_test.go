@@ -185,3 +185,19 @@ func TestEndpointThatAnswersForEveryKeyFailsTheProbe(t *testing.T) {
 		require.Contains(t, n.GetStatus().Error, "check the endpoint", "size %d", size)
 	}
 }
+
+func TestRefusalOfTheBucketLastsUntilACheckSucceeds(t *testing.T) {
+	w := newWorld(t)
+	defer w.close()
+	w.runScript("capture, backup, upload 0")
+	node := w.nodes[0]
+	for _, result := range []*latestError{&node.checkErr, &node.probeErr} {
+		for index, step := range []struct {
+			err       error
+			isRefused bool
+		}{{bucket.ErrMisconfigured, true}, {bucket.ErrUnavailable, true}, {nil, false}, {bucket.ErrUnavailable, false}} {
+			result.store(step.err)
+			require.Equal(t, step.isRefused, node.GetStatus().IsRefused, "step %d", index)
+		}
+	}
+}
