@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -84,9 +85,11 @@ func (a *Archive) SummarizeCamera(ctx context.Context, camera media.CameraID, ti
 	return summary, err
 }
 
-// listExpiredExtents also returns the spans of the objects whose tables it cannot read.
+// listExpiredExtents also returns the spans of the objects whose tables it cannot read. A timeout before any table has
+// been read cancels the remaining reads, so that a hanging store costs one tableTimeout.
 func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, expiry store.Expiry) (expired []store.Span, unreadable store.SpanSet) {
 	extents, isRead := make([][]store.Span, len(objects)), make([]bool, len(objects))
+	var hasReadTable atomic.Bool
 	_ = runConcurrently(ctx, len(objects), func(ctx context.Context, i int) error { // isRead shows a timeout.
 		ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 		defer cancel()
@@ -95,7 +98,13 @@ func (a *Archive) listExpiredExtents(ctx context.Context, objects []*Object, exp
 			extents[i] = slices.DeleteFunc(pack.ListExtents(), func(span store.Span) bool { return !expiry.Covers(span) })
 			return nil
 		}) == nil
-		return nil
+		if isRead[i] {
+			hasReadTable.Store(true)
+		}
+		if hasReadTable.Load() {
+			return nil
+		}
+		return ctx.Err()
 	})
 	for i, object := range objects {
 		if !isRead[i] {
