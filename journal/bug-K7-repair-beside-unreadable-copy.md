@@ -10,5 +10,6 @@
     The received frames end within the hold, so they do not show that the next one is outside it. A wrong guess destroys a held
     frame's last copy, whose read error may be transient.
   - Keeping both needs a disk that lists a frame twice, which its index cannot.
+  - Sending the expired frames too works only if the source still has them. Each node cuts its own extents, so it may have deleted them.
 - **Cost:** none.
 - **Test:** `TestRepairAvoidsANodeWithAnUnreadableCopy`.

@@ -70,6 +70,7 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	unlisted := m.findUnlistedFootage(node, result)
 	// Any frame that lacks a copy can be among those that a silent node does not list.
 	isNeeded := result.isNeeded[node.id()] || node.isSilent() && result.underReplicatedBytes > 0
+	lacksTarget := result.lacksTarget[node.id()] || node.isSilent() && result.isRepairBlocked
 	switch {
 	case !node.mayHoldFootage() && node.isAccountedFor:
 	case !isStable:
@@ -77,7 +78,7 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 		return status
 	case isNeeded && m.countRemainingNodes() < 2:
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage", true
-	case result.lacksTarget[node.id()] && !m.archive.replacesCopies && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack }):
+	case lacksTarget && !m.canUploadsReplaceCopies() && !slices.ContainsFunc(m.nodes, func(n *nodeState) bool { return n.isExpectedBack }):
 		status.EvacuationBlocker, status.IsEvacuationStuck = "fewer than two nodes can take its footage, because disks are full or have failed", true
 	case isNeeded:
 		status.EvacuationBlocker = "it holds footage that lacks two copies on other nodes"
@@ -93,6 +94,14 @@ func (m *monitor) updateEvacuation(node *nodeState, result redundancy, isStable 
 	node.isReleased = !node.info.IsServing() && (isReplaced || node.isReleased && !node.isPresent)
 	status.Evacuated = isReplaced && !node.isPermanent()
 	return status
+}
+
+// canUploadsReplaceCopies reports whether archived frames need no copy, and a node with footage can upload it.
+func (m *monitor) canUploadsReplaceCopies() bool {
+	return m.archive.replacesCopies && slices.ContainsFunc(m.nodes, func(node *nodeState) bool {
+		report := node.archive
+		return len(node.current) > 0 && report.IsConfigured && !report.IsStalled && report.Error == "" && report.WriteError == ""
+	})
 }
 
 // countRemainingNodes counts the nodes whose copies count, or will when they are back.

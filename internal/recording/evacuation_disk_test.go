@@ -126,3 +126,43 @@ func TestNodeWithAnOutageOfTheStoreDoesNotOverruleARefusal(t *testing.T) {
 		require.Equal(t, step.replacesCopies, m.archive.replacesCopies, "%+v", step.status)
 	}
 }
+
+func TestDrainOfAFailedDiskBesideAFullOneIsStuck(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, Config{RepairDelay: pollInterval})
+	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
+	c.waitForRepair()
+	c.fillDisk(2)
+	c.failDisk(0)
+	c.drainNode(0)
+	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+}
+
+func TestDrainBesideAFullDiskIsStuckWhileUploadsFail(t *testing.T) {
+	t.Parallel()
+	for _, areReadsFailing := range []bool{true, false} {
+		var isFailing atomic.Bool
+		c := startCluster(t, 3, Config{})
+		shared := interceptedBucket{&unreadableBucket{}, func(_ context.Context, _ string, isWrite bool) error {
+			if isFailing.Load() && (isWrite || areReadsFailing) {
+				return bucket.ErrUnavailable
+			}
+			return nil
+		}}
+		c.config.Archive.ObjectDuration = time.Second
+		for _, node := range c.nodes {
+			node.bucket = shared
+		}
+		c.restartAll()
+		c.storeFrames(storetest.NewStream(2).Frames(0, 20), 0, 1)
+		c.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
+		c.waitForArchive(func(status *ArchiveStatus) bool { return isAllArchived(status) && status.KeyInBackup })
+		c.fillDisk(2)
+		isFailing.Store(true)
+		c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
+		c.drainNode(0)
+		c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
+		isFailing.Store(false)
+		c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Evacuated })
+	}
+}

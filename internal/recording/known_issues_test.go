@@ -35,13 +35,3 @@ func TestKnownIssueOnlyOtherNodeCannotReplaceAPartOfAnUnreadableExtent(t *testin
 	local.Commit()
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 5)}, local.Sequences(1))
 }
-
-func TestKnownIssueDrainOfAFailedDiskBesideAFullOneIsNotStuck(t *testing.T) {
-	c := startCluster(t, 3, Config{RepairDelay: pollInterval})
-	c.storeFrames(storetest.NewStream(1).Frames(0, 20), 0, 1)
-	c.waitForRepair()
-	c.fillDisk(2)
-	c.failDisk(0)
-	c.drainNode(0)
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).IsEvacuationStuck })
-}

@@ -27,6 +27,8 @@ type redundancy struct {
 	isNeeded map[mesh.NodeID]bool
 	// lacksTarget is set for those of them with such a frame that too few nodes have or can write.
 	lacksTarget map[mesh.NodeID]bool
+	// isRepairBlocked is set if too few nodes have or can write some frame of any node.
+	isRepairBlocked bool
 }
 
 // deletionFilter removes from missing the frames of camera that retention may have deleted.
@@ -212,6 +214,8 @@ func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.S
 }
 
 func (r *redundancy) markNeededNodes(c cameraCopies, atRisk store.SpanSet) {
+	blocked := c.findBlockedFrames(atRisk)
+	r.isRepairBlocked = r.isRepairBlocked || len(blocked) > 0
 	isAtRisk := func(span store.Span) bool { return len(atRisk.Overlapping(span.Sequences)) > 0 }
 	for _, holder := range c.holders {
 		if holder.isPermanent() {
@@ -219,23 +223,23 @@ func (r *redundancy) markNeededNodes(c cameraCopies, atRisk store.SpanSet) {
 		}
 		if slices.ContainsFunc(slices.Concat(holder.current[c.camera], holder.unreadable[c.camera]), isAtRisk) || len(c.findUnsettled(holder)) > 0 {
 			r.isNeeded[holder.id()] = true
-			r.lacksTarget[holder.id()] = r.lacksTarget[holder.id()] || c.lacksTarget(holder, atRisk)
+			r.lacksTarget[holder.id()] = r.lacksTarget[holder.id()] || len(intersectSpans(blocked, holder.current[c.camera])) > 0
 		}
 	}
 }
 
-// lacksTarget reports whether repair cannot give two copies to the frames of holder in atRisk.
-func (c cameraCopies) lacksTarget(holder *nodeState, atRisk store.SpanSet) bool {
+// findBlockedFrames returns the frames of atRisk to which repair cannot give two copies.
+func (c cameraCopies) findBlockedFrames(atRisk store.SpanSet) store.SpanSet {
 	if len(c.writableDomains) >= 2 {
-		return false
+		return nil
 	}
-	blocked := intersectSpans(atRisk, holder.current[c.camera])
+	blocked := slices.Clone(atRisk)
 	for _, other := range c.holders {
 		if len(c.writableDomains) == 1 && other.isPermanent() && other.sumFreeBytes() == 0 {
 			blocked = blocked.Remove(other.current[c.camera]...)
 		}
 	}
-	return len(blocked) > 0
+	return blocked
 }
 
 // findUnsettled returns the frames that holder has gained since its previous inventory. Their second
