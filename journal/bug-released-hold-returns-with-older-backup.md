@@ -10,4 +10,7 @@ It now expects the backup's value if one backup is restored twice, and no hold o
 **Why it stays.** A drill without `--drill` that releases the hold gives the merge the same inputs. Accepting the release would let that drill
 delete held footage. The present error keeps footage, and deletion is paused until an administrator has checked the holds.
 
+**Failed attempt.** With `protectFootage` limited to the restores that `isAbandoned` recognizes, the test below passes. But
+`TestEarlierRestoreOfTheSameBackupRevokesTokensAndReleasesNoHold` fails: a restore that may have been a drill releases the hold.
+
 **Test.** `TestKnownIssueHoldReleasedAfterARestoreStaysReleasedInARestoreOfAnOlderBackup`.
