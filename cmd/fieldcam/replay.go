@@ -43,7 +43,7 @@ func newReplayCommand() *cobra.Command {
 				return errors.New("standard output is a terminal; redirect it to a file or a player")
 			}
 			output := bufio.NewWriterSize(in.OutOrStdout(), downloadBufferSize)
-			filter := export.PictureFilter{OnOmitted: func(times client.TimeRange) { printGap(in, times, export.StateUndecodable) }}
+			filter := export.PictureFilter{IsInputMarked: true, OnOmitted: func(times client.TimeRange) { printGap(in, times, export.StateUndecodable) }}
 			defer filter.Restart()
 			for item, err := range in.client.Replay(in.ctx, id, period) {
 				if err == nil {

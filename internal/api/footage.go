@@ -71,8 +71,8 @@ func (s *Server) replayFootage(c *call) error {
 		if err != nil {
 			return output.finishStream(replaystream.TypeError, classifyError(cmp.Or(context.Cause(c.ctx), err)))
 		}
-		if item.Gap == nil {
-			markers[item.Frame.Sequence.Series()].MarkFrame(&item.Frame)
+		if item.Gap == nil && !markers[item.Frame.Sequence.Series()].SelectFrame(&item.Frame, period.End) {
+			continue
 		}
 		if err := output.writeItem(item); err != nil {
 			return err

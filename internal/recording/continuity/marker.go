@@ -19,6 +19,8 @@ const minStepLimit = 100 * time.Millisecond
 type Marker struct {
 	references   h264.ReferenceTracker
 	nextSequence media.Sequence
+	// hasOmission is set if SelectFrame has rejected a frame since the previous video frame.
+	hasOmission bool
 	// hasJump is set if the sequence has jumped since the previous video frame, which the other fields describe.
 	hasJump     bool
 	run         media.RunID
@@ -39,10 +41,21 @@ func (m *Marker) MarkFrame(frame *media.Frame) (isContinuous bool) {
 		isContinuous, m.step = true, step
 	} else if isConsecutive && frame.Run == m.run && step >= 0 && step <= max(minStepLimit, m.step*3/2) && !m.mayOmitIDRPicture(step) {
 		isContinuous = true
+	}
+	if isContinuous && (m.hasJump || m.hasOmission) {
 		frame.Flags |= media.FlagContinuous
 	}
-	m.hasJump, m.run, m.captureTime = false, frame.Run, frame.CaptureTime
+	m.hasJump, m.hasOmission, m.run, m.captureTime = false, false, frame.Run, frame.CaptureTime
 	return isContinuous
+}
+
+// SelectFrame marks frame like MarkFrame, and returns false for a position or event that starts at or after end. Such a frame
+// can precede requested ones in sequence, so the next video frame gets FlagContinuous for the jump.
+func (m *Marker) SelectFrame(frame *media.Frame, end media.Timestamp) bool {
+	m.MarkFrame(frame)
+	isSelected := frame.Track.IsVideo() || frame.DescribedTimes().Start < end
+	m.hasOmission = m.hasOmission || !isSelected
+	return isSelected
 }
 
 // mayOmitIDRPicture reports whether step is long enough for frame_num to have restarted at a missing IDR

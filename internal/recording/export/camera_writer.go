@@ -123,9 +123,9 @@ func (c *cameraWriter) addMainFrame(main *seriesWriter, frame media.Frame) error
 		c.firstPictureTime = cmp.Or(c.firstPictureTime, frame.CaptureTime)
 	}
 	isWritten, err := main.addFrame(&frame)
-	if frame.Track == media.TrackPosition {
+	if isPosition := frame.Track == media.TrackPosition; isPosition && frame.CaptureTime < c.times.End {
 		c.gps.addFrame(&frame)
-	} else if !isWritten {
+	} else if !isPosition && !isWritten {
 		c.entry.UndecodableFrameCount++
 	}
 	return err

@@ -12,6 +12,8 @@ import (
 type PictureFilter struct {
 	// OnOmitted receives the capture times of each run of undecodable frames.
 	OnOmitted func(media.TimeRange)
+	// IsInputMarked is set if a continuity.Marker has set each frame's FlagContinuous, as in a replay stream.
+	IsInputMarked bool
 
 	marker continuity.Marker
 	// isDecodable is set while no reference picture has been missing since firstKeyframe.
@@ -24,7 +26,8 @@ type PictureFilter struct {
 
 // AcceptFrame takes the next frame of the series, and reports whether it is an intact picture.
 func (f *PictureFilter) AcceptFrame(frame *media.Frame) bool {
-	isContinuous := f.marker.MarkFrame(frame)
+	hasMark := f.IsInputMarked && frame.Flags&media.FlagContinuous != 0
+	isContinuous := f.marker.MarkFrame(frame) || hasMark
 	if !frame.Track.IsVideo() {
 		return false
 	}

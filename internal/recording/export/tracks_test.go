@@ -172,6 +172,25 @@ func TestPositionsAreAGPXTrack(t *testing.T) {
 	require.True(t, bytes.Contains(text, []byte(`<trkpt lat="39.5000000" lon="-98.2500000"><time>2025-03-01T12:00:00Z</time>`)), "%s", text)
 }
 
+func TestGPXTrackExcludesTheEndOfThePeriod(t *testing.T) {
+	position, end := media.Position{Latitude: 39.5, Longitude: -98.25}, testRequest.Range.End
+	_, manifest := extractArchive(t, buildArchive(t, []media.Frame{
+		newKeyframe(1, 0),
+		{Sequence: 2, Track: media.TrackPosition, CaptureTime: end - 1, Payload: position.Append(nil)},
+		{Sequence: 3, Track: media.TrackPosition, CaptureTime: end, Payload: position.Append(nil)},
+	}))
+	require.Equal(t, end-1, manifest.Cameras[0].Files[1].LastCaptureTime)
+	require.Zero(t, manifest.Cameras[0].UndecodableFrameCount)
+}
+
+func TestPictureFilterTrustsTheContinuousFlagOnlyInMarkedInput(t *testing.T) {
+	for _, isInputMarked := range []bool{false, true} {
+		filter := PictureFilter{IsInputMarked: isInputMarked}
+		require.True(t, filter.AcceptFrame(new(newKeyframe(1, 0))))
+		require.Equal(t, isInputMarked, filter.AcceptFrame(&media.Frame{Sequence: 3, Flags: media.FlagContinuous, CaptureTime: testStart.Add(time.Second)}))
+	}
+}
+
 // A reader that cannot seek, such as Java's ZipInputStream, refuses any other entry with a data descriptor.
 func TestEntriesOfUnknownSizeAreDeflated(t *testing.T) {
 	for _, file := range openArchive(t, buildArchive(t, []media.Frame{newKeyframe(1, 0)})).File {
