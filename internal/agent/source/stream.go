@@ -39,6 +39,10 @@ type timedFrame struct {
 	followsPicture bool
 	// isDated is set once a timeline has set Captured.
 	isDated bool
+	// maxOffset is the largest PresentationOffset that reordering explains. hasOffsetJump is set if the offset differs
+	// from that of the previous frame by more.
+	maxOffset     time.Duration
+	hasOffsetJump bool
 	// videoTime is an audio frame's decodeTime on the video's clock, or nil if the source does not relate the two.
 	videoTime *time.Duration
 }

@@ -137,10 +137,17 @@ func (s *synchronizer) emitDueFrames(config Config, isPaced bool) (media.Instant
 		if s.emitted != nil && isPaced {
 			dueAt = max(next.Captured, s.emitted.dueAt.Add(min(next.Captured.Sub(s.emitted.captured), stallTolerance)/catchUpSpeed))
 		}
+		frame := *next
+		if frame.Track != media.TrackAudio {
+			var isPending bool
+			if frame.PresentationOffset, isPending = correctOffset(s.pictures); isPending && isPaced && !s.video.isRecorded {
+				dueAt = max(dueAt, frame.Captured.Add(s.pictures[0].maxOffset))
+			}
+		}
 		if dueAt > now {
 			return dueAt, nil
 		}
-		if err := config.Emit(*next); err != nil {
+		if err := config.Emit(frame); err != nil {
 			return media.Never, err
 		}
 		s.emitted = &emission{next.Captured, dueAt}

@@ -181,6 +181,9 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 func (t *timeline) setLiveCaptureTime(frame *timedFrame, captured media.Instant) {
 	previous := t.previous
 	t.setCaptureTime(frame, captured)
+	if offset := t.clockRate.scaleInterval(frame.PresentationOffset); offset.Abs() <= frame.maxOffset {
+		frame.PresentationOffset = offset
+	}
 	if excess := frame.Captured.Sub(min(captured, frame.arrived)); excess > probeTolerance {
 		frame.ExtraAge = excess
 	}
@@ -210,6 +213,7 @@ func (t *timeline) setCaptureTime(frame *timedFrame, captured media.Instant) {
 	if t.rateError > stallTolerance {
 		frame.IsTimeEstimated, frame.Uncertainty = true, t.rateError
 	}
+	frame.setOffsetLimit(t.previous)
 	frame.isDated = true
 	t.previous, t.position = frame, captured
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/media/h264"
 )
 
 func TestKnownIssueRescalingASlowClockLeavesAudioGaps(t *testing.T) {
@@ -24,4 +25,35 @@ func TestKnownIssueRescalingASlowClockLeavesAudioGaps(t *testing.T) {
 	for index, frame := range s.datedAudio[1:] {
 		require.LessOrEqual(t, frame.Captured.Sub(s.datedAudio[index].Captured)-packetDuration, maxAudioPause, "pause before audio frame %d", index+1)
 	}
+}
+
+func TestKnownIssueRescalingASlowClockKeepsThePresentationOrder(t *testing.T) {
+	pictures := encodeReorderedPictures(t, 0, 0)
+	for _, picture := range pictures {
+		picture.arrived *= 2
+	}
+	presentationTimes := make([]media.Instant, len(pictures))
+	origin := pictures[0].decodeTime + pictures[0].PresentationOffset
+	for index, frame := range emitLivePictures(t, pictures) {
+		presentationIndex := (pictures[index].decodeTime + pictures[index].PresentationOffset - origin) / testInterval
+		presentationTimes[presentationIndex] = frame.Captured.Add(frame.PresentationOffset)
+	}
+	require.IsIncreasing(t, presentationTimes)
+}
+
+func TestKnownIssueShortBackwardStepOfRTPTimestampsKeepsThePictureOrder(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", "-vf loop=9:10,setpts=N/25/TB -c:v libx264 -profile:v baseline")
+	var clock decodeClock
+	pictures := demuxFrames(t, clip)
+	for index, picture := range pictures {
+		picture.arrived = media.Instant(time.Duration(index) * testInterval)
+		timestamp := picture.arrived.Sub(0) - time.Duration(index/50)*400*time.Millisecond
+		picture.decodeTime = clock.deriveDecodeTime(h264.Picture{Payload: picture.Payload}, timestamp)
+		picture.PresentationOffset = timestamp - picture.decodeTime
+	}
+	var presentationTimes []media.Instant
+	for _, frame := range emitLivePictures(t, pictures) {
+		presentationTimes = append(presentationTimes, frame.Captured.Add(frame.PresentationOffset))
+	}
+	require.IsIncreasing(t, presentationTimes)
 }

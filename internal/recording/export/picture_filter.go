@@ -20,6 +20,8 @@ type PictureFilter struct {
 	isDecodable   bool
 	firstKeyframe media.Frame
 	omitted       media.TimeRange
+	// latestKeyframe equals the sequence of firstKeyframe while leading pictures can follow.
+	latestKeyframe media.Sequence
 	// refresh follows the pictures from firstKeyframe on.
 	refresh h264.RefreshTracker
 }
@@ -42,7 +44,10 @@ func (f *PictureFilter) AcceptFrame(frame *media.Frame) bool {
 	if !f.isDecodable {
 		f.omitted = media.TimeRange{Start: cmp.Or(f.omitted.Start, frame.CaptureTime), End: frame.CaptureTime + 1}
 	}
-	return f.isDecodable && !isLeadingPicture(frame, &f.firstKeyframe)
+	if frame.IsKeyframe() {
+		f.latestKeyframe = frame.Sequence
+	}
+	return f.isDecodable && (f.latestKeyframe != f.firstKeyframe.Sequence || !isLeadingPicture(frame, &f.firstKeyframe))
 }
 
 // Restart reports the current run of undecodable frames, and forgets all references.
@@ -59,8 +64,9 @@ func (f *PictureFilter) restartAt(keyframe *media.Frame) {
 }
 
 // isLeadingPicture reports whether frame is decoded after keyframe and shown before it. Such a picture
-// of an open GOP refers to the GOP before keyframe.
+// of an open GOP refers to the GOP before keyframe. No picture after an IDR picture does.
 func isLeadingPicture(frame, keyframe *media.Frame) bool {
 	return frame.CaptureTime > keyframe.CaptureTime &&
-		frame.CaptureTime.Add(frame.PresentationOffset) < keyframe.CaptureTime.Add(keyframe.PresentationOffset)
+		frame.CaptureTime.Add(frame.PresentationOffset) < keyframe.CaptureTime.Add(keyframe.PresentationOffset) &&
+		h264.MayNeedPrimer(keyframe.Payload)
 }
