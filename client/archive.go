@@ -34,6 +34,5 @@ func (c *Client) CompareArchive(ctx context.Context) error {
 // applies to its objects. It always needs ConfirmDeletion.
 func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) error {
 	r := newRequest(http.MethodPost, "/archive/take-over", nil)
-	r.idempotent = true
 	return c.sendPolicyChange(ctx, r, options)
 }

@@ -73,6 +73,13 @@ func TestChangeIsNotRepeatedOnceANodeMayHaveReceivedIt(t *testing.T) {
 	require.EqualValues(t, 1, requestCount.Load())
 }
 
+func TestTakeOverReachesOnlyOneNode(t *testing.T) {
+	var requestCount atomic.Int64
+	unavailable := newFixedHandler(http.StatusBadGateway, "<html>", &requestCount)
+	require.Error(t, newScriptedClient(t, nil, unavailable, unavailable).TakeOverArchive(t.Context(), client.ConfirmDeletion))
+	require.EqualValues(t, 1, requestCount.Load())
+}
+
 func TestRevokeMovesToAnotherNodeUntilNothingIsPending(t *testing.T) {
 	var pendingCount, successCount atomic.Int64
 	apiClient := newScriptedClient(t, newFixedHandler(http.StatusOK, `{"pending":[2]}`, &pendingCount), stallRequest,
