@@ -14,7 +14,12 @@ import (
 // control_socket also has the default one, where `fieldcam agent alert` finds all cameras.
 func (l *eventLoop) openSockets(change *vehicleChange, settings config.Camera) error {
 	c := change.cameras[len(change.cameras)-1]
-	for _, given := range []string{settings.ControlSocket, control.PrepareSocketPath(l.config.SpoolDirectory, settings.Name)} {
+	paths := []string{settings.ControlSocket}
+	// The default sockets of a vehicle belong to its own agent, which may run beside the upload of a removed camera.
+	if !l.config.UploadOnly || settings.Name != "" || !hasCameraDirectories(l.config.SpoolDirectory) {
+		paths = append(paths, control.PrepareSocketPath(l.config.SpoolDirectory, settings.Name))
+	}
+	for _, given := range paths {
 		path := filepath.Clean(given)
 		if given == "" || slices.Contains(change.socketPaths[c], path) {
 			continue

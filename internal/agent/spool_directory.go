@@ -2,6 +2,8 @@ package agent
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,6 +28,11 @@ func selectSpoolDirectory(root, cameraName string, key wire.StreamKey) string {
 		return directory
 	}
 	return root
+}
+
+func hasCameraDirectories(root string) bool {
+	names, _ := fs.Glob(os.DirFS(root), cameraDirectoryPrefix+"*") // It fails only for a malformed pattern.
+	return len(names) > 0
 }
 
 // checkSpoolExists refuses an upload from a directory in which none of the cameras has a spool. Its success would

@@ -65,3 +65,25 @@ func TestUploadOfAVehicleFailsWhileARemovedCameraHasABacklog(t *testing.T) {
 	require.NoError(t, c.startAgent("--upload-only").waitForExit(), "one key stands only for its own camera")
 	require.NoError(t, startVehicle(both, "--upload-only").waitForExit())
 }
+
+func TestUploadOfARemovedCameraTakesNoAlert(t *testing.T) {
+	t.Parallel()
+	v := startTwoCameraVehicle(t, startCluster(t), "modems: [absent0]\n")
+	waitForBacklog := func(socketName string) {
+		waitUntil(t, socketName+" reports a backlog", func() bool {
+			status, _ := control.FetchStatus(t.Context(), v.joinPath(socketName))
+			return status.BacklogFrames > 0
+		})
+	}
+	waitForBacklog("spool/rear.sock")
+	v.stopAgent()
+	v.startAgentWithoutKey("--upload-only", "--key-file", v.joinPath("rear.key"), "--interface", "absent0", "--control-socket", v.joinPath("upload.sock"))
+	waitForBacklog("upload.sock")
+	v.startAgent("--source", v.clip, "--loop")
+	v.waitForStatus("the default socket answers", func(status control.Status) bool {
+		require.Equal(t, v.front.id, status.Camera)
+		return status.ReceivingVideo
+	})
+	v.runLocalCommand("alert", "Officer needs help")
+	require.Equal(t, "Officer needs help", v.front.waitForEvent().Events[0].Text)
+}
