@@ -2,9 +2,11 @@ package source
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"slices"
+	"time"
 )
 
 // readFile reads an MP4 or MPEG-TS file, or MPEG-TS from a named pipe.
@@ -27,7 +29,7 @@ func readFile(ctx context.Context, path string, s *stream) error {
 		// Closing interrupts its read. No read may outlive this call and take the data of the next.
 		defer context.AfterFunc(ctx, func() { file.Close() })()
 		s.isPiped = true
-		return readMPEGTS(ctx, file, s)
+		return readMPEGTS(ctx, namedPipeReader{file}, s)
 	}
 	if !info.Mode().IsRegular() {
 		return readPipe(ctx, file, s)
@@ -38,6 +40,28 @@ func readFile(ctx context.Context, path string, s *stream) error {
 		return readMP4(ctx, io.NewSectionReader(file, 0, info.Size()), s)
 	}
 	return readMPEGTS(ctx, file, s)
+}
+
+// pipeCheckInterval is the time between two checks of a silent named pipe's path.
+const pipeCheckInterval = 500 * time.Millisecond
+
+// namedPipeReader ends once its pipe is silent and another pipe has replaced it.
+type namedPipeReader struct{ file *os.File }
+
+func (r namedPipeReader) Read(buffer []byte) (int, error) {
+	for {
+		if err := r.file.SetReadDeadline(time.Now().Add(pipeCheckInterval)); err != nil {
+			return 0, err
+		}
+		if size, err := r.file.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return size, err
+		}
+		opened, openedError := r.file.Stat()
+		current, err := os.Stat(r.file.Name())
+		if openedError == nil && err == nil && current.Mode()&os.ModeNamedPipe != 0 && !os.SameFile(opened, current) {
+			return 0, io.EOF
+		}
+	}
 }
 
 const boxHeaderSize = 8

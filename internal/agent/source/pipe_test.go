@@ -3,6 +3,7 @@ package source
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -36,6 +37,20 @@ func TestNamedPipeIsReopenedAfterAnotherCodec(t *testing.T) {
 			assert.NoError(t, err)
 		}
 	}}, 5)
+	require.NoError(t, err)
+	require.Len(t, frames, 5)
+}
+
+func TestNamedPipeIsReopenedAfterItsReplacement(t *testing.T) {
+	_, clip := encodeClip(t, "clip.ts", "-c:v libx264")
+	path := filepath.Join(t.TempDir(), "pipe")
+	require.NoError(t, unix.Mkfifo(path, 0o600))
+	go func() {
+		// Each WriteFile blocks until the source has opened the pipe.
+		assert.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Remove(path), unix.Mkfifo(path, 0o600)))
+		_ = os.WriteFile(path, clip, 0o600) // The source may stop before the clip's end.
+	}()
+	frames, _, err := collectFrames(t, Config{Location: path}, 5)
 	require.NoError(t, err)
 	require.Len(t, frames, 5)
 }
