@@ -4,7 +4,13 @@ package export
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
 )
 
 // Chromium ends the playback at the error that ffmpeg only reports.
@@ -12,4 +18,11 @@ func TestKnownIssueSeekIntoAnOpenGOPDecodesWithoutAnError(t *testing.T) {
 	frames, _ := encodeClip(t, "96x64", "bframes=2:open-gop=1", 0)
 	directory, manifest := extractArchive(t, buildArchive(t, frames))
 	runTool(t, "ffmpeg", "-threads 1 -ss 1 -i", filepath.Join(directory, manifest.Cameras[0].Files[0].Name), "-f", "null", "-")
+}
+
+func TestKnownIssueShortAudioLeadIsPlayed(t *testing.T) {
+	video, _ := encodeClip(t, "160x96", "keyint=25", 750*time.Millisecond)
+	audio := encodeBeeps(t, "pcm_mulaw", media.AudioPacket{Codec: media.CodecMuLaw, ChannelCount: 1, SampleRate: 8000})
+	audio = slices.DeleteFunc(audio, func(frame media.Frame) bool { return frame.CaptureTime.Sub(testStart) < 400*time.Millisecond })
+	require.Equal(t, 8, countExportedBeeps(t, slices.Concat(video, audio)))
 }

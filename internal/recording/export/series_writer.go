@@ -222,10 +222,21 @@ func (w *seriesWriter) needsNewFile(keyframe *media.Frame) bool {
 
 // startVideoFile first writes the audio that is too early for keyframe's file and has another format than the current one.
 func (w *seriesWriter) startVideoFile(keyframe *media.Frame) error {
-	if err := errors.Join(w.finishFile(), w.writeAudioUntil(keyframe, -maxAudioLead)); err != nil {
+	if err := errors.Join(w.writeAudioLead(keyframe), w.finishFile(), w.writeAudioUntil(keyframe, -maxAudioLead), w.writeAudioLead(keyframe)); err != nil {
 		return err
 	}
 	return w.startFile(keyframe)
+}
+
+// writeAudioLead continues the current file's audio up to the presentation of keyframe, before which the next file plays none.
+func (w *seriesWriter) writeAudioLead(keyframe *media.Frame) error {
+	return w.writeAudioWhile(func(audio *media.Frame) bool {
+		if w.file == nil || len(w.movie.audio) == 0 || audio.Run != keyframe.Run {
+			return false
+		}
+		last := w.movie.audio[len(w.movie.audio)-1]
+		return audio.CaptureTime.Sub(last.lastCaptured).Abs() <= maxAudioLead && audio.CaptureTime < keyframe.CaptureTime.Add(keyframe.PresentationOffset)
+	})
 }
 
 func (w *seriesWriter) startFile(first *media.Frame) (err error) {

@@ -27,11 +27,8 @@ func (s *silenceTracker) addFrame(frame *media.Frame, isWritten bool) {
 	if s.isOmitting = s.isOmitting && isAdjacent; s.isOmitting {
 		s.gaps[len(s.gaps)-1].End = max(frame.CaptureTime, s.end)
 	} else if isConsecutive && !isAdjacent {
-		state := stateNeverCaptured
-		if frame.Flags&media.FlagEstimatedTime != 0 || frame.Run != s.previous.Run {
-			state = stateUnknown
-		}
-		s.gaps = append(s.gaps, Gap{media.TimeRange{Start: s.end, End: frame.CaptureTime}, state, media.TrackAudio})
+		// An agent reports neither a short pause nor a short loss.
+		s.gaps = append(s.gaps, Gap{media.TimeRange{Start: s.end, End: frame.CaptureTime}, stateUnknown, media.TrackAudio})
 	}
 	s.previous, s.end = *frame, frame.CaptureTime+1
 	if packet, err := media.ParseAudioPacket(frame.Payload); err == nil {

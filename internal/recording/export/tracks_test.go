@@ -97,6 +97,20 @@ func TestAudioWithoutPicturesGetsItsOwnFile(t *testing.T) {
 	require.InDeltaSlice(t, []float64{0.5, 1.5, 2.5}, findBeeps(t, filepath.Join(directory, files[0].Name), "anull")[:3], 0.01)
 }
 
+func TestSoundBeforeTheFirstPictureOfAFilePlaysInThePreviousFile(t *testing.T) {
+	video, _ := encodeClip(t, "160x96", "keyint=25", 4750*time.Millisecond)
+	audio := encodeBeeps(t, "pcm_mulaw", media.AudioPacket{Codec: media.CodecMuLaw, ChannelCount: 1, SampleRate: 8000})
+	require.Equal(t, 8, countExportedBeeps(t, slices.Concat(video, audio)))
+}
+
+func countExportedBeeps(t *testing.T, frames []media.Frame) (count int) {
+	directory, manifest := extractArchive(t, buildArchive(t, frames))
+	for _, file := range manifest.Cameras[0].Files {
+		count += len(findBeeps(t, filepath.Join(directory, file.Name), "anull"))
+	}
+	return count
+}
+
 func TestManifestHasTheGapsOfEverySeries(t *testing.T) {
 	var gaps []Gap
 	for series := range media.Series(media.SeriesCount) {
@@ -124,7 +138,10 @@ func TestGeneratedSilenceIsAGap(t *testing.T) {
 		}
 	}
 	_, manifest := extractArchive(t, buildArchive(t, frames))
-	require.Equal(t, []Gap{{paused, "never_captured", media.TrackAudio}, {malformed, "undecodable", media.TrackAudio}}, manifest.Cameras[0].Gaps)
+	require.Equal(t, []Gap{{paused, "unknown", media.TrackAudio}, {malformed, "undecodable", media.TrackAudio}}, manifest.Cameras[0].Gaps)
+	reported := Gap{paused, "never_captured", media.TrackAudio}
+	_, manifest = extractArchive(t, buildArchive(t, frames, reported))
+	require.Equal(t, []Gap{reported, {malformed, "undecodable", media.TrackAudio}}, manifest.Cameras[0].Gaps)
 }
 
 func TestLowRateVideoOfAGapIsASeparateFile(t *testing.T) {
