@@ -108,9 +108,11 @@ func (f *feed) createStream(ctx context.Context, server *gortsplib.Server) error
 	timer := time.AfterFunc(describeTimeout, cancel)
 	defer timer.Stop()
 	f.packetizers = map[media.Track]*packetizer{}
+	var captureTimes [media.TrackCount]media.Timestamp
 	err := f.followFrames(ctx, func(item *fanout.Item) (err error) {
 		frame := &item.Frame
 		if f.packetizers[frame.Track] == nil {
+			captureTimes[frame.Track] = frame.CaptureTime
 			f.packetizers[frame.Track], err = newPacketizer(frame)
 			if len(f.packetizers) == 2 {
 				cancel()
@@ -127,7 +129,8 @@ func (f *feed) createStream(ctx context.Context, server *gortsplib.Server) error
 		return fmt.Errorf("camera %d has sent no keyframe of the track %s within %v", f.camera, f.track, describeTimeout)
 	}
 	medias := []*description.Media{f.packetizers[f.track].media}
-	if audio := f.packetizers[media.TrackAudio]; audio != nil {
+	// The last packet of audio that has stopped stays cached.
+	if audio := f.packetizers[media.TrackAudio]; audio != nil && captureTimes[f.track].Sub(captureTimes[media.TrackAudio]) < describeTimeout {
 		medias = append(medias, audio.media)
 	}
 	f.stream = &gortsplib.ServerStream{Server: server, Desc: &description.Session{Medias: medias}}
