@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { appendFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { IS_FIREFOX, launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { IS_FIREFOX, launchBrowser, openTestPage, readUrl, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
 import { extractArchive, playReport, verifyInBrowser } from "./harness/export-archive.js";
 import { Tile } from "./harness/tile.js";
@@ -75,7 +75,7 @@ test("the keyboard controls the wall, and the URL holds it", async (t) => {
   await signInWithLink(page, cluster, "/?cameras=3,x,1,-4,3,2&time=never");
   await new Tile(page, 2).waitForMark("live");
   for (const key of ["2", "x", "]", "z", "m"]) await page.keyboard.press(key);
-  assert.equal(new URL(page.url()).search, "?cameras=3,2&enlarged=2");
+  assert.equal((await readUrl(page)).search, "?cameras=3,2&enlarged=2");
   await waitUntil("three modems and the backlog are charted", async () => await page.locator(".tile.enlarged .link-charts svg").count() === 4);
   await page.keyboard.press("f");
   await new Tile(page, 3).locator.waitFor({ state: "hidden" });
@@ -203,11 +203,11 @@ test("the time field takes keys, a reload keeps a replay's position, and a page 
   for (const key of ["Space", "t"]) await page.keyboard.press(key);
   await page.keyboard.type("2020-01-01T00:00:00Z\n");
   await page.waitForFunction(() => /cameras=1&time=2020-01-01T00:00:(?!00)/.test(location.search));
-  const getUrlTime = () => Date.parse(new URL(page.url()).searchParams.get("time"));
-  const replayTime = getUrlTime();
+  const getUrlTime = async () => Date.parse((await readUrl(page)).searchParams.get("time"));
+  const replayTime = await getUrlTime();
   await page.reload();
   await new Tile(page, 1).locator.waitFor();
-  assert.ok(getUrlTime() >= replayTime);
+  assert.ok(await getUrlTime() >= replayTime);
   await page.getByRole("link", { name: "Modem use" }).click();
   await page.getByRole("heading", { name: "Modems" }).waitFor();
   await page.getByRole("link", { name: "Video wall" }).click();
@@ -225,7 +225,7 @@ test("replay seeks, steps by one frame, and returns to live at 8×", async (t) =
   await page.keyboard.press("Space");
   await tile.locator.getByText("Paused").waitFor();
   await page.locator(".timeline-ranges > [data-recording=saved]").first().click();
-  const seekTime = Date.parse(new URL(page.url()).searchParams.get("time"));
+  const seekTime = Date.parse((await readUrl(page)).searchParams.get("time"));
   assert.ok(seekTime > startTime && seekTime < liveTime);
   const pausedTime = await tile.waitForPictureTime((time) => time <= seekTime && time > seekTime - 50);
 
@@ -239,7 +239,7 @@ test("replay seeks, steps by one frame, and returns to live at 8×", async (t) =
   await tile.waitForPictureTime((time) => time === pausedTime);
   await page.keyboard.type(",".repeat(10));
   const steppedTime = await tile.waitForPictureTime((time) => Math.round((pausedTime - time) * FRAME_RATE / 1000) === 10);
-  assert.equal(Date.parse(new URL(page.url()).searchParams.get("time")), Math.ceil(steppedTime));
+  assert.equal(Date.parse((await readUrl(page)).searchParams.get("time")), Math.ceil(steppedTime));
 
   const track = page.locator(".timeline-track");
   const { width } = await track.boundingBox();
@@ -249,7 +249,7 @@ test("replay seeks, steps by one frame, and returns to live at 8×", async (t) =
   await page.getByLabel("Speed").selectOption("8");
   await page.keyboard.press("Space");
   await tile.waitForMark("live");
-  assert.equal(new URL(page.url()).search, "?cameras=1");
+  assert.equal((await readUrl(page)).search, "?cameras=1");
 });
 
 test("in full screen the search opens, and keys act on the feed that is shown", async (t) => {
@@ -266,7 +266,7 @@ test("in full screen the search opens, and keys act on the feed that is shown", 
   await page.keyboard.press("]");
   assert.deepEqual(await page.locator(".tile:visible h3").allTextContents(), ["Unit 211"]);
   await page.keyboard.press("x");
-  assert.equal(new URL(page.url()).search, "?cameras=2,3,6");
+  assert.equal((await readUrl(page)).search, "?cameras=2,3,6");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 

@@ -192,12 +192,18 @@ test("a replay does not report a gap in the stored sound while it plays the live
   const page = await openConsole(t, "/?cameras=1");
   await page.evaluate(async () => {
     const [{ AudioPlayer }, { ReplayReader }] = await Promise.all([import("/player/audio-player.js"), import("/stream/replay-reader.js")]);
-    Object.defineProperty(AudioPlayer.prototype, "isPlaying", { get: () => true });
+    Object.defineProperty(AudioPlayer.prototype, "isPlaying", { get: () => !window.isAudioSilent });
     ReplayReader.prototype.getGapReason = (track) => (track === "audio" ? "not_uploaded" : undefined);
   });
   await page.locator(".tile").waitFor();
   for (const key of ["s", "j"]) await page.keyboard.press(key);
-  assert.equal(await page.locator(".tile-detail", { hasText: "speed" }).textContent(), "1× speed");
+  // A feed's first status precedes its AudioPlayer. Only the stubbed reader has a gap that early.
+  const waitForDetail = (text) => page.locator(".tile").getByText(text, { exact: true }).waitFor();
+  await waitForDetail("1× speed");
+  await page.evaluate(() => (window.isAudioSilent = true));
+  await waitForDetail("No sound: Still uploading · 1× speed");
+  await page.evaluate(() => (window.isAudioSilent = false));
+  await waitForDetail("1× speed");
 });
 
 test("the list's cursor stays on its camera when another leaves the list", async (t) => {

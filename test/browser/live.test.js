@@ -24,7 +24,7 @@ async function openLiveTile(page, cameraId) {
 test("cut links mark the feed degraded, then offline, and the recording fills in afterwards", async (t) => {
   const page = await openTestPage(t, browser);
   const tile = await openLiveTile(page, 1);
-  await cluster.callMethod("cutLinks", 0);
+  await cluster.cutLinks(t, 0);
   const outageTime = Date.now() + 2000;
   await tile.waitForMark("degraded");
   await tile.locator.getByText(/Picture is .* old/).waitFor();
@@ -59,7 +59,7 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
 test("a stalled link raises a feed's delay, and the dispatcher can choose the lowest", async (t) => {
   const page = await openTestPage(t, browser);
   const tile = await openLiveTile(page, 1);
-  await cluster.callMethod("cutLinks", 0);
+  await cluster.cutLinks(t, 0);
   await tile.waitForMark("degraded");
   await cluster.callMethod("restoreLinks", 0);
   const readBufferTimeMs = () => tile.locator.evaluate((element) => new Promise((resolve) => {
@@ -82,7 +82,7 @@ test("steps of the browser's wall clock never keep a frozen picture live", async
   const stepClock = (stepMs) => page.evaluate((step) => (window.wallClockErrorMs += step), stepMs);
   const tile = await openLiveTile(page, 2);
   for (const stepMs of [HOUR_MS, -2 * HOUR_MS]) {
-    await cluster.callMethod("cutLinks", 1);
+    await cluster.cutLinks(t, 1);
     await stepClock(stepMs);
     await tile.locator.getByText(/Picture is .* old/).waitFor();
     await cluster.callMethod("restoreLinks", 1);

@@ -3,7 +3,7 @@ import { once } from "node:events";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
-import { launchBrowser, openTestPage, signInWithLink, waitUntil } from "./harness/browser.js";
+import { launchBrowser, openTestPage, readUrl, signInWithLink, waitUntil } from "./harness/browser.js";
 import { Cluster, runCommand } from "./harness/cluster.js";
 
 const MAX_TILE_ZOOM = 12;
@@ -60,6 +60,7 @@ test("a click on a unit watches it, over tiles that come only through the cluste
 test("an address opens the nearest cameras", async (t) => {
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster);
+  await page.getByPlaceholder("Address or coordinates").waitFor();
   await findPlace(page, "Outage");
   await page.getByText("The address service did not answer.").waitFor();
   assert.equal(failedQueryCount, 1);
@@ -213,23 +214,24 @@ test("a search with more matches than the wall holds lists them all", async (t) 
   await findPlace(page, "39.83, -98.58");
   await page.getByRole("button", { name: "Who was here then?" }).click();
   await page.getByText("17 cameras within 300 m").waitFor();
-  const listWallIds = () => new URL(page.url()).searchParams.get("cameras").split(",").map(Number);
-  assert.deepEqual(listWallIds(), features.slice(0, 16).map(({ properties }) => properties.camera));
+  const listWallIds = async () => (await readUrl(page)).searchParams.get("cameras").split(",").map(Number);
+  assert.deepEqual(await listWallIds(), features.slice(0, 16).map(({ properties }) => properties.camera));
   assert.equal((await listResults(page)).length, 17);
   await page.getByRole("button", { name: "Car 17" }).click();
-  assert.equal(listWallIds().at(-1), 17);
+  assert.equal((await listWallIds()).at(-1), 17);
 });
 
 test("a search names the cameras whose positions await upload, in the console and the CLI", async (t) => {
-  await cluster.callMethod("cutLinks", 1);
+  await cluster.cutLinks(t, 1);
   const period = ["--start", new Date(Date.now() + 1000).toISOString(), "--end", new Date(Date.now() + 4000).toISOString()];
   const searchCounty = () => runClient("position", "search", "--latitude", "39.83", "--longitude", "-98.58", "--radius", "100km", ...period);
   const page = await openTestPage(t, browser);
   await signInWithLink(page, cluster, `/?time=${period[1]}&paused`);
-  await findPlace(page, "10, 10");
+  // A click discards the answer to the previous click, so each attempt clears the result and waits for its own.
   await waitUntil("the console says that the result is incomplete", async () => {
+    await findPlace(page, "10, 10");
     await page.getByRole("button", { name: "Who was here then?" }).click();
-    return /Incomplete: 1 camera out of contact \(Unit 212\)/.test(await page.locator(".map-card").textContent());
+    return /Incomplete: 1 camera out of contact \(Unit 212\)/.test(await page.locator(".map-card [role=status]:not(:empty)").textContent());
   });
   await waitUntil("the CLI marks the position", async () => /Unit 212.*last known/.test((await runClient("position", "list")).stdout));
   assert.match((await runClient("camera", "show", "Unit 212")).stdout, /B at last contact[^]*Position:.*last known at[^]*LOSS\n(\S+ +down[ -]+\n)+$/);
@@ -279,7 +281,7 @@ test("a modem chart shows only the minute under the pointer, zooms, and keeps it
   await page.reload();
   await chart.getByText("Mar 1, 13:42").waitFor();
   await page.getByRole("button", { name: "Zoom out" }).click();
-  assert.match(page.url(), /camera=1&hours=6$/);
+  assert.match((await readUrl(page)).href, /camera=1&hours=6$/);
 });
 
 test("a small tile shows its unit number, a revoked key, and that a fast replay is silent", async (t) => {

@@ -65,7 +65,13 @@ export async function openTestPage(testContext, browser, options) {
 export async function signInWithLink(page, cluster, path = "/") {
   const { url } = await cluster.requestJSON("POST", "/sign-in-links", { lifetime_s: 600 });
   await page.goto(cluster.addresses[0] + path + url.slice(url.indexOf("#")));
-  await page.getByRole("main").waitFor();
+  // The console reveals main before its modules have loaded, and fills it when it binds its keys.
+  await page.locator("main:not(:empty)").waitFor();
+}
+
+/** Returns the document's current URL. page.url() follows history.replaceState only after a later event. */
+export async function readUrl(page) {
+  return new URL(await page.evaluate(() => location.href));
 }
 
 /** Polls until getValue returns a truthy value, and returns it. */

@@ -46,6 +46,12 @@ export class Cluster {
     return result;
   }
 
+  /** Cuts the links of the camera at index until restoreLinks, or until the test ends. */
+  cutLinks(testContext, index) {
+    testContext.after(() => this.callMethod("restoreLinks", index));
+    return this.callMethod("cutLinks", index);
+  }
+
   /** Calls the HTTP API as the administrator. */
   async requestJSON(method, path, body) {
     const response = await this.#api.fetch(`${this.addresses[0]}/api/v1${path}`, { method, data: body });
