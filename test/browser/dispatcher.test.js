@@ -125,6 +125,11 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
   await tile.waitForMotion();
 
   await page.getByRole("button", { name: "Export" }).click();
+  const startInput = page.getByRole("dialog").getByLabel("Start");
+  const defaultStart = Date.parse(await startInput.getAttribute("data-default-time"));
+  assert.ok(defaultStart > liveTime - 91_000 && defaultStart < Date.now() - 89_000, "the period starts 60 s before the replay's position");
+  // The default start precedes the recording only in the cluster's first 90 s.
+  if (defaultStart > startTime - 10_000) await startInput.fill(new Date(startTime - 10_000).toISOString());
   await page.getByLabel("Case number").fill("26-0042");
   await page.getByRole("button", { name: "Download" }).click();
   await page.getByText("Unit 214 is missing video").waitFor();
@@ -140,7 +145,7 @@ test("a dispatcher finds unit 214, adds the nearest cameras, shares the view, re
 
 test("the incident log finds an alert, replays, holds and exports it, and a recipient verifies the export", async (t) => {
   const text = "<b>Shots</b> fired";
-  const alert = await cluster.requestJSON("POST", "/cameras/4/events", { kind: "alert", text });
+  const alert = await cluster.requestJSON("POST", "/cameras/4/events", { kind: "alert", text, time: new Date(startTime) });
   await cluster.requestJSON("POST", `/cameras/4/events/${alert.id}/acknowledge`);
   await cluster.requestJSON("POST", "/cameras/221/events", { kind: "bookmark", text }); // This is "Body camera 1214".
   const page = await openTestPage(t, browser, { viewport: { width: 390, height: 664 } });
@@ -162,7 +167,7 @@ test("the incident log finds an alert, replays, holds and exports it, and a reci
   await page.getByRole("button", { name: "Hold" }).click();
   await page.keyboard.type("27-0001\n");
   await page.getByText("Held: 27-0001").waitFor();
-  await page.getByRole("button", { name: "Close" }).click(); // The cluster is younger than the held period.
+  await page.getByRole("button", { name: "Close" }).click(); // The held period starts before the recording.
   assert.equal(await page.getByRole("link", { name: "Wall" }).getAttribute("href"), "/?cameras=1,2");
   await page.getByRole("button", { name: "Export" }).click();
   await page.getByLabel("Include sound").uncheck();
@@ -326,6 +331,9 @@ test("every display size shows whole marks, names and times, and usable pictures
   for (const [width, height, minMarkSize] of [[390, 844, 11], [844, 390, 11], [768, 1024, 11], [1366, 768, 11], [3840, 2160, 22]]) {
     await page.setViewportSize({ width, height });
     await waitUntil(`the layout suits ${width}x${height}`, () => tile.locator.evaluate((element, minFontSize) => {
+      // This is the widest header. The tile's next status replaces it.
+      element.querySelector(".mark").textContent = "degraded";
+      element.querySelector(".quality").hidden = false;
       const isWhole = (part) => part.scrollWidth <= part.clientWidth;
       return [...document.querySelectorAll("html, .controls"), ...element.querySelectorAll("h3, h3 span, time, .mark")].every(isWhole)
         && element.querySelector(".tile-picture").clientHeight >= 100

@@ -30,7 +30,9 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
   await tile.locator.getByText(/Picture is .* old/).waitFor();
   await tile.waitForMark("offline");
   assert.ok((await tile.getRecording()).longestLiveFreezeMs <= 1500);
-  await page.locator(".timeline-ranges > [data-recording=saved] + [data-recording=not_uploaded]").waitFor();
+  // After a stall the camera falls back to its low rate, so its last frames before the cut may be of that track.
+  const listStates = () => page.locator(".timeline-ranges > [data-recording]:visible").evaluateAll((ranges) => ranges.map((range) => range.dataset.recording));
+  await waitUntil("the timeline ends with footage and the outage", async () => /saved(,low_rate)?,not_uploaded$/.test(await listStates()));
 
   const pausedTile = new Tile(await openTestPage(t, browser), 1);
   const openOutage = async () => {
