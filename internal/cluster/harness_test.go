@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -31,13 +32,26 @@ func TestMain(m *testing.M) {
 	if configText := os.Getenv(childConfigVariable); configText != "" {
 		runChildNode(configText)
 	}
-	if os.Getenv(mountNamespaceVariable) == "TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace" {
-		os.Exit(m.Run()) // As in runChildNode, a member can fail here, and member.ErrFailed leaves its goroutines blocked by design.
+	if exitCode := m.Run(); exitCode != 0 {
+		os.Exit(exitCode)
 	}
+	if err := findGoroutineLeaks(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func findGoroutineLeaks() error {
 	// etcd keeps the idle connections of its peer client, and the prober of a removed peer, after it stops.
-	goleak.VerifyTestMain(m,
+	err := goleak.Find(
 		goleak.IgnoreAnyFunction("net/http.(*persistConn).readLoop"),
 		goleak.IgnoreAnyFunction("net/http.(*persistConn).writeLoop"))
+	// In one test etcd can write to a full disk before the node stops it. member.ErrFailed leaves its goroutines blocked by design.
+	allowsMemberFailure := os.Getenv(mountNamespaceVariable) == "TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace"
+	if err != nil && allowsMemberFailure && strings.Contains(err.Error(), "member.fatalHook.OnWrite") {
+		return nil
+	}
+	return err
 }
 
 // testCluster is a cluster whose nodes run in the test's process.

@@ -129,15 +129,19 @@ func checkReloadsDuringFile(t *testing.T, api *client.Client) {
 	require.NoError(t, os.WriteFile(v.joinPath("rear.key"), []byte(rotated.StreamKey), 0o600))
 	v.reloadFile("modems: [lo]\nspool_limit: 1GB\n"+frontEntry+strings.Replace(rearEntry, "name: rear", "name: cabin", 1), "the configuration is reloaded")
 	v.rear.waitForTrack(media.TrackVideo, media.NewTimestamp(time.Now()))
+	const frameInterval = time.Second / 30
 	var frames []client.Frame
 	// The last frames before the rotation may be backfill, which no later sequence reveals.
 	waitUntil(t, "the recording has no gap", func() bool {
 		frames = v.rear.waitForBackfill(2)
 		require.Equal(t, frames[0].Run, frames[len(frames)-1].Run)
-		return !hasTimeGap(frames, time.Second/30)
+		return !hasTimeGap(frames, frameInterval)
 	})
 	for index, frame := range frames {
 		require.Equal(t, frames[index%clipFrameCount].Payload, frame.Payload, "frame %d", index)
+		// A file's frames are evenly spaced, so only the clock errors that two frames state can change their distance.
+		drift := frame.CaptureTime.Sub(frames[0].CaptureTime) - time.Duration(index)*frameInterval
+		require.LessOrEqual(t, drift.Abs(), frames[0].TimeUncertainty+frame.TimeUncertainty+frameInterval/2, "drift of frame %d", index)
 	}
 }
 

@@ -168,6 +168,20 @@ func TestEveryLaneEndsWithItsConnection(t *testing.T) {
 	require.Eventually(t, func() bool { return countDisconnects() >= before+2*uint64(mesh.LaneCount) }, timeout, pollInterval)
 }
 
+func TestHeartbeatsKeepArrivingAfterARestart(t *testing.T) {
+	const heartbeatCount = 50 // Exceeds the ticks after which a silent peer is dialed again.
+	cluster := meshtest.New(t, 2)
+	cluster.Restart(1)
+	for index := range heartbeatCount {
+		expected := mesh.Health{DiskFull: index%2 == 0}
+		cluster.SetHealth(0, expected)
+		cluster.SetHealth(1, expected)
+		require.Eventually(t, func() bool {
+			return cluster.Meshes[0].Peers()[0].Health.DiskFull == expected.DiskFull && cluster.Meshes[1].Peers()[0].Health.DiskFull == expected.DiskFull
+		}, timeout, pollInterval, "heartbeat %d has not arrived", index)
+	}
+}
+
 func TestNodeIsSuspectedWhileItsEventLoopIsBlocked(t *testing.T) {
 	cluster := meshtest.New(t, 2)
 	cluster.AllowSuspicion(0)
