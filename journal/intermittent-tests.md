@@ -13,4 +13,30 @@ Repeated runs of `make test-cluster` on 8 busy cores failed 7 times in 8. One ca
 **Failed attempt.** Checking the intervals once, when no sequence was missing, failed 4 of 36 runs: the last frames before a key
 rotation can arrive as backfill, and no later sequence reveals them. With the wait, 36 of 36 runs passed.
 
-**Not changed.** At a load average of 150, `TestMinorityOfTwoNodes` and `TestDamagedCopiesCompleteEachOther` each failed once.
+## Checks that those fixes had removed
+
+| Test | Check |
+| --- | --- |
+| Every test on `meshtest` | A mesh whose silence is not counted must send another heartbeat when the test ends. `TestHeartbeatsKeepArrivingAfterARestart` checks their delivery. Neither bounds the time between heartbeats, which depends on the machine. |
+| `TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace` | Leaked goroutines are accepted only in a run in which one is blocked in etcd's fatal hook. |
+| `TestVehicleFileChanges` | Each frame's drift from the first is at most half an interval plus the uncertainties that the two frames state. |
+
+## Browser tests
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| "a replay does not report a gap in the stored sound…" | It read a feed's first status, which precedes its `AudioPlayer`. "Still uploading" came from the test's stub: a real reader knows no gap that early. | It waits for the text with sound, without it, and with it again. |
+| "cut links mark the feed degraded…" | It expected `saved` directly before `not_uploaded`. After a stall the last frames can be low-rate ones: 2 of 20 cuts that followed a stall gave a `low_rate` range, and 0 of 50 others. | It accepts that range. Cut links are restored when a test ends. |
+| "a dispatcher finds unit 214…" | It expected missing video in the default period, which holds only in the cluster's first 90 s. The next test assumed 5 minutes. | Both periods start before the recording. |
+| "every display size shows whole marks…" | In the product: on a wall of 16 at 3840×2160, "degraded" together with "low quality" cut the name. The failed run did not record its marks. | On a tile of that width the label goes below the header. The test always measures that widest header. |
+| Found by reading | Keys were pressed before the console had bound them, `page.url()` was read directly after `history.replaceState`, an address was typed before the map's settings had loaded, and a repeated click discarded each slow answer. | Each waits for its condition, or reads the document itself. |
+
+## Failures that remain on a starved machine
+
+`TestDamagedCopiesCompleteEachOther` allows 30 s for a repair whose merge retries double their interval. It now prepares both disks
+first and searches only a complete log, which cut its CPU time with the race detector from 8 s to 6 s. With a sixth of a core it still
+failed 4 of 8 runs. Its timeout and its 2,000 events are unchanged.
+
+`TestMinorityOfTwoNodes` failed once at a load average of 150, and the message was not kept. Its majority has no spare node, so 250 ms
+of silence marks an answer as without a quorum, and a client takes a marked answer if the last node needs more than 1 s. An attempt to
+reproduce it at that load failed earlier, because the five nodes never became ready.

@@ -156,8 +156,7 @@ func TestDamagedCopiesCompleteEachOther(t *testing.T) {
 	for index := range events {
 		events[index] = Event{Time: media.Timestamp(index + 1), Detail: fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, index)))}
 	}
-	cluster := meshtest.New(t, 2)
-	startDamagedLog := func(node, eventIndex int) *Log {
+	createDamagedDisk := func(eventIndex int) vfs.FS {
 		disk := vfs.NewMem()
 		database, err := openDatabase(testDirectory, disk, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
@@ -174,19 +173,24 @@ func TestDamagedCopiesCompleteEachOther(t *testing.T) {
 			}
 			return offset
 		})
-		log, _ := startLogIn(t, cluster.Meshes[node], disk, testDirectory)
-		return log
+		return disk
 	}
-	first := startDamagedLog(0, 400)
+	// Both disks are ready first, because the first log doubles its merge retry interval until the second supplies the damaged events.
+	firstDisk, secondDisk, cluster := createDamagedDisk(400), createDamagedDisk(1600), meshtest.New(t, 2)
+	first, _ := startLogIn(t, cluster.Meshes[0], firstDisk, testDirectory)
 	require.Eventually(t, func() bool {
 		incomplete, _ := first.WaitUntilCaughtUp(t.Context())
 		return slices.Contains(incomplete, cluster.Meshes[0].Self().Node)
 	}, waitTimeout, pollInterval, "the damage is not found, or not reported")
-	for _, log := range []*Log{first, startDamagedLog(1, 1600)} {
+	second, _ := startLogIn(t, cluster.Meshes[1], secondDisk, testDirectory)
+	for _, log := range []*Log{first, second} {
 		require.Eventually(t, func() bool {
-			incomplete, _ := log.WaitUntilCaughtUp(t.Context())
+			// A search at each poll would take more CPU time than the repair.
+			if incomplete, err := log.WaitUntilCaughtUp(t.Context()); err != nil || len(incomplete) > 0 {
+				return false
+			}
 			page, err := log.SearchPage(t.Context(), Query{}, len(events), waitTimeout)
-			return err == nil && len(incomplete) == 0 && len(page.Events) == len(events)
+			return err == nil && len(page.Events) == len(events)
 		}, waitTimeout, 10*pollInterval)
 	}
 }
