@@ -14,6 +14,6 @@ An export finds leading pictures only in its first GOP, and none after an IDR pi
 
 **Cost and limits.** Live video waits a few frames at such a jump. A picture keeps its wrong offset if the input ends during that wait, or if it is already recorded.
 
-**Open.** A few pictures are shown out of order while the error of a slow clock is removed, 4 of 293 at half rate, and after a backward step of
-under 1 s in RTP timestamps. `TestKnownIssueRescalingASlowClockKeepsThePresentationOrder` and
-`TestKnownIssueShortBackwardStepOfRTPTimestampsKeepsThePictureOrder` show them. Such offsets look like ordinary reordering, so this fix would have to delay every stream with B-frames.
+**Open.** A few pictures are shown out of order while the error of a slow clock is removed: 4 of 293 at half rate.
+`TestKnownIssueRescalingASlowClockKeepsThePresentationOrder` shows it. Such offsets look like ordinary reordering, so this fix would have
+to delay every stream with B-frames. [AH7](bug-AH7-short-timestamp-step.md) covers steps of under 1 s.

@@ -92,3 +92,35 @@ func TestPresentationOffsetsAreRescaledWithTheClock(t *testing.T) {
 		require.Equal(t, 2*pictures[index].PresentationOffset, frames[index].PresentationOffset, "index=%d", index)
 	}
 }
+
+// checkRTPTimestampStepIsRemoved adds step to the presentation timestamps of originals from the 50th shown picture on.
+func checkRTPTimestampStepIsRemoved(t *testing.T, originals []*timedFrame, step time.Duration) {
+	emitWithStep := func(step time.Duration) []Frame {
+		var clock decodeClock
+		var pictures []*timedFrame
+		for index, original := range originals {
+			picture := *original
+			timestamp := picture.decodeTime + picture.PresentationOffset - originals[0].decodeTime - originals[0].PresentationOffset
+			timestamp += timestamp / (50 * testInterval) * step
+			picture.decodeTime = clock.deriveDecodeTime(h264.Picture{Payload: picture.Payload}, timestamp)
+			picture.arrived, picture.PresentationOffset = media.Instant(time.Duration(index)*testInterval), timestamp-picture.decodeTime
+			pictures = append(pictures, &picture)
+		}
+		return emitLivePictures(t, pictures)
+	}
+	expected, frames := emitWithStep(0), emitWithStep(step)
+	require.Greater(t, len(frames), 75)
+	for index, frame := range frames[:75] {
+		timeError := frame.Captured.Sub(expected[index].Captured) + frame.PresentationOffset - expected[index].PresentationOffset
+		require.Less(t, timeError.Abs(), testInterval/2, "presentation time error, step=%v index=%d", step, index)
+	}
+}
+
+func TestShortStepOfRTPTimestampsIsRemoved(t *testing.T) {
+	for _, options := range []string{"-profile:v baseline", "-bf 0 -g 25 -sc_threshold 0"} {
+		_, clip := encodeClip(t, "clip.ts", "-vf loop=9:10,setpts=N/25/TB -c:v libx264 "+options)
+		for _, step := range []time.Duration{-800 * time.Millisecond, -400 * time.Millisecond, -100 * time.Millisecond, 800 * time.Millisecond} {
+			t.Run(step.String(), func(t *testing.T) { checkRTPTimestampStepIsRemoved(t, demuxFrames(t, clip), step) })
+		}
+	}
+}

@@ -38,6 +38,9 @@ func (c *decodeClock) deriveDecodeTime(picture h264.Picture, presentationTime ti
 	}
 	ticks, err := c.extractor.Extract(units, presentationTicks)
 	if err != nil {
+		if c.hasFirstBackwardStep() && !slices.ContainsFunc(units, h264.IsBSlice) {
+			c.presentationTicks = []int64{presentationTicks} // The source's clock was set back, and the timeline removes the step.
+		}
 		if c.extractor, ticks = nil, presentationTicks; !picture.FollowsLoss {
 			ticks = c.estimateDecodeTicks(presentationTicks)
 		}
@@ -47,6 +50,11 @@ func (c *decodeClock) deriveDecodeTime(picture h264.Picture, presentationTime ti
 	}
 	c.decodeTicks = ticks
 	return convertTicks(ticks, videoClockRate)
+}
+
+// hasFirstBackwardStep reports whether the latest of presentationTicks is the only one below its predecessor.
+func (c *decodeClock) hasFirstBackwardStep() bool {
+	return !slices.IsSorted(c.presentationTicks) && slices.IsSorted(c.presentationTicks[:len(c.presentationTicks)-1])
 }
 
 // estimateDecodeTicks advances by the median frame interval if pictures are reordered, since the steps of their

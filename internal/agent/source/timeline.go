@@ -150,7 +150,9 @@ func (t *timeline) dateLiveFrame(frame *timedFrame) {
 	interval := t.clockRate.scaleInterval(sourceInterval)
 	captured := t.position.Add(last.elapsed + interval)
 	lateness := frame.arrived.Sub(captured)
-	isDiscontinuous := interval < 0 || -lateness > maxLiveTimestampJump
+	// The timestamps would give a pause, but the arrival times show none.
+	isFalsePause := min(interval, -lateness) > stallTolerance && waited < stallTolerance && !frame.FollowsLoss && !frame.MayFollowLoss
+	isDiscontinuous := interval < 0 || -lateness > maxLiveTimestampJump || isFalsePause
 	isCatchingUp := len(t.late.frames) > 0 && t.late.isCatchingUp // Such frames say nothing about the clock's rate.
 	t.rateError -= min(t.rateError, max(interval, 0), maxCorrectionStep)
 	switch {

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.com/fieldcam/internal/media"
-	"example.com/fieldcam/internal/media/h264"
 )
 
 func TestKnownIssueRescalingASlowClockLeavesAudioGaps(t *testing.T) {
@@ -41,19 +40,6 @@ func TestKnownIssueRescalingASlowClockKeepsThePresentationOrder(t *testing.T) {
 	require.IsIncreasing(t, presentationTimes)
 }
 
-func TestKnownIssueShortBackwardStepOfRTPTimestampsKeepsThePictureOrder(t *testing.T) {
-	_, clip := encodeClip(t, "clip.ts", "-vf loop=9:10,setpts=N/25/TB -c:v libx264 -profile:v baseline")
-	var clock decodeClock
-	pictures := demuxFrames(t, clip)
-	for index, picture := range pictures {
-		picture.arrived = media.Instant(time.Duration(index) * testInterval)
-		timestamp := picture.arrived.Sub(0) - time.Duration(index/50)*400*time.Millisecond
-		picture.decodeTime = clock.deriveDecodeTime(h264.Picture{Payload: picture.Payload}, timestamp)
-		picture.PresentationOffset = timestamp - picture.decodeTime
-	}
-	var presentationTimes []media.Instant
-	for _, frame := range emitLivePictures(t, pictures) {
-		presentationTimes = append(presentationTimes, frame.Captured.Add(frame.PresentationOffset))
-	}
-	require.IsIncreasing(t, presentationTimes)
+func TestKnownIssueShortStepOfRTPTimestampsWithBFramesIsRemoved(t *testing.T) {
+	checkRTPTimestampStepIsRemoved(t, encodeReorderedPictures(t, 0, 0), -800*time.Millisecond)
 }

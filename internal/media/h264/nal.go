@@ -70,6 +70,13 @@ func IsSlice(unit []byte) bool {
 	return unitType == codec.NALUTypeIDR || unitType == codec.NALUTypeNonIDR || unitType == codec.NALUTypeDataPartitionA
 }
 
+// IsBSlice reports whether unit is a bidirectionally predicted slice.
+func IsBSlice(unit []byte) bool {
+	r := newUnitReader(unit, slicePrefixSize)
+	r.skipGolombs(1)
+	return IsSlice(unit) && r.readGolomb()%sliceTypeCount == sliceB
+}
+
 func isParameterSet(unit []byte) bool {
 	return getUnitType(unit) == codec.NALUTypeSPS || getUnitType(unit) == codec.NALUTypePPS
 }
