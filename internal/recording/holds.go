@@ -131,11 +131,12 @@ func (h Hold) listIntactTimes(camera media.CameraID) []media.TimeRange {
 
 // setIntactTimes records in hold what has not expired now.
 func (s *Service) setIntactTimes(hold *Hold) {
-	policy, expiredBefore := s.buildPolicy(), s.latest.Load().catalog.ExpiredBefore
+	policy, view := s.buildPolicy(), s.latest.Load()
 	hold.IntactFrom, hold.IntactTimes = hold.Start, nil
 	intactByCamera := make([][]media.TimeRange, len(hold.Cameras))
 	for i, camera := range hold.Cameras {
-		expired := subtractRanges(hold.TimeRange, listTimesBefore(max(policy(camera).Before, expiredBefore[camera])), s.listKeptTimes(camera))
+		before := max(policy(camera).Before, view.catalog.ExpiredBefore[camera])
+		expired := subtractRanges(hold.TimeRange, listTimesBefore(before), slices.Concat(s.listKeptTimes(camera), view.listKeptEstimatedTimes(camera, before)))
 		if intactByCamera[i] = subtractRanges(hold.TimeRange, []media.TimeRange{hold.TimeRange}, expired); len(expired) > 0 {
 			hold.IntactFrom = max(hold.IntactFrom, expired[len(expired)-1].End)
 		}
@@ -149,6 +150,18 @@ func (s *Service) setIntactTimes(hold *Hold) {
 			hold.IntactTimes[hold.Cameras[i]], rangeCount = intact, rangeCount+len(intact)
 		}
 	}
+}
+
+// listKeptEstimatedTimes returns the stated times of the estimated video on the nodes that arrived after expiredBefore.
+func (v *clusterView) listKeptEstimatedTimes(camera media.CameraID, expiredBefore media.Timestamp) (kept []media.TimeRange) {
+	for _, estimate := range listEstimates(v.nodes, camera) {
+		for _, times := range listSpanTimes(v.catalog.Readable[camera].Overlapping(estimate.Sequences), media.SeriesMain) {
+			if estimate.Bounds.End > expiredBefore && times.Overlaps(estimate.Stated) {
+				kept = append(kept, intersectTimes(times, estimate.Stated))
+			}
+		}
+	}
+	return kept
 }
 
 // FindExpiryEnd returns the end of the newest footage of camera within h that had expired at its creation, or 0.

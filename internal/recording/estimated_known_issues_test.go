@@ -1,0 +1,20 @@
+//go:build knownissues
+
+package recording
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKnownIssueDestroyedEstimatedFootageWithinItsPeriodIsLost(t *testing.T) {
+	c, estimated := startClusterWithKeptEstimates(t)
+	c.stopNode(0)
+	c.stopNode(1)
+	c.restartNode(0, vfs.NewMem())
+	c.restartNode(1, vfs.NewMem())
+	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Reachable && getNodeStatus(status, 1).Reachable })
+	require.Equal(t, []State{StateLost}, c.listStates(2, estimated.Times(5, 15)))
+}
