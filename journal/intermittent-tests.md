@@ -17,9 +17,13 @@ rotation can arrive as backfill, and no later sequence reveals them. With the wa
 
 | Test | Check |
 | --- | --- |
-| Every test on `meshtest` | A mesh whose silence is not counted must send another heartbeat when the test ends. `TestHeartbeatsKeepArrivingAfterARestart` checks their delivery. Neither bounds the time between heartbeats, which depends on the machine. |
+| `TestHeartbeatsKeepArrivingAfterARestart` | 50 heartbeats must arrive in each direction. It does not bound the time between them, which depends on the machine. |
 | `TestMemberStopsOnAFullStateDiskAndReturnsWithFreeSpace` | Leaked goroutines are accepted only in a run in which one is blocked in etcd's fatal hook. |
 | `TestVehicleFileChanges` | Each frame's drift from the first is at most half an interval plus the uncertainties that the two frames state. |
+
+**Failed attempt.** `meshtest` waited for one more heartbeat of each mesh when a test ended. That kept a mesh serving requests for longer
+after its node's cleanup, and one run of `internal/recording` then leaked an open Pebble database. The link is deduced from the code: a
+request to a stopped node may open its archive index again.
 
 ## Browser tests
 

@@ -22,15 +22,9 @@ import (
 	"example.com/fieldcam/internal/eventloop/eventlooptest"
 )
 
-const (
-	waitTimeout  = 30 * time.Second
-	pollInterval = 5 * time.Millisecond
-)
-
 // Cluster is a set of running meshes. The mesh at index i has NodeID i+1.
 //
 // A mesh is suspected only after Stop, AllowSuspicion or DelayHeartbeats, and not because the test process lacks CPU time.
-// Any other mesh fails the test if it no longer sends heartbeats when the test ends.
 type Cluster struct {
 	Meshes []*mesh.Mesh
 	// Loops has the event loop of each, which outlives a restart.
@@ -43,7 +37,6 @@ type Cluster struct {
 	stops           []func()
 	health          []atomic.Pointer[mesh.Health]
 	heartbeatDelays []atomic.Int64
-	heartbeatCounts []atomic.Int64
 	isKnownToRun    []atomic.Bool
 }
 
@@ -53,8 +46,7 @@ func New(t testing.TB, nodeCount int) *Cluster {
 	c := &Cluster{
 		Meshes: make([]*mesh.Mesh, nodeCount), Addresses: map[mesh.NodeID]string{},
 		t: t, tls: newTLSConfig(t), stops: make([]func(), nodeCount), health: make([]atomic.Pointer[mesh.Health], nodeCount),
-		heartbeatDelays: make([]atomic.Int64, nodeCount), heartbeatCounts: make([]atomic.Int64, nodeCount),
-		isKnownToRun: make([]atomic.Bool, nodeCount),
+		heartbeatDelays: make([]atomic.Int64, nodeCount), isKnownToRun: make([]atomic.Bool, nodeCount),
 	}
 	for index := range nodeCount {
 		c.Loops = append(c.Loops, eventlooptest.StartLoop(t))
@@ -95,15 +87,7 @@ func (c *Cluster) DelayHeartbeats(index int, delay time.Duration) {
 
 func (c *Cluster) getHealth(index int) mesh.Health {
 	time.Sleep(time.Duration(c.heartbeatDelays[index].Load()))
-	c.heartbeatCounts[index].Add(1)
 	return *c.health[index].Load()
-}
-
-// waitForHeartbeat replaces the failure detector for a mesh whose silence is not counted.
-func (c *Cluster) waitForHeartbeat(index int) {
-	previousCount := c.heartbeatCounts[index].Load()
-	assert.Eventually(c.t, func() bool { return c.heartbeatCounts[index].Load() > previousCount },
-		waitTimeout, pollInterval, "the mesh at index %d sends no heartbeats", index)
 }
 
 func (c *Cluster) start(index int) {
@@ -121,13 +105,10 @@ func (c *Cluster) start(index int) {
 	var group sync.WaitGroup
 	group.Go(func() { assert.NoError(c.t, m.Run(ctx)) })
 	c.Meshes[index], c.Addresses[self.Node] = m, listener.Addr().String()
-	c.stops[index] = sync.OnceFunc(func() {
-		if c.isKnownToRun[index].Load() {
-			c.waitForHeartbeat(index)
-		}
+	c.stops[index] = func() {
 		cancel()
 		group.Wait()
-	})
+	}
 	c.t.Cleanup(c.stops[index])
 }
 
@@ -149,7 +130,7 @@ func (c *Cluster) waitUntilConnected() {
 			}
 		}
 		return linkCount == len(running)*(len(running)-1)
-	}, waitTimeout, pollInterval, "meshes did not connect")
+	}, 30*time.Second, 5*time.Millisecond, "meshes did not connect")
 }
 
 func newTLSConfig(t testing.TB) *tls.Config {
