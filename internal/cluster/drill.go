@@ -37,8 +37,11 @@ func checkDrill(node config.Node, options RestoreOptions, restored control.Updat
 	return nil
 }
 
+// IsDrill reports whether the cluster's last restore was a declared drill.
+func (c *Cluster) IsDrill() bool { return c.store.isDrill.Load() }
+
 // isRealProbeOfDrill reports whether this node runs a drill and r is a probe from a node that does not. Any answer but a
 // failure could make that node follow the drill, or erase its state as a removed node.
 func (c *Cluster) isRealProbeOfDrill(r *http.Request) bool {
-	return r.URL.Path == statusMethod.Path && c.store.isDrill.Load() && !parseLineageHeader(r).IsDrill
+	return r.URL.Path == statusMethod.Path && c.IsDrill() && !parseLineageHeader(r).IsDrill
 }

@@ -44,9 +44,14 @@ func TestStateOfADrillNeedsOverwriteForARealRestore(t *testing.T) {
 	backupFile, drill := c.nodes[0].writeBackup(), c.configureNode("")
 	c.nodes[0].stop()
 	require.NoError(t, drill.restoreDrill(backupFile))
-	require.NoError(t, drill.restoreDrill(""))
+	drill.startDrill("")
+	require.True(t, drill.IsDrill())
+	drill.stop()
 	require.ErrorContains(t, drill.restoreState("", false), "is that of a drill")
 	require.NoError(t, drill.restoreState("", true))
+	drill.start()
+	require.Eventually(t, drill.HasCaughtUp, testTimeout, testPollInterval)
+	require.False(t, drill.IsDrill())
 }
 
 func TestNodeIgnoresADrillAtTheAddressOfItsPeer(t *testing.T) {
@@ -107,5 +112,7 @@ func joinDrillToRestoreOfItsBackup(t *testing.T, isDeclared, keepsDataDirectory 
 	}
 	live.restoreAndStart(backupFile)
 	drill.joinAndStart(live)
+	require.False(t, live.IsDrill())
+	require.False(t, drill.IsDrill())
 	return live
 }

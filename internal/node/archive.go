@@ -38,6 +38,7 @@ func (n *node) buildArchive() (recording.ArchiveConfig, error) {
 		Archive: archived, ObjectDuration: settings.ObjectDuration, LocalRetention: settings.LocalRetention,
 		MemoryBytes: n.budget.archive, CameraPrefix: fleet.CameraKeyPrefix, MergeCameras: fleet.MergeCameras, MergeDrillCamera: fleet.MergeDrillCamera,
 		NewPlaceholderOp: fleet.NewPlaceholderOp, ReadOrigins: func() (recording.Origins, error) { return n.cluster.ReadOrigins() },
+		IsDrill: n.cluster.IsDrill,
 	}, nil
 }
 

@@ -42,6 +42,8 @@ type ArchiveConfig struct {
 	// MergeDrillCamera returns nil for a camera that is not to be added. knownBefore is that of archive.Policy.
 	MergeDrillCamera func(current, drill control.Entry, knownBefore, now media.Timestamp) ([]byte, error)
 	ReadOrigins      func() (Origins, error)
+	// IsDrill reports whether the cluster is a declared drill. It is required with a bucket.
+	IsDrill func() bool
 }
 
 func (s *Service) getArchiveInterval() time.Duration {
@@ -171,6 +173,9 @@ func (s *Service) CompareArchive(ctx context.Context) error {
 // TakeOverArchive records an administrator's statement that the clusters from which this one was restored are gone. It
 // merges their holds and rules. Their objects then expire, and replace local copies, like this cluster's own.
 func (s *Service) TakeOverArchive(ctx context.Context) error {
+	if s.archive.HasBucket() && s.config.Archive.IsDrill() {
+		return fmt.Errorf("%w: a drill cannot take over the archive; if the cluster is gone, restore again without --drill", ErrInvalidArgument)
+	}
 	return s.administerArchive("take over", func() error {
 		if err := s.archive.MergePolicies(ctx, true, s.mergePolicy); err != nil {
 			return err

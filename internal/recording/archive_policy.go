@@ -30,6 +30,9 @@ func (s *Service) exchangePolicy(ctx context.Context) (mergeErr error) {
 	if s.archive.GetStatus().AwaitsTakeOver {
 		mergeErr = s.archive.MergePolicies(ctx, false, s.mergePolicy)
 	}
+	if s.config.Archive.IsDrill() {
+		return mergeErr // A later restore cannot tell a drill's policy from a real one, and would return to its outdated rules.
+	}
 	entries, err := s.listPolicyEntries(ctx)
 	if err != nil {
 		return err

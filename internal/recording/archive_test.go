@@ -35,6 +35,7 @@ func (node *testNode) configureArchive(config Config) (ArchiveConfig, func()) {
 	})
 	config.Archive.Archive, config.Archive.CameraPrefix, config.Archive.MergeCameras = opened, "cameras/", control.KeepLaterChange
 	config.Archive.ReadOrigins = func() (Origins, error) { return unrestoredOrigins{}, nil }
+	config.Archive.IsDrill = func() bool { return len(control.ListEntries(config.Control, drillKey)) > 0 }
 	config.Archive.MergeDrillCamera = func(_, drill control.Entry, _, _ media.Timestamp) ([]byte, error) { return drill.Value, nil }
 	config.Archive.NewPlaceholderOp = func(id media.CameraID, _ media.Timestamp) control.Op {
 		return control.Put(fmt.Sprint("cameras/", id), []byte("placeholder"))
