@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -141,6 +142,9 @@ func showCamera(in invocation, id client.CameraID) error {
 }
 
 func updateCamera(in invocation, id client.CameraID, update client.CameraUpdate) error {
+	if update.Name == "" && update.Group == "" { // The API leaves an empty field unchanged.
+		return errors.New("the new name or group must not be empty")
+	}
 	camera, err := in.client.UpdateCamera(in.ctx, id, update)
 	if err != nil {
 		return err

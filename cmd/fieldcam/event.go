@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ func init() {
 func newEventAddCommand(kind client.EventKind, summary string) *cobra.Command {
 	request := client.NewEvent{Kind: kind}
 	addEvent := func(in invocation, id client.CameraID) error {
+		if request.Time == 0 && in.Flags().Changed("time") { // The API takes a zero time for the present.
+			return errors.New("--time must be after 1970-01-01T00:00:00Z")
+		}
 		request.Text = cmp.Or(in.arguments[1:]...)
 		event, err := in.client.AddEvent(in.ctx, id, request)
 		if err != nil {

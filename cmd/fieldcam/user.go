@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -44,9 +45,12 @@ func init() {
 func addGrantFlags(command *cobra.Command, role *client.Role, groups *[]string) *cobra.Command {
 	addChoiceFlag(command, role, "role", "`role`", "viewer", "supervisor", "administrator")
 	command.Flags().StringSliceVar(groups, "group", *groups, "camera `groups` that the role applies to; * is all")
-	command.Flags().BoolFunc("no-groups", "give access to no camera, as for a metrics scraper", func(string) error {
-		*groups = []string{}
-		return nil
+	command.Flags().BoolFunc("no-groups", "give access to no camera, as for a metrics scraper", func(text string) error {
+		isSet, err := strconv.ParseBool(text)
+		if isSet {
+			*groups = []string{}
+		}
+		return err
 	})
 	command.MarkFlagsMutuallyExclusive("group", "no-groups")
 	return command
