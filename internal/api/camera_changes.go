@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
 )
 
 func (s *Server) addCameras(c *call, request client.AddCamerasRequest) (client.ImportResult, error) {
@@ -78,7 +80,7 @@ func (s *Server) applyImport(c *call, sheet fleet.Sheet, options fleet.ImportOpt
 	if options.DryRun {
 		result.PreviewDigest = fleet.ComputeDigest(changes)
 		for _, entry := range sheet.Entries {
-			if camera := s.Fleet.FindCamera(entry.Name); camera != nil && s.hasUnusedKey(camera.ID) {
+			if camera := s.Fleet.FindCamera(entry.Name); camera != nil && s.hasUnusedKey(camera.ID, s.Recording.HasKnownFootage) {
 				result.UnusedKeyCameras = append(result.UnusedKeyCameras, camera.ID)
 			}
 		}
@@ -126,7 +128,13 @@ func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.Re
 		record, exists := s.Ownership.Lookup(camera.ID)
 		return exists && record.HasCurrentRevocation(resumeRevision)
 	})
-	pending, err := s.Ownership.Revoke(c.ctx, convertSlice(cameras, getCameraID))
+	ids := convertSlice(cameras, getCameraID)
+	pending, err := s.Ownership.Revoke(c.ctx, ids)
+	if errors.Is(err, ownership.ErrUnknownCamera) { // The other keys are revoked without waiting for the archive.
+		if err = s.createMissingRecords(c.ctx, cameras...); err == nil {
+			pending, err = s.Ownership.Revoke(c.ctx, ids)
+		}
+	}
 	if err != nil {
 		return client.RevokeResult{}, err
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"example.com/fieldcam/internal/audit"
 	"example.com/fieldcam/internal/fleet"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/ownership"
 )
 
 // maxConcurrentRotations is large enough for the ownership coordinator to commit them in batches.
@@ -35,6 +37,11 @@ func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
 func (s *Server) issueKey(ctx context.Context, camera *fleet.Camera) (client.CameraKey, error) {
 	key := s.Fleet.NewStreamKey(camera.ID)
 	isPending, err := s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
+	if errors.Is(err, ownership.ErrUnknownCamera) {
+		if err = s.createMissingRecords(ctx, camera); err == nil {
+			isPending, err = s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
+		}
+	}
 	if err != nil {
 		return client.CameraKey{}, err
 	}
@@ -58,7 +65,11 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 	rotations.SetLimit(maxConcurrentRotations)
 	for index, camera := range cameras {
 		rotations.Go(func() (err error) {
-			if err = c.ctx.Err(); err == nil && s.hasUnusedKey(camera.ID) {
+			isUnused := s.hasUnusedKey(camera.ID, func(id media.CameraID) (hasFootage bool) {
+				hasFootage, err = s.Recording.HasRecorded(c.ctx, id)
+				return hasFootage
+			})
+			if err = cmp.Or(c.ctx.Err(), err); err == nil && isUnused {
 				keys[index], err = s.issueKey(c.ctx, camera)
 			}
 			return err
@@ -78,9 +89,14 @@ func (s *Server) reissueKeys(c *call, request client.ReissueRequest) (client.Rei
 	return result, err
 }
 
-func (s *Server) hasUnusedKey(id media.CameraID) bool {
+// hasUnusedKey consults hasFootage, because a restored record lacks the connections after the backup.
+func (s *Server) hasUnusedKey(id media.CameraID, hasFootage func(media.CameraID) bool) bool {
 	record, exists := s.Ownership.Lookup(id)
-	return exists && !record.Revoked && record.EnrolledSpool == 0
+	if !exists || record.Revoked || record.EnrolledSpool != 0 {
+		return false
+	}
+	// If no restore has followed the rotation, all footage is from earlier keys.
+	return record.KeyGeneration > 1 && !record.Revision.HasLaterLineageThan(record.KeyRevision) || !hasFootage(id)
 }
 
 func checkCameraCount(ids []media.CameraID, limit int) error {

@@ -67,6 +67,6 @@ func TestRefusedDeletionOfACameraWithAnUnsealedEpochRevokesNoKey(t *testing.T) {
 func TestErrorForACameraWithoutAKeyNamesTheCauseAndTheRemedy(t *testing.T) {
 	err := classifyError(ownership.ErrUnknownCamera)
 	require.ErrorContains(t, err, "recovered from the archive")
-	require.ErrorContains(t, err, "camera add")
+	require.ErrorContains(t, err, "camera rotate")
 	require.Equal(t, apierror.Conflict, err.Code)
 }

@@ -127,6 +127,9 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	}
 	record, exists := s.Ownership.Lookup(camera.ID)
 	if !exists {
+		if s.Recording.HasKnownFootage(camera.ID) {
+			description.State = client.CameraOffline
+		}
 		return description
 	}
 	description.Withheld = record.Withheld
@@ -143,7 +146,7 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 		description.State = classifyConnected(status)
 	case !status.Connected && s.Directory.LacksStatusesOf(record.Owner.Node):
 		description.State = client.CameraUnknown
-	case record.EnrolledSpool != 0 || status.LastContact != 0:
+	case record.EnrolledSpool != 0 || status.LastContact != 0 || s.Recording.HasKnownFootage(camera.ID):
 		description.State = client.CameraOffline
 		description.AwaitingApproval = len(record.ProvisionalSpools) > 0 && record.AdmitsOnlyEnrolledSpool(s.HasQuorum())
 	}

@@ -97,6 +97,8 @@ type clusterView struct {
 	// archived has the archived spans that overlap the catalog, and archiveReports the nodes that answered.
 	archived       store.Inventory
 	archiveReports map[mesh.NodeID]archiveReport
+	// archivedCameras is archive.Inventory.ExpiredBefore, which has a key for every camera of the archive.
+	archivedCameras map[media.CameraID]media.Timestamp
 	// expectsNode is set while an absent node is expected back, and awaitsNode if its inventory is also unknown.
 	expectsNode, awaitsNode bool
 	// hasAllNodes is set if every node answered, so that catalog.Missing is worth passing on.
@@ -232,7 +234,7 @@ func (m *monitor) updateArchive(ctx context.Context, view *clusterView, previous
 	if archived, err := m.service.fetchArchived(ctx, revision, inventories...); err == nil && archived.Spans != nil {
 		m.archive.Inventory = archived
 	}
-	view.archived = m.archive.Spans
+	view.archived, view.archivedCameras = m.archive.Spans, m.archive.ExpiredBefore
 }
 
 // applyResponses updates m.allNodes and m.nodes, and returns how many of the latter answered.

@@ -10,7 +10,7 @@ import (
 
 // ErrUnknownCamera reports a camera that has no record. A registered camera lacks one only if it was recovered from the archive.
 var ErrUnknownCamera = errors.New(`a camera that was recovered from the archive has no stream key; ` +
-	`register its device under another name with "fieldcam camera add"`)
+	`run "fieldcam camera rotate" or "fieldcam camera revoke" first`)
 
 // intents are the changes that this process has been asked to make to one camera's record.
 type intents struct {

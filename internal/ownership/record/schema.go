@@ -8,6 +8,7 @@ import (
 
 	"example.com/fieldcam/internal/cluster/control"
 	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
 )
 
 // KeyPrefix precedes the decimal camera ID in the key of each record.
@@ -79,6 +80,16 @@ func AdvanceForRollback(entry control.Entry, age time.Duration) (control.Entry, 
 		entry.Value = NewSwapOp(rolledBack).Value
 	}
 	return entry, err
+}
+
+// NewRecovered returns the replacement of a record that no backup has. As in a restore, it skips the epochs that a camera of the
+// given age can have used, counted from highestStored. It has the second KeyGeneration, because a merge takes two different
+// first keys for those of two cameras.
+func NewRecovered(camera media.CameraID, publicKey wire.PublicKey, highestStored media.Epoch, age time.Duration) *Record {
+	recovered := &Record{Camera: camera, Pair: Pair{Epoch: highestStored}, PublicKey: publicKey, KeyGeneration: 2}
+	recovered.HasReplacedSpool = true // Any number of devices may have used the lost key.
+	recovered.skipEpochs(age)
+	return recovered
 }
 
 // skipEpochs passes the epochs that a cluster can have used in the given time.
