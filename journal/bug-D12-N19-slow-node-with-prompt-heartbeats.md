@@ -12,7 +12,8 @@ the other peers is unchanged.
 **Tests.** `TestPeerWithPromptHeartbeatsIsSlowIfItsVideoWaits`, `TestPollDelayGrowsWhileAShardIsBlocked`.
 
 **Cost and limits.** Three system calls per peer and heartbeat. The load probe does not load the shards, so a node that is slow only under
-ingest load returns after 5 s and is degraded again. A port that is slow only outbound looks to its node like slow peers.
+ingest load returns after 5 s and is degraded again (`TestKnownIssueNodeThatIsSlowOnlyUnderIngestLoadFailsTheLoadProbe`).
+A port that is slow only outbound looks to its node like slow peers.
 
 **The load probe.** In the tester's case the node got no camera back, and pictures stayed under 0.9 s old. But it passed one load probe and
 counted as healthy for 14 s, and one camera had a gap of 100 ms at the onset. A probe of 2 s was run only on an overloaded machine, and

@@ -10,4 +10,5 @@ and has `cluster_fault`. The first fix left such a minute out, which broke that 
 
 **Tests.** `TestFaultOfTheClusterIsNoDowntimeOfAModem`.
 
-**Cost and limits.** One more row per node and minute. A camera that waits for a takeover while there is no quorum still counts as down.
+**Cost and limits.** One more row per node and minute. A camera that waits for a takeover while there is no quorum still counts as down,
+since the remaining nodes reach each other. `TestKnownIssueWaitForATakeoverWithoutAQuorumIsAClusterFault` shows it. No fix of that was attempted.

@@ -9,6 +9,7 @@
 - **Test:** `TestDevicesThatAnEarlierReleaseReplacedAreKnownFromTheLog`, and with the real release
   `TestPauseIsNeverCapturedOnlyIfNoEarlierReleaseReplacedTheDevice`.
 - **Cost and limits:** Gaps before an earlier release's rotation lose those two states even if the device stayed. A node knows a
-  replacement only once it has read the event: not while an empty log is refilled, or after a recovery from the bucket alone.
-- **Open:** A node of 8e56d09 drops an alert's press ID, so while it runs, one press can show once for each camera (by reading). Merging
-  by text and time instead could hide a second press.
+  replacement only once it has read the event: not while an empty log is refilled, or after a recovery from the bucket alone
+  (`TestKnownIssueIncompleteAuditLogDoesNotRuleOutAReplacedDevice`).
+- **Open:** A node of 8e56d09 stores an alert's press ID as part of its text, so a press that it records shows once for each camera
+  (`TestKnownIssuePressThatAnEarlierReleaseRecordedOpensOneAlert`). Merging by text and time instead could hide a second press.
