@@ -8,4 +8,5 @@
   A new adapter in all nodes at once still needs a take-over, as documented.
 - **What remains:** By reading, a node with a stale view can write a previous ID back until its next poll. Changing the last two nodes within seconds
   can therefore still end the generation, which loses nothing. A test that did so timed out in 1 of 40 runs.
-- **Tests:** `TestChangedInstallationIsRegisteredWhileTheBucketIsDown`, `TestInstallationIDIncludesAdaptersWithAssignedAddresses`.
+- **Tests:** `TestChangedInstallationIsRegisteredWhileTheBucketIsDown`, `TestInstallationIDIncludesAdaptersWithAssignedAddresses`,
+  and for the open part `TestKnownIssueStaleInstallationIDDoesNotEndTheGeneration`.

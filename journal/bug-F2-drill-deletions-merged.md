@@ -13,5 +13,5 @@ use, none of its deletions is merged.
 
 **Cost.** New optional fields in `restore/sources/`. A hold released between two restores of one backup returns.
 
-**What remains.** A drill between a backup and its restore looks like a real restore, so its deletions of accounts are
-merged. A drill's first rule for a group is merged, with the pause.
+**What remains.** [X4](bug-X4-drill-before-real-restore.md) covers a drill between a backup and its restore.
+A drill's first rule for a group is merged, with the pause.

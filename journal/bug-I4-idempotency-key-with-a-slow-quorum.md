@@ -7,4 +7,5 @@
 - **Fix:** Every claim first passes through the three reachable nodes with the lowest IDs, in order, and the result is then committed.
 - **Test:** `TestNodesAgreeOnAnIdempotencyKeyWhileItsCommitFails`.
 - **Cost and limits:** Up to three calls between nodes, and 250 ms for a paused one until it is suspected. If the commit times out and no
-  arbiter answers both callers in time, both alerts are stored, because an alert is never refused.
+  arbiter answers both callers in time, both alerts are stored, because an alert is never refused
+  (`TestKnownIssueNodesAgreeOnAnIdempotencyKeyIfEveryClaimTimesOut`).

@@ -12,4 +12,4 @@
   - Keeping both needs a disk that lists a frame twice, which its index cannot.
   - Sending the expired frames too works only if the source still has them. Each node cuts its own extents, so it may have deleted them.
 - **Cost:** none.
-- **Test:** `TestRepairAvoidsANodeWithAnUnreadableCopy`.
+- **Test:** `TestRepairAvoidsANodeWithAnUnreadableCopy`, and for the open part `TestKnownIssueOnlyOtherNodeCannotReplaceAPartOfAnUnreadableExtent`.

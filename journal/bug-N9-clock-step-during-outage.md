@@ -6,7 +6,7 @@
 - **Fix:** each node saves its host's boot ID and the cluster time of that boot. After a restart without a reboot, the uptime proves the
   elapsed time, and a step pauses deletion as it does for a running node.
 - **Cost:** one control record per node, written after a reboot, a confirmation or a second of drift.
-- **Test:** `TestRestartWithoutARebootTellsAClockStepFromAnOutage`.
+- **Test:** `TestRestartWithoutARebootTellsAClockStepFromAnOutage`, and for the open part `TestKnownIssueClockStepDuringAShortOutageDeletesFootageEarly`.
 - **Open:** if every host has rebooted, no clock has measured the outage, so any rule treats both cases alike. Rebooted nodes that form a
   quorum can also delete before a node that did not reboot has checked the clock. These options were rejected:
   - Pause after any outage over a minute. Every power failure then stops deletion until an administrator confirms it.

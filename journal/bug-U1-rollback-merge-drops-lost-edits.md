@@ -13,4 +13,5 @@ records at least the revision of the last resume marker. An approval of withheld
 
 **Cost.** The optional fields `renamed_at` and `approved_until`.
 
-**Limits.** A node of an earlier release neither writes nor keeps these fields, so its rename or footage approval can lose a conflict.
+**Limits.** A node of an earlier release neither writes nor keeps these fields, so its rename or footage approval can lose a conflict
+(`TestKnownIssueRenameByAnEarlierReleaseSurvivesARollback`).

@@ -11,4 +11,4 @@ A loss of up to 2 s then read `saved`, since it divides no span, so the core rep
 **Test.** `TestShortLossOfInputIsAlsoReportedAsAPause`,
 `TestLostInputIsReportedAsALossNotAPause`, `TestOversizedPictureIsCountedAndTheNextFollowsALoss`.
 
-**Cost and limits.** The loss's frame count is estimated from the frame rate. Across a reopened connection nothing shows a loss.
+**Cost and limits.** The loss's frame count is estimated from the frame rate. [T2](bug-T2-long-input-loss.md) covers a reopened connection.

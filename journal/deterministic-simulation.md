@@ -56,7 +56,7 @@ first check that fired.
 | Revocation: the revoked flag is ignored | `revoked_frame` 62 |
 | Revocation: a replaced key is admitted | `revoked_frame` 31 |
 | Fan-out reports no gap | `unreported_gap` 174 |
-| No rollback check for an etcd member | Outside the simulation. `TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne` lost an acknowledged key on real etcd, and `TestDecideMemberFate` failed. |
+| No rollback check for an etcd member | Outside the simulation. `TestRolledBackVoterDoesNotFormAQuorumWithALaggingOne` lost an acknowledged key on real etcd, and `TestDecideMemberAction` failed. |
 
 The false confirmation was at first **not caught** by any of the 200 seeds: the announcement stopped the epoch a few
 milliseconds after the commit. A fault that loses announcements and stalls every watch during a key change closed that hole.

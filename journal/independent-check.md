@@ -180,8 +180,9 @@ do not promise. That limit was left as it is.
    frames were 2 s late. Their uncertainty covered that error, but they were not flagged as estimated.
 
    Since 1fed97f, a run also discards first Welcomes that took over 2 s, until their round trips total a minute, each
-   counted up to 5 s. A time with over 1 s of uncertainty keeps its estimated flag. Tests, which both fail without the
-   fix: `TestOverloadDuringTheFirstHandshakesDoesNotShiftCaptureTimes` and `TestPermanentlySlowLinkUploadsWithEstimatedTimes`.
+   counted up to 5 s. A time with over 1 s of uncertainty keeps its estimated flag. Two tests failed without the fix.
+   2b81373 removed the wait, and replaced them with `TestOverloadDuringTheFirstHandshakesFlagsCaptureTimesWithTheirError` and
+   `TestVideoOnASlowLinkDoesNotWaitForABetterClock`.
 
    The cost is that a restarted camera sends nothing while it waits. In the same fixture, with a wall clock that was
    wrong by an hour, every frame's uncertainty covered its error:

@@ -28,7 +28,7 @@ or cut off, and must then be unable to store, show or acknowledge a frame. A rev
 | Lost replication messages | After 200 ms the owner sends a probe behind its frames, and resends only if the replica reports a hole. | A retransmission timer would double the traffic to a replica that is merely slow. |
 | Batching acceptances | One 25-byte message per frame, which the mesh coalesces. Commit reports go in one message per owner. | A second batching timer would add delay and save no system call. |
 
-Both members together spend about 3 µs per live frame (`BenchmarkLiveFrame`, 1,000-byte payloads, with the test
+Both members together spend about 3 µs per live frame (a benchmark that 3f35b9e removed, 1,000-byte payloads, with the test
 network's copy, on a busy machine). That is 90 µs of a 3,000 µs camera-second, so there is one lock and no sharding.
 
 ## A move that loses its quorum
