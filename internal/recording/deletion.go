@@ -90,9 +90,11 @@ func (s *Service) loadDeletionPolicy(ctx context.Context) (store.Policy, error) 
 	if err := s.config.Control.Sync(ctx); err != nil {
 		return nil, err
 	}
-	policy := s.buildPolicy()
+	policy, view := s.buildPolicy(), s.latest.Load()
 	return func(camera media.CameraID) store.Expiry {
-		return addDeletionMargin(s.extendHolds(ctx, camera, policy(camera), false))
+		expiry := addDeletionMargin(s.extendHolds(ctx, camera, policy(camera), false))
+		expiry.Estimates = listEstimates(view.nodes, camera) // Repair replaces a deleted copy that any of these keeps.
+		return expiry
 	}, s.holds.getDecodeError()
 }
 

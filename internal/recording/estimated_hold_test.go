@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,30 @@ func TestHoldOnKeptEstimatedFootageReportsNoExpiry(t *testing.T) {
 	hold, err = c.nodes[0].AddHold(t.Context(), hold)
 	require.NoError(t, err)
 	require.Equal(t, hold.End, hold.FindExpiryEnd(1))
+}
+
+// storeSeparateEstimates stores frames [0, 100) on node 0, their first half on node 1 and their second half on node 2. Only the first
+// and last 10 are estimated. A hold covers the first 2, and all have expired.
+func storeSeparateEstimates(t *testing.T) (*testCluster, storetest.Stream) {
+	stream := storetest.NewStream(1)
+	clock := newVirtualClock(stream.Time(100))
+	c := startCluster(t, 3, Config{ReadClocks: clock.readClocks})
+	clock.cluster = c
+	c.storeFrames(append(markEstimated(stream.Frames(0, 10)), stream.Frames(10, 50)...), 0, 1)
+	c.storeFrames(append(stream.Frames(50, 90), markEstimated(stream.Frames(90, 100))...), 0, 2)
+	_, err := c.nodes[0].AddHold(t.Context(), Hold{CaseNumber: "1", Cameras: []media.CameraID{1}, TimeRange: stream.Times(0, 2)})
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].SetRetention(t.Context(), RetentionRule{"odd", time.Hour}))
+	clock.advanceTime(2*time.Hour, 0)
+	return c, stream
+}
+
+func TestRetentionDeletesNoCopyThatRepairWouldReplace(t *testing.T) {
+	c, stream := storeSeparateEstimates(t)
+	c.waitUntil("every node has the estimate of node 0", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+			return listEstimates(node.latest.Load().nodes, 1).FindBounds(stream.Frames(50, 51)[0].Sequence) == media.TimeRange{}
+		})
+	})
+	c.requireCopiesAfterDeletion(2, stream, 40, 60)
 }

@@ -18,3 +18,8 @@ func TestKnownIssueDestroyedEstimatedFootageWithinItsPeriodIsLost(t *testing.T) 
 	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Reachable && getNodeStatus(status, 1).Reachable })
 	require.Equal(t, []State{StateLost}, c.listStates(2, estimated.Times(5, 15)))
 }
+
+func TestKnownIssueMeasuredFramesBetweenEstimatedFramesExpire(t *testing.T) {
+	c, stream := storeSeparateEstimates(t)
+	c.requireCopiesAfterDeletion(0, stream, 40, 60)
+}
