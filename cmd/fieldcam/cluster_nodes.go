@@ -70,11 +70,14 @@ func (in invocation) drainNode(name string) error {
 	}
 	in.PrintErrf("Draining %s. This goes on if you interrupt the command.\n", name)
 	progress := rate.Sometimes{Interval: drainProgressInterval}
-	for {
+	for wasDraining := false; ; {
 		node, status, err := in.findNode()
+		wasDraining = wasDraining || node.Draining
 		switch {
 		case err != nil:
 			return err
+		case wasDraining && !node.Draining && status.HasQuorum:
+			return fmt.Errorf("the drain of %s was canceled", name)
 		case node.Draining && node.Evacuated && !node.Voter:
 			return nil
 		case node.EvacuationStuck:

@@ -116,3 +116,9 @@ func joinDrillToRestoreOfItsBackup(t *testing.T, isDeclared, keepsDataDirectory 
 	require.False(t, drill.IsDrill())
 	return live
 }
+
+func TestDrillThatReachesTheClusterAdvisesAnIsolatedHost(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1)
+	require.ErrorContains(t, c.configureNode("").restoreDrill(c.nodes[0].writeBackup()), "does not reach the cluster's nodes")
+}

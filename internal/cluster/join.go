@@ -105,7 +105,7 @@ func joinCluster(ctx context.Context, directory *statedir.Directory, node config
 			warnings.Do(func() { logger.Warn("cannot join the cluster yet", "addresses", addresses, "error", lastError) })
 		}
 		if wait.Sleep(ctx, delay) != nil {
-			return statedir.State{}, fmt.Errorf("join the cluster at %v; check that one of these nodes runs and that its control port is open: %w", addresses, lastError)
+			return statedir.State{}, fmt.Errorf("join the cluster at %v; check that one of these nodes runs, has a quorum and has its control port open: %w", addresses, lastError)
 		}
 	}
 }

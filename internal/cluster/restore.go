@@ -162,7 +162,9 @@ func findNewestRevision(ctx context.Context, client *http.Client, restored, loca
 		if err != nil {
 			continue
 		}
-		if status.View.HasLeader {
+		if status.View.HasLeader && options.IsDrill {
+			return 0, fmt.Errorf("node %q still has a quorum; run a drill on a host that does not reach the cluster's nodes", node.Name)
+		} else if status.View.HasLeader {
 			return 0, fmt.Errorf("node %q still has a quorum; use `fieldcam cluster join` to return this node, or stop all nodes first", node.Name)
 		}
 		if status.Revision > newest {

@@ -284,6 +284,28 @@ func TestDrainKeepsFootageInTwoFailureDomains(t *testing.T) {
 	require.Equal(t, media.SequenceSet{stream.Sequences(0, 20)}, c.nodes[3].config.Store.Sequences(1))
 }
 
+func TestDrainWaitsForTheOnlyOtherNodeOfItsFailureDomain(t *testing.T) {
+	t.Parallel()
+	stream := storetest.NewStream(1)
+	inventory := store.Inventory{1: {{Sequences: stream.Sequences(0, 20), Time: stream.Times(0, 20), Bytes: 1}}}
+	for _, isExpectedBack := range []bool{true, false} {
+		var nodes []*nodeState
+		for index, domain := range []string{"a", "a", "b"} {
+			nodes = append(nodes, &nodeState{
+				info:    control.NodeInfo{ID: control.NodeID(index + 1), FailureDomain: domain, Draining: domain == "b"},
+				current: inventory, previous: inventory, isPresent: true, disks: []store.DiskStatus{{}},
+			})
+		}
+		nodes = append(nodes, &nodeState{info: control.NodeInfo{ID: 4, FailureDomain: "b"}, isExpectedBack: isExpectedBack})
+		result := compareInventories(nodes, archiveState{}, 1, catalog{}, func(media.CameraID) store.Expiry { return store.Expiry{} },
+			func(_ media.CameraID, missing store.SpanSet, _ store.Expiry, _ media.Timestamp) store.SpanSet {
+				return missing
+			})
+		require.Equal(t, isExpectedBack, result.isNeeded[3])
+		require.Empty(t, result.toCopy)
+	}
+}
+
 func TestDrainWithOnlyOneRemainingNodeIsStuck(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, Config{RepairDelay: pollInterval})

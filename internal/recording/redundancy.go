@@ -59,11 +59,13 @@ func compareInventories(
 			holdersByCamera[camera] = nil
 		}
 	}
-	var writableDomains []string
+	var writableDomains, expectedDomains []string
 	for _, node := range nodes {
 		node.addToHolders(holdersByCamera)
 		if node.isPermanent() && node.sumFreeBytes() > 0 {
 			writableDomains = append(writableDomains, node.info.FailureDomain)
+		} else if node.isExpectedBack {
+			expectedDomains = append(expectedDomains, node.info.FailureDomain)
 		}
 	}
 	result := redundancy{
@@ -77,7 +79,7 @@ func compareInventories(
 		result.ExpiredBefore[camera] = max(result.ExpiredBefore[camera], end)
 	}
 	for camera, holders := range holdersByCamera {
-		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera), writableDomains: writableDomains}
+		c := cameraCopies{camera: camera, holders: holders, expiry: policy(camera), writableDomains: writableDomains, expectedDomains: expectedDomains}
 		if archived.replacesCopies {
 			c.replaced = c.removeUnverified(archived.Spans[camera])
 		}
@@ -165,8 +167,8 @@ type cameraCopies struct {
 	expiry  store.Expiry
 	// replaced are the frames that need no copy because they are archived.
 	replaced store.SpanSet
-	// writableDomains are the failure domains that can take a copy.
-	writableDomains []string
+	// writableDomains are the failure domains that can take a copy, and expectedDomains those of the nodes that are expected back.
+	writableDomains, expectedDomains []string
 }
 
 // removeUnverified returns archived without the frames whose object a holder that is out of service could not verify.
@@ -198,7 +200,9 @@ func (r *redundancy) addCopies(c cameraCopies, self mesh.NodeID) (atRisk store.S
 		readable = readable.Add(holder.current[c.camera]...)
 		deficit := c.findDeficit(holder)
 		if holder.id() == self {
-			if toCopy := c.removeExpectedCopies(slices.Clone(deficit)); len(toCopy) > 0 {
+			present := c
+			present.expectedDomains = nil // A copy for such a domain has no target yet.
+			if toCopy := c.removeExpectedCopies(present.findDeficit(holder)); len(toCopy) > 0 {
 				r.toCopy[c.camera] = toCopy
 			}
 		}
@@ -276,7 +280,7 @@ func (c cameraCopies) findDeficit(holder *nodeState) store.SpanSet {
 func (c cameraCopies) removeDrained(spans store.SpanSet, domain string) store.SpanSet {
 	for _, holder := range c.holders {
 		if !holder.info.IsServing() && holder.info.FailureDomain != domain &&
-			slices.ContainsFunc(c.writableDomains, func(other string) bool { return other != domain }) {
+			slices.ContainsFunc(slices.Concat(c.writableDomains, c.expectedDomains), func(other string) bool { return other != domain }) {
 			spans = slices.Clone(spans).Remove(holder.current[c.camera]...)
 		}
 	}
