@@ -61,9 +61,13 @@ test("cut links mark the feed degraded, then offline, and the recording fills in
 test("a stalled link raises a feed's delay, and the dispatcher can choose the lowest", async (t) => {
   const page = await openTestPage(t, browser);
   const tile = await openLiveTile(page, 1);
-  await cluster.cutLinks(t, 0);
-  await tile.waitForMark("degraded");
-  await cluster.callMethod("restoreLinks", 0);
+  async function stallLinks() {
+    await tile.waitForMark("live");
+    await cluster.cutLinks(t, 0);
+    await tile.waitForMark("degraded");
+    await cluster.callMethod("restoreLinks", 0);
+  }
+  await stallLinks();
   const readBufferTimeMs = () => tile.locator.evaluate((element) => new Promise((resolve) => {
     element.addEventListener("picture", ({ detail }) => resolve(detail.submittedAt - detail.receivedAt), { once: true });
   }));
@@ -71,6 +75,7 @@ test("a stalled link raises a feed's delay, and the dispatcher can choose the lo
   await page.keyboard.press("d");
   await waitUntil("pictures do not wait", async () => await readBufferTimeMs() < 10);
   await tile.locator.getByRole("button", { name: "Lowest delay", pressed: true }).click();
+  await stallLinks(); // The delay from the first stall decays within seconds.
   await waitUntil("pictures wait again", async () => await readBufferTimeMs() > 300);
 });
 
