@@ -10,3 +10,4 @@
 - **Cost.** A history does not name a frame's holders, so during that absence the excuse also covers other pairs' frames of the same period.
 - **Tests.** `TestReplayMayLackOnlyAFrameWhoseLastCopyCanBeOnAnAbsentNode`, whose two excused cases fail without the fix. Its other eight remain violations.
   `TestFootageOfAbsentHoldersIsUnavailableNotMissing` already asserts the nodes' behavior.
+- **Control.** One run at `--scale 0.1` with added replays of 18 cameras lacked 257 frames while node2 was down, and none 3.4 s after its restart. With node1's disk kept, none was missing at either time.
