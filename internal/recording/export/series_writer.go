@@ -235,7 +235,10 @@ func (w *seriesWriter) writeAudioLead(keyframe *media.Frame) error {
 			return false
 		}
 		last := w.movie.audio[len(w.movie.audio)-1]
-		return audio.CaptureTime.Sub(last.lastCaptured).Abs() <= maxAudioLead && audio.CaptureTime < keyframe.CaptureTime.Add(keyframe.PresentationOffset)
+		// The packet that spans the presentation aligns the next file's audio.
+		packet, _, isValid := parseAudioFrame(audio)
+		return isValid && audio.CaptureTime.Sub(last.lastCaptured).Abs() <= maxAudioLead &&
+			audio.CaptureTime.Add(packet.Duration()) <= keyframe.CaptureTime.Add(keyframe.PresentationOffset)
 	})
 }
 

@@ -103,6 +103,14 @@ func TestSoundBeforeTheFirstPictureOfAFilePlaysInThePreviousFile(t *testing.T) {
 	require.Equal(t, 8, countExportedBeeps(t, slices.Concat(video, audio)))
 }
 
+func TestSoundIsInStepAfterAnAudioOnlyFile(t *testing.T) {
+	// The first picture is 48 ms into a packet of 128 ms.
+	video, _ := encodeClip(t, "160x96", "keyint=25:bframes=0", 4016*time.Millisecond)
+	audio := encodeBeeps(t, "aac", media.AudioPacket{Codec: media.CodecAAC, ChannelCount: 1, SampleRate: 8000, Config: []byte{0x15, 0x88}})
+	directory, manifest := extractArchive(t, buildArchive(t, slices.Concat(video, audio)))
+	require.InDelta(t, 0.484, findBeeps(t, filepath.Join(directory, manifest.Cameras[0].Files[1].Name), "anull")[0], 0.02)
+}
+
 func countExportedBeeps(t *testing.T, frames []media.Frame) (count int) {
 	directory, manifest := extractArchive(t, buildArchive(t, frames))
 	for _, file := range manifest.Cameras[0].Files {
