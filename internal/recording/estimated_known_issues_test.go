@@ -15,7 +15,9 @@ func TestKnownIssueDestroyedEstimatedFootageWithinItsPeriodIsLost(t *testing.T) 
 	c.stopNode(1)
 	c.restartNode(0, vfs.NewMem())
 	c.restartNode(1, vfs.NewMem())
-	c.waitForStatus(func(status Status) bool { return getNodeStatus(status, 0).Reachable && getNodeStatus(status, 1).Reachable })
+	c.waitForStatus(func(status Status) bool {
+		return getNodeStatus(status, 0).Reachable && getNodeStatus(status, 1).Reachable
+	})
 	require.Equal(t, []State{StateLost}, c.listStates(2, estimated.Times(5, 15)))
 }
 

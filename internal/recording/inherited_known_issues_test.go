@@ -26,7 +26,9 @@ func TestKnownIssueRepairCopiesInheritedFootageBeforeATakeOver(t *testing.T) {
 	restored.commitOps(control.RestoreSchema.PutOp("", control.Restore{}))
 	restored.enableArchive(shared, 0, 1)
 	restored.commitOps(control.BackupSchema.PutOp("", control.Backup{}))
-	isInherited := func(status *ArchiveStatus) bool { return status.AwaitsTakeOver && status.KeyInBackup && isAllArchived(status) }
+	isInherited := func(status *ArchiveStatus) bool {
+		return status.AwaitsTakeOver && status.KeyInBackup && isAllArchived(status)
+	}
 	restored.waitForArchive(isInherited)
 	restored.storeFrames(stream.Frames(0, 20), 0, 1)
 	restored.waitForArchive(isInherited)
