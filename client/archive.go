@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
+
+	"example.com/fieldcam/client/apierror"
 )
 
 // ArchiveStatus describes the footage in the cluster's S3-compatible store.
@@ -32,7 +35,13 @@ func (c *Client) CompareArchive(ctx context.Context) error {
 
 // TakeOverArchive declares that the cluster from whose backup this one was restored is gone, so that retention
 // applies to its objects. It always needs ConfirmDeletion.
-func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) error {
-	r := newRequest(http.MethodPost, "/archive/take-over", nil)
-	return c.sendPolicyChange(ctx, r, options)
+func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) (err error) {
+	// Concurrent copies of the request would supersede each other. After a 503, the next change goes to another node.
+	for range c.addresses() {
+		err = c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/archive/take-over", nil), options)
+		if apiError, isAPIError := errors.AsType[*apierror.Error](err); !isAPIError || apiError.Code != apierror.Unavailable {
+			break
+		}
+	}
+	return err
 }
