@@ -193,3 +193,10 @@ func TestMergeAfterARollbackWithholdsTheTimeOfALostRevocation(t *testing.T) {
 	approved := mergeEditsAcrossARollback(t, initial, revoke, revoke, rotate, record.ApproveWithheld, record.RotateKey(30, wire.PublicKey{3}))
 	assert.Empty(t, approved.Withheld)
 }
+
+func TestRepeatingALostRevocationWithholdsTheTimeSinceTheFirst(t *testing.T) {
+	merged := mergeEditsAcrossARollback(t, record.New(1, wire.PublicKey{1}), record.Revoke(10), record.RevokeAfterResume(20, testRollbackRevision+1))
+	_, err := record.RotateKey(30, wire.PublicKey{2})(merged)
+	require.NoError(t, err)
+	require.Equal(t, []media.TimeRange{{Start: 10, End: 30}}, merged.Withheld)
+}

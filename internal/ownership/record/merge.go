@@ -101,7 +101,11 @@ func (r *Record) inheritFootageApproval(other *Record) {
 }
 
 // inheritRevokedTime withholds the time from the revocation of other to the rotation of r, unless r withholds or has approved its start.
+// If both have revoked one key, the earlier time applies.
 func (r *Record) inheritRevokedTime(other *Record) {
+	if other.Revoked && r.Revoked && other.PublicKey == r.PublicKey {
+		r.RevokedAt = min(r.RevokedAt, other.RevokedAt)
+	}
 	containsRevocation := func(withheld media.TimeRange) bool {
 		return withheld.Start <= other.RevokedAt && other.RevokedAt < withheld.End
 	}
