@@ -35,6 +35,10 @@ func (s *Server) rotateKey(c *call) (client.CameraKey, error) {
 }
 
 func (s *Server) issueKey(ctx context.Context, camera *fleet.Camera) (client.CameraKey, error) {
+	if camera.IsInRecoveryGroup() {
+		return client.CameraKey{}, apierror.Errorf(apierror.Conflict,
+			`camera %q is in the recovery group %q; run "fieldcam camera move" before it gets a key`, camera.Name, camera.Group)
+	}
 	key := s.Fleet.NewStreamKey(camera.ID)
 	isPending, err := s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
 	if errors.Is(err, ownership.ErrUnknownCamera) {

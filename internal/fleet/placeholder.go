@@ -28,6 +28,11 @@ func parseRecoveryEnd(group string) media.Timestamp {
 	return media.NewTimestamp(recoveredAt.Add(time.Second))
 }
 
+// IsInRecoveryGroup reports whether c is from NewPlaceholderOp and was never moved. It must not record, for parseRecoveryEnd.
+func (c Camera) IsInRecoveryGroup() bool {
+	return c.CreatedAt == 0 && len(c.FormerGroups) == 0 && parseRecoveryEnd(c.Group) != 0
+}
+
 // isPlaceholder reports whether c is from NewPlaceholderOp, and was neither renamed nor moved.
 func (c Camera) isPlaceholder() bool {
 	return c.CreatedAt == 0 && c.Name == formatPlaceholderName(c.ID) && len(c.FormerGroups) == 0
