@@ -45,8 +45,10 @@ func (s *Server) listEvents(c *call) (client.EventList, error) {
 
 // catchUpMarkers fails on a node whose copy of the log is being refilled. Concurrent callers share one check.
 func (s *Server) catchUpMarkers(ctx context.Context) error {
-	_, err, _ := s.catchUpGroup.Do("", func() (any, error) { return s.Audit.WaitUntilCaughtUp(context.WithoutCancel(ctx)) })
-	return err
+	return runSharedCheck(&s.catchUpGroup, func() error {
+		_, err := s.Audit.WaitUntilCaughtUp(context.WithoutCancel(ctx))
+		return err
+	})
 }
 
 func (s *Server) acknowledgeAlert(c *call) (noContent, error) {
