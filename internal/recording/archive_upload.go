@@ -126,7 +126,7 @@ func (s *Service) selectUploads(ctx context.Context, view *clusterView, selectsS
 		}
 		if len(spans) > 0 {
 			expiry := s.extendHolds(ctx, camera, policy(camera), false)
-			expiry.Estimates = histories[camera].Estimates
+			expiry.Estimates = slices.Concat(histories[camera].Estimates, listEstimates(view.nodes, camera))
 			selected[camera] = removeExpired(spans, expiry)
 		}
 	}

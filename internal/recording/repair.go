@@ -115,7 +115,7 @@ func (r *repairer) planTasks(ctx context.Context, toCopy store.Inventory, nodes 
 	policy, histories := s.buildPolicy(), s.config.Store.ListHistories()
 	for camera, spans := range toCopy {
 		expiry := policy(camera)
-		expiry.Estimates = histories[camera].Estimates
+		expiry.Estimates = slices.Concat(histories[camera].Estimates, listEstimates(nodes, camera))
 		if spans = removeExpired(spans, s.extendHolds(ctx, camera, expiry, false)); len(spans) == 0 {
 			continue
 		}
