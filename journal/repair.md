@@ -36,7 +36,7 @@ An absent node first counted as evacuated when the remaining nodes had no defici
 emptied and one restarted then reported its footage as not uploaded, although the absent node had the only copy. A node
 whose inventory was never seen is now never evacuated.
 
-## Known limit
+## Losses across restarts
 
-The knowledge that a frame once existed is in memory only. If both copies are destroyed and all nodes restart, the range
-can no longer be told from one that was never uploaded.
+The knowledge that a frame once existed was at first in memory only. Nodes now store a catalog, so a range whose copies
+are both destroyed reads `lost` after all nodes restart (`TestDestroyedFootageIsLostAcrossRestarts`).
