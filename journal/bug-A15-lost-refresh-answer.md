@@ -10,3 +10,4 @@
   in `test/browser/display.test.js`.
 - **Cost and limits:** A user who is removed just after a lost answer keeps a session for up to 15 minutes and two check intervals. A leader
   that crashes between an answer and its commit still ends those sessions.
+  `TestKnownIssueRemovalAfterALostRefreshAnswerEndsTheSession` shows the kept session. The crash has no test.

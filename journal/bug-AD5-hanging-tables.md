@@ -8,3 +8,4 @@
 - **Cost:** If the first eight tables of a query all hang, the archived copies in the later partly expired objects count as unreadable too.
   A query that has read one table still waits for each of the others, up to its minute.
 - **Tests:** `TestHangingTablesCostOneTimeout`, `TestOneHangingTableCancelsNoOtherRead`.
+  `TestKnownIssueHangingTablesAfterAReadableOneCostOneTimeout` shows the remaining wait.

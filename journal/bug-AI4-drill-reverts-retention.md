@@ -7,3 +7,4 @@
 - **Cost.** Holds and cameras that were added in a declared drill end with it. A take-over lists its cameras with archived footage as `recovered camera ID`.
 - **What remains.** A drill without `--drill` counts as a real restore. Its longer periods return, as `docs/archive.md` says.
 - **Test.** `TestDeclaredDrillChangesNoRuleOfALaterRestore` fails without the fix.
+  `TestKnownIssueUndeclaredDrillChangesNoRuleOfALaterRestore` shows it for a period.

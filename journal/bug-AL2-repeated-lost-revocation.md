@@ -6,3 +6,6 @@
 - **Fix:** Of two revocations of one key, it keeps the earlier time.
 - **Cost:** None.
 - **Test:** `TestRepeatingALostRevocationWithholdsTheTimeSinceTheFirst`
+- **What remains:** A second form is open, and no fix was attempted. The snapshot has a revocation, the rollback loses a rotation, and the
+  camera is revoked both after the rollback and after the restore. The time between the last two is not withheld.
+  `TestKnownIssueTimeBetweenRevocationsBeforeAndAfterARestoreIsWithheld` shows it.

@@ -16,3 +16,4 @@ error lasts until its frames are archived.
 **Cost.** A damaged object is read by a second node.
 
 **What remains.** The two buckets look the same until the first upload. Two wrong nodes confirm each other's losses.
+`TestKnownIssueTwoNodesWithAnEarlierCopyOfTheBucketDeclareNoLoss` shows the false loss.

@@ -12,3 +12,4 @@ Found by the archive tester. After the restored nodes had joined the old cluster
 
 **What remains.** The objects of a restore that was abandoned under 997b6b5 return only at the next restore, which inherits all
 generations.
+`TestKnownIssueFootageOfARestoreAbandonedUnderAnEarlierReleaseIsInherited` shows it.

@@ -14,3 +14,4 @@ the agent already has it.
 
 **What remains.** A new spool that records before any disk of the earlier restore returns has no witness, so its epoch can
 repeat.
+`TestKnownIssueSecondRestoreSkipsTheEpochsOfTheFirst` shows the overlap of epochs, if the first restore has used more than one in each 10 s.

@@ -14,3 +14,4 @@ was rejected: it may be of a restore that was in use.
 **Cost.** A move made under a restore that the backup does not know must be repeated.
 
 **What remains.** A drill's own holds and cameras, and its longer periods, are still merged.
+`TestKnownIssueUndeclaredDrillChangesNoRuleOfALaterRestore` shows it for a period.

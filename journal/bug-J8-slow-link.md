@@ -12,3 +12,4 @@ link.
 **Cost.** None.
 
 **What remains.** A proxy that buffers whole requests ahead of the slow link shows no progress.
+`TestKnownIssueUploadThroughABufferingProxyOutlastsTheRequestTimeout` shows it.

@@ -12,3 +12,4 @@ shared key.
 
 **Cost and limits.** Pauses before such a rotation read `unknown`. The record has a new optional field, which a node of 997b6b5 drops
 when it writes the record.
+`TestKnownIssueReplacedDeviceIsRememberedAfterAWriteByAnEarlierRelease` shows the effect of the dropped field.

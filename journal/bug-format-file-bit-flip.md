@@ -11,3 +11,4 @@ Found by the operations tester, by reading, and confirmed by the test.
 **Cost.** None.
 
 **What remains.** A flip that raises the version cannot be told from a newer format.
+`TestKnownIssueOpenRepairsAFlippedBitThatRaisesTheFormatVersion` shows it.

@@ -1,0 +1,40 @@
+//go:build knownissues
+
+package record
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.com/fieldcam/internal/media"
+	"example.com/fieldcam/internal/wire"
+)
+
+// A new spool has seen no epoch, so its owner grants it the one that the restore has left in the record.
+func TestKnownIssueSecondRestoreSkipsTheEpochsOfTheFirst(t *testing.T) {
+	backup := newEntry(&Record{Camera: 1, Revision: 1, Pair: Pair{Epoch: 7}})
+	restoreRecord := func(age time.Duration) *Record {
+		entry, err := AdvanceForRestore(backup, age)
+		require.NoError(t, err)
+		restored, err := Decode(entry)
+		require.NoError(t, err)
+		return restored
+	}
+	first := restoreRecord(time.Hour)
+	for range time.Minute/restoreEpochInterval + 1 {
+		first.clearMembers()
+	}
+	require.Greater(t, restoreRecord(time.Hour+time.Minute).Epoch, first.Epoch, "Epoch after the second restore")
+}
+
+func TestKnownIssueReplacedDeviceIsRememberedAfterAWriteByAnEarlierRelease(t *testing.T) {
+	r := New(1, wire.PublicKey{1})
+	r.AddSpool(1)
+	_, err := RotateKey(10, wire.PublicKey{2})(r)
+	require.NoError(t, err)
+	r.FormerSpool = 0 // A node of 997b6b5 writes the record without this field.
+	r.AddSpool(2)
+	require.Equal(t, media.Timestamp(10), r.GetSharedKeyEnd(), "GetSharedKeyEnd after the replacement")
+}
