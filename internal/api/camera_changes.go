@@ -131,7 +131,7 @@ func (s *Server) revokeCameras(c *call, request client.RevokeRequest) (client.Re
 	ids := convertSlice(cameras, getCameraID)
 	pending, err := s.Ownership.Revoke(c.ctx, ids)
 	if errors.Is(err, ownership.ErrUnknownCamera) { // The other keys are revoked without waiting for the archive.
-		if err = s.createMissingRecords(c.ctx, cameras...); err == nil {
+		if err = s.createMissingRecords(c.ctx, true, cameras...); err == nil {
 			pending, err = s.Ownership.Revoke(c.ctx, ids)
 		}
 	}

@@ -42,7 +42,7 @@ func (s *Server) issueKey(ctx context.Context, camera *fleet.Camera) (client.Cam
 	key := s.Fleet.NewStreamKey(camera.ID)
 	isPending, err := s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
 	if errors.Is(err, ownership.ErrUnknownCamera) {
-		if err = s.createMissingRecords(ctx, camera); err == nil {
+		if err = s.createMissingRecords(ctx, false, camera); err == nil {
 			isPending, err = s.Ownership.RotateKey(ctx, camera.ID, key.Private.Public())
 		}
 	}

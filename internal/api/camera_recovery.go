@@ -13,8 +13,8 @@ import (
 )
 
 // createMissingRecords commits an ownership record for each of cameras that was recovered from the archive without one.
-// The private half of its key is discarded, so the caller must rotate or revoke that key.
-func (s *Server) createMissingRecords(ctx context.Context, cameras ...*fleet.Camera) error {
+// The private half of its key is discarded, so the caller must rotate that key unless isRevoked is set.
+func (s *Server) createMissingRecords(ctx context.Context, isRevoked bool, cameras ...*fleet.Camera) error {
 	for _, camera := range cameras {
 		if _, exists := s.Ownership.Lookup(camera.ID); exists {
 			continue
@@ -30,6 +30,9 @@ func (s *Server) createMissingRecords(ctx context.Context, cameras ...*fleet.Cam
 		}
 		age := now.Sub(cmp.Or(camera.CreatedAt, firstCapture)) // A placeholder has no CreatedAt.
 		recovered := record.NewRecovered(camera.ID, s.Fleet.NewStreamKey(camera.ID).Private.Public(), highestEpoch, age)
+		if isRevoked { // The commit has the audit event of the revocation.
+			recovered.Revoked, recovered.RevokedAt = true, now
+		}
 		if _, err := s.Store.Commit(ctx, record.NewSwapOp(recovered)); err != nil && !errors.Is(err, control.ErrConflict) {
 			return err
 		}
