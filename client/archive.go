@@ -35,13 +35,15 @@ func (c *Client) CompareArchive(ctx context.Context) error {
 
 // TakeOverArchive declares that the cluster from whose backup this one was restored is gone, so that retention
 // applies to its objects. It always needs ConfirmDeletion.
-func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) (err error) {
+func (c *Client) TakeOverArchive(ctx context.Context, options ...DeletionOption) error {
+	var failures []error
 	// Concurrent copies of the request would supersede each other. After a 503, the next change goes to another node.
 	for range c.addresses() {
-		err = c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/archive/take-over", nil), options)
+		err := c.sendPolicyChange(ctx, newRequest(http.MethodPost, "/archive/take-over", nil), options)
 		if apiError, isAPIError := errors.AsType[*apierror.Error](err); !isAPIError || apiError.Code != apierror.Unavailable {
-			break
+			return err
 		}
+		failures = append(failures, err)
 	}
-	return err
+	return errors.Join(failures...)
 }

@@ -139,7 +139,8 @@ func (s *Server) describeCamera(camera *fleet.Camera, status ingest.CameraStatus
 	switch {
 	case record.Revoked:
 		description.State = client.CameraRevoked
-	case record.EnrolledSpool == 0 && record.KeyGeneration > 1 && (status.LastContact != 0 || s.Recording.HasKnownFootage(camera.ID)):
+	case record.EnrolledSpool == 0 && record.KeyGeneration > 1 && (status.LastContact != 0 ||
+		!record.Revision.HasLaterLineageThan(record.KeyRevision) && s.Recording.HasKnownFootage(camera.ID)):
 		description.State = client.CameraOffline
 		description.AwaitingKey = true
 	case status.Connected && (s.HasQuorum() || s.isRunning(record.Owner) && s.isRunning(record.Replica)):

@@ -51,6 +51,10 @@ func (f *archiveFixture) listPolicies(t *testing.T) (keys []string) {
 func (f *archiveFixture) changePolicy(t *testing.T, w workstation, command string) {
 	previous := f.listPolicies(t)
 	w.runCommand(command)
+	f.waitForNewPolicy(t, previous)
+}
+
+func (f *archiveFixture) waitForNewPolicy(t *testing.T, previous []string) {
 	waitUntil(t, "the policy is replaced", func() bool {
 		current := f.listPolicies(t)
 		return len(current) == len(previous) && !slices.Equal(current, previous)

@@ -20,9 +20,10 @@ func TestInterruptedRevocationOfRecoveredCamerasAuditsOnlyRevokedKeys(t *testing
 	for index := range cameras {
 		cameras[index] = client.NewCamera{Name: fmt.Sprint("later", index), Group: "patrol"}
 	}
+	previous := f.listPolicies(t)
 	keys, err := f.admin.AddCameras(t.Context(), cameras...)
 	require.NoError(t, err)
-	f.changePolicy(t, w, "camera add 215 --group patrol")
+	f.waitForNewPolicy(t, previous)
 	f.recoverAfterUpload(t, w, keys[0])
 	var ids []client.CameraID
 	for _, key := range keys {
