@@ -200,3 +200,17 @@ func TestRepeatingALostRevocationWithholdsTheTimeSinceTheFirst(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []media.TimeRange{{Start: 10, End: 30}}, merged.Withheld)
 }
+
+func TestRevocationAfterTheRestoreKeepsTheTimeOfTheLostOne(t *testing.T) {
+	snapshot := record.New(1, wire.PublicKey{1})
+	later := newEditedRecordEntry(t, snapshot, 60, record.Revoke(20))
+	revoked := snapshot.Clone()
+	revoked.Revoked, revoked.RevokedAt, revoked.KeyRevision = true, 10, 90
+	lost := newEditedRecordEntry(t, revoked, testRestoreRevision, record.RevokeAfterResume(30, testRestoreRevision))
+
+	value, err := MergeLostEntry(later, lost, testRollbackRevision)
+	require.NoError(t, err)
+	merged, err := record.Decode(control.Entry{Key: record.FormatKey(1), Value: value, Revision: 100})
+	require.NoError(t, err)
+	require.Equal(t, media.Timestamp(10), merged.RevokedAt)
+}

@@ -42,6 +42,10 @@ func TestKeyThatWasFirstUsedAfterTheBackupIsNotAwaited(t *testing.T) {
 	w.runCommand("cluster backup " + f.backupPath + " --unencrypted --config " + f.Nodes()[0].ConfigFile)
 	f.recoverAfterUpload(t, w, camera)
 
-	w.waitForOutput("camera list", "215 patrol offline")
-	require.NotContains(t, w.runCommand("camera list"), "waiting for its new key")
+	var output string
+	waitUntil(t, "camera 215 is offline", func() bool {
+		output, _ = w.tryCommand("", "camera list")
+		return strings.Contains(strings.Join(strings.Fields(output), " "), "215 patrol offline")
+	})
+	require.NotContains(t, output, "waiting for its new key")
 }

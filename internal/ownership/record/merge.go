@@ -194,6 +194,9 @@ func resolveConflict(present, earlier *Record) *Record {
 	}
 	if earlier.Revoked {
 		merged.Revoked, merged.RevokedAt, merged.KeyRevision = true, earlier.RevokedAt, max(present.KeyRevision, earlier.KeyRevision)
+		if present.Revoked {
+			merged.RevokedAt = min(present.RevokedAt, earlier.RevokedAt)
+		}
 	}
 	if earlier.EnrolledSpool != 0 && earlier.EnrolledSpool != present.EnrolledSpool && present.ApprovalRevision <= earlier.ApprovalRevision {
 		merged.EnrolledSpool, merged.ProvisionalSpools = earlier.EnrolledSpool, earlier.ProvisionalSpools
