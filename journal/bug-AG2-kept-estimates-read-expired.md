@@ -1,6 +1,6 @@
 # AG2: estimated footage within its period was reported as expired
 
-- **Found by** the fourth record tester.
+- **Found by** the tester of the client record.
 - **Symptom:** An offline run was uploaded after its stated times had expired, and was kept from its arrival. A hold on it warned that it
   had expired. With both copies destroyed, it reads `expired`, not `lost`.
 - **Cause:** `setIntactTimes` and the catalog judge footage by its stated times.

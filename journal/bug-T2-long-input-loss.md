@@ -19,3 +19,5 @@ counters and its clock across a silence, so its pauses and restarts still read `
 counters continue, and they end when the agent closes the silent connection. Video can also be missed until the next connection.
 A camera that answers `PLAY` and sends nothing is no proof, since blocked RTP ports look the same. Keeping silent connections
 open beside their replacements would give the proof, and was not built.
+
+In one run of the client record, a pause that began 0.3 s before a reload read `lost`: the agent still took the source for active. No fix was tried, and that case has no test.
