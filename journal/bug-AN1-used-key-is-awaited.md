@@ -4,5 +4,5 @@
 - **Symptom:** A camera whose rotated key was first used after the backup read "waiting for its new key".
 - **Cause:** AM3's fix took all footage for that of an earlier key.
 - **Fix:** It does so only if no restore has followed the rotation.
-- **Cost:** None.
+- **Cost:** [AO1](bug-AO1-unused-key-after-restore.md).
 - **Test:** `TestKeyThatWasFirstUsedAfterTheBackupIsNotAwaited`
