@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,11 +74,17 @@ func TestChangeIsNotRepeatedOnceANodeMayHaveReceivedIt(t *testing.T) {
 	require.EqualValues(t, 1, requestCount.Load())
 }
 
-func TestTakeOverReachesOnlyOneNode(t *testing.T) {
-	var requestCount atomic.Int64
-	unavailable := newFixedHandler(http.StatusBadGateway, "<html>", &requestCount)
-	require.Error(t, newScriptedClient(t, nil, unavailable, unavailable).TakeOverArchive(t.Context(), client.ConfirmDeletion))
-	require.EqualValues(t, 1, requestCount.Load())
+func TestTakeOverReachesOneNodeAtATime(t *testing.T) {
+	var secondCount, concurrentCount atomic.Int64
+	failSlowly := func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(time.Second) // A hedged request would reach the next node meanwhile.
+		concurrentCount.Store(secondCount.Load())
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	apiClient := newScriptedClient(t, failSlowly, newFixedHandler(http.StatusServiceUnavailable, "", &secondCount))
+	require.Error(t, apiClient.TakeOverArchive(t.Context(), client.ConfirmDeletion))
+	require.Zero(t, concurrentCount.Load())
+	require.EqualValues(t, 1, secondCount.Load())
 }
 
 func TestRevokeMovesToAnotherNodeUntilNothingIsPending(t *testing.T) {

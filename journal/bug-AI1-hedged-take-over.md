@@ -5,4 +5,4 @@
 - **Cause.** The client marked the request as idempotent, so it also went to the next node every 300 ms. The copies superseded and canceled each other.
 - **Fix.** It goes to one node, like other changes. Of the other marked changes, none waits for the store.
 - **Cost.** If that node fails, has no index yet or needs over a minute, the command fails and must be repeated.
-- **Test.** `TestTakeOverReachesOnlyOneNode`.
+- **Test.** `TestTakeOverReachesOneNodeAtATime`.
