@@ -38,3 +38,9 @@ func TestKnownIssueMarkCountsTheDelayOfASlowReader(t *testing.T) {
 	require.Equal(t, "degraded", receiveValue(t, marks))
 	require.NotEqual(t, "live", receiveValue(t, marks), "the picture was 2 s old when the reader got it")
 }
+
+func TestKnownIssueFeedWithoutARecentKeyframeIsRefused(t *testing.T) {
+	s := startFeedServer(t) // Its only keyframe is a minute old.
+	_, _, err := connectReader(t, s.url, gortsplib.TunnelNone).Describe(s.url)
+	require.ErrorContains(t, err, "503")
+}
