@@ -34,6 +34,7 @@ request to a stopped node may open its archive index again.
 | "a dispatcher finds unit 214…" | It expected missing video in the default period, which holds only in the cluster's first 90 s. The next test assumed 5 minutes. | Both periods start before the recording. |
 | "every display size shows whole marks…" | In the product: on a wall of 16 at 3840×2160, "degraded" together with "low quality" cut the name. The failed run did not record its marks. | On a tile of that width the label goes below the header. The test always measures that widest header. |
 | "a stalled link raises a feed's delay…" | The delay from its stall could decay before its last step. | It stalls the link again, so it no longer shows that the first delay outlasts the switch. |
+| "a search names the cameras whose positions await upload…" | A search does not report a backlog of the last 5 s, so in a fast run it read as complete before the upload. This was deduced from the code. | It first waits until the period is that old. |
 | Found by reading | Keys were pressed before the console had bound them, `page.url()` was read directly after `history.replaceState`, an address was typed before the map's settings had loaded, and a repeated click discarded each slow answer. | Each waits for its condition, or reads the document itself. |
 
 ## Failures that remain on a starved machine

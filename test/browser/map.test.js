@@ -240,6 +240,8 @@ test("a search names the cameras whose positions await upload, in the console an
   assert.match(stderr, /incomplete.*out of contact: Unit 212/);
 
   await cluster.callMethod("restoreLinks", 1);
+  // A search does not report a backlog of the last 5 s.
+  await waitUntil("the period's positions are due", () => Date.now() > Date.parse(period[3]) + 5000);
   await waitUntil("the result is complete", async () => (await searchCounty()).stderr === "");
   const distances = [...(await searchCounty()).stdout.matchAll(/ (\d+) m at /g)].map((match) => Number(match[1]));
   assert.equal(distances.length, 6);
