@@ -25,6 +25,9 @@ rotation can arrive as backfill, and no later sequence reveals them. With the wa
 after its node's cleanup, and one run of `internal/recording` then leaked an open Pebble database. The link is deduced from the code: a
 request to a stopped node may open its archive index again.
 
+The fixture of `internal/recording` closed a node's archive while its mesh still served requests, which the race detector reported once.
+Its cleanup now stops the mesh first.
+
 ## Browser tests
 
 | Test | Cause | Fix |

@@ -96,6 +96,7 @@ func (c *testCluster) startNode(index int) {
 		require.NoError(c.t, local.Close())
 	})
 	c.t.Cleanup(node.stop)
+	c.t.Cleanup(func() { c.meshes.Stop(index) }) // It runs first, so that no request reaches a closed archive.
 }
 
 func (c *testCluster) stopNode(index int) {
