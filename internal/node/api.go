@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 
 	"example.com/fieldcam/internal/api"
 	"example.com/fieldcam/internal/api/live"
@@ -77,21 +76,6 @@ func (n *node) buildAPI() error {
 		return nil
 	})
 	return nil
-}
-
-// openAuditLog keeps the log with the recordings, so that it survives whenever they do.
-func (n *node) openAuditLog() (*audit.Log, error) {
-	config := audit.Config{
-		FormerDirectories: []string{filepath.Join(n.settings.StateDirectory, "audit")},
-		Now:               n.readClusterTime,
-		Mesh:              n.mesh,
-		Logger:            n.logger,
-		Registerer:        n.registry,
-	}
-	for _, directory := range n.store.ListMountedDirectories() {
-		config.Directories = append(config.Directories, filepath.Join(directory, "audit-log"))
-	}
-	return audit.Open(config)
 }
 
 func (n *node) readClusterTime() media.Timestamp {

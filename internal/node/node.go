@@ -101,8 +101,8 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 		return err
 	}
 	builders := []func() error{
-		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildShortage, n.buildOwnership,
-		n.buildRecording, n.buildAPI, n.buildRTSP,
+		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildDirectory, n.buildShortage,
+		n.buildOwnership, n.buildRecording, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {

@@ -16,11 +16,16 @@ type NodeID uint16
 // String returns the ID in decimal, which is also the node's row name in NodeSchema.
 func (id NodeID) String() string { return strconv.Itoa(int(id)) }
 
+// SubclusterID identifies a subcluster. A cluster that has never been divided is subcluster 0.
+type SubclusterID uint16
+
 // NodeInfo is one row of the node table.
 type NodeInfo struct {
 	ID            NodeID `json:"id"`
 	Name          string `json:"name"`
 	FailureDomain string `json:"failure_domain,omitempty"`
+	// Subcluster is the group of nodes with which this node shares cameras and recordings.
+	Subcluster SubclusterID `json:"subcluster,omitempty"`
 	// ControlAddress (TCP: etcd and joining) and MeshAddress (TCP) are the host:port pairs that
 	// other nodes dial.
 	ControlAddress string `json:"control_address"`

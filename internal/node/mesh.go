@@ -1,0 +1,40 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"example.com/fieldcam/internal/cluster/control"
+	"example.com/fieldcam/internal/cluster/mesh"
+)
+
+func (n *node) buildMesh() error {
+	listener, err := n.listenTCP("mesh.listen", n.settings.Mesh.Listen)
+	if err != nil {
+		return err
+	}
+	n.mesh = mesh.New(mesh.Config{
+		Self: mesh.Member{Node: n.cluster.Self().ID, Process: mesh.NewProcessID()}, Listener: listener, Loop: n.loop,
+		ServerTLS: n.cluster.ServerTLS(), ClientTLS: n.cluster.ClientTLS(), QueueBytes: n.budget.mesh,
+		GetHealth: n.getHealth, GetPollDelay: func() time.Duration { return n.ingest.GetPollDelay() },
+		Logger: n.logger, Registerer: n.registry,
+	})
+	n.applyAddresses(n.cluster.Nodes().List())
+	n.addCleanup(control.NewNodeTable(n.cluster.Store(), n.logger, n.applyAddresses).Close)
+	n.addComponent("mesh", n.mesh.Run)
+	n.addComponent("etcd leader check", n.runLeaderCheck)
+	return nil
+}
+
+func (n *node) applyAddresses(nodes []control.NodeInfo) {
+	meshAddresses := map[mesh.NodeID]string{}
+	var ingestAddresses []string
+	for _, info := range nodes {
+		meshAddresses[info.ID] = info.MeshAddress
+		if info.IsServing() && !slices.Contains(ingestAddresses, info.IngestAddress) {
+			ingestAddresses = append(ingestAddresses, info.IngestAddress)
+		}
+	}
+	n.mesh.SetAddresses(meshAddresses)
+	n.ingestAddresses.Store(&ingestAddresses)
+}
