@@ -26,6 +26,8 @@ type NodeInfo struct {
 	FailureDomain string `json:"failure_domain,omitempty"`
 	// Subcluster is the group of nodes with which this node shares cameras and recordings.
 	Subcluster SubclusterID `json:"subcluster,omitempty"`
+	// Movable is set from a node's first join until NodeTable.Bind. Only then can Subcluster change.
+	Movable bool `json:"movable,omitempty"`
 	// ControlAddress (TCP: etcd and joining) and MeshAddress (TCP) are the host:port pairs that
 	// other nodes dial.
 	ControlAddress string `json:"control_address"`
