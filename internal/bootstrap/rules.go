@@ -47,6 +47,9 @@ var restoreRules = map[string]restoreRule{
 	"recording/holds/":     {merge: control.KeepLaterChange},
 	"recording/last-hold":  {merge: control.KeepLaterChange},
 	"recording/retention/": {merge: control.KeepLaterChange},
+	"upload/cameras/":      {merge: control.KeepLaterChange},
+	"upload/groups/":       {merge: control.KeepLaterChange},
+	"upload/requests/":     {merge: control.KeepLaterChange},
 }
 
 // findRule carries a record of a later release unchanged.

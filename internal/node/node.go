@@ -31,6 +31,7 @@ import (
 	"example.com/fieldcam/internal/recording"
 	"example.com/fieldcam/internal/shortage"
 	"example.com/fieldcam/internal/store"
+	"example.com/fieldcam/internal/upload"
 )
 
 const (
@@ -64,6 +65,7 @@ type node struct {
 	devices   audit.DeviceHistories
 	fleet     *fleet.Registry
 	recording *recording.Service
+	upload    *upload.Service
 	api       *api.Server
 }
 
@@ -102,7 +104,7 @@ func runOnce(ctx context.Context, settings config.Node, version string, logger *
 	}
 	builders := []func() error{
 		n.buildEventLoop, n.buildMesh, n.buildStore, n.buildFanout, n.buildIngest, n.buildDirectory, n.buildShortage,
-		n.buildOwnership, n.buildRecording, n.buildAPI, n.buildRTSP,
+		n.buildOwnership, n.buildRecording, n.buildUpload, n.buildAPI, n.buildRTSP,
 	}
 	for _, build := range builders {
 		if err := build(); err != nil {
