@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+)
+
+const (
+	// CameraViewProtocol is the WebSocket subprotocol of a view's stream.
+	CameraViewProtocol = "fieldcam.view.v1"
+	// ViewHeartbeatInterval is the longest time between two updates of a view's stream.
+	ViewHeartbeatInterval = 250 * time.Millisecond
+
+	cameraViewPath     = apiPrefix + "/camera-view"
+	viewSilenceTimeout = 3 * ViewHeartbeatInterval
+	viewHedgeDelay     = 100 * time.Millisecond
+	maxViewUpdateSize  = 16 << 20
+)
+
+// FollowCameras yields the updates of one stream of view, as the console receives them. Its last value is an error, also if the
+// node falls silent, or has no quorum while another has one. The caller then calls it again, and starts with no cameras and no units.
+func (c *Client) FollowCameras(ctx context.Context, view CameraView) iter.Seq2[CameraViewUpdate, error] {
+	return func(yield func(CameraViewUpdate, error) bool) {
+		var searches sync.WaitGroup
+		defer searches.Wait()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		stream, err := c.openViewStream(ctx, view)
+		if err != nil {
+			yield(CameraViewUpdate{}, err)
+			return
+		}
+		defer stream.close()
+		defer context.AfterFunc(ctx, stream.close)()
+		var isSearching atomic.Bool
+		for {
+			update, err := stream.readUpdate()
+			if err != nil && ctx.Err() != nil {
+				err = context.Cause(ctx)
+			} else if err != nil {
+				c.avoidAddress(stream.baseURL)
+				err = fmt.Errorf("follow cameras on %s: %w", stream.baseURL, err)
+			}
+			if update.NoQuorum && !isSearching.Swap(true) {
+				searches.Go(func() {
+					defer isSearching.Store(false)
+					if c.preferNodeWithQuorum(ctx) {
+						cancel(errors.New("the node of the camera view has no quorum, and another node has one"))
+					}
+				})
+			}
+			if !yield(update, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// viewStream is the result of one attempt to open a view's WebSocket.
+type viewStream struct {
+	baseURL string
+	conn    *websocket.Conn
+	err     error
+
+	message  io.Reader
+	silence  *time.Timer
+	isSilent atomic.Bool
+}
+
+// openViewStream tries the preferred node, and then the others in random order, since consecutive addresses often share a site.
+func (c *Client) openViewStream(ctx context.Context, view CameraView) (*viewStream, error) {
+	baseURLs := slices.Clone(c.addresses())
+	others := baseURLs[1:]
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	ctx, cancel := context.WithTimeout(ctx, liveConnectTimeout)
+	results, runningCount := make(chan *viewStream), 0
+	defer func() {
+		cancel()
+		for range runningCount {
+			if stream := <-results; stream.err == nil {
+				stream.close()
+			}
+		}
+	}()
+	var failures []error
+	for len(baseURLs)+runningCount > 0 {
+		var hedge <-chan time.Time
+		if len(baseURLs) > 0 {
+			go func(baseURL string) { results <- c.dialView(ctx, baseURL, view) }(baseURLs[0])
+			baseURLs, runningCount, hedge = baseURLs[1:], runningCount+1, time.After(viewHedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case stream := <-results:
+			if runningCount--; stream.err == nil {
+				c.preferAddress(stream.baseURL)
+				return stream, nil
+			}
+			failures = append(failures, fmt.Errorf("follow cameras on %s: %w", stream.baseURL, stream.err))
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (c *Client) dialView(ctx context.Context, baseURL string, view CameraView) *viewStream {
+	conn, response, err := websocket.Dial(ctx, baseURL+cameraViewPath, &websocket.DialOptions{
+		HTTPClient:   c.httpClient,
+		HTTPHeader:   http.Header{"Authorization": {"Bearer " + c.config.Token}},
+		Subprotocols: []string{CameraViewProtocol},
+	})
+	if err != nil {
+		if response != nil && response.StatusCode >= http.StatusBadRequest {
+			err = readError(response)
+		}
+		return &viewStream{baseURL: baseURL, err: err}
+	}
+	conn.SetReadLimit(maxViewUpdateSize)
+	stream := &viewStream{baseURL: baseURL, conn: conn, err: wsjson.Write(ctx, conn, view)}
+	if stream.err != nil {
+		stream.close()
+	}
+	return stream
+}
+
+func (s *viewStream) close() { _ = s.conn.CloseNow() }
+
+// Read reads the current message. Silence is measured between reads, so that a large update may take long on a slow link.
+func (s *viewStream) Read(buffer []byte) (int, error) {
+	s.silence.Reset(viewSilenceTimeout)
+	return s.message.Read(buffer)
+}
+
+func (s *viewStream) readUpdate() (update CameraViewUpdate, err error) {
+	s.silence = time.AfterFunc(viewSilenceTimeout, func() {
+		s.isSilent.Store(true)
+		s.close()
+	})
+	var text []byte
+	if _, s.message, err = s.conn.Reader(context.Background()); err == nil {
+		text, err = io.ReadAll(s)
+	}
+	s.silence.Stop()
+	if s.isSilent.Load() {
+		return update, fmt.Errorf("no update for %v", viewSilenceTimeout)
+	} else if err != nil {
+		return update, err
+	}
+	err = json.Unmarshal(text, &update)
+	return update, err
+}
