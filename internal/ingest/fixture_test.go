@@ -66,14 +66,15 @@ func newFixture(t *testing.T) *fixture {
 	for index, m := range f.meshes.Meshes {
 		service, err := New(Config{
 			Config: shard.Config{
-				ShardCount:  3 + index,
-				Limits:      shard.Limits{Reorder: 1 << 20, Inbox: 1 << 20, Replication: 1 << 20},
-				ClusterKey:  clusterKey,
-				Demand:      func(media.CameraID) media.Demand { return media.DemandWatched },
-				Health:      func() mesh.Health { return mesh.Health{} },
-				LacksQuorum: func() bool { return false },
-				Addresses:   func() []string { return nil },
-				Logger:      slog.New(slog.DiscardHandler),
+				ShardCount:    3 + index,
+				Limits:        shard.Limits{Reorder: 1 << 20, Inbox: 1 << 20, Replication: 1 << 20},
+				ClusterKey:    clusterKey,
+				Demand:        func(media.CameraID) media.Demand { return media.DemandWatched },
+				Health:        func() mesh.Health { return mesh.Health{} },
+				LacksQuorum:   func() bool { return false },
+				Addresses:     func() []string { return nil },
+				ListAddresses: func(media.CameraID) []string { return nil },
+				Logger:        slog.New(slog.DiscardHandler),
 			},
 			Outputs:       shard.Outputs{Fanout: fakeFanout{}, HandleReport: func(coordinator.Report) {}},
 			ListenAddress: "127.0.0.1:0",

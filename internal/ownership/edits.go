@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/fieldcam/internal/cluster/control"
@@ -38,6 +39,20 @@ func (s *Service) ApproveSpool(ctx context.Context, camera media.CameraID, spool
 // ApproveWithheld lets the camera upload the footage that it captured while its key was revoked.
 func (s *Service) ApproveWithheld(ctx context.Context, camera media.CameraID) error {
 	_, err := s.applyEdit(ctx, record.ApproveWithheld, camera)
+	return err
+}
+
+// AddFootageSubclusters lists subclusters in the camera's record. Call it before footage is copied to them.
+func (s *Service) AddFootageSubclusters(ctx context.Context, camera media.CameraID, subclusters ...control.SubclusterID) error {
+	_, err := s.applyEdit(ctx, record.AddFootageSubclusters(subclusters), camera)
+	return err
+}
+
+// CompleteFootageSubclusters ends Record.HasUnknownFootage for each camera in found, whose values are the subclusters in which
+// the inventories of all nodes show its footage. After an error, some records may be complete.
+func (s *Service) CompleteFootageSubclusters(ctx context.Context, found map[media.CameraID][]control.SubclusterID) error {
+	edit := func(r *Record) (bool, error) { return record.CompleteFootageSubclusters(found[r.Camera])(r) }
+	_, err := s.applyEdit(ctx, edit, slices.Sorted(maps.Keys(found))...)
 	return err
 }
 

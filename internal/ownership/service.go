@@ -29,6 +29,7 @@ type Service struct {
 	stopWatch func()
 	// records maps each media.CameraID to its *Record, which is nil after a deletion.
 	records     sync.Map
+	topology    atomic.Pointer[placement.Topology]
 	isViewStale atomic.Bool
 	// wakeup tells Run of new input.
 	wakeup chan struct{}
@@ -59,8 +60,12 @@ type queuedMessage struct {
 func New(config Config) *Service {
 	s := &Service{config: config, wakeup: make(chan struct{}, 1), coordinator: coordinator.New(media.Now(), config.Mesh.Self())}
 	s.messages = make(chan queuedMessage, maxQueuedMessages)
+	s.topology.Store(placement.NewTopology(nil))
 	s.registerMetrics()
-	s.nodes = control.NewNodeTable(config.Control, config.Logger, func([]control.NodeInfo) { s.invalidateView() })
+	s.nodes = control.NewNodeTable(config.Control, config.Logger, func(nodes []control.NodeInfo) {
+		s.topology.Store(placement.NewTopology(nodes))
+		s.invalidateView()
+	})
 	s.stopWatch = config.Control.Watch(record.KeyPrefix, s.applyUpdate)
 	config.Mesh.OnPeerChange(func(mesh.PeerState) { s.invalidateView() })
 	config.Mesh.Handle(mesh.KindOwnership, func(from mesh.Member, message []byte) {
@@ -162,6 +167,13 @@ func (s *Service) Lookup(camera media.CameraID) (*Record, bool) {
 	stored, _ := s.records.Load(camera)
 	committed, _ := stored.(*Record)
 	return committed, committed != nil
+}
+
+// ListAddresses returns the ingest addresses for the camera's agent or stream key, as placement.Topology.ListAddresses does.
+// The camera need not exist yet. It takes no lock.
+func (s *Service) ListAddresses(camera media.CameraID) []string {
+	current, _ := s.Lookup(camera)
+	return s.topology.Load().ListAddresses(camera, current)
 }
 
 // HandleReport queues a report of the data plane for the next tick. It does not wait for the Service's lock.

@@ -57,16 +57,17 @@ func newTestCluster(t testing.TB) *testCluster {
 	for id := range mesh.NodeID(3) {
 		n := &testNode{cluster: c, member: mesh.Member{Node: id + 1, Process: 1}}
 		n.Shard = NewGroup(Config{
-			ShardCount:  1,
-			Limits:      Limits{Reorder: 1 << 24, Inbox: 1 << 24, Replication: 1 << 24},
-			ClusterKey:  clusterKey,
-			Random:      rand.Reader,
-			Network:     n,
-			Demand:      func(media.CameraID) media.Demand { return c.demand },
-			Health:      func() mesh.Health { return n.health },
-			LacksQuorum: func() bool { return c.lacksQuorum },
-			Addresses:   func() []string { return nil },
-			Logger:      slog.New(slog.DiscardHandler),
+			ShardCount:    1,
+			Limits:        Limits{Reorder: 1 << 24, Inbox: 1 << 24, Replication: 1 << 24},
+			ClusterKey:    clusterKey,
+			Random:        rand.Reader,
+			Network:       n,
+			Demand:        func(media.CameraID) media.Demand { return c.demand },
+			Health:        func() mesh.Health { return n.health },
+			LacksQuorum:   func() bool { return c.lacksQuorum },
+			Addresses:     func() []string { return nil },
+			ListAddresses: func(media.CameraID) []string { return nil },
+			Logger:        slog.New(slog.DiscardHandler),
 		}).Shards()[0]
 		c.nodes = append(c.nodes, n)
 	}

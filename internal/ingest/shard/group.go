@@ -55,7 +55,9 @@ type Config struct {
 	LacksQuorum func() bool
 	// Addresses returns the ingest addresses that agents should know.
 	Addresses func() []string
-	// OwnAddress is this node's among them.
+	// ListAddresses returns the ingest addresses that a camera's agent should know, in the order in which it should try them.
+	ListAddresses func(media.CameraID) []string
+	// OwnAddress is this node's ingest address.
 	OwnAddress string
 	Logger     *slog.Logger
 }

@@ -63,6 +63,9 @@ func (c *Coordinator) planChange(camera *cameraState) (*record.Record, Reason) {
 	}
 	next := camera.record.Clone()
 	next.Pair, next.Unsealed = pair, slices.DeleteFunc(next.Unsealed, hasEnded)
+	if pair != camera.record.Pair {
+		next.MoveToSubcluster(c.view.Node(c.self.Node).Info.Subcluster)
+	}
 	if endsPrevious {
 		next.Previous = record.Pair{}
 	}

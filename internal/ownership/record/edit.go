@@ -24,7 +24,7 @@ var (
 
 // Edit changes a private copy of a record and reports whether it changed anything. An Edit is
 // idempotent, because it is applied again whenever the outcome of a commit is unknown. Every Edit
-// that changes an assigned record also changes its Pair, which ends the camera's epoch.
+// that changes what an assigned record admits also changes its Pair, which ends the camera's epoch.
 type Edit func(*Record) (isChanged bool, err error)
 
 // Revoke returns the Edit that revokes the current key at cluster time now.

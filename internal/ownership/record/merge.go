@@ -82,6 +82,8 @@ func AdoptLostEdits(laterEntry, lostEntry control.Entry, rollbackRevision contro
 		merged.inheritRevokedTime(lost)
 	}
 	merged.inheritSharedKeyEnd(later)
+	merged.addFootageSubclusters(slices.Concat(later.ListFootageSubclusters(), lost.ListFootageSubclusters()))
+	merged.HasUnknownFootage = later.HasUnknownFootage || lost.HasUnknownFootage
 	merged.Epoch = max(merged.Epoch, later.Epoch)
 	return NewSwapOp(merged).Value, nil
 }
@@ -137,12 +139,15 @@ func mergeRecords(current, surviving control.Entry, mergeEdits func(present, ear
 	merged.inheritSharedKeyEnd(present)
 	merged.inheritSharedKeyEnd(earlier)
 	merged.Pair, merged.Previous, merged.Unsealed, merged.Revision = present.Pair, present.Previous, present.Unsealed, present.Revision
+	merged.Subclusters = present.Subclusters
 	// A copy may lack the last epochs of its cluster. Half of the margin covers those, and the other half lets the
 	// copies of one cluster return without each ending the epoch.
-	if reflect.DeepEqual(merged, present) && present.Epoch+restoreEpochMargin/2 >= earlier.Epoch {
+	if !reflect.DeepEqual(merged, present) || present.Epoch+restoreEpochMargin/2 < earlier.Epoch {
+		merged.skipToEpoch(earlier.Epoch)
+	}
+	if merged.addFootageSubclusters(earlier.ListFootageSubclusters()); reflect.DeepEqual(merged, present) {
 		return current.Value, nil
 	}
-	merged.skipToEpoch(earlier.Epoch)
 	return NewSwapOp(merged).Value, nil
 }
 

@@ -51,6 +51,7 @@ type Record struct {
 	// Unsealed lists earlier epochs that were replaced while both members were unreachable. Each may
 	// still be running.
 	Unsealed []Pair `json:"unsealed_epochs,omitempty"`
+	Subclusters
 
 	PublicKey     wire.PublicKey `json:"public_key"`
 	KeyGeneration uint32         `json:"key_generation"`
@@ -85,7 +86,7 @@ type Record struct {
 
 // New returns the record of a camera that has never connected.
 func New(camera media.CameraID, publicKey wire.PublicKey) *Record {
-	return &Record{Camera: camera, PublicKey: publicKey, KeyGeneration: 1}
+	return &Record{Camera: camera, Subclusters: Subclusters{IsUnplaced: true}, PublicKey: publicKey, KeyGeneration: 1}
 }
 
 // Clone returns a deep copy of r.
