@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ type ModemStatus struct {
 	Loss         float32 `json:"loss" cbor:"6,keyasint,omitempty"`
 }
 
-// AgentStatus goes from the agent to the owner about once a second.
+// AgentStatus goes from the agent to the owner about once a second, unless UploadStatus.IsIdle is set.
 type AgentStatus struct {
 	// SentAt is the agent's monotonic time. A Notice echoes it.
 	SentAt            media.Instant `json:"-" cbor:"1,keyasint,omitempty"`
@@ -61,6 +62,8 @@ type AgentStatus struct {
 	Fix *Fix `json:"-" cbor:"15,keyasint,omitempty"`
 	// Details is nil in most statuses; the receiver keeps the previous ones.
 	Details *AgentDetails `json:"-" cbor:"16,keyasint,omitempty"`
+	// Upload is nil if the agent cannot follow an UploadDirective.
+	Upload *UploadStatus `json:"-" cbor:"24,keyasint,omitempty"`
 }
 
 // Fix is a GPS fix.
@@ -137,26 +140,44 @@ type Notice struct {
 	Epoch media.Epoch `cbor:"6,keyasint,omitempty"`
 	// NoQuorum says that the owner has no quorum, so other nodes may have started a later epoch.
 	NoQuorum bool `cbor:"7,keyasint,omitempty"`
+	// Upload is set while the agent's status shows another directive.
+	Upload *UploadDirective `cbor:"8,keyasint,omitempty"`
 }
 
-// Encode returns the CBOR form of s. It shortens the error texts, and then the list of orphaned backlogs, until that fits MaxStatusSize.
+// Encode returns the CBOR form of s. Until that fits MaxStatusSize, it shortens the error texts, the list of orphaned backlogs,
+// the list of requests and the list of pending ranges, in that order.
 func (s AgentStatus) Encode() []byte {
 	data := encodeCBOR(s)
-	if len(data) <= MaxStatusSize || s.Details == nil {
-		return data
+	if len(data) > MaxStatusSize && s.Details != nil {
+		s.Details = new(*s.Details)
+		for _, text := range []*string{&s.Details.AudioError, &s.Details.LowSourceError, &s.Details.SourceError} {
+			excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
+			*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
+			data = encodeCBOR(s)
+		}
 	}
-	details := *s.Details
-	s.Details = &details
-	for _, text := range []*string{&details.AudioError, &details.LowSourceError, &details.SourceError} {
-		excess := min(max(len(data)-MaxStatusSize, 0), len(*text))
-		*text = strings.ToValidUTF8((*text)[:len(*text)-excess], "")
-		data = encodeCBOR(s)
-	}
-	for len(data) > MaxStatusSize && len(details.OrphanedBacklogs) > 0 {
-		details.OrphanedBacklogs = details.OrphanedBacklogs[1:]
+	for len(data) > MaxStatusSize && s.removeListEntry() {
 		data = encodeCBOR(s)
 	}
 	return data
+}
+
+// removeListEntry reports whether it could shorten a list of s. It modifies nothing that s shares with its copies.
+func (s *AgentStatus) removeListEntry() bool {
+	switch last := len(s.Pending) - 1; {
+	case s.Details != nil && len(s.Details.OrphanedBacklogs) > 0:
+		s.Details = new(*s.Details)
+		s.Details.OrphanedBacklogs = s.Details.OrphanedBacklogs[1:]
+	case s.Upload != nil && len(s.Upload.Requests) > 1:
+		s.Upload = new(*s.Upload)
+		s.Upload.Requests = s.Upload.Requests[:len(s.Upload.Requests)-1]
+	case last > 0:
+		merged := media.TimeRange{Start: min(s.Pending[last-1].Start, s.Pending[last].Start), End: max(s.Pending[last-1].End, s.Pending[last].End)}
+		s.Pending = append(slices.Clip(s.Pending[:last-1]), merged)
+	default:
+		return false
+	}
+	return true
 }
 
 // Encode returns the CBOR form of n.
