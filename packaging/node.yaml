@@ -46,11 +46,18 @@ host:
 #  tls_key_file:
 #  plain_http: false
 #  session_lifetime: 16h
+#  # The addresses or networks of reverse proxies, whose X-Forwarded-For header names the client.
+#  trusted_proxies:
 
 #ingest:
 #  listen: ":7400"
 #  # The address that cameras send to. The default is HOST:7400.
 #  advertise:
+#  # Further addresses of the same port, such as an IPv6 one.
+#  additional_addresses:
+#  # Cameras fall back to TLS on the API's port. These give them a port, such as ":443", or a URL of their own.
+#  tls_listen:
+#  tls_url:
 #  reorder_budget_mib: 0
 
 #cluster:

@@ -11,6 +11,10 @@ import (
 // the round-trip time at which a path can find a port.
 const OldPortLifetime = 20 * time.Second
 
+// MaxOpenPorts limits a path's open source ports. Beyond it the least recently used one closes. A search that has
+// backed off replaces a port every 3 to 5 s, so the limit shortens OldPortLifetime only in a stall's first seconds.
+const MaxOpenPorts = 2 * searchPortCount
+
 // PortIndex names one of a path's source ports. Each port may reach another edge node.
 type PortIndex uint32
 
@@ -43,9 +47,21 @@ func (t *PortTable[Value]) SelectPort(now media.Instant, port PortIndex) *Value 
 	if index := slices.IndexFunc(t.entries, func(entry portEntry[Value]) bool { return entry.port == port }); index >= 0 {
 		selected.value = t.entries[index].value
 		t.entries = slices.Delete(t.entries, index, index+1)
+	} else if len(t.entries) == MaxOpenPorts {
+		t.closeEntry(0)
 	}
 	t.entries = append(t.entries, selected)
 	return &t.entries[len(t.entries)-1].value
+}
+
+// GetPort returns the value of port, or nil if it is not open. It does not count as a use.
+func (t *PortTable[Value]) GetPort(port PortIndex) *Value {
+	for index := len(t.entries) - 1; index >= 0; index-- {
+		if entry := &t.entries[index]; entry.port == port {
+			return &entry.value
+		}
+	}
+	return nil
 }
 
 // FindPort returns the most recently used open port whose value satisfies isMatch.
@@ -61,9 +77,22 @@ func (t *PortTable[Value]) FindPort(isMatch func(*Value) bool) (port PortIndex, 
 // CloseExpired closes the ports whose lifetime has ended at now. With media.Never it closes all.
 func (t *PortTable[Value]) CloseExpired(now media.Instant) {
 	for len(t.entries) > 0 && t.entries[0].expiresAt <= now {
-		if t.OnClose != nil {
-			t.OnClose(t.entries[0].value)
-		}
-		t.entries = slices.Delete(t.entries, 0, 1)
+		t.closeEntry(0)
 	}
+}
+
+// ClosePorts closes the ports whose value satisfies isMatch.
+func (t *PortTable[Value]) ClosePorts(isMatch func(*Value) bool) {
+	for index := len(t.entries) - 1; index >= 0; index-- {
+		if isMatch(&t.entries[index].value) {
+			t.closeEntry(index)
+		}
+	}
+}
+
+func (t *PortTable[Value]) closeEntry(index int) {
+	if t.OnClose != nil {
+		t.OnClose(t.entries[index].value)
+	}
+	t.entries = slices.Delete(t.entries, index, index+1)
 }

@@ -62,14 +62,6 @@ type Mesh struct {
 	Advertise string `yaml:"advertise"`
 }
 
-// Ingest configures the UDP port that cameras send to.
-type Ingest struct {
-	Listen    string `yaml:"listen"`
-	Advertise string `yaml:"advertise"`
-	// ReorderBudgetMiB is the part of MemoryMiB for reorder buffers. 0 lets the node choose.
-	ReorderBudgetMiB float64 `yaml:"reorder_budget_mib"`
-}
-
 // Storage configures recordings.
 type Storage struct {
 	// DataDirectories has one directory for each disk.
@@ -89,6 +81,8 @@ type API struct {
 	// PlainHTTP turns TLS off. Listen must then be a loopback address.
 	PlainHTTP       bool          `yaml:"plain_http"`
 	SessionLifetime time.Duration `yaml:"session_lifetime"`
+	// TrustedProxies are IP addresses or networks. See ListTrustedProxies.
+	TrustedProxies []string `yaml:"trusted_proxies"`
 }
 
 // OIDC configures single sign-on. It is off while Issuer is empty.

@@ -44,7 +44,9 @@ func (d *decoder) validate(n *Node) {
 	if d.validateListeners(n) {
 		d.validateAdvertised(n)
 	}
+	d.validateIngest(n)
 	d.validateAPI(&n.API)
+	d.validateTrustedProxies(n.API.TrustedProxies)
 	d.validateOIDC(&n.OIDC)
 	d.validateMap(n.Map)
 }
@@ -129,7 +131,9 @@ func (d *decoder) validateListeners(n *Node) bool {
 	type listener struct{ path, host, port string }
 	var listeners []listener
 	settings := [][2]string{{"cluster.listen", n.Cluster.Listen}, {"mesh.listen", n.Mesh.Listen}, {"api.listen", n.API.Listen}}
-	for _, optional := range [][2]string{{"rtsp.listen", n.RTSP.Listen}, {"rtsp.tls_listen", n.RTSP.TLSListen}} {
+	for _, optional := range [][2]string{
+		{"rtsp.listen", n.RTSP.Listen}, {"rtsp.tls_listen", n.RTSP.TLSListen}, {"ingest.tls_listen", n.Ingest.TLSListen},
+	} {
 		if optional[1] != "" {
 			settings = append(settings, optional)
 		}
@@ -164,7 +168,7 @@ func (d *decoder) validateAdvertised(n *Node) {
 	for index, address := range n.Cluster.JoinAddresses {
 		d.validateAddress(fmt.Sprintf("cluster.join_addresses[%d]", index), address)
 	}
-	if parsed := parseHTTPURL(n.API.PublicURL); parsed == nil || n.API.PublicURL != parsed.Scheme+"://"+parsed.Host {
+	if !isBaseURL(n.API.PublicURL) {
 		if _, explicit := d.locations["api.public_url"]; explicit {
 			d.reportProblem("api.public_url", "%q is not a base URL; write it with no path, such as https://video.example.org",
 				n.API.PublicURL)

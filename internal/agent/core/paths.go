@@ -111,6 +111,18 @@ func (c *Core) routeFromPort(now media.Instant, path int, port bond.PortIndex, p
 	return Datagram{Path: path, Port: port, Address: *address, Payload: payload}
 }
 
+// routeToAddress sends payload from the path's open port that has address, or from a new one.
+func (c *Core) routeToAddress(now media.Instant, path int, address string, payload []byte) Datagram {
+	p := &c.paths[path]
+	p.addresses.CloseExpired(now)
+	port, isOpen := p.addresses.FindPort(func(open *string) bool { return *open == address })
+	if !isOpen {
+		port = c.sender.AllocatePort(wire.PathID(path))
+		*p.addresses.SelectPort(now, port) = address
+	}
+	return c.routeFromPort(now, path, port, payload)
+}
+
 func (c *Core) checkRebindTimers(now media.Instant) {
 	if !c.isRebindTimerRunning() {
 		return
